@@ -1,0 +1,16 @@
+cmake_minimum_required(VERSION 3.25)
+project(vuora VERSION 0.1.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
+
+option(VUORA_BUILD_TESTS "Build the unit tests" ON)
+set(VUORA_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/targets.cmake)
+
+add_subdirectory(src)
+
+if(VUORA_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests/unit)
+endif()

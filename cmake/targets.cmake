@@ -1,0 +1,15 @@
+# Defines the static library vuora_<directory> from every source file in src/<directory>.
+# The remaining arguments are its dependencies.
+function(vuora_add_library directory)
+  string(REPLACE "/" "_" target "vuora_${directory}")
+  file(GLOB sources CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/src/${directory}/*.cc")
+  if(sources)
+    add_library(${target} STATIC ${sources})
+    set(scope PUBLIC)
+  else()
+    add_library(${target} INTERFACE)
+    set(scope INTERFACE)
+  endif()
+  target_include_directories(${target} ${scope} "${PROJECT_SOURCE_DIR}/src")
+  target_link_libraries(${target} ${scope} ${ARGN})
+endfunction()

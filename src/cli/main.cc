@@ -1,0 +1,58 @@
+#include <fmt/core.h>
+
+#include <map>
+#include <string_view>
+
+#include "base/error.h"
+#include "cli/command.h"
+
+namespace vuora {
+namespace {
+
+constexpr int kExitBadInput = 2;
+constexpr int kExitRuntimeError = 3;
+
+struct CommandDefinition {
+  const char* description;
+  CommandAction (*define_options)(CLI::App&);
+};
+
+std::map<std::string, CommandDefinition>& get_commands() {
+  static std::map<std::string, CommandDefinition> commands;
+  return commands;
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  CLI::App application("Fair, paced remote desktop streaming", "vuora");
+  application.set_version_flag("--version", VUORA_VERSION);
+  application.require_subcommand(1);
+  std::map<const CLI::App*, CommandAction> actions;
+  for (const auto& [name, definition] : get_commands()) {
+    CLI::App* command = application.add_subcommand(name, definition.description);
+    actions[command] = definition.define_options(*command);
+  }
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error) == 0 ? 0 : kExitBadInput;
+  }
+  return actions.at(application.get_subcommands().front())();
+}
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(const char* name, const char* description,
+                                         CommandAction (*define_options)(CLI::App&)) noexcept {
+  get_commands()[name] = {description, define_options};
+}
+
+}  // namespace vuora
+
+int main(int argc, char** argv) {
+  try {
+    return vuora::run_command_line(argc, argv);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "vuora: {}\n", error.what());
+    return dynamic_cast<const vuora::InputError*>(&error) != nullptr ? vuora::kExitBadInput : vuora::kExitRuntimeError;
+  }
+}

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "session/gateway/gateway_core.h"
+#include "session/gateway/gateway_tracer.h"
+
+namespace vuora {
+
+struct DataPlaneConfig {
+  GatewayCoreConfig core;  // One worker thread runs each shard.
+  SocketAddress desktop_bind_address;
+  SocketAddress client_bind_address;  // TCP and UDP.
+  /// Optional. Called once for each shard.
+  std::function<std::unique_ptr<GatewayTracer>(std::size_t shard_index)> create_tracer;
+};
+
+/// Returns the number of worker threads that suits `uplink_rate` on this machine.
+[[nodiscard]] std::size_t choose_shard_count(WireRate uplink_rate);
+
+/// The gateway's sockets, handshake threads and worker threads. Every method is thread-safe.
+class DataPlane {
+ public:
+  /// Binds the sockets and starts the threads. Throws if an address cannot be bound.
+  DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, LedgerSink& ledger);
+  /// Closes every connection and its ledger record, which takes at most a second.
+  ~DataPlane();
+
+  [[nodiscard]] GatewayCore& get_core();
+  /// Waits for one cycle of each worker.
+  [[nodiscard]] GatewayStatus get_status();
+};
+
+}  // namespace vuora

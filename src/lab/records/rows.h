@@ -1,0 +1,125 @@
+#pragma once
+
+// The rows of a run's tables. Times count from the scenario's time 0. Every row is trivially copyable.
+
+#include "lab/scenario/scenario.h"
+#include "protocol/ledger_records.h"
+#include "scheduler/uplink_status.h"
+
+namespace vuora {
+
+/// The time of something that did not happen. It is exported as an empty field.
+inline constexpr Duration kNoTime = Duration::min();
+
+struct CapturedRow {
+  std::uint32_t session_id = 0;
+  std::uint32_t size_bytes = 0;
+  std::int64_t frame_index = 0;
+  Duration capture_time{};
+  std::int64_t reference_index = -1;
+  std::uint64_t checksum = 0;
+  float target_mbps = 0;  // The rate target that the encoder was obeying.
+  bool is_keyframe = false;
+};
+
+struct OutcomeRow {
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  std::int64_t frame_index = 0;
+  Duration time{};
+  std::uint64_t checksum = 0;
+  bool is_shown = false;
+  bool is_decoded = false;
+  LossReason reason = LossReason::unknown;
+};
+
+struct WireRow {
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  Duration time{};
+  std::uint32_t datagram_count = 0;
+  std::uint32_t wire_bytes = 0;
+};
+
+VUORA_ENUM(RelayDropCause, uplink_queue, link_queue, random_loss, mtu, udp_blocked, partition, stale_address,
+           client_absent);
+
+/// Rows with the same session, gateway and cause add up.
+struct RelayDropRow {
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  Duration time{};
+  std::uint32_t datagram_count = 0;
+  std::uint32_t wire_bytes = 0;
+  RelayDropCause cause = RelayDropCause::uplink_queue;
+};
+
+struct SendRow {
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  std::int64_t frame_index = 0;
+  Duration enqueue_time{};
+  Duration first_send_time = kNoTime;
+  Duration last_send_time = kNoTime;
+  Duration dequeue_time{};
+  float pacing_mbps = 0;
+  float estimate_mbps = 0;
+  bool is_discarded = false;
+  LossReason reason = LossReason::unknown;
+};
+
+VUORA_ENUM(MessageChannel, cursor, input, audio_down, audio_up);
+VUORA_ENUM(MessageStage, sent, received, unconfirmed);
+
+/// One end's observation of a message. The `messages` table joins both ends.
+struct MessageRow {
+  std::uint32_t session_id = 0;
+  MessageChannel channel = MessageChannel::cursor;
+  MessageStage stage = MessageStage::sent;
+  std::int64_t message_index = 0;
+  Duration time{};
+};
+
+struct UplinkRow {
+  GatewayId gateway = 0;
+  Duration time{};
+  UplinkStatus status;
+};
+
+/// `state` and `cause` are NUL-terminated names, so that the checker shares no type with the ledger.
+struct LedgerRow {
+  std::uint32_t session_id = 0;
+  Epoch epoch = 0;
+  GatewayId gateway = 0;
+  bool is_complete = true;  // False if the record may lack its tail.
+  std::array<char, 16> state{};
+  std::array<char, 32> cause{};
+  Traffic traffic;
+};
+
+struct EventRow {
+  Duration time{};
+  Duration end_time = kNoTime;    // When a pause, restart, partition or outage really ended.
+  std::uint32_t event_index = 0;  // In Scenario::events.
+};
+
+VUORA_ENUM(ProcessRole, gateway, desktop, client, relay);
+
+struct ProcessRow {
+  ProcessRole role = ProcessRole::gateway;
+  std::uint32_t index = 0;
+  double cpu_s = 0;
+  std::int64_t max_rss_bytes = 0;
+};
+
+/// A desktop, client or relay thread ran over 2 ms late, or the relay's own socket overflowed.
+/// The checker decides from these rows whether the test rig invalidated the run.
+struct RigDelayRow {
+  ProcessRole role = ProcessRole::relay;
+  std::uint32_t index = 0;
+  Duration time{};  // When the delay ended.
+  Duration lateness{};
+  std::uint32_t overflow_count = 0;
+};
+
+}  // namespace vuora

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "base/buffer_pool.h"
+#include "lab/scenario/scenario.h"
+#include "protocol/messages.h"
+#include "session/endpoint/endpoint.h"
+
+namespace vuora {
+
+struct WorkloadConfig {
+  Role role = Role::desktop;
+  std::uint32_t process_index = 0;
+  std::uint32_t restart_count = 0;  // After a restart, numbering continues from the run's records.
+  std::filesystem::path run_directory;
+  Timestamp start_time;  // The scenario's time 0 on the driver's clock.
+  WallTime start_wall_time;
+  ClusterKey cluster_key;  // The workload acts as the broker: it issues and renews its own tokens.
+  std::vector<GatewayAddresses> gateways;
+};
+
+/// The scripted users of one desktop or client process. Real nodes and the simulator run the same ones.
+/// An endpoint joins, captures or records, applies `set_trace`, `force_keyframe` and `clock_offset_s`, and closes, all
+/// by its own timers.
+class Workload {
+ public:
+  virtual ~Workload() = default;
+
+  /// The workload and `io` must outlive the endpoint.
+  [[nodiscard]] virtual std::unique_ptr<Endpoint> create_endpoint(const SessionPlan& session, EndpointIo& io,
+                                                                  Timestamp now) = 0;
+};
+
+/// `scenario` and `pool` must outlive the workload.
+[[nodiscard]] std::unique_ptr<Workload> create_workload(const Scenario& scenario, WorkloadConfig config,
+                                                        BufferPool& pool);
+
+}  // namespace vuora

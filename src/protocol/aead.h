@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace vuora {
+
+using Secret = std::array<std::uint8_t, 32>;
+
+/// The secrets of one channel, as one of its two ends sees them.
+struct ChannelSecrets {
+  Secret send{};
+  Secret receive{};
+};
+
+/// Exported from one TLS handshake.
+struct ConnectionSecrets {
+  ChannelSecrets stream;
+  ChannelSecrets datagram;
+};
+
+inline constexpr std::size_t kAeadTagSize = 16;
+
+/// AES-128-GCM for one direction of one channel. The nonce comes from the sequence number, so the caller must never
+/// seal two messages with the same one. Not thread-safe.
+class AeadCipher {
+ public:
+  /// A new key is derived from `secret` for each `2^key_update_shift` sequence numbers.
+  AeadCipher(const Secret& secret, unsigned key_update_shift);
+  AeadCipher(AeadCipher&&) noexcept;
+  AeadCipher& operator=(AeadCipher&&) noexcept;
+  ~AeadCipher();
+
+  /// Writes `plaintext.size() + kAeadTagSize` bytes to `output`, which may equal `plaintext.data()`.
+  void seal_message(std::uint64_t sequence, ByteView associated_data, ByteView plaintext, std::uint8_t* output);
+
+  /// Writes `sealed.size() - kAeadTagSize` bytes to `output`, which may equal `sealed.data()`.
+  /// Returns false, with `output` overwritten, if `sealed` is not authentic.
+  [[nodiscard]] bool open_message(std::uint64_t sequence, ByteView associated_data, ByteView sealed,
+                                  std::uint8_t* output);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/messages.h"
+#include "protocol/token.h"
+
+namespace vuora {
+
+struct EndpointConfig {
+  Token token;
+  std::vector<GatewayAddresses> gateways;      // The known fleet. A gateway's Membership replaces it.
+  std::vector<std::string> seed_addresses;     // Gateways of unknown id, dialled to learn the fleet.
+  std::optional<GatewayId> preferred_gateway;  // Ranked first until the first activation.
+  /// Where a restarted application that kept its own position continues, so that no index repeats or is skipped.
+  std::optional<FrameIndex> next_frame_index;
+  std::uint64_t seed = 0;  // For the instance id and jitter. It must differ on each start.
+};
+
+/// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.
+VUORA_ENUM(SessionState, connecting, active, refused, closed);
+
+struct SessionEvent {
+  SessionState state = SessionState::connecting;
+  GatewayId gateway_id = 0;  // When active.
+  Epoch epoch = 0;
+  std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or "fleet_full".
+};
+
+/// Callbacks of both roles. They may call the session's submit, send and renew methods.
+class EndpointObserver {
+ public:
+  virtual ~EndpointObserver() = default;
+
+  virtual void handle_session_event(const SessionEvent& event, Timestamp now) = 0;
+  /// Half of the token's lifetime has passed. Repeats until the application calls renew_token.
+  virtual void handle_token_expiring(Timestamp now) = 0;
+  /// Audio is unreliable and never duplicated. A gap in `index` is a loss.
+  virtual void handle_audio(std::uint64_t index, ByteView payload, Timestamp now) = 0;
+};
+
+/// The largest cursor update, input event or audio message of an application.
+inline constexpr std::size_t kMaxApplicationMessageSize = 1'024;
+
+}  // namespace vuora

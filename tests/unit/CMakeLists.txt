@@ -1,0 +1,15 @@
+find_package(GTest REQUIRED)
+
+# Each directory tests the library of the same name: lab_check/ becomes lab_check_test, which links vuora_lab_check.
+add_custom_target(unit_tests)
+file(GLOB test_directories CONFIGURE_DEPENDS RELATIVE "${CMAKE_CURRENT_SOURCE_DIR}" */*_test.cc)
+list(TRANSFORM test_directories REPLACE "/.*" "")
+list(REMOVE_DUPLICATES test_directories)
+foreach(directory IN LISTS test_directories)
+  file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
+  add_executable(${directory}_test EXCLUDE_FROM_ALL ${sources})
+  target_include_directories(${directory}_test PRIVATE .)
+  target_link_libraries(${directory}_test PRIVATE vuora_${directory} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${directory} COMMAND ${directory}_test WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
+  add_dependencies(unit_tests ${directory}_test)
+endforeach()
