@@ -197,6 +197,7 @@ struct ClientStatus {
   /// The newest frame that the client lost by its own verdict. The gateway grants a recovery frame unless one follows.
   std::optional<FrameIndex> last_undecodable_index;
   std::uint64_t next_cursor_index = 0;  // One past the newest CursorUpdate received on this connection.
+  bool is_echo_overdue = false;         // A primary echoes this status at once, as a standby does.
 };
 
 /// A standby echoes each ClientStatus. A primary echoes one every kEchoInterval, and repeats the echo more often

@@ -33,6 +33,7 @@ class ClientSession : public Endpoint {
   virtual std::optional<std::uint64_t> send_input(ByteView payload, Timestamp now) = 0;
   virtual void send_audio(ByteView payload, Timestamp now) = 0;
   virtual void renew_token(const Token& token, Timestamp now) = 0;
+  [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
 };
 
 /// The session dials on its first handle_timeout. `io`, `pool` and `observer` must outlive it.

@@ -36,6 +36,7 @@ class DesktopSession : public Endpoint {
   virtual void send_cursor(ByteView payload, Timestamp now) = 0;
   virtual void send_audio(ByteView payload, Timestamp now) = 0;
   virtual void renew_token(const Token& token, Timestamp now) = 0;
+  [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
 };
 
 /// The session dials on its first handle_timeout. `io` and `observer` must outlive it.

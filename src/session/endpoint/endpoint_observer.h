@@ -13,6 +13,7 @@ struct EndpointConfig {
   /// Where a restarted application that kept its own position continues, so that no index repeats or is skipped.
   std::optional<FrameIndex> next_frame_index;
   std::uint64_t seed = 0;  // For the instance id and jitter. It must differ on each start.
+  Duration token_age{};    // Since `token` was issued, so that its renewal is requested at half-life.
 };
 
 /// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.
@@ -25,7 +26,21 @@ struct SessionEvent {
   std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or "fleet_full".
 };
 
-/// Callbacks of both roles. They may call the session's submit, send and renew methods.
+/// Counters are cumulative since the session object was created.
+struct SessionStatistics {
+  SessionState state = SessionState::connecting;
+  GatewayId gateway_id = 0;  // When active.
+  Epoch epoch = 0;
+  bool has_standby = false;
+  bool is_tunnelled = false;      // Client only.
+  Duration round_trip{};          // The minimum to the primary gateway.
+  PayloadRate rate_target;        // Desktop only.
+  std::uint64_t frame_count = 0;  // Submitted by a desktop, or shown by a client.
+  PayloadBytes frame_bytes;       // Of those frames.
+  EnumArray<LossReason, std::uint64_t> lost_frame_counts;
+};
+
+/// Callbacks of both roles. They may call the session's submit, send, renew, get and close methods.
 class EndpointObserver {
  public:
   virtual ~EndpointObserver() = default;
