@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+
+#include "ledger/connection_history.h"
+#include "ledger/ledger_config.h"
+#include "ledger/ledger_health.h"
+#include "ledger/ledger_sink.h"
+
+namespace vuora {
+
+struct LedgerServiceConfig {
+  GatewayId gateway_id = 0;
+  std::size_t slot_count = 0;            // The limit on connections.
+  std::filesystem::path data_directory;  // The ledger creates and locks its subdirectory `ledger`.
+  /// The path of an SQLite file, or a postgresql:// URI without a password.
+  std::string archive;
+  Duration log_retention = LedgerConfig{}.log_retention;
+  /// Bounds the archive's size: the gateway deletes connections that ended this long ago. Off by default, because
+  /// deleted history cannot settle a dispute. Set it when policy limits retention. See journal/ledger-storage.md.
+  std::optional<Duration> archive_retention;
+};
+
+/// A gateway's ledger on shared memory, log files and an SQL archive, with its background threads. Thread-safe.
+class LedgerService {
+ public:
+  /// Recovers the records of a crashed predecessor. Does not wait for the archive.
+  /// Throws if `config` is invalid, or if the data directory cannot be created or is in use.
+  explicit LedgerService(const LedgerServiceConfig& config);
+  /// Writes the log, and makes one attempt to upload it. Every LedgerSlot must be destroyed first.
+  ~LedgerService();
+
+  [[nodiscard]] LedgerSink& get_sink();
+  /// Returns the current sum over the connections that this process opened. Performs no I/O, nor does get_health.
+  [[nodiscard]] LedgerTotals get_totals() const;
+  [[nodiscard]] LedgerHealth get_health() const;
+
+  /// Returns the session's minutes from `start_time` on, over all gateways, or over this one while the archive is
+  /// unavailable. Blocks on the disk and the archive.
+  [[nodiscard]] std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace vuora

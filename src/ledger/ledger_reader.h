@@ -1,0 +1,26 @@
+#pragma once
+
+#include <functional>
+
+#include "ledger/connection_history.h"
+#include "ledger/log_storage.h"
+
+namespace vuora {
+
+using EntryVisitor = std::function<void(const LedgerEntry&)>;
+
+struct GatewayLedgerView {
+  const LogStorage& storage;
+  ByteView slot_region;  // Empty if it was lost.
+  bool is_running = false;
+};
+
+/// Visits the entries in one gateway's slots and log, without changing either. Entries before `start` may be omitted.
+/// Returns the names of the damaged files, whose intact entries are still visited.
+std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, Minute start,
+                                               const EntryVisitor& visit_entry);
+
+/// Merges every entry of one gateway into `contents`.
+void read_gateway_ledger(const GatewayLedgerView& ledger, LedgerContents& contents);
+
+}  // namespace vuora
