@@ -7,6 +7,15 @@
 
 namespace vuora {
 
+/// After capture stops, the desktop stays open for the frame deadline plus a long round trip.
+inline constexpr Duration kDesktopCloseDelay = 2 * kFrameDeadline;
+/// The limit that Endpoint::close_session promises.
+inline constexpr Duration kMaxEndpointCloseDuration = 2s;
+/// A client whose session the desktop has not ended by then closes by itself.
+inline constexpr Duration kClientCloseDelay = kDesktopCloseDelay + kMaxEndpointCloseDuration;
+/// Both endpoints of a session are closed this long after its stop time.
+inline constexpr Duration kWorkloadCloseTimeout = kClientCloseDelay + kMaxEndpointCloseDuration;
+
 struct WorkloadConfig {
   Role role = Role::desktop;
   std::uint32_t process_index = 0;
@@ -16,6 +25,7 @@ struct WorkloadConfig {
   WallTime start_wall_time;
   ClusterKey cluster_key;  // The workload acts as the broker: it issues and renews its own tokens.
   std::vector<GatewayAddresses> gateways;
+  double clock_drift_ppm = 0;  // Of the clock used in the protocol. The records keep the driver's clock.
 };
 
 /// The scripted users of one desktop or client process. Real nodes and the simulator run the same ones.

@@ -1,0 +1,76 @@
+#include "lab/workload/scripted_endpoint.h"
+
+#include <utility>
+
+namespace vuora {
+
+ScriptedEndpoint::ScriptedEndpoint(const SessionScript& script, TableWriter<MessageRow>& message_writer)
+    : start_time_(script.config.start_time),
+      join_time_(script.get_join_time()),
+      close_time_(script.get_close_time()),
+      clock_(start_time_, script.config.role == Role::client ? script.get_group().clock_offset : Duration{},
+             script.config.clock_drift_ppm),
+      script_(script),
+      messages_(script.scenario, script.plan, script.config.role, script.resume_point.next_message_indexes,
+                message_writer) {}
+
+void ScriptedEndpoint::handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) {
+  session_->handle_link_opened(link_id, datagram_secrets, advance_clock(now));
+}
+
+void ScriptedEndpoint::handle_link_failed(LinkId link_id, LinkError error, Timestamp now) {
+  session_->handle_link_failed(link_id, error, advance_clock(now));
+}
+
+void ScriptedEndpoint::handle_stream_message(LinkId link_id, ByteView message, Timestamp now) {
+  session_->handle_stream_message(link_id, message, advance_clock(now));
+}
+
+void ScriptedEndpoint::handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) {
+  DatagramArrival protocol_arrival = arrival;
+  protocol_arrival.arrival_time = clock_.to_protocol_time(arrival.arrival_time);
+  session_->handle_datagram(link_id, protocol_arrival, advance_clock(now));
+}
+
+Timestamp ScriptedEndpoint::get_next_timeout() const {
+  if (is_closed()) return kNever;
+  if (session_ == nullptr) return join_time_;
+  const Timestamp session_timeout = clock_.to_driver_time(session_->get_next_timeout());
+  if (is_closing_) return session_timeout;
+  const Duration tick = std::min(get_next_frame_tick(), messages_.get_next_tick());
+  return std::min(session_timeout, tick < script_.plan.stop_time ? start_time_ + tick : close_time_);
+}
+
+void ScriptedEndpoint::handle_timeout(Timestamp now) {
+  if (now >= close_time_) close_session(now);
+  if (is_closed() || now < join_time_) return;
+  const Timestamp protocol_time = advance_clock(now);
+  if (session_ == nullptr) {
+    session_ = &create_session(script_.create_endpoint_config(now), protocol_time);
+    session_->handle_timeout(protocol_time);
+  }
+  if (!is_closing_) run_due_ticks(protocol_time);
+  if (session_->get_next_timeout() <= protocol_time) session_->handle_timeout(protocol_time);
+}
+
+void ScriptedEndpoint::close_session(Timestamp now) {
+  if (!std::exchange(is_closing_, true) && !is_closed()) session_->close_session(advance_clock(now));
+}
+
+bool ScriptedEndpoint::is_closed() const { return session_ != nullptr ? session_->is_closed() : is_closing_; }
+
+Timestamp ScriptedEndpoint::advance_clock(Timestamp now) {
+  now_ = now;
+  return clock_.to_protocol_time(now);
+}
+
+void ScriptedEndpoint::run_due_ticks(Timestamp protocol_time) {
+  while (const auto message = messages_.poll_message(get_scenario_time())) send_message(*message, protocol_time);
+  // A process that ran late still captures every tick, each with its scheduled time.
+  const Duration last_tick = std::min(get_scenario_time(), script_.plan.stop_time - 1ns);
+  for (Duration tick = get_next_frame_tick(); tick <= last_tick; tick = get_next_frame_tick()) {
+    capture_frame(clock_.to_protocol_time(start_time_ + tick), protocol_time);
+  }
+}
+
+}  // namespace vuora

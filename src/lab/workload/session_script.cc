@@ -1,0 +1,78 @@
+#include "lab/workload/session_script.h"
+
+#include "lab/workload/hashing.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kTokenLifetime = 1h;
+
+/// Returns how long the sessions of a group take to be placed: a few round trips, and a handshake for each session.
+Duration estimate_placement_duration(const Group& group) {
+  return 100ms + (10 * group.link.delay) + (group.session_count * 1ms);
+}
+
+template <typename Row>
+void load_frame_indexes(const std::filesystem::path& run_directory, std::vector<ResumePoint>& points) {
+  for (ResumePoint& point : points) point.next_frame_index = 0;
+  for (const Row& row : read_table<Row>(run_directory)) {
+    std::optional<FrameIndex>& next_index = points.at(row.session_id).next_frame_index;
+    next_index = std::max<FrameIndex>(next_index.value_or(0), row.frame_index + 1);
+  }
+}
+
+}  // namespace
+
+Timestamp SessionScript::get_join_time() const {
+  Duration join_time = plan.start_time;
+  // Groups with an initial gateway are placed first. The order matters only if a gateway can become full.
+  if (!get_group().gateway && scenario.sessions.size() > scenario.cluster.max_sessions) {
+    for (const Group& group : scenario.groups) {
+      if (!group.gateway || group.start_time > plan.start_time) continue;
+      join_time = std::max(join_time, group.start_time + estimate_placement_duration(group));
+    }
+  }
+  return config.start_time + join_time;
+}
+
+Timestamp SessionScript::get_close_time() const {
+  return config.start_time + plan.stop_time + (config.role == Role::desktop ? kDesktopCloseDelay : kClientCloseDelay);
+}
+
+Token SessionScript::create_token(Timestamp now) const {
+  const Group& group = get_group();
+  const WallTime issue_time = config.start_wall_time + (now - config.start_time);
+  const std::string account =
+      group.name.size() <= kMaxAccountSize ? group.name : "group-" + std::to_string(plan.group_index);
+  return issue_token(config.cluster_key, {.session_id = plan.session_id,
+                                          .account = account,
+                                          .role = config.role,
+                                          .weight = group.weight,
+                                          .issue_time = issue_time,
+                                          .expiry_time = issue_time + kTokenLifetime});
+}
+
+EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
+  return {.token = create_token(now),
+          .gateways = config.gateways,
+          .preferred_gateway = get_group().gateway,
+          .next_frame_index = resume_point.next_frame_index,
+          .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count})};
+}
+
+std::vector<ResumePoint> load_resume_points(const Scenario& scenario, const WorkloadConfig& config) {
+  std::vector<ResumePoint> points(scenario.sessions.size());
+  if (config.restart_count == 0) return points;
+  if (config.role == Role::desktop) {
+    load_frame_indexes<CapturedRow>(config.run_directory, points);
+  } else {
+    load_frame_indexes<OutcomeRow>(config.run_directory, points);
+  }
+  for (const MessageRow& row : read_table<MessageRow>(config.run_directory)) {
+    std::int64_t& next_index = points.at(row.session_id).next_message_indexes[row.channel];
+    next_index = std::max(next_index, row.message_index + 1);
+  }
+  return points;
+}
+
+}  // namespace vuora

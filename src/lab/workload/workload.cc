@@ -1,0 +1,81 @@
+#include "lab/workload/workload.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "lab/workload/scripted_client.h"
+#include "lab/workload/scripted_desktop.h"
+#include "lab/workload/trace_encoder.h"
+
+namespace vuora {
+namespace {
+
+/// The state that the endpoints of one process share. `FrameRow` is what the role records for each frame.
+template <typename FrameRow>
+struct ProcessState {
+  ProcessState(const Scenario& run_scenario, WorkloadConfig workload_config)
+      : scenario(run_scenario),
+        config(std::move(workload_config)),
+        resume_points(load_resume_points(scenario, config)),
+        frame_writer(config.run_directory, get_part_name()),
+        message_writer(config.run_directory, get_part_name()) {}
+
+  [[nodiscard]] std::string get_part_name() const {
+    return fmt::format("{}-{}", get_enum_name(config.role), config.process_index);
+  }
+
+  [[nodiscard]] SessionScript create_script(const SessionPlan& plan) const {
+    return {.scenario = scenario, .config = config, .plan = plan, .resume_point = resume_points.at(plan.session_id)};
+  }
+
+  const Scenario& scenario;
+  WorkloadConfig config;
+  std::vector<ResumePoint> resume_points;
+  TableWriter<FrameRow> frame_writer;
+  TableWriter<MessageRow> message_writer;
+};
+
+class DesktopWorkload final : public Workload {
+ public:
+  DesktopWorkload(const Scenario& scenario, WorkloadConfig config)
+      : state_(scenario, std::move(config)), payloads_(scenario.seed) {}
+
+  std::unique_ptr<Endpoint> create_endpoint(const SessionPlan& session, EndpointIo& io, Timestamp /*now*/) override {
+    return create_scripted_desktop(state_.create_script(session), create_frame_source(session), io, state_.frame_writer,
+                                   state_.message_writer);
+  }
+
+ private:
+  std::unique_ptr<FrameSource> create_frame_source(const SessionPlan& session) {
+    const Group& group = state_.scenario.groups[session.group_index];
+    if (!group.trace) throw InputError(fmt::format("group '{}': the key 'video' is not supported", group.name));
+    return std::make_unique<TraceEncoder>(state_.scenario, session, payloads_);
+  }
+
+  ProcessState<CapturedRow> state_;
+  PayloadGenerator payloads_;
+};
+
+class ClientWorkload final : public Workload {
+ public:
+  ClientWorkload(const Scenario& scenario, WorkloadConfig config, BufferPool& pool)
+      : state_(scenario, std::move(config)), pool_(pool) {}
+
+  std::unique_ptr<Endpoint> create_endpoint(const SessionPlan& session, EndpointIo& io, Timestamp /*now*/) override {
+    return create_scripted_client(state_.create_script(session), FrameSink{}, io, pool_, state_.frame_writer,
+                                  state_.message_writer);
+  }
+
+ private:
+  ProcessState<OutcomeRow> state_;
+  BufferPool& pool_;
+};
+
+}  // namespace
+
+std::unique_ptr<Workload> create_workload(const Scenario& scenario, WorkloadConfig config, BufferPool& pool) {
+  if (config.role == Role::desktop) return std::make_unique<DesktopWorkload>(scenario, std::move(config));
+  return std::make_unique<ClientWorkload>(scenario, std::move(config), pool);
+}
+
+}  // namespace vuora
