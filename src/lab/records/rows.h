@@ -1,6 +1,6 @@
 #pragma once
 
-// The rows of a run's tables. Times count from the scenario's time 0. Every row is trivially copyable.
+// The rows of a run's tables. Times count from the scenario's time 0. Every row is a trivially copyable aggregate.
 
 #include "lab/scenario/scenario.h"
 #include "protocol/ledger_records.h"
@@ -12,6 +12,7 @@ namespace vuora {
 inline constexpr Duration kNoTime = Duration::min();
 
 struct CapturedRow {
+  static constexpr std::string_view kTableName = "captured";
   std::uint32_t session_id = 0;
   std::uint32_t size_bytes = 0;
   std::int64_t frame_index = 0;
@@ -23,6 +24,7 @@ struct CapturedRow {
 };
 
 struct OutcomeRow {
+  static constexpr std::string_view kTableName = "outcomes";
   std::uint32_t session_id = 0;
   GatewayId gateway = 0;
   std::int64_t frame_index = 0;
@@ -34,6 +36,7 @@ struct OutcomeRow {
 };
 
 struct WireRow {
+  static constexpr std::string_view kTableName = "wire";
   std::uint32_t session_id = 0;
   GatewayId gateway = 0;
   Duration time{};
@@ -46,6 +49,7 @@ VUORA_ENUM(RelayDropCause, uplink_queue, link_queue, random_loss, mtu, udp_block
 
 /// Rows with the same session, gateway and cause add up.
 struct RelayDropRow {
+  static constexpr std::string_view kTableName = "relay_drops";
   std::uint32_t session_id = 0;
   GatewayId gateway = 0;
   Duration time{};
@@ -55,6 +59,7 @@ struct RelayDropRow {
 };
 
 struct SendRow {
+  static constexpr std::string_view kTableName = "sends";
   std::uint32_t session_id = 0;
   GatewayId gateway = 0;
   std::int64_t frame_index = 0;
@@ -66,6 +71,7 @@ struct SendRow {
   float estimate_mbps = 0;
   bool is_discarded = false;
   LossReason reason = LossReason::unknown;
+  std::uint8_t shard_index = 0;
 };
 
 VUORA_ENUM(MessageChannel, cursor, input, audio_down, audio_up);
@@ -73,6 +79,7 @@ VUORA_ENUM(MessageStage, sent, received, unconfirmed);
 
 /// One end's observation of a message. The `messages` table joins both ends.
 struct MessageRow {
+  static constexpr std::string_view kTableName = "messages";
   std::uint32_t session_id = 0;
   MessageChannel channel = MessageChannel::cursor;
   MessageStage stage = MessageStage::sent;
@@ -81,6 +88,7 @@ struct MessageRow {
 };
 
 struct UplinkRow {
+  static constexpr std::string_view kTableName = "uplink";
   GatewayId gateway = 0;
   Duration time{};
   UplinkStatus status;
@@ -88,6 +96,7 @@ struct UplinkRow {
 
 /// `state` and `cause` are NUL-terminated names, so that the checker shares no type with the ledger.
 struct LedgerRow {
+  static constexpr std::string_view kTableName = "ledger";
   std::uint32_t session_id = 0;
   Epoch epoch = 0;
   GatewayId gateway = 0;
@@ -98,6 +107,7 @@ struct LedgerRow {
 };
 
 struct EventRow {
+  static constexpr std::string_view kTableName = "events";
   Duration time{};
   Duration end_time = kNoTime;    // When a pause, restart, partition or outage really ended.
   std::uint32_t event_index = 0;  // In Scenario::events.
@@ -106,6 +116,7 @@ struct EventRow {
 VUORA_ENUM(ProcessRole, gateway, desktop, client, relay);
 
 struct ProcessRow {
+  static constexpr std::string_view kTableName = "processes";
   ProcessRole role = ProcessRole::gateway;
   std::uint32_t index = 0;
   double cpu_s = 0;
@@ -115,6 +126,7 @@ struct ProcessRow {
 /// A desktop, client or relay thread ran over 2 ms late, or the relay's own socket overflowed.
 /// The checker decides from these rows whether the test rig invalidated the run.
 struct RigDelayRow {
+  static constexpr std::string_view kTableName = "rig_delays";
   ProcessRole role = ProcessRole::relay;
   std::uint32_t index = 0;
   Duration time{};  // When the delay ended.

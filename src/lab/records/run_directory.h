@@ -8,6 +8,19 @@ namespace vuora {
 
 VUORA_ENUM(RunKind, real, simulated);
 
+// What a run may create in its directory, besides its tables and its copy of the scenario. A new run removes these.
+inline constexpr std::string_view kNodesDirectoryName = "nodes";  // Configuration, keys, ledgers, archive and services.
+inline constexpr std::string_view kLogsDirectoryName = "logs";
+inline constexpr std::string_view kVideoDirectoryName = "video";
+inline constexpr std::string_view kSummaryFileName = "summary.json";
+inline constexpr std::string_view kReportFileName = "report.html";
+
+struct RunStatus {
+  RunKind kind = RunKind::real;
+  std::string scenario_name;  // The original scenario's file name.
+  bool is_finished = false;
+};
+
 /// Validates the scenario and copies it, with its traces, into `run_directory`, which then stands alone.
 /// Replaces an earlier run there. Throws InputError if the directory holds anything else that it would overwrite.
 Scenario create_run_directory(const std::filesystem::path& scenario_path, const std::filesystem::path& run_directory,
@@ -16,6 +29,10 @@ Scenario create_run_directory(const std::filesystem::path& scenario_path, const 
 /// Marks the run as finished. The checker refuses a run without this mark as invalid.
 void finish_run_directory(const std::filesystem::path& run_directory);
 
+/// Throws InputError if `run_directory` holds no run.
+[[nodiscard]] RunStatus read_run_status(const std::filesystem::path& run_directory);
+
+[[nodiscard]] std::filesystem::path get_run_scenario_path(const std::filesystem::path& run_directory);
 [[nodiscard]] Scenario load_run_scenario(const std::filesystem::path& run_directory);
 
 }  // namespace vuora

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "lab/records/table_writer.h"
+#include "session/gateway/gateway_tracer.h"
+
+namespace vuora {
+
+/// Writes one gateway shard's part of the `sends` and `uplink` tables.
+class TableTracer final : public GatewayTracer {
+ public:
+  /// `start_time` is the scenario's time 0 on the gateway's clock.
+  TableTracer(const std::filesystem::path& run_directory, GatewayId gateway_id, std::size_t shard_index,
+              Timestamp start_time);
+
+  void record_frame(SessionId session_id, const FrameTransfer& transfer) override;
+  void record_uplink(const UplinkStatus& status, Timestamp now) override;
+
+ private:
+  GatewayId gateway_id_;
+  std::uint8_t shard_index_;
+  Timestamp start_time_;
+  TableWriter<SendRow> send_writer_;
+  TableWriter<UplinkRow> uplink_writer_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,176 @@
+#include "lab/scenario/event_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace vuora {
+namespace {
+
+/// Bounds the expanded events, which every process of a run holds, to about 25 MB.
+constexpr std::int64_t kMaxEventCount = 100'000;
+
+struct Occurrence {
+  Duration time{};
+  TomlTable* table = nullptr;
+};
+
+void append_occurrences(TomlTable& table, Duration scenario_duration, std::vector<Occurrence>& occurrences) {
+  table.require_keys({"at_s", "action"});
+  Duration time = read_seconds(table, "at_s", 0, to_seconds(scenario_duration)).value_or(0s);
+  const auto interval = read_seconds(table, "repeat_every_s", 0.001, kMaxScenarioSeconds);
+  const auto count = table.read_integer("repeat_count", 1, kMaxEventCount);
+  if (interval || count > 1) table.require_keys({"repeat_every_s", "repeat_count"});
+  for (std::int64_t index = 0; index < count.value_or(1) && time <= scenario_duration; ++index) {
+    occurrences.push_back({time, &table});
+    time += interval.value_or(0s);
+  }
+  if (std::ssize(occurrences) > kMaxEventCount) {
+    table.reject_key("repeat_count", fmt::format("brings the scenario over its limit of {} events", kMaxEventCount));
+  }
+}
+
+/// Reads events in time order, because the meaning and validity of one depend on those before it.
+class EventReader {
+ public:
+  EventReader(const Scenario& scenario, TraceCache& traces)
+      : scenario_(scenario),
+        traces_(traces),
+        current_groups_(scenario.groups),
+        is_gateway_running_(scenario.cluster.gateway_count, true) {}
+
+  Event read_event(TomlTable& table, Duration time) {
+    Event event{.time = time, .action = table.read_enum<Action>("action").value_or(Action::set_trace)};
+    switch (event.action) {
+      case Action::set_trace:
+        read_trace_change(table, event);
+        break;
+      case Action::force_keyframe:
+        event.group_index = read_group_index(table);
+        table.require_keys({"size_bytes"});
+        event.keyframe_size = {table.read_integer("size_bytes", 1, kMaxScenarioFrameBytes).value_or(0)};
+        break;
+      case Action::set_link:
+        read_link_change(table, event);
+        break;
+      case Action::rebind:
+        event.group_index = read_group_index(table);
+        break;
+      case Action::pause_clients:
+      case Action::restart_clients:
+      case Action::restart_desktops:
+        event.group_index = read_group_index(table);
+        event.duration = read_duration(table);
+        break;
+      case Action::pause_gateway:
+      case Action::kill_gateway:
+      case Action::start_gateway:
+      case Action::drain_gateway:
+        read_gateway_change(table, event);
+        break;
+      case Action::partition:
+        event.gateway = read_gateway(table);
+        event.side = table.read_enum<PartitionSide>("side").value_or(event.side);
+        event.direction = table.read_enum<PartitionDirection>("direction").value_or(event.direction);
+        event.duration = read_duration(table);
+        break;
+      case Action::stop_service:
+        read_service_outage(table, event);
+        break;
+    }
+    table.reject_unknown_keys();
+    return event;
+  }
+
+ private:
+  static Duration read_duration(TomlTable& table) {
+    table.require_keys({"duration_s"});
+    return read_seconds(table, "duration_s", 0, kMaxScenarioSeconds).value_or(0s);
+  }
+
+  std::size_t read_group_index(TomlTable& table) const {
+    table.require_keys({"group"});
+    const std::string name = table.read_string("group").value_or("");
+    const auto group = std::ranges::find(scenario_.groups, name, &Group::name);
+    if (group != scenario_.groups.end()) return group - scenario_.groups.begin();
+    std::vector<std::string> names;
+    std::ranges::transform(scenario_.groups, std::back_inserter(names), &Group::name);
+    table.reject_key("group", fmt::format("must be one of {:?}, got {:?}", fmt::join(names, ", "), name));
+  }
+
+  GatewayId read_gateway(TomlTable& table) const {
+    table.require_keys({"gateway"});
+    return table.read_integer("gateway", 0, scenario_.cluster.gateway_count - 1).value_or(0);
+  }
+
+  void read_trace_change(TomlTable& table, Event& event) {
+    const std::size_t group_index = read_group_index(table);
+    Group& group = current_groups_[group_index];
+    if (!table.has_key("size_scale")) table.require_keys({"trace"});
+    if (!group.trace) table.reject_key("group", "must name a group that has a trace, not a video");
+    if (auto trace = traces_.read_trace_key(table)) group.trace = std::move(trace);
+    event.group_index = group_index;
+    event.trace = group.trace;
+    event.size_scale = read_size_scale(table).value_or(event.size_scale);
+  }
+
+  void read_link_change(TomlTable& table, Event& event) {
+    const std::size_t group_index = read_group_index(table);
+    const LinkSettings& initial_link = scenario_.groups[group_index].link;
+    event.group_index = group_index;
+    event.link = read_link_keys(table, current_groups_[group_index].link, traces_);
+    event.link.queue_size = initial_link.capacity * event.link.queue_duration;
+    if (event.link.sessions_per_link != initial_link.sessions_per_link) {
+      table.reject_key("sessions_per_link", fmt::format("must stay {} throughout the run, got {}",
+                                                        initial_link.sessions_per_link, event.link.sessions_per_link));
+    }
+    current_groups_[group_index].link = event.link;
+  }
+
+  void read_gateway_change(TomlTable& table, Event& event) {
+    const GatewayId gateway = read_gateway(table);
+    const bool is_start = event.action == Action::start_gateway;
+    if (is_gateway_running_[gateway] == is_start) {
+      table.reject_key("gateway", fmt::format("must be a {} gateway for {} at {} s, got {}",
+                                              is_start ? "killed or drained" : "running", get_enum_name(event.action),
+                                              to_seconds(event.time), gateway));
+    }
+    is_gateway_running_[gateway] = is_start || event.action == Action::pause_gateway;
+    event.gateway = gateway;
+    if (event.action == Action::pause_gateway) event.duration = read_duration(table);
+    if (event.action == Action::kill_gateway) event.silent = table.read_boolean("silent").value_or(false);
+    if (is_start) event.wipe = table.read_boolean("wipe").value_or(false);
+  }
+
+  void read_service_outage(TomlTable& table, Event& event) const {
+    if (scenario_.cluster.services != ServiceMode::external) {
+      table.reject_key("action", R"("stop_service" requires cluster.services = "external")");
+    }
+    table.require_keys({"service"});
+    event.service = table.read_enum<Service>("service").value_or(event.service);
+    event.duration = read_duration(table);
+    event.wipe = table.read_boolean("wipe").value_or(false);
+  }
+
+  const Scenario& scenario_;
+  TraceCache& traces_;
+  std::vector<Group> current_groups_;
+  std::vector<bool> is_gateway_running_;
+};
+
+}  // namespace
+
+std::vector<Event> read_events(std::span<TomlTable> tables, const Scenario& scenario, TraceCache& traces) {
+  std::vector<Occurrence> occurrences;
+  for (TomlTable& table : tables) append_occurrences(table, scenario.duration, occurrences);
+  std::ranges::stable_sort(occurrences, {}, &Occurrence::time);
+
+  EventReader reader(scenario, traces);
+  std::vector<Event> events;
+  events.reserve(occurrences.size());
+  for (const Occurrence& occurrence : occurrences)
+    events.push_back(reader.read_event(*occurrence.table, occurrence.time));
+  return events;
+}
+
+}  // namespace vuora
