@@ -37,7 +37,7 @@ class ClientSession : public Endpoint {
 };
 
 /// The session dials on its first handle_timeout. `io`, `pool` and `observer` must outlive it.
-[[nodiscard]] std::unique_ptr<ClientSession> create_client_session(EndpointConfig config, EndpointIo& io,
+[[nodiscard]] std::unique_ptr<ClientSession> create_client_session(const EndpointConfig& config, EndpointIo& io,
                                                                    BufferPool& pool, ClientObserver& observer,
                                                                    Timestamp now);
 

@@ -40,8 +40,8 @@ class DesktopSession : public Endpoint {
 };
 
 /// The session dials on its first handle_timeout. `io` and `observer` must outlive it.
-[[nodiscard]] std::unique_ptr<DesktopSession> create_desktop_session(EndpointConfig config, EncoderCapabilities encoder,
-                                                                     EndpointIo& io, DesktopObserver& observer,
-                                                                     Timestamp now);
+[[nodiscard]] std::unique_ptr<DesktopSession> create_desktop_session(const EndpointConfig& config,
+                                                                     EncoderCapabilities encoder, EndpointIo& io,
+                                                                     DesktopObserver& observer, Timestamp now);
 
 }  // namespace vuora

@@ -19,11 +19,13 @@ struct EndpointConfig {
 /// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.
 VUORA_ENUM(SessionState, connecting, active, refused, closed);
 
+inline constexpr std::string_view kFleetFullCause = "fleet_full";
+
 struct SessionEvent {
   SessionState state = SessionState::connecting;
   GatewayId gateway_id = 0;  // When active.
   Epoch epoch = 0;
-  std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or "fleet_full".
+  std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or kFleetFullCause.
 };
 
 /// Counters are cumulative since the session object was created.

@@ -1,0 +1,109 @@
+#include "session/endpoint/client_link.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kRecordInterval = 1s;
+// Close travels on the stream, which may overtake the last datagrams by the access link's queue.
+constexpr Duration kDrainTimeout = 300ms;
+// A frame's verdict follows the overflow that lost it within this time.
+constexpr Duration kOverflowAttributionTime = 600ms;
+
+}  // namespace
+
+void ClientLink::open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Timestamp now) {
+  PathReceiver::Observer& observer = *this;
+  receiver_ = std::make_unique<PathReceiver>(session_id, secrets, pool, observer, now);
+  record_.identity.session_id = session_id;
+  record_time_ = now;
+}
+
+ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arrival, Timestamp now) {
+  delivery_.encoded_messages.clear();
+  delivery_.frame_bodies.clear();
+  if (!receiver_) return delivery_;
+  const std::int64_t overflow_count = receiver_->get_counters().overflowed.datagram_count;
+  receiver_->handle_datagram(arrival, now);
+  if (receiver_->get_counters().overflowed.datagram_count > overflow_count) overflow_time_ = now;
+  return delivery_;
+}
+
+void ClientLink::handle_close(const Close& close, Timestamp now) {
+  final_sent_ = close.sent;
+  set_closing(now + kDrainTimeout);
+  finish_if_drained();
+}
+
+void ClientLink::finish_if_drained() {
+  if (is_drained()) set_finished();
+}
+
+bool ClientLink::is_drained() const {
+  return final_sent_ && receiver_ && receiver_->get_counters().covered.datagram_count >= final_sent_->datagram_count;
+}
+
+std::optional<LossReason> ClientLink::explain_partial_frame(FrameIndex index) const {
+  const bool has_failed = get_phase() == LinkPhase::finished && !final_sent_;
+  return has_failed ? std::nullopt : receiver_->explain_partial_frame(index);
+}
+
+LossReason ClientLink::explain_missing_frame(Timestamp now) const {
+  if (get_phase() == LinkPhase::finished && !is_drained()) {
+    return final_sent_ ? LossReason::session_closed : LossReason::gateway_failed;
+  }
+  return overflow_time_ > now - kOverflowAttributionTime ? LossReason::client_socket_overflow
+                                                         : LossReason::network_loss;
+}
+
+void ClientLink::release_frames_before(FrameIndex index) { receiver_->release_frames_before(index); }
+
+Timestamp ClientLink::get_feedback_time() const {
+  return is_established() || get_phase() == LinkPhase::closing ? receiver_->get_feedback_time() : kNever;
+}
+
+void ClientLink::queue_peer_message(PeerChannel channel, const ClientToDesktop& message) {
+  queue_message(PeerMessage{channel, peer_encoder_.encode_message(message)});
+}
+
+void ClientLink::send_status(ClientStatus status, Timestamp now) {
+  EchoMonitor& echoes = get_echoes();
+  echoes.record_heartbeat(now);
+  status.client_time = now;
+  status.next_cursor_index = next_cursor_index_;
+  status.is_echo_overdue = echoes.is_overdue();
+  queue_message(status);
+  receiver_->send_feedback(outgoing_messages_, now);
+  outgoing_messages_.clear();
+}
+
+bool ClientLink::accept_cursor(const CursorUpdate& update) {
+  if (update.index < next_cursor_index_) return false;
+  next_cursor_index_ = update.index + 1;
+  return true;
+}
+
+bool ClientLink::is_record_due(Timestamp now) const { return record_time_ <= now - kRecordInterval; }
+
+ClientRecord& ClientLink::update_record(Timestamp now) {
+  record_time_ = now;
+  record_.identity.connection_id = get_connection_id();
+  record_.identity.gateway_id = get_gateway_id();
+  ++record_.version;
+  record_.is_closed = get_phase() == LinkPhase::finished;
+  record_.counters = receiver_->get_counters();
+  return record_;
+}
+
+void ClientLink::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
+  delivery_.frame_bodies.push_back(std::move(body));
+}
+
+void ClientLink::handle_messages(ByteView encoded_messages, Timestamp /*arrival_time*/, Timestamp /*now*/) {
+  delivery_.encoded_messages.insert(delivery_.encoded_messages.end(), encoded_messages.begin(), encoded_messages.end());
+}
+
+void ClientLink::send_datagram(ByteView datagram, bool is_tunnelled) {
+  get_parameters().io.send_datagram(get_parameters().id, datagram, is_tunnelled);
+}
+
+}  // namespace vuora

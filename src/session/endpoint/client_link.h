@@ -1,0 +1,74 @@
+#pragma once
+
+#include "session/endpoint/gateway_link.h"
+#include "session/endpoint/peer_messages.h"
+#include "transport/path_receiver.h"
+
+namespace vuora {
+
+/// A client's connection to one gateway: its stream, its datagram path and its ledger record.
+class ClientLink final : public GatewayLink, private PathReceiver::Observer {
+ public:
+  using Incoming = GatewayToClient;
+  static constexpr Role kRole = Role::client;
+
+  /// What one datagram held or completed.
+  struct Delivery {
+    ByteVector encoded_messages;
+    std::vector<PooledBuffer> frame_bodies;
+  };
+
+  using GatewayLink::GatewayLink;
+
+  void open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Timestamp now);
+  /// The result is valid until the next call. Callbacks run after PathReceiver has returned, so they may send.
+  [[nodiscard]] Delivery& receive_datagram(const DatagramArrival& arrival, Timestamp now);
+  /// The link stays open until it has covered `close.sent`, or briefly if the last datagrams were lost.
+  void handle_close(const Close& close, Timestamp now);
+  void finish_if_drained();
+
+  [[nodiscard]] ConnectionId get_connection_id() const { return get_welcomed_connection_id(); }
+  [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }
+  void set_epoch(Epoch epoch) { record_.identity.epoch = epoch; }
+  void set_desktop_attached(bool is_attached) { is_desktop_attached_ = is_attached; }
+  [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
+  [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
+
+  [[nodiscard]] std::optional<LossReason> explain_partial_frame(FrameIndex index) const;
+  [[nodiscard]] LossReason explain_missing_frame(Timestamp now) const;
+  void release_frames_before(FrameIndex index);
+
+  [[nodiscard]] Timestamp get_feedback_time() const;
+  /// Adds `message` to the datagram that the next send_status writes.
+  void queue_message(const ClientDatagramMessage& message) { encode_value(message, outgoing_messages_); }
+  void queue_peer_message(PeerChannel channel, const ClientToDesktop& message);
+  /// Sets the heartbeat and cursor fields of `status`, and sends it with the feedback and the queued messages.
+  void send_status(ClientStatus status, Timestamp now);
+  /// Returns whether `update` is the newest on this connection.
+  [[nodiscard]] bool accept_cursor(const CursorUpdate& update);
+
+  [[nodiscard]] bool is_record_due(Timestamp now) const;
+  /// Starts a new version of the record, with the current datagram counters.
+  ClientRecord& update_record(Timestamp now);
+  /// Writes the record to the stream.
+  void send_stream_record() { send_record(ClientToGateway{record_}); }
+
+ private:
+  void handle_frame_body(PooledBuffer body, Timestamp now) override;
+  void handle_messages(ByteView encoded_messages, Timestamp arrival_time, Timestamp now) override;
+  void send_datagram(ByteView datagram, bool is_tunnelled) override;
+  [[nodiscard]] bool is_drained() const;
+
+  std::unique_ptr<PathReceiver> receiver_;
+  Delivery delivery_;
+  ByteVector outgoing_messages_;
+  Encoder peer_encoder_;
+  ClientRecord record_;
+  std::optional<Timestamp> record_time_;
+  bool is_desktop_attached_ = false;
+  std::uint64_t next_cursor_index_ = 0;
+  std::optional<Traffic> final_sent_;
+  std::optional<Timestamp> overflow_time_;
+};
+
+}  // namespace vuora

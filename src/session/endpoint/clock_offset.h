@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+
+namespace vuora {
+
+/// Bounds a gateway's clock minus the local clock from timestamp echoes.
+/// Queueing and stalls only loosen a sample, so the tightest bounds are kept, and relaxed at the maximum drift rate.
+class ClockOffset {
+ public:
+  struct Sample {
+    Timestamp local_send_time;
+    Timestamp gateway_receive_time;
+    Timestamp gateway_send_time;
+    Timestamp local_receive_time;
+  };
+
+  void add_sample(const Sample& sample);
+
+  /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
+  [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + lower_bound_; }
+  /// Returns the gateway's clock at `local_time` if the minimum delay is the same in both directions.
+  /// It rests on the direction towards the gateway, which carries no video and so has no standing queue.
+  [[nodiscard]] Timestamp estimate_gateway_time(Timestamp local_time) const {
+    return local_time + upper_bound_ - min_round_trip_ / 2;
+  }
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
+
+ private:
+  std::optional<Timestamp> last_sample_time_;
+  Duration lower_bound_{};
+  Duration upper_bound_{};
+  Duration min_round_trip_{};
+};
+
+}  // namespace vuora

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "session/endpoint/client_link.h"
+#include "session/endpoint/link_set.h"
+
+namespace vuora {
+
+/// The client's choice of gateways: the desktop's candidates, and a widening search while it has no working primary.
+class DesktopSearch {
+ public:
+  explicit DesktopSearch(LinkSet<ClientLink>& links) : links_(links) {}
+
+  /// Returns false, and changes nothing, if a newer state has already arrived through another gateway.
+  bool handle_desktop_state(const DesktopState& state, Timestamp now);
+  /// Dials and marks the links that the client needs.
+  void choose_gateways(bool has_working_primary, Timestamp now);
+
+ private:
+  [[nodiscard]] std::size_t compute_search_width(Duration search_duration) const;
+
+  LinkSet<ClientLink>& links_;
+  DesktopState desktop_;
+  bool has_been_active_ = false;
+  std::optional<Timestamp> search_start_time_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,299 @@
+#include "session/endpoint/desktop_session.h"
+
+#include "session/endpoint/frame_sender.h"
+#include "session/endpoint/input_receiver.h"
+#include "session/endpoint/placement.h"
+#include "session/endpoint/session_base.h"
+
+namespace vuora {
+namespace {
+
+// How long a session looks for an available gateway after an `overload` request.
+constexpr Duration kOverloadSearchTimeout = 2s;
+
+/// Returns the loss reason of the frames that were in transit when the session moved for `cause`.
+LossReason get_interruption_reason(MoveCause cause) {
+  switch (cause) {
+    case MoveCause::session_start:
+      return LossReason::no_gateway;
+    case MoveCause::drain:
+    case MoveCause::overload:
+      return LossReason::session_moved;
+    case MoveCause::client_changed:
+      return LossReason::client_restarted;
+    case MoveCause::desktop_restarted:
+      return LossReason::desktop_restarted;
+    default:
+      return LossReason::gateway_failed;
+  }
+}
+
+class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink> {
+ public:
+  DesktopStateMachine(const EndpointConfig& config, EncoderCapabilities encoder, EndpointIo& io,
+                      DesktopObserver& observer, Timestamp now)
+      : SessionBase(config, io, observer, now),
+        observer_(observer),
+        encoder_(encoder),
+        frames_(config.next_frame_index.value_or(0), observer),
+        input_(static_cast<InputStreamId>(get_instance_id()), observer),
+        placement_(links_),
+        move_cause_(frames_.get_next_index() > 0 ? MoveCause::desktop_restarted : MoveCause::session_start) {}
+
+  FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
+    return frames_.submit_frame(frame, now);
+  }
+  [[nodiscard]] FrameIndex get_next_frame_index() const override { return frames_.get_next_index(); }
+
+  void send_cursor(ByteView payload, Timestamp /*now*/) override {
+    check_message_size(payload);
+    cursor_.assign(payload.begin(), payload.end());
+    ++cursor_count_;
+    send_newest_cursor();
+  }
+
+  [[nodiscard]] SessionStatistics get_statistics() const override {
+    SessionStatistics statistics = add_link_statistics(frames_.get_statistics());
+    statistics.rate_target = rate_target_;
+    return statistics;
+  }
+
+  /// A desktop has no datagram socket.
+  void handle_datagram(LinkId /*link_id*/, const DatagramArrival& /*arrival*/, Timestamp /*now*/) override {}
+
+ private:
+  struct ClientInstance {
+    std::uint64_t id = 0;
+    Timestamp start_time;
+  };
+
+  struct PendingMove {
+    MoveCause cause = MoveCause::drain;
+    Timestamp expiry_time;
+  };
+
+  void handle_role_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now) override {
+    std::visit(Overloaded{[&](const SessionUpdate& update) { handle_update(link, update, now); },
+                          [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(link, checkpoint.record); },
+                          [&](const PeerMessage& peer_message) { handle_peer_message(link, peer_message, now); },
+                          [&](const LossNotice& notice) { frames_.record_loss(notice, now); },
+                          [&](const KeyframeGrant& grant) { handle_keyframe_grant(link, grant, now); },
+                          [&](const MoveRequest& request) { handle_move_request(link, request, now); },
+                          [](const auto& /*common_message*/) {}},
+               message);
+  }
+
+  void handle_update(DesktopLink& link, const SessionUpdate& update, Timestamp now) {
+    if (update.echoed_desktop_time) {
+      handle_echo(link, {*update.echoed_desktop_time, update.gateway_time, update.gateway_time, now}, now);
+    }
+    if (const auto last_checkpoint = link.handle_update(update)) handovers_.add_record(*last_checkpoint);
+    if (!update.client || !link.is_established() || !link.get_echoes().has_echoed()) return;
+
+    // The update may have waited in a socket buffer, so its durations count from when the gateway wrote it.
+    const Timestamp update_time = now - (link.get_clock().get_earliest_gateway_time(now) - update.gateway_time);
+    identify_client(link, {update.client->instance_id, update_time - update.client->instance_age}, now);
+    if (epoch_ == 0 && update.client->highest_epoch > 0) move_cause_ = MoveCause::desktop_restarted;
+    highest_client_epoch_ = std::max(highest_client_epoch_, update.client->highest_epoch);
+    if (&link == primary_ && update.answered_epoch == epoch_) {
+      handle_primary_update(*update.client, update.rate_target, update_time, now);
+    }
+  }
+
+  void handle_primary_update(const AttachedClient& client, PayloadRate rate_target, Timestamp update_time,
+                             Timestamp now) {
+    if (client.checkpoint.identity.connection_id != active_connection_id_) return;
+    if (client.checkpoint.identity.epoch != epoch_) {
+      end_epoch(move_cause_, now);  // The gateway refused the activation.
+      return;
+    }
+    report_state(SessionState::active, get_enum_name(move_cause_), now);
+    if (client.path.capacity > WireRate{}) path_ = client.path;
+    if (client.next_frame_index) frames_.acknowledge_outcomes(*client.next_frame_index);
+    if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
+    if (rate_target > PayloadRate{} && std::exchange(rate_target_, rate_target) != rate_target) {
+      observer_.handle_rate_target(rate_target, now);
+    }
+  }
+
+  /// Keeps the youngest client instance, and detaches every other one.
+  void identify_client(DesktopLink& link, const ClientInstance& instance, Timestamp now) {
+    if (!client_) client_ = instance;
+    if (instance.id == client_->id) {
+      client_->start_time = std::min(client_->start_time, instance.start_time);
+    } else if (instance.start_time < client_->start_time) {
+      link.detach_client(instance.id);
+    } else {
+      for (DesktopLink& other : links_) other.detach_client(client_->id);
+      client_ = instance;
+      path_ = {};
+      frames_.reset_client_position();
+      input_.reset_stream(now);
+      if (epoch_ > 0) end_epoch(MoveCause::client_changed, now);
+    }
+  }
+
+  void handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record) {
+    handovers_.add_record(record);
+    if (link.has_connection(record.identity.connection_id)) link.get_attachment().reset();
+  }
+
+  void handle_peer_message(const DesktopLink& link, const PeerMessage& peer_message, Timestamp now) {
+    const auto message = Decoder(peer_message.payload).decode_value<ClientToDesktop>();
+    if (!message || !link.is_established()) return;
+    std::visit(Overloaded{[&](const AudioMessage& audio) { handle_audio(link, audio, now); },
+                          [&](const InputBatch& batch) { input_.handle_batch(batch, now); },
+                          [&](const FailureReport& report) {
+                            for (DesktopLink& other : links_) other.handle_failure_report(report, now);
+                          }},
+               *message);
+  }
+
+  void handle_keyframe_grant(const DesktopLink& link, const KeyframeGrant& grant, Timestamp now) {
+    if (&link != primary_ || is_closing()) return;
+    frames_.handle_keyframe_grant();
+    observer_.handle_keyframe_grant(grant, now);
+  }
+
+  void handle_move_request(const DesktopLink& link, const MoveRequest& request, Timestamp now) {
+    if (&link != primary_) return;
+    pending_move_ = {request.cause, request.cause == MoveCause::overload ? now + kOverloadSearchTimeout : kNever};
+  }
+
+  void send_heartbeat(DesktopLink& link, Timestamp now) override { link.send_heartbeat(now); }
+
+  void send_audio_message(const AudioMessage& message, Timestamp /*now*/) override {
+    primary_->send_peer_message(PeerChannel::audio, message);
+  }
+
+  void retire_link(DesktopLink& link, Timestamp now) override {
+    if (const auto& attachment = link.get_attachment()) handovers_.add_record(attachment->client.checkpoint);
+    if (&link != primary_) return;
+    is_end_delivered_ = is_closing() && link.has_received_close();
+    end_epoch(MoveCause::connection_closed, now);
+  }
+
+  void update_links(Timestamp now) override {
+    if (primary_ != nullptr && (primary_->is_closing() || !primary_->has_connection(active_connection_id_))) {
+      end_epoch(MoveCause::connection_closed, now);
+    }
+    const std::optional<MoveCause> cause = find_move_cause(now);
+    const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
+    if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
+    if (cause && decision.destination != nullptr) move_session(*decision.destination, *cause, now);
+    if (decision.is_fleet_full) report_state(SessionState::refused, kFleetFullCause, now);
+    announce_state(primary_ == nullptr && (decision.is_fleet_full || state_.is_fleet_full));
+  }
+
+  /// Returns why the session needs another primary, if it does.
+  [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const {
+    if (primary_ == nullptr) return move_cause_;
+    if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
+    if (primary_->get_echoes().is_silent()) return MoveCause::gateway_silent;
+    if (pending_move_ && now < pending_move_->expiry_time) return pending_move_->cause;
+    return std::nullopt;
+  }
+
+  void move_session(DesktopLink& destination, MoveCause cause, Timestamp now) {
+    const auto& attachment = destination.get_attachment();
+    if (!attachment) return;
+    if (primary_ != nullptr) {
+      // Silence starts the search at once, but counts only after another gateway has kept echoing.
+      if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
+      links_.record_failure(*primary_);
+      primary_->start_close(CloseReason::session_moved, now);
+      end_epoch(cause, now);
+    }
+    primary_ = &destination;
+    epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
+    active_connection_id_ = attachment->get_connection_id();
+    links_.get_ranking().set_preferred_gateway(std::nullopt);
+    const Activate activation{
+        .epoch = epoch_, .cause = cause, .connection_id = active_connection_id_, .encoder = encoder_, .path = path_};
+    frames_.start_epoch(destination, activation, attachment->client.next_frame_index, get_interruption_reason(cause));
+    send_newest_cursor();
+  }
+
+  void end_epoch(MoveCause cause, Timestamp now) {
+    // A gateway that only lost its client is the first choice when the client returns.
+    if (primary_ != nullptr && primary_->is_established()) {
+      links_.get_ranking().set_preferred_gateway(primary_->get_gateway_id());
+    }
+    primary_ = nullptr;
+    move_cause_ = cause;
+    pending_move_.reset();
+    frames_.end_epoch();
+    report_state(SessionState::connecting, get_enum_name(cause), now);
+  }
+
+  void send_newest_cursor() {
+    if (primary_ != nullptr && cursor_count_ > 0) primary_->send_message(CursorUpdate{cursor_count_ - 1, cursor_});
+  }
+
+  void announce_state(bool is_fleet_full) {
+    DesktopState state{get_instance_id(), std::max(epoch_, highest_client_epoch_), state_.version,
+                       input_.get_stream_id(), is_fleet_full};
+    for (const DesktopLink& link : links_) {
+      if (&link == primary_ || link.is_candidate()) state.candidates.push_back(link.get_gateway_id());
+    }
+    if (state != state_) {
+      state_ = std::move(state);
+      ++state_.version;
+    }
+    for (DesktopLink& link : links_) link.announce_state(state_);
+  }
+
+  /// The end is announced through every gateway, because the primary may have just failed.
+  bool settle_session(CloseReason reason, Timestamp now) override {
+    frames_.flush_frames(now);
+    frames_.end_epoch();
+    const bool is_session_end = reason == CloseReason::session_closed;
+    if (is_session_end) {
+      for (DesktopLink& link : links_) link.announce_end(frames_.get_losses(), frames_.get_next_index());
+    }
+    if (primary_ != nullptr) {
+      primary_->start_close(reason, now);
+      return false;
+    }
+    is_end_delivered_ = is_end_delivered_ || links_.find_link(&DesktopLink::reaches_peer) != nullptr;
+    if (!is_session_end || is_end_delivered_ || !frames_.has_unacknowledged_frames()) return true;
+    announce_state(placement_.choose_gateways(nullptr, MoveCause::connection_closed, now).is_fleet_full);
+    return false;
+  }
+
+  [[nodiscard]] Timestamp get_role_timeout() const override {
+    return std::min(frames_.get_next_timeout(), input_.get_next_timeout());
+  }
+
+  void handle_role_timeout(Timestamp now) override {
+    frames_.handle_timeout(now);
+    const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
+    if (acknowledgment && primary_ != nullptr) primary_->send_peer_message(PeerChannel::control, *acknowledgment);
+  }
+
+  DesktopObserver& observer_;
+  EncoderCapabilities encoder_;
+  FrameSender frames_;
+  InputReceiver input_;
+  Placement placement_;
+  MoveCause move_cause_;  // Of the current epoch, or of the next one while there is no primary.
+  std::optional<PendingMove> pending_move_;
+  ConnectionId active_connection_id_ = 0;
+  std::optional<ClientInstance> client_;
+  Epoch highest_client_epoch_ = 0;
+  PathEstimate path_;
+  PayloadRate rate_target_;
+  DesktopState state_;
+  ByteVector cursor_;
+  std::uint64_t cursor_count_ = 0;
+  bool is_end_delivered_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<DesktopSession> create_desktop_session(const EndpointConfig& config, EncoderCapabilities encoder,
+                                                       EndpointIo& io, DesktopObserver& observer, Timestamp now) {
+  return std::make_unique<DesktopStateMachine>(config, encoder, io, observer, now);
+}
+
+}  // namespace vuora

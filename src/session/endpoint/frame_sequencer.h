@@ -1,0 +1,90 @@
+#pragma once
+
+#include <bitset>
+#include <boost/container/flat_map.hpp>
+
+#include "protocol/frame.h"
+#include "session/endpoint/client_session.h"
+#include "session/endpoint/loss_map.h"
+
+namespace vuora {
+
+/// A complete frame at the client.
+struct ReceivedFrame {
+  FrameDescriptor descriptor;  // `capture_time` is on the client's clock.
+  PooledBuffer storage;
+  ByteView payload;  // Points into `storage`.
+};
+
+/// Turns complete frames and loss notices, in any order, into exactly one outcome for each index, in index order.
+class FrameSequencer {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void handle_outcome(FrameOutcome outcome, Timestamp now) = 0;
+    /// See PathReceiver::explain_partial_frame.
+    [[nodiscard]] virtual std::optional<LossReason> explain_partial_frame(FrameIndex index) const = 0;
+    /// Returns why no datagram of a recent frame has arrived.
+    [[nodiscard]] virtual LossReason explain_missing_frame(Timestamp now) const = 0;
+  };
+
+  /// Without `next_index`, outcomes begin at the first frame of the first epoch.
+  FrameSequencer(std::optional<FrameIndex> next_index, Observer& observer)
+      : observer_(observer), next_index_(next_index.value_or(0)), has_position_(next_index.has_value()) {}
+
+  /// Frames from `first_index` on follow. The new gateway sends a notice for each earlier index.
+  void start_epoch(FrameIndex first_index);
+  /// Forgets the waiting frames and notices, which the next epoch's notices replace.
+  void end_epoch();
+
+  void add_frame(ReceivedFrame frame, Timestamp now);
+  void add_notice(const LossNotice& notice, Timestamp now);
+  /// Every datagram that the gateway sent before `gateway_time` has arrived or is lost.
+  void handle_gateway_time(Timestamp gateway_time, Timestamp now);
+  /// Gives every index before `end_index` its outcome without further waiting.
+  void settle_frames(FrameIndex end_index, Timestamp now);
+
+  [[nodiscard]] Timestamp get_next_timeout() const { return verdict_time_; }
+  void handle_timeout(Timestamp now);
+
+  /// Only the frame fields are set.
+  [[nodiscard]] ClientStatus get_status() const;
+
+ private:
+  /// Every frame before `end_index` was captured before `gateway_time`.
+  struct CaptureBound {
+    FrameIndex end_index = 0;
+    Timestamp gateway_time;
+  };
+
+  struct WaitingFrame {
+    ReceivedFrame frame;
+    Timestamp arrival_time;
+  };
+
+  void emit_outcomes(Timestamp now);
+  [[nodiscard]] bool emit_next_outcome(Timestamp now);
+  void emit_frame(const ReceivedFrame& frame, Timestamp now);
+  void emit_outcome(const FrameOutcome& outcome, Timestamp now);
+  /// Returns when the next index is lost if neither its frame nor a notice arrives.
+  [[nodiscard]] Timestamp compute_verdict_time() const;
+  [[nodiscard]] LossReason explain_next_frame(Timestamp now) const;
+  [[nodiscard]] bool is_decodable(const FrameDescriptor& descriptor) const;
+
+  Observer& observer_;
+  FrameIndex next_index_;
+  bool has_position_;
+  FrameIndex epoch_first_index_ = 0;
+  FrameIndex known_end_index_ = 0;    // One past the newest index known to exist.
+  FrameIndex expired_end_index_ = 0;  // Nothing more arrives for the indexes before this.
+  std::optional<CaptureBound> capture_bound_;
+  boost::container::flat_map<FrameIndex, WaitingFrame> frames_;
+  LossMap notices_;
+  Timestamp verdict_time_ = kNever;
+  std::bitset<2 * kMaxReferenceDistance> decoded_;  // Indexed modulo its size.
+  std::optional<FrameIndex> last_decoded_index_;
+  std::optional<FrameIndex> last_undecodable_index_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/codec.h"
+#include "session/endpoint/clock_offset.h"
+#include "session/endpoint/echo_monitor.h"
+#include "session/endpoint/endpoint.h"
+#include "session/endpoint/gateway_ranking.h"
+
+namespace vuora {
+
+/// The alternatives that DesktopToGateway and ClientToGateway begin with, and so encode alike.
+using EndpointToGateway = boost::mp11::mp_take_c<DesktopToGateway, 5>;
+static_assert(std::same_as<EndpointToGateway, boost::mp11::mp_take_c<ClientToGateway, 5>>);
+
+/// A link is `established` from the gateway's Welcome. A `finished` link is about to be removed.
+enum class LinkPhase : std::uint8_t { dialling, established, closing, finished };
+
+struct LinkParameters {
+  EndpointIo& io;
+  LinkId id = 0;
+  DialTarget target;
+  bool is_retry = false;  // The previous link to this gateway failed.
+  Timestamp dial_time;
+};
+
+/// What both roles keep of one connection to one gateway.
+class GatewayLink {
+ public:
+  explicit GatewayLink(LinkParameters parameters);
+  GatewayLink(const GatewayLink&) = delete;
+  GatewayLink& operator=(const GatewayLink&) = delete;
+
+  [[nodiscard]] const LinkParameters& get_parameters() const { return parameters_; }
+  [[nodiscard]] GatewayId get_gateway_id() const { return parameters_.target.gateway_id.value_or(0); }
+  [[nodiscard]] LinkPhase get_phase() const { return phase_; }
+  [[nodiscard]] bool is_established() const { return phase_ == LinkPhase::established; }
+  [[nodiscard]] bool is_closing() const { return phase_ >= LinkPhase::closing; }
+  /// Returns whether the link is established and the gateway echoes its heartbeats.
+  [[nodiscard]] bool is_responsive() const;
+  /// Returns whether the link's set-up or close has timed out, or the gateway has surely dropped it as idle.
+  [[nodiscard]] bool has_expired(Timestamp now) const;
+  [[nodiscard]] EchoMonitor& get_echoes() { return echoes_; }
+  [[nodiscard]] const EchoMonitor& get_echoes() const { return echoes_; }
+  [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
+
+  /// The session releases a link that it has not marked for a while.
+  void mark_needed(Timestamp now) { needed_time_ = now; }
+  [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
+
+  void handle_welcome(const Welcome& welcome, Timestamp now);
+  /// Returns whether the echo is newer than every earlier one.
+  bool handle_echo(const ClockOffset::Sample& sample, Timestamp now);
+  /// Sends Close and waits for the gateway's answer. A link that is still dialling finishes at once.
+  void start_close(CloseReason reason, Timestamp now);
+  /// The link finishes at `deadline` at the latest.
+  void set_closing(Timestamp deadline);
+  void set_finished() { phase_ = LinkPhase::finished; }
+  /// The driver has reported the stream's failure, so the link must make no further I/O call.
+  void handle_stream_failure();
+  void close_stream();
+
+  void send_common_message(const EndpointToGateway& message) { send_record(message); }
+
+ protected:
+  ~GatewayLink() = default;
+
+  template <typename Message>
+  void send_record(const Message& message, ByteView payload = {}) {
+    if (has_stream_) parameters_.io.send_stream_message(parameters_.id, encoder_.encode_message(message), payload);
+  }
+
+  [[nodiscard]] ConnectionId get_welcomed_connection_id() const { return connection_id_; }
+
+ private:
+  LinkParameters parameters_;
+  LinkPhase phase_ = LinkPhase::dialling;
+  bool has_stream_ = true;
+  ConnectionId connection_id_ = 0;
+  Timestamp deadline_;
+  Timestamp needed_time_;
+  EchoMonitor echoes_;
+  ClockOffset clock_;
+  Encoder encoder_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/iterator/indirect_iterator.hpp>
+#include <functional>
+
+#include "session/endpoint/gateway_link.h"
+
+namespace vuora {
+
+/// One endpoint's links, at most one for each gateway. It dials them in the order of the ranking.
+template <std::derived_from<GatewayLink> Link>
+class LinkSet {
+ public:
+  /// Bounds a search through a large fleet that is full or unreachable.
+  static constexpr std::size_t kMaxLinkCount = 16;
+
+  /// `io` and `token` must outlive the set.
+  LinkSet(const EndpointConfig& config, EndpointIo& io, const Token& token)
+      : io_(io), token_(token), ranking_(config, Link::kRole) {}
+
+  [[nodiscard]] auto begin() const { return boost::make_indirect_iterator(links_.begin()); }
+  [[nodiscard]] auto end() const { return boost::make_indirect_iterator(links_.end()); }
+  [[nodiscard]] bool is_empty() const { return links_.empty(); }
+  [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
+
+  /// Returns the oldest link that satisfies `predicate`, or null.
+  [[nodiscard]] Link* find_link(std::predicate<const Link&> auto predicate) const {
+    for (Link& link : *this) {
+      if (std::invoke(predicate, link)) return &link;
+    }
+    return nullptr;
+  }
+
+  /// Marks the link to `gateway_id` as needed, and dials it if there is none and its back-off has passed.
+  void require_gateway(GatewayId gateway_id, Timestamp now) {
+    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
+      if (entry.target.gateway_id != gateway_id) continue;
+      if (Link* link = find_or_dial_link(entry, now)) link->mark_needed(now);
+      return;
+    }
+  }
+
+  /// Dials down the ranking until `required_count` links other than `primary` satisfy `is_viable`, which is called in
+  /// rank order, and marks them as needed.
+  void require_ranked_links(std::size_t required_count, const Link* primary, std::predicate<Link&> auto is_viable,
+                            Timestamp now) {
+    std::size_t unviable_count = 0;
+    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
+      if (required_count == 0) return;
+      Link* link = find_or_dial_link(entry, now);
+      if (link == nullptr || link == primary || link->is_closing()) continue;
+      if (is_viable(*link)) {
+        --required_count;
+      } else if (link->is_established() && ++unviable_count > kMaxUnviableLinkCount) {
+        continue;
+      }
+      link->mark_needed(now);
+    }
+  }
+
+  /// Cancels every back-off and every stalled retry, because a gateway may have returned since it was last dialled.
+  void restart_search(Timestamp now) {
+    ranking_.cancel_backoff();
+    for (Link& link : *this) {
+      const LinkParameters& parameters = link.get_parameters();
+      const bool is_stalled = parameters.is_retry && now - parameters.dial_time >= kStalledDialAge;
+      if (link.get_phase() == LinkPhase::dialling && is_stalled) link.set_finished();
+    }
+  }
+
+  void record_failure(const Link& link) {
+    ranking_.record_failure(link.get_parameters().target, link.get_parameters().dial_time);
+  }
+
+  /// Closes the links other than `primary` that have failed or are no longer needed.
+  void release_standbys(const Link* primary, Timestamp now) {
+    for (Link& link : *this) {
+      if (&link == primary) {
+        link.mark_needed(now);
+      } else if (link.is_established() && link.get_echoes().has_failed()) {
+        record_failure(link);
+        link.start_close(CloseReason::standby_released, now);
+      } else if (!link.is_closing() && now - link.get_needed_time() >= kReleaseDelay) {
+        ranking_.clear_failures(link.get_parameters().target, now + kReleasedBackoff);
+        link.start_close(CloseReason::standby_released, now);
+      }
+    }
+  }
+
+  void erase_finished_links() {
+    std::erase_if(links_, [](const auto& link) { return link->get_phase() == LinkPhase::finished; });
+  }
+
+ private:
+  // The top-ranked gateways stay connected even when they cannot take the session: a restarted peer dials them first.
+  static constexpr std::size_t kMaxUnviableLinkCount = 2;
+  // Keeps a link through a brief disagreement between the two ends.
+  static constexpr Duration kReleaseDelay = 1s;
+  // Limits the handshakes that a session costs a full fleet.
+  static constexpr Duration kReleasedBackoff = 10s;
+  static constexpr Duration kStalledDialAge = 500ms;
+
+  Link* find_or_dial_link(const GatewayRanking::Entry& entry, Timestamp now) {
+    const auto has_target = [&](const Link& link) {
+      return link.get_parameters().target.is_same_gateway(entry.target);
+    };
+    if (Link* link = find_link(has_target)) return link;
+    if (now < entry.retry_time || links_.size() >= kMaxLinkCount) return nullptr;
+    if (!entry.target.gateway_id && find_link(&Link::is_established) != nullptr) return nullptr;
+    io_.open_link(++last_link_id_, entry.target.address, token_);
+    links_.push_back(
+        std::make_unique<Link>(LinkParameters{io_, last_link_id_, entry.target, entry.failure_count > 0, now}));
+    return links_.back().get();
+  }
+
+  EndpointIo& io_;
+  const Token& token_;
+  GatewayRanking ranking_;
+  std::vector<std::unique_ptr<Link>> links_;
+  LinkId last_link_id_ = 0;
+};
+
+}  // namespace vuora

@@ -1,0 +1,95 @@
+#include "session/endpoint/placement.h"
+
+namespace vuora {
+namespace {
+
+// How long a link may take to become ready before the next gateway is dialled. It covers a shift start.
+constexpr Duration kReadyTimeout = 2s;
+// The same during an interruption, which leaves time for two rounds of dialling.
+constexpr Duration kUrgentReadyTimeout = 500ms;
+// How long a restarted end waits for a better-ranked gateway than the first that is ready.
+constexpr Duration kRestartWaitTimeout = 300ms;
+constexpr std::size_t kInitialSearchWidth = 2;
+constexpr std::size_t kUrgentSearchWidth = 4;
+
+Duration get_wait_timeout(MoveCause cause) {
+  if (cause == MoveCause::session_start) return kReadyTimeout;
+  const bool is_restart = cause == MoveCause::client_changed || cause == MoveCause::desktop_restarted;
+  return is_restart ? kRestartWaitTimeout : Duration{};
+}
+
+bool is_available(const DesktopLink& link) { return link.get_availability() == Availability::available; }
+
+}  // namespace
+
+Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
+                                               Timestamp now) {
+  mark_usable_links(now);
+  DesktopLink* standby = find_standby(primary, now);
+  DesktopLink* top_link = nullptr;
+  const auto visit_link = [&](DesktopLink& link) {
+    if (!is_viable(link, move_cause, now)) return false;
+    if (top_link == nullptr) top_link = &link;
+    return true;
+  };
+  links_.require_ranked_links(update_search(move_cause, standby != nullptr, now), primary, visit_link, now);
+  if (standby != nullptr && (top_link == nullptr || !top_link->is_ready(now))) standby->mark_needed(now);
+
+  if (move_cause && standby != nullptr) {
+    return {.destination = choose_destination(*move_cause, top_link, *standby, now), .has_standby = true};
+  }
+  wait_start_time_.reset();
+  const auto has_room = [](const DesktopLink& link) { return link.is_responsive() && link.has_room(); };
+  const bool is_fleet_full = top_link == nullptr && links_.find_link(&DesktopLink::is_responsive) != nullptr &&
+                             links_.find_link(has_room) == nullptr;
+  return {.has_standby = standby != nullptr, .is_fleet_full = is_fleet_full && primary == nullptr};
+}
+
+DesktopLink* Placement::find_standby(const DesktopLink* primary, Timestamp now) const {
+  DesktopLink* standby = nullptr;
+  for (DesktopLink& link : links_) {
+    if (&link == primary || !link.is_ready(now)) continue;
+    if (is_available(link)) return &link;
+    if (standby == nullptr) standby = &link;
+  }
+  return standby;
+}
+
+std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
+  if (!move_cause || has_standby) {
+    search_start_time_.reset();
+    return move_cause && get_wait_timeout(*move_cause) > Duration{} ? kInitialSearchWidth : 1;
+  }
+  if (move_cause == MoveCause::overload) return 1;
+  if (!search_start_time_) {
+    search_start_time_ = now;
+    links_.restart_search(now);
+  }
+  const bool is_peer_starting = get_wait_timeout(*move_cause) > Duration{} && now - *search_start_time_ < kReadyTimeout;
+  return is_peer_starting ? kInitialSearchWidth : kUrgentSearchWidth;
+}
+
+void Placement::mark_usable_links(Timestamp now) {
+  const bool is_client_absent = links_.find_link(&DesktopLink::reaches_peer) == nullptr;
+  for (DesktopLink& link : links_) {
+    if (link.is_ready(now) || (is_client_absent && link.is_responsive() && link.has_room())) link.mark_usable(now);
+  }
+}
+
+bool Placement::is_viable(const DesktopLink& link, std::optional<MoveCause> move_cause, Timestamp now) const {
+  if (!link.has_room() || link.get_echoes().is_silent() || link.is_reported_failed(now)) return false;
+  const bool needs_bandwidth = move_cause == MoveCause::session_start || move_cause == MoveCause::overload;
+  const bool is_preferred = link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
+  if (needs_bandwidth && !is_available(link) && !is_preferred) return false;
+  return link.get_usable_time() > now - (move_cause && !needs_bandwidth ? kUrgentReadyTimeout : kReadyTimeout);
+}
+
+DesktopLink* Placement::choose_destination(MoveCause cause, DesktopLink* top_link, DesktopLink& standby,
+                                           Timestamp now) {
+  if (cause == MoveCause::overload) return is_available(standby) ? &standby : nullptr;
+  if (!wait_start_time_) wait_start_time_ = now;
+  if (top_link == nullptr || now - *wait_start_time_ >= get_wait_timeout(cause)) return &standby;
+  return top_link->is_ready(now) ? top_link : nullptr;
+}
+
+}  // namespace vuora
