@@ -8,17 +8,21 @@ namespace vuora {
 /// Writes one gateway shard's part of the `sends` and `uplink` tables.
 class TableTracer final : public GatewayTracer {
  public:
-  /// `start_time` is the scenario's time 0 on the gateway's clock.
+  /// `start_time` is the scenario's time 0 on the gateway's clock. By default it is the one that the runner publishes,
+  /// and nothing is recorded until then.
   TableTracer(const std::filesystem::path& run_directory, GatewayId gateway_id, std::size_t shard_index,
-              Timestamp start_time);
+              std::optional<Timestamp> start_time = std::nullopt);
 
   void record_frame(SessionId session_id, const FrameTransfer& transfer) override;
   void record_uplink(const UplinkStatus& status, Timestamp now) override;
 
  private:
+  bool load_start_time();
+
+  std::filesystem::path run_directory_;
   GatewayId gateway_id_;
   std::uint8_t shard_index_;
-  Timestamp start_time_;
+  std::optional<Timestamp> start_time_;
   TableWriter<SendRow> send_writer_;
   TableWriter<UplinkRow> uplink_writer_;
 };
