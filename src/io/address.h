@@ -2,12 +2,22 @@
 
 #include <sys/socket.h>
 
+#include <optional>
 #include <string>
 
 #include "base/socket_address.h"
 
 namespace vuora {
 
+struct HostAndPort {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+/// Splits `host:port` or `[ipv6]:port`. Throws InputError.
+[[nodiscard]] HostAndPort split_address(std::string_view text);
+/// Returns nothing unless the host is an IP address. Never blocks.
+[[nodiscard]] std::optional<SocketAddress> parse_numeric_address(const HostAndPort& address);
 /// Resolves `host:port` or `[ipv6]:port`, which may block on DNS. Throws InputError.
 [[nodiscard]] SocketAddress resolve_address(std::string_view text);
 [[nodiscard]] std::string format_address(const SocketAddress& address);

@@ -22,6 +22,13 @@ struct HandshakeCounters {
   std::uint64_t evicted_count = 0;  // Closed, oldest first, to keep the pending handshakes within their limit.
 };
 
+struct HandshakeLimits {
+  /// Allows three retransmissions on a lossy link.
+  Duration timeout = 5s;
+  /// Holds a full gateway's primary and standby connections at once.
+  std::size_t max_pending_count = 2'048;
+};
+
 /// Listens for one role's connections and runs their TLS handshakes on a thread of its own.
 class TlsAcceptor {
  public:
@@ -29,7 +36,8 @@ class TlsAcceptor {
   using ConnectionHandler = std::function<void(AcceptedConnection)>;
 
   /// Refuses tokens of another role. Both callbacks run on the acceptor's thread. Throws if `address` cannot be bound.
-  TlsAcceptor(const SocketAddress& address, Role role, KeyFinder find_key, ConnectionHandler handle_connection);
+  TlsAcceptor(const SocketAddress& address, Role role, KeyFinder find_key, ConnectionHandler handle_connection,
+              HandshakeLimits limits = {});
   ~TlsAcceptor();
 
   [[nodiscard]] SocketAddress get_address() const;

@@ -23,6 +23,11 @@ struct ConnectionSecrets {
 
 inline constexpr std::size_t kAeadTagSize = 16;
 
+enum class AeadOperation : std::uint8_t { seal, open };
+
+/// Returns HKDF-Expand with SHA-256 of `secret`, where the info is `label` followed by `context`.
+[[nodiscard]] Secret derive_secret(const Secret& secret, std::string_view label, ByteView context);
+
 /// AES-128-GCM for one direction of one channel. The nonce comes from the sequence number, so the caller must never
 /// seal two messages with the same one. Not thread-safe.
 class AeadCipher {
@@ -40,6 +45,14 @@ class AeadCipher {
   /// Returns false, with `output` overwritten, if `sealed` is not authentic.
   [[nodiscard]] bool open_message(std::uint64_t sequence, ByteView associated_data, ByteView sealed,
                                   std::uint8_t* output);
+
+  /// Starts a message that is processed in pieces. It ends with write_tag if sealed, or verify_tag if opened, and no
+  /// other message may be processed before then.
+  void start_message(AeadOperation operation, std::uint64_t sequence, ByteView associated_data);
+  /// Writes `input.size()` bytes to `output`.
+  void process_bytes(ByteView input, std::uint8_t* output);
+  void write_tag(std::uint8_t* tag);
+  [[nodiscard]] bool verify_tag(const std::uint8_t* tag);
 
  private:
   struct State;

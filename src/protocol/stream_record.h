@@ -3,6 +3,7 @@
 // The framing of a TCP connection after its TLS handshake: one type byte, the body size as 4 big-endian bytes, and
 // the body. The types differ from TLS content types, so an observer can frame the whole connection.
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 
 #include "base/buffer_pool.h"
@@ -42,6 +43,7 @@ struct StreamRecord {
 
 class RecordReader {
  public:
+  /// `max_body_size` limits StreamRecord::body, so it excludes the tag.
   RecordReader(const Secret& secret, std::size_t max_body_size, BufferPool& pool);
 
   /// Consumes bytes from the front of `input` and returns the next record. Returns nothing once `input` is empty or
@@ -52,7 +54,19 @@ class RecordReader {
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
  private:
+  /// Each of these consumes one part of the record from `input`, and returns whether the part is complete and valid.
+  bool read_header(ByteView& input);
+  bool read_content(ByteView& input);
+  bool read_tag(ByteView& input);
+
   AeadCipher cipher_;
+  std::size_t max_body_size_;
+  BufferPool* pool_;
+  std::uint64_t sequence_ = 0;
+  boost::container::static_vector<std::uint8_t, kRecordHeaderSize> header_;
+  boost::container::static_vector<std::uint8_t, kAeadTagSize> tag_;
+  StreamRecord record_;
+  MutableByteView unfilled_bytes_;  // The end of `record_.body`.
   bool has_failed_ = false;
 };
 

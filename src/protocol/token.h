@@ -38,6 +38,11 @@ struct Token {
 /// Returns whether `key` issued `token`, in constant time.
 [[nodiscard]] bool verify_token(const ClusterKey& key, const Token& token);
 
+[[nodiscard]] ByteVector encode_claims(const TokenClaims& claims);
+/// Returns nothing if `identity` is malformed or a claim is out of range. The result is not authenticated.
+[[nodiscard]] std::optional<TokenClaims> decode_claims(ByteView identity);
+
+/// The text contains the pre-shared key. parse_token ignores white space around it.
 [[nodiscard]] std::string format_token(const Token& token);
 [[nodiscard]] std::optional<Token> parse_token(std::string_view text);
 

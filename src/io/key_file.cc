@@ -1,0 +1,62 @@
+#include "io/key_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <sstream>
+#include <utility>
+
+#include "base/error.h"
+#include "io/file.h"
+#include "io/random.h"
+#include "protocol/hex.h"
+
+namespace vuora {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+std::optional<ClusterKey> parse_key(std::istream& fields) {
+  std::int64_t key_id = 0;
+  std::string secret_text;
+  if (!(fields >> key_id >> secret_text) || !(fields >> std::ws).eof()) return std::nullopt;
+  const std::optional<ByteVector> secret = parse_hex(secret_text);
+  if (!std::in_range<std::uint32_t>(key_id) || !secret || secret->size() != sizeof(Secret)) return std::nullopt;
+  ClusterKey key{.key_id = static_cast<std::uint32_t>(key_id)};
+  std::ranges::copy(*secret, key.secret.begin());
+  return key;
+}
+
+}  // namespace
+
+ClusterKey generate_cluster_key(std::uint32_t key_id) {
+  return {.key_id = key_id, .secret = generate_random<Secret>()};
+}
+
+std::vector<ClusterKey> read_key_file(const std::filesystem::path& path) {
+  std::istringstream lines(read_file(path));
+  if (lines.view().starts_with(kByteOrderMark)) lines.ignore(kByteOrderMark.size());
+  std::vector<ClusterKey> keys;
+  std::string line;
+  for (int line_number = 1; std::getline(lines, line); ++line_number) {
+    std::istringstream fields(line.substr(0, line.find('#')));
+    if ((fields >> std::ws).eof()) continue;
+    const std::string location = fmt::format("{}:{}", path.string(), line_number);
+    const std::optional<ClusterKey> key = parse_key(fields);
+    if (!key) throw InputError(location + ": expected a key id from 0 to 4294967295, then 64 hexadecimal digits");
+    if (std::ranges::count(keys, key->key_id, &ClusterKey::key_id) > 0) {
+      throw InputError(fmt::format("{}: duplicate key id {}", location, key->key_id));
+    }
+    keys.push_back(*key);
+  }
+  if (keys.empty()) throw InputError(path.string() + ": the file contains no key");
+  return keys;
+}
+
+void write_key_file(const std::filesystem::path& path, const std::vector<ClusterKey>& keys) {
+  std::string content = "# Vuora cluster keys: id and secret. Anyone who reads this file can issue tokens.\n";
+  for (const ClusterKey& key : keys) content += fmt::format("{} {}\n", key.key_id, format_hex(key.secret));
+  write_file_atomically(path, content);
+}
+
+}  // namespace vuora

@@ -1,0 +1,32 @@
+#include "io/process_settings.h"
+
+#include <sys/resource.h>
+#ifdef __linux__
+#include <sys/prctl.h>
+#endif
+
+#include "io/file_descriptor.h"
+
+namespace vuora {
+
+std::size_t raise_descriptor_limit() {
+  rlimit limit{};
+  check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "get RLIMIT_NOFILE");
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "set RLIMIT_NOFILE");
+  return limit.rlim_cur;
+}
+
+void minimize_timer_slack() {
+#ifdef __linux__
+  ::prctl(PR_SET_TIMERSLACK, 1UL);
+#endif
+}
+
+void set_thread_name([[maybe_unused]] const char* name) {
+#ifdef __linux__
+  ::prctl(PR_SET_NAME, name);
+#endif
+}
+
+}  // namespace vuora

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstddef>
+
+namespace vuora {
+
+/// Raises the soft limit of open descriptors to the hard limit, and returns it.
+std::size_t raise_descriptor_limit();
+
+/// Stops Linux from delaying the calling thread's timeouts by its default 50 µs. Does nothing elsewhere.
+void minimize_timer_slack();
+
+/// Names the calling thread for `top` and `perf`. Linux keeps 15 characters. Does nothing elsewhere.
+void set_thread_name(const char* name);
+
+}  // namespace vuora
