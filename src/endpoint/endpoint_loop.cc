@@ -1,0 +1,157 @@
+#include "endpoint/endpoint_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+
+#include "endpoint/endpoint_driver.h"
+#include "io/clock.h"
+
+namespace vuora {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+/// While both have work, timers and input alternate in slices of this length.
+constexpr Duration kTimeSlice = 250us;
+/// After a longer gap between two clock readings, the sockets may hold input that makes a due timer needless.
+constexpr Duration kPauseThreshold = 20ms;
+/// Limits how long input delays the timers after a pause. It is under the interval of a heartbeat.
+constexpr Duration kMaxCatchUpDuration = 50ms;
+constexpr std::size_t kStreamReadSize = 262'144;
+
+}  // namespace
+
+class EndpointLoop::State {
+ public:
+  void run_until_closed() {
+    const auto work_guard = asio::make_work_guard(context_);
+    on_schedule_time_ = read_clock();
+    while (has_work()) {
+      if (!fire_due_timers()) {
+        read_input(std::exchange(has_paused_, false) ? kMaxCatchUpDuration : kTimeSlice);
+      } else if (has_work()) {
+        arm_wake_timer();
+        context_.run_one();
+      }
+    }
+  }
+
+ private:
+  friend class EndpointLoop;
+
+  [[nodiscard]] bool has_work() const {
+    return !context_.stopped() && (!timers_.empty() || environment_.closing_link_count > 0);
+  }
+
+  [[nodiscard]] Timestamp get_next_timeout() const { return timers_.empty() ? kNever : timers_.begin()->first; }
+
+  Timestamp read_clock() {
+    const Timestamp now = get_monotonic_time();
+    if (now - std::exchange(last_clock_reading_, now) > kPauseThreshold) has_paused_ = true;
+    return now;
+  }
+
+  /// Returns false if timers are still due, but input must be read first.
+  bool fire_due_timers() {
+    const Timestamp start_time = read_clock();
+    for (Timestamp now = start_time; get_next_timeout() <= now; now = read_clock()) {
+      if (has_paused_ || now - start_time > kTimeSlice) return false;
+      report_lateness(now);
+      EndpointDriver& driver = *timers_.begin()->second;
+      driver.get_endpoint().handle_timeout(now);
+      driver.update_timer();
+    }
+    return true;
+  }
+
+  void report_lateness(Timestamp now) {
+    const Duration lateness = now - std::max(timers_.begin()->second->get_due_time(), on_schedule_time_);
+    if (lateness <= lateness_threshold_) return;
+    on_schedule_time_ = now;
+    handle_lateness_(lateness, now);
+  }
+
+  void read_input(Duration max_duration) {
+    const Timestamp deadline = last_clock_reading_ + max_duration;
+    while (context_.poll_one() > 0 && read_clock() < deadline) {
+    }
+  }
+
+  /// Never moves the timer later: most such moves are undone before it expires, and each would cost a system call.
+  void arm_wake_timer() {
+    if (get_next_timeout() >= wake_time_) return;
+    wake_time_ = get_next_timeout();
+    wake_timer_.expires_at(wake_time_);
+    wake_timer_.async_wait([this](error_code error) {
+      if (!error) wake_time_ = kNever;
+    });
+  }
+
+  BufferPool pool_;  // Outlives `context_`, whose pending handlers own links.
+  ByteVector stream_scratch_ = ByteVector(kStreamReadSize);
+  asio::io_context context_{1};
+  LinkEnvironment environment_{.context = context_, .pool = pool_, .stream_scratch = stream_scratch_};
+  asio::steady_timer wake_timer_{context_};
+  Timestamp wake_time_ = kNever;
+  std::optional<asio::signal_set> signals_;
+  EndpointTimerQueue timers_;
+  std::deque<EndpointDriver> drivers_;
+  Timestamp last_clock_reading_;
+  bool has_paused_ = false;
+  Timestamp on_schedule_time_;  // No lateness before this time is left to report.
+  Duration lateness_threshold_ = Duration::max();
+  LatenessHandler handle_lateness_;
+};
+
+EndpointLoop::EndpointLoop() : state_(std::make_unique<State>()) {}
+
+EndpointLoop::~EndpointLoop() = default;
+
+BufferPool& EndpointLoop::get_pool() { return state_->pool_; }
+
+void EndpointLoop::add_endpoint(const EndpointFactory& create_endpoint, LinkOptions options) {
+  state_->drivers_.emplace_back(state_->environment_, state_->timers_, create_endpoint, std::move(options));
+}
+
+void EndpointLoop::set_lateness_handler(Duration threshold, LatenessHandler handle_lateness) {
+  state_->lateness_threshold_ = threshold;
+  state_->handle_lateness_ = std::move(handle_lateness);
+}
+
+void EndpointLoop::close_on_signals() {
+  state_->signals_.emplace(state_->context_, SIGINT, SIGTERM).async_wait([this](error_code error, int /*signal*/) {
+    if (!error) close_endpoints();
+  });
+}
+
+void EndpointLoop::run_until_closed() {
+  try {
+    state_->run_until_closed();
+  } catch (...) {
+    state_->drivers_.clear();
+    throw;
+  }
+  state_->drivers_.clear();
+}
+
+void EndpointLoop::post_task(std::function<void(Timestamp now)> task) {
+  asio::post(state_->context_, [this, task = std::move(task)] {
+    task(get_monotonic_time());
+    for (EndpointDriver& driver : state_->drivers_) driver.update_timer();
+  });
+}
+
+void EndpointLoop::close_endpoints() {
+  post_task([this](Timestamp now) {
+    for (const auto& [timeout, driver] : state_->timers_) driver->get_endpoint().close_session(now);
+  });
+}
+
+void EndpointLoop::stop_loop() { state_->context_.stop(); }
+
+}  // namespace vuora

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/buffer_pool.h"
+#include "session/endpoint/endpoint.h"
+
+namespace vuora {
+
+/// Applies to every link of one endpoint.
+struct LinkOptions {
+  int receive_buffer_bytes = 2'000'000;  // Of each UDP socket.
+  /// On Linux: batched reads with GRO, kernel timestamps and the overflow counter. Off selects the portable code.
+  bool use_fast_path = true;
+  /// An address that is a key is replaced by its value before it is dialled, such as to pass through a relay.
+  std::map<std::string, std::string> address_overrides;
+};
+
+/// Drives any number of endpoints, with their sockets and timers, on the thread that calls run_until_closed.
+/// Only post_task, close_endpoints and stop_loop are thread-safe.
+class EndpointLoop {
+ public:
+  using EndpointFactory = std::function<std::unique_ptr<Endpoint>(EndpointIo& io, Timestamp now)>;
+  using LatenessHandler = std::function<void(Duration lateness, Timestamp now)>;
+
+  EndpointLoop();
+  /// Destroys the endpoints, so whatever they refer to must outlive the loop, unless run_until_closed has returned.
+  ~EndpointLoop();
+
+  [[nodiscard]] BufferPool& get_pool();
+  void add_endpoint(const EndpointFactory& create_endpoint, LinkOptions options = {});
+
+  /// Reports each timer that fires over `threshold` late. The reported intervals end at `now` and never overlap.
+  void set_lateness_handler(Duration threshold, LatenessHandler handle_lateness);
+  /// Makes SIGINT and SIGTERM call close_endpoints.
+  void close_on_signals();
+
+  /// Returns once every endpoint is closed and its last messages are sent. It then destroys the endpoints.
+  void run_until_closed();
+
+  /// Runs `task` on the loop's thread, where it may call the endpoints, and then reads every endpoint's timeout again.
+  void post_task(std::function<void(Timestamp now)> task);
+  /// Starts an orderly close of every endpoint.
+  void close_endpoints();
+  /// Makes run_until_closed return without an orderly close.
+  void stop_loop();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace vuora
