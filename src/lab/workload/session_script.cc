@@ -14,10 +14,9 @@ Duration estimate_placement_duration(const Group& group) {
 
 template <typename Row>
 void load_frame_indexes(const std::filesystem::path& run_directory, std::vector<ResumePoint>& points) {
-  for (ResumePoint& point : points) point.next_frame_index = 0;
   for (const Row& row : read_table<Row>(run_directory)) {
-    std::optional<FrameIndex>& next_index = points.at(row.session_id).next_frame_index;
-    next_index = std::max<FrameIndex>(next_index.value_or(0), row.frame_index + 1);
+    FrameIndex& next_index = points.at(row.session_id).next_frame_index;
+    next_index = std::max<FrameIndex>(next_index, row.frame_index + 1);
   }
 }
 

@@ -8,7 +8,7 @@ namespace vuora {
 
 /// Where the numbering of one end of a session continues after a restart.
 struct ResumePoint {
-  std::optional<FrameIndex> next_frame_index;  // Unset on the first start.
+  FrameIndex next_frame_index = 0;
   EnumArray<MessageChannel, std::int64_t> next_message_indexes;
 };
 
