@@ -1,0 +1,48 @@
+#include "admin/json_table.h"
+
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+namespace vuora {
+namespace {
+
+Cell convert_to_cell(const Json& value) {
+  if (value.is_boolean()) return value.get<bool>();
+  if (value.is_number_unsigned()) return value.get<std::uint64_t>();
+  if (value.is_number_integer()) return value.get<std::int64_t>();
+  if (value.is_number()) return value.get<double>();
+  if (value.is_string()) return value.get<std::string>();
+  return {};
+}
+
+}  // namespace
+
+std::string format_json(const Json& value, int indent) {
+  return value.dump(indent, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string quote_json_string(std::string_view text) { return format_json(text); }
+
+std::string format_wall_time(WallTime time) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
+}
+
+void print_json_rows(std::ostream& output, TableFormat format, const Json& rows) {
+  if (rows.is_object()) return print_json_rows(output, format, Json::array({rows}));
+  std::vector<std::string> column_names;
+  for (const Json& row : rows) {
+    for (const auto& [name, value] : row.items()) {
+      if (std::ranges::find(column_names, name) == column_names.end()) column_names.push_back(name);
+    }
+  }
+  TablePrinter printer(output, format, column_names);
+  for (const Json& row : rows) {
+    std::vector<Cell> cells;
+    for (const std::string& name : column_names) cells.push_back(convert_to_cell(row.value(name, Json())));
+    printer.add_row(cells);
+  }
+  printer.finish_table();
+}
+
+}  // namespace vuora

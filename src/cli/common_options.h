@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/parse_number.h"
+#include "cli/command.h"
+#include "text/table_printer.h"
+
+namespace vuora {
+
+/// Adds an option whose value is an enumerator's name. `Variable` is `Enum` or `std::optional<Enum>`.
+template <typename Enum, typename Variable>
+CLI::Option* add_enum_option(CLI::App& command, const std::string& name, Variable& variable,
+                             const std::string& description) {
+  const auto store_value = [&variable](const std::string& text) { variable = parse_enum<Enum>(text).value(); };
+  const std::vector<std::string> names(kEnumNames<Enum>.begin(), kEnumNames<Enum>.end());
+  return command.add_option_function<std::string>(name, store_value, description)->check(CLI::IsMember(names));
+}
+
+inline void add_format_option(CLI::App& command, TableFormat& format) {
+  add_enum_option<TableFormat>(command, "--format", format, "Output format")->default_str("table");
+}
+
+/// Adds an option whose value is a decimal integer. CLI11's own parser would read the id 010 as 8.
+/// `Variable` is `Integer` or `std::optional<Integer>`.
+template <typename Integer, typename Variable>
+CLI::Option* add_integer_option(CLI::App& command, const std::string& name, Variable& variable,
+                                const std::string& description) {
+  const auto store_value = [name, &variable](const std::string& text) {
+    const std::optional<Integer> value = parse_number<Integer>(text);
+    if (!value) throw CLI::ConversionError(text, name);
+    variable = *value;
+  };
+  return command.add_option_function<std::string>(name, store_value, description)->type_name("INTEGER");
+}
+
+inline void add_config_option(CLI::App& command, std::filesystem::path& config_file) {
+  const auto store_value = [&config_file](const std::string& text) { config_file = text; };
+  command.add_option_function<std::string>(
+      "--config", store_value, "Gateway's TOML file; default: $VUORA_CONFIG, or /etc/vuora/gateway.toml if it exists");
+}
+
+}  // namespace vuora

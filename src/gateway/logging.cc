@@ -1,0 +1,41 @@
+#include "gateway/logging.h"
+
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "admin/json_table.h"
+
+namespace vuora {
+namespace {
+
+class JsonMessageFlag final : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& event, const std::tm&, spdlog::memory_buf_t& output) override {
+    output.append(quote_json_string({event.payload.data(), event.payload.size()}));
+  }
+
+  [[nodiscard]] std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<JsonMessageFlag>();
+  }
+};
+
+}  // namespace
+
+void configure_logging(const GatewayConfig& config) {
+  constexpr std::string_view kTimePattern = "%Y-%m-%dT%H:%M:%S.%eZ";
+  constexpr EnumArray<LogLevel, spdlog::level::level_enum> kLevels{
+      {spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err}};
+  const GatewayId gateway_id = config.core.gateway_id;
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<JsonMessageFlag>('J').set_pattern(
+      config.log_format == LogFormat::json
+          ? fmt::format(R"({{"time":"{}","level":"%l","gateway_id":{},"message":%J}})", kTimePattern, gateway_id)
+          : fmt::format("{} %l gateway {}: %v", kTimePattern, gateway_id));
+  auto logger = std::make_shared<spdlog::logger>("gateway", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  logger->set_formatter(std::move(formatter));
+  logger->set_level(kLevels[config.log_level]);
+  spdlog::set_default_logger(std::move(logger));
+}
+
+}  // namespace vuora

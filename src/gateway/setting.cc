@@ -1,0 +1,45 @@
+#include "gateway/setting.h"
+
+#include <ranges>
+
+namespace vuora {
+
+SettingBinding bind_string(std::string& variable) {
+  return {variable, "text",
+          [&variable](TomlTable& table, std::string_view key) { variable = table.read_string(key).value_or(variable); },
+          [&variable](const std::string& text) {
+            variable = text;
+            return true;
+          }};
+}
+
+SettingBinding bind_strings(std::vector<std::string>& variable) {
+  return {
+      fmt::to_string(fmt::join(variable, ",")), "a comma-separated list",
+      [&variable](TomlTable& table, std::string_view key) { variable = table.read_strings(key).value_or(variable); },
+      [&variable](const std::string& text) {
+        variable.clear();
+        for (const auto element : std::views::split(text, ',')) variable.emplace_back(element.begin(), element.end());
+        return true;
+      }};
+}
+
+SettingBinding bind_path(std::filesystem::path& variable) {
+  return {variable, "a path",
+          [&variable](TomlTable& table, std::string_view key) { variable = table.read_path(key).value_or(variable); },
+          [&variable](const std::string& text) {
+            variable = text;
+            return true;
+          }};
+}
+
+SettingBinding bind_path_or_uri(std::string& variable) {
+  SettingBinding binding = bind_string(variable);
+  binding.read_key = [&variable](TomlTable& table, std::string_view key) {
+    const std::optional<std::string> text = table.read_string(key);
+    if (text) variable = text->find("://") == std::string::npos ? table.read_path(key)->string() : *text;
+  };
+  return binding;
+}
+
+}  // namespace vuora

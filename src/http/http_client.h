@@ -1,0 +1,56 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "base/time.h"
+#include "http/http_types.h"
+
+namespace httplib {
+class Client;
+}
+
+namespace vuora {
+
+/// PEM files for an https:// URL. Each is optional.
+struct TlsClientFiles {
+  std::filesystem::path ca_file;  // Replaces the system's certificate authorities.
+  std::filesystem::path certificate_file;
+  std::filesystem::path private_key_file;
+};
+
+struct HttpCall {
+  std::string method;
+  std::string path;
+  std::string body;  // JSON.
+  std::map<std::string, std::string> headers;
+  /// Optional. Receives the body as it arrives, in place of HttpResponse::body. Returning false fails the call.
+  std::function<bool(std::string_view data)> receive_data;
+};
+
+/// Returns whether `host_and_port` resolves to a loopback address. Throws InputError if it does not resolve.
+[[nodiscard]] bool is_loopback_address(std::string_view host_and_port);
+
+/// Throws InputError unless `url` is http://host:port or https://host:port, or if a secret would cross the network
+/// in cleartext.
+void validate_url(std::string_view url, bool carries_secrets);
+
+/// A blocking client of one server, which reuses its connection and verifies the server's certificate.
+class HttpClient {
+ public:
+  /// Throws InputError if `url` or a file is invalid.
+  HttpClient(const std::string& url, const TlsClientFiles& tls_files, Duration connect_timeout, Duration read_timeout);
+  ~HttpClient();
+
+  /// Throws std::runtime_error if no complete response arrives.
+  HttpResponse send_request(const HttpCall& call);
+  /// Makes the request in progress fail. This method alone may be called from another thread.
+  void cancel_request();
+
+ private:
+  std::string url_;
+  std::unique_ptr<httplib::Client> client_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "http/http_types.h"
+
+namespace vuora {
+
+struct HttpServerConfig {
+  std::string bind_address;
+  std::filesystem::path token_file;        // Optional. Holds the bearer token that every request must carry.
+  std::filesystem::path certificate_file;  // Optional. Enables HTTPS.
+  std::filesystem::path private_key_file;
+};
+
+struct HttpRequest {
+  std::string path_parameter;  // The path segment that matched {id}.
+  std::map<std::string, std::string> query;
+  std::string body;
+};
+
+struct HttpRoute {
+  /// An HttpError becomes its status code, an InputError 400, and any other exception 500.
+  std::function<HttpResponse(const HttpRequest&)> handle_request;
+  bool is_public = false;  // Served without the bearer token.
+};
+
+/// By method and path, such as "POST /v1/sessions/{id}/end". {id} matches a segment that starts with a digit.
+using HttpRoutes = std::map<std::string, HttpRoute>;
+
+/// Serves routes on threads of its own. Without a token, it refuses requests that a web page could have caused.
+class HttpServer {
+ public:
+  /// Throws if the address cannot be bound or a file is invalid.
+  HttpServer(const HttpServerConfig& config, HttpRoutes routes);
+  /// Waits for the requests in progress.
+  ~HttpServer();
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace vuora
