@@ -12,6 +12,7 @@ struct MinuteRange {
   Minute end = Minute::max();
 
   [[nodiscard]] bool contains(Minute minute) const { return start <= minute && minute < end; }
+  void extend_to(Minute minute) { *this = {std::min(start, minute), std::max(end, minute + 1min)}; }
   bool operator==(const MinuteRange&) const = default;
 };
 

@@ -20,7 +20,7 @@ struct LedgerHealth {
   std::uint64_t refused_handover_count = 0;
 
   ErrorStatus disk;
-  Duration disk_backlog_age{};  // How long the oldest unsaved entry has waited.
+  Duration disk_backlog_age{};  // How long the oldest queued entry has waited for the disk.
   std::size_t log_bytes = 0;
   std::uint64_t torn_segment_count = 0;     // Log files found to end in an incomplete write.
   std::uint64_t corrupt_segment_count = 0;  // Log files found with a checksum mismatch.
@@ -28,7 +28,7 @@ struct LedgerHealth {
 
   ErrorStatus archive;
   std::size_t archive_backlog_bytes = 0;  // Log bytes that the archive is not known to hold.
-  Duration archive_backlog_age{};         // Since the archive last held the whole log. Normally under a minute.
+  Duration archive_backlog_age{};         // Since the archive last held the whole log. Normally under 90 s.
 };
 
 }  // namespace vuora

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <numeric>
-
 #include "ledger/ledger_entry.h"
 
 namespace vuora {
@@ -35,9 +33,15 @@ struct LedgerTotals {
   [[nodiscard]] Bottleneck get_main_bottleneck() const;
 };
 
+/// Adds counters that are not negative.
+[[nodiscard]] std::int64_t add_saturating(std::int64_t left, std::int64_t right);
+[[nodiscard]] Traffic add_saturating(Traffic left, Traffic right);
+
 template <typename Cause, typename Value>
 [[nodiscard]] Value sum_causes(const EnumArray<Cause, Value>& by_cause) {
-  return std::accumulate(by_cause.values.begin(), by_cause.values.end(), Value{});
+  Value sum{};
+  for (const Value& value : by_cause.values) sum = add_saturating(sum, value);
+  return sum;
 }
 
 /// Derives the states of one connection from its pair of records.

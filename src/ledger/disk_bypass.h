@@ -1,0 +1,34 @@
+#pragma once
+
+#include "ledger/error_tracker.h"
+#include "ledger/history_log.h"
+#include "ledger/ledger_config.h"
+
+namespace vuora {
+
+/// Uploads the backlog directly while the disk is slow or failing. It never uses the disk.
+///
+/// Each upload commits a watermark for a segment that does not exist, so the Replicator later downloads the entries
+/// into the log, also if the backlog dropped them or the process crashed.
+class DiskBypass {
+ public:
+  DiskBypass(GatewayId gateway_id, EntryBacklog& backlog, HistoryLog& history, ArchiveConnector connect_archive)
+      : gateway_id_(gateway_id), backlog_(backlog), history_(history), connect_archive_(std::move(connect_archive)) {}
+
+  /// Uploads the unsaved entries if the oldest has waited for `min_age`.
+  void upload_backlog(Duration min_age, LedgerTime now);
+  /// Thread-safe.
+  void collect_health(LedgerHealth& health) const { errors_.add_to_status(health.archive); }
+
+ private:
+  GatewayId gateway_id_;
+  EntryBacklog& backlog_;
+  HistoryLog& history_;
+  ArchiveConnector connect_archive_;
+  ErrorTracker<ArchiveError> errors_;
+  std::optional<Minute> segment_minute_;
+  SegmentId segment_id_;
+  Watermark watermark_;
+};
+
+}  // namespace vuora

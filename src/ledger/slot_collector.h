@@ -1,0 +1,59 @@
+#pragma once
+
+#include "ledger/entry_backlog.h"
+#include "ledger/ledger_config.h"
+#include "ledger/ledger_sink.h"
+#include "ledger/ledger_totals.h"
+#include "ledger/slot_table.h"
+
+namespace vuora {
+
+/// Allocates slots to sending threads, and copies their records to the backlog. Thread-safe.
+class SlotCollector final : public LedgerSink {
+ public:
+  /// Queues the records that a crashed predecessor left in `region`.
+  SlotCollector(MutableByteView region, EntryBacklog& backlog, LedgerTime now);
+
+  [[nodiscard]] std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& identity,
+                                                      std::string_view account) override;
+  [[nodiscard]] std::optional<std::uint64_t> store_handover(std::span<const GatewayRecord> gateway_records,
+                                                            std::span<const ClientRecord> client_records,
+                                                            std::string_view account) override;
+  [[nodiscard]] bool is_durable(std::uint64_t ticket) const override { return backlog_.is_saved(ticket); }
+
+  /// Queues closed records and the snapshots that are due, and frees the slots whose records are saved.
+  void collect_records(LedgerTime now, bool forces_snapshot);
+
+  [[nodiscard]] LedgerTotals get_totals() const;
+  void collect_health(LedgerHealth& health) const;
+
+ private:
+  /// A `retired` slot keeps its records until they are saved, so that they survive a crash meanwhile.
+  enum class SlotState : std::uint8_t { free, open, closed, retired };
+  class SlotHandle;
+  struct RetiredSlots {
+    std::uint64_t batch_sequence = 0;
+    std::vector<std::size_t> indexes;
+  };
+
+  /// Returns the totals of the slots that it retired.
+  LedgerTotals retire_closed_slots(Timestamp now);
+  void free_saved_slots();
+  [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
+  [[nodiscard]] std::size_t count_used_slots() const;
+
+  SlotTable table_;
+  EntryBacklog& backlog_;
+  std::vector<std::atomic<SlotState>> states_;
+  std::atomic<Timestamp> collect_time_;
+
+  mutable std::mutex free_mutex_;  // Sending threads take this lock, but never `collect_mutex_`.
+  std::vector<std::size_t> free_indexes_;
+
+  mutable std::mutex collect_mutex_;
+  std::deque<RetiredSlots> retired_slots_;
+  LedgerTotals closed_totals_;
+  Timestamp next_snapshot_time_;
+};
+
+}  // namespace vuora
