@@ -9,6 +9,7 @@
 //   struct                         its members, in declaration order
 // An array accepts fewer elements than it holds, so an EnumArray stays readable after its enumeration grows.
 
+#include <algorithm>
 #include <boost/mp11/algorithm.hpp>
 #include <boost/pfr/core.hpp>
 #include <concepts>

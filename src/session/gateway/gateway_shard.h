@@ -1,10 +1,13 @@
 #pragma once
 
-#include "session/gateway/gateway_core.h"
-#include "session/gateway/gateway_io.h"
-#include "session/gateway/gateway_tracer.h"
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "scheduler/flow_scheduler.h"
+#include "session/gateway/shard_context.h"
 
 namespace vuora {
+
+class GatewaySession;
 
 /// The sessions of one gateway thread. Sans-I/O and not thread-safe.
 /// The driver delivers all pending input, calls run_cycle, and waits for more input or the time that it returned.
@@ -13,6 +16,7 @@ class GatewayShard {
   /// `tracer` may be null. `seed` makes connection ids, so it must differ on each start.
   GatewayShard(GatewayCore& core, std::size_t shard_index, GatewayIo& io, BufferPool& pool, GatewayTracer* tracer,
                std::uint64_t seed, Timestamp now);
+  ~GatewayShard();
 
   /// Adds a connection whose handshake proved `claims`.
   void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& datagram_secrets,
@@ -31,6 +35,37 @@ class GatewayShard {
 
   /// Adds this shard's sessions and counters to `status`, and sets its gateway-wide fields.
   void collect_status(GatewayStatus& status, Timestamp now) const;
+
+ private:
+  struct SessionSlot {
+    std::unique_ptr<GatewaySession> session;
+    bool is_changed = false;
+  };
+
+  [[nodiscard]] FlowId find_or_create_session(SessionId session_id, Timestamp now);
+  /// Returns the session, and schedules its state to be read again before the next batch.
+  GatewaySession& modify_session(FlowId flow_id);
+  void refresh_changed_sessions(Timestamp now);
+  void fire_timers(Timestamp now);
+  void publish_demands(Timestamp now);
+  /// Returns the time after the batch was sent.
+  Timestamp send_batch(Timestamp now);
+
+  ShardContext context_;
+  std::size_t shard_index_;
+  FlowScheduler scheduler_;
+  std::vector<SessionSlot> slots_;  // By FlowId.
+  std::vector<FlowId> free_flow_ids_;
+  std::vector<FlowId> changed_flow_ids_;
+  boost::unordered_flat_map<SessionId, FlowId> session_flow_ids_;
+  IndexedQueue<Timestamp> timers_;
+  ByteVector batch_buffer_;
+  std::vector<OutgoingBurst> batch_;
+  std::vector<GatewaySession*> batch_sessions_;
+  std::vector<FlowDemand> demands_;
+  Timestamp demand_time_;
+  Timestamp trace_time_;
+  Timestamp scheduled_time_;
 };
 
 }  // namespace vuora

@@ -1,0 +1,135 @@
+#include "scheduler/flow_scheduler.h"
+
+namespace vuora {
+namespace {
+
+/// How far traffic may overdraw the uplink pacer. The overdraft gives priority across shards without waking them: an
+/// earlier finish tag may overdraw more, so it does not wait for a balance that backlogged flows keep at zero.
+constexpr Duration kUrgentOverdraft = 1ms;
+constexpr Duration kMaxBulkOverdraft = 500us;
+
+/// How often a shard that is ahead of another one looks again.
+constexpr Duration kPeerPollInterval = 100us;
+
+/// Returns how much unused service a flow keeps, in lookaheads.
+double get_max_credit(FlowActivity activity) {
+  switch (activity) {
+    case FlowActivity::idle:
+      return 0;
+    case FlowActivity::path_held:
+      return 0.5;  // Covers the gap between two paced bursts, and no lasting limit of the path.
+    case FlowActivity::shedding:
+      return 2.5;  // Covers an encoder's answer to a grant, within the tolerance of a one-second share.
+    case FlowActivity::ready:
+      break;
+  }
+  return 8;
+}
+
+}  // namespace
+
+void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) {
+  const ShardReport report{.sent = batch_size_,
+                           .head_tag = bulk_queue_.empty() ? kNoFinishTag : bulk_queue_.top().key,
+                           .served_tag = served_tag_,
+                           .scheduled_time = scheduled_time};
+  permit_ = uplink_.exchange_report(shard_index_, report, now);
+  batch_size_ = {};
+  competing_tag_ = permit_.peer_tag;
+}
+
+void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
+  if (flow_id >= flows_.size()) flows_.resize(flow_id + 1);
+  Flow& flow = flows_[flow_id];
+  flow.weight = state.weight;
+  if (state.has_urgent_traffic) urgent_queue_.lower_key(flow_id, 0);
+  if (state.activity != FlowActivity::ready) {
+    flow.max_credit = std::min(flow.max_credit, get_max_credit(state.activity));
+    bulk_queue_.erase(flow_id);
+    return;
+  }
+  switch (uplink_.get_kind()) {
+    case SchedulerKind::fair:
+      bulk_queue_.lower_key(flow_id, compute_finish_tag(flow, state));
+      break;
+    case SchedulerKind::fifo:
+      bulk_queue_.lower_key(flow_id, to_seconds(state.enqueue_time.time_since_epoch()));
+      break;
+    case SchedulerKind::drr:
+      bulk_queue_.lower_key(flow_id, compute_round_robin_tag(flow));
+      break;
+  }
+  flow.max_credit = get_max_credit(FlowActivity::ready);
+}
+
+void FlowScheduler::remove_flow(FlowId flow_id) {
+  urgent_queue_.erase(flow_id);
+  bulk_queue_.erase(flow_id);
+  if (flow_id < flows_.size()) flows_[flow_id] = {};
+}
+
+VirtualTime FlowScheduler::compute_finish_tag(Flow& flow, const FlowState& state) const {
+  // Credit orders a flow among the backlogged ones, but is scaled down so that it does not overtake small frames.
+  constexpr double kCreditScale = 1.0 / 64;
+  const VirtualClock& clock = permit_.clock;
+  flow.start_tag = std::max(flow.start_tag, clock.get_time() - (flow.max_credit * clock.lookahead));
+  const VirtualTime credit = std::max(clock.get_time() - flow.start_tag, 0.0);
+  const VirtualTime frame_length = static_cast<double>(state.remaining_frame_size.count) / flow.weight;
+  return flow.start_tag + (credit * (1 - kCreditScale)) + std::min(frame_length, clock.lookahead);
+}
+
+/// Here `start_tag` is the part of its quantum that the flow has used.
+VirtualTime FlowScheduler::compute_round_robin_tag(Flow& flow) {
+  const auto quantum = static_cast<VirtualTime>(uplink_.get_max_turn_size().count);
+  if (flow.max_credit == get_max_credit(FlowActivity::idle)) {
+    flow.start_tag = 0;
+    flow.round_robin_tag = 0;
+  } else if (flow.start_tag >= quantum) {
+    flow.start_tag -= quantum;
+    flow.round_robin_tag = ++round_robin_position_;
+  }
+  return flow.round_robin_tag;
+}
+
+WireBytes FlowScheduler::get_urgent_balance() const {
+  return permit_.balance - batch_size_ + uplink_.get_pacing_rate() * kUrgentOverdraft;
+}
+
+WireBytes FlowScheduler::get_bulk_balance() const {
+  const VirtualClock& clock = permit_.clock;
+  const double priority = std::clamp((clock.frontier - bulk_queue_.top().key) / clock.lookahead, 0.0, 1.0);
+  return permit_.balance - batch_size_ + uplink_.get_pacing_rate() * priority * kMaxBulkOverdraft;
+}
+
+bool FlowScheduler::is_head_in_order() const {
+  return uplink_.get_kind() != SchedulerKind::fair ||
+         bulk_queue_.top().key <= std::max(competing_tag_, permit_.clock.frontier) + permit_.clock.get_tolerance();
+}
+
+std::optional<Turn> FlowScheduler::take_turn() {
+  if (batch_size_ > uplink_.get_max_turn_size()) return std::nullopt;
+  if (!urgent_queue_.empty()) {
+    if (get_urgent_balance().count < 0) return std::nullopt;
+    bulk_queue_.erase(urgent_queue_.top().id);
+    return Turn{.flow_id = urgent_queue_.pop(), .is_urgent = true};
+  }
+  if (bulk_queue_.empty() || get_bulk_balance().count < 0 || !is_head_in_order()) return std::nullopt;
+  return Turn{.flow_id = bulk_queue_.pop()};
+}
+
+void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlogged) {
+  Flow& flow = flows_[turn.flow_id];
+  flow.start_tag += static_cast<double>(size.count) / flow.weight;
+  served_tag_ = std::max(served_tag_, flow.start_tag);
+  batch_size_ += size;
+  if (is_backlogged) competing_tag_ = std::min(competing_tag_, flow.start_tag + permit_.clock.lookahead);
+}
+
+Timestamp FlowScheduler::get_next_turn_time(Timestamp now) const {
+  if (urgent_queue_.empty() && bulk_queue_.empty()) return kNever;
+  if (urgent_queue_.empty() && !is_head_in_order()) return now + kPeerPollInterval;
+  const WireBytes balance = urgent_queue_.empty() ? get_bulk_balance() : get_urgent_balance();
+  return balance.count >= 0 ? now : now + WireBytes{-balance.count} / uplink_.get_pacing_rate() + 1us;
+}
+
+}  // namespace vuora

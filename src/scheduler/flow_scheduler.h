@@ -1,0 +1,78 @@
+#pragma once
+
+#include "base/indexed_queue.h"
+#include "scheduler/shared_uplink.h"
+
+namespace vuora {
+
+/// A small integer that the caller assigns, and may reuse after remove_flow.
+using FlowId = std::size_t;
+
+enum class FlowActivity : std::uint8_t {
+  idle,       // It has nothing to send.
+  path_held,  // It has a backlog, but its own path does not permit a burst yet.
+  shedding,   // Its encoder offers more than its share, and its queue is empty only because frames were shed.
+  ready,
+};
+
+struct FlowState {
+  FlowActivity activity = FlowActivity::idle;
+  bool has_urgent_traffic = false;
+  std::uint32_t weight = 1;
+  WireBytes remaining_frame_size;
+  Timestamp enqueue_time;  // Of the current frame.
+};
+
+struct Turn {
+  FlowId flow_id = 0;
+  bool is_urgent = false;
+};
+
+/// Chooses which of one shard's flows sends next: urgent traffic first, then the smallest frame finish tag.
+/// Turns are taken in batches, with at most one turn per flow in each. Sans-I/O and not thread-safe.
+class FlowScheduler {
+ public:
+  FlowScheduler(SharedUplink& uplink, std::size_t shard_index) : uplink_(uplink), shard_index_(shard_index) {}
+
+  /// Ends the batch, publishes it to the other shards and starts the next one. See ShardReport for `scheduled_time`.
+  void synchronize_uplink(Timestamp scheduled_time, Timestamp now);
+
+  /// Must be called after each turn, and whenever the state changes.
+  void update_flow(FlowId flow_id, const FlowState& state);
+  void remove_flow(FlowId flow_id);
+
+  /// Returns the batch's next turn, or nothing if the batch is full or the uplink does not permit one.
+  [[nodiscard]] std::optional<Turn> take_turn();
+  /// Charges the bytes written for a turn. `is_backlogged` is whether the flow has more to send.
+  void charge_turn(const Turn& turn, WireBytes size, bool is_backlogged);
+
+  /// Returns when take_turn can next succeed, given that synchronize_uplink was called at `now`.
+  [[nodiscard]] Timestamp get_next_turn_time(Timestamp now) const;
+
+ private:
+  struct Flow {
+    VirtualTime start_tag = 0;
+    double max_credit = 0;  // How far `start_tag` may trail virtual time, in lookaheads.
+    std::uint32_t weight = 1;
+    VirtualTime round_robin_tag = 0;
+  };
+
+  [[nodiscard]] VirtualTime compute_finish_tag(Flow& flow, const FlowState& state) const;
+  [[nodiscard]] VirtualTime compute_round_robin_tag(Flow& flow);
+  [[nodiscard]] WireBytes get_urgent_balance() const;
+  [[nodiscard]] WireBytes get_bulk_balance() const;
+  [[nodiscard]] bool is_head_in_order() const;
+
+  SharedUplink& uplink_;
+  std::size_t shard_index_;
+  std::vector<Flow> flows_;
+  IndexedQueue<int> urgent_queue_;
+  IndexedQueue<VirtualTime> bulk_queue_;
+  SendPermit permit_;
+  WireBytes batch_size_;
+  VirtualTime competing_tag_ = kNoFinishTag;  // The smallest tag outside `bulk_queue_`: other shards and this batch.
+  VirtualTime served_tag_ = 0;
+  VirtualTime round_robin_position_ = 0;
+};
+
+}  // namespace vuora

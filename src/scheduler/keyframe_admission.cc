@@ -1,0 +1,71 @@
+#include "scheduler/keyframe_admission.h"
+
+namespace vuora {
+namespace {
+
+/// The size that is reserved for an encoder that has not shown a larger keyframe.
+constexpr PayloadBytes kTypicalKeyframeSize{300'000};
+/// A recovery frame of this transmission time arrives while the picture still counts as smooth.
+constexpr Duration kBudgetDuration = 80ms;
+/// Budgets shrink so that every session of the gateway can be granted within this time.
+constexpr Duration kMaxStagger = 500ms;
+/// The interval of grants that go unanswered, or whose keyframe is not expected to fit.
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kMinGrantInterval = 50ms;
+constexpr double kWireBytesPerPayloadByte = 1.08;
+
+}  // namespace
+
+KeyframeAdmission::KeyframeAdmission(SharedUplink& uplink, bool obeys_budgets, PayloadBytes last_keyframe_size)
+    : uplink_(uplink),
+      declares_budget_support_(obeys_budgets),
+      obeys_budgets_(obeys_budgets),
+      last_keyframe_size_(last_keyframe_size.count > 0 ? std::min(last_keyframe_size, kMaxFrameSize)
+                                                       : kTypicalKeyframeSize) {}
+
+PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity) const {
+  const auto stagger_size = static_cast<double>((uplink_.get_grant_rate() * kMaxStagger).count);
+  const PayloadBytes session_budget{
+      static_cast<std::int64_t>(stagger_size / static_cast<double>(capacity.session_count))};
+  const PayloadBytes deadline_budget = capacity.rate * std::min(kBudgetDuration, capacity.send_budget / 2);
+  return std::clamp(std::min(session_budget, deadline_budget), kMinKeyframeBudget, kMaxFrameSize);
+}
+
+std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity& capacity, Timestamp now) {
+  if (now < poll_time_) return std::nullopt;
+  if (state_ != State::reserved) {
+    const bool would_fit = obeys_budgets_ || last_keyframe_size_ / capacity.rate <= capacity.send_budget;
+    if (!would_fit && now < grant_time_ + kRetryInterval) {
+      poll_time_ = std::min(now + kMinGrantInterval, grant_time_ + kRetryInterval);
+      return std::nullopt;
+    }
+    const PayloadBytes expected_size =
+        obeys_budgets_ ? std::min(compute_budget(capacity), std::max(last_keyframe_size_, kTypicalKeyframeSize))
+                       : last_keyframe_size_;
+    const WireBytes wire_size{
+        static_cast<std::int64_t>(static_cast<double>(expected_size.count) * kWireBytesPerPayloadByte)};
+    // No frame occupies the uplink beyond its deadline, however large it is.
+    const WireBytes max_size = WireRate{capacity.rate.bytes_per_second * kWireBytesPerPayloadByte} * kFrameDeadline;
+    state_ = State::reserved;
+    poll_time_ = uplink_.reserve_grant(std::min(wire_size, max_size), now);
+    if (now < poll_time_) return std::nullopt;
+  }
+  state_ = State::granted;
+  budget_ = compute_budget(capacity);
+  grant_time_ = now;
+  poll_time_ = now + kRetryInterval;
+  return budget_;
+}
+
+bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyframe, Timestamp now) {
+  // A pending reservation stays, so that an encoder that sends keyframes unasked cannot pile reservations up.
+  if (state_ == State::reserved && now >= poll_time_) state_ = State::idle;
+  if (state_ != State::granted) return false;
+  state_ = State::idle;
+  poll_time_ = grant_time_ + kMinGrantInterval;
+  obeys_budgets_ = declares_budget_support_ && size <= budget_ * 2;
+  if (is_keyframe) last_keyframe_size_ = size;
+  return true;
+}
+
+}  // namespace vuora

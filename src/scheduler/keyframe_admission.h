@@ -1,0 +1,44 @@
+#pragma once
+
+#include "protocol/frame.h"
+#include "protocol/messages.h"
+#include "scheduler/shared_uplink.h"
+
+namespace vuora {
+
+/// What a flow could carry for a recovery frame.
+struct RecoveryCapacity {
+  PayloadRate rate;
+  Duration send_budget{};         // From capture to the send deadline.
+  std::size_t session_count = 1;  // Active on the gateway.
+};
+
+/// Decides when one flow's encoder may produce a recovery frame, and how large. Requests coalesce: a flow has at most
+/// one grant reserved or unanswered.
+class KeyframeAdmission {
+ public:
+  KeyframeAdmission(SharedUplink& uplink, bool obeys_budgets, PayloadBytes last_keyframe_size);
+
+  /// Returns a byte budget if a grant is due. Call it at get_poll_time for as long as the flow needs recovery.
+  [[nodiscard]] std::optional<PayloadBytes> poll_grant(const RecoveryCapacity& capacity, Timestamp now);
+  [[nodiscard]] Timestamp get_poll_time() const { return poll_time_; }
+
+  /// Records a keyframe or a frame predicted from the granted reference. Returns whether it answers a grant.
+  bool record_recovery_frame(PayloadBytes size, bool is_keyframe, Timestamp now);
+
+ private:
+  enum class State : std::uint8_t { idle, reserved, granted };
+
+  [[nodiscard]] PayloadBytes compute_budget(const RecoveryCapacity& capacity) const;
+
+  SharedUplink& uplink_;
+  bool declares_budget_support_;
+  bool obeys_budgets_;
+  State state_ = State::idle;
+  PayloadBytes last_keyframe_size_;
+  PayloadBytes budget_;
+  Timestamp grant_time_ = Timestamp::min();
+  Timestamp poll_time_ = Timestamp::min();
+};
+
+}  // namespace vuora

@@ -1,0 +1,29 @@
+#include "scheduler/max_min.h"
+
+#include <algorithm>
+
+namespace vuora {
+
+WireRate compute_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity) {
+  // Each pass satisfies the flows at or under the level and splits the rest, so the level rises until it is stable.
+  WireRate level;
+  while (true) {
+    WireRate remaining_rate = capacity;
+    WireRate highest_satisfied_level;
+    std::uint64_t unsatisfied_weight = 0;
+    for (const FlowDemand& demand : demands) {
+      if (demand.rate > level * demand.weight) {
+        unsatisfied_weight += demand.weight;
+      } else {
+        remaining_rate = remaining_rate - demand.rate;
+        highest_satisfied_level = std::max(highest_satisfied_level, demand.rate / demand.weight);
+      }
+    }
+    if (unsatisfied_weight == 0) return highest_satisfied_level + remaining_rate;
+    const WireRate next_level = remaining_rate / static_cast<double>(unsatisfied_weight);
+    if (next_level <= level) return level;
+    level = next_level;
+  }
+}
+
+}  // namespace vuora

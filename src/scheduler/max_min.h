@@ -1,0 +1,18 @@
+#pragma once
+
+#include <span>
+
+#include "base/units.h"
+
+namespace vuora {
+
+struct FlowDemand {
+  WireRate rate;
+  std::uint32_t weight = 1;
+};
+
+/// Returns the weighted max-min level: a flow's share is the lesser of its demand and the level times its weight.
+/// If `capacity` covers every demand, returns the highest demand per weight plus the spare capacity.
+[[nodiscard]] WireRate compute_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity);
+
+}  // namespace vuora

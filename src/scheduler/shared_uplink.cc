@@ -1,0 +1,101 @@
+#include "scheduler/shared_uplink.h"
+
+namespace vuora {
+namespace {
+
+/// A longer lookahead speeds up large frames but breaks the one-second shares; see journal/scheduler.md.
+constexpr WireBytes kMaxLookahead{48'000};
+constexpr Duration kMaxLookaheadDuration = 20ms;
+constexpr WireBytes kMinLookahead{1'600};
+
+/// The uplink time that a light frame may wait for one turn of another flow.
+constexpr Duration kMaxTurnDuration = 250us;
+/// Shards can spend the same balance at once, each up to two turns. This keeps their sum within the burst ceiling.
+constexpr Duration kMaxConcurrentTurnDuration = 1250us;
+
+}  // namespace
+
+SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now)
+    : kind_(config.kind),
+      max_turn_size_(config.uplink_rate *
+                     std::min(kMaxTurnDuration, kMaxConcurrentTurnDuration / static_cast<int>(shard_count))),
+      pacer_(config, now),
+      head_tags_(shard_count, kNoFinishTag),
+      report_time_(now),
+      next_grant_time_(now),
+      shard_demands_(shard_count) {
+  share_per_weight_ = get_pacing_rate();
+}
+
+SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
+  const auto lookahead = static_cast<VirtualTime>(
+      std::clamp(get_fair_share(1) * kMaxLookaheadDuration, kMinLookahead, kMaxLookahead).count);
+  const std::scoped_lock lock(pacer_mutex_);
+  report_time_ = std::max(report_time_, now);
+  if (is_idle_) pacer_.record_idle(std::min(report.scheduled_time, now));
+  if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
+  sent_ += report.sent;
+  const WireBytes balance = pacer_.get_balance(report_time_);
+
+  head_tags_[shard_index] = kNoFinishTag;
+  const VirtualTime peer_tag = std::ranges::min(head_tags_);
+  head_tags_[shard_index] = report.head_tag;
+  const VirtualTime smallest_tag = std::min(peer_tag, report.head_tag);
+  is_idle_ = smallest_tag == kNoFinishTag;
+  if (!is_idle_) {
+    frontier_ = std::max(frontier_, smallest_tag);
+  } else if (balance.count > 0) {
+    // Service that no other flow competed for is not held against a flow.
+    frontier_ = std::max(frontier_, report.served_tag + lookahead);
+  }
+  return {.balance = balance, .clock = {frontier_, lookahead}, .peer_tag = peer_tag};
+}
+
+void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, WireRate offered_rate) {
+  const std::scoped_lock lock(demand_mutex_);
+  shard_demands_[shard_index].flows.assign(demands.begin(), demands.end());
+  shard_demands_[shard_index].offered_rate = offered_rate;
+  merged_demands_.clear();
+  WireRate total_offered_rate;
+  for (const ShardDemands& shard : shard_demands_) {
+    merged_demands_.insert(merged_demands_.end(), shard.flows.begin(), shard.flows.end());
+    total_offered_rate = total_offered_rate + shard.offered_rate;
+  }
+  share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
+  offered_rate_ = total_offered_rate;
+}
+
+WireRate SharedUplink::get_fair_share(std::uint32_t weight) const {
+  if (kind_ == SchedulerKind::fifo) return get_pacing_rate();
+  return std::min(share_per_weight_.load(std::memory_order_relaxed) * weight, get_pacing_rate());
+}
+
+WireRate SharedUplink::get_service_rate(std::uint32_t weight) const {
+  if (kind_ == SchedulerKind::fifo) return get_pacing_rate();
+  const auto total_weight = std::max<std::int64_t>(backlogged_weight_.load(std::memory_order_relaxed), weight);
+  return std::min(get_fair_share(weight), get_pacing_rate() * weight / static_cast<double>(total_weight));
+}
+
+WireBytes SharedUplink::get_flow_debt(std::uint32_t backlogged_weight) const {
+  if (backlogged_weight == 0) return {};
+  return get_status().debt * backlogged_weight / std::max<std::int64_t>(backlogged_weight_, backlogged_weight);
+}
+
+Timestamp SharedUplink::reserve_grant(WireBytes size, Timestamp now) {
+  const std::scoped_lock lock(pacer_mutex_);
+  const Timestamp grant_time = std::max(next_grant_time_, now);
+  next_grant_time_ = grant_time + size / get_grant_rate();
+  return grant_time;
+}
+
+UplinkStatus SharedUplink::get_status() const {
+  const std::scoped_lock lock(pacer_mutex_);
+  return {.pacing_rate = get_pacing_rate(),
+          .share_per_weight = share_per_weight_,
+          .offered_rate = offered_rate_,
+          .debt = is_idle_ ? WireBytes{} : pacer_.get_debt(report_time_),
+          .forgiven_debt = pacer_.get_forgiven_debt(),
+          .sent = sent_};
+}
+
+}  // namespace vuora

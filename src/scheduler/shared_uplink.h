@@ -1,0 +1,80 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <vector>
+
+#include "scheduler/max_min.h"
+#include "scheduler/uplink_pacer.h"
+#include "scheduler/uplink_status.h"
+#include "scheduler/virtual_clock.h"
+
+namespace vuora {
+
+struct ShardReport {
+  WireBytes sent;                       // Since the previous report.
+  VirtualTime head_tag = kNoFinishTag;  // The smallest finish tag among the shard's flows that may send.
+  VirtualTime served_tag = 0;           // The highest start tag that service has reached in the shard.
+  Timestamp scheduled_time;             // When the shard meant to run. Time after it was lost to a stall.
+};
+
+struct SendPermit {
+  WireBytes balance;
+  VirtualClock clock;
+  VirtualTime peer_tag = kNoFinishTag;  // The smallest head tag of the other shards.
+};
+
+/// The scheduling state that all shards share, which makes fairness and pacing gateway-wide. Thread-safe.
+class SharedUplink {
+ public:
+  SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now);
+
+  /// Publishes a shard's progress. A shard calls it before and after each batch.
+  [[nodiscard]] SendPermit exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now);
+  /// Replaces a shard's demands and recomputes the max-min level.
+  void set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, WireRate offered_rate);
+  void add_backlogged_weight(std::int64_t weight) { backlogged_weight_.fetch_add(weight, std::memory_order_relaxed); }
+
+  /// Returns the long-run share of a flow that would take all that it can get.
+  [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const;
+  /// Returns the rate at which a backlog drains now. It reacts at once when many flows get a large frame together.
+  [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const;
+  /// Returns the part of the debt that is owed to a flow with `backlogged_weight`.
+  [[nodiscard]] WireBytes get_flow_debt(std::uint32_t backlogged_weight) const;
+
+  /// Returns when a keyframe of `size` may be granted. Reservations are served in order, so none starves.
+  [[nodiscard]] Timestamp reserve_grant(WireBytes size, Timestamp now);
+  [[nodiscard]] WireRate get_grant_rate() const { return get_pacing_rate() / 2; }
+
+  [[nodiscard]] SchedulerKind get_kind() const { return kind_; }
+  [[nodiscard]] WireRate get_pacing_rate() const { return pacer_.get_pacing_rate(); }
+  [[nodiscard]] WireBytes get_max_turn_size() const { return max_turn_size_; }
+  [[nodiscard]] UplinkStatus get_status() const;
+
+ private:
+  struct ShardDemands {
+    std::vector<FlowDemand> flows;
+    WireRate offered_rate;
+  };
+
+  SchedulerKind kind_;
+  WireBytes max_turn_size_;
+  std::atomic<WireRate> share_per_weight_;
+  std::atomic<WireRate> offered_rate_;
+  alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;
+
+  alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
+  UplinkPacer pacer_;
+  std::vector<VirtualTime> head_tags_;
+  VirtualTime frontier_ = 0;
+  bool is_idle_ = true;
+  Timestamp report_time_;
+  Timestamp next_grant_time_;
+  WireBytes sent_;
+
+  std::mutex demand_mutex_;  // Guards the members below.
+  std::vector<ShardDemands> shard_demands_;
+  std::vector<FlowDemand> merged_demands_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,29 @@
+#include "scheduler/uplink_pacer.h"
+
+namespace vuora {
+
+UplinkPacer::UplinkPacer(const SchedulerConfig& config, Timestamp now)
+    : pacing_rate_(config.uplink_rate * kPacingFraction),
+      max_lag_(config.debt_policy == DebtPolicy::forget ? kBucketDepth : kBucketDepth + kMaxDebt),
+      schedule_time_(now - kBucketDepth),
+      repayment_bucket_(pacing_rate_ * kRepaymentFactor,
+                        config.debt_policy == DebtPolicy::dump ? max_lag_ : kBucketDepth, now) {}
+
+WireBytes UplinkPacer::get_balance(Timestamp now) const {
+  return std::min(pacing_rate_ * get_lag(now), repayment_bucket_.get_balance(now));
+}
+
+void UplinkPacer::charge_bytes(WireBytes size, Timestamp now) {
+  const Timestamp capped_schedule_time = now - get_lag(now);
+  forgiven_debt_ += pacing_rate_ * (capped_schedule_time - schedule_time_);
+  schedule_time_ = capped_schedule_time + size / pacing_rate_;
+  repayment_bucket_.charge_bytes(size, now);
+}
+
+void UplinkPacer::record_idle(Timestamp time) { schedule_time_ = std::max(schedule_time_, time - kBucketDepth); }
+
+WireBytes UplinkPacer::get_debt(Timestamp now) const {
+  return pacing_rate_ * std::max(get_lag(now) - kBucketDepth, 0ns);
+}
+
+}  // namespace vuora

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "scheduler/scheduler_config.h"
+
+namespace vuora {
+
+/// Decides whether the gateway may send, and carries the link time that it missed while backlogged as debt.
+/// Not thread-safe.
+class UplinkPacer {
+ public:
+  /// The rest of the uplink is the headroom in which debt is repaid.
+  static constexpr double kPacingFraction = 0.96;
+  static constexpr double kRepaymentFactor = 1.04;
+  /// Lateness up to this is timer jitter, and is sent at once.
+  static constexpr Duration kBucketDepth = 1ms;
+  static constexpr Duration kMaxDebt = 50ms;
+
+  UplinkPacer(const SchedulerConfig& config, Timestamp now);
+
+  /// Returns the bytes that may be sent at `now`, which is negative after an overdraft.
+  [[nodiscard]] WireBytes get_balance(Timestamp now) const;
+  /// `now` is when the send call returned.
+  void charge_bytes(WireBytes size, Timestamp now);
+  /// Records that no flow could send at `time`, so nothing is owed for the time before it.
+  void record_idle(Timestamp time);
+
+  [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_; }
+  [[nodiscard]] WireBytes get_debt(Timestamp now) const;
+  [[nodiscard]] WireBytes get_forgiven_debt() const { return forgiven_debt_; }
+
+ private:
+  [[nodiscard]] Duration get_lag(Timestamp now) const { return std::min(now - schedule_time_, max_lag_); }
+
+  WireRate pacing_rate_;
+  Duration max_lag_;
+  Timestamp schedule_time_;  // When the bytes charged so far are due at the pacing rate.
+  TokenBucket repayment_bucket_;
+  WireBytes forgiven_debt_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,91 @@
+#include "session/gateway/encoder_control.h"
+
+#include "scheduler/rate_target.h"
+
+namespace vuora {
+namespace {
+
+/// Spans several keyframes of a storm, and is short against the one-second fairness window.
+constexpr Duration kRateTimeConstant = 250ms;
+/// The longest that the first grant waits for the path's first capacity measurement.
+constexpr Duration kMeasurementTimeout = 500ms;
+/// An encoder above this fraction of its target may be limited by it.
+constexpr double kTargetLimitedFraction = 0.8;
+constexpr double kUrgentTargetFraction = 0.75;
+
+}  // namespace
+
+EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connection, const Activate& request,
+                               Timestamp now)
+    : context_(context),
+      connection_(connection),
+      capabilities_(request.encoder),
+      measurement_deadline_(now + kMeasurementTimeout),
+      admission_(context.core.get_uplink(), request.encoder.obeys_targets, request.last_keyframe_size) {}
+
+bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
+  const FrameDescriptor& descriptor = frame.descriptor;
+  const PayloadBytes size{static_cast<std::int64_t>(frame.body.size())};
+  const bool is_granted = (descriptor.is_keyframe() || descriptor.get_reference_index() == granted_reference_index_) &&
+                          admission_.record_recovery_frame(size, descriptor.is_keyframe(), frame.enqueue_time);
+  (is_granted ? granted_size_ : unasked_size_) += wire_size;
+  return is_granted;
+}
+
+void EncoderControl::update_offered_rates(Duration interval) {
+  const double gain = to_seconds(interval) / to_seconds(interval + kRateTimeConstant);
+  const auto update_mean = [gain](WireRate& mean, WireRate sample) { mean = mean + (sample - mean) * gain; };
+  update_mean(unasked_rate_, std::exchange(unasked_size_, {}) / interval);
+  update_mean(granted_rate_, std::exchange(granted_size_, {}) / interval);
+  update_mean(mean_target_rate_, announced_target_rate_);
+}
+
+bool EncoderControl::is_target_limited() const {
+  return capabilities_.obeys_targets && unasked_rate_ > mean_target_rate_ * kTargetLimitedFraction;
+}
+
+WireRate EncoderControl::compute_demand(WireBytes backlog) const {
+  const WireRate path_rate = connection_.get_path().get_status().drain_rate;
+  return is_target_limited() ? path_rate : std::min(path_rate, get_offered_rate() + backlog / Duration{1s});
+}
+
+void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {
+  target_rate_ = compute_rate_target(context_.core.get_uplink().get_fair_share(weight),
+                                     connection_.get_path().get_status().sustainable_rate, queue_delay);
+}
+
+bool EncoderControl::has_urgent_rate_target() const {
+  return capabilities_.obeys_targets && target_rate_ < announced_target_rate_ * kUrgentTargetFraction &&
+         target_rate_ < get_offered_rate() * 2;
+}
+
+PayloadRate EncoderControl::take_rate_target() {
+  announced_target_rate_ = target_rate_;
+  return get_rate_target();
+}
+
+Timestamp EncoderControl::get_grant_time() const {
+  const bool is_measured = connection_.get_path().get_status().is_measured;
+  return is_measured ? admission_.get_poll_time() : std::max(admission_.get_poll_time(), measurement_deadline_);
+}
+
+std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
+                                                        Duration send_budget) {
+  const RecoveryCapacity capacity{.rate = convert_to_payload_rate(forecast.rate),
+                                  .send_budget = send_budget,
+                                  .session_count = context_.core.get_active_session_count()};
+  const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
+  if (!budget) return std::nullopt;
+  const std::optional<FrameIndex> decoded_index = connection_.get_client_status().last_decoded_index;
+  const bool has_reference =
+      capabilities_.supports_reference_recovery && decoded_index && queue.is_decodable(*decoded_index);
+  granted_reference_index_ = has_reference ? decoded_index : std::nullopt;
+  ++context_.counters.keyframe_grant_count;
+  return KeyframeGrant{.byte_budget = *budget, .reference_index = granted_reference_index_};
+}
+
+PayloadRate EncoderControl::convert_to_payload_rate(WireRate rate) const {
+  return {rate.bytes_per_second * connection_.get_path().get_status().payload_fraction};
+}
+
+}  // namespace vuora

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "scheduler/frame_queue.h"
+#include "scheduler/keyframe_admission.h"
+#include "session/gateway/client_connection.h"
+
+namespace vuora {
+
+/// Measures what one flow's encoder offers, and steers it with rate targets and keyframe grants.
+class EncoderControl {
+ public:
+  EncoderControl(ShardContext& context, ClientConnection& connection, const Activate& request, Timestamp now);
+
+  /// Records an arriving frame, and returns whether it answers a grant.
+  bool record_frame(const Frame& frame, WireBytes wire_size);
+  /// Folds the frames of the last `interval` into the offered rates.
+  void update_offered_rates(Duration interval);
+  /// Returns the rate that the flow would use if the uplink did not limit it.
+  [[nodiscard]] WireRate compute_demand(WireBytes backlog) const;
+
+  void update_rate_target(std::uint32_t weight, Duration queue_delay);
+  /// Returns whether the target has fallen too far since take_rate_target to wait for the next regular update.
+  [[nodiscard]] bool has_urgent_rate_target() const;
+  [[nodiscard]] PayloadRate take_rate_target();
+  [[nodiscard]] PayloadRate get_rate_target() const { return convert_to_payload_rate(target_rate_); }
+
+  /// Returns a grant if one is due. Call it at get_grant_time for as long as `queue` needs recovery.
+  [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
+                                                        Duration send_budget);
+  [[nodiscard]] Timestamp get_grant_time() const;
+
+  [[nodiscard]] WireRate get_offered_rate() const { return unasked_rate_ + granted_rate_; }
+  /// Returns the offered rate without the frames that the gateway asked for.
+  [[nodiscard]] WireRate get_unasked_rate() const { return unasked_rate_; }
+  /// Returns whether the encoder produces about as much as its target allows, and so may be held back by it.
+  [[nodiscard]] bool is_target_limited() const;
+
+ private:
+  [[nodiscard]] PayloadRate convert_to_payload_rate(WireRate rate) const;
+
+  ShardContext& context_;
+  ClientConnection& connection_;
+  EncoderCapabilities capabilities_;
+  WireBytes unasked_size_;
+  WireBytes granted_size_;
+  WireRate unasked_rate_;
+  WireRate granted_rate_;
+  WireRate target_rate_;
+  WireRate mean_target_rate_;
+  WireRate announced_target_rate_;
+  Timestamp measurement_deadline_;
+  std::optional<FrameIndex> granted_reference_index_;
+  KeyframeAdmission admission_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,66 @@
+// GatewaySession's timers and turns.
+
+#include "session/gateway/gateway_session.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kTunnelPollInterval = 1ms;
+
+}  // namespace
+
+SessionSchedule GatewaySession::advance_session(Timestamp now) {
+  if (now >= maintenance_time_) maintain_peers(now);
+  if (connection_ != nullptr) connection_->handle_timeout(now);
+  if (flow_) flow_->advance_flow(now);
+  if (now >= update_time_ || (flow_ && flow_->get_encoder().has_urgent_rate_target())) send_session_update(now);
+  return compute_schedule(now);
+}
+
+SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
+  SessionSchedule schedule{.wake_time = std::min(maintenance_time_, update_time_)};
+  const auto wake_at = [&](Timestamp time) { schedule.wake_time = std::min(schedule.wake_time, time); };
+  backlog_ = {};
+  if (connection_ == nullptr) return schedule;
+
+  const PathDemand demand = connection_->get_path().get_demand(context_.core.get_uplink().get_max_turn_size());
+  wake_at(connection_->get_next_timeout());
+  schedule.flow.has_urgent_traffic = demand.urgent_time <= now;
+  if (!schedule.flow.has_urgent_traffic) wake_at(demand.urgent_time);
+  if (!flow_) return schedule;
+
+  wake_at(flow_->get_next_timeout());
+  schedule.flow.weight = desktop_->stream.get_weight();
+  if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
+    schedule.flow.activity = flow_->is_shedding(now) ? FlowActivity::shedding : FlowActivity::idle;
+  } else if (!connection_->is_epoch_confirmed() || !connection_->get_replication_window().is_open(now)) {
+    schedule.flow.activity = FlowActivity::path_held;  // Until a message from one of the ends arrives.
+  } else if (demand.bulk_time > now) {
+    schedule.flow.activity = FlowActivity::path_held;
+    wake_at(demand.bulk_time);
+  } else if (connection_->get_path().get_status().route.is_tunnelled &&
+             !context_.io.is_stream_writable(client_->stream.get_id())) {
+    schedule.flow.activity = FlowActivity::path_held;
+    wake_at(now + kTunnelPollInterval);
+  } else {
+    schedule.flow.activity = FlowActivity::ready;
+    schedule.flow.remaining_frame_size = demand.bulk_size;
+    schedule.flow.enqueue_time = flow_->get_current_enqueue_time();
+    backlog_ = demand.bulk_size + flow_->get_queued_size();
+  }
+  return schedule;
+}
+
+OutgoingBurst GatewaySession::write_burst(bool is_urgent, MutableByteView output, Timestamp now) {
+  if (connection_ == nullptr || (!is_urgent && !connection_->get_replication_window().is_open(now))) return {};
+  const Burst burst = connection_->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
+                                                          context_.core.get_uplink().get_max_turn_size(), output, now);
+  if (!burst.bytes.empty()) connection_->write_intent(burst.traffic);
+  return {.burst = burst, .stream_id = client_->stream.get_id()};
+}
+
+void GatewaySession::commit_burst(std::size_t accepted_count, Timestamp return_time) {
+  connection_->commit_burst(accepted_count, return_time);
+}
+
+}  // namespace vuora

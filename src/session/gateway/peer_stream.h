@@ -1,0 +1,70 @@
+#pragma once
+
+#include "base/token_bucket.h"
+#include "session/gateway/shard_context.h"
+
+namespace vuora {
+
+/// The part of a desktop's or client's TCP connection that both roles have in common: access, membership, ledger
+/// handover and message rate limits.
+class PeerStream {
+ public:
+  PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims, Timestamp now);
+  PeerStream(const PeerStream&) = delete;
+  PeerStream& operator=(const PeerStream&) = delete;
+  ~PeerStream();
+
+  /// Sends a message that both roles accept.
+  template <typename Message>
+  void send_common_message(Message message) {
+    if (claims_.role == Role::desktop) {
+      send_message(GatewayToDesktop{std::move(message)});
+    } else {
+      send_message(GatewayToClient{std::move(message)});
+    }
+  }
+  void send_message(const GatewayToDesktop& message);
+  void send_message(const GatewayToClient& message);
+
+  void handle_hello(const Hello& hello, Timestamp now);
+  void handle_renewal(const TokenRenewal& renewal);
+  void handle_handover(const LedgerHandover& handover, Timestamp now);
+  /// Sends the fleet list if the peer's copy is outdated.
+  void send_membership();
+  /// Sends the receipt of a handover that has become durable.
+  void poll_receipt(Timestamp now);
+  [[nodiscard]] Timestamp get_receipt_poll_time() const { return receipt_poll_time_; }
+
+  /// Charges a message of `size` bytes to the rate limit of `channel`. Returns false, and counts it, if it is over.
+  [[nodiscard]] bool admit_message(PeerChannel channel, std::size_t size, Timestamp now);
+  void record_activity(Timestamp now) { activity_time_ = now; }
+  /// Applies the access policy and the idle timeout, and returns why the connection must close.
+  [[nodiscard]] std::optional<CloseReason> check_access(Timestamp now);
+
+  /// Closes the stream unless the peer has. Later messages are not sent.
+  void close_stream();
+  void mark_closed_by_peer() { is_open_ = false; }
+  [[nodiscard]] bool is_open() const { return is_open_; }
+
+  [[nodiscard]] StreamId get_id() const { return stream_id_; }
+  [[nodiscard]] const TokenClaims& get_claims() const { return claims_; }
+  [[nodiscard]] std::uint32_t get_weight() const { return weight_; }
+  [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
+  [[nodiscard]] Timestamp get_instance_start_time() const { return instance_start_time_; }
+
+ private:
+  ShardContext& context_;
+  StreamId stream_id_;
+  Timestamp activity_time_;
+  Timestamp receipt_poll_time_ = kNever;
+  std::uint32_t weight_ = 1;
+  bool is_open_ = true;
+  TokenClaims claims_;
+  std::uint64_t instance_id_ = 0;
+  Timestamp instance_start_time_;
+  std::uint64_t membership_digest_ = 0;
+  std::vector<std::pair<std::uint64_t, LedgerReceipt>> pending_receipts_;  // With their ledger tickets.
+  std::vector<TokenBucket> message_limits_;                                // By PeerChannel.
+};
+
+}  // namespace vuora

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <random>
+
+#include "protocol/codec.h"
+#include "scheduler/flow_scheduler.h"
+#include "session/gateway/gateway_core.h"
+#include "session/gateway/gateway_io.h"
+#include "session/gateway/gateway_tracer.h"
+
+namespace vuora {
+
+/// What the sessions of one shard share.
+struct ShardContext {
+  GatewayCore& core;
+  GatewayIo& io;
+  BufferPool& pool;
+  GatewayTracer* tracer = nullptr;
+  std::mt19937_64 random;
+  Encoder encoder;
+  GatewayCounters counters;
+  boost::unordered_flat_map<StreamId, FlowId> stream_flow_ids;
+
+  void count_rejection(Rejection rejection) { ++counters.rejection_counts[rejection]; }
+};
+
+}  // namespace vuora

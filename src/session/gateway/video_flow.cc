@@ -1,0 +1,226 @@
+#include "session/gateway/video_flow.h"
+
+namespace vuora {
+namespace {
+
+/// Covers a datagram's last burst on the access link, and the error of the client's clock bound.
+constexpr Duration kDeadlineMargin = 5ms;
+/// A smaller backlog leaves in one turn, so it does not slow the other flows for long enough to count.
+constexpr WireBytes kMinCountedBacklog{8'000};
+/// Promise 5's 2 s, less the time that the ends take to detect a fault.
+constexpr Duration kSlowResumeDuration = 1400ms;
+constexpr Duration kLimitingQueueDelay = 60ms;
+constexpr Duration kLimitingClientSilence = 500ms;
+
+DiscardCause get_discard_cause(LossReason reason) {
+  return parse_enum<DiscardCause>(get_enum_name(reason)).value_or(DiscardCause::connection_closed);
+}
+
+}  // namespace
+
+VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
+                     Timestamp now)
+    : context_(context),
+      desktop_(desktop),
+      connection_(connection),
+      next_frame_index_(request.first_frame_index),
+      current_enqueue_time_(now),
+      notices_(connection),
+      cursor_(connection, now),
+      encoder_(context, connection, request, now),
+      queue_(request.first_frame_index, *this),
+      first_frame_index_(request.first_frame_index),
+      resume_deadline_(now + kSlowResumeDuration) {
+  connection_.activate_connection(request, *this, now);
+  encoder_.update_rate_target(desktop_.get_weight(), 0ms);
+}
+
+bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now) {
+  Decoder decoder(body);
+  std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
+  if (!descriptor || descriptor->index < next_frame_index_ || descriptor->index > Decoder::kMaxMagnitude) return false;
+  next_frame_index_ = descriptor->index + 1;
+  ++context_.counters.received_frame_count;
+  symptoms_.has_frames = true;
+  descriptor->capture_time = std::min(descriptor->capture_time, now);
+  Frame frame{.descriptor = *descriptor,
+              .storage = std::move(storage),
+              .body = body,
+              .enqueue_time = now,
+              .send_deadline = descriptor->capture_time + get_send_budget()};
+  if (std::cmp_greater(decoder.get_remaining_bytes().size(), kMaxFrameSize.count)) {
+    context_.count_rejection(Rejection::frame_too_large);
+    handle_frame_discarded(frame, LossReason::frame_too_large, now);
+    return true;
+  }
+  const PathSender& path = connection_.get_path();
+  const WireBytes repaired_size{
+      static_cast<std::int64_t>(static_cast<double>(body.size()) / path.get_status().payload_fraction)};
+  const WireBytes size = std::max(path.compute_frame_traffic(body.size()).wire_bytes, repaired_size);
+  const bool is_granted = encoder_.record_frame(frame, size);
+  queue_.push_frame(std::move(frame), size, is_granted, get_forecast(now));
+  return true;
+}
+
+void VideoFlow::handle_cursor(const CursorUpdate& update, Timestamp now) {
+  if (!cursor_.set_cursor(update, now)) context_.count_rejection(Rejection::message_rate_limit);
+}
+
+void VideoFlow::handle_client_status(Timestamp now) {
+  const ClientStatus& status = connection_.get_client_status();
+  if (status.last_decoded_index >= first_frame_index_ && now < resume_deadline_) resume_deadline_ = kNever;
+  if (!status.last_undecodable_index || !queue_.is_decodable(*status.last_undecodable_index)) return;
+  symptoms_.has_network_loss = true;
+  queue_.invalidate_frame(*status.last_undecodable_index, now);
+  if (!queue_.needs_recovery() || encoder_.get_grant_time() > now) {
+    context_.count_rejection(Rejection::keyframe_request_coalesced);
+  }
+}
+
+void VideoFlow::advance_flow(Timestamp now) {
+  PathSender& path = connection_.get_path();
+  queue_.expire_frames(now);
+  report_losses(now);
+  if (!queue_.is_empty() && path.can_start_frame()) {
+    if (std::optional<Frame> frame = queue_.pop_frame(get_forecast(now))) {
+      // The client shows a recovery frame only once it knows why the frames before it were lost.
+      if (frame->descriptor.reference_distance != 1) notices_.send_notices(now);
+      current_enqueue_time_ = frame->enqueue_time;
+      path.start_frame(std::move(*frame), now);
+    }
+    report_losses(now);
+  }
+  const ServiceForecast forecast = get_forecast(now);
+  const WireBytes backlog = forecast.started_size + queue_.get_size();
+  const Duration queue_delay = backlog / forecast.rate;
+  symptoms_.has_queueing = symptoms_.has_queueing || queue_delay > kLimitingQueueDelay;
+  set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
+  encoder_.update_rate_target(desktop_.get_weight(), queue_delay);
+  if (queue_.needs_recovery() && now >= encoder_.get_grant_time()) {
+    if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
+  }
+  if (now >= notices_.get_send_time()) notices_.send_notices(now);
+  if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
+}
+
+Timestamp VideoFlow::get_next_timeout() const {
+  return std::min({queue_.get_next_deadline(), notices_.get_send_time(), cursor_.get_send_time(),
+                   queue_.needs_recovery() ? encoder_.get_grant_time() : kNever});
+}
+
+std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp now) {
+  queue_.discard_frames(reason, now);
+  connection_.get_path().release_frames(reason, now);
+  report_losses(now);
+  set_backlogged_weight(0);
+  return notices_.get_unacknowledged_notices();
+}
+
+void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) {
+  const PathSender& path = connection_.get_path();
+  connection_.book_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.body.size()));
+  symptoms_.has_queueing =
+      symptoms_.has_queueing || reason == LossReason::shed || reason == LossReason::keyframe_too_large;
+  handle_frame_released({.descriptor = frame.descriptor,
+                         .enqueue_time = frame.enqueue_time,
+                         .dequeue_time = now,
+                         .pacing_rate = path.get_status().pacing_rate,
+                         .capacity_estimate = path.get_status().estimate.capacity,
+                         .loss_reason = reason});
+}
+
+void VideoFlow::handle_started_frame_orphaned(FrameIndex index, Timestamp now) {
+  connection_.get_path().abandon_frame(index, LossReason::reference_lost, DiscardCause::reference_lost, now);
+}
+
+void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
+  if (context_.tracer != nullptr) context_.tracer->record_frame(desktop_.get_claims().session_id, transfer);
+  GatewayCounters& counters = context_.counters;
+  if (transfer.loss_reason) {
+    ++counters.discarded_frame_counts[*transfer.loss_reason];
+    unreported_losses_.push_back(
+        {.first_index = transfer.descriptor.index, .frame_count = 1, .reason = *transfer.loss_reason});
+    return;
+  }
+  const Duration queue_delay = transfer.dequeue_time - transfer.enqueue_time;
+  ++counters.queue_delay_counts[std::ranges::lower_bound(kQueueDelayBounds, queue_delay) - kQueueDelayBounds.begin()];
+  counters.queue_delay_sum += queue_delay;
+}
+
+void VideoFlow::report_losses(Timestamp now) {
+  // Invalidating a frame appends the losses of its dependents.
+  while (!unreported_losses_.empty()) {
+    const auto oldest = std::ranges::min_element(unreported_losses_, {}, &LossNotice::first_index);
+    const LossNotice notice = *oldest;
+    unreported_losses_.erase(oldest);
+    notices_.add_notice(notice, now);
+    desktop_.send_common_message(notice);
+    queue_.invalidate_frame(notice.first_index, now);
+  }
+}
+
+void VideoFlow::set_backlogged_weight(std::uint32_t weight) {
+  if (weight == backlogged_weight_) return;
+  context_.core.get_uplink().add_backlogged_weight(std::int64_t{weight} - std::exchange(backlogged_weight_, weight));
+}
+
+WireBytes VideoFlow::get_started_size() const {
+  return connection_.get_path().get_demand(context_.core.get_uplink().get_max_turn_size()).bulk_size;
+}
+
+ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
+  const WireRate path_rate = connection_.get_path().get_status().drain_rate;
+  const WireRate rate = std::min(context_.core.get_uplink().get_service_rate(desktop_.get_weight()), path_rate);
+  return {.now = now,
+          .started_size = get_started_size(),
+          .rate = rate,
+          .max_rate = path_rate,
+          .is_overloaded = encoder_.get_unasked_rate() > rate};
+}
+
+Duration VideoFlow::get_send_budget() const {
+  const PathStatus& path = connection_.get_path().get_status();
+  const Duration one_way_delay = (path.min_round_trip / 2) + path.queue_delay;
+  return kFrameDeadline - kDeadlineMargin - std::clamp(one_way_delay, 0ns, kFrameDeadline * 3 / 4);
+}
+
+FlowDemand VideoFlow::update_demand(Duration interval) {
+  encoder_.update_offered_rates(interval);
+  return {.rate = encoder_.compute_demand(get_started_size() + queue_.get_size()), .weight = desktop_.get_weight()};
+}
+
+Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {
+  if (connection_.get_gateway_record().transport.confirmed.overflowed != overflowed_traffic_ ||
+      connection_.get_silence(now) > kLimitingClientSilence) {
+    return Bottleneck::client;
+  }
+  if (symptoms_.has_network_loss) return Bottleneck::access_link;
+  if (symptoms_.has_queueing || encoder_.is_target_limited()) {
+    const ServiceForecast forecast = get_forecast(now);
+    return forecast.rate < forecast.max_rate ? Bottleneck::uplink_share : Bottleneck::access_link;
+  }
+  return symptoms_.has_frames ? Bottleneck::encoder : Bottleneck::none;
+}
+
+void VideoFlow::update_bottleneck(Timestamp now) {
+  bottleneck_ = find_bottleneck(now);
+  connection_.book_bottleneck(bottleneck_);
+  symptoms_ = {};
+  overflowed_traffic_ = connection_.get_gateway_record().transport.confirmed.overflowed;
+  if (now >= resume_deadline_) {
+    ++context_.counters.slow_resume_count;
+    resume_deadline_ = kNever;
+  }
+}
+
+void VideoFlow::collect_status(SessionStatus& status) const {
+  const SharedUplink& uplink = context_.core.get_uplink();
+  status.bottleneck = bottleneck_;
+  status.fair_share = std::min(uplink.get_fair_share(desktop_.get_weight()), status.path.drain_rate);
+  status.offered_rate = encoder_.get_offered_rate();
+  status.rate_target = encoder_.get_rate_target();
+  status.backlog = get_started_size() + queue_.get_size();
+  status.debt = uplink.get_flow_debt(backlogged_weight_);
+}
+
+}  // namespace vuora
