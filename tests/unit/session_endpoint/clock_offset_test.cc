@@ -1,0 +1,51 @@
+#include "session/endpoint/clock_offset.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace vuora {
+namespace {
+
+constexpr Duration kOffset = 1000s;
+
+ClockOffset::Sample create_sample(Timestamp send_time, Duration upstream_delay, Duration downstream_delay,
+                                  Duration offset) {
+  const Timestamp gateway_time = send_time + upstream_delay + offset;
+  return {send_time, gateway_time, gateway_time, send_time + upstream_delay + downstream_delay};
+}
+
+TEST(ClockOffsetTest, IgnoresStandingDownstreamQueue) {
+  ClockOffset clock;
+  Timestamp now;
+  clock.add_sample(create_sample(now, 10ms, 10ms, kOffset));
+  for (; now < Timestamp{60s}; now += 100ms) clock.add_sample(create_sample(now, 10ms, 200ms, kOffset));
+
+  EXPECT_EQ(clock.estimate_gateway_time(now), now + kOffset);
+  EXPECT_EQ(clock.get_min_round_trip(), 20ms);
+}
+
+TEST(ClockOffsetTest, KeepsValidAndTightBoundsUnderDrift) {
+  for (const int drift_ppm : {-150, 150}) {
+    std::mt19937 generator(1);
+    const auto draw_delay = [&] { return 1ms + Duration{generator() % 2'000'000}; };
+    ClockOffset clock;
+    for (Timestamp now; now < Timestamp{1h}; now += 100ms) {
+      const Duration offset = kOffset + now.time_since_epoch() * drift_ppm / 1'000'000;
+      clock.add_sample(create_sample(now, draw_delay(), draw_delay(), offset));
+      ASSERT_LE(clock.get_earliest_gateway_time(now), now + offset);
+      ASSERT_LT(std::chrono::abs(clock.estimate_gateway_time(now) - (now + offset)), 2ms);
+    }
+  }
+}
+
+TEST(ClockOffsetTest, RecoversFromSuspendWithOneSample) {
+  ClockOffset clock;
+  clock.add_sample(create_sample(Timestamp{}, 10ms, 10ms, kOffset));
+  clock.add_sample(create_sample(Timestamp{100ms}, 10ms, 10ms, kOffset + 4s));
+
+  EXPECT_EQ(clock.estimate_gateway_time(Timestamp{}), Timestamp{kOffset + 4s});
+}
+
+}  // namespace
+}  // namespace vuora
