@@ -2,6 +2,8 @@
 
 // The rows of a run's tables. Times count from the scenario's time 0. Every row is a trivially copyable aggregate.
 
+#include <cstring>
+
 #include "lab/scenario/scenario.h"
 #include "protocol/ledger_records.h"
 #include "scheduler/uplink_status.h"
@@ -104,6 +106,9 @@ struct LedgerRow {
   std::array<char, 16> state{};
   std::array<char, 32> cause{};
   Traffic traffic;
+
+  [[nodiscard]] std::string_view get_state() const { return {state.data(), ::strnlen(state.data(), state.size())}; }
+  [[nodiscard]] std::string_view get_cause() const { return {cause.data(), ::strnlen(cause.data(), cause.size())}; }
 };
 
 struct EventRow {

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "lab/check/check.h"
+#include "lab/check/summary_tables.h"
+
+namespace vuora {
+
+/// `inconclusive`: it failed only where the test rig can be the cause.
+VUORA_ENUM(Verdict, holds, inconclusive, broken);
+
+struct PromiseResult {
+  std::string_view statement;
+  Verdict verdict = Verdict::holds;
+};
+
+/// The verdicts and measurements of one run.
+struct RunAnalysis {
+  ClauseResults clauses;
+  CheckResult result;
+  std::array<PromiseResult, 5> promises{{{"A frame is shown complete and in order, or reported lost with a reason"},
+                                         {"No frame waits more than 250 ms in any queue"},
+                                         {"Fair share within 10% over any 1 s, and no burst over 5 ms"},
+                                         {"Every datagram is in the per-flow ledger, which survives a crash"},
+                                         {"Sessions resume on another gateway within 2 s, at a keyframe"}}};
+  std::vector<GroupStatistics> groups;
+  std::vector<FaultRecovery> recoveries;
+  std::vector<ResultTable::NamedCell> figures;  // Of the whole run. The three ranked numbers are first.
+  std::vector<ResultTable> tables;
+};
+
+[[nodiscard]] RunAnalysis analyze_run(const RunRecords& run);
+
+/// Returns the sentence for an exit code of check_run.
+[[nodiscard]] std::string_view describe_exit_code(int exit_code);
+
+}  // namespace vuora

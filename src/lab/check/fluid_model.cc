@@ -1,0 +1,153 @@
+#include "lab/check/fluid_model.h"
+
+#include <cmath>
+#include <limits>
+
+namespace vuora {
+namespace {
+
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+/// UDP, IPv4 and Ethernet, then the least that any encrypted datagram adds: a type, a session id and an AEAD tag.
+constexpr double kMinDatagramOverhead = 66 + 1 + 8 + 16;
+
+/// A disconnection lasts until the session shows a new frame, or for as long as promise 5 allows.
+IntervalSet find_disconnections(const RunRecords& run, const SessionRecords& session, const Attachment& attachment) {
+  std::vector<Interval> intervals{{-kEndOfTime, attachment.first_keyframe_time},
+                                  {attachment.last_frame_time + kFluidStep, kEndOfTime}};
+  const auto add_with_recovery = [&](Interval outage) {
+    if (!outage.intersects(attachment.interval)) return;
+    const Duration limit = outage.end + promise::kMaxResumeTime;
+    intervals.push_back({outage.begin, std::min(session.find_recovery_time(outage.end), limit)});
+  };
+  for (const Fault& fault : run.gateways[attachment.gateway].faults) {
+    if (fault.permits_failover() && fault.event->action != Action::drain_gateway) add_with_recovery(fault.interval);
+  }
+  for (const Fault& fault : run.get_group(session).faults) add_with_recovery(fault.interval);
+  for (const Interval& outage : run.get_group(session).link.get_outages().get_intervals()) {
+    if (outage.get_length() >= promise::kFrameDeadline) add_with_recovery(outage);
+  }
+  return IntervalSet(std::move(intervals));
+}
+
+std::vector<bool> find_groups_with_shared_links(const Scenario& scenario) {
+  std::vector<bool> is_shared;
+  for (const Group& group : scenario.groups) {
+    is_shared.push_back(group.link.sessions_per_link > 1 || group.link.cross_traffic_flows > 0);
+  }
+  for (const Event& event : scenario.events) {
+    if (event.group_index && event.link.cross_traffic_flows > 0) is_shared[*event.group_index] = true;
+  }
+  return is_shared;
+}
+
+}  // namespace
+
+double compute_water_level(std::span<const WeightedDemand> demands, double capacity) {
+  double level = 0;
+  while (true) {
+    double remaining_capacity = capacity;
+    double unsatisfied_weight = 0;
+    for (const WeightedDemand& demand : demands) {
+      const bool is_satisfied = demand.bytes <= level * demand.weight;
+      remaining_capacity -= is_satisfied ? demand.bytes : 0;
+      unsatisfied_weight += is_satisfied ? 0 : demand.weight;
+    }
+    if (unsatisfied_weight == 0) return kInfinity;
+    const double next_level = remaining_capacity / unsatisfied_weight;
+    if (next_level <= level) return level;
+    level = next_level;
+  }
+}
+
+double compute_offered_bytes(const CapturedRow& frame) {
+  if (frame.size_bytes > promise::kMaxFrameBytes) return 0;
+  const double datagram_count = std::ceil(frame.size_bytes / (promise::kMaxDatagramWireBytes - kMinDatagramOverhead));
+  return frame.size_bytes + (datagram_count * kMinDatagramOverhead);
+}
+
+FluidModel::FluidModel(const RunRecords& run) : run_(run), flows_by_gateway_(run.gateways.size()) {
+  std::vector<std::vector<std::size_t>> flows_by_link(run.sessions.size());
+  for (const SessionRecords& session : run.sessions) add_session_flows(session, flows_by_link[session.plan.link_index]);
+  const std::vector<bool> is_shared = find_groups_with_shared_links(run.scenario);
+  std::ranges::copy_if(flows_by_link, std::back_inserter(flows_by_shared_link_), [&](const auto& flow_indexes) {
+    return !flow_indexes.empty() && is_shared[flows_[flow_indexes.front()].session->plan.group_index];
+  });
+  history_.fill(std::vector<FlowTotals>(flows_.size()));
+}
+
+void FluidModel::add_session_flows(const SessionRecords& session, std::vector<std::size_t>& link_flows) {
+  for (const Attachment& attachment : session.attachments) {
+    flows_by_gateway_[attachment.gateway].push_back(flows_.size());
+    link_flows.push_back(flows_.size());
+    flows_.push_back({.session = &session,
+                      .attachment = attachment,
+                      .weight = static_cast<double>(run_.scenario.groups[session.plan.group_index].weight),
+                      .disconnections = find_disconnections(run_, session, attachment),
+                      .remaining_frames = select_rows(session.captured, attachment.interval, &CapturedRow::capture_time),
+                      .remaining_wire = select_rows(session.wire, attachment.interval, &WireRow::time)});
+  }
+}
+
+void FluidModel::run_step() {
+  const Interval step{step_count_ * kFluidStep, (step_count_ + 1) * kFluidStep};
+  history_[get_history_index(step_count_ + 1)] = history_[get_history_index(step_count_)];
+  ++step_count_;
+  std::vector<double> link_capacities;
+  for (const GroupRecords& group : run_.groups) link_capacities.push_back(group.link.compute_capacity(step));
+  for (std::size_t index = 0; index < flows_.size(); ++index) {
+    read_records(index, step);
+    flows_[index].link_allowance = link_capacities[flows_[index].session->plan.group_index];
+  }
+  for (const auto& flow_indexes : flows_by_shared_link_) divide_shared_link(flow_indexes, step);
+  for (const auto& flow_indexes : flows_by_gateway_) serve_gateway(flow_indexes);
+}
+
+void FluidModel::read_records(std::size_t flow_index, Interval step) {
+  FluidFlow& flow = flows_[flow_index];
+  FlowTotals& totals = get_current_totals(flow_index);
+  for (auto& rows = flow.remaining_wire; !rows.empty() && rows.front().time < step.end; rows = rows.subspan(1)) {
+    if (rows.front().gateway == flow.attachment.gateway) totals.sent += rows.front().wire_bytes;
+  }
+  double offered = 0;
+  for (auto& rows = flow.remaining_frames; !rows.empty() && rows.front().capture_time < step.end; rows = rows.subspan(1)) {
+    offered += compute_offered_bytes(rows.front());
+  }
+  if (flow.disconnections.contains(step.end)) {
+    flow.queue = 0;
+    return;
+  }
+  totals.offered += offered;
+  const double unexpired = get_totals(flow_index, step_count_ - kStepsPerDeadline, step_count_).offered;
+  flow.queue = std::min(flow.queue + offered, unexpired);
+}
+
+/// Each flow of cross traffic counts as one more session with unlimited demand.
+void FluidModel::divide_shared_link(std::span<const std::size_t> flow_indexes, Interval step) {
+  const FluidFlow& first_flow = flows_[flow_indexes.front()];
+  const LinkSettings& link = run_.get_group(*first_flow.session).link.get_settings(step.begin);
+  demands_.assign(link.cross_traffic_flows, {.bytes = kInfinity});
+  for (const std::size_t index : flow_indexes) demands_.push_back({.bytes = flows_[index].queue});
+  const double allowance = compute_water_level(demands_, first_flow.link_allowance);
+  for (const std::size_t index : flow_indexes) flows_[index].link_allowance = allowance;
+}
+
+void FluidModel::serve_gateway(std::span<const std::size_t> flow_indexes) {
+  demands_.clear();
+  for (const std::size_t index : flow_indexes) {
+    const FluidFlow& flow = flows_[index];
+    demands_.push_back({std::min(flow.queue, flow.link_allowance), flow.weight});
+  }
+  const double level = compute_water_level(demands_, run_.get_pacing_rate().bytes_per_second * to_seconds(kFluidStep));
+  for (const std::size_t index : flow_indexes) {
+    FluidFlow& flow = flows_[index];
+    FlowTotals& totals = get_current_totals(index);
+    const double served = std::min({flow.queue, flow.link_allowance, level * flow.weight});
+    totals.served += served;
+    flow.queue -= served;
+    if (flow.queue == 0) continue;
+    ++totals.queued_step_count;
+    if (served == flow.link_allowance) ++totals.link_limited_step_count;
+  }
+}
+
+}  // namespace vuora

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <array>
+
+#include "lab/check/promise_limits.h"
+#include "lab/check/run_records.h"
+
+namespace vuora {
+
+/// The time step of the model and of the sliding windows: 1% of a window.
+inline constexpr Duration kFluidStep = 10ms;
+inline constexpr std::int64_t kStepsPerWindow = promise::kShareWindow / kFluidStep;
+inline constexpr std::int64_t kStepsPerDeadline = promise::kFrameDeadline / kFluidStep;
+
+struct WeightedDemand {
+  double bytes = 0;
+  double weight = 1;
+};
+
+/// Returns the weighted max-min allocation per unit of weight, which is infinite if `capacity` meets every demand.
+[[nodiscard]] double compute_water_level(std::span<const WeightedDemand> demands, double capacity);
+
+/// A flow's totals, in wire bytes and in steps. The difference of two describes the period between them.
+struct FlowTotals {
+  double offered = 0;
+  double served = 0;  // By the model.
+  double sent = 0;    // By the gateway.
+  std::int32_t queued_step_count = 0;
+  std::int32_t link_limited_step_count = 0;
+
+  FlowTotals operator-(const FlowTotals& other) const {
+    return {offered - other.offered, served - other.served, sent - other.sent,
+            queued_step_count - other.queued_step_count, link_limited_step_count - other.link_limited_step_count};
+  }
+};
+
+/// One attachment of a session to a gateway.
+struct FluidFlow {
+  const SessionRecords* session = nullptr;
+  Attachment attachment;
+  double weight = 1;
+  IntervalSet disconnections;  // When a fault keeps it from using any share.
+  std::span<const CapturedRow> remaining_frames;
+  std::span<const WireRow> remaining_wire;
+  double queue = 0;
+  double link_allowance = 0;  // In the current step.
+};
+
+/// An ideal fleet: it serves what the encoders offered as a fluid, by weighted max-min over each gateway's pacing rate
+/// and each link's true capacity, and drops only what has waited 250 ms. It keeps a little over a window of history.
+class FluidModel {
+ public:
+  explicit FluidModel(const RunRecords& run);
+
+  /// Runs the next step. Step `n` starts at the time `n * kFluidStep`.
+  void run_step();
+
+  [[nodiscard]] const std::vector<FluidFlow>& get_flows() const { return flows_; }
+  /// Both return indexes into get_flows(). A link is shared if it has several sessions or ever has cross traffic.
+  [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_gateway() const { return flows_by_gateway_; }
+  [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_shared_link() const {
+    return flows_by_shared_link_;
+  }
+
+  /// Returns a flow's totals from the start of `begin_step` to the start of `end_step`.
+  [[nodiscard]] FlowTotals get_totals(std::size_t flow_index, std::int64_t begin_step, std::int64_t end_step) const {
+    return history_[get_history_index(end_step)][flow_index] - history_[get_history_index(begin_step)][flow_index];
+  }
+
+ private:
+  static constexpr std::size_t kHistorySize = 128;
+  static_assert(kHistorySize > kStepsPerWindow + kStepsPerDeadline);
+
+  [[nodiscard]] static std::size_t get_history_index(std::int64_t step) {
+    return static_cast<std::size_t>(step) % kHistorySize;
+  }
+  [[nodiscard]] FlowTotals& get_current_totals(std::size_t flow_index) {
+    return history_[get_history_index(step_count_)][flow_index];
+  }
+
+  void add_session_flows(const SessionRecords& session, std::vector<std::size_t>& link_flows);
+  void read_records(std::size_t flow_index, Interval step);
+  void divide_shared_link(std::span<const std::size_t> flow_indexes, Interval step);
+  void serve_gateway(std::span<const std::size_t> flow_indexes);
+
+  const RunRecords& run_;
+  std::vector<FluidFlow> flows_;
+  std::vector<std::vector<std::size_t>> flows_by_gateway_;
+  std::vector<std::vector<std::size_t>> flows_by_shared_link_;
+  std::array<std::vector<FlowTotals>, kHistorySize> history_;  // Cumulative, at the start of each step.
+  std::int64_t step_count_ = 0;
+  std::vector<WeightedDemand> demands_;
+};
+
+/// Returns a lower bound on the wire bytes of a frame: full datagrams, with no repair.
+[[nodiscard]] double compute_offered_bytes(const CapturedRow& frame);
+
+}  // namespace vuora

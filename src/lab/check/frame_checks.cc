@@ -1,0 +1,158 @@
+#include "lab/check/frame_checks.h"
+
+#include <fmt/core.h>
+
+#include "lab/check/loss_reasons.h"
+#include "lab/check/promise_limits.h"
+
+namespace vuora {
+namespace {
+
+/// Returns whether the scenario leaves no path from the desktop to the client when the session stops.
+bool is_cut_off_at_stop(const RunRecords& run, const SessionRecords& session) {
+  const Interval stop{session.plan.stop_time, session.plan.stop_time};
+  const GroupRecords& group = run.get_group(session);
+  const auto has_fault_at_stop = [&](const auto& node) {
+    return std::ranges::any_of(node.faults, [&](const Fault& fault) {
+      return fault.permits_failover() && fault.interval.intersects(stop);
+    });
+  };
+  const auto is_lasting = [&](Interval outage) { return outage.end > stop.end + promise::kFrameDeadline; };
+  return has_fault_at_stop(group) || std::ranges::all_of(run.gateways, has_fault_at_stop) ||
+         std::ranges::any_of(group.link.get_outages().find_intersecting(stop), is_lasting);
+}
+
+class SessionFrameChecker {
+ public:
+  SessionFrameChecker(const RunRecords& run, const SessionRecords& session, const RigHealth& rig, ClauseResults& results)
+      : run_(run), session_(session), rig_(rig), results_(results), states_(session.captured.size()) {}
+
+  void check_session() {
+    for (const OutcomeRow& outcome : session_.outcomes) check_outcome(outcome);
+    check_outcome_counts();
+    for (const SendRow& send : session_.sends) check_send(send);
+  }
+
+ private:
+  struct FrameState {
+    int outcome_count = 0;
+    Duration decode_time = kNoTime;
+  };
+
+  FrameState& get_state(const CapturedRow& frame) { return states_[&frame - session_.captured.data()]; }
+
+  template <typename... Argument>
+  void judge_frame(Clause clause, bool is_satisfied, std::int64_t frame_index,
+                   fmt::format_string<const Argument&...> problem, const Argument&... arguments) {
+    results_[clause].judge_case(is_satisfied, [&] { return describe_frame(frame_index, fmt::format(problem, arguments...)); });
+  }
+
+  [[nodiscard]] std::string describe_frame(std::int64_t frame_index, std::string_view problem) const {
+    return fmt::format("{}: frame {} {}", run_.describe_session(session_), frame_index, problem);
+  }
+
+  void check_outcome(const OutcomeRow& outcome) {
+    const CapturedRow* frame = session_.find_frame(outcome.frame_index);
+    if (frame == nullptr) {
+      judge_frame(Clause::one_outcome, false, outcome.frame_index, "has an outcome, but was never captured");
+      return;
+    }
+    ++get_state(*frame).outcome_count;
+    const bool has_reference = is_reference_decoded(*frame, outcome.time);
+    if (outcome.is_shown || outcome.is_decoded) check_decoding(*frame, outcome, has_reference);
+    if (outcome.is_shown) {
+      check_show_time(*frame, outcome);
+      return;
+    }
+    const std::string_view contradiction = find_contradiction({run_, session_, *frame, outcome, has_reference});
+    judge_frame(Clause::true_reason, contradiction.empty(), frame->frame_index,
+                "(captured at {:.3f} s) was lost as {} at {:.3f} s, but {}", to_seconds(frame->capture_time),
+                get_enum_name(outcome.reason), to_seconds(outcome.time), contradiction);
+  }
+
+  /// A restarted client has a new decoder, which holds no earlier frame.
+  bool is_reference_decoded(const CapturedRow& frame, Duration time) {
+    if (frame.is_keyframe) return true;
+    const CapturedRow* reference = session_.find_frame(frame.reference_index);
+    if (reference == nullptr || get_state(*reference).decode_time == kNoTime) return false;
+    const Interval since_decoding{get_state(*reference).decode_time, time};
+    return std::ranges::none_of(run_.get_group(session_).faults, [&](const Fault& fault) {
+      return fault.event->action == Action::restart_clients &&
+             since_decoding.contains(fault.interval.begin + (fault.interval.get_length() / 2));
+    });
+  }
+
+  void check_decoding(const CapturedRow& frame, const OutcomeRow& outcome, bool has_reference) {
+    const std::int64_t index = frame.frame_index;
+    judge_frame(Clause::frame_order, index > last_decoded_index_, index, "was decoded after frame {}", last_decoded_index_);
+    judge_frame(Clause::checksum, outcome.checksum == frame.checksum && frame.size_bytes > 0, index,
+                "has checksum {} at the client and {} at the desktop", outcome.checksum, frame.checksum);
+    judge_frame(Clause::reference_chain, has_reference, index, "was decoded without its reference, frame {}",
+                frame.reference_index);
+    last_decoded_index_ = std::max(last_decoded_index_, index);
+    get_state(frame).decode_time = outcome.time;
+  }
+
+  void check_show_time(const CapturedRow& frame, const OutcomeRow& outcome) {
+    const Duration age = outcome.time - frame.capture_time;
+    results_[Clause::show_deadline].judge_timed_case(
+        age <= promise::kFrameDeadline,
+        [&] { return rig_.explains_failure({frame.capture_time, outcome.time}, age - promise::kFrameDeadline); },
+        [&] {
+          return describe_frame(frame.frame_index, fmt::format("was shown at {:.3f} s, {:.2f} ms after its capture",
+                                                               to_seconds(outcome.time), to_milliseconds(age)));
+        });
+    // A gateway records a frame when it releases it, so only a kill can lose the row.
+    if (session_.find_sends(frame.frame_index).empty() &&
+        !has_fault(run_.gateways[outcome.gateway].faults, {Action::kill_gateway}, {frame.capture_time, kEndOfTime})) {
+      judge_frame(Clause::send_deadline, false, frame.frame_index, "was shown, but no gateway recorded its send times");
+    }
+  }
+
+  void check_outcome_counts() {
+    std::size_t judged_count = states_.size();
+    if (is_cut_off_at_stop(run_, session_)) {
+      while (judged_count > 0 && states_[judged_count - 1].outcome_count == 0) --judged_count;
+    }
+    results_[Clause::one_outcome].exempt_count += std::ssize(std::span(states_).subspan(judged_count));
+    for (const CapturedRow& frame : std::span(session_.captured).first(judged_count)) {
+      const int count = get_state(frame).outcome_count;
+      judge_frame(Clause::one_outcome, count == 1, frame.frame_index, "(captured at {:.3f} s) has {} outcomes",
+                  to_seconds(frame.capture_time), count);
+    }
+  }
+
+  void check_send(const SendRow& send) {
+    const CapturedRow* frame = session_.find_frame(send.frame_index);
+    if (frame == nullptr) {
+      judge_frame(Clause::send_deadline, false, send.frame_index, "reached a gateway, but was never captured");
+      return;
+    }
+    if (send.last_send_time != kNoTime) {
+      const Duration age = send.last_send_time - frame->capture_time;
+      judge_frame(Clause::send_deadline, age <= promise::kFrameDeadline, send.frame_index,
+                  "had a datagram leave gateway {} at {:.3f} s, {:.2f} ms after its capture", send.gateway,
+                  to_seconds(send.last_send_time), to_milliseconds(age));
+    }
+    // A stopped process cannot discard a frame. It must do so when it runs again.
+    const Interval queued{send.enqueue_time, send.dequeue_time};
+    const Duration wait = queued.get_length() - run_.gateways[send.gateway].stalls.compute_overlap(queued);
+    judge_frame(Clause::queue_time, wait <= promise::kFrameDeadline, send.frame_index,
+                "stayed in the queue of gateway {} for {:.2f} ms", send.gateway, to_milliseconds(wait));
+  }
+
+  const RunRecords& run_;
+  const SessionRecords& session_;
+  const RigHealth& rig_;
+  ClauseResults& results_;
+  std::vector<FrameState> states_;  // Parallel to `session_.captured`.
+  std::int64_t last_decoded_index_ = -1;
+};
+
+}  // namespace
+
+void check_frames(const RunRecords& run, const RigHealth& rig, ClauseResults& results) {
+  for (const SessionRecords& session : run.sessions) SessionFrameChecker(run, session, rig, results).check_session();
+}
+
+}  // namespace vuora

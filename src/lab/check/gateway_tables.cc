@@ -1,0 +1,156 @@
+#include <map>
+
+#include "lab/check/fluid_model.h"
+#include "lab/check/summary_tables.h"
+
+namespace vuora {
+namespace {
+
+/// A debt under this much uplink time counts as repaid. It is the timer lateness that a pacer absorbs anyway.
+constexpr Duration kNegligibleDebt = 1ms;
+/// Long enough that a burst within the ceiling adds little to a measured rate.
+constexpr Duration kRateWindow = 250ms;
+
+struct GatewayLoad {
+  double offered_bytes = 0;
+  std::int64_t shown_bytes = 0;
+  std::int64_t frame_count = 0;
+  EnumArray<LossReason, std::int64_t> discarded_counts;
+  std::optional<double> cpu_seconds;
+  std::optional<double> max_rss_megabytes;
+};
+
+std::vector<GatewayLoad> measure_loads(const RunRecords& run) {
+  std::vector<GatewayLoad> loads(run.gateways.size());
+  const Interval measured = run.get_measured_interval();
+  for (const SessionRecords& session : run.sessions) {
+    for (const SendRow& send : session.sends) {
+      const CapturedRow* frame = session.find_frame(send.frame_index);
+      if (frame == nullptr || !measured.contains(frame->capture_time)) continue;
+      GatewayLoad& load = loads[send.gateway];
+      load.offered_bytes += compute_offered_bytes(*frame);
+      ++load.frame_count;
+      if (send.is_discarded) ++load.discarded_counts[send.reason];
+    }
+    for (const OutcomeRow& outcome : select_rows(session.outcomes, measured, &OutcomeRow::time)) {
+      const CapturedRow* frame = session.find_frame(outcome.frame_index);
+      if (outcome.is_shown && frame != nullptr) loads[outcome.gateway].shown_bytes += frame->size_bytes;
+    }
+  }
+  for (const ProcessRow& process : run.processes) {
+    if (process.role != ProcessRole::gateway || process.index >= loads.size() || process.cpu_s <= 0) continue;
+    GatewayLoad& load = loads[process.index];
+    load.cpu_seconds = load.cpu_seconds.value_or(0) + process.cpu_s;
+    load.max_rss_megabytes = std::max(load.max_rss_megabytes.value_or(0), static_cast<double>(process.max_rss_bytes) / 1e6);
+  }
+  return loads;
+}
+
+void add_stall_row(ResultTable& table, const RunRecords& run, GatewayId gateway_id, Interval stall) {
+  const GatewayRecords& gateway = run.gateways[gateway_id];
+  WireBytes max_debt;
+  Duration repaid_time = kEndOfTime;
+  for (const UplinkRow& row : select_rows(gateway.uplink, {stall.begin, kEndOfTime}, &UplinkRow::time)) {
+    max_debt = std::max(max_debt, row.status.debt);
+    // The first sample after the stall may precede the gateway's own accounting of it.
+    if (row.time >= stall.end + kFluidStep && row.status.debt <= run.get_pacing_rate() * kNegligibleDebt) {
+      repaid_time = row.time;
+      break;
+    }
+  }
+  WireRate peak_rate;
+  for (Duration time = stall.end; time < std::min(repaid_time, run.scenario.duration); time += kFluidStep) {
+    peak_rate = std::max(peak_rate, gateway.sum_wire_bytes({time, time + kRateWindow}) / kRateWindow);
+  }
+  const double repayment_ms =
+      repaid_time == kEndOfTime ? std::numeric_limits<double>::infinity() : to_milliseconds(repaid_time - stall.end);
+  table.add_row({{"time_s", to_seconds(stall.begin)},
+                 {"gateway", gateway_id},
+                 {"injected", has_fault(gateway.faults, {Action::pause_gateway}, stall)},
+                 {"stall_ms", to_milliseconds(stall.get_length())},
+                 {"debt_mb", static_cast<double>(max_debt.count) / 1e6},
+                 {"repayment_ms", repayment_ms},
+                 {"peak_percent_of_pacing_rate", 100 * (peak_rate / run.get_pacing_rate())}});
+}
+
+}  // namespace
+
+std::optional<double> compute_gbps_per_core(const RunRecords& run, std::optional<GatewayId> gateway) {
+  double cpu_seconds = 0;
+  for (const ProcessRow& process : run.processes) {
+    if (process.role == ProcessRole::gateway && (!gateway || process.index == *gateway)) cpu_seconds += process.cpu_s;
+  }
+  WireBytes wire_bytes;
+  for (GatewayId index = 0; index < run.gateways.size(); ++index) {
+    if (!gateway || index == *gateway) wire_bytes += run.gateways[index].sum_wire_bytes({0s, kEndOfTime});
+  }
+  return compute_ratio(wire_bytes.count, cpu_seconds, 8e-9);
+}
+
+ResultTable build_gateway_table(const RunRecords& run) {
+  ResultTable table{"gateways", "Gateways (offered, wire and shown: of the uplink; shed: of the frames)"};
+  const Interval measured = run.get_measured_interval();
+  const double seconds = to_seconds(measured.get_length());
+  const double uplink_bytes = run.get_uplink_rate().bytes_per_second * seconds;
+  const std::vector<GatewayLoad> loads = measure_loads(run);
+  for (GatewayId gateway = 0; gateway < loads.size(); ++gateway) {
+    const GatewayLoad& load = loads[gateway];
+    const std::int64_t wire_bytes = run.gateways[gateway].sum_wire_bytes(measured).count;
+    const std::int64_t shed_count = load.discarded_counts[LossReason::shed] + load.discarded_counts[LossReason::superseded] +
+                                    load.discarded_counts[LossReason::reference_lost];
+    table.add_row({{"gateway", gateway},
+                   {"wire_mbps", compute_mbps(wire_bytes, seconds)},
+                   {"offered_percent", compute_percent(load.offered_bytes, uplink_bytes)},
+                   {"wire_percent", compute_percent(wire_bytes, uplink_bytes)},
+                   {"shown_percent", compute_percent(load.shown_bytes, uplink_bytes)},
+                   {"shed_percent", compute_percent(shed_count, load.frame_count)},
+                   {"expired", load.discarded_counts[LossReason::deadline_expired]},
+                   {"cpu_s", load.cpu_seconds},
+                   {"gbps_per_core", compute_gbps_per_core(run, gateway)},
+                   {"rss_mb", load.max_rss_megabytes}});
+  }
+  return table;
+}
+
+ResultTable build_stall_table(const RunRecords& run) {
+  ResultTable table{"stalls", "Stalls and the repayment of their debt"};
+  for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
+    for (const Interval& stall : run.gateways[gateway].stalls.find_intersecting({0s, run.scenario.duration})) {
+      add_stall_row(table, run, gateway, stall);
+    }
+  }
+  return table;
+}
+
+ResultTable build_fault_table(std::span<const FaultRecovery> recoveries) {
+  ResultTable table{"faults", "Faults and the time to resume"};
+  for (const FaultRecovery& recovery : recoveries) {
+    table.add_row({{"time_s", to_seconds(recovery.time)},
+                   {"action", get_enum_name(recovery.action)},
+                   {"target", recovery.target},
+                   {"sessions", recovery.resume_times.get_sample_count()},
+                   {"moved", recovery.moved_session_count},
+                   {"median_resume_ms", recovery.resume_times.compute_quantile(0.5)},
+                   {"worst_resume_ms", recovery.resume_times.compute_quantile(1)}});
+  }
+  return table;
+}
+
+ResultTable build_ledger_table(const RunRecords& run) {
+  std::map<std::string_view, std::map<std::string_view, Traffic>> totals;
+  for (const SessionRecords& session : run.sessions) {
+    for (const LedgerRow& row : session.ledger) totals[row.get_state()][row.get_cause()] += row.traffic;
+  }
+  ResultTable table{"ledger", "Ledger by state and cause, over the whole run"};
+  for (const std::string_view state : {"sent", "delivered", "recovered", "dropped", "in_flight", "discarded"}) {
+    for (const auto& [cause, traffic] : totals[state]) {
+      table.add_row({{"state", state},
+                     {"cause", cause},
+                     {"datagram_count", traffic.datagram_count},
+                     {"wire_bytes", traffic.wire_bytes.count}});
+    }
+  }
+  return table;
+}
+
+}  // namespace vuora

@@ -1,0 +1,142 @@
+#include "lab/check/summary_tables.h"
+
+namespace vuora {
+namespace {
+
+/// The delay up to which a frame counts as timely.
+constexpr Duration kTimelyDelay = 100ms;
+/// The part of its earlier rate at which an encoder counts as recovered.
+constexpr double kRecoveredRateFraction = 0.9;
+
+void add_frame_delay_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
+  const Distribution& delays = statistics.frame_delays;
+  table.add_row({{"group", group.name},
+                 {"sessions", group.session_count},
+                 {"light", statistics.is_light},
+                 {"frames", delays.get_sample_count()},
+                 {"p50_ms", delays.compute_quantile(0.5)},
+                 {"p90_ms", delays.compute_quantile(0.9)},
+                 {"p99_ms", delays.compute_quantile(0.99)},
+                 {"p999_ms", delays.compute_quantile(0.999)},
+                 {"worst_session_p99_ms", statistics.session_p99_delays.compute_quantile(1)},
+                 {"within_100ms_percent", delays.compute_percent_within(to_milliseconds(kTimelyDelay))}});
+}
+
+void add_picture_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
+  table.add_row({{"group", group.name},
+                 {"shown_fps", compute_ratio(statistics.shown_frame_count, statistics.session_seconds)},
+                 {"min_session_fps", statistics.session_fps.compute_quantile(0)},
+                 {"offered_mbps", compute_mbps(statistics.offered_bytes, statistics.session_seconds)},
+                 {"shown_mbps", compute_mbps(statistics.shown_bytes, statistics.session_seconds)},
+                 {"smooth_percent", compute_percent(statistics.smooth_second_count, statistics.whole_second_count)},
+                 {"freezes", statistics.freeze_count},
+                 {"oldest_picture_ms", statistics.session_max_picture_ages.compute_quantile(1)}});
+}
+
+void add_message_rows(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
+  for (const MessageChannel channel : kEnumValues<MessageChannel>) {
+    const Distribution& delays = statistics.message_delays[channel];
+    if (delays.get_sample_count() == 0) continue;
+    table.add_row({{"group", group.name},
+                   {"channel", get_enum_name(channel)},
+                   {"messages", delays.get_sample_count()},
+                   {"p50_ms", delays.compute_quantile(0.5)},
+                   {"p99_ms", delays.compute_quantile(0.99)},
+                   {"p999_ms", delays.compute_quantile(0.999)},
+                   {"max_ms", delays.compute_quantile(1)}});
+  }
+}
+
+void add_traffic_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
+  const auto session_count = static_cast<double>(statistics.session_fps.get_sample_count());
+  const double squared_sum = statistics.wire_rate_sum * statistics.wire_rate_sum;
+  const std::int64_t overhead_bytes = statistics.wire_bytes - statistics.sent_payload_bytes;
+  table.add_row({{"group", group.name},
+                 {"weight", group.weight},
+                 {"wire_mbps", compute_mbps(statistics.wire_bytes, statistics.session_seconds)},
+                 {"overhead_percent", compute_percent(overhead_bytes, statistics.wire_bytes)},
+                 {"link_use_percent", compute_percent(statistics.wire_bytes, statistics.link_capacity_bytes)},
+                 {"estimate_mbps", statistics.session_estimates.compute_quantile(0.5)},
+                 {"queue_loss_percent", compute_percent(statistics.queue_drop_count, statistics.datagram_count)},
+                 {"jain_index", compute_ratio(squared_sum, session_count * statistics.squared_wire_rate_sum)}});
+}
+
+void add_loss_rows(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
+  for (const LossReason reason : kEnumValues<LossReason>) {
+    const std::int64_t count = statistics.lost_frame_counts[reason];
+    if (count == 0) continue;
+    table.add_row({{"group", group.name},
+                   {"reason", get_enum_name(reason)},
+                   {"frames", count},
+                   {"percent", compute_percent(count, statistics.frame_delays.get_sample_count())}});
+  }
+}
+
+/// Returns the capture time from which every frame is timely for a second, or until `phase` ends.
+Duration find_settling_time(const SessionRecords& session, Interval phase, Duration link_delay) {
+  Duration settling_time = phase.begin;
+  for (const OutcomeRow& outcome : session.find_outcomes_since(phase.begin)) {
+    const CapturedRow* frame = session.find_frame(outcome.frame_index);
+    if (frame == nullptr || frame->capture_time < phase.begin) continue;
+    if (frame->capture_time >= std::min(phase.end, settling_time + 1s)) break;
+    const bool is_timely = outcome.is_shown && outcome.time - frame->capture_time - link_delay <= kTimelyDelay;
+    settling_time = is_timely ? std::min(settling_time, frame->capture_time) : kEndOfTime;
+  }
+  return settling_time;
+}
+
+/// Returns when the encoder's target first reaches 90% of what it produced in the second before `reference_time`.
+Duration find_rate_recovery_time(const SessionRecords& session, Interval phase, Duration reference_time) {
+  PayloadBytes produced;
+  for (const CapturedRow& frame : select_rows(session.captured, {reference_time - 1s, reference_time}, &CapturedRow::capture_time)) {
+    produced += {frame.size_bytes};
+  }
+  for (const CapturedRow& frame : select_rows(session.captured, phase, &CapturedRow::capture_time)) {
+    if (frame.target_mbps >= kRecoveredRateFraction * (produced / Duration(1s)).to_mbps()) return frame.capture_time;
+  }
+  return kEndOfTime;
+}
+
+void add_link_change_row(ResultTable& table, const RunRecords& run, const Event& event, std::size_t group_index) {
+  const LinkHistory& link = run.groups[group_index].link;
+  const Interval phase = link.get_phase_interval(event.time);
+  const Duration previous_change_time = link.get_phase_interval(event.time - 1ns).begin;
+  const bool is_rise = previous_change_time > 0s && event.link.capacity > link.get_settings(event.time - 1ns).capacity;
+  Distribution settling_times;
+  Distribution recovery_times;
+  for (const SessionRecords& session : run.sessions) {
+    if (session.plan.group_index != group_index || session.plan.stop_time <= event.time) continue;
+    settling_times.add_delay(event.time, find_settling_time(session, phase, event.link.delay));
+    if (is_rise) recovery_times.add_delay(event.time, find_rate_recovery_time(session, phase, previous_change_time));
+  }
+  table.add_row({{"time_s", to_seconds(event.time)},
+                 {"group", run.scenario.groups[group_index].name},
+                 {"capacity_mbps", event.link.capacity.to_mbps()},
+                 {"worst_settling_ms", settling_times.compute_quantile(1)},
+                 {"worst_rate_recovery_ms", recovery_times.compute_quantile(1)}});
+}
+
+}  // namespace
+
+std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<const GroupStatistics> groups) {
+  const auto build_table = [&](const char* name, const char* title, const auto& add_rows) {
+    ResultTable table{name, title};
+    for (std::size_t index = 0; index < groups.size(); ++index) add_rows(table, scenario.groups[index], groups[index]);
+    return table;
+  };
+  return {build_table("frame_delay", "Frame delay beyond the one-way delay (inf: never shown)", add_frame_delay_row),
+          build_table("picture", "Picture, per session", add_picture_row),
+          build_table("message_delay", "Cursor, input and audio delay beyond the one-way delay", add_message_rows),
+          build_table("traffic", "Traffic, per session", add_traffic_row),
+          build_table("losses", "Lost frames by reason", add_loss_rows)};
+}
+
+ResultTable build_link_change_table(const RunRecords& run) {
+  ResultTable table{"link_changes", "Link changes"};
+  for (const Event& event : run.scenario.events) {
+    if (event.action == Action::set_link && event.group_index) add_link_change_row(table, run, event, *event.group_index);
+  }
+  return table;
+}
+
+}  // namespace vuora

@@ -1,0 +1,234 @@
+#include "lab/check/ledger_checks.h"
+
+#include <fmt/core.h>
+
+#include <map>
+
+#include "lab/check/promise_limits.h"
+
+namespace vuora {
+namespace {
+
+/// The kernel's limits for one segmented datagram, which is one message of a send call.
+constexpr Traffic kMaxSendMessage{64, {65'535 + (64 * 86)}};
+/// The most messages that a gateway thread passes to one sendmmsg call.
+constexpr std::int64_t kMaxMessagesPerSendCall = 16;
+constexpr Interval kWholeRun{-kEndOfTime, kEndOfTime};
+
+bool is_within(Traffic traffic, Traffic limit) {
+  return traffic.datagram_count <= limit.datagram_count && traffic.wire_bytes <= limit.wire_bytes;
+}
+
+Traffic get_traffic(const auto& row) { return {row.datagram_count, {row.wire_bytes}}; }
+
+std::string format_traffic(Traffic traffic) {
+  return fmt::format("{} datagrams ({} bytes)", traffic.datagram_count, traffic.wire_bytes.count);
+}
+
+struct LedgerTotals {
+  Traffic sent;
+  Traffic delivered;
+  Traffic lost;  // Recovered or dropped. The next two are parts of it.
+  Traffic network_loss;
+  Traffic socket_overflow;
+  Traffic in_flight;
+  Traffic discarded;
+  bool is_complete = true;
+  bool has_invalid_row = false;
+
+  void add_row(const LedgerRow& row) {
+    const std::string_view state = row.get_state();
+    const bool is_lost = state == "recovered" || state == "dropped";
+    if (state == "sent") sent += row.traffic;
+    if (state == "delivered") delivered += row.traffic;
+    if (is_lost) lost += row.traffic;
+    if (is_lost && row.get_cause() == "network_loss") network_loss += row.traffic;
+    if (is_lost && row.get_cause() == "client_socket_overflow") socket_overflow += row.traffic;
+    if (state == "in_flight") in_flight += row.traffic;
+    if (state == "discarded") discarded += row.traffic;
+    is_complete = is_complete && row.is_complete;
+    const bool lacks_cause = (state == "dropped" || state == "discarded") && row.get_cause().empty();
+    has_invalid_row = has_invalid_row || lacks_cause || !is_within({}, row.traffic);
+  }
+};
+
+/// What the ledger, the relay and the `sends` table say about one session on one gateway.
+struct FlowAccount {
+  LedgerTotals ledger;
+  Traffic wire;
+  Traffic relay_drops;
+  Traffic before_host_loss;  // In the last 100 ms before each kill that also lost the disk.
+  Traffic unconfirmable;     // What the client may have stopped reading before it arrived.
+  std::int64_t unsent_frame_count = 0;
+};
+
+class LedgerChecker {
+ public:
+  LedgerChecker(const RunRecords& run, ClauseResults& results)
+      : run_(run), results_(results), gateways_(run.gateways.size()) {
+    for (std::size_t index = 0; index < gateways_.size(); ++index) {
+      std::vector<Interval> host_losses;
+      for (const Fault& fault : run.gateways[index].faults) {
+        if (fault.event->action != Action::kill_gateway) continue;
+        ++gateways_[index].kill_count;
+        if (!fault.is_disk_lost) continue;
+        host_losses.push_back({find_last_activity(index, fault) - promise::kMaxHostLossDoubt, fault.interval.end});
+      }
+      gateways_[index].host_losses = IntervalSet(std::move(host_losses));
+    }
+  }
+
+  void check_run() {
+    for (const SessionRecords& session : run_.sessions) {
+      check_balances(session);
+      for (const auto& [gateway, account] : collect_accounts(session)) {
+        check_sent(session, gateway, account);
+        check_fates(session, gateway, account);
+        check_discards(session, gateway, account);
+      }
+    }
+    for (GatewayId gateway = 0; gateway < gateways_.size(); ++gateway) check_crash_doubt(gateway);
+  }
+
+ private:
+  struct GatewayState {
+    std::int64_t kill_count = 0;
+    IntervalSet host_losses;
+    int thread_count = 1;
+    std::int64_t doubtful_session_count = 0;
+  };
+
+  /// The traffic of a gateway that is killed while paused ended when the pause began.
+  [[nodiscard]] Duration find_last_activity(std::size_t gateway, const Fault& kill) const {
+    const auto stalls = run_.gateways[gateway].stalls.find_intersecting({kill.interval.begin, kill.interval.begin});
+    return stalls.empty() ? kill.interval.begin : stalls.front().begin;
+  }
+
+  void check_balances(const SessionRecords& session) {
+    std::map<std::pair<Epoch, GatewayId>, LedgerTotals> epochs;
+    for (const LedgerRow& row : session.ledger) epochs[{row.epoch, row.gateway}].add_row(row);
+    for (const auto& entry : epochs) {
+      const LedgerTotals& totals = entry.second;
+      const bool is_balanced = totals.sent == totals.delivered + totals.lost && totals.in_flight == Traffic{};
+      results_[Clause::ledger_balance].judge_case(is_balanced && !totals.has_invalid_row, [&] {
+        return fmt::format("{}, epoch {}: sent {}, delivered {}, recovered or dropped {}, in flight {}{}",
+                           describe_flow(session, entry.first.second), entry.first.first, format_traffic(totals.sent),
+                           format_traffic(totals.delivered), format_traffic(totals.lost), format_traffic(totals.in_flight),
+                           totals.has_invalid_row ? "; a row is negative or lacks its cause" : "");
+      });
+    }
+  }
+
+  /// Returns when the client certainly read what `gateway` sent: up to each frame that it went on to show, while no
+  /// fault can have replaced the connection.
+  [[nodiscard]] IntervalSet find_reading_periods(const SessionRecords& session, GatewayId gateway) const {
+    std::vector<Interval> periods;
+    bool is_continuous = false;
+    for (const OutcomeRow& outcome : session.outcomes) {
+      const CapturedRow* frame = session.find_frame(outcome.frame_index);
+      if (!outcome.is_shown || frame == nullptr) continue;
+      if (outcome.gateway == gateway) {
+        const Interval gap{is_continuous ? periods.back().end : frame->capture_time, frame->capture_time};
+        const auto intersects_gap = [&](const Fault& fault) { return fault.interval.intersects(gap); };
+        const bool may_be_new_connection = frame->is_keyframe && (gap.get_length() > promise::kMaxStall ||
+                                               std::ranges::any_of(run_.get_group(session).faults, intersects_gap) ||
+                                               std::ranges::any_of(run_.gateways[gateway].faults, intersects_gap));
+        if (!is_continuous || may_be_new_connection) periods.push_back({frame->capture_time, frame->capture_time});
+        periods.back().end = frame->capture_time;
+      }
+      is_continuous = outcome.gateway == gateway;
+    }
+    return IntervalSet(std::move(periods));
+  }
+
+  std::map<GatewayId, FlowAccount> collect_accounts(const SessionRecords& session) {
+    std::map<GatewayId, FlowAccount> accounts;
+    std::map<GatewayId, IntervalSet> reading_periods;
+    for (const WireRow& row : session.wire) {
+      if (!accounts.contains(row.gateway)) reading_periods[row.gateway] = find_reading_periods(session, row.gateway);
+      FlowAccount& account = accounts[row.gateway];
+      account.wire += get_traffic(row);
+      if (gateways_[row.gateway].host_losses.contains(row.time)) account.before_host_loss += get_traffic(row);
+      if (!reading_periods[row.gateway].contains(row.time)) account.unconfirmable += get_traffic(row);
+    }
+    for (const LedgerRow& row : session.ledger) accounts[row.gateway].ledger.add_row(row);
+    for (const RelayDropRow& row : session.drops) accounts[row.gateway].relay_drops += get_traffic(row);
+    for (const SendRow& row : session.sends) {
+      if (row.is_discarded && row.first_send_time == kNoTime) ++accounts[row.gateway].unsent_frame_count;
+      gateways_[row.gateway].thread_count = std::max(gateways_[row.gateway].thread_count, row.shard_index + 1);
+    }
+    return accounts;
+  }
+
+  void check_sent(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
+    GatewayState& state = gateways_[gateway];
+    const Traffic sent = account.ledger.sent;
+    const auto is_within_doubt = [&](Traffic doubt) {
+      return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + account.before_host_loss + doubt);
+    };
+    if (!is_within_doubt({})) ++state.doubtful_session_count;
+    const bool is_bounded =
+        is_within_doubt({kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
+    const bool is_declared = sent == account.wire || !account.ledger.is_complete || sent == Traffic{};
+    results_[Clause::ledger_sent].judge_case(is_bounded && is_declared, [&] {
+      return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
+                         format_traffic(sent), format_traffic(account.wire),
+                         is_bounded ? ", and no record says that it may lack its tail" : "");
+    });
+  }
+
+  void check_crash_doubt(GatewayId gateway) {
+    const GatewayState& state = gateways_[gateway];
+    if (state.kill_count == 0) return;
+    const std::int64_t limit = state.kill_count * state.thread_count * kMaxMessagesPerSendCall;
+    results_[Clause::ledger_sent].judge_case(state.doubtful_session_count <= limit, [&] {
+      return fmt::format("gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}",
+                         gateway, state.doubtful_session_count, limit);
+    });
+  }
+
+  void check_fates(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
+    const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit) {
+      results_[Clause::ledger_fates].judge_case(is_within(traffic, limit), [&] {
+        return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name, format_traffic(traffic),
+                           limit_name, format_traffic(limit));
+      });
+    };
+    const Traffic forwarded = account.wire - account.relay_drops;
+    const Traffic arrived = account.ledger.delivered + account.ledger.socket_overflow;
+    // Where both kinds of loss occur, the client sees one gap in the sequence numbers and cannot divide it.
+    const bool has_mixed_loss = account.ledger.socket_overflow != Traffic{} && account.relay_drops != Traffic{};
+    judge_bound("the ledger has, as delivered or overflowed,", has_mixed_loss ? account.ledger.delivered : arrived,
+                "the relay forwarded", forwarded);
+    judge_bound("the ledger has, as network_loss,", account.ledger.network_loss, "the relay dropped", account.relay_drops);
+    judge_bound("the client's socket got at least", forwarded - account.unconfirmable,
+                "the ledger has, as delivered or overflowed,", arrived);
+  }
+
+  void check_discards(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
+    ClauseResult& result = results_[Clause::ledger_discards];
+    if (account.unsent_frame_count == 0) return;
+    if (gateways_[gateway].kill_count > 0) {
+      ++result.exempt_count;
+      return;
+    }
+    result.judge_case(account.ledger.discarded.datagram_count >= account.unsent_frame_count, [&] {
+      return fmt::format("{}: {} frames never left, but the ledger has discarded only {}", describe_flow(session, gateway),
+                         account.unsent_frame_count, format_traffic(account.ledger.discarded));
+    });
+  }
+
+  [[nodiscard]] std::string describe_flow(const SessionRecords& session, GatewayId gateway) const {
+    return fmt::format("{} on gateway {}", run_.describe_session(session), gateway);
+  }
+
+  const RunRecords& run_;
+  ClauseResults& results_;
+  std::vector<GatewayState> gateways_;
+};
+
+}  // namespace
+
+void check_ledger(const RunRecords& run, ClauseResults& results) { LedgerChecker(run, results).check_run(); }
+
+}  // namespace vuora

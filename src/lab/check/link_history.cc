@@ -1,0 +1,75 @@
+#include "lab/check/link_history.h"
+
+#include "lab/check/promise_limits.h"
+
+namespace vuora {
+namespace {
+
+bool is_degraded(const LinkSettings& link, WireRate capacity) {
+  return capacity.to_mbps() / (link.sessions_per_link + link.cross_traffic_flows) < promise::kMinResumeMbps ||
+         link.loss_percent > promise::kMaxResumeLossPercent || link.delay + link.jitter >= promise::kFrameDeadline;
+}
+
+}  // namespace
+
+LinkHistory::LinkHistory(const Scenario& scenario, std::size_t group_index)
+    : phases_{{{-kEndOfTime, kEndOfTime}, &scenario.groups[group_index].link}} {
+  for (const Event& event : scenario.events) {
+    if (event.action != Action::set_link || event.group_index != group_index) continue;
+    phases_.back().interval.end = event.time;
+    phases_.push_back({{event.time, kEndOfTime}, &event.link});
+  }
+  std::vector<Interval> outages;
+  std::vector<Interval> degradations;
+  for (Duration time{}; time < scenario.duration + promise::kMaxResumeTime;) {
+    const Segment segment = find_segment(time);
+    if (segment.capacity == WireRate{}) outages.push_back({time, segment.end_time});
+    if (is_degraded(get_settings(time), segment.capacity)) degradations.push_back({time, segment.end_time});
+    time = segment.end_time;
+  }
+  outages_ = IntervalSet(std::move(outages));
+  degradations_ = IntervalSet(std::move(degradations));
+}
+
+double LinkHistory::compute_capacity(Interval interval) const {
+  double bytes = 0;
+  for (Duration time = interval.begin; time < interval.end;) {
+    const Segment segment = find_segment(time);
+    bytes += segment.capacity.bytes_per_second * to_seconds(interval.compute_overlap({time, segment.end_time}));
+    time = segment.end_time;
+  }
+  return bytes;
+}
+
+bool LinkHistory::is_steady(Interval interval) const {
+  const Phase& phase = find_phase(interval.begin);
+  const LinkSettings& link = *phase.settings;
+  return interval.end <= phase.interval.end && !link.capacity_trace && link.hold == 0s && link.loss_percent < 100;
+}
+
+const LinkHistory::Phase& LinkHistory::find_phase(Duration time) const {
+  return *std::partition_point(phases_.begin(), phases_.end() - 1,
+                               [&](const Phase& phase) { return phase.interval.end <= time; });
+}
+
+LinkHistory::Segment LinkHistory::find_segment(Duration time) const {
+  const Phase& phase = find_phase(time);
+  const LinkSettings& link = *phase.settings;
+  Segment segment{link.capacity, phase.interval.end};
+  if (const auto& trace = link.capacity_trace) {
+    const Duration offset = time % trace->period;
+    const auto next_bin = std::ranges::upper_bound(trace->bins, offset, {}, &CapacityBin::start_time);
+    const Duration end_offset = next_bin == trace->bins.end() ? trace->period : next_bin->start_time;
+    segment = {std::prev(next_bin)->capacity, std::min(segment.end_time, time - offset + end_offset)};
+  }
+  if (link.hold > 0s) {  // A hold starts at each positive multiple of the interval.
+    const Duration offset = time % link.hold_interval;
+    const bool is_held = time >= link.hold_interval && offset < link.hold;
+    segment.end_time = std::min(segment.end_time, time - offset + (is_held ? link.hold : link.hold_interval));
+    if (is_held) segment.capacity = {};
+  }
+  if (link.loss_percent >= 100) segment.capacity = {};
+  return segment;
+}
+
+}  // namespace vuora

@@ -1,0 +1,150 @@
+#include "lab/check/loss_reasons.h"
+
+#include "lab/check/promise_limits.h"
+
+namespace vuora {
+namespace {
+
+/// A node may give up this much before the deadline, besides its clock uncertainty, to allow for its own timers.
+constexpr Duration kDeadlineMargin = 10ms;
+
+std::string_view require_fact(bool is_recorded, std::string_view contradiction) {
+  return is_recorded ? std::string_view() : contradiction;
+}
+
+/// Returns the period in which a fault can have caused the loss: the session may still have been resuming from it.
+Interval get_causal_interval(const LostFrame& loss) {
+  return {loss.frame.capture_time - promise::kMaxResumeTime, loss.outcome.time};
+}
+
+bool was_discarded_for_reason(const LostFrame& loss) {
+  return std::ranges::any_of(loss.session.find_sends(loss.frame.frame_index), [&](const SendRow& send) {
+    return send.is_discarded && send.reason == loss.outcome.reason;
+  });
+}
+
+bool has_reached_gateway(const LostFrame& loss) { return !loss.session.find_sends(loss.frame.frame_index).empty(); }
+
+/// Returns whether a gateway sent any of the frame, or was killed before it could record that.
+bool may_have_been_sent(const LostFrame& loss) {
+  const std::span<const SendRow> sends = loss.session.find_sends(loss.frame.frame_index);
+  if (sends.empty()) {
+    return has_fault(loss.run.gateways[loss.outcome.gateway].faults, {Action::kill_gateway},
+                     {loss.frame.capture_time, kEndOfTime});
+  }
+  return std::ranges::any_of(sends, [](const SendRow& send) { return send.first_send_time != kNoTime; });
+}
+
+/// No clocks agree, so a node knows a frame's age only to within a round trip.
+bool has_deadline_passed(const LostFrame& loss) {
+  const LinkHistory& link = loss.run.get_group(loss.session).link;
+  const auto get_round_trip = [&](Duration time) {
+    return 2 * (link.get_settings(time).delay + link.get_settings(time).jitter);
+  };
+  const Duration uncertainty = std::max(get_round_trip(loss.frame.capture_time), get_round_trip(loss.outcome.time));
+  return loss.outcome.time - loss.frame.capture_time >= promise::kFrameDeadline - uncertainty - kDeadlineMargin;
+}
+
+bool has_relay_drop(const LostFrame& loss) {
+  const auto drop = std::ranges::lower_bound(loss.session.drops, loss.frame.capture_time, {}, &RelayDropRow::time);
+  return drop != loss.session.drops.end() && drop->time <= loss.outcome.time;
+}
+
+bool has_socket_overflow(const LostFrame& loss) {
+  return std::ranges::any_of(loss.session.ledger, [](const LedgerRow& row) {
+    return row.get_cause() == "client_socket_overflow" && row.traffic.datagram_count > 0;
+  });
+}
+
+/// Returns whether a later frame that does not depend on this one was captured in time to replace it.
+bool has_replacement(const LostFrame& loss) {
+  const CapturedRow* end = loss.session.captured.data() + loss.session.captured.size();
+  for (const CapturedRow& later : std::span(&loss.frame + 1, end)) {
+    if (later.capture_time > loss.outcome.time) break;
+    if (later.size_bytes > 0 && later.reference_index < loss.frame.frame_index) return true;
+  }
+  return false;
+}
+
+bool has_gateway_fault(const LostFrame& loss) {
+  const Interval interval = get_causal_interval(loss);
+  const auto is_faulty = [&](GatewayId gateway) {
+    return has_fault(loss.run.gateways[gateway].faults, {Action::kill_gateway, Action::pause_gateway, Action::partition},
+                     interval);
+  };
+  if (std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
+        return attachment.interval.intersects(interval) && is_faulty(attachment.gateway);
+      })) {
+    return true;
+  }
+  // A gateway that fails just after a session moved to it records no frame, but it has sent the session datagrams.
+  return !has_reached_gateway(loss) &&
+         std::ranges::any_of(loss.session.wire, [&](const WireRow& row) { return is_faulty(row.gateway); });
+}
+
+bool has_moved(const LostFrame& loss) {
+  const Interval interval{loss.frame.capture_time - promise::kMaxResumeTime, loss.outcome.time + promise::kMaxResumeTime};
+  return std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
+    return interval.contains(attachment.interval.end) ||
+           has_fault(loss.run.gateways[attachment.gateway].faults, {Action::drain_gateway}, get_causal_interval(loss));
+  });
+}
+
+bool has_endpoint_fault(const LostFrame& loss, Action action) {
+  return has_fault(loss.run.get_group(loss.session).faults, {action}, get_causal_interval(loss));
+}
+
+std::string_view find_transit_contradiction(const LostFrame& loss) {
+  if (!may_have_been_sent(loss)) return "no gateway sent it";
+  if (loss.outcome.reason == LossReason::late) return require_fact(has_deadline_passed(loss), "its deadline was not near");
+  if (loss.outcome.reason == LossReason::network_loss) {
+    return require_fact(has_relay_drop(loss), "the relay dropped none of the session's datagrams meanwhile");
+  }
+  return require_fact(has_socket_overflow(loss), "the ledger has no overflow for the session");
+}
+
+}  // namespace
+
+std::string_view find_contradiction(const LostFrame& loss) {
+  const LossReason reason = loss.outcome.reason;
+  if (loss.frame.size_bytes == 0) return require_fact(reason == LossReason::encoder_skipped, "the encoder skipped it");
+  if (loss.outcome.is_decoded && reason != LossReason::late) return "it was decoded";
+  switch (reason) {
+    case LossReason::encoder_skipped:
+      return "the encoder produced it";
+    case LossReason::frame_too_large:
+      return require_fact(loss.frame.size_bytes > promise::kMaxFrameBytes, "its size is within the limit");
+    case LossReason::reference_lost:
+      return require_fact(!loss.has_reference, "it is a keyframe or its reference was decoded");
+    case LossReason::deadline_expired:
+      return require_fact(was_discarded_for_reason(loss) || (!has_reached_gateway(loss) && has_deadline_passed(loss)),
+                          "it expired in no queue");
+    case LossReason::shed:  // The desktop sheds too, when its own queue is full.
+      return require_fact(was_discarded_for_reason(loss) || !has_reached_gateway(loss), "its gateway did not shed it");
+    case LossReason::superseded:
+      return require_fact(was_discarded_for_reason(loss) && has_replacement(loss), "no later frame replaced it");
+    case LossReason::keyframe_too_large:
+      return require_fact(was_discarded_for_reason(loss) && loss.frame.is_keyframe, "no gateway refused it as a keyframe");
+    case LossReason::late:
+    case LossReason::network_loss:
+    case LossReason::client_socket_overflow:
+      return find_transit_contradiction(loss);
+    case LossReason::no_gateway:
+      return require_fact(!has_reached_gateway(loss), "it reached a gateway");
+    case LossReason::gateway_failed:
+      return require_fact(has_gateway_fault(loss), "the session's gateway had no fault");
+    case LossReason::session_moved:
+      return require_fact(has_moved(loss), "the session did not move");
+    case LossReason::desktop_restarted:
+      return require_fact(has_endpoint_fault(loss, Action::restart_desktops), "the desktop did not restart");
+    case LossReason::client_restarted:
+      return require_fact(has_endpoint_fault(loss, Action::restart_clients), "the client did not restart");
+    case LossReason::session_closed:
+      return require_fact(loss.outcome.time >= loss.session.plan.stop_time, "the session was open");
+    case LossReason::unknown:
+      break;
+  }
+  return "that names no cause";
+}
+
+}  // namespace vuora

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "lab/check/clause.h"
+#include "lab/check/distribution.h"
+#include "lab/check/rig_health.h"
+
+namespace vuora {
+
+/// How the sessions that one fault hit recovered.
+struct FaultRecovery {
+  Duration time{};
+  Action action = Action::kill_gateway;
+  std::string target;         // The gateway or the group.
+  Distribution resume_times;  // In milliseconds from the fault; from its end, for a restart of desktops or clients.
+  std::int64_t moved_session_count = 0;
+};
+
+/// Judges promise 5, and returns the recoveries in time order.
+std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth& rig, ClauseResults& results);
+
+}  // namespace vuora

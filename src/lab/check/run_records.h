@@ -1,0 +1,94 @@
+#pragma once
+
+#include "lab/check/link_history.h"
+#include "lab/records/rows.h"
+#include "lab/records/run_directory.h"
+
+namespace vuora {
+
+/// An applied event that disturbs a node. That of a kill or a drain lasts until the gateway's next start.
+struct Fault {
+  const Event* event = nullptr;
+  Interval interval;
+  bool is_disk_lost = false;  // The gateway's next start was on an empty disk.
+
+  /// Returns false for a pause that is only a stall.
+  [[nodiscard]] bool permits_failover() const;
+};
+
+/// Returns whether one of `faults` has one of `actions` and intersects `interval`.
+[[nodiscard]] bool has_fault(std::span<const Fault> faults, std::initializer_list<Action> actions, Interval interval);
+
+/// Consecutive frames that a session's desktop gave to one gateway. The times are capture times.
+struct Attachment {
+  GatewayId gateway = 0;
+  Interval interval;  // Until the next attachment begins.
+  Duration first_keyframe_time = kEndOfTime;
+  Duration last_frame_time{};
+};
+
+struct SessionRecords {
+  SessionPlan plan;
+  std::vector<CapturedRow> captured;  // By frame index.
+  std::vector<SendRow> sends;         // By frame index.
+  std::vector<OutcomeRow> outcomes;   // In the order given to the application.
+  std::vector<WireRow> wire;          // By time.
+  std::vector<RelayDropRow> drops;    // By time.
+  std::vector<MessageRow> messages;   // Each end's in the order written.
+  std::vector<LedgerRow> ledger;
+  std::vector<Attachment> attachments;
+
+  /// Returns null if the frame was never captured.
+  [[nodiscard]] const CapturedRow* find_frame(std::int64_t frame_index) const;
+  [[nodiscard]] std::span<const SendRow> find_sends(std::int64_t frame_index) const;
+  [[nodiscard]] std::span<const OutcomeRow> find_outcomes_since(Duration time) const;
+  /// Returns when the first frame captured at or after `time` was shown, or kEndOfTime.
+  [[nodiscard]] Duration find_recovery_time(Duration time) const;
+};
+
+struct WireSample {
+  Duration time{};
+  std::int64_t cumulative_bytes = 0;  // Includes this arrival.
+};
+
+struct GatewayRecords {
+  std::vector<WireSample> wire;   // By time.
+  std::vector<UplinkRow> uplink;  // By time.
+  std::vector<Fault> faults;
+  IntervalSet stalls;  // When the process did not run: injected pauses, and those that its host caused.
+
+  [[nodiscard]] WireBytes sum_wire_bytes(Interval interval) const;
+};
+
+struct GroupRecords {
+  LinkHistory link;
+  std::vector<Fault> faults;  // Pauses and restarts of its clients and desktops.
+};
+
+/// Everything that a run recorded, indexed for the checks. Its members point into `scenario`, so it cannot move.
+struct RunRecords {
+  /// Throws InputError if `run_directory` holds no run, or a damaged one.
+  explicit RunRecords(const std::filesystem::path& run_directory);
+  RunRecords(const RunRecords&) = delete;
+  RunRecords& operator=(const RunRecords&) = delete;
+
+  [[nodiscard]] const GroupRecords& get_group(const SessionRecords& session) const {
+    return groups[session.plan.group_index];
+  }
+  [[nodiscard]] WireRate get_uplink_rate() const { return scenario.cluster.scheduler.uplink_rate; }
+  [[nodiscard]] WireRate get_pacing_rate() const;
+  /// Returns the run after its warm-up.
+  [[nodiscard]] Interval get_measured_interval() const { return {scenario.warmup, scenario.duration}; }
+  /// Returns text such as `session 7 (agents)`.
+  [[nodiscard]] std::string describe_session(const SessionRecords& session) const;
+
+  RunStatus status;
+  Scenario scenario;
+  std::vector<SessionRecords> sessions;
+  std::vector<GatewayRecords> gateways;
+  std::vector<GroupRecords> groups;
+  std::vector<ProcessRow> processes;
+  std::vector<RigDelayRow> rig_delays;
+};
+
+}  // namespace vuora

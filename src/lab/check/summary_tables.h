@@ -1,0 +1,23 @@
+#pragma once
+
+// The tables of measurements. docs/promises.md defines their columns.
+
+#include "lab/check/group_statistics.h"
+#include "lab/check/result_table.h"
+#include "lab/check/resume_checks.h"
+
+namespace vuora {
+
+/// Returns the tables frame_delay, picture, message_delay, traffic and losses.
+[[nodiscard]] std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<const GroupStatistics> groups);
+[[nodiscard]] ResultTable build_link_change_table(const RunRecords& run);
+
+[[nodiscard]] ResultTable build_gateway_table(const RunRecords& run);
+[[nodiscard]] ResultTable build_stall_table(const RunRecords& run);
+[[nodiscard]] ResultTable build_fault_table(std::span<const FaultRecovery> recoveries);
+[[nodiscard]] ResultTable build_ledger_table(const RunRecords& run);
+
+/// Returns the wire gigabits per CPU second of one gateway, or of all. A simulated run has no CPU time.
+[[nodiscard]] std::optional<double> compute_gbps_per_core(const RunRecords& run, std::optional<GatewayId> gateway);
+
+}  // namespace vuora
