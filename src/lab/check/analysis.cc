@@ -15,11 +15,12 @@ namespace vuora {
 namespace {
 
 /// The clauses that a datagram lost in the relay's own socket can fail.
-constexpr std::array kWireDependentClauses{Clause::true_reason, Clause::fair_share, Clause::ledger_sent,
+constexpr std::array kWireDependentClauses{Clause::true_reason,  Clause::fair_share,  Clause::ledger_sent,
                                            Clause::ledger_fates, Clause::resume_time, Clause::failover_cause};
 
 void mark_inconclusive(ClauseResults& results, std::span<const Clause> clauses) {
-  for (const Clause clause : clauses) results[clause].inconclusive_count += std::exchange(results[clause].violation_count, 0);
+  for (const Clause clause : clauses)
+    results[clause].inconclusive_count += std::exchange(results[clause].violation_count, 0);
 }
 
 Verdict get_verdict(const ClauseResult& result) {
@@ -116,9 +117,9 @@ RunAnalysis analyze_run(const RunRecords& run) {
   });
   decide_verdicts(run, rig, analysis);
   analysis.figures = collect_figures(run, analysis.groups, shares, bursts, rig);
-  analysis.tables.insert(analysis.tables.end(),
-                         {build_link_change_table(run), gateway_table, build_stall_table(run),
-                          build_fault_table(analysis.recoveries), build_ledger_table(run), build_clause_table(analysis.clauses)});
+  analysis.tables.insert(analysis.tables.end(), {build_link_change_table(run), gateway_table, build_stall_table(run),
+                                                 build_fault_table(analysis.recoveries), build_ledger_table(run),
+                                                 build_clause_table(analysis.clauses)});
   return analysis;
 }
 

@@ -17,7 +17,8 @@ class BurstMeter {
   Duration add_arrival(Duration time, double bytes, WireRate rate, double allowance) {
     level_ = std::max(0.0, level_ - (std::max(rate, rate_).bytes_per_second * to_seconds(time - time_)));
     // An interval that began at a higher rate keeps the 5 ms of that rate.
-    if (rate < rate_) level_ = std::max(0.0, level_ - ((rate_ - rate).bytes_per_second * to_seconds(promise::kMaxBurst)));
+    if (rate < rate_)
+      level_ = std::max(0.0, level_ - ((rate_ - rate).bytes_per_second * to_seconds(promise::kMaxBurst)));
     level_ += bytes;
     time_ = time;
     rate_ = rate;
@@ -39,7 +40,8 @@ struct PacingPeriod {
 };
 
 /// A frame's `pacing_mbps` is the highest rate from the previous frame's last send to its own.
-std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const SessionRecords& session, GatewayId gateway) {
+std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const SessionRecords& session,
+                                                 GatewayId gateway) {
   std::vector<PacingPeriod> periods;
   for (const SendRow& send : session.sends) {
     if (send.gateway != gateway || send.last_send_time == kNoTime) continue;
@@ -48,7 +50,8 @@ std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const Se
     const bool is_new_connection =
         has_fault(run.gateways[gateway].faults, {Action::kill_gateway, Action::partition}, interval) ||
         has_fault(run.get_group(session).faults, {Action::restart_clients, Action::restart_desktops}, interval) ||
-        std::ranges::any_of(session.attachments, [&](const Attachment& item) { return interval.contains(item.interval.end); });
+        std::ranges::any_of(session.attachments,
+                            [&](const Attachment& item) { return interval.contains(item.interval.end); });
     if (is_new_connection) interval.begin = send.first_send_time;
     periods.push_back({interval, WireRate::from_mbps(send.pacing_mbps)});
   }
@@ -132,7 +135,8 @@ BurstStatistics check_bursts(const RunRecords& run, const RigHealth& rig, Clause
     for (const Attachment& attachment : session.attachments) gateways.insert(attachment.gateway);
     for (const GatewayId gateway : gateways) {
       std::vector<PacingPeriod> periods = collect_pacing_periods(run, session, gateway);
-      for (const PacingPeriod& period : periods) check_pacing_rate(run, rig, session, period, results[Clause::pacing_rate]);
+      for (const PacingPeriod& period : periods)
+        check_pacing_rate(run, rig, session, period, results[Clause::pacing_rate]);
       const Duration burst = check_flow_bursts(run, session, gateway, std::move(periods), results[Clause::flow_burst]);
       statistics.max_flow_burst = std::max(statistics.max_flow_burst, burst);
     }

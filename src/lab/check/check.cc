@@ -47,8 +47,9 @@ ResultTable build_figure_table(const RunAnalysis& analysis) {
 ResultTable build_promise_table(const RunAnalysis& analysis) {
   ResultTable table{"promises", "Promises"};
   for (const PromiseResult& promise : analysis.promises) {
-    table.add_row(
-        {{"promise", table.rows.size() + 1}, {"verdict", get_enum_name(promise.verdict)}, {"statement", promise.statement}});
+    table.add_row({{"promise", table.rows.size() + 1},
+                   {"verdict", get_enum_name(promise.verdict)},
+                   {"statement", promise.statement}});
   }
   return table;
 }

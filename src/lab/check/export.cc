@@ -39,15 +39,16 @@ void export_sessions(const ExportContext& context) {
 
 void export_captured(const ExportContext& context) {
   context.visit_rows<CapturedRow>([&](const CapturedRow& row) {
-    context.printer.add_row({row.session_id, row.frame_index, to_cell(row.capture_time), row.size_bytes, row.is_keyframe,
-                             row.reference_index, row.checksum, to_cell(row.target_mbps)});
+    context.printer.add_row({row.session_id, row.frame_index, to_cell(row.capture_time), row.size_bytes,
+                             row.is_keyframe, row.reference_index, row.checksum, to_cell(row.target_mbps)});
   });
 }
 
 void export_outcomes(const ExportContext& context) {
   context.visit_rows<OutcomeRow>([&](const OutcomeRow& row) {
     context.printer.add_row({row.session_id, row.frame_index, to_cell(row.time), row.is_shown ? "shown" : "lost",
-                             row.is_shown ? Cell() : Cell(get_enum_name(row.reason)), row.gateway, row.checksum, row.is_decoded});
+                             row.is_shown ? Cell() : Cell(get_enum_name(row.reason)), row.gateway, row.checksum,
+                             row.is_decoded});
   });
 }
 
@@ -64,7 +65,8 @@ void export_relay_drops(const ExportContext& context) {
   });
   for (const auto& [key, traffic] : totals) {
     const auto& [session_id, gateway, cause] = key;
-    context.printer.add_row({session_id, gateway, get_enum_name(cause), traffic.datagram_count, traffic.wire_bytes.count});
+    context.printer.add_row(
+        {session_id, gateway, get_enum_name(cause), traffic.datagram_count, traffic.wire_bytes.count});
   }
 }
 
@@ -88,7 +90,9 @@ void export_channels(const ExportContext& context, MessageChannel first, Message
   }
 }
 
-void export_messages(const ExportContext& context) { export_channels(context, MessageChannel::cursor, MessageChannel::input); }
+void export_messages(const ExportContext& context) {
+  export_channels(context, MessageChannel::cursor, MessageChannel::input);
+}
 
 void export_audio(const ExportContext& context) {
   export_channels(context, MessageChannel::audio_down, MessageChannel::audio_up);
@@ -107,7 +111,8 @@ void export_events(const ExportContext& context) {
   for (const EventRow& row : rows) {
     const Event& event = context.scenario.events[row.event_index];
     const Cell group_name = event.group_index ? Cell(context.scenario.groups[*event.group_index].name) : Cell();
-    context.printer.add_row({to_cell(row.time), get_enum_name(event.action), event.gateway, group_name, to_cell(row.end_time)});
+    context.printer.add_row(
+        {to_cell(row.time), get_enum_name(event.action), event.gateway, group_name, to_cell(row.end_time)});
   }
 }
 
@@ -120,14 +125,16 @@ void export_processes(const ExportContext& context) {
 void export_uplink(const ExportContext& context) {
   context.visit_rows<UplinkRow>([&](const UplinkRow& row) {
     const UplinkStatus& status = row.status;
-    context.printer.add_row({row.gateway, to_cell(row.time), status.pacing_rate.to_mbps(), status.share_per_weight.to_mbps(),
-                             status.offered_rate.to_mbps(), status.debt.count, status.forgiven_debt.count, status.sent.count});
+    context.printer.add_row({row.gateway, to_cell(row.time), status.pacing_rate.to_mbps(),
+                             status.share_per_weight.to_mbps(), status.offered_rate.to_mbps(), status.debt.count,
+                             status.forgiven_debt.count, status.sent.count});
   });
 }
 
 void export_rig_delays(const ExportContext& context) {
   context.visit_rows<RigDelayRow>([&](const RigDelayRow& row) {
-    context.printer.add_row({get_enum_name(row.role), row.index, to_cell(row.time), to_cell(row.lateness), row.overflow_count});
+    context.printer.add_row(
+        {get_enum_name(row.role), row.index, to_cell(row.time), to_cell(row.lateness), row.overflow_count});
   });
 }
 
@@ -137,11 +144,13 @@ struct ExportDefinition {
   std::string_view header;
 };
 
-constexpr std::string_view kMessageHeader = "session_id,channel,message_index,sent_ns,received_ns,received_count,unconfirmed";
+constexpr std::string_view kMessageHeader =
+    "session_id,channel,message_index,sent_ns,received_ns,received_count,unconfirmed";
 
 constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"sessions", export_sessions, "session_id,group,weight,link_index"},
-    {"captured", export_captured, "session_id,frame_index,capture_ns,size_bytes,keyframe,reference_index,checksum,target_mbps"},
+    {"captured", export_captured,
+     "session_id,frame_index,capture_ns,size_bytes,keyframe,reference_index,checksum,target_mbps"},
     {"outcomes", export_outcomes, "session_id,frame_index,time_ns,outcome,reason,gateway,checksum,decoded"},
     {"wire", export_wire, "session_id,gateway,time_ns,datagram_count,wire_bytes"},
     {"relay_drops", export_relay_drops, "session_id,gateway,cause,datagram_count,wire_bytes"},
@@ -170,7 +179,8 @@ void export_table(const std::filesystem::path& run_directory, std::string_view t
                   std::ostream& output) {
   const auto* definition = std::ranges::find(kExportDefinitions, table_name, &ExportDefinition::name);
   if (definition == kExportDefinitions.end()) {
-    throw InputError(fmt::format("TABLE must be one of {}, got {:?}", fmt::join(get_export_table_names(), ", "), table_name));
+    throw InputError(
+        fmt::format("TABLE must be one of {}, got {:?}", fmt::join(get_export_table_names(), ", "), table_name));
   }
   std::ignore = read_run_status(run_directory);
   const Scenario scenario = load_run_scenario(run_directory);

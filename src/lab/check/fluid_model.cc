@@ -79,12 +79,13 @@ void FluidModel::add_session_flows(const SessionRecords& session, std::vector<st
   for (const Attachment& attachment : session.attachments) {
     flows_by_gateway_[attachment.gateway].push_back(flows_.size());
     link_flows.push_back(flows_.size());
-    flows_.push_back({.session = &session,
-                      .attachment = attachment,
-                      .weight = static_cast<double>(run_.scenario.groups[session.plan.group_index].weight),
-                      .disconnections = find_disconnections(run_, session, attachment),
-                      .remaining_frames = select_rows(session.captured, attachment.interval, &CapturedRow::capture_time),
-                      .remaining_wire = select_rows(session.wire, attachment.interval, &WireRow::time)});
+    flows_.push_back(
+        {.session = &session,
+         .attachment = attachment,
+         .weight = static_cast<double>(run_.scenario.groups[session.plan.group_index].weight),
+         .disconnections = find_disconnections(run_, session, attachment),
+         .remaining_frames = select_rows(session.captured, attachment.interval, &CapturedRow::capture_time),
+         .remaining_wire = select_rows(session.wire, attachment.interval, &WireRow::time)});
   }
 }
 
@@ -109,7 +110,8 @@ void FluidModel::read_records(std::size_t flow_index, Interval step) {
     if (rows.front().gateway == flow.attachment.gateway) totals.sent += rows.front().wire_bytes;
   }
   double offered = 0;
-  for (auto& rows = flow.remaining_frames; !rows.empty() && rows.front().capture_time < step.end; rows = rows.subspan(1)) {
+  for (auto& rows = flow.remaining_frames; !rows.empty() && rows.front().capture_time < step.end;
+       rows = rows.subspan(1)) {
     offered += compute_offered_bytes(rows.front());
   }
   if (flow.disconnections.contains(step.end)) {

@@ -13,9 +13,8 @@ bool is_cut_off_at_stop(const RunRecords& run, const SessionRecords& session) {
   const Interval stop{session.plan.stop_time, session.plan.stop_time};
   const GroupRecords& group = run.get_group(session);
   const auto has_fault_at_stop = [&](const auto& node) {
-    return std::ranges::any_of(node.faults, [&](const Fault& fault) {
-      return fault.permits_failover() && fault.interval.intersects(stop);
-    });
+    return std::ranges::any_of(
+        node.faults, [&](const Fault& fault) { return fault.permits_failover() && fault.interval.intersects(stop); });
   };
   const auto is_lasting = [&](Interval outage) { return outage.end > stop.end + promise::kFrameDeadline; };
   return has_fault_at_stop(group) || std::ranges::all_of(run.gateways, has_fault_at_stop) ||
@@ -24,7 +23,8 @@ bool is_cut_off_at_stop(const RunRecords& run, const SessionRecords& session) {
 
 class SessionFrameChecker {
  public:
-  SessionFrameChecker(const RunRecords& run, const SessionRecords& session, const RigHealth& rig, ClauseResults& results)
+  SessionFrameChecker(const RunRecords& run, const SessionRecords& session, const RigHealth& rig,
+                      ClauseResults& results)
       : run_(run), session_(session), rig_(rig), results_(results), states_(session.captured.size()) {}
 
   void check_session() {
@@ -44,7 +44,8 @@ class SessionFrameChecker {
   template <typename... Argument>
   void judge_frame(Clause clause, bool is_satisfied, std::int64_t frame_index,
                    fmt::format_string<const Argument&...> problem, const Argument&... arguments) {
-    results_[clause].judge_case(is_satisfied, [&] { return describe_frame(frame_index, fmt::format(problem, arguments...)); });
+    results_[clause].judge_case(is_satisfied,
+                                [&] { return describe_frame(frame_index, fmt::format(problem, arguments...)); });
   }
 
   [[nodiscard]] std::string describe_frame(std::int64_t frame_index, std::string_view problem) const {
@@ -84,7 +85,8 @@ class SessionFrameChecker {
 
   void check_decoding(const CapturedRow& frame, const OutcomeRow& outcome, bool has_reference) {
     const std::int64_t index = frame.frame_index;
-    judge_frame(Clause::frame_order, index > last_decoded_index_, index, "was decoded after frame {}", last_decoded_index_);
+    judge_frame(Clause::frame_order, index > last_decoded_index_, index, "was decoded after frame {}",
+                last_decoded_index_);
     judge_frame(Clause::checksum, outcome.checksum == frame.checksum && frame.size_bytes > 0, index,
                 "has checksum {} at the client and {} at the desktop", outcome.checksum, frame.checksum);
     judge_frame(Clause::reference_chain, has_reference, index, "was decoded without its reference, frame {}",

@@ -41,7 +41,8 @@ std::vector<GatewayLoad> measure_loads(const RunRecords& run) {
     if (process.role != ProcessRole::gateway || process.index >= loads.size() || process.cpu_s <= 0) continue;
     GatewayLoad& load = loads[process.index];
     load.cpu_seconds = load.cpu_seconds.value_or(0) + process.cpu_s;
-    load.max_rss_megabytes = std::max(load.max_rss_megabytes.value_or(0), static_cast<double>(process.max_rss_bytes) / 1e6);
+    load.max_rss_megabytes =
+        std::max(load.max_rss_megabytes.value_or(0), static_cast<double>(process.max_rss_bytes) / 1e6);
   }
   return loads;
 }
@@ -96,7 +97,8 @@ ResultTable build_gateway_table(const RunRecords& run) {
   for (GatewayId gateway = 0; gateway < loads.size(); ++gateway) {
     const GatewayLoad& load = loads[gateway];
     const std::int64_t wire_bytes = run.gateways[gateway].sum_wire_bytes(measured).count;
-    const std::int64_t shed_count = load.discarded_counts[LossReason::shed] + load.discarded_counts[LossReason::superseded] +
+    const std::int64_t shed_count = load.discarded_counts[LossReason::shed] +
+                                    load.discarded_counts[LossReason::superseded] +
                                     load.discarded_counts[LossReason::reference_lost];
     table.add_row({{"gateway", gateway},
                    {"wire_mbps", compute_mbps(wire_bytes, seconds)},

@@ -54,7 +54,8 @@ class PictureMeter {
   std::vector<bool> is_second_smooth_;
 };
 
-void add_frames(const SessionRecords& session, const LinkHistory& link, Interval measured, GroupStatistics& statistics) {
+void add_frames(const SessionRecords& session, const LinkHistory& link, Interval measured,
+                GroupStatistics& statistics) {
   const std::span<const CapturedRow> frames = select_rows(session.captured, measured, &CapturedRow::capture_time);
   for (const CapturedRow& frame : frames) statistics.offered_bytes += frame.size_bytes;
   PictureMeter picture(measured, session.plan.start_time, statistics);
@@ -88,7 +89,8 @@ void add_sends(const SessionRecords& session, Interval measured, GroupStatistics
     statistics.sent_payload_bytes += frame->size_bytes;
     estimates.add_sample(send.estimate_mbps);
   }
-  if (const std::optional<double> median = estimates.compute_quantile(0.5)) statistics.session_estimates.add_sample(*median);
+  if (const std::optional<double> median = estimates.compute_quantile(0.5))
+    statistics.session_estimates.add_sample(*median);
 }
 
 void add_wire(const SessionRecords& session, Interval measured, GroupStatistics& statistics) {
@@ -107,7 +109,8 @@ void add_wire(const SessionRecords& session, Interval measured, GroupStatistics&
   }
 }
 
-void add_messages(const SessionRecords& session, const LinkHistory& link, Interval measured, GroupStatistics& statistics) {
+void add_messages(const SessionRecords& session, const LinkHistory& link, Interval measured,
+                  GroupStatistics& statistics) {
   for (const JoinedMessage& message : join_messages(session.messages)) {
     if (!measured.contains(message.sent_time)) continue;
     const Duration origin_time = message.sent_time + link.get_settings(message.sent_time).delay;
@@ -117,7 +120,8 @@ void add_messages(const SessionRecords& session, const LinkHistory& link, Interv
 
 void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& groups) {
   double total_weight = 0;
-  for (const Group& group : run.scenario.groups) total_weight += static_cast<double>(group.weight) * group.session_count;
+  for (const Group& group : run.scenario.groups)
+    total_weight += static_cast<double>(group.weight) * group.session_count;
   const WireRate equal_share = run.get_pacing_rate() * run.scenario.cluster.gateway_count / total_weight;
   for (std::size_t index = 0; index < groups.size(); ++index) {
     GroupStatistics& group = groups[index];
@@ -137,7 +141,8 @@ std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run) {
     GroupStatistics& statistics = groups[session.plan.group_index];
     const LinkHistory& link = run.get_group(session).link;
     statistics.session_seconds += to_seconds(measured.get_length());
-    if (previous_link_index != session.plan.link_index) statistics.link_capacity_bytes += link.compute_capacity(measured);
+    if (previous_link_index != session.plan.link_index)
+      statistics.link_capacity_bytes += link.compute_capacity(measured);
     previous_link_index = session.plan.link_index;
     add_frames(session, link, measured, statistics);
     add_sends(session, measured, statistics);

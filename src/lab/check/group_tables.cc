@@ -88,7 +88,8 @@ Duration find_settling_time(const SessionRecords& session, Interval phase, Durat
 /// Returns when the encoder's target first reaches 90% of what it produced in the second before `reference_time`.
 Duration find_rate_recovery_time(const SessionRecords& session, Interval phase, Duration reference_time) {
   PayloadBytes produced;
-  for (const CapturedRow& frame : select_rows(session.captured, {reference_time - 1s, reference_time}, &CapturedRow::capture_time)) {
+  for (const CapturedRow& frame :
+       select_rows(session.captured, {reference_time - 1s, reference_time}, &CapturedRow::capture_time)) {
     produced += {frame.size_bytes};
   }
   for (const CapturedRow& frame : select_rows(session.captured, phase, &CapturedRow::capture_time)) {
@@ -134,7 +135,8 @@ std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<
 ResultTable build_link_change_table(const RunRecords& run) {
   ResultTable table{"link_changes", "Link changes"};
   for (const Event& event : run.scenario.events) {
-    if (event.action == Action::set_link && event.group_index) add_link_change_row(table, run, event, *event.group_index);
+    if (event.action == Action::set_link && event.group_index)
+      add_link_change_row(table, run, event, *event.group_index);
   }
   return table;
 }

@@ -113,7 +113,8 @@ class LedgerChecker {
       results_[Clause::ledger_balance].judge_case(is_balanced && !totals.has_invalid_row, [&] {
         return fmt::format("{}, epoch {}: sent {}, delivered {}, recovered or dropped {}, in flight {}{}",
                            describe_flow(session, entry.first.second), entry.first.first, format_traffic(totals.sent),
-                           format_traffic(totals.delivered), format_traffic(totals.lost), format_traffic(totals.in_flight),
+                           format_traffic(totals.delivered), format_traffic(totals.lost),
+                           format_traffic(totals.in_flight),
                            totals.has_invalid_row ? "; a row is negative or lacks its cause" : "");
       });
     }
@@ -130,9 +131,10 @@ class LedgerChecker {
       if (outcome.gateway == gateway) {
         const Interval gap{is_continuous ? periods.back().end : frame->capture_time, frame->capture_time};
         const auto intersects_gap = [&](const Fault& fault) { return fault.interval.intersects(gap); };
-        const bool may_be_new_connection = frame->is_keyframe && (gap.get_length() > promise::kMaxStall ||
-                                               std::ranges::any_of(run_.get_group(session).faults, intersects_gap) ||
-                                               std::ranges::any_of(run_.gateways[gateway].faults, intersects_gap));
+        const bool may_be_new_connection =
+            frame->is_keyframe && (gap.get_length() > promise::kMaxStall ||
+                                   std::ranges::any_of(run_.get_group(session).faults, intersects_gap) ||
+                                   std::ranges::any_of(run_.gateways[gateway].faults, intersects_gap));
         if (!is_continuous || may_be_new_connection) periods.push_back({frame->capture_time, frame->capture_time});
         periods.back().end = frame->capture_time;
       }
@@ -167,8 +169,8 @@ class LedgerChecker {
       return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + account.before_host_loss + doubt);
     };
     if (!is_within_doubt({})) ++state.doubtful_session_count;
-    const bool is_bounded =
-        is_within_doubt({kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
+    const bool is_bounded = is_within_doubt(
+        {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
     const bool is_declared = sent == account.wire || !account.ledger.is_complete || sent == Traffic{};
     results_[Clause::ledger_sent].judge_case(is_bounded && is_declared, [&] {
       return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
@@ -182,8 +184,9 @@ class LedgerChecker {
     if (state.kill_count == 0) return;
     const std::int64_t limit = state.kill_count * state.thread_count * kMaxMessagesPerSendCall;
     results_[Clause::ledger_sent].judge_case(state.doubtful_session_count <= limit, [&] {
-      return fmt::format("gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}",
-                         gateway, state.doubtful_session_count, limit);
+      return fmt::format(
+          "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
+          state.doubtful_session_count, limit);
     });
   }
 
@@ -200,7 +203,8 @@ class LedgerChecker {
     const bool has_mixed_loss = account.ledger.socket_overflow != Traffic{} && account.relay_drops != Traffic{};
     judge_bound("the ledger has, as delivered or overflowed,", has_mixed_loss ? account.ledger.delivered : arrived,
                 "the relay forwarded", forwarded);
-    judge_bound("the ledger has, as network_loss,", account.ledger.network_loss, "the relay dropped", account.relay_drops);
+    judge_bound("the ledger has, as network_loss,", account.ledger.network_loss, "the relay dropped",
+                account.relay_drops);
     judge_bound("the client's socket got at least", forwarded - account.unconfirmable,
                 "the ledger has, as delivered or overflowed,", arrived);
   }
@@ -213,8 +217,9 @@ class LedgerChecker {
       return;
     }
     result.judge_case(account.ledger.discarded.datagram_count >= account.unsent_frame_count, [&] {
-      return fmt::format("{}: {} frames never left, but the ledger has discarded only {}", describe_flow(session, gateway),
-                         account.unsent_frame_count, format_traffic(account.ledger.discarded));
+      return fmt::format("{}: {} frames never left, but the ledger has discarded only {}",
+                         describe_flow(session, gateway), account.unsent_frame_count,
+                         format_traffic(account.ledger.discarded));
     });
   }
 

@@ -69,8 +69,8 @@ bool has_replacement(const LostFrame& loss) {
 bool has_gateway_fault(const LostFrame& loss) {
   const Interval interval = get_causal_interval(loss);
   const auto is_faulty = [&](GatewayId gateway) {
-    return has_fault(loss.run.gateways[gateway].faults, {Action::kill_gateway, Action::pause_gateway, Action::partition},
-                     interval);
+    return has_fault(loss.run.gateways[gateway].faults,
+                     {Action::kill_gateway, Action::pause_gateway, Action::partition}, interval);
   };
   if (std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
         return attachment.interval.intersects(interval) && is_faulty(attachment.gateway);
@@ -83,7 +83,8 @@ bool has_gateway_fault(const LostFrame& loss) {
 }
 
 bool has_moved(const LostFrame& loss) {
-  const Interval interval{loss.frame.capture_time - promise::kMaxResumeTime, loss.outcome.time + promise::kMaxResumeTime};
+  const Interval interval{loss.frame.capture_time - promise::kMaxResumeTime,
+                          loss.outcome.time + promise::kMaxResumeTime};
   return std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
     return interval.contains(attachment.interval.end) ||
            has_fault(loss.run.gateways[attachment.gateway].faults, {Action::drain_gateway}, get_causal_interval(loss));
@@ -96,7 +97,8 @@ bool has_endpoint_fault(const LostFrame& loss, Action action) {
 
 std::string_view find_transit_contradiction(const LostFrame& loss) {
   if (!may_have_been_sent(loss)) return "no gateway sent it";
-  if (loss.outcome.reason == LossReason::late) return require_fact(has_deadline_passed(loss), "its deadline was not near");
+  if (loss.outcome.reason == LossReason::late)
+    return require_fact(has_deadline_passed(loss), "its deadline was not near");
   if (loss.outcome.reason == LossReason::network_loss) {
     return require_fact(has_relay_drop(loss), "the relay dropped none of the session's datagrams meanwhile");
   }
@@ -124,7 +126,8 @@ std::string_view find_contradiction(const LostFrame& loss) {
     case LossReason::superseded:
       return require_fact(was_discarded_for_reason(loss) && has_replacement(loss), "no later frame replaced it");
     case LossReason::keyframe_too_large:
-      return require_fact(was_discarded_for_reason(loss) && loss.frame.is_keyframe, "no gateway refused it as a keyframe");
+      return require_fact(was_discarded_for_reason(loss) && loss.frame.is_keyframe,
+                          "no gateway refused it as a keyframe");
     case LossReason::late:
     case LossReason::network_loss:
     case LossReason::client_socket_overflow:

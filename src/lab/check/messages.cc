@@ -25,8 +25,9 @@ void check_session_input(const RunRecords& run, const SessionRecords& session, C
   }
   for (const JoinedMessage& message : join_messages(std::move(rows))) {
     const bool was_sent = message.sent_time != kNoTime;
-    const bool may_be_lost = message.is_unconfirmed || has_fault(run.get_group(session).faults, {Action::restart_clients},
-                                                                 {message.sent_time, message.sent_time + kInputReportTimeout});
+    const bool may_be_lost =
+        message.is_unconfirmed || has_fault(run.get_group(session).faults, {Action::restart_clients},
+                                            {message.sent_time, message.sent_time + kInputReportTimeout});
     result.judge_case(was_sent && (message.received_count == 1 || (message.received_count == 0 && may_be_lost)), [&] {
       return fmt::format("{}: input event {} was {} and applied {} times", run.describe_session(session), message.index,
                          was_sent ? fmt::format("sent at {:.3f} s", to_seconds(message.sent_time)) : "never sent",

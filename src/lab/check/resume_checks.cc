@@ -21,8 +21,9 @@ const Attachment* find_attachment(const SessionRecords& session, Duration time) 
 }
 
 bool is_faulty(const GatewayRecords& gateway, Interval interval) {
-  return std::ranges::any_of(
-      gateway.faults, [&](const Fault& fault) { return fault.permits_failover() && fault.interval.intersects(interval); });
+  return std::ranges::any_of(gateway.faults, [&](const Fault& fault) {
+    return fault.permits_failover() && fault.interval.intersects(interval);
+  });
 }
 
 /// Returns when every gateway has a fault.
@@ -42,8 +43,9 @@ IntervalSet find_fleet_outages(const RunRecords& run) {
 /// Returns how many sessions the gateways without a fault have no slot for, in the 2 s from `time`.
 std::int64_t count_surplus_sessions(const RunRecords& run, Duration time) {
   const Interval interval{time, time + promise::kMaxResumeTime};
-  const std::int64_t session_count = std::ranges::count_if(
-      run.scenario.sessions, [&](const SessionPlan& plan) { return interval.intersects({plan.start_time, plan.stop_time}); });
+  const std::int64_t session_count = std::ranges::count_if(run.scenario.sessions, [&](const SessionPlan& plan) {
+    return interval.intersects({plan.start_time, plan.stop_time});
+  });
   const std::int64_t gateway_count =
       std::ranges::count_if(run.gateways, [&](const GatewayRecords& gateway) { return !is_faulty(gateway, interval); });
   return session_count - (gateway_count * static_cast<std::int64_t>(run.scenario.cluster.max_sessions));
@@ -77,7 +79,8 @@ class ResumeChecker {
 
   FaultRecovery check_gateway_fault(GatewayId gateway, const Fault& fault) {
     const Duration fault_time = fault.interval.begin;
-    FaultRecovery recovery{.time = fault_time, .action = fault.event->action, .target = fmt::format("gateway {}", gateway)};
+    FaultRecovery recovery{
+        .time = fault_time, .action = fault.event->action, .target = fmt::format("gateway {}", gateway)};
     std::int64_t surplus_count = count_surplus_sessions(run_, fault_time);
     for (const SessionRecords& session : run_.sessions) {
       const Attachment* attachment = find_attachment(session, fault_time);
@@ -128,7 +131,8 @@ class ResumeChecker {
   /// Returns the start of the last fault in `interval` of a gateway to which the session was then connected.
   [[nodiscard]] Duration find_last_fault_time(const SessionRecords& session, Interval interval) const {
     Duration last_time = interval.begin;
-    for (const WireRow& row : select_rows(session.wire, {interval.begin - promise::kMaxResumeTime, interval.end}, &WireRow::time)) {
+    for (const WireRow& row :
+         select_rows(session.wire, {interval.begin - promise::kMaxResumeTime, interval.end}, &WireRow::time)) {
       for (const Fault& fault : run_.gateways[row.gateway].faults) {
         if (fault.permits_failover() && interval.contains(fault.interval.begin)) {
           last_time = std::max(last_time, fault.interval.begin);
@@ -142,13 +146,15 @@ class ResumeChecker {
   [[nodiscard]] Duration compute_deadline(const SessionRecords& session, Duration start_time) const {
     while (true) {
       const Duration deadline = start_time + promise::kMaxResumeTime;
-      const Duration next_start_time = skip_obstructions(session, find_last_fault_time(session, {start_time, deadline}));
+      const Duration next_start_time =
+          skip_obstructions(session, find_last_fault_time(session, {start_time, deadline}));
       if (next_start_time == start_time) return deadline;
       start_time = next_start_time;
     }
   }
 
-  void judge_resume(const SessionRecords& session, const FaultRecovery& fault, Duration resume_time, std::int64_t& surplus_count) {
+  void judge_resume(const SessionRecords& session, const FaultRecovery& fault, Duration resume_time,
+                    std::int64_t& surplus_count) {
     ClauseResult& result = results_[Clause::resume_time];
     const Duration deadline = compute_deadline(session, fault.time);
     const bool is_in_time = resume_time != kEndOfTime && resume_time <= deadline;
@@ -203,7 +209,8 @@ class ResumeChecker {
     const auto is_long = [](Interval outage) { return outage.get_length() >= kConnectionTimeout; };
     return std::ranges::any_of(group.link.get_outages().find_intersecting(interval), is_long) ||
            std::ranges::any_of(group.faults, [&](const Fault& fault) {
-             return fault.interval.intersects(interval) && (fault.event->action != Action::pause_clients || is_long(fault.interval));
+             return fault.interval.intersects(interval) &&
+                    (fault.event->action != Action::pause_clients || is_long(fault.interval));
            });
   }
 
@@ -230,7 +237,8 @@ class ResumeChecker {
       return;
     }
     result.judge_case(has_started, [&] {
-      return fmt::format("{} showed no frame from {:.3f} s to its end", run_.describe_session(session), to_seconds(time));
+      return fmt::format("{} showed no frame from {:.3f} s to its end", run_.describe_session(session),
+                         to_seconds(time));
     });
   }
 
@@ -253,7 +261,8 @@ std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth&
   }
   for (std::size_t index = 0; index < run.groups.size(); ++index) {
     for (const Fault& fault : run.groups[index].faults) {
-      if (fault.event->action != Action::pause_clients) recoveries.push_back(checker.check_endpoint_restart(index, fault));
+      if (fault.event->action != Action::pause_clients)
+        recoveries.push_back(checker.check_endpoint_restart(index, fault));
     }
   }
   for (const SessionRecords& session : run.sessions) checker.check_session(session);

@@ -20,7 +20,8 @@ void validate_index(std::string_view column_name, std::size_t value, std::size_t
 /// Throws InputError if `row` names a session, gateway or enumerator that does not exist.
 template <typename Row>
 void validate_row(const Row& row, const Scenario& scenario) {
-  if constexpr (requires { row.session_id; }) validate_index<Row>("session_id", row.session_id, scenario.sessions.size());
+  if constexpr (requires { row.session_id; })
+    validate_index<Row>("session_id", row.session_id, scenario.sessions.size());
   if constexpr (requires { row.gateway; }) validate_index<Row>("gateway", row.gateway, scenario.cluster.gateway_count);
   if constexpr (requires { row.event_index; }) validate_index<Row>("event", row.event_index, scenario.events.size());
   boost::pfr::for_each_field(row, []<typename Field>(const Field& field) {
@@ -42,7 +43,8 @@ template <typename Row>
 using SessionTable = std::vector<std::vector<Row>>;
 
 template <typename Row>
-[[nodiscard]] SessionTable<Row> read_session_table(const std::filesystem::path& run_directory, const Scenario& scenario) {
+[[nodiscard]] SessionTable<Row> read_session_table(const std::filesystem::path& run_directory,
+                                                   const Scenario& scenario) {
   // A first pass counts the rows, because growing vectors would take up to twice the memory of a large run.
   std::vector<std::size_t> row_counts(scenario.sessions.size());
   visit_table<Row>(run_directory, [&](const Row& row) {

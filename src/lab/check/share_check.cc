@@ -44,15 +44,20 @@ class ShareChecker {
     for (std::size_t index = 0; index < backlogged_step_counts_.size(); ++index) {
       const FlowTotals ahead = model_.get_totals(index, step, step + kStepsPerDeadline);
       const bool has_queue = model_.get_totals(index, step, step + 1).queued_step_count > 0;
-      backlogged_step_counts_[index] = has_queue && ahead.offered > ahead.served ? backlogged_step_counts_[index] + 1 : 0;
+      backlogged_step_counts_[index] =
+          has_queue && ahead.offered > ahead.served ? backlogged_step_counts_[index] + 1 : 0;
     }
   }
 
-  [[nodiscard]] bool is_backlogged(std::size_t index) const { return backlogged_step_counts_[index] >= kStepsPerWindow; }
+  [[nodiscard]] bool is_backlogged(std::size_t index) const {
+    return backlogged_step_counts_[index] >= kStepsPerWindow;
+  }
   [[nodiscard]] bool is_link_limited(std::size_t index) const {
     return is_backlogged(index) && get_totals(index).link_limited_step_count > 0;
   }
-  [[nodiscard]] bool is_uplink_limited(std::size_t index) const { return is_backlogged(index) && !is_link_limited(index); }
+  [[nodiscard]] bool is_uplink_limited(std::size_t index) const {
+    return is_backlogged(index) && !is_link_limited(index);
+  }
   [[nodiscard]] const FluidFlow& get_flow(std::size_t index) const { return model_.get_flows()[index]; }
   [[nodiscard]] const LinkHistory& get_link(std::size_t index) const {
     return run_.get_group(*get_flow(index).session).link;
@@ -72,15 +77,17 @@ class ShareChecker {
   /// A sender learns of a lower capacity only by exceeding it, so only a steady link is a ceiling.
   [[nodiscard]] double compute_link_ceiling(std::size_t index) const {
     const Interval settled{window_.begin - promise::kPacingSettlingTime, window_.end};
-    const bool is_ceiling = settled.begin >= get_flow(index).session->plan.start_time && get_link(index).is_steady(settled);
+    const bool is_ceiling =
+        settled.begin >= get_flow(index).session->plan.start_time && get_link(index).is_steady(settled);
     return is_ceiling ? get_link(index).compute_capacity(window_) : std::numeric_limits<double>::infinity();
   }
 
   /// The model knows no repairs or messages, so a flow's demand is at least what it really sent.
   [[nodiscard]] double compute_demand(std::size_t index, double counted_fraction) const {
     const FlowTotals totals = get_totals(index);
-    const double entitlement = is_uplink_limited(index) ? std::min(totals.offered, get_link(index).compute_capacity(window_))
-                                                        : totals.served * (1 - promise::kShareTolerance);
+    const double entitlement = is_uplink_limited(index)
+                                   ? std::min(totals.offered, get_link(index).compute_capacity(window_))
+                                   : totals.served * (1 - promise::kShareTolerance);
     return std::max(totals.sent, entitlement * counted_fraction);
   }
 
@@ -137,9 +144,11 @@ class ShareChecker {
     for (const std::size_t index : flow_indexes) {
       const FlowTotals totals = get_totals(index);
       sent += totals.sent;
-      if (totals.served > 0) share.minimum += totals.served * compute_counted_fraction(get_flow(index).attachment.gateway);
+      if (totals.served > 0)
+        share.minimum += totals.served * compute_counted_fraction(get_flow(index).attachment.gateway);
     }
-    judge_window(sent, share, [&] { return "the shared link of " + run_.describe_session(*get_flow(*limited).session); });
+    judge_window(sent, share,
+                 [&] { return "the shared link of " + run_.describe_session(*get_flow(*limited).session); });
   }
 
   void judge_window(double sent, ShareRange share, const auto& describe_subject) {
@@ -148,12 +157,15 @@ class ShareChecker {
     const double error =
         (sent - nearest_share) / std::max(nearest_share, promise::kMaxDatagramWireBytes / promise::kShareTolerance);
     update_maximum(statistics_.max_error, std::abs(error));
-    const Duration excess = from_seconds((std::abs(error) - promise::kShareTolerance) * to_seconds(promise::kShareWindow));
+    const Duration excess =
+        from_seconds((std::abs(error) - promise::kShareTolerance) * to_seconds(promise::kShareWindow));
     result_.judge_timed_case(
-        excess <= 0s, [&] { return rig_.explains_failure({window_.begin - promise::kFrameDeadline, window_.end}, excess); },
+        excess <= 0s,
+        [&] { return rig_.explains_failure({window_.begin - promise::kFrameDeadline, window_.end}, excess); },
         [&] {
           return fmt::format("{} got {:.2f} Mbps in the second from {:.2f} s, {:+.1f}% from its share of {:.2f} Mbps",
-                             describe_subject(), to_mbps(sent), to_seconds(window_.begin), 100 * error, to_mbps(nearest_share));
+                             describe_subject(), to_mbps(sent), to_seconds(window_.begin), 100 * error,
+                             to_mbps(nearest_share));
         });
   }
 
@@ -161,7 +173,8 @@ class ShareChecker {
     std::vector<double> bytes_per_weight;
     double sum = 0;
     for (const std::size_t index : flow_indexes) {
-      if (is_uplink_limited(index)) sum += bytes_per_weight.emplace_back(get_totals(index).sent / get_flow(index).weight);
+      if (is_uplink_limited(index))
+        sum += bytes_per_weight.emplace_back(get_totals(index).sent / get_flow(index).weight);
     }
     if (bytes_per_weight.size() < 2 || sum == 0) return;
     const double mean = sum / static_cast<double>(bytes_per_weight.size());

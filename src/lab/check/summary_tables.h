@@ -9,7 +9,8 @@
 namespace vuora {
 
 /// Returns the tables frame_delay, picture, message_delay, traffic and losses.
-[[nodiscard]] std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<const GroupStatistics> groups);
+[[nodiscard]] std::vector<ResultTable> build_group_tables(const Scenario& scenario,
+                                                          std::span<const GroupStatistics> groups);
 [[nodiscard]] ResultTable build_link_change_table(const RunRecords& run);
 
 [[nodiscard]] ResultTable build_gateway_table(const RunRecords& run);
