@@ -47,7 +47,7 @@ struct EnumArray {
 
   constexpr Value& operator[](Enum key) { return values[static_cast<std::size_t>(key)]; }
   constexpr const Value& operator[](Enum key) const { return values[static_cast<std::size_t>(key)]; }
-  constexpr bool operator==(const EnumArray&) const = default;
+  bool operator==(const EnumArray&) const = default;
   constexpr EnumArray& operator+=(const EnumArray& other) {
     for (const Enum key : kEnumValues<Enum>) (*this)[key] += other[key];
     return *this;

@@ -7,6 +7,7 @@
 
 #include "lab/check/messages.h"
 #include "lab/check/session_table.h"
+#include "text/table_printer.h"
 
 namespace vuora {
 namespace {
@@ -175,8 +176,7 @@ std::vector<std::string> get_export_table_names() {
   return names;
 }
 
-void export_table(const std::filesystem::path& run_directory, std::string_view table_name, TableFormat format,
-                  std::ostream& output) {
+void export_table(const std::filesystem::path& run_directory, std::string_view table_name, std::ostream& output) {
   const auto* definition = std::ranges::find(kExportDefinitions, table_name, &ExportDefinition::name);
   if (definition == kExportDefinitions.end()) {
     throw InputError(
@@ -186,7 +186,7 @@ void export_table(const std::filesystem::path& run_directory, std::string_view t
   const Scenario scenario = load_run_scenario(run_directory);
   std::vector<std::string> column_names;
   boost::split(column_names, definition->header, [](char character) { return character == ','; });
-  TablePrinter printer(output, format, column_names);
+  TablePrinter printer(output, TableFormat::csv, column_names);
   definition->export_rows({run_directory, scenario, printer});
   printer.finish_table();
 }

@@ -12,8 +12,7 @@ namespace {
 /// The kernel's limits for one segmented datagram, which is one message of a send call.
 constexpr Traffic kMaxSendMessage{64, {65'535 + (64 * 86)}};
 /// The most messages that a gateway thread passes to one sendmmsg call.
-constexpr std::int64_t kMaxMessagesPerSendCall = 16;
-constexpr Interval kWholeRun{-kEndOfTime, kEndOfTime};
+constexpr std::int64_t kMaxMessagesPerSendCall = 48;
 
 bool is_within(Traffic traffic, Traffic limit) {
   return traffic.datagram_count <= limit.datagram_count && traffic.wire_bytes <= limit.wire_bytes;
