@@ -1,0 +1,258 @@
+#include "lab/simulator/fault_case.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "lab/workload/hashing.h"
+
+namespace vuora {
+namespace {
+
+constexpr double kFirstEventSeconds = 1.2;
+/// Promise 5's limit, with a margin. The run lasts this long after the last fault has ended.
+constexpr double kRecoverySeconds = 2.5;
+constexpr double kFrameRate = 60;
+constexpr int kTraceFrameCount = 90;
+/// The slowest and lossiest link for which promise 5 holds.
+constexpr double kMinLinkMbps = 4;
+constexpr double kMaxLossPercent = 2;
+
+/// Writes a scenario in file order. Each statement makes at most one draw, so that no compiler can reorder draws.
+class CaseGenerator {
+ public:
+  explicit CaseGenerator(std::uint64_t seed) : seed_(seed) {}
+
+  FaultCase generate_case() {
+    gateways_.resize(draw_integer(1, 4));
+    has_services_ = draw_boolean(0.3);
+    group_count_ = draw_integer(1, 3);
+    for (int index = 0; index < group_count_; ++index) write_group(index);
+    write_cluster();
+    for (int remaining = draw_integer(1, 6); remaining > 0; --remaining) {
+      time_s_ += draw_log_uniform(0.03, 2.5);
+      end_s_ = std::max(end_s_, time_s_);
+      if (draw_boolean(0.6)) {
+        write_gateway_event();
+      } else {
+        write_other_event();
+      }
+    }
+    for (int remaining = draw_integer(0, 3); remaining > 0; --remaining) add_host_fault();
+    case_.options.clock_drift_ppm = draw_choice({0, -100, 100});
+    text_ += fmt::format("\n# Clock drift: {} ppm\n", case_.options.clock_drift_ppm);
+    case_.files.emplace(kFaultCaseScenarioName, fmt::format("seed = {}\nduration_s = {:.3f}\nwarmup_s = 1\n{}", seed_,
+                                                            end_s_ + kRecoverySeconds, text_));
+    return std::move(case_);
+  }
+
+ private:
+  struct GatewayState {
+    bool is_running = true;
+    double healthy_since_s = -kRecoverySeconds;
+  };
+
+  double draw_fraction() { return to_unit_interval(derive_seed("fault_case", {seed_, draw_count_++})); }
+  bool draw_boolean(double probability) { return draw_fraction() < probability; }
+  int draw_integer(int minimum, int maximum) {
+    return minimum + static_cast<int>(draw_fraction() * (maximum - minimum + 1));
+  }
+  double draw_log_uniform(double minimum, double maximum) {
+    return std::round(minimum * std::pow(maximum / minimum, draw_fraction()) * 1e3) / 1e3;
+  }
+  template <typename Value>
+  Value draw_choice(std::initializer_list<Value> values) {
+    return values.begin()[draw_integer(0, static_cast<int>(values.size()) - 1)];
+  }
+  GatewayId draw_gateway() { return draw_integer(0, static_cast<int>(gateways_.size()) - 1); }
+  std::string draw_group_name() { return fmt::format("group{}", draw_integer(0, group_count_ - 1)); }
+
+  template <typename Value>
+  Value write_key(std::string_view key, Value value) {
+    if constexpr (std::is_enum_v<Value>) {
+      write_key(key, get_enum_name(value));
+    } else if constexpr (std::is_floating_point_v<Value>) {
+      text_ += fmt::format("{} = {:g}\n", key, value);
+    } else if constexpr (std::is_integral_v<Value>) {
+      text_ += fmt::format("{} = {}\n", key, value);
+    } else {
+      text_ += fmt::format("{} = \"{}\"\n", key, value);
+    }
+    return value;
+  }
+
+  template <typename Value>
+  void write_optional_key(double probability, std::string_view key, Value value) {
+    if (draw_boolean(probability)) write_key(key, value);
+  }
+
+  std::string draw_trace(double mean_mbps) {
+    std::string csv = "timestamp_us,size_bytes,keyframe\n";
+    const double mean_size = PayloadRate::from_mbps(mean_mbps).bytes_per_second / kFrameRate;
+    const bool has_keyframe = draw_boolean(0.3);
+    for (int index = 0; index < kTraceFrameCount; ++index) {
+      const double factor = index == 0 ? 4 : draw_log_uniform(0.25, 2.5);
+      csv +=
+          fmt::format("{:.0f},{:.0f},{:d}\n", index * 1e6 / kFrameRate, mean_size * factor, index == 0 && has_keyframe);
+    }
+    return csv;
+  }
+
+  void write_group(int index) {
+    text_ += "\n[[groups]]\n";
+    const std::string name = write_key("name", fmt::format("group{}", index));
+    const int session_count = write_key("session_count", draw_integer(1, 3));
+    const double mean_mbps = draw_log_uniform(0.3, 16);
+    case_.files[write_key("trace", name + ".csv")] = draw_trace(mean_mbps);
+    session_count_ += session_count;
+    offered_mbps_ += session_count * mean_mbps;
+    total_weight_ += session_count * write_key("weight", draw_choice({1, 1, 2, 3}));
+    // Promise 5 needs a keyframe that crosses the slowest link in time.
+    if (!write_key("adaptive", draw_boolean(0.7))) write_key("keyframe_bytes", draw_integer(20'000, 30'000));
+    write_optional_key(0.3, "feedback_lag_frames", draw_integer(0, 6));
+    write_optional_key(0.2, "aligned", true);
+    write_optional_key(0.3, "gateway", draw_gateway());
+    write_optional_key(0.2, "start_s", draw_log_uniform(0.1, 1.5));
+    write_optional_key(0.1, "stop_s", draw_log_uniform(2.5, 3.7));
+    write_optional_key(0.5, "cursor_hz", draw_choice({10, 60}));
+    write_optional_key(0.5, "input_hz", draw_choice({5, 30}));
+    write_optional_key(0.2, "audio_hz", 50);
+    write_optional_key(0.2, "receive_buffer_kb", 64);
+    write_optional_key(0.3, "clock_offset_s", draw_integer(-86'400, 86'400));
+    write_link(session_count);
+  }
+
+  void write_link(int session_count) {
+    text_ += "[groups.link]\n";
+    const int sharing_count = write_key("sessions_per_link", draw_boolean(0.15) ? session_count : 1);
+    max_sharing_count_ = std::max(max_sharing_count_, sharing_count);
+    write_key("capacity_mbps", sharing_count * draw_log_uniform(kMinLinkMbps, 200));
+    write_key("delay_ms", draw_log_uniform(1, 40));
+    write_optional_key(0.3, "queue_ms", draw_log_uniform(20, 1'000));
+    write_optional_key(0.3, "jitter_ms", draw_log_uniform(0.2, 5));
+    write_optional_key(0.4, "loss_percent", draw_log_uniform(0.2, kMaxLossPercent));
+    write_optional_key(0.2, "loss_burst_length", draw_integer(2, 3));
+    write_optional_key(0.2, "reorder_percent", draw_log_uniform(0.5, 5));
+    write_optional_key(0.2, "duplicate_percent", draw_log_uniform(0.5, 5));
+    write_optional_key(0.2, "mtu", draw_integer(1'280, 1'499));
+    write_optional_key(0.05, "block_udp", true);
+    if (draw_boolean(0.1)) {
+      write_key("hold_ms", draw_integer(20, 150));
+      write_key("hold_interval_ms", draw_integer(1'000, 3'000));
+    }
+  }
+
+  /// Any one gateway has room for every session, and a share for each that is no less than the slowest link.
+  void write_cluster() {
+    text_ += "\n[cluster]\n";
+    write_key("gateway_count", gateways_.size());
+    write_key("uplink_mbps", std::max(offered_mbps_ * draw_log_uniform(0.4, 8), (total_weight_ + 1) * kMinLinkMbps));
+    write_key("max_sessions", session_count_);
+    write_key("thread_count", draw_integer(1, 3));
+    write_key("services", has_services_ ? ServiceMode::external : ServiceMode::embedded);
+    write_optional_key(0.2, "ipv6", true);
+  }
+
+  Action begin_event(Action action) {
+    text_ += "\n[[events]]\n";
+    write_key("at_s", time_s_);
+    return write_key("action", action);
+  }
+
+  /// Returns when the event ends.
+  double write_duration(double maximum_s) {
+    const double end_s = time_s_ + write_key("duration_s", draw_log_uniform(0.03, maximum_s));
+    end_s_ = std::max(end_s_, end_s);
+    return end_s;
+  }
+
+  /// Returns whether another gateway has been healthy throughout any recovery that may still be in progress.
+  [[nodiscard]] bool has_survivor(const GatewayState& failing) const {
+    return std::ranges::any_of(gateways_, [&](const GatewayState& gateway) {
+      return &gateway != &failing && gateway.is_running && gateway.healthy_since_s + kRecoverySeconds <= time_s_;
+    });
+  }
+
+  void write_gateway_event() {
+    const GatewayId gateway_id = draw_gateway();
+    GatewayState& gateway = gateways_[gateway_id];
+    const bool may_fail = has_survivor(gateway);
+    Action action = gateway.is_running ? Action::pause_gateway : Action::start_gateway;
+    if (gateway.is_running && may_fail) {
+      action = draw_choice({Action::pause_gateway, Action::partition, Action::partition, Action::kill_gateway,
+                            Action::kill_gateway, Action::drain_gateway});
+    }
+    begin_event(action);
+    write_key("gateway", gateway_id);
+    gateway.is_running = action != Action::kill_gateway && action != Action::drain_gateway;
+    if (action == Action::kill_gateway) write_key("silent", draw_boolean(0.5));
+    if (action == Action::start_gateway) write_key("wipe", draw_boolean(0.5));
+    if (action == Action::partition) {
+      write_key("side", draw_choice({PartitionSide::all, PartitionSide::clients, PartitionSide::desktops}));
+      write_key("direction", draw_choice({PartitionDirection::both, PartitionDirection::in, PartitionDirection::out}));
+    }
+    const bool has_duration = action == Action::partition || action == Action::pause_gateway;
+    const double end_s = has_duration ? write_duration(may_fail ? 5 : 0.3) : time_s_;
+    gateway.healthy_since_s = std::max(gateway.healthy_since_s, end_s);
+  }
+
+  void write_other_event() {
+    if (has_services_ && draw_boolean(0.4)) {
+      begin_event(Action::stop_service);
+      write_key("service", draw_choice({Service::directory, Service::archive}));
+      write_key("wipe", draw_boolean(0.3));
+      write_duration(4);
+      return;
+    }
+    const Action action =
+        begin_event(draw_choice({Action::set_trace, Action::force_keyframe, Action::set_link, Action::rebind,
+                                 Action::pause_clients, Action::restart_clients, Action::restart_desktops}));
+    write_key("group", draw_group_name());
+    if (action == Action::set_trace) {
+      write_key("trace", draw_group_name() + ".csv");
+      write_key("size_scale", draw_log_uniform(0.5, 2));
+    } else if (action == Action::force_keyframe) {
+      write_key("size_bytes", std::lround(draw_log_uniform(20'000, 500'000)));
+      write_key("repeat_every_s", draw_log_uniform(0.05, 0.2));
+      write_key("repeat_count", draw_integer(1, 8));
+    } else if (action == Action::set_link) {
+      write_key("capacity_mbps", max_sharing_count_ * draw_log_uniform(kMinLinkMbps, 200));
+      write_optional_key(0.3, "loss_percent", draw_log_uniform(0.2, kMaxLossPercent));
+      write_optional_key(0.3, "delay_ms", draw_log_uniform(1, 40));
+      write_optional_key(0.2, "mtu", draw_integer(1'280, 1'500));
+    } else if (action != Action::rebind) {
+      write_duration(2);
+    }
+  }
+
+  void add_host_fault() {
+    HostFault& fault = case_.options.host_faults.emplace_back();
+    fault.time = from_seconds(draw_fraction() * end_s_);
+    fault.gateway = draw_gateway();
+    fault.kind = kEnumValues<HostFaultKind>.at(draw_integer(0, kEnumSize<HostFaultKind> - 1));
+    if (fault.kind == HostFaultKind::wall_clock_step) fault.step = from_seconds(draw_integer(-600, 600));
+    text_ += fmt::format("\n# Host fault at {:.3f} s on gateway {}: {} {:+g} s", to_seconds(fault.time), fault.gateway,
+                         get_enum_name(fault.kind), to_seconds(fault.step));
+  }
+
+  std::uint64_t seed_;
+  std::uint64_t draw_count_ = 0;
+  FaultCase case_;
+  std::string text_;
+  std::vector<GatewayState> gateways_;
+  bool has_services_ = false;
+  int group_count_ = 0;
+  int session_count_ = 0;
+  int total_weight_ = 0;
+  int max_sharing_count_ = 1;
+  double offered_mbps_ = 0;
+  double time_s_ = kFirstEventSeconds;
+  double end_s_ = 0;  // Of the last fault.
+};
+
+}  // namespace
+
+FaultCase draw_fault_case(std::uint64_t seed) { return CaseGenerator(seed).generate_case(); }
+
+}  // namespace vuora

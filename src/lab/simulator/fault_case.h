@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+
+#include "lab/simulator/simulator.h"
+
+namespace vuora {
+
+inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
+
+/// A small random fleet, load, set of links and sequence of faults, within the conditions of the five promises.
+struct FaultCase {
+  std::map<std::string, std::string> files;  // By name: the scenario and its frame traces.
+  SimulationOptions options;
+};
+
+[[nodiscard]] FaultCase draw_fault_case(std::uint64_t seed);
+
+}  // namespace vuora

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <sstream>
+
+#include "lab/check/check.h"
+#include "lab/records/table_writer.h"
+#include "lab/simulator/simulator.h"
+#include "support/temporary_directory.h"
+#include "text/text_file.h"
+
+namespace vuora {
+
+/// Simulates and checks an inline scenario, in which the recorded traces are "traces/NAME.csv".
+/// Tests that use it belong in tests/unit/lab_simulator.
+class SimulatedRun {
+ public:
+  explicit SimulatedRun(std::string_view scenario_text, const SimulationOptions& options = {}) {
+    const std::filesystem::path& path = directory_.get_path();
+    std::filesystem::create_directory_symlink(std::filesystem::absolute("data/traces"), path / "traces");
+    write_text_file(path / "scenario.toml", scenario_text);
+    simulate_scenario(path / "scenario.toml", path, options);
+    result_ = check_run(path, report_);
+  }
+
+  /// Empty if every promise holds.
+  [[nodiscard]] const std::vector<std::string>& get_failures() const { return result_.failures; }
+  /// Returns what `vuora check` printed.
+  [[nodiscard]] std::string get_report() const { return report_.str(); }
+  [[nodiscard]] const std::filesystem::path& get_run_directory() const { return directory_.get_path(); }
+
+  template <typename Row>
+  [[nodiscard]] std::vector<Row> read_rows() const {
+    return read_table<Row>(get_run_directory());
+  }
+
+ private:
+  TemporaryDirectory directory_;
+  std::ostringstream report_;
+  CheckResult result_;
+};
+
+}  // namespace vuora
