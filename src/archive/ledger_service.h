@@ -44,4 +44,8 @@ class LedgerService {
   std::unique_ptr<Components> components_;
 };
 
+/// Moves the records in a killed gateway's shared memory to its log, and deletes the shared memory.
+/// Does nothing if there is none, or if the gateway is running.
+void release_shared_memory(const std::filesystem::path& data_directory);
+
 }  // namespace vuora

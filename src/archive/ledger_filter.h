@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+
+#include "ledger/connection_history.h"
+
+namespace vuora {
+
+struct LedgerFilter {
+  std::optional<std::string> account;
+  std::optional<SessionId> session_id;
+  std::optional<GatewayId> gateway_id;
+  MinuteRange minutes;
+  /// If false, a history may omit entries that do not affect its sum over `minutes`.
+  bool needs_every_minute = false;
+};
+
+using HistoryVisitor = std::function<void(ConnectionHistory&)>;
+
+}  // namespace vuora

@@ -1,0 +1,179 @@
+#include "archive/ledger_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "archive/file_storage.h"
+#include "archive/ledger_query.h"
+#include "archive/shared_memory.h"
+#include "archive/sql_archive.h"
+#include "base/error.h"
+#include "io/clock.h"
+#include "io/process_settings.h"
+#include "io/random.h"
+#include "ledger/ledger.h"
+
+namespace vuora {
+namespace {
+
+/// How long a stop waits for the archive. Entries that it does not upload are in the log for the next start.
+constexpr Duration kStopTimeout = 3s;
+constexpr Duration kStatusQueryTimeout = 2s;
+/// While expired connections remain, one batch is deleted at the shorter interval.
+constexpr Duration kExpiryInterval = 10min;
+constexpr Duration kExpiryBatchInterval = 1s;
+constexpr Duration kHealthLogInterval = 5s;
+
+LedgerTime read_clocks() { return {get_monotonic_time(), get_wall_time()}; }
+
+const LedgerServiceConfig& validate_config(const LedgerServiceConfig& config) {
+  validate_archive_location(config.archive);
+  if (config.archive_retention && *config.archive_retention < config.log_retention) {
+    throw InputError("the archive's retention must not be shorter than the log's, or it could not rebuild the log");
+  }
+  return config;
+}
+
+/// Starts a thread that calls `run_step`, and then again at the time that it returned.
+std::jthread start_periodic_thread(const std::string& name, std::function<Timestamp(LedgerTime)> run_step) {
+  return std::jthread([name, run_step = std::move(run_step)](const std::stop_token& stop_token) {
+    set_thread_name(("ledger-" + name).c_str());
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stop_condition;
+    while (!stop_token.stop_requested()) {
+      stop_condition.wait_until(lock, stop_token, run_step(read_clocks()), [] { return false; });
+    }
+  });
+}
+
+void log_status_change(std::string_view resource, const ErrorStatus& previous, const ErrorStatus& current) {
+  if (previous.current_error.empty() && !current.current_error.empty()) {
+    spdlog::error("ledger {} is failing: {}", resource, current.current_error);
+  } else if (!previous.current_error.empty() && current.current_error.empty()) {
+    spdlog::info("ledger {} has recovered", resource);
+  }
+}
+
+}  // namespace
+
+struct LedgerService::Components {
+  explicit Components(const LedgerServiceConfig& service_config)
+      : config(validate_config(service_config)),
+        memory(SharedMemory::open_for_writing(get_ledger_directory(config.data_directory),
+                                              compute_slot_region_size(config.slot_count))),
+        storage(get_ledger_directory(config.data_directory)),
+        ledger(
+            {config.gateway_id, config.log_retention, generate_random<std::uint64_t>()}, memory.get_region(), storage,
+            [this] { return connect_archive(); }, read_clocks()) {}
+
+  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
+    const auto is_cancelled = [this] { return get_monotonic_time() >= stop_deadline.load(); };
+    if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
+    return std::make_shared<SqlArchive>(config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled});
+  }
+
+  [[nodiscard]] Timestamp delete_expired_connections(Duration retention, LedgerTime now) const {
+    try {
+      if (connect_archive()->delete_connections(config.gateway_id, floor_to_minute(now.wall - retention))) {
+        return now.monotonic + kExpiryBatchInterval;
+      }
+    } catch (const ArchiveError& error) {
+      spdlog::warn("cannot apply the archive's retention: {}", error.what());
+    }
+    return now.monotonic + kExpiryInterval;
+  }
+
+  void log_health_changes(Timestamp now) {
+    const LedgerHealth previous = std::exchange(logged_health, ledger.get_health(now));
+    log_status_change("disk", previous.disk, logged_health.disk);
+    log_status_change("archive", previous.archive, logged_health.archive);
+    if (logged_health.torn_segment_count > previous.torn_segment_count ||
+        logged_health.corrupt_segment_count > previous.corrupt_segment_count) {
+      spdlog::warn("ledger log has {} torn and {} corrupt files; their intact entries are kept",
+                   logged_health.torn_segment_count, logged_health.corrupt_segment_count);
+    }
+  }
+
+  LedgerServiceConfig config;
+  SharedMemory memory;
+  FileStorage storage;
+  std::atomic<Timestamp> stop_deadline = kNever;
+  Ledger ledger;
+  LedgerHealth logged_health;
+  std::map<LedgerTask, std::jthread> task_threads;
+  std::jthread health_thread;
+  std::jthread expiry_thread;
+};
+
+LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(std::make_unique<Components>(config)) {
+  SharedMemory::remove_stale_files();
+  Components& components = *components_;
+  for (const LedgerTask task : kEnumValues<LedgerTask>) {
+    components.task_threads[task] =
+        start_periodic_thread(std::string(get_enum_name(task)),
+                              [&components, task](LedgerTime now) { return components.ledger.run_task(task, now); });
+  }
+  components.health_thread = start_periodic_thread("health", [&components](LedgerTime now) {
+    components.log_health_changes(now.monotonic);
+    return now.monotonic + kHealthLogInterval;
+  });
+  if (!config.archive_retention) return;
+  components.expiry_thread =
+      start_periodic_thread("expiry", [&components, retention = *config.archive_retention](LedgerTime now) {
+        return components.delete_expired_connections(retention, now);
+      });
+}
+
+LedgerService::~LedgerService() {
+  components_->stop_deadline = get_monotonic_time() + kStopTimeout;
+  components_->health_thread = {};
+  for (const LedgerTask task : kEnumValues<LedgerTask>) {
+    components_->task_threads[task] = {};
+    components_->ledger.flush_task(task, read_clocks());
+  }
+  components_->log_health_changes(get_monotonic_time());
+  // Otherwise the slots hold the only copy of some records, which the next start recovers.
+  if (components_->logged_health.unsaved_entry_count == 0) components_->memory.remove_file();
+}
+
+LedgerSink& LedgerService::get_sink() { return components_->ledger.get_sink(); }
+
+LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }
+
+LedgerHealth LedgerService::get_health() const { return components_->ledger.get_health(get_monotonic_time()); }
+
+std::vector<MinuteTotals> LedgerService::read_session_history(SessionId session_id, WallTime start_time) const {
+  LedgerQuery query{.sources = {components_->config.archive, {components_->config.data_directory}, kStatusQueryTimeout},
+                    .filter = {.session_id = session_id, .minutes = {.start = floor_to_minute(start_time)}},
+                    .group_by = {GroupColumn::minute},
+                    .now = get_wall_time()};
+  LedgerGroups groups;
+  try {
+    groups = run_ledger_query(query);
+  } catch (const ArchiveError&) {
+    query.sources.archive.clear();
+    groups = run_ledger_query(query);
+  }
+  std::vector<MinuteTotals> minutes;
+  for (const auto& [key, totals] : groups) minutes.push_back({key.minute, totals});
+  return minutes;
+}
+
+void release_shared_memory(const std::filesystem::path& data_directory) {
+  SharedMemory::remove_stale_files();
+  const std::filesystem::path directory = get_ledger_directory(data_directory);
+  if (const auto memory = SharedMemory::open_for_reading(directory); !memory || memory->has_running_writer()) return;
+  const SharedMemory memory = SharedMemory::open_for_writing(directory, compute_slot_region_size(0));
+  FileStorage storage(directory);
+  const LedgerTime now = read_clocks();
+  Ledger ledger({.seed = generate_random<std::uint64_t>()}, memory.get_region(), storage, {}, now);
+  ledger.flush_task(LedgerTask::write_log, now);
+  const LedgerHealth health = ledger.get_health(now.monotonic);
+  if (health.unsaved_entry_count > 0) throw StorageError(health.disk.current_error);
+  memory.remove_file();
+}
+
+}  // namespace vuora

@@ -1,0 +1,27 @@
+#include "archive/sql_connection.h"
+
+#include "archive/postgres_connection.h"
+#include "archive/sqlite_connection.h"
+#include "base/error.h"
+
+namespace vuora {
+
+bool is_postgres_uri(std::string_view location) {
+  return location.starts_with("postgresql://") || location.starts_with("postgres://");
+}
+
+void validate_archive_location(const std::string& location) {
+  if (is_postgres_uri(location)) {
+    validate_postgres_uri(location);
+  } else if (location.empty() || location.find("://") != std::string::npos || is_postgres_connection_string(location)) {
+    throw InputError("archive must be the path of an SQLite file, or a URI that starts with postgresql://");
+  }
+}
+
+std::unique_ptr<SqlConnection> open_sql_connection(const std::string& location, const SqlOptions& options) {
+  validate_archive_location(location);
+  return is_postgres_uri(location) ? open_postgres_connection(location, options)
+                                   : open_sqlite_connection(location, options);
+}
+
+}  // namespace vuora
