@@ -4,6 +4,9 @@
 #include "protocol/frame.h"
 #include "protocol/ledger_records.h"
 #include "transport/datagram_arrival.h"
+#include "transport/frame_reassembler.h"
+#include "transport/receive_history.h"
+#include "transport/tunnel_selector.h"
 
 namespace vuora {
 
@@ -37,8 +40,32 @@ class PathReceiver {
   /// Frees the partial frames before `index`, and ignores their later fragments.
   void release_frames_before(FrameIndex index);
 
-  [[nodiscard]] const ReceiveCounters& get_counters() const;
-  [[nodiscard]] bool is_tunnelled() const;
+  [[nodiscard]] const ReceiveCounters& get_counters() const { return history_.get_counters(); }
+  [[nodiscard]] bool is_tunnelled() const { return tunnel_selector_.is_tunnelled(); }
+
+ private:
+  /// Decrypts in place, and returns the payload if the datagram is authentic.
+  [[nodiscard]] std::optional<ByteView> open_datagram(const GatewayHeader& header, MutableByteView datagram);
+  /// Returns the datagram's sequence number, unless it is a duplicate.
+  [[nodiscard]] std::optional<std::int64_t> record_datagram(const GatewayHeader& header,
+                                                            const DatagramArrival& arrival);
+  void send_sealed(DatagramType type, ByteView payload, bool is_tunnelled);
+
+  SessionId session_id_;
+  Observer& observer_;
+  AeadCipher send_cipher_;
+  AeadCipher receive_cipher_;
+  std::uint64_t send_nonce_ = 0;
+  std::int64_t highest_receive_nonce_ = 0;
+  std::uint32_t socket_drop_count_ = 0;
+  Timestamp feedback_time_;
+  Timestamp probe_feedback_time_ = kNever;
+  std::optional<PathChallenge> challenge_;
+  int remaining_response_count_ = 0;
+  TunnelSelector tunnel_selector_;
+  FrameReassembler reassembler_;
+  ByteVector feedback_payload_;
+  ReceiveHistory history_;
 };
 
 }  // namespace vuora

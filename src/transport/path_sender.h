@@ -1,9 +1,14 @@
 #pragma once
 
-#include "protocol/aead.h"
-#include "protocol/frame.h"
+#include "congestion/path_pacer.h"
+#include "congestion/round_trip_estimator.h"
 #include "protocol/messages.h"
 #include "transport/datagram_arrival.h"
+#include "transport/gateway_datagram_codec.h"
+#include "transport/message_queue.h"
+#include "transport/mtu_discovery.h"
+#include "transport/outgoing_frames.h"
+#include "transport/path_validator.h"
 #include "transport/transport_config.h"
 
 namespace vuora {
@@ -14,7 +19,7 @@ enum class TrafficClass : std::uint8_t { urgent, bulk };
 struct PathDemand {
   Timestamp urgent_time = kNever;  // When the pacer permits the pending urgent datagram; kNever if there is none.
   Timestamp bulk_time = kNever;    // The same for bulk traffic; also kNever while the in-flight limit blocks it.
-  WireBytes bulk_size;             // All pending bulk traffic, whether or not it may be sent yet.
+  WireBytes bulk_size;             // All pending fragments, or else the pending probe, whether or not it may leave yet.
 };
 
 /// Datagrams of `segment_size` bytes each, except that the last may be shorter.
@@ -25,49 +30,18 @@ struct Burst {
   Route route;
 };
 
-/// The send times of a frame, reported once when the gateway releases it.
-struct FrameTransfer {
-  FrameDescriptor descriptor;
-  Timestamp enqueue_time;
-  std::optional<Timestamp> first_send_time;
-  std::optional<Timestamp> last_send_time;  // Repairs included.
-  Timestamp dequeue_time;                   // When its last data fragment first left, or it was discarded before that.
-  WireRate pacing_rate;                     // The highest from the previous frame's last send to this one's.
-  WireRate capacity_estimate;
-  /// Set if the frame cannot be complete at the client: it expired with fragments unsent, or reported lost and not
-  /// repaired. Unset if it was acknowledged, or if what the client needs may still be in flight.
-  std::optional<LossReason> loss_reason;
-};
-
-struct PathStatus {
-  bool is_validated = false;  // The client has proved that it receives on `route`.
-  bool is_measured = false;   // `estimate.capacity` comes from a measurement, here or on the previous gateway.
-  Route route;
-  PathEstimate estimate;
-  WireRate pacing_rate;         // Always positive.
-  WireRate drain_rate;          // The expected delivery rate of a backlog. Always positive.
-  WireRate sustainable_rate;    // The most that the session should offer now, after any cut to drain the link's queue.
-  double payload_fraction = 1;  // Frame bytes per wire byte, after headers, parity and retransmissions.
-  Duration min_round_trip{};
-  Duration smoothed_round_trip{};
-  Duration retransmission_timeout{};  // Includes the client's feedback delay.
-  Duration queue_delay{};             // In the access link.
-};
-
 /// The gateway's end of one connection's datagram path: sealing, pacing, feedback, repair and probing.
 /// Sans-I/O and not thread-safe. The scheduler decides when it may write a burst.
-class PathSender {
+class PathSender final : private SentHistory::Listener {
  public:
   /// Callbacks must not call the sender's non-const methods, except queue_message.
-  class Observer {
-   public:
-    virtual ~Observer() = default;
-    virtual void handle_frame_released(const FrameTransfer& transfer) = 0;
-  };
+  using Observer = FrameTransferObserver;
 
   /// Updates `counters`, which must outlive the sender.
   PathSender(const TransportConfig& config, SessionId session_id, const ChannelSecrets& secrets,
              TransportCounters& counters, BufferPool& pool, Observer& observer, std::uint64_t seed, Timestamp now);
+  PathSender(const PathSender&) = delete;
+  PathSender& operator=(const PathSender&) = delete;
 
   /// Starts capacity and MTU probing from `carried`, which is untrusted. A standby sends only urgent traffic.
   void activate_path(const PathEstimate& carried, Timestamp now);
@@ -106,7 +80,50 @@ class PathSender {
   [[nodiscard]] Timestamp get_next_timeout() const;
   void handle_timeout(Timestamp now);
 
-  [[nodiscard]] const PathStatus& get_status() const;
+  [[nodiscard]] const PathStatus& get_status() const { return status_; }
+
+ private:
+  void handle_delivery(const SentBurst& datagrams) override;
+  void handle_loss(const SentBurst& datagram, DropCause cause) override;
+  [[nodiscard]] bool is_replaced(const SentBurst& datagram) const override;
+
+  void handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now);
+  void switch_route(const Route& route, Timestamp now);
+  void expire_frames(Timestamp now);
+  void start_probe(Timestamp now);
+  void handle_tail_timeout(Timestamp now);
+  void arm_tail_timer(Timestamp now);
+  void update_status();
+
+  [[nodiscard]] WireBytes get_window_room() const;
+  [[nodiscard]] std::optional<SentBurst> plan_urgent_burst(Timestamp now) const;
+  [[nodiscard]] std::optional<SentBurst> plan_bulk_burst(WireBytes max_size, Timestamp now) const;
+  [[nodiscard]] std::optional<SentBurst> plan_probe_burst() const;
+  [[nodiscard]] ByteView get_control_payload(const SentBurst& burst) const;
+  void seal_burst(const SentBurst& burst, MutableByteView output);
+  void consume_content(const SentBurst& burst);
+
+  TransportCounters& counters_;
+  PathStatus status_;
+  PathPacer pacer_;
+  WireBytes in_flight_limit_;
+  std::uint16_t pending_probe_count_ = 0;
+  Timestamp probe_time_ = kNever;
+  Timestamp retry_time_ = Timestamp::min();  // After the kernel refused datagrams.
+  Timestamp tail_timeout_ = kNever;
+  int tail_timeout_count_ = 0;             // Since feedback last covered new datagrams.
+  std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
+  bool is_active_ = false;
+  bool is_ping_pending_ = false;
+  SentBurst written_burst_;  // Between write_burst and commit_burst.
+  GatewayDatagramCodec codec_;
+  SentHistory history_;
+  MessageQueue messages_;
+  MtuDiscovery mtu_;
+  OutgoingFrames frames_;
+  PathValidator validator_;
+  RoundTripEstimator round_trip_;
+  std::unique_ptr<CongestionController> controller_;
 };
 
 }  // namespace vuora

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <optional>
+
+#include "congestion/queue_delay_tracker.h"
+
+namespace vuora {
+
+/// Estimates a link's capacity from the arrival times of trains. A train leaves faster than the estimate, so its
+/// arrival rate can raise the estimate as well as lower it. Only several consecutive trains that agree move it.
+class CapacityEstimator {
+ public:
+  void set_capacity(WireRate capacity) { capacity_ = std::clamp(capacity, kMinCapacity, kMaxCapacity); }
+  void add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now);
+
+  [[nodiscard]] WireRate get_capacity() const { return capacity_; }
+  [[nodiscard]] bool is_measured() const { return measurement_count_ >= kStartupMeasurementCount; }
+  /// Returns when a train that was long enough to measure the link last ended.
+  [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
+  /// Returns how many consecutive such trains have agreed with the estimate.
+  [[nodiscard]] std::int64_t get_agreement_count() const { return agreement_count_; }
+
+ private:
+  /// Each of the first measurements moves the estimate by itself.
+  static constexpr int kStartupMeasurementCount = 2;
+
+  struct Train {
+    DeliverySample first;
+    WireBytes size;
+    Timestamp last_arrival_time;
+  };
+
+  struct Measurement {
+    WireBytes size;
+    Duration span{};          // From the first arrival to the last.
+    WireRate proven_rate;     // From the first send to the last arrival. Delay anywhere can only lower it.
+    WireRate min_dispersion;  // The arrival rate over `span`, at either end of the timing tolerance.
+    WireRate max_dispersion = kMaxCapacity;
+  };
+
+  /// Consecutive measurements on one side of the estimate.
+  struct Streak {
+    int count = 0;
+    Duration span{};
+    WireRate nearest_rate;
+
+    void extend_above(WireRate rate, WireRate estimate);
+    void extend_below(const Measurement& measurement, WireRate estimate);
+  };
+
+  [[nodiscard]] static Measurement measure_train(const Train& train, const BaseDelay& base);
+  void finish_train(const BaseDelay& base, Timestamp now);
+  void apply_measurement(const Measurement& measurement);
+  void accept_streak(const Streak& streak);
+
+  WireRate capacity_ = kInitialCapacity;
+  std::optional<Train> train_;
+  Streak proven_increase_;
+  Streak dispersion_increase_;
+  Streak decrease_;
+  Streak sustained_decrease_;  // Counts short trains too.
+  std::int64_t measurement_count_ = 0;
+  std::int64_t agreement_count_ = 0;
+  Timestamp measurement_time_ = Timestamp::min();
+};
+
+}  // namespace vuora

@@ -1,0 +1,21 @@
+#include "congestion/congestion_controller.h"
+
+#include "congestion/delay_gradient_controller.h"
+#include "congestion/dispersion_controller.h"
+
+namespace vuora {
+
+std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind kind) {
+  if (kind == EstimatorKind::delay_gradient) return std::make_unique<DelayGradientController>();
+  return std::make_unique<DispersionController>();
+}
+
+WireBytes compute_probe_size(WireRate capacity) {
+  // Well above timing noise, yet little delay for a frame that queues behind the train.
+  constexpr Duration kProbeDuration = 2500us;
+  constexpr WireBytes kMinProbeSize{3'600};
+  constexpr WireBytes kMaxProbeSize{40'000};
+  return std::clamp(capacity * kProbeDuration, kMinProbeSize, kMaxProbeSize);
+}
+
+}  // namespace vuora

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "base/enum.h"
+#include "base/units.h"
+
+namespace vuora {
+
+VUORA_ENUM(EstimatorKind, dispersion, delay_gradient);
+
+/// The range of every capacity estimate, and its value before the first measurement.
+inline constexpr WireRate kMinCapacity = WireRate::from_mbps(0.4);
+inline constexpr WireRate kMaxCapacity = WireRate::from_mbps(10'000);
+inline constexpr WireRate kInitialCapacity = WireRate::from_mbps(30);
+
+/// Consecutive datagrams of one train, with the arrival time of the last. A train is a series of bursts between which
+/// the pacer's bucket never filled, so it left at the pacing rate or faster.
+struct DeliverySample {
+  std::uint32_t train_id = 0;
+  WireBytes size;             // Of those that arrived.
+  WireBytes burst_size;       // What arrived of the last datagram's burst, up to and including that datagram.
+  Timestamp first_send_time;  // Before the send call of the first datagram.
+  Timestamp send_time;        // Before the send call of the last.
+  Timestamp return_time;      // After that call.
+  Timestamp arrival_time;     // On the client's clock.
+};
+
+/// What one feedback datagram adds.
+struct DeliveryReport {
+  std::span<const DeliverySample> samples;  // Never empty.
+  bool ends_train = false;                  // No later datagram of the last sample's train is in flight.
+  std::int64_t datagram_count = 0;
+  std::int64_t lost_count = 0;
+  Duration round_trip{};
+};
+
+struct RateDecision {
+  WireRate capacity = kInitialCapacity;
+  WireRate pacing_rate = kInitialCapacity;
+  WireRate sustainable_rate = kInitialCapacity;
+  Duration queue_delay{};
+  bool is_measured = false;
+  Timestamp probe_time = kNever;  // When to send a train of padding, unless frames measure the link first.
+};
+
+/// Turns feedback into an estimate of the access link and the rates that follow from it.
+class CongestionController {
+ public:
+  virtual ~CongestionController() = default;
+
+  /// Starts probing. `carried_capacity` is another gateway's estimate, or 0.
+  virtual void activate_path(WireRate carried_capacity, Timestamp now) = 0;
+  virtual void handle_report(const DeliveryReport& report, Timestamp now) = 0;
+  /// The oldest datagram in flight has been unreported for `excess_delay` longer than an empty queue explains.
+  virtual void handle_feedback_timeout(Duration excess_delay) = 0;
+  virtual void handle_probe_started(Timestamp now) = 0;
+
+  /// The reference stays valid, and follows the controller's state.
+  [[nodiscard]] virtual const RateDecision& get_decision() const = 0;
+};
+
+[[nodiscard]] std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind kind);
+
+/// Returns the size of a probe train that measures a link of about `capacity`.
+[[nodiscard]] WireBytes compute_probe_size(WireRate capacity);
+
+}  // namespace vuora

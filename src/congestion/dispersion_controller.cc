@@ -1,0 +1,83 @@
+#include "congestion/dispersion_controller.h"
+
+namespace vuora {
+namespace {
+
+/// Pacing this far above the estimate reveals more capacity, and stays under 1.25 × the true capacity even if the
+/// estimate is 11% too high. The excess falls to 0 at kBacklogQueueDelay, so a backlog waits in the gateway's queue.
+constexpr double kPacingExcess = 0.12;
+constexpr Duration kBacklogQueueDelay = 25ms;
+/// Queue delay up to this is jitter or lateness.
+constexpr Duration kDelayTolerance = 10ms;
+/// The sustainable rate is cut to drain the queue within this time, but not below kMinDrainFactor.
+constexpr Duration kDrainDuration = 150ms;
+constexpr double kMinDrainFactor = 0.25;
+
+/// The probe interval doubles with each measurement that confirms the estimate, up to 3.2 s.
+constexpr Duration kMinProbeInterval = 100ms;
+constexpr std::int64_t kMaxProbeDoublingCount = 5;
+
+double compute_excess_ratio(Duration delay, Duration scale) {
+  return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
+}
+
+}  // namespace
+
+void DispersionController::activate_path(WireRate carried_capacity, Timestamp now) {
+  if (carried_capacity > WireRate{}) {
+    estimator_.set_capacity(carried_capacity);
+    decision_.is_measured = true;
+  }
+  decision_.probe_time = now;
+  update_rates(delays_.get_queue_growth());
+}
+
+void DispersionController::handle_report(const DeliveryReport& report, Timestamp now) {
+  round_trip_ = report.round_trip;
+  delays_.add_samples(report.samples, now);
+  delivery_rate_.add_samples(report.samples, now);
+  estimator_.add_report(report, delays_.get_base_delay(), now);
+  decision_.is_measured = decision_.is_measured || estimator_.is_measured();
+  decision_.queue_delay = delays_.get_queue_delay();
+  share_.update_limit({.capacity = estimator_.get_capacity(),
+                       .delivery_rate = delivery_rate_.get_rate(),
+                       .queue_delay = decision_.queue_delay,
+                       .queue_growth = delays_.get_queue_growth(),
+                       .round_trip = round_trip_},
+                      now);
+  update_rates(delays_.get_queue_growth());
+  if (estimator_.get_measurement_time() == now) unanswered_probe_count_ = 0;
+  decision_.probe_time = compute_probe_time();
+}
+
+void DispersionController::handle_feedback_timeout(Duration excess_delay) {
+  const Duration standing_delay = delays_.get_queue_delay() - delays_.get_queue_growth();
+  update_rates(std::max(delays_.get_queue_growth(), excess_delay - standing_delay));
+}
+
+void DispersionController::handle_probe_started(Timestamp now) {
+  probe_start_time_ = now;
+  ++unanswered_probe_count_;
+  decision_.probe_time = compute_probe_time();
+}
+
+void DispersionController::update_rates(Duration queue_growth) {
+  const WireRate capacity = estimator_.get_capacity();
+  const double backlog_ratio = compute_excess_ratio(decision_.queue_delay, kBacklogQueueDelay - kDelayTolerance);
+  const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
+  decision_.capacity = capacity;
+  decision_.pacing_rate = capacity * (1 + (kPacingExcess * (1 - backlog_ratio)));
+  decision_.sustainable_rate = std::min(capacity, share_.get_limit()) * drain_factor;
+}
+
+Timestamp DispersionController::compute_probe_time() const {
+  if (!probe_start_time_) return decision_.probe_time;
+  const auto get_interval = [](std::int64_t doubling_count) {
+    return kMinProbeInterval * (1 << std::min(doubling_count, kMaxProbeDoublingCount));
+  };
+  if (unanswered_probe_count_ > 0) return *probe_start_time_ + round_trip_ + get_interval(unanswered_probe_count_ - 1);
+  if (!estimator_.is_measured()) return estimator_.get_measurement_time();
+  return estimator_.get_measurement_time() + get_interval(estimator_.get_agreement_count());
+}
+
+}  // namespace vuora

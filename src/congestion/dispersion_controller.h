@@ -1,0 +1,33 @@
+#pragma once
+
+#include "congestion/capacity_estimator.h"
+#include "congestion/rate_meter.h"
+#include "congestion/share_limiter.h"
+
+namespace vuora {
+
+/// The default controller. Train dispersion gives the capacity, which sets the pacing rate. Queue delay sets how much
+/// of the capacity the session should use.
+class DispersionController final : public CongestionController {
+ public:
+  void activate_path(WireRate carried_capacity, Timestamp now) override;
+  void handle_report(const DeliveryReport& report, Timestamp now) override;
+  void handle_feedback_timeout(Duration excess_delay) override;
+  void handle_probe_started(Timestamp now) override;
+  [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
+
+ private:
+  void update_rates(Duration queue_growth);
+  [[nodiscard]] Timestamp compute_probe_time() const;
+
+  RateDecision decision_;
+  QueueDelayTracker delays_;
+  CapacityEstimator estimator_;
+  RateMeter delivery_rate_{200ms};
+  ShareLimiter share_;
+  Duration round_trip_{};
+  std::optional<Timestamp> probe_start_time_;
+  int unanswered_probe_count_ = 0;
+};
+
+}  // namespace vuora

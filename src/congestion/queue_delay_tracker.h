@@ -1,0 +1,48 @@
+#pragma once
+
+#include "congestion/congestion_controller.h"
+#include "congestion/windowed_minimum.h"
+
+namespace vuora {
+
+/// A one-way delay plus the unknown clock offset. It includes the transmission of `size` bytes.
+struct BaseDelay {
+  Duration delay{};
+  WireBytes size;
+
+  auto operator<=>(const BaseDelay&) const = default;
+};
+
+/// Derives the access link's queue delay from one-way delays. It takes the lowest delay of each report, which a late
+/// process or a frame's own transmission does not raise.
+class QueueDelayTracker {
+ public:
+  void add_samples(std::span<const DeliverySample> samples, Timestamp now) {
+    latest_ = Duration::max();
+    for (const DeliverySample& sample : samples) {
+      const Duration longest_delay = sample.arrival_time - sample.send_time;
+      base_.add_sample({longest_delay, sample.burst_size}, now);
+      recent_.add_sample(longest_delay, now);
+      latest_ = std::min(latest_, sample.arrival_time - sample.return_time);
+    }
+  }
+
+  [[nodiscard]] const BaseDelay& get_base_delay() const { return base_.get_minimum(); }
+  [[nodiscard]] Duration get_queue_delay() const { return get_delay_above(get_base_delay().delay); }
+  /// Returns the recent part of the queue delay. The rest did not yield to this flow's rate cuts, so it comes from a
+  /// loss-based flow or a longer route.
+  [[nodiscard]] Duration get_queue_growth() const { return get_delay_above(recent_.get_minimum()); }
+
+ private:
+  static constexpr Duration kMaxQueueDelay = 5s;
+
+  [[nodiscard]] Duration get_delay_above(Duration minimum) const {
+    return std::clamp(latest_, minimum, minimum + kMaxQueueDelay) - minimum;
+  }
+
+  WindowedMinimum<BaseDelay> base_{5s};  // Clocks that drift by 100 ppm add at most 1 ms.
+  WindowedMinimum<Duration> recent_{1s};
+  Duration latest_{};
+};
+
+}  // namespace vuora

@@ -1,0 +1,52 @@
+#include "congestion/share_limiter.h"
+
+namespace vuora {
+namespace {
+
+/// The link is congested above either delay. The first exceeds the queue that a few coinciding frames build.
+constexpr Duration kMaxQueueGrowth = 15ms;
+constexpr Duration kMaxQueueDelay = 120ms;
+/// Shorter congestion is a keyframe, a Wi-Fi scan or a late process.
+constexpr Duration kMinCongestionDuration = 80ms;
+/// The time in which an encoder follows a new rate target.
+constexpr Duration kEncoderResponseTime = 120ms;
+constexpr double kDecreaseFactor = 0.85;
+/// A flow that delivers less than this is not the cause of the queue, so its first decrease starts from here.
+constexpr WireRate kLightFlowRate = WireRate::from_mbps(5);
+constexpr WireRate kIncreasePerSecond = WireRate::from_mbps(1.5);
+/// After this long without a decrease, the competing traffic has probably left, and the limit grows exponentially.
+constexpr Duration kAdditiveIncreaseDuration = 2s;
+constexpr double kGrowthPerSecond = 1.5;
+/// A flow with this part of the capacity is treated as the link's only user.
+constexpr double kSoleUserShare = 0.7;
+
+}  // namespace
+
+void ShareLimiter::update_limit(const LinkObservation& link, Timestamp now) {
+  if (link.queue_growth > kMaxQueueGrowth || link.queue_delay > kMaxQueueDelay) {
+    congestion_start_time_ = std::min(congestion_start_time_, now);
+    if (now - congestion_start_time_ >= kMinCongestionDuration) decrease_limit(link, now);
+  } else {
+    congestion_start_time_ = kNever;
+    delay_at_decrease_ = {};
+    if (limit_ < kMaxCapacity) increase_limit(now);
+  }
+  if (limit_ > link.capacity * kSoleUserShare) limit_ = kMaxCapacity;
+  update_time_ = now;
+}
+
+void ShareLimiter::decrease_limit(const LinkObservation& link, Timestamp now) {
+  const bool is_draining = link.queue_delay < delay_at_decrease_;
+  if (is_draining || now < decrease_time_ + link.round_trip + kEncoderResponseTime) return;
+  limit_ = std::max(std::min(limit_, std::max(link.delivery_rate, kLightFlowRate)) * kDecreaseFactor, kMinCapacity);
+  decrease_time_ = now;
+  delay_at_decrease_ = link.queue_delay * 9 / 10;
+}
+
+void ShareLimiter::increase_limit(Timestamp now) {
+  WireRate increase = kIncreasePerSecond;
+  if (now > decrease_time_ + kAdditiveIncreaseDuration) increase = increase + limit_ * kGrowthPerSecond;
+  limit_ = limit_ + increase * to_seconds(now - update_time_);
+}
+
+}  // namespace vuora

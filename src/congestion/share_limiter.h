@@ -1,0 +1,34 @@
+#pragma once
+
+#include "congestion/congestion_controller.h"
+
+namespace vuora {
+
+struct LinkObservation {
+  WireRate capacity;
+  WireRate delivery_rate;
+  Duration queue_delay{};
+  Duration queue_growth{};
+  Duration round_trip{};
+};
+
+/// Finds a flow's part of a link that it shares, by additive increase and multiplicative decrease on the queue delay.
+/// All flows of the link see the same delay, so their limits converge to equal values.
+class ShareLimiter {
+ public:
+  void update_limit(const LinkObservation& link, Timestamp now);
+  /// Returns kMaxCapacity while the flow appears to have the link to itself.
+  [[nodiscard]] WireRate get_limit() const { return limit_; }
+
+ private:
+  void decrease_limit(const LinkObservation& link, Timestamp now);
+  void increase_limit(Timestamp now);
+
+  WireRate limit_ = kMaxCapacity;
+  Timestamp update_time_;
+  Timestamp congestion_start_time_ = kNever;
+  Timestamp decrease_time_ = Timestamp::min();
+  Duration delay_at_decrease_{};
+};
+
+}  // namespace vuora

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "protocol/frame.h"
+
+namespace vuora {
+
+/// The send times of a frame, reported once when the gateway releases it.
+struct FrameTransfer {
+  FrameDescriptor descriptor;
+  Timestamp enqueue_time;
+  std::optional<Timestamp> first_send_time;
+  std::optional<Timestamp> last_send_time;  // Repairs included.
+  Timestamp dequeue_time;                   // When its last data fragment first left, or it was discarded before that.
+  WireRate pacing_rate;                     // The highest from the previous frame's last send to this one's.
+  WireRate capacity_estimate;
+  /// Set if the frame cannot be complete at the client: it expired with fragments unsent, or reported lost and not
+  /// repaired. Unset if it was acknowledged, or if what the client needs may still be in flight.
+  std::optional<LossReason> loss_reason;
+};
+
+class FrameTransferObserver {
+ public:
+  virtual ~FrameTransferObserver() = default;
+  virtual void handle_frame_released(const FrameTransfer& transfer) = 0;
+};
+
+}  // namespace vuora

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+
+#include "repair/repair_policy.h"
+#include "transport/outgoing_frame.h"
+#include "transport/path_status.h"
+
+namespace vuora {
+
+/// The frames that a sender has started. It plans their parity and retransmissions, and releases each when it is
+/// acknowledged or expires. A released frame's state stays until feedback has covered its datagrams.
+class OutgoingFrames {
+ public:
+  OutgoingFrames(RepairMode repair_mode, const PathStatus& path, TransportCounters& counters, BufferPool& pool,
+                 FrameTransferObserver& observer, Timestamp now);
+
+  void start_frame(Frame frame, Timestamp now);
+  void abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now);
+  /// Releases the frames whose send deadline is not after `max_deadline`. One with unsent data gets `reason`.
+  void release_frames(Timestamp max_deadline, LossReason reason, DiscardCause cause, Timestamp now);
+
+  [[nodiscard]] bool has_unsent_fragments() const { return unsent_size_ > WireBytes{}; }
+  [[nodiscard]] WireBytes get_pending_size() const { return unsent_size_ + repair_size_; }
+  [[nodiscard]] Timestamp get_earliest_deadline() const { return earliest_deadline_; }
+  [[nodiscard]] const OutgoingFrame& get_frame(std::int64_t serial) const { return frames_[serial - first_serial_]; }
+  [[nodiscard]] RepairPolicy& get_repair_policy() { return repair_policy_; }
+
+  /// Returns the oldest repairs, or else the unsent fragments. The pending size must be positive.
+  [[nodiscard]] SentBurst plan_burst() const;
+  void record_sent(const SentBurst& burst);
+  void record_delivery(const SentBurst& datagrams);
+  void record_loss(const SentBurst& datagrams, DropCause cause);
+  [[nodiscard]] bool is_replaced(const SentBurst& datagram) const;
+  /// Call after the results of each feedback. Releases delivered frames and queues repairs.
+  void finish_report(Timestamp now);
+  /// Queues the last fragment of `burst` again, unless its frame is released.
+  void repeat_last_fragment(const SentBurst& burst);
+  /// Call after each change of the path's pacing rate.
+  void record_pacing_rate() { peak_pacing_rate_ = std::max(peak_pacing_rate_, path_.pacing_rate); }
+
+ private:
+  [[nodiscard]] bool is_tracked(const SentBurst& burst) const {
+    return burst.has_fragments() && burst.frame_serial >= first_serial_;
+  }
+  [[nodiscard]] OutgoingFrame& get_frame_of(const SentBurst& burst) {
+    return frames_[burst.frame_serial - first_serial_];
+  }
+  [[nodiscard]] Traffic compute_traffic(const OutgoingFrame& frame, std::size_t fragment_count) const;
+  [[nodiscard]] RepairConditions get_repair_conditions(Timestamp send_deadline, Timestamp now) const;
+  void release_frame(OutgoingFrame& frame, std::optional<LossReason> reason, DiscardCause cause, Timestamp now);
+  void add_to_totals(const OutgoingFrame& frame);
+  void update_totals();
+
+  WireBytes unsent_size_;
+  WireBytes repair_size_;
+  Timestamp earliest_deadline_ = kNever;
+  WireRate peak_pacing_rate_;  // Since a fragment last left.
+  std::int64_t first_serial_ = 0;
+  bool has_new_loss_ = false;
+  boost::circular_buffer<OutgoingFrame> frames_;
+  const PathStatus& path_;
+  TransportCounters& counters_;
+  BufferPool& pool_;
+  FrameTransferObserver& observer_;
+  RepairPolicy repair_policy_;
+};
+
+}  // namespace vuora

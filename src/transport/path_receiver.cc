@@ -1,0 +1,129 @@
+#include "transport/path_receiver.h"
+
+#include "protocol/codec.h"
+
+namespace vuora {
+namespace {
+
+/// The gateway learns the client's address from its datagrams, so these repeat until the first answer.
+constexpr Duration kContactRetryInterval = 80ms;
+/// A probe train is reported once it has paused for this long.
+constexpr Duration kProbeFeedbackDelay = 4ms;
+/// The number of reports that carry the response to one challenge.
+constexpr int kChallengeResponseCount = 4;
+
+}  // namespace
+
+PathReceiver::PathReceiver(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Observer& observer,
+                           Timestamp now)
+    : session_id_(session_id),
+      observer_(observer),
+      send_cipher_(secrets.send, kDatagramKeyUpdateShift),
+      receive_cipher_(secrets.receive, kDatagramKeyUpdateShift),
+      feedback_time_(now),
+      reassembler_(pool) {}
+
+bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
+  if (arrival.bytes.size() < kControlOverhead || arrival.bytes.size() > kMaxDatagramSize) return false;
+  const auto header = load_header<GatewayHeader>(arrival.bytes);
+  const std::optional<ByteView> payload = open_datagram(header, arrival.bytes);
+  if (!payload) return false;
+  const std::optional<std::int64_t> sequence = record_datagram(header, arrival);
+  if (!sequence) return false;
+
+  switch (header.get_type()) {
+    case DatagramType::fragment: {
+      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + kMaxFeedbackDelay);
+      const auto fragment_header = load_header<FragmentHeader>(arrival.bytes.subspan(sizeof(GatewayHeader)));
+      std::optional<PooledBuffer> body = reassembler_.add_fragment(fragment_header, *payload, *sequence);
+      if (body) observer_.handle_frame_body(std::move(*body), now);
+      return true;
+    }
+    case DatagramType::messages:
+      // The next report or heartbeat acknowledges them. A report of their own would be echoed by a standby, endlessly.
+      observer_.handle_messages(*payload, arrival.arrival_time, now);
+      return true;
+    case DatagramType::probe:
+      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + kMaxFeedbackDelay);
+      probe_feedback_time_ = now + kProbeFeedbackDelay;
+      return true;
+    case DatagramType::challenge:
+      if (payload->size() != sizeof(PathChallenge)) return false;
+      challenge_ = load_header<PathChallenge>(*payload);
+      remaining_response_count_ = kChallengeResponseCount;
+      feedback_time_ = now;
+      return true;
+    default:
+      return false;
+  }
+}
+
+std::optional<ByteView> PathReceiver::open_datagram(const GatewayHeader& header, MutableByteView datagram) {
+  const std::size_t overhead = header.get_type() == DatagramType::fragment ? kFragmentOverhead : kControlOverhead;
+  if (header.session_id != session_id_ || datagram.size() < overhead) return std::nullopt;
+  const std::size_t header_size = overhead - kAeadTagSize;
+  const MutableByteView sealed = datagram.subspan(header_size);
+  const std::int64_t nonce = expand_counter(header.nonce, highest_receive_nonce_);
+  if (!receive_cipher_.open_message(nonce, datagram.first(header_size), sealed, sealed.data())) return std::nullopt;
+  highest_receive_nonce_ = std::max(highest_receive_nonce_, nonce);
+  return sealed.first(datagram.size() - overhead);
+}
+
+std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& header, const DatagramArrival& arrival) {
+  const Traffic covered = history_.get_counters().covered;
+  const bool is_udp = !arrival.route.is_tunnelled;
+  const ReceivedDatagram datagram{.sent_before = {expand_counter(header.sequence, covered.datagram_count),
+                                                  {expand_counter(header.wire_offset, covered.wire_bytes.count)}},
+                                  .wire_size = compute_wire_size(arrival.bytes.size(), header.get_ip_version()),
+                                  .arrival_time = arrival.arrival_time,
+                                  .follows_overflow = is_udp && arrival.socket_drop_count != socket_drop_count_};
+  if (!history_.record_datagram(datagram)) return std::nullopt;
+  if (is_udp) {
+    socket_drop_count_ = arrival.socket_drop_count;
+    tunnel_selector_.record_udp_arrival();
+  }
+  return datagram.sent_before.datagram_count;
+}
+
+Timestamp PathReceiver::get_feedback_time() const {
+  return std::min({feedback_time_, probe_feedback_time_, history_.get_report_time()});
+}
+
+void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
+  Feedback feedback = history_.build_feedback(now);
+  if (remaining_response_count_ > 0) {
+    --remaining_response_count_;
+    feedback.challenge_response = challenge_;
+  }
+  feedback_time_ = feedback.counters.received.datagram_count == 0 ? now + kContactRetryInterval : kNever;
+  probe_feedback_time_ = kNever;
+
+  if (tunnel_selector_.record_report(now)) send_sealed(DatagramType::client_messages, {}, false);
+  feedback_payload_.clear();
+  encode_value(feedback, feedback_payload_);
+  if (kClientOverhead + feedback_payload_.size() + encoded_messages.size() <= kMinDatagramSize) {
+    feedback_payload_.insert(feedback_payload_.end(), encoded_messages.begin(), encoded_messages.end());
+  } else {
+    send_sealed(DatagramType::client_messages, encoded_messages, is_tunnelled());
+  }
+  send_sealed(DatagramType::feedback, feedback_payload_, is_tunnelled());
+}
+
+void PathReceiver::send_sealed(DatagramType type, ByteView payload, bool is_tunnelled) {
+  boost::container::small_vector<std::uint8_t, kMinDatagramSize> datagram(kClientOverhead + payload.size(),
+                                                                          boost::container::default_init);
+  const ClientHeader header{.type = type, .session_id = session_id_, .nonce = static_cast<std::uint32_t>(send_nonce_)};
+  std::memcpy(datagram.data(), &header, sizeof(header));
+  send_cipher_.seal_message(send_nonce_++, {datagram.data(), sizeof(header)}, payload, &datagram[sizeof(header)]);
+  observer_.send_datagram({datagram.data(), datagram.size()}, is_tunnelled);
+}
+
+std::optional<LossReason> PathReceiver::explain_partial_frame(FrameIndex index) const {
+  const std::optional<SequenceRange> sequences = reassembler_.find_partial_frame(index);
+  if (!sequences) return std::nullopt;
+  return history_.explain_range(sequences->first, sequences->last);
+}
+
+void PathReceiver::release_frames_before(FrameIndex index) { reassembler_.release_frames_before(index); }
+
+}  // namespace vuora

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "protocol/messages.h"
+#include "transport/datagram_arrival.h"
+
+namespace vuora {
+
+struct PathStatus {
+  bool is_validated = false;  // The client has proved that it receives on `route`.
+  bool is_measured = false;   // `estimate.capacity` comes from a measurement, here or on the previous gateway.
+  Route route;
+  PathEstimate estimate;
+  WireRate pacing_rate;         // Always positive.
+  WireRate drain_rate;          // The expected delivery rate of a backlog. Always positive.
+  WireRate sustainable_rate;    // The most that the session should offer now, after any cut to drain the link's queue.
+  double payload_fraction = 1;  // Frame bytes per wire byte, after headers, parity and retransmissions.
+  Duration min_round_trip{};
+  Duration smoothed_round_trip{};
+  Duration retransmission_timeout{};  // Includes the client's feedback delay.
+  Duration queue_delay{};             // In the access link.
+};
+
+}  // namespace vuora

@@ -1,0 +1,135 @@
+#include "transport/receive_history.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace vuora {
+namespace {
+
+/// A gap accepts late datagrams for the first duration. It is reported for the second, and at least
+/// kMinLossReportCount times, so that the gateway learns its final extent even if reports are lost.
+constexpr Duration kGapFillTimeout = 400ms;
+constexpr Duration kGapRetention = 600ms;
+constexpr int kMinLossReportCount = 4;
+/// The first report of a loss is repeated after this delay, because the return path loses datagrams too.
+constexpr Duration kLossRepeatDelay = 6ms;
+/// A longer wait would leave too little of the frame deadline for the retransmission.
+constexpr Duration kMaxReorderingWindow = 30ms;
+/// Each confirmed loss shrinks the reordering window by one part in this many.
+constexpr int kReorderingDecayDivisor = 64;
+/// Of arrivals that lie closer together, only the first and the last are reported.
+constexpr Duration kArrivalResolution = 500us;
+
+std::uint32_t saturate_to_uint32(std::int64_t value) {
+  return static_cast<std::uint32_t>(std::clamp<std::int64_t>(value, 0, std::numeric_limits<std::uint32_t>::max()));
+}
+
+}  // namespace
+
+bool ReceiveHistory::record_datagram(const ReceivedDatagram& datagram) {
+  const std::int64_t sequence = datagram.sent_before.datagram_count;
+  const Traffic traffic{1, datagram.wire_size};
+  if (sequence < counters_.covered.datagram_count) {
+    if (!fill_gap(datagram)) return false;
+  } else {
+    if (sequence > counters_.covered.datagram_count) open_gap(datagram);
+    counters_.covered = datagram.sent_before + traffic;
+    record_arrival({sequence, datagram.arrival_time});
+  }
+  counters_.received += traffic;
+  return true;
+}
+
+void ReceiveHistory::open_gap(const ReceivedDatagram& datagram) {
+  gaps_.push_back({.first_sequence = counters_.covered.datagram_count,
+                   .end_sequence = datagram.sent_before.datagram_count,
+                   .detection_time = datagram.arrival_time,
+                   .is_overflow = datagram.follows_overflow});
+  if (datagram.follows_overflow) counters_.overflowed += datagram.sent_before - counters_.covered;
+  report_time_ = std::min(report_time_, datagram.arrival_time + reordering_window_);
+  retire_gaps(datagram.arrival_time);
+}
+
+bool ReceiveHistory::fill_gap(const ReceivedDatagram& datagram) {
+  const std::int64_t sequence = datagram.sent_before.datagram_count;
+  auto gap = std::ranges::upper_bound(gaps_, sequence, {}, &Gap::end_sequence);
+  if (gap == gaps_.end() || sequence < gap->first_sequence) return false;
+  const Duration lateness = datagram.arrival_time - gap->detection_time;
+  if (lateness > kGapFillTimeout) return false;
+
+  reordering_window_ = std::clamp<Duration>(lateness * 5 / 4 + 1ms, reordering_window_, kMaxReorderingWindow);
+  if (gap->is_overflow) counters_.overflowed -= {1, datagram.wire_size};
+  Gap lower_part = *gap;
+  lower_part.end_sequence = sequence;
+  gap->first_sequence = sequence + 1;
+  if (gap->first_sequence == gap->end_sequence) gap = gaps_.erase(gap);
+  if (lower_part.first_sequence < sequence) gaps_.insert(gap, lower_part);
+  retire_gaps(datagram.arrival_time);
+  return true;
+}
+
+void ReceiveHistory::retire_gaps(Timestamp now) {
+  const auto is_settled = [&](const Gap& gap) {
+    return now - gap.detection_time > kGapRetention && gap.loss_report_count >= kMinLossReportCount;
+  };
+  while (gaps_.size() > Feedback::kMaxGapCount || (!gaps_.empty() && is_settled(gaps_.front()))) {
+    first_described_sequence_ = gaps_.front().end_sequence;
+    gaps_.erase(gaps_.begin());
+  }
+}
+
+void ReceiveHistory::record_arrival(Arrival arrival) {
+  const std::size_t count = arrivals_.size();
+  const bool replaces_last = count == Feedback::kMaxArrivalCount ||
+                             (count >= 1 && arrival.time == arrivals_.back().time) ||
+                             (count >= 2 && arrival.time - arrivals_[count - 2].time < kArrivalResolution);
+  if (replaces_last) arrivals_.pop_back();
+  arrivals_.push_back(arrival);
+  if (arrivals_.size() == Feedback::kMaxArrivalCount) report_time_ = std::min(report_time_, arrival.time);
+}
+
+GapState ReceiveHistory::report_gap(Gap& gap, Timestamp now) {
+  if (gap.loss_report_count == 0) {
+    const Timestamp loss_time = gap.detection_time + reordering_window_;
+    if (now < loss_time) {
+      report_time_ = std::min(report_time_, loss_time);
+      return GapState::pending;
+    }
+    report_time_ = std::min(report_time_, now + kLossRepeatDelay);
+    reordering_window_ -= reordering_window_ / kReorderingDecayDivisor;
+  }
+  ++gap.loss_report_count;
+  return gap.is_overflow ? GapState::socket_overflow : GapState::network_loss;
+}
+
+Feedback ReceiveHistory::build_feedback(Timestamp now) {
+  retire_gaps(now);
+  report_time_ = kNever;
+  const std::int64_t end_sequence = counters_.covered.datagram_count;
+  Feedback feedback{.counters = counters_,
+                    .report_time = now,
+                    .described_count = saturate_to_uint32(end_sequence - first_described_sequence_)};
+  std::int64_t position = end_sequence - feedback.described_count;
+  for (Gap& gap : gaps_) {
+    feedback.gaps.push_back({.distance = saturate_to_uint32(gap.first_sequence - position),
+                             .length = saturate_to_uint32(gap.end_sequence - gap.first_sequence),
+                             .state = report_gap(gap, now)});
+    position = gap.end_sequence;
+  }
+  for (const Arrival& arrival : arrivals_) {
+    feedback.arrivals.push_back({.distance = saturate_to_uint32(end_sequence - 1 - arrival.sequence),
+                                 .age_us = saturate_to_uint32((now - arrival.time) / 1us)});
+  }
+  arrivals_.clear();
+  return feedback;
+}
+
+LossReason ReceiveHistory::explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const {
+  const auto gap = std::find_if(gaps_.rbegin(), gaps_.rend(), [&](const Gap& candidate) {
+    return candidate.first_sequence <= last_sequence + 1 && candidate.end_sequence >= first_sequence;
+  });
+  if (gap == gaps_.rend()) return LossReason::late;
+  return gap->is_overflow ? LossReason::client_socket_overflow : LossReason::network_loss;
+}
+
+}  // namespace vuora

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <vector>
+
+#include "transport/feedback.h"
+
+namespace vuora {
+
+/// An authentic datagram from the gateway.
+struct ReceivedDatagram {
+  Traffic sent_before;  // Its sequence number and wire offset.
+  WireBytes wire_size;
+  Timestamp arrival_time;
+  bool follows_overflow = false;  // The socket's overflow counter rose since the previous datagram.
+};
+
+/// The client's record of sequence numbers: counters, gaps and arrival times. It tells loss from reordering.
+class ReceiveHistory {
+ public:
+  /// Returns false for a duplicate, and for a datagram so late that its loss is final.
+  [[nodiscard]] bool record_datagram(const ReceivedDatagram& datagram);
+
+  /// Returns when a loss or a full arrival list needs a report; kNever if neither does.
+  [[nodiscard]] Timestamp get_report_time() const { return report_time_; }
+  [[nodiscard]] Feedback build_feedback(Timestamp now);
+
+  /// Returns the cause of the newest gap that touches the given inclusive range, or `late` if there is none.
+  [[nodiscard]] LossReason explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const;
+  [[nodiscard]] const ReceiveCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Gap {
+    std::int64_t first_sequence = 0;
+    std::int64_t end_sequence = 0;
+    Timestamp detection_time;
+    bool is_overflow = false;
+    int loss_report_count = 0;
+  };
+
+  struct Arrival {
+    std::int64_t sequence = 0;
+    Timestamp time;
+  };
+
+  void open_gap(const ReceivedDatagram& datagram);
+  [[nodiscard]] bool fill_gap(const ReceivedDatagram& datagram);
+  void retire_gaps(Timestamp now);
+  void record_arrival(Arrival arrival);
+  [[nodiscard]] GapState report_gap(Gap& gap, Timestamp now);
+
+  ReceiveCounters counters_;
+  std::int64_t first_described_sequence_ = 0;
+  Duration reordering_window_{};
+  Timestamp report_time_ = kNever;
+  std::vector<Gap> gaps_;  // In sequence order.
+  boost::container::static_vector<Arrival, Feedback::kMaxArrivalCount> arrivals_;
+};
+
+}  // namespace vuora
