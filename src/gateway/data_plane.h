@@ -3,10 +3,13 @@
 #include <functional>
 #include <memory>
 
+#include "io/tls_acceptor.h"
 #include "session/gateway/gateway_core.h"
 #include "session/gateway/gateway_tracer.h"
 
 namespace vuora {
+
+class Worker;
 
 struct DataPlaneConfig {
   GatewayCoreConfig core;  // One worker thread runs each shard.
@@ -27,9 +30,14 @@ class DataPlane {
   /// Closes every connection and its ledger record, which takes at most a second.
   ~DataPlane();
 
-  [[nodiscard]] GatewayCore& get_core();
+  [[nodiscard]] GatewayCore& get_core() { return core_; }
   /// Waits for one cycle of each worker.
   [[nodiscard]] GatewayStatus get_status();
+
+ private:
+  GatewayCore core_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<std::unique_ptr<TlsAcceptor>> acceptors_;
 };
 
 }  // namespace vuora

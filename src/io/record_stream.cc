@@ -44,6 +44,15 @@ void RecordStream::flush_output() {
   }
 }
 
+std::size_t RecordStream::discard_unsent_datagrams() {
+  std::size_t discarded_count = 0;
+  for (; output_queue_.size() > (output_offset_ > 0 ? 1 : 0); ++discarded_count) {
+    unsent_size_ -= output_queue_.back().get_bytes().size();
+    output_queue_.pop_back();
+  }
+  return discarded_count;
+}
+
 MutableByteView RecordStream::append_buffer(std::size_t size) {
   unsent_size_ += size;
   return output_queue_.emplace_back(pool_->acquire_buffer(size)).get_bytes();

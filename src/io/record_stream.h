@@ -20,6 +20,8 @@ class RecordStream {
   /// receive_records reports the failure after the peer's last records.
   void flush_output();
   [[nodiscard]] std::size_t get_unsent_size() const { return unsent_size_; }
+  /// Removes the queued records of which no byte is sent, and returns their number. All must be datagrams.
+  std::size_t discard_unsent_datagrams();
 
   /// Reads once into `scratch`, and calls `handle_record(StreamRecord)`, which must not destroy the stream, for each
   /// completed record. Returns whether the read filled `scratch`, in which case more input may be waiting.
@@ -27,9 +29,12 @@ class RecordStream {
   bool receive_records(MutableByteView scratch, Handler handle_record) {
     ByteView input = receive_bytes(scratch);
     const bool is_full = input.size() == scratch.size();
+    last_read_size_ = input.size();
     while (std::optional<StreamRecord> record = reader_.read_record(input)) handle_record(std::move(*record));
     return is_full && !has_failed();
   }
+
+  [[nodiscard]] std::size_t get_last_read_size() const { return last_read_size_; }
 
   /// Returns whether receive_records met the end of the stream, a socket error or an invalid record.
   [[nodiscard]] bool has_failed() const { return has_ended_ || has_invalid_record(); }
@@ -47,6 +52,7 @@ class RecordStream {
   std::vector<PooledBuffer> output_queue_;
   std::size_t output_offset_ = 0;  // The bytes of the first buffer that are already sent.
   std::size_t unsent_size_ = 0;
+  std::size_t last_read_size_ = 0;
   bool has_ended_ = false;
 };
 

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "io/address.h"
+#include "io/clock.h"
 #include "io/socket_option.h"
 
 namespace vuora {
@@ -39,9 +40,9 @@ struct ClockPair {
 ClockPair read_clock_pair() {
   constexpr Duration kMaxReadInterval = 20us;  // A longer one means that the thread was preempted between the reads.
   while (true) {
-    const Timestamp start_time = std::chrono::steady_clock::now();
-    const WallTime wall_time = std::chrono::system_clock::now();
-    const Timestamp end_time = std::chrono::steady_clock::now();
+    const Timestamp start_time = get_monotonic_time();
+    const WallTime wall_time = get_wall_time();
+    const Timestamp end_time = get_monotonic_time();
     if (end_time - start_time < kMaxReadInterval) return {end_time, wall_time};
   }
 }

@@ -71,7 +71,7 @@ void FlowScheduler::remove_flow(FlowId flow_id) {
 VirtualTime FlowScheduler::compute_finish_tag(Flow& flow, const FlowState& state) const {
   // Credit orders a flow among the backlogged ones, but is scaled down so that it does not overtake small frames.
   constexpr double kCreditScale = 1.0 / 64;
-  const VirtualClock& clock = permit_.clock;
+  const FairQueuingClock& clock = permit_.clock;
   flow.start_tag = std::max(flow.start_tag, clock.get_time() - (flow.max_credit * clock.lookahead));
   const VirtualTime credit = std::max(clock.get_time() - flow.start_tag, 0.0);
   const VirtualTime frame_length = static_cast<double>(state.remaining_frame_size.count) / flow.weight;
@@ -96,7 +96,7 @@ WireBytes FlowScheduler::get_urgent_balance() const {
 }
 
 WireBytes FlowScheduler::get_bulk_balance() const {
-  const VirtualClock& clock = permit_.clock;
+  const FairQueuingClock& clock = permit_.clock;
   const double priority = std::clamp((clock.frontier - bulk_queue_.top().key) / clock.lookahead, 0.0, 1.0);
   return permit_.balance - batch_size_ + uplink_.get_pacing_rate() * priority * kMaxBulkOverdraft;
 }

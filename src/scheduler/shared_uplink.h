@@ -4,10 +4,10 @@
 #include <mutex>
 #include <vector>
 
+#include "scheduler/fair_queuing_clock.h"
 #include "scheduler/max_min.h"
 #include "scheduler/uplink_pacer.h"
 #include "scheduler/uplink_status.h"
-#include "scheduler/virtual_clock.h"
 
 namespace vuora {
 
@@ -20,7 +20,7 @@ struct ShardReport {
 
 struct SendPermit {
   WireBytes balance;
-  VirtualClock clock;
+  FairQueuingClock clock;
   VirtualTime peer_tag = kNoFinishTag;  // The smallest head tag of the other shards.
 };
 

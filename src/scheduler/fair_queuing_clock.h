@@ -11,7 +11,7 @@ using VirtualTime = double;
 inline constexpr VirtualTime kNoFinishTag = std::numeric_limits<VirtualTime>::infinity();
 
 /// The gateway-wide position of fair queuing.
-struct VirtualClock {
+struct FairQueuingClock {
   VirtualTime frontier = 0;   // The finish tag of a backlogged flow that is exactly on its share. It never decreases.
   VirtualTime lookahead = 0;  // How far a flow may run ahead of its share to finish a frame.
 

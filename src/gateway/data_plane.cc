@@ -1,0 +1,95 @@
+#include "gateway/data_plane.h"
+
+#include <linux/filter.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "gateway/worker.h"
+#include "io/clock.h"
+#include "io/socket_option.h"
+#include "protocol/datagram_prefix.h"
+
+namespace vuora {
+namespace {
+
+/// About half of what one thread can carry, which keeps its queueing delay small.
+constexpr WireRate kRatePerShard = WireRate::from_mbps(3'500);
+
+/// Makes the kernel deliver each datagram to the socket of GatewayCore::get_shard_index.
+void attach_steering_program(int socket, std::size_t shard_count) {
+  std::array<sock_filter, 8> instructions{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSessionIdOffset),
+      BPF_STMT(BPF_MISC | BPF_TAX, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kSessionIdOffset + 4),
+      BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
+      BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, GatewayCore::kShardHashMultiplier),
+      BPF_STMT(BPF_ALU | BPF_RSH | BPF_K, GatewayCore::kShardHashShift),
+      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, static_cast<std::uint32_t>(shard_count)),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  set_socket_option(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
+                    sock_fprog{.len = instructions.size(), .filter = instructions.data()});
+}
+
+/// Returns one socket per shard, all on `address`.
+std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, std::size_t shard_count) {
+  // Without this exclusive bind, a second gateway on the same port would silently join the first one's socket group.
+  static_cast<void>(open_udp_socket(address, {}));
+  const UdpSocketOptions options{.enable_gro = false, .reuse_port = true, .report_errors = true};
+  std::vector<FileDescriptor> sockets(shard_count);
+  for (FileDescriptor& socket : sockets) socket = open_udp_socket(address, options);
+  attach_steering_program(sockets.front().get(), shard_count);
+  const SocketBufferSizes sizes = get_buffer_sizes(sockets.front().get());
+  if (sizes.receive_bytes < options.receive_buffer_bytes || sizes.send_bytes < options.send_buffer_bytes) {
+    spdlog::warn(
+        "UDP buffers are {} bytes for receiving and {} for sending; set net.core.rmem_max to {} and net.core.wmem_max "
+        "to {}",
+        sizes.receive_bytes, sizes.send_bytes, options.receive_buffer_bytes, options.send_buffer_bytes);
+  }
+  return sockets;
+}
+
+}  // namespace
+
+std::size_t choose_shard_count(WireRate uplink_rate) {
+  const std::size_t max_count = std::clamp<std::size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxShardCount);
+  return std::min(static_cast<std::size_t>(std::ceil(uplink_rate / kRatePerShard)), max_count);
+}
+
+DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, LedgerSink& ledger)
+    : core_(config.core, policy, ledger, get_monotonic_time()) {
+  for (FileDescriptor& socket : open_shard_sockets(config.client_bind_address, config.core.shard_count)) {
+    const std::size_t shard_index = workers_.size();
+    workers_.push_back(std::make_unique<Worker>(core_, shard_index, std::move(socket),
+                                                config.create_tracer ? config.create_tracer(shard_index) : nullptr));
+  }
+  const auto find_key = [&policy](std::uint32_t key_id) { return policy.find_key(key_id); };
+  const auto assign_connection = [this](AcceptedConnection connection) {
+    Worker& worker = *workers_[core_.get_shard_index(connection.claims.session_id)];
+    worker.add_connection(std::move(connection));
+  };
+  acceptors_.push_back(
+      std::make_unique<TlsAcceptor>(config.desktop_bind_address, Role::desktop, find_key, assign_connection));
+  acceptors_.push_back(
+      std::make_unique<TlsAcceptor>(config.client_bind_address, Role::client, find_key, assign_connection));
+}
+
+DataPlane::~DataPlane() {
+  acceptors_.clear();
+  for (const auto& worker : workers_) worker->request_stop();
+}
+
+GatewayStatus DataPlane::get_status() {
+  GatewayStatus status;
+  for (const auto& worker : workers_) worker->collect_status(status);
+  for (const auto& acceptor : acceptors_) {
+    const HandshakeCounters handshakes = acceptor->get_counters();
+    status.counters.rejection_counts[Rejection::handshake_failed] += handshakes.failed_count;
+    status.counters.rejection_counts[Rejection::handshake_timeout] += handshakes.timeout_count;
+    status.counters.rejection_counts[Rejection::handshake_limit] += handshakes.evicted_count;
+  }
+  return status;
+}
+
+}  // namespace vuora

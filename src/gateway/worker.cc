@@ -1,0 +1,227 @@
+#include "gateway/worker.h"
+
+#include <sys/eventfd.h>
+
+#include "io/clock.h"
+#include "io/process_settings.h"
+#include "io/random.h"
+
+namespace vuora {
+namespace {
+
+constexpr std::size_t kUdpBatchSize = 64;
+constexpr std::size_t kUdpBufferSize = 2'048;
+/// Enough for the feedback of a long stall, and a bound on a flood.
+constexpr std::size_t kMaxUdpBatchesPerCycle = 128;
+
+constexpr std::size_t kReadBufferSize = 96'000;
+/// When many keyframes arrive together, a cycle reads this much and then sends, so small frames do not wait for them.
+constexpr std::size_t kMaxIngestSizePerCycle = 192'000;
+/// Streams are read earliest deadline first. The deadline grows with the expected size: 0.25 ms for 1 KB.
+constexpr Duration kReadDelayPerByte = 250ns;
+
+/// Closing a socket with unread input resets the connection, which could destroy its last messages.
+constexpr Duration kLingerTimeout = 500ms;
+constexpr std::size_t kMaxCachedBufferSize = 64'000'000;
+
+}  // namespace
+
+Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket,
+               std::unique_ptr<GatewayTracer> tracer)
+    : pool_(kMaxCachedBufferSize),
+      tracer_(std::move(tracer)),
+      shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
+      udp_socket_(std::move(udp_socket)),
+      udp_receiver_(kUdpBatchSize, kUdpBufferSize),
+      read_buffer_(kReadBufferSize),
+      task_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create eventfd")) {
+  poller_.add_descriptor(udp_socket_.get(), EPOLLIN);
+  poller_.add_descriptor(task_event_.get(), EPOLLIN);
+  thread_ = std::jthread([this] { run_loop(); });
+}
+
+Worker::~Worker() { request_stop(); }
+
+void Worker::add_connection(AcceptedConnection connection) {
+  post_task(std::packaged_task<void()>(
+      [this, connection = std::move(connection)]() mutable { open_stream(std::move(connection)); }));
+}
+
+void Worker::collect_status(GatewayStatus& status) {
+  const auto collect = [&] {
+    shard_.collect_status(status, get_monotonic_time());
+    status.counters.rejection_counts += rejection_counts_;
+    status.counters.rejection_counts[Rejection::icmp_error] += udp_sender_.get_icmp_error_count();
+  };
+  post_task(std::packaged_task<void()>(collect)).get();
+}
+
+void Worker::request_stop() {
+  post_task(std::packaged_task<void()>([this] {
+    is_stopping_ = true;
+    shard_.close_sessions(get_monotonic_time());
+  }));
+}
+
+std::future<void> Worker::post_task(std::packaged_task<void()> task) {
+  std::future<void> result = task.get_future();
+  const std::scoped_lock lock(task_mutex_);
+  tasks_.push_back(std::move(task));
+  ::eventfd_write(task_event_.get(), 1);
+  return result;
+}
+
+void Worker::run_tasks() {
+  eventfd_t event_count = 0;
+  ::eventfd_read(task_event_.get(), &event_count);
+  std::unique_lock lock(task_mutex_);
+  std::vector<std::packaged_task<void()>> tasks = std::exchange(tasks_, {});
+  lock.unlock();
+  for (auto& task : tasks) task();
+}
+
+void Worker::run_loop() {
+  set_thread_name("vuora-worker");
+  minimize_timer_slack();
+  while (!is_stopping_ || !shard_.is_empty()) {
+    const std::span<const epoll_event> events = poller_.wait_for_events(wake_time_);
+    const Timestamp event_time = get_monotonic_time();
+    for (const epoll_event& event : events) handle_event(event, event_time);
+    read_streams();
+    const Timestamp now = get_monotonic_time();
+    wake_time_ = shard_.run_cycle(now);
+    flush_streams(now);
+    if (!readable_streams_.empty()) wake_time_ = now;
+  }
+}
+
+void Worker::handle_event(const epoll_event& event, Timestamp now) {
+  if (event.data.fd == task_event_.get()) {
+    run_tasks();
+  } else if (event.data.fd == udp_socket_.get()) {
+    if ((event.events & EPOLLERR) != 0)
+      rejection_counts_[Rejection::icmp_error] += drain_error_queue(udp_socket_.get());
+    read_datagrams();
+  } else {
+    Stream& stream = *streams_[event.data.fd];
+    stream.has_ended = stream.has_ended || (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
+    if ((event.events & EPOLLIN) != 0 || stream.has_ended) schedule_read(stream, now);
+    if (stream.socket.has_output()) unflushed_stream_ids_.push_back(stream.id);
+  }
+}
+
+void Worker::open_stream(AcceptedConnection connection) {
+  if (is_stopping_) return;
+  const auto descriptor = static_cast<std::uint32_t>(connection.socket.get());
+  const StreamId stream_id = (StreamId{++stream_serial_} << 32) | descriptor;
+  const TokenClaims claims = connection.claims;
+  const ChannelSecrets datagram_secrets = connection.secrets.datagram;
+  auto stream = std::make_unique<Stream>(Stream{.id = stream_id, .socket = {std::move(connection), pool_}});
+  poller_.add_descriptor(stream->socket.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET);
+  if (descriptor >= streams_.size()) streams_.resize(descriptor + 1);
+  streams_[descriptor] = std::move(stream);
+  shard_.handle_stream_opened(stream_id, claims, datagram_secrets, get_monotonic_time());
+}
+
+void Worker::read_datagrams() {
+  for (std::size_t batch_index = 0; batch_index < kMaxUdpBatchesPerCycle; ++batch_index) {
+    const std::span<const ReceivedSegments> batch = udp_receiver_.receive_batch(udp_socket_.get());
+    const Timestamp now = get_monotonic_time();
+    for (const ReceivedSegments& datagram : batch) {
+      rejection_counts_[Rejection::receive_socket_overflow] +=
+          datagram.drop_count - std::exchange(udp_drop_count_, datagram.drop_count);
+      shard_.handle_datagram(
+          {.bytes = datagram.bytes, .route = {datagram.source}, .arrival_time = datagram.arrival_time}, now);
+    }
+    if (batch.size() < kUdpBatchSize) return;
+  }
+}
+
+void Worker::schedule_read(const Stream& stream, Timestamp now) {
+  const auto expected_size = static_cast<std::int64_t>(stream.socket.get_expected_read_size());
+  readable_streams_.lower_key(stream.socket.get_descriptor(), now + (kReadDelayPerByte * expected_size));
+}
+
+void Worker::read_streams() {
+  for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !readable_streams_.empty();) {
+    Stream& stream = *streams_[readable_streams_.pop()];
+    const Timestamp now = get_monotonic_time();
+    const std::size_t size = stream.socket.receive_records(
+        read_buffer_, [&](StreamRecord record) { deliver_record(stream, std::move(record), now); });
+    ingest_size += size;
+    if (const RecordStream& records = stream.socket.get_records(); records.has_failed()) {
+      if (records.has_invalid_record()) ++rejection_counts_[Rejection::invalid_stream_message];
+      remove_stream(stream, now);
+    } else if (size == read_buffer_.size() || stream.has_ended) {
+      schedule_read(stream, now);
+    }
+  }
+}
+
+void Worker::deliver_record(const Stream& stream, StreamRecord record, Timestamp now) {
+  if (record.type == RecordType::message) {
+    shard_.handle_stream_message(stream.id, std::move(record.body), now);
+  } else {
+    const Route route{.address = stream.socket.get_peer_address(), .is_tunnelled = true};
+    shard_.handle_datagram({.bytes = record.body.get_bytes(), .route = route, .arrival_time = now}, now);
+  }
+}
+
+void Worker::flush_streams(Timestamp now) {
+  // Removing a stream can append to the list.
+  while (!unflushed_stream_ids_.empty()) {
+    Stream* const stream = find_stream(unflushed_stream_ids_.back());
+    unflushed_stream_ids_.pop_back();
+    if (stream == nullptr) continue;
+    stream->socket.flush_output();
+    if (stream->socket.has_overflowed()) {
+      ++rejection_counts_[Rejection::slow_reader];
+      remove_stream(*stream, now);
+    }
+  }
+  for (; !lingering_streams_.empty() && lingering_streams_.front().first <= now; lingering_streams_.pop_front()) {
+    if (Stream* const stream = find_stream(lingering_streams_.front().second)) remove_stream(*stream, now);
+  }
+  if (!lingering_streams_.empty()) wake_time_ = std::min(wake_time_, lingering_streams_.front().first);
+}
+
+void Worker::remove_stream(Stream& stream, Timestamp now) {
+  if (!stream.socket.is_finishing()) shard_.handle_stream_closed(stream.id, now);
+  wake_time_ = now;
+  readable_streams_.erase(stream.socket.get_descriptor());
+  streams_[stream.socket.get_descriptor()].reset();
+}
+
+Worker::Stream* Worker::find_stream(StreamId stream_id) {
+  Stream* const stream = streams_[static_cast<std::uint32_t>(stream_id)].get();
+  return stream != nullptr && stream->id == stream_id ? stream : nullptr;
+}
+
+Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
+  udp_batch_.clear();
+  for (const auto& [burst, stream_id, accepted_count] : bursts) {
+    if (!burst.route.is_tunnelled) udp_batch_.push_back({burst.bytes, burst.segment_size, burst.route.address});
+  }
+  udp_sender_.send_batch(udp_socket_.get(), udp_batch_);
+  auto udp_result = udp_batch_.begin();
+  for (auto& [burst, stream_id, accepted_count] : bursts) {
+    accepted_count =
+        burst.route.is_tunnelled ? find_stream(stream_id)->socket.write_burst(burst) : (udp_result++)->accepted_count;
+  }
+  return get_monotonic_time();
+}
+
+void Worker::send_stream_message(StreamId stream_id, ByteView message) {
+  find_stream(stream_id)->socket.write_message(message);
+  unflushed_stream_ids_.push_back(stream_id);
+}
+
+bool Worker::is_stream_writable(StreamId stream_id) { return find_stream(stream_id)->socket.is_writable(); }
+
+void Worker::close_stream(StreamId stream_id) {
+  find_stream(stream_id)->socket.finish_output();
+  unflushed_stream_ids_.push_back(stream_id);
+  lingering_streams_.emplace_back(get_monotonic_time() + kLingerTimeout, stream_id);
+}
+
+}  // namespace vuora
