@@ -1,7 +1,5 @@
 #include "admin/json_table.h"
 
-#include <fmt/chrono.h>
-
 #include <nlohmann/json.hpp>
 
 namespace vuora {
@@ -23,10 +21,6 @@ std::string format_json(const Json& value, int indent) {
 }
 
 std::string quote_json_string(std::string_view text) { return format_json(text); }
-
-std::string format_wall_time(WallTime time) {
-  return fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
-}
 
 void print_json_rows(std::ostream& output, TableFormat format, const Json& rows) {
   if (rows.is_object()) return print_json_rows(output, format, Json::array({rows}));

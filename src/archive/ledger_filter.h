@@ -13,6 +13,11 @@ struct LedgerFilter {
   MinuteRange minutes;
   /// If false, a history may omit entries that do not affect its sum over `minutes`.
   bool needs_every_minute = false;
+
+  [[nodiscard]] bool matches_connection(const LedgerEntry& entry) const {
+    return (!account || account == entry.account) && (!session_id || session_id == entry.get_identity().session_id) &&
+           (!gateway_id || gateway_id == entry.get_identity().gateway_id);
+  }
 };
 
 using HistoryVisitor = std::function<void(ConnectionHistory&)>;

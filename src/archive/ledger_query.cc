@@ -18,6 +18,11 @@ GroupKey build_group_key(const LedgerEntry& entry, const std::set<GroupColumn>& 
 
 }  // namespace
 
+void validate_ledger_query(const LedgerQuery& query) {
+  validate_ledger_sources(query.sources);
+  if (query.filter.minutes.start >= query.filter.minutes.end) throw InputError("--from must be earlier than --to");
+}
+
 LedgerGroups run_ledger_query(const LedgerQuery& query) {
   LedgerFilter filter = query.filter;
   filter.needs_every_minute = query.group_by.contains(GroupColumn::minute);

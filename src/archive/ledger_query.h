@@ -30,6 +30,9 @@ struct LedgerQuery {
 
 using LedgerGroups = std::map<GroupKey, LedgerTotals>;
 
+/// Throws InputError if a source is missing or the time range is empty.
+void validate_ledger_query(const LedgerQuery& query);
+
 /// Sums the matching minutes of the matching connections. Throws InputError beyond `query.max_group_count` groups.
 [[nodiscard]] LedgerGroups run_ledger_query(const LedgerQuery& query);
 

@@ -146,7 +146,10 @@ LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_
 LedgerHealth LedgerService::get_health() const { return components_->ledger.get_health(get_monotonic_time()); }
 
 std::vector<MinuteTotals> LedgerService::read_session_history(SessionId session_id, WallTime start_time) const {
-  LedgerQuery query{.sources = {components_->config.archive, {components_->config.data_directory}, kStatusQueryTimeout},
+  LedgerQuery query{.sources = {components_->config.archive,
+                                {components_->config.data_directory},
+                                kStatusQueryTimeout,
+                                start_time - 2min},
                     .filter = {.session_id = session_id, .minutes = {.start = floor_to_minute(start_time)}},
                     .group_by = {GroupColumn::minute},
                     .now = get_wall_time()};

@@ -10,13 +10,18 @@ struct LedgerSources {
   std::string archive;  // As in LedgerServiceConfig. Empty: no archive is read.
   std::vector<std::filesystem::path> data_directories;
   Duration archive_timeout = 5min;
+  /// If set, log files that ended before this time are skipped. Otherwise, those that the archive holds are.
+  std::optional<WallTime> log_start_time;
+  std::function<void(const std::filesystem::path&)> report_damaged_file = [](const std::filesystem::path&) {};
 };
 
-/// Throws InputError if a source does not exist.
+[[nodiscard]] bool has_ledger_directory(const std::filesystem::path& data_directory);
+
+/// Throws InputError if there is no source, or if one does not exist.
 void validate_ledger_sources(const LedgerSources& sources);
 
-/// Visits each matching connection once, merged over all sources. Gateways may be running. Logs a warning for each
-/// damaged file. Throws ArchiveError or StorageError if a source is unreadable.
+/// Visits each matching connection once, merged over all sources. Gateways may be running.
+/// Throws ArchiveError or StorageError if a source is unreadable.
 void visit_ledger(const LedgerSources& sources, const LedgerFilter& filter, const HistoryVisitor& visit_history);
 
 /// Reads every connection after the gateways have stopped. Skips an SQLite file or a directory that no gateway created.

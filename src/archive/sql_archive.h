@@ -16,6 +16,8 @@ class SqlArchive final : public Archive {
                    const Watermarks& watermarks) override;
   [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
 
+  /// Visits every gateway's watermarks.
+  void visit_watermarks(const std::function<void(SegmentId id, std::size_t size)>& visit_watermark);
   /// Visits each connection that matches `filter` once.
   void visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history);
 

@@ -14,6 +14,15 @@ void ConnectionHistory::add_entry(const LedgerEntry& entry) {
   if (!is_new) merge_entry(position->second, entry);
 }
 
+void ConnectionHistory::merge_inner_entries(MinuteRange minutes) {
+  const auto end = entries_.lower_bound(minutes.end);
+  auto position = entries_.lower_bound(minutes.start);
+  if (position != end) ++position;
+  for (; position != end && std::next(position) != end; position = entries_.erase(position)) {
+    merge_entry(std::next(position)->second, position->second);
+  }
+}
+
 LedgerEntry ConnectionHistory::get_latest_entry(WallTime now) const {
   LedgerEntry latest = entries_.rbegin()->second;
   for (const auto& [minute, entry] : entries_) merge_entry(latest, entry);

@@ -5,7 +5,7 @@
 
 namespace vuora {
 
-std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, Minute start,
+std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, const std::set<SegmentId>& skipped_ids,
                                                const EntryVisitor& visit_entry) {
   // Slots come first, because a record that leaves its slot meanwhile is then in the log.
   const RecordOrigin slot_origin = ledger.is_running ? RecordOrigin::live : RecordOrigin::final;
@@ -14,7 +14,7 @@ std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, 
   std::vector<std::string> damaged_names;
   for (const SegmentFile& segment : list_segments(ledger.storage)) {
     const bool is_history = segment.kind == SegmentKind::history;
-    if (is_history ? floor_to_minute(segment.id + kMaxSegmentAge) + 1min < start : ledger.is_running) continue;
+    if (is_history ? skipped_ids.contains(segment.id) : ledger.is_running) continue;
     const SegmentDamage damage = scan_segment(ledger.storage, segment, 0, [&](LedgerEntry& entry, std::size_t) {
       if (!ledger.is_running && !is_history) mark_interrupted(entry);
       visit_entry(entry);
@@ -28,8 +28,7 @@ std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, 
 }
 
 void read_gateway_ledger(const GatewayLedgerView& ledger, LedgerContents& contents) {
-  visit_gateway_entries(ledger, Minute::min(),
-                        [&](const LedgerEntry& entry) { contents[entry.get_key()].add_entry(entry); });
+  visit_gateway_entries(ledger, {}, [&](const LedgerEntry& entry) { contents[entry.get_key()].add_entry(entry); });
 }
 
 }  // namespace vuora

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "ledger/connection_history.h"
-#include "ledger/log_storage.h"
+#include "ledger/log_format.h"
 
 namespace vuora {
 
@@ -15,9 +16,9 @@ struct GatewayLedgerView {
   bool is_running = false;
 };
 
-/// Visits the entries in one gateway's slots and log, without changing either. Entries before `start` may be omitted.
+/// Visits the entries in one gateway's slots and log, without changing either.
 /// Returns the names of the damaged files, whose intact entries are still visited.
-std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, Minute start,
+std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, const std::set<SegmentId>& skipped_ids,
                                                const EntryVisitor& visit_entry);
 
 /// Merges every entry of one gateway into `contents`.

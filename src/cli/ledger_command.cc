@@ -1,0 +1,82 @@
+#include <iostream>
+
+#include "archive/ledger_table.h"
+#include "cli/common_options.h"
+#include "gateway/gateway_config.h"
+#include "io/clock.h"
+#include "text/calendar_time.h"
+
+namespace vuora {
+namespace {
+
+struct LedgerOptions {
+  std::filesystem::path config_file;
+  LedgerQuery query{.group_by = {GroupColumn::account, GroupColumn::session, GroupColumn::epoch, GroupColumn::gateway}};
+  bool shows_history = false;
+  TableFormat format = TableFormat::table;
+};
+
+void define_source_options(CLI::App& command, LedgerSources& sources) {
+  command.add_option("--archive", sources.archive, "SQLite file or postgresql:// URI");
+  command.add_option_function<std::vector<std::string>>(
+      "--data-directory",
+      [&sources](const auto& paths) { sources.data_directories.assign(paths.begin(), paths.end()); },
+      "Gateways' data directories; with neither this nor --archive, both come from the configuration");
+  sources.report_damaged_file = [](const std::filesystem::path& path) {
+    std::cerr << "vuora: warning: " << path << " is damaged; only its intact entries are included\n";
+  };
+}
+
+void define_filter_options(CLI::App& command, LedgerFilter& filter) {
+  command.add_option("--account", filter.account, "Only this account");
+  add_integer_option<SessionId>(command, "--session", filter.session_id, "Only this session");
+  add_integer_option<GatewayId>(command, "--gateway", filter.gateway_id, "Only this gateway");
+  command.add_option_function<std::string>(
+      "--from",
+      [&filter](const std::string& text) { filter.minutes.start = floor_to_minute(parse_wall_time(text, "--from")); },
+      "Start time, rounded down to a minute, such as 2027-01-08 or 2027-01-08T09:30+02:00; UTC without an offset");
+  command.add_option_function<std::string>(
+      "--to",
+      [&filter](const std::string& text) {
+        filter.minutes.end = std::chrono::ceil<std::chrono::minutes>(parse_wall_time(text, "--to"));
+      },
+      "Exclusive end time, rounded up to a minute");
+}
+
+CommandAction define_options(CLI::App& command) {
+  const auto options = std::make_shared<LedgerOptions>();
+  LedgerQuery& query = options->query;
+  add_config_option(command, options->config_file);
+  define_source_options(command, query.sources);
+  define_filter_options(command, query.filter);
+  const auto store_columns = [&query](const std::vector<std::string>& names) {
+    query.group_by.clear();
+    for (const std::string& name : names) query.group_by.insert(parse_enum<GroupColumn>(name).value());
+  };
+  command
+      .add_option_function<std::vector<std::string>>("--group-by", store_columns, "Print one row for each combination")
+      ->delimiter(',')
+      ->check(CLI::IsMember(std::vector<std::string>(kEnumNames<GroupColumn>.begin(), kEnumNames<GroupColumn>.end())))
+      ->default_str("account,session,epoch,gateway");
+  command.add_flag("--history", options->shows_history, "Also group by minute");
+  add_format_option(command, options->format);
+  return [options, &query] {
+    if (query.sources.archive.empty() && query.sources.data_directories.empty()) {
+      const GatewayConfig config = load_gateway_config({options->config_file});
+      query.sources.archive = config.archive;
+      if (has_ledger_directory(config.data_directory)) query.sources.data_directories = {config.data_directory};
+    }
+    if (options->shows_history) query.group_by.insert(GroupColumn::minute);
+    query.now = get_wall_time();
+    validate_ledger_query(query);
+    print_ledger_groups(std::cout, options->format, query.group_by, run_ledger_query(query));
+    return 0;
+  };
+}
+
+const CommandRegistration kRegistration("ledger",
+                                        "Print traffic and picture quality by account, session, gateway and time",
+                                        define_options);
+
+}  // namespace
+}  // namespace vuora
