@@ -9,6 +9,7 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(src)
+add_subdirectory(benchmarks)
 
 if(VUORA_BUILD_TESTS)
   enable_testing()
