@@ -1,0 +1,158 @@
+#include <gtest/gtest.h>
+
+#include "transport/test_path.h"
+
+namespace vuora {
+namespace {
+
+double get_estimate_mbps(const TestPath& path) { return path.sender.get_status().estimate.capacity.to_mbps(); }
+
+TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
+  for (const double mbps : {2, 4, 30, 100, 300}) {
+    TestPath path({.capacity = WireRate::from_mbps(mbps)});
+    path.advance_time(50ms);
+    path.sender.activate_path({}, path.now);
+    path.advance_time(150ms);
+    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.1);
+    EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{60'000});
+  }
+}
+
+TEST(RateTest, CorrectsWrongCarriedEstimateOfIdleFlow) {
+  for (const double carried_mbps : {-1.0, 0.001, 500.0, 1e12}) {
+    TestPath path({.capacity = WireRate::from_mbps(20)});
+    path.advance_time(50ms);
+    path.sender.activate_path({WireRate::from_mbps(carried_mbps), 65'535, 4'000'000'000}, path.now);
+    path.advance_time(2s);
+    EXPECT_NEAR(get_estimate_mbps(path), 20, 2) << carried_mbps;
+    EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, kMaxDatagramSize);
+  }
+}
+
+TEST(RateTest, SendsLargeFrameQuicklyAfterQuietPeriod) {
+  TestPath path;
+  path.connect_path();
+  path.stream_frames(1'000, 30s);
+  const FrameIndex index = path.send_frame(90'000);
+  path.advance_time(100ms);
+  EXPECT_LT(path.frame_delays.at(index), 20ms);
+}
+
+TEST(RateTest, EstimateDoesNotDriftDuringQuietPeriod) {
+  TestPath path({.capacity = WireRate::from_mbps(5)});
+  path.connect_path();
+  path.stream_frames(1'000, 30s);
+  EXPECT_NEAR(get_estimate_mbps(path), 5, 0.25);
+}
+
+TEST(RateTest, FollowsCapacitySteps) {
+  TestPath path({.capacity = WireRate::from_mbps(40)});
+  path.connect_path();
+  for (const double mbps : {8, 40, 20}) {
+    path.conditions.capacity = WireRate::from_mbps(mbps);
+    path.stream_frames(12'000, 250ms);
+    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.08);
+  }
+}
+
+TEST(RateTest, DelaySpikeDoesNotLowerEstimate) {
+  TestPath path;
+  path.connect_path();
+  for (int spike_index = 0; spike_index < 10; ++spike_index) {
+    const Timestamp start_time = path.now + spike_index * 1ms;
+    path.conditions.get_extra_delay = [=](const WireDatagram& datagram) {
+      return datagram.send_time < start_time ? 0ns : std::max(start_time + 40ms - datagram.send_time, 0ns);
+    };
+    path.stream_frames(60'000, 200ms);
+  }
+  for (const FrameTransfer& transfer : path.transfers) ASSERT_NEAR(transfer.capacity_estimate.to_mbps(), 50, 4);
+}
+
+TEST(RateTest, ShrinksBurstsForShallowBuffer) {
+  TestPath path({.capacity = WireRate::from_mbps(100), .queue_limit = 2ms});
+  path.connect_path();
+  path.stream_frames(80'000, 1s);
+  const Traffic sent_before = path.counters.sent;
+  path.dropped = {};
+  path.stream_frames(80'000, 5s);
+  EXPECT_LT(path.dropped.datagram_count, (path.counters.sent - sent_before).datagram_count / 200);
+}
+
+TEST(RateTest, MessageDoesNotWaitForBulkTraffic) {
+  TestPath path({.capacity = WireRate::from_mbps(10)});
+  path.connect_path();
+  path.send_frame(200'000);
+  for (int message_index = 0; message_index < 100; ++message_index) {
+    path.advance_time(1100us);
+    ASSERT_TRUE(path.sender.queue_message(ByteVector(40)));
+    ASSERT_LE(path.sender.get_demand(WireBytes{kMaxBurstSize}).urgent_time, path.now);
+  }
+}
+
+TEST(RateTest, StopsAtInFlightLimitWithoutFeedback) {
+  TestPath path({.capacity = WireRate::from_mbps(20)});
+  path.connect_path();
+  path.conditions.loss_rate = 1;
+  path.stream_frames(30'000, 900ms);
+  EXPECT_LT(path.dropped.wire_bytes, path.conditions.capacity * 150ms);
+  EXPECT_LT(path.sender.get_status().sustainable_rate.to_mbps(), 6);
+}
+
+/// Returns the most by which the traffic in any interval `t` exceeds `rate × t`.
+WireBytes find_largest_excess(std::span<const WireDatagram> datagrams, WireRate rate) {
+  WireBytes excess;
+  WireBytes largest_excess;
+  Timestamp previous_time = datagrams.front().send_time;
+  for (const WireDatagram& datagram : datagrams) {
+    const Duration interval = datagram.send_time - std::exchange(previous_time, datagram.send_time);
+    const WireBytes rounding{interval > 0ns ? 1 : 0};
+    excess = std::max(excess - rate * interval - rounding, WireBytes{}) + datagram.get_wire_size();
+    largest_excess = std::max(largest_excess, excess);
+  }
+  return largest_excess;
+}
+
+class RandomLinkTest : public testing::TestWithParam<int> {
+ protected:
+  static PathConditions draw_conditions() {
+    std::mt19937_64 random(GetParam());
+    const auto draw_value = [&](auto... values) { return std::array{values...}[random() % sizeof...(values)]; };
+    return {.capacity = WireRate::from_mbps(draw_value(2, 4, 7, 12, 25, 60)),
+            .delay = draw_value(2ms, 10ms, 25ms, 45ms),
+            .jitter = draw_value(0us, 300us, 2'000us, 5'000us),
+            .queue_limit = draw_value(20ms, 100ms, 1'000ms),
+            .loss_rate = draw_value(0.0, 0.005, 0.03)};
+  }
+};
+
+TEST_P(RandomLinkTest, BackloggedFlowFillsLinkWithinPacingLimits) {
+  TestPath path(draw_conditions(), {}, GetParam());
+  const WireRate capacity = path.conditions.capacity;
+  const std::size_t frame_size = (capacity * 20ms).count;
+  path.connect_path();
+  path.stream_frames(frame_size, 2500ms);
+  for (int window_index = 0; window_index < 3; ++window_index) {
+    path.sent_datagrams.clear();
+    const Traffic sent_before = path.counters.sent;
+    path.stream_frames(frame_size, 1s);
+    EXPECT_NEAR((path.counters.sent - sent_before).wire_bytes / Duration{1s} / capacity, 1, 0.1);
+    EXPECT_LE(find_largest_excess(path.sent_datagrams, capacity * 1.25), capacity * 1.25 * 5ms + WireBytes{1'538});
+  }
+}
+
+TEST_P(RandomLinkTest, LightFlowPacesNearCapacity) {
+  TestPath path(draw_conditions(), {}, GetParam());
+  path.connect_path();
+  path.stream_frames(1'000, 2500ms);
+  path.transfers.clear();
+  for (const std::size_t frame_size : {1'000, 2'000, 3'000}) path.stream_frames(frame_size, 5s);
+  for (const FrameTransfer& transfer : path.transfers) {
+    ASSERT_LE(transfer.pacing_rate / path.conditions.capacity, 1.25);
+    ASSERT_GE(transfer.pacing_rate / path.conditions.capacity, path.conditions.jitter < 1ms ? 0.85 : 0.5);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomLinkTest, testing::Range(0, 60));
+
+}  // namespace
+}  // namespace vuora
