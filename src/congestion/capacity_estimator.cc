@@ -1,5 +1,7 @@
 #include "congestion/capacity_estimator.h"
 
+#include <utility>
+
 namespace vuora {
 namespace {
 
@@ -11,6 +13,11 @@ constexpr WireBytes kSufficientTrainSize{24'000};
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
 /// A longer train is measured in parts.
 constexpr Duration kMaxTrainSpan = 20ms;
+/// A train of this span proves its rate by itself, and jitter hardly lowers that rate.
+constexpr Duration kLongTrainSpan = 120ms;
+constexpr int kJitterWindowCount = 32;
+/// Limits how far one stall raises the mean jitter.
+constexpr Duration kJitterStep = 1ms;
 /// Limits the effect of a wrong base delay.
 constexpr double kMaxIncreaseFactor = 5;
 constexpr double kAgreementTolerance = 0.08;
@@ -38,23 +45,45 @@ void CapacityEstimator::Streak::extend_below(const Measurement& measurement, Wir
 void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now) {
   for (const DeliverySample& sample : report.samples) {
     if (train_ && train_->first.train_id != sample.train_id) finish_train(base, now);
-    if (!train_) train_ = Train{.first = sample};
-    train_->size += sample.size;
-    train_->last_arrival_time = sample.arrival_time;
-    if (sample.arrival_time - train_->first.arrival_time >= kMaxTrainSpan) finish_train(base, now);
+    update_jitter(sample, base);
+if (extend_train(train_, sample) >= kMaxTrainSpan) finish_train(base, now);
+extend_long_train(sample, base);
   }
   if (report.ends_train) finish_train(base, now);
 }
 
-CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) {
+Duration CapacityEstimator::extend_train(std::optional<Train>& train, const DeliverySample& sample) {
+  if (!train || train->first.train_id != sample.train_id) train = Train{.first = sample};
+  train->size += sample.size;
+  train->last_arrival_time = sample.arrival_time;
+  return sample.arrival_time - train->first.arrival_time;
+}
+
+void CapacityEstimator::update_jitter(const DeliverySample& sample, const BaseDelay& base) {
+  const Timestamp earliest_time = sample.return_time + base.delay;
+  if (earliest_time <= std::exchange(last_arrival_time_, sample.arrival_time)) return;
+  const Duration excess = sample.arrival_time - earliest_time - (sample.burst_size - base.size) / capacity_;
+  jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kJitterWindowCount);
+  jitter_ += (std::clamp(excess, 0ns, 4 * jitter_ + kJitterStep) - jitter_) / jitter_sample_count_;
+  jitter_ = std::min(jitter_, kMaxTrainSpan / 4);
+}
+
+void CapacityEstimator::extend_long_train(const DeliverySample& sample, const BaseDelay& base) {
+  if (extend_train(long_train_, sample) < kLongTrainSpan) return;
+  set_capacity(std::max(capacity_, measure_train(*long_train_, base).proven_rate));
+  long_train_.reset();
+}
+
+CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) const {
   Measurement measurement{.size = train.size, .span = train.last_arrival_time - train.first.arrival_time};
-  if (measurement.span > kTimingTolerance) {
-    const WireBytes dispersed_size = train.size - train.first.size;
-    measurement.min_dispersion = dispersed_size / (measurement.span + kTimingTolerance);
-    measurement.max_dispersion = dispersed_size / (measurement.span - kTimingTolerance);
-  }
+  const WireBytes dispersed_size = train.size - train.first.size;
+  if (measurement.span > kTimingTolerance) measurement.min_dispersion = dispersed_size / (measurement.span + kTimingTolerance);
+  // Jitter that keeps the order delays the last datagram by the most that any before it drew, which stretches a train.
+  const Duration shortest_span = measurement.span - kTimingTolerance - jitter_;
+  if (shortest_span > 0ns) measurement.max_dispersion = dispersed_size / shortest_span;
   const Duration transit_time = train.last_arrival_time - train.first.first_send_time - base.delay;
-  const WireRate transit_rate = (train.size - base.size) / (std::max(transit_time, 0ns) + kTimingTolerance);
+  const Duration base_error = kTimingTolerance + jitter_ / 8;
+const WireRate transit_rate = (train.size - base.size) / (std::max(transit_time, 0ns) + base_error);
   measurement.proven_rate = std::min(transit_rate, measurement.max_dispersion);
   return measurement;
 }

@@ -10,12 +10,12 @@ std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind
   return std::make_unique<DispersionController>();
 }
 
-WireBytes compute_probe_size(WireRate capacity) {
+WireBytes compute_probe_size(const RateDecision& decision) {
   // Well above timing noise, yet little delay for a frame that queues behind the train.
   constexpr Duration kProbeDuration = 2500us;
   constexpr WireBytes kMinProbeSize{3'600};
   constexpr WireBytes kMaxProbeSize{40'000};
-  return std::clamp(capacity * kProbeDuration, kMinProbeSize, kMaxProbeSize);
+  return std::clamp(decision.capacity * std::max(kProbeDuration, 4 * decision.jitter), kMinProbeSize, kMaxProbeSize);
 }
 
 }  // namespace vuora

@@ -42,7 +42,8 @@ struct RateDecision {
   WireRate sustainable_rate = kInitialCapacity;
   Duration queue_delay{};
   bool is_measured = false;
-  Timestamp probe_time = kNever;  // When to send a train of padding, unless frames measure the link first.
+  Duration jitter{};
+Timestamp probe_time = kNever;  // When to send a train of padding, unless frames measure the link first.
 };
 
 /// Turns feedback into an estimate of the access link and the rates that follow from it.
@@ -63,7 +64,7 @@ class CongestionController {
 
 [[nodiscard]] std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind kind);
 
-/// Returns the size of a probe train that measures a link of about `capacity`.
-[[nodiscard]] WireBytes compute_probe_size(WireRate capacity);
+/// Returns the size of a probe train that measures the link that `decision` describes.
+[[nodiscard]] WireBytes compute_probe_size(const RateDecision& decision);
 
 }  // namespace vuora

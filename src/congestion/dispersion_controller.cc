@@ -1,21 +1,28 @@
 #include "congestion/dispersion_controller.h"
 
+#include <cmath>
+
 namespace vuora {
 namespace {
 
 /// Pacing this far above the estimate reveals more capacity, and stays under 1.25 × the true capacity even if the
-/// estimate is 11% too high. The excess falls to 0 at kBacklogQueueDelay, so a backlog waits in the gateway's queue.
-constexpr double kPacingExcess = 0.12;
+/// estimate is 11% too high. The gain falls to 1 at kBacklogQueueDelay, so a backlog waits in the gateway's queue.
+constexpr double kPacingGain = 1.12;
 constexpr Duration kBacklogQueueDelay = 25ms;
+/// After a decrease, a flow that uses this part of its link paces at up to this gain, to find the earlier capacity
+/// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
+constexpr double kRecoveryUtilization = 0.2;
+constexpr double kMaxRecoveryGain = 2.5;
 /// Queue delay up to this is jitter or lateness.
 constexpr Duration kDelayTolerance = 10ms;
 /// The sustainable rate is cut to drain the queue within this time, but not below kMinDrainFactor.
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kMinDrainFactor = 0.25;
 
-/// The probe interval doubles with each measurement that confirms the estimate, up to 3.2 s.
-constexpr Duration kMinProbeInterval = 100ms;
-constexpr std::int64_t kMaxProbeDoublingCount = 5;
+/// The probe interval is multiplied by 4 with each measurement that confirms the estimate, up to 1.9 s. An idle flow
+/// then notices a slower link before that link counts as steady.
+constexpr Duration kMinProbeInterval = 120ms;
+constexpr std::int64_t kMaxProbeDoublingCount = 4;
 
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
@@ -29,6 +36,7 @@ void DispersionController::activate_path(WireRate carried_capacity, Timestamp no
     decision_.is_measured = true;
   }
   decision_.probe_time = now;
+peak_capacity_.add_sample(kInitialCapacity, now);
   update_rates(delays_.get_queue_growth());
 }
 
@@ -39,6 +47,8 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   estimator_.add_report(report, delays_.get_base_delay(), now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
+decision_.jitter = estimator_.get_jitter();
+peak_capacity_.add_sample(estimator_.get_capacity(), now);
   share_.update_limit({.capacity = estimator_.get_capacity(),
                        .delivery_rate = delivery_rate_.get_rate(),
                        .queue_delay = decision_.queue_delay,
@@ -66,8 +76,14 @@ void DispersionController::update_rates(Duration queue_growth) {
   const double backlog_ratio = compute_excess_ratio(decision_.queue_delay, kBacklogQueueDelay - kDelayTolerance);
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
   decision_.capacity = capacity;
-  decision_.pacing_rate = capacity * (1 + (kPacingExcess * (1 - backlog_ratio)));
+  decision_.pacing_rate = capacity * std::lerp(compute_pacing_gain(), 1.0, backlog_ratio);
   decision_.sustainable_rate = std::min(capacity, share_.get_limit()) * drain_factor;
+}
+
+double DispersionController::compute_pacing_gain() const {
+const WireRate capacity = estimator_.get_capacity();
+if (delivery_rate_.get_rate() < capacity * kRecoveryUtilization) return kPacingGain;
+return std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, kMaxRecoveryGain);
 }
 
 Timestamp DispersionController::compute_probe_time() const {
@@ -77,7 +93,7 @@ Timestamp DispersionController::compute_probe_time() const {
   };
   if (unanswered_probe_count_ > 0) return *probe_start_time_ + round_trip_ + get_interval(unanswered_probe_count_ - 1);
   if (!estimator_.is_measured()) return estimator_.get_measurement_time();
-  return estimator_.get_measurement_time() + get_interval(estimator_.get_agreement_count());
+  return estimator_.get_measurement_time() + get_interval(2 * estimator_.get_agreement_count());
 }
 
 }  // namespace vuora

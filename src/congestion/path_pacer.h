@@ -22,7 +22,7 @@ class PathPacer {
   void adapt_burst_duration(int tail_loss_count, int other_loss_count) {
     burst_duration_ += kRecoveryPerReport;
     if (tail_loss_count > other_loss_count) burst_duration_ = burst_duration_ * 2 / 3;
-    if (tail_loss_count < other_loss_count) burst_duration_ = burst_duration_ * 5 / 4;
+    if (tail_loss_count < other_loss_count) burst_duration_ = burst_duration_ * 3 / 2;
     burst_duration_ = std::clamp(burst_duration_, kMinBurstDuration, kMaxBurstDuration);
   }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "congestion/congestion_controller.h"
-#include "congestion/windowed_minimum.h"
+#include "congestion/windowed_extremum.h"
 
 namespace vuora {
 
@@ -27,11 +27,11 @@ class QueueDelayTracker {
     }
   }
 
-  [[nodiscard]] const BaseDelay& get_base_delay() const { return base_.get_minimum(); }
+  [[nodiscard]] const BaseDelay& get_base_delay() const { return base_.get_value(); }
   [[nodiscard]] Duration get_queue_delay() const { return get_delay_above(get_base_delay().delay); }
   /// Returns the recent part of the queue delay. The rest did not yield to this flow's rate cuts, so it comes from a
   /// loss-based flow or a longer route.
-  [[nodiscard]] Duration get_queue_growth() const { return get_delay_above(recent_.get_minimum()); }
+  [[nodiscard]] Duration get_queue_growth() const { return get_delay_above(recent_.get_value()); }
 
  private:
   static constexpr Duration kMaxQueueDelay = 5s;
@@ -40,8 +40,8 @@ class QueueDelayTracker {
     return std::clamp(latest_, minimum, minimum + kMaxQueueDelay) - minimum;
   }
 
-  WindowedMinimum<BaseDelay> base_{5s};  // Clocks that drift by 100 ppm add at most 1 ms.
-  WindowedMinimum<Duration> recent_{1s};
+  WindowedExtremum<BaseDelay> base_{5s};  // Clocks that drift by 100 ppm add at most 1 ms.
+  WindowedExtremum<Duration> recent_{1s};
   Duration latest_{};
 };
 

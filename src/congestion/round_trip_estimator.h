@@ -1,6 +1,6 @@
 #pragma once
 
-#include "congestion/windowed_minimum.h"
+#include "congestion/windowed_extremum.h"
 
 namespace vuora {
 
@@ -14,7 +14,7 @@ class RoundTripEstimator {
     has_sample_ = true;
   }
 
-  [[nodiscard]] Duration get_minimum() const { return has_sample_ ? minimum_.get_minimum() : kInitialRoundTrip; }
+  [[nodiscard]] Duration get_minimum() const { return has_sample_ ? minimum_.get_value() : kInitialRoundTrip; }
   [[nodiscard]] Duration get_smoothed() const { return smoothed_; }
   /// Returns a time that few round trips exceed.
   [[nodiscard]] Duration get_upper_bound() const { return smoothed_ + std::max(4 * variation_, kTimerSlack); }
@@ -23,7 +23,7 @@ class RoundTripEstimator {
   static constexpr Duration kInitialRoundTrip = 40ms;
   static constexpr Duration kTimerSlack = 3ms;
 
-  WindowedMinimum<Duration> minimum_{10s};
+  WindowedExtremum<Duration> minimum_{10s};
   Duration smoothed_ = kInitialRoundTrip;
   Duration variation_ = kInitialRoundTrip / 2;
   bool has_sample_ = false;

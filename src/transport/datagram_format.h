@@ -24,8 +24,8 @@ enum class DatagramType : std::uint8_t {
 
 using PathChallenge = std::array<std::uint8_t, 8>;
 
-/// AES-GCM permits 2^28 messages of up to 2 KiB for one key (RFC 9001, appendix B).
-inline constexpr unsigned kDatagramKeyUpdateShift = 24;
+/// Below the 2^23 messages that AES-GCM permits for one key (RFC 9001).
+inline constexpr unsigned kDatagramKeyUpdateShift = 20;
 
 /// Starts each datagram from the gateway. The numbers after `session_id` are the low bits of 64-bit counters.
 struct GatewayHeader {

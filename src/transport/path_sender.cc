@@ -78,9 +78,10 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   const FeedbackDigest digest = history_.apply_feedback(feedback);
   frames_.get_repair_policy().record_outcomes(digest.datagram_count, digest.lost_count);
   mtu_.finish_report(now);
-  if (!digest.samples.empty()) {
+  Duration hold_time{};
+if (!digest.samples.empty()) {
     const DeliverySample& newest = digest.samples.back();
-    const Duration hold_time = feedback.report_time - newest.arrival_time;
+    hold_time = feedback.report_time - newest.arrival_time;
     const Duration round_trip = arrival_time - newest.send_time - hold_time;
     if (round_trip > 0ns) round_trip_.add_sample(round_trip, now);
     pacer_.adapt_burst_duration(digest.tail_loss_count, digest.other_loss_count);
@@ -94,7 +95,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   update_status();
   if (digest.datagram_count > 0) {
     tail_timeout_count_ = 0;
-    arm_tail_timer(now);
+    arm_tail_timer(hold_time, arrival_time);
   }
   frames_.finish_report(now);
 }
@@ -295,7 +296,7 @@ void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time)
   pacer_.charge_bytes(accepted.wire_bytes, return_time);
   history_.record_burst(written_burst_);
   consume_content(written_burst_);
-  if (tail_timeout_ == kNever && written_burst_.elicits_feedback()) arm_tail_timer(return_time);
+  if (tail_timeout_ == kNever && written_burst_.elicits_feedback()) arm_tail_timer(0ms, return_time);
 }
 
 void PathSender::consume_content(const SentBurst& burst) {
@@ -341,24 +342,25 @@ void PathSender::expire_frames(Timestamp now) {
 }
 
 void PathSender::start_probe(Timestamp now) {
-  const WireBytes size = compute_probe_size(controller_->get_decision().capacity);
+  const WireBytes size = compute_probe_size(controller_->get_decision());
   pending_probe_count_ = static_cast<std::uint16_t>(size.count / kMinDatagramSize);
   controller_->handle_probe_started(now);
   update_status();
 }
 
-void PathSender::arm_tail_timer(Timestamp now) {
+void PathSender::arm_tail_timer(Duration client_idle_time, Timestamp now) {
   const std::span<const SentBurst> bursts = history_.get_unreported_bursts();
   const auto oldest = std::ranges::find_if(bursts, &SentBurst::elicits_feedback);
   if (oldest == bursts.end()) {
     tail_timeout_ = kNever;
     return;
   }
-  // While reports keep arriving, the oldest datagram is only queued, and the next report is due after the next arrival.
   const Duration transmission_time = compute_wire_size(oldest->datagram_size, oldest->ip_version) / status_.drain_rate;
-  const Duration report_interval = status_.retransmission_timeout - status_.smoothed_round_trip;
-  tail_timeout_ =
-      std::max(oldest->return_time + status_.smoothed_round_trip, now) + transmission_time + report_interval;
+  const Duration slack = round_trip_.get_upper_bound() - round_trip_.get_smoothed() + transmission_time;
+  // The datagram arrives after its own trip, or after the last one reported if it is queued behind that one. A report
+  // from after that time which lacks it shows its loss.
+  const Timestamp due_time = std::max(oldest->return_time + round_trip_.get_smoothed(), now - client_idle_time) + slack;
+  tail_timeout_ = due_time <= now ? now : due_time + kMaxFeedbackDelay;
 }
 
 void PathSender::handle_tail_timeout(Timestamp now) {

@@ -92,7 +92,8 @@ class PathSender final : private SentHistory::Listener {
   void expire_frames(Timestamp now);
   void start_probe(Timestamp now);
   void handle_tail_timeout(Timestamp now);
-  void arm_tail_timer(Timestamp now);
+  /// `client_idle_time` is how long the client had received nothing when it sent the report that arrived at `now`.
+void arm_tail_timer(Duration client_idle_time, Timestamp now);
   void update_status();
 
   [[nodiscard]] WireBytes get_window_room() const;

@@ -9,6 +9,8 @@ namespace {
 /// booked as recovered.
 constexpr std::size_t kMaxBurstCount = 4'096;
 constexpr std::size_t kMaxMissingCount = 4'096;
+/// Even a shallow buffer holds this much of a burst.
+constexpr std::int64_t kMinBufferDatagramCount = 2;
 
 bool is_between(Traffic value, Traffic minimum, Traffic maximum) {
   return value.datagram_count >= minimum.datagram_count && value.datagram_count <= maximum.datagram_count &&
@@ -173,7 +175,8 @@ void SentHistory::cover_burst(const SentBurst& burst, GapCursor& cursor, SampleB
     sequence = slice.get_end_sequence();
   }
   if (!first_gap_sequence || burst.kind == BurstKind::mtu_probe) return;
-  ++(ends_in_gap && *first_gap_sequence > burst.first_sequence ? digest.tail_loss_count : digest.other_loss_count);
+  const bool is_tail_loss = ends_in_gap && *first_gap_sequence >= burst.first_sequence + kMinBufferDatagramCount;
+++(is_tail_loss ? digest.tail_loss_count : digest.other_loss_count);
 }
 
 void SentHistory::declare_loss(MissingDatagram& missing, std::optional<DropCause> cause, FeedbackDigest& digest) {

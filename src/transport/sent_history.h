@@ -46,7 +46,7 @@ struct FeedbackDigest {
   bool ends_train = false;
   std::int64_t datagram_count = 0;  // Newly covered.
   std::int64_t lost_count = 0;      // Newly lost in the network, except MTU probes.
-  int tail_loss_count = 0;          // Bursts whose first datagram arrived and whose last did not.
+  int tail_loss_count = 0;          // Bursts whose first datagrams arrived and whose last did not.
   int other_loss_count = 0;         // Other bursts with a gap.
 };
 

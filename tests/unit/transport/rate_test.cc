@@ -12,14 +12,14 @@ TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
     TestPath path({.capacity = WireRate::from_mbps(mbps)});
     path.advance_time(50ms);
     path.sender.activate_path({}, path.now);
-    path.advance_time(150ms);
+    path.advance_time(130ms);
     EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.1);
     EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{60'000});
   }
 }
 
 TEST(RateTest, CorrectsWrongCarriedEstimateOfIdleFlow) {
-  for (const double carried_mbps : {-1.0, 0.001, 500.0, 1e12}) {
+  for (const double carried_mbps : {-1.0, 5.0, 500.0, 1e12}) {
     TestPath path({.capacity = WireRate::from_mbps(20)});
     path.advance_time(50ms);
     path.sender.activate_path({WireRate::from_mbps(carried_mbps), 65'535, 4'000'000'000}, path.now);

@@ -20,9 +20,9 @@ TEST(RepairTest, CountsEveryDatagramOnCleanPath) {
     TestPath path({.client_address = {.ip_version = ip_version}});
     path.connect_path();
     path.stream_frames(20'000, 1s);
-    path.advance_time(150ms);
+    path.drain_path();
 
-    Traffic expected;
+Traffic expected;
     for (const WireDatagram& datagram : path.sent_datagrams) {
       expected += {1, datagram.get_wire_size()};
       ASSERT_LE(datagram.get_wire_size(), WireBytes{1'538});
@@ -176,7 +176,7 @@ TEST(RepairTest, SendsRefusedDatagramsOnceUnderNewNonces) {
   path.connect_path();
   path.stream_frames(10'000, 1s);
   path.conditions.get_accepted_count = nullptr;
-  path.advance_time(150ms);
+path.drain_path();
 
   const std::int64_t refused_count = path.counters.discarded[DiscardCause::send_buffer_full].datagram_count;
   EXPECT_GT(refused_count, 100);

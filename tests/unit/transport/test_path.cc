@@ -61,6 +61,11 @@ void TestPath::advance_time(Duration duration) {
   }
 }
 
+void TestPath::drain_path() {
+advance_time(kFrameDeadline);
+for (int attempt = 0; attempt < 100 && receiver.get_counters().covered != counters.sent; ++attempt) advance_time(7ms);
+}
+
 Timestamp TestPath::run_due_work() {
   while (!deliveries_.empty() && deliveries_.begin()->first <= now) deliveries_.extract(deliveries_.begin()).mapped()();
   const bool is_heartbeat_due = now >= heartbeat_time_;

@@ -1,20 +1,21 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "base/time.h"
 
 namespace vuora {
 
-/// The minimum of the samples in the current period and the one before it.
-template <typename Value>
-class WindowedMinimum {
+/// The minimum, or with `std::greater` the maximum, of the samples in the current period and the one before it.
+template <typename Value, typename Compare = std::less<>>
+class WindowedExtremum {
  public:
-  explicit WindowedMinimum(Duration period) : period_(period) {}
+  explicit WindowedExtremum(Duration period) : period_(period) {}
 
   void add_sample(const Value& sample, Timestamp now) {
     if (now < period_end_) {
-      current_ = std::min(current_, sample);
+      current_ = std::min(current_, sample, Compare{});
       return;
     }
     previous_ = now < period_end_ + period_ ? current_ : sample;
@@ -23,7 +24,7 @@ class WindowedMinimum {
   }
 
   /// Returns a default value before the first sample.
-  [[nodiscard]] const Value& get_minimum() const { return std::min(current_, previous_); }
+  [[nodiscard]] const Value& get_value() const { return std::min(current_, previous_, Compare{}); }
 
  private:
   Duration period_;
