@@ -46,8 +46,8 @@ void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay
   for (const DeliverySample& sample : report.samples) {
     if (train_ && train_->first.train_id != sample.train_id) finish_train(base, now);
     update_jitter(sample, base);
-if (extend_train(train_, sample) >= kMaxTrainSpan) finish_train(base, now);
-extend_long_train(sample, base);
+    if (extend_train(train_, sample) >= kMaxTrainSpan) finish_train(base, now);
+    extend_long_train(sample, base);
   }
   if (report.ends_train) finish_train(base, now);
 }
@@ -77,13 +77,14 @@ void CapacityEstimator::extend_long_train(const DeliverySample& sample, const Ba
 CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) const {
   Measurement measurement{.size = train.size, .span = train.last_arrival_time - train.first.arrival_time};
   const WireBytes dispersed_size = train.size - train.first.size;
-  if (measurement.span > kTimingTolerance) measurement.min_dispersion = dispersed_size / (measurement.span + kTimingTolerance);
+  if (measurement.span > kTimingTolerance)
+    measurement.min_dispersion = dispersed_size / (measurement.span + kTimingTolerance);
   // Jitter that keeps the order delays the last datagram by the most that any before it drew, which stretches a train.
   const Duration shortest_span = measurement.span - kTimingTolerance - jitter_;
   if (shortest_span > 0ns) measurement.max_dispersion = dispersed_size / shortest_span;
   const Duration transit_time = train.last_arrival_time - train.first.first_send_time - base.delay;
   const Duration base_error = kTimingTolerance + jitter_ / 8;
-const WireRate transit_rate = (train.size - base.size) / (std::max(transit_time, 0ns) + base_error);
+  const WireRate transit_rate = (train.size - base.size) / (std::max(transit_time, 0ns) + base_error);
   measurement.proven_rate = std::min(transit_rate, measurement.max_dispersion);
   return measurement;
 }

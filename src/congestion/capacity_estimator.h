@@ -15,8 +15,8 @@ class CapacityEstimator {
 
   [[nodiscard]] WireRate get_capacity() const { return capacity_; }
   /// Returns the mean delay, above the base, of datagrams that did not queue behind this flow's own.
-[[nodiscard]] Duration get_jitter() const { return jitter_; }
-[[nodiscard]] bool is_measured() const { return measurement_count_ >= kStartupMeasurementCount; }
+  [[nodiscard]] Duration get_jitter() const { return jitter_; }
+  [[nodiscard]] bool is_measured() const { return measurement_count_ >= kStartupMeasurementCount; }
   /// Returns when a train that was long enough to measure the link last ended.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
   /// Returns how many consecutive such trains have agreed with the estimate.
@@ -51,20 +51,20 @@ class CapacityEstimator {
   };
 
   /// Returns the span of the extended train.
-static Duration extend_train(std::optional<Train>& train, const DeliverySample& sample);
-void update_jitter(const DeliverySample& sample, const BaseDelay& base);
-void extend_long_train(const DeliverySample& sample, const BaseDelay& base);
-[[nodiscard]] Measurement measure_train(const Train& train, const BaseDelay& base) const;
+  static Duration extend_train(std::optional<Train>& train, const DeliverySample& sample);
+  void update_jitter(const DeliverySample& sample, const BaseDelay& base);
+  void extend_long_train(const DeliverySample& sample, const BaseDelay& base);
+  [[nodiscard]] Measurement measure_train(const Train& train, const BaseDelay& base) const;
   void finish_train(const BaseDelay& base, Timestamp now);
   void apply_measurement(const Measurement& measurement);
   void accept_streak(const Streak& streak);
 
   WireRate capacity_ = kInitialCapacity;
   std::optional<Train> train_;
-std::optional<Train> long_train_;
-Duration jitter_{};
-int jitter_sample_count_ = 0;
-Timestamp last_arrival_time_ = kNever;
+  std::optional<Train> long_train_;
+  Duration jitter_{};
+  int jitter_sample_count_ = 0;
+  Timestamp last_arrival_time_ = kNever;
   Streak proven_increase_;
   Streak dispersion_increase_;
   Streak decrease_;

@@ -43,7 +43,7 @@ struct RateDecision {
   Duration queue_delay{};
   bool is_measured = false;
   Duration jitter{};
-Timestamp probe_time = kNever;  // When to send a train of padding, unless frames measure the link first.
+  Timestamp probe_time = kNever;  // When to send a train of padding, unless frames measure the link first.
 };
 
 /// Turns feedback into an estimate of the access link and the rates that follow from it.

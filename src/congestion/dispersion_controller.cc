@@ -36,7 +36,7 @@ void DispersionController::activate_path(WireRate carried_capacity, Timestamp no
     decision_.is_measured = true;
   }
   decision_.probe_time = now;
-peak_capacity_.add_sample(kInitialCapacity, now);
+  peak_capacity_.add_sample(kInitialCapacity, now);
   update_rates(delays_.get_queue_growth());
 }
 
@@ -47,8 +47,8 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   estimator_.add_report(report, delays_.get_base_delay(), now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
-decision_.jitter = estimator_.get_jitter();
-peak_capacity_.add_sample(estimator_.get_capacity(), now);
+  decision_.jitter = estimator_.get_jitter();
+  peak_capacity_.add_sample(estimator_.get_capacity(), now);
   share_.update_limit({.capacity = estimator_.get_capacity(),
                        .delivery_rate = delivery_rate_.get_rate(),
                        .queue_delay = decision_.queue_delay,
@@ -81,9 +81,9 @@ void DispersionController::update_rates(Duration queue_growth) {
 }
 
 double DispersionController::compute_pacing_gain() const {
-const WireRate capacity = estimator_.get_capacity();
-if (delivery_rate_.get_rate() < capacity * kRecoveryUtilization) return kPacingGain;
-return std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, kMaxRecoveryGain);
+  const WireRate capacity = estimator_.get_capacity();
+  if (delivery_rate_.get_rate() < capacity * kRecoveryUtilization) return kPacingGain;
+  return std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, kMaxRecoveryGain);
 }
 
 Timestamp DispersionController::compute_probe_time() const {

@@ -19,15 +19,15 @@ class DispersionController final : public CongestionController {
  private:
   void update_rates(Duration queue_growth);
   [[nodiscard]] double compute_pacing_gain() const;
-[[nodiscard]] Timestamp compute_probe_time() const;
+  [[nodiscard]] Timestamp compute_probe_time() const;
 
   RateDecision decision_;
   QueueDelayTracker delays_;
   CapacityEstimator estimator_;
   RateMeter delivery_rate_{200ms};
   ShareLimiter share_;
-/// Forgets an old capacity well within the 3 s after which a link counts as steady.
-WindowedExtremum<WireRate, std::greater<>> peak_capacity_{1s};
+  /// Forgets an old capacity well within the 3 s after which a link counts as steady.
+  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{1s};
   Duration round_trip_{};
   std::optional<Timestamp> probe_start_time_;
   int unanswered_probe_count_ = 0;

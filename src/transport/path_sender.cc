@@ -79,7 +79,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   frames_.get_repair_policy().record_outcomes(digest.datagram_count, digest.lost_count);
   mtu_.finish_report(now);
   Duration hold_time{};
-if (!digest.samples.empty()) {
+  if (!digest.samples.empty()) {
     const DeliverySample& newest = digest.samples.back();
     hold_time = feedback.report_time - newest.arrival_time;
     const Duration round_trip = arrival_time - newest.send_time - hold_time;

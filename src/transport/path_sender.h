@@ -93,7 +93,7 @@ class PathSender final : private SentHistory::Listener {
   void start_probe(Timestamp now);
   void handle_tail_timeout(Timestamp now);
   /// `client_idle_time` is how long the client had received nothing when it sent the report that arrived at `now`.
-void arm_tail_timer(Duration client_idle_time, Timestamp now);
+  void arm_tail_timer(Duration client_idle_time, Timestamp now);
   void update_status();
 
   [[nodiscard]] WireBytes get_window_room() const;

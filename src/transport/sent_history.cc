@@ -176,7 +176,7 @@ void SentHistory::cover_burst(const SentBurst& burst, GapCursor& cursor, SampleB
   }
   if (!first_gap_sequence || burst.kind == BurstKind::mtu_probe) return;
   const bool is_tail_loss = ends_in_gap && *first_gap_sequence >= burst.first_sequence + kMinBufferDatagramCount;
-++(is_tail_loss ? digest.tail_loss_count : digest.other_loss_count);
+  ++(is_tail_loss ? digest.tail_loss_count : digest.other_loss_count);
 }
 
 void SentHistory::declare_loss(MissingDatagram& missing, std::optional<DropCause> cause, FeedbackDigest& digest) {

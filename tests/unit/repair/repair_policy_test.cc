@@ -9,7 +9,8 @@ constexpr RepairConditions kShortPath{WireRate::from_mbps(50), 30ms, 230ms};
 constexpr RepairConditions kLongPath{WireRate::from_mbps(50), 180ms, 155ms};
 
 /// Returns the parity per data fragment of a stream of 60 frames per second, after it has settled.
-double measure_parity_ratio(RepairMode mode, double loss_rate, std::size_t data_count, const RepairConditions& conditions) {
+double measure_parity_ratio(RepairMode mode, double loss_rate, std::size_t data_count,
+                            const RepairConditions& conditions) {
   RepairPolicy policy(mode, Timestamp{});
   policy.seed_loss_rate(loss_rate);
   for (int frame_index = 0; frame_index < 1'200; ++frame_index) {

@@ -51,7 +51,8 @@ TEST_F(InvalidInputTest, RefusesReplayedTruncatedAndAlteredDatagrams) {
     return path.receiver.handle_datagram({.bytes = datagram, .arrival_time = path.now}, path.now);
   });
   path.receiver.send_feedback({}, path.now);
-  expect_single_acceptance(path.last_client_datagram, [&](const ByteVector& datagram) { return submit_datagram(datagram); });
+  expect_single_acceptance(path.last_client_datagram,
+                           [&](const ByteVector& datagram) { return submit_datagram(datagram); });
 }
 
 TEST_F(InvalidInputTest, RefusesImpossibleFeedback) {
@@ -76,7 +77,9 @@ TEST_F(InvalidInputTest, KeepsStatusInRangeUnderRandomFeedback) {
     path.now += 5ms;
     path.sender.handle_timeout(path.now);
     if (path.sender.can_start_frame()) {
-      path.sender.start_frame({.descriptor = {index}, .body = path.sent_datagrams.back().bytes, .send_deadline = path.now + kFrameDeadline}, path.now);
+      path.sender.start_frame(
+          {.descriptor = {index}, .body = path.sent_datagrams.back().bytes, .send_deadline = path.now + kFrameDeadline},
+          path.now);
     }
     const Burst burst = path.sender.write_burst(TrafficClass::bulk, WireBytes{30'000}, output, path.now);
     if (!burst.bytes.empty()) path.sender.commit_burst(burst.traffic.datagram_count, path.now);

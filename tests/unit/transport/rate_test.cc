@@ -147,7 +147,10 @@ TEST_P(RandomLinkTest, LightFlowPacesNearCapacity) {
   path.transfers.clear();
   for (const std::size_t frame_size : {1'000, 2'000, 3'000}) path.stream_frames(frame_size, 5s);
   for (const FrameTransfer& transfer : path.transfers) {
-    ASSERT_LE(transfer.pacing_rate / path.conditions.capacity, 1.25);
+    ASSERT_LE(transfer.pacing_rate / path.conditions.capacity, 1.25)
+        << "estimate " << transfer.capacity_estimate.to_mbps() << " of " << path.conditions.capacity.to_mbps()
+        << " Mbps, jitter " << to_milliseconds(path.conditions.jitter) << " ms, at "
+        << to_seconds(transfer.enqueue_time - path.sent_datagrams.front().send_time) << " s";
     ASSERT_GE(transfer.pacing_rate / path.conditions.capacity, path.conditions.jitter < 1ms ? 0.85 : 0.5);
   }
 }

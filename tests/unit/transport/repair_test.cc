@@ -22,7 +22,7 @@ TEST(RepairTest, CountsEveryDatagramOnCleanPath) {
     path.stream_frames(20'000, 1s);
     path.drain_path();
 
-Traffic expected;
+    Traffic expected;
     for (const WireDatagram& datagram : path.sent_datagrams) {
       expected += {1, datagram.get_wire_size()};
       ASSERT_LE(datagram.get_wire_size(), WireBytes{1'538});
@@ -51,7 +51,9 @@ TEST(RepairTest, RepairsLostTailOfLastFrame) {
 TEST(RepairTest, RepairsLastFrameLostWhole) {
   TestPath path({}, kWithoutParity);
   path.connect_path();
-  path.conditions.should_drop = [end_time = path.now + 10ms](const WireDatagram& datagram) { return datagram.send_time < end_time; };
+  path.conditions.should_drop = [end_time = path.now + 10ms](const WireDatagram& datagram) {
+    return datagram.send_time < end_time;
+  };
   const FrameIndex index = path.send_frame(10 * kFragmentSize);
   path.advance_time(300ms);
   EXPECT_LT(path.frame_delays.at(index), 90ms);
@@ -93,7 +95,8 @@ TEST(RepairTest, ParitySparesLightFlowTheRoundTrip) {
   path.frame_delays.clear();
   path.stream_frames(2'500, 20s);
 
-  const auto slow_count = std::ranges::count_if(path.frame_delays, [](const auto& frame) { return frame.second > 10ms; });
+  const auto slow_count =
+      std::ranges::count_if(path.frame_delays, [](const auto& frame) { return frame.second > 10ms; });
   EXPECT_LE(slow_count, 3);
   EXPECT_GT(path.counters.recovered[DropCause::network_loss].datagram_count, 30);
 }
@@ -124,7 +127,6 @@ TEST(RepairTest, ReorderingCausesFewRetransmissions) {
 TEST(RepairTest, BooksGapAfterSocketDropsAsOverflow) {
   TestPath path({}, kWithoutParity);
   path.connect_path();
-  path.advance_time(30ms);
   drop_fragment(path, 9);
   const FrameIndex index = path.send_frame(10 * kFragmentSize);
   path.advance_time(15ms);
@@ -176,12 +178,14 @@ TEST(RepairTest, SendsRefusedDatagramsOnceUnderNewNonces) {
   path.connect_path();
   path.stream_frames(10'000, 1s);
   path.conditions.get_accepted_count = nullptr;
-path.drain_path();
+  path.drain_path();
 
   const std::int64_t refused_count = path.counters.discarded[DiscardCause::send_buffer_full].datagram_count;
   EXPECT_GT(refused_count, 100);
-  EXPECT_EQ(load_header<GatewayHeader>(path.sent_datagrams.back().bytes).nonce + 1, path.counters.sent.datagram_count + refused_count);
-  EXPECT_EQ(path.receiver.get_counters(), (ReceiveCounters{.covered = path.counters.sent, .received = path.counters.sent}));
+  EXPECT_EQ(load_header<GatewayHeader>(path.sent_datagrams.back().bytes).nonce + 1,
+            path.counters.sent.datagram_count + refused_count);
+  EXPECT_EQ(path.receiver.get_counters(),
+            (ReceiveCounters{.covered = path.counters.sent, .received = path.counters.sent}));
   EXPECT_EQ(path.counters.retransmitted, Traffic{});
   EXPECT_EQ(path.frame_delays.size(), path.transfers.size());
 }

@@ -62,8 +62,8 @@ void TestPath::advance_time(Duration duration) {
 }
 
 void TestPath::drain_path() {
-advance_time(kFrameDeadline);
-for (int attempt = 0; attempt < 100 && receiver.get_counters().covered != counters.sent; ++attempt) advance_time(7ms);
+  advance_time(kFrameDeadline);
+  for (int attempt = 0; attempt < 100 && receiver.get_counters().covered != counters.sent; ++attempt) advance_time(7ms);
 }
 
 Timestamp TestPath::run_due_work() {
@@ -116,7 +116,8 @@ void TestPath::forward_datagram(const WireDatagram& datagram) {
   const Duration extra_delay = conditions.get_extra_delay ? conditions.get_extra_delay(datagram) : 0ms;
   deliveries_.emplace(last_arrival_time_ + extra_delay, [this, copy = datagram]() mutable {
     const Timestamp client_time = now + kClientClockOffset;
-    EXPECT_TRUE(receiver.handle_datagram({copy.bytes, copy.route, client_time, conditions.socket_drop_count}, client_time));
+    EXPECT_TRUE(
+        receiver.handle_datagram({copy.bytes, copy.route, client_time, conditions.socket_drop_count}, client_time));
   });
 }
 

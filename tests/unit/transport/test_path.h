@@ -53,8 +53,8 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   /// Sends 60 frames per second.
   void stream_frames(std::size_t size, Duration duration);
   void advance_time(Duration duration);
-/// Runs for a frame deadline, and on until the client has covered every datagram.
-void drain_path();
+  /// Runs for a frame deadline, and on until the client has covered every datagram.
+  void drain_path();
   [[nodiscard]] Traffic get_confirmed_loss() const { return counters.confirmed.covered - counters.confirmed.received; }
 
   static const ChannelSecrets kClientSecrets;
