@@ -36,7 +36,7 @@ PooledBuffer BufferPool::acquire_buffer(std::size_t size) {
 
 PooledBuffer BufferPool::copy_bytes(ByteView bytes) {
   PooledBuffer buffer = acquire_buffer(bytes.size());
-  std::ranges::copy(bytes, buffer.get_bytes().begin());
+  std::copy_n(bytes.data(), bytes.size(), buffer.get_bytes().data());  // GCC 12's ranges::copy is a byte loop.
   return buffer;
 }
 

@@ -43,7 +43,7 @@ void RecordWriter::write_message(ByteView message, ByteView payload, MutableByte
 
 void RecordWriter::write_datagram(ByteView datagram, MutableByteView output) {
   write_header(RecordType::datagram, output);
-  std::ranges::copy(datagram, output.begin() + kRecordHeaderSize);
+  std::copy_n(datagram.data(), datagram.size(), output.data() + kRecordHeaderSize);
 }
 
 RecordReader::RecordReader(const Secret& secret, std::size_t max_body_size, BufferPool& pool)
@@ -77,7 +77,7 @@ bool RecordReader::read_content(ByteView& input) {
   if (record_.type == RecordType::message) {
     cipher_.process_bytes(bytes, unfilled_bytes_.data());
   } else {
-    std::ranges::copy(bytes, unfilled_bytes_.begin());
+    std::copy_n(bytes.data(), bytes.size(), unfilled_bytes_.data());
   }
   unfilled_bytes_ = unfilled_bytes_.subspan(bytes.size());
   return unfilled_bytes_.empty();
