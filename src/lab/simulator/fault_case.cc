@@ -18,6 +18,12 @@ constexpr int kTraceFrameCount = 90;
 /// The slowest and lossiest link for which promise 5 holds.
 constexpr double kMinLinkMbps = 4;
 constexpr double kMaxLossPercent = 2;
+/// A keyframe that cannot cross its link breaks promise 5 by definition. This size crosses the slowest link, and a
+/// forced keyframe takes at most kMaxKeyframeDuration on its own link.
+constexpr int kSmallKeyframeBytes = 30'000;
+constexpr Duration kMaxKeyframeDuration = 120ms;
+
+std::string get_group_name(int index) { return fmt::format("group{}", index); }
 
 /// Writes a scenario in file order. Each statement makes at most one draw, so that no compiler can reorder draws.
 class CaseGenerator {
@@ -53,6 +59,11 @@ class CaseGenerator {
     double healthy_since_s = -kRecoverySeconds;
   };
 
+  struct LinkLimits {
+    int sharing_count = 1;
+    double min_session_mbps = 0;
+  };
+
   double draw_fraction() { return to_unit_interval(derive_seed("fault_case", {seed_, draw_count_++})); }
   bool draw_boolean(double probability) { return draw_fraction() < probability; }
   int draw_integer(int minimum, int maximum) {
@@ -66,7 +77,7 @@ class CaseGenerator {
     return values.begin()[draw_integer(0, static_cast<int>(values.size()) - 1)];
   }
   GatewayId draw_gateway() { return draw_integer(0, static_cast<int>(gateways_.size()) - 1); }
-  std::string draw_group_name() { return fmt::format("group{}", draw_integer(0, group_count_ - 1)); }
+  int draw_group_index() { return draw_integer(0, group_count_ - 1); }
 
   template <typename Value>
   Value write_key(std::string_view key, Value value) {
@@ -92,24 +103,23 @@ class CaseGenerator {
     const double mean_size = PayloadRate::from_mbps(mean_mbps).bytes_per_second / kFrameRate;
     const bool has_keyframe = draw_boolean(0.3);
     for (int index = 0; index < kTraceFrameCount; ++index) {
-      const double factor = index == 0 ? 4 : draw_log_uniform(0.25, 2.5);
-      csv +=
-          fmt::format("{:.0f},{:.0f},{:d}\n", index * 1e6 / kFrameRate, mean_size * factor, index == 0 && has_keyframe);
+      const bool is_keyframe = has_keyframe && index == 0;
+      const double size = is_keyframe ? kSmallKeyframeBytes : mean_size * draw_log_uniform(0.25, 2.5);
+      csv += fmt::format("{:.0f},{:.0f},{:d}\n", index * 1e6 / kFrameRate, size, is_keyframe);
     }
     return csv;
   }
 
   void write_group(int index) {
     text_ += "\n[[groups]]\n";
-    const std::string name = write_key("name", fmt::format("group{}", index));
+    const std::string name = write_key("name", get_group_name(index));
     const int session_count = write_key("session_count", draw_integer(1, 3));
     const double mean_mbps = draw_log_uniform(0.3, 16);
     case_.files[write_key("trace", name + ".csv")] = draw_trace(mean_mbps);
     session_count_ += session_count;
     offered_mbps_ += session_count * mean_mbps;
     total_weight_ += session_count * write_key("weight", draw_choice({1, 1, 2, 3}));
-    // Promise 5 needs a keyframe that crosses the slowest link in time.
-    if (!write_key("adaptive", draw_boolean(0.7))) write_key("keyframe_bytes", draw_integer(20'000, 30'000));
+    if (!write_key("adaptive", draw_boolean(0.7))) write_key("keyframe_bytes", kSmallKeyframeBytes);
     write_optional_key(0.3, "feedback_lag_frames", draw_integer(0, 6));
     write_optional_key(0.2, "aligned", true);
     write_optional_key(0.3, "gateway", draw_gateway());
@@ -123,11 +133,16 @@ class CaseGenerator {
     write_link(session_count);
   }
 
+  void write_capacity(const LinkLimits& link) {
+    const double session_mbps =
+        draw_boolean(0.4) ? link.min_session_mbps : draw_log_uniform(link.min_session_mbps, 200);
+    write_key("capacity_mbps", link.sharing_count * session_mbps);
+  }
+
   void write_link(int session_count) {
     text_ += "[groups.link]\n";
     const int sharing_count = write_key("sessions_per_link", draw_boolean(0.15) ? session_count : 1);
-    max_sharing_count_ = std::max(max_sharing_count_, sharing_count);
-    write_key("capacity_mbps", sharing_count * draw_log_uniform(kMinLinkMbps, 200));
+    write_capacity(links_.emplace_back(LinkLimits{sharing_count, draw_log_uniform(kMinLinkMbps, 30)}));
     write_key("delay_ms", draw_log_uniform(1, 40));
     write_optional_key(0.3, "queue_ms", draw_log_uniform(20, 1'000));
     write_optional_key(0.3, "jitter_ms", draw_log_uniform(0.2, 5));
@@ -147,7 +162,9 @@ class CaseGenerator {
   void write_cluster() {
     text_ += "\n[cluster]\n";
     write_key("gateway_count", gateways_.size());
-    write_key("uplink_mbps", std::max(offered_mbps_ * draw_log_uniform(0.4, 8), (total_weight_ + 1) * kMinLinkMbps));
+    uplink_mbps_ = std::max(offered_mbps_ * draw_log_uniform(0.4, 8), (total_weight_ + 1) * kMinLinkMbps);
+    if (draw_boolean(0.3)) uplink_mbps_ = 10'000;
+    write_key("uplink_mbps", uplink_mbps_);
     write_key("max_sessions", session_count_);
     write_key("thread_count", draw_integer(1, 3));
     write_key("services", has_services_ ? ServiceMode::external : ServiceMode::embedded);
@@ -208,16 +225,19 @@ class CaseGenerator {
     const Action action =
         begin_event(draw_choice({Action::set_trace, Action::force_keyframe, Action::set_link, Action::rebind,
                                  Action::pause_clients, Action::restart_clients, Action::restart_desktops}));
-    write_key("group", draw_group_name());
+    const int group_index = draw_group_index();
+    const LinkLimits& link = links_[group_index];
+    write_key("group", get_group_name(group_index));
     if (action == Action::set_trace) {
-      write_key("trace", draw_group_name() + ".csv");
+      write_key("trace", get_group_name(draw_group_index()) + ".csv");
       write_key("size_scale", draw_log_uniform(0.5, 2));
     } else if (action == Action::force_keyframe) {
-      write_key("size_bytes", std::lround(draw_log_uniform(20'000, 500'000)));
+      const WireRate rate = WireRate::from_mbps(std::min(link.min_session_mbps, uplink_mbps_));
+      write_key("size_bytes", draw_integer(kSmallKeyframeBytes, static_cast<int>((rate * kMaxKeyframeDuration).count)));
       write_key("repeat_every_s", draw_log_uniform(0.05, 0.2));
       write_key("repeat_count", draw_integer(1, 8));
     } else if (action == Action::set_link) {
-      write_key("capacity_mbps", max_sharing_count_ * draw_log_uniform(kMinLinkMbps, 200));
+      write_capacity(link);
       write_optional_key(0.3, "loss_percent", draw_log_uniform(0.2, kMaxLossPercent));
       write_optional_key(0.3, "delay_ms", draw_log_uniform(1, 40));
       write_optional_key(0.2, "mtu", draw_integer(1'280, 1'500));
@@ -241,11 +261,12 @@ class CaseGenerator {
   FaultCase case_;
   std::string text_;
   std::vector<GatewayState> gateways_;
+  std::vector<LinkLimits> links_;  // By group.
   bool has_services_ = false;
   int group_count_ = 0;
   int session_count_ = 0;
   int total_weight_ = 0;
-  int max_sharing_count_ = 1;
+  double uplink_mbps_ = 0;
   double offered_mbps_ = 0;
   double time_s_ = kFirstEventSeconds;
   double end_s_ = 0;  // Of the last fault.
