@@ -46,6 +46,8 @@ void FrameSender::start_epoch(DesktopLink& link, Activate activation, std::optio
   losses_.add_range(first_open_index, next_index_, interruption_reason);
 
   link_ = &link;
+  interrupted_index_ = last_sent_index_;
+  interruption_reason_ = interruption_reason;
   activation.first_frame_index = next_index_;
   activation.last_keyframe_size = last_keyframe_size_;
   link.send_message(activation);
@@ -86,6 +88,7 @@ std::optional<LossReason> FrameSender::find_loss_reason(const EncodedFrame& fram
   if (std::ssize(frame.payload) > kMaxFrameSize.count) return LossReason::frame_too_large;
   if (link_ == nullptr) return LossReason::no_gateway;
   if (!frame.is_keyframe && descriptor.reference_distance == 0) return LossReason::reference_lost;
+  if (!frame.is_keyframe && descriptor.get_reference_index() == interrupted_index_) return interruption_reason_;
   if (queued_size_ + frame.payload.size() > kMaxQueuedSize) return LossReason::shed;
   return std::nullopt;
 }
@@ -109,6 +112,7 @@ void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<Lo
                              Timestamp now) {
   if (!loss_reason && !has_expired(descriptor, now)) {
     link_->send_frame(descriptor, payload, now);
+    last_sent_index_ = descriptor.index;
     return;
   }
   const LossNotice notice{descriptor.index, 1, loss_reason.value_or(LossReason::deadline_expired)};

@@ -62,6 +62,10 @@ class FrameSender {
   DesktopLink* link_ = nullptr;
   FrameIndex next_index_;
   std::optional<FrameIndex> last_encoded_index_;
+  std::optional<FrameIndex> last_sent_index_;
+  std::optional<FrameIndex>
+      interrupted_index_;  // The last frame sent before this epoch. The client may have decoded it.
+  LossReason interruption_reason_ = LossReason::no_gateway;
   std::optional<FrameIndex> client_next_index_;
   std::deque<WaitingFrame> queue_;
   std::size_t queued_size_ = 0;

@@ -66,7 +66,7 @@ class GatewaySession {
 
   void close_peer(Peer& peer, CloseReason reason, Timestamp now);
   void detach_desktop(CloseReason reason, Timestamp now);
-  void detach_client(CloseReason reason, Timestamp now);
+  void detach_client(CloseReason reason, Role closing_role, Timestamp now);
   void maintain_peers(Timestamp now);
   void run_periodic_checks(Timestamp now);
   [[nodiscard]] SessionSchedule compute_schedule(Timestamp now);

@@ -12,14 +12,14 @@ constexpr Duration kQueueDrainPollInterval = 10ms;
 /// A drain spreads its moves over this many seconds, so that their keyframes do not queue at the destinations.
 constexpr int kDrainSeconds = 3;
 
-LossReason get_loss_reason(CloseReason reason) {
+LossReason get_loss_reason(CloseReason reason, Role closing_role) {
   switch (reason) {
     case CloseReason::session_moved:
     case CloseReason::gateway_stopping:
-    case CloseReason::peer_detached:
       return LossReason::session_moved;
+    case CloseReason::peer_detached:
     case CloseReason::replaced:
-      return LossReason::client_restarted;
+      return closing_role == Role::client ? LossReason::client_restarted : LossReason::desktop_restarted;
     default:
       return LossReason::session_closed;
   }
@@ -107,7 +107,7 @@ void GatewaySession::close_peer(Peer& peer, CloseReason reason, Timestamp now) {
   maintenance_time_ = now;
   if (std::exchange(peer.state, PeerState::closing) == PeerState::closing) return;
   if (&peer == client_) {
-    detach_client(reason, now);
+    detach_client(reason, Role::client, now);
     return;
   }
   if (&peer == desktop_) detach_desktop(reason, now);
@@ -120,7 +120,8 @@ void GatewaySession::detach_desktop(CloseReason reason, Timestamp now) {
                             reason == CloseReason::session_revoked;
   if (client_ != nullptr && (flow_ || ends_session)) {
     client_->state = PeerState::closing;
-    detach_client(ends_session || reason == CloseReason::session_moved ? reason : CloseReason::peer_detached, now);
+    detach_client(ends_session || reason == CloseReason::session_moved ? reason : CloseReason::peer_detached,
+                  Role::desktop, now);
   }
   if (connection_ != nullptr) connection_->set_desktop_attached(false, now);
   desktop_ = nullptr;
@@ -129,9 +130,9 @@ void GatewaySession::detach_desktop(CloseReason reason, Timestamp now) {
   update_time_ = kNever;
 }
 
-void GatewaySession::detach_client(CloseReason reason, Timestamp now) {
+void GatewaySession::detach_client(CloseReason reason, Role closing_role, Timestamp now) {
   if (flow_) {
-    for (const LossNotice& notice : flow_->close_flow(get_loss_reason(reason), now)) {
+    for (const LossNotice& notice : flow_->close_flow(get_loss_reason(reason, closing_role), now)) {
       client_->stream.send_common_message(notice);
     }
     flow_.reset();
