@@ -128,7 +128,9 @@ struct ProcessRow {
   std::int64_t max_rss_bytes = 0;
 };
 
-/// A desktop, client or relay thread ran over 2 ms late, or the relay's own socket overflowed.
+inline constexpr Duration kMinRigDelay = 2ms;
+
+/// A desktop, client or relay thread ran over kMinRigDelay late, or the relay's own socket overflowed.
 /// The checker decides from these rows whether the test rig invalidated the run.
 struct RigDelayRow {
   static constexpr std::string_view kTableName = "rig_delays";

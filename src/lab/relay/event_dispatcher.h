@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <functional>
+#include <vector>
+
+#include "base/time.h"
+#include "io/file_descriptor.h"
+
+namespace vuora {
+
+/// Level-triggered epoll with a handler for each descriptor.
+class EventDispatcher {
+ public:
+  using Handler = std::function<void(std::uint32_t events)>;
+
+  EventDispatcher();
+
+  /// Replaces the events that `descriptor` is watched for. Pass no events before closing it.
+  void watch_descriptor(int descriptor, std::uint32_t events, Handler handler = {});
+  /// Waits until a descriptor is ready, for at most `timeout`.
+  void wait_for_events(Duration timeout) const;
+  /// Calls the handlers of the ready descriptors, without waiting. Returns their number.
+  std::size_t dispatch_events();
+  /// Returns whether the last dispatch_events reached its limit of descriptors.
+  [[nodiscard]] bool has_more_events() const { return has_more_events_; }
+
+ private:
+  struct Watch {
+    std::uint32_t events = 0;
+    Handler handler;
+  };
+
+  FileDescriptor epoll_;
+  bool has_more_events_ = false;
+  std::vector<Watch> watches_;  // By descriptor.
+};
+
+}  // namespace vuora

@@ -1,0 +1,161 @@
+#include "lab/relay/relay_shard.h"
+
+#include <fmt/core.h>
+#include <sys/eventfd.h>
+
+#include "io/clock.h"
+#include "io/process_settings.h"
+
+namespace vuora {
+namespace {
+
+/// A shorter wait ignores the sockets, so that under load no gateway pays for waking the relay. A late read delays
+/// nothing, because the model counts from the kernel's receive timestamp.
+constexpr Duration kMinBlockingWait = 300us;
+/// A wake-up costs about as much as sending a burst, so packets that are due within this time share one.
+constexpr Duration kMinWait = 50us;
+/// Bounds the packet rate between hosts. A datagram's wait counts toward its link's delay.
+constexpr Duration kTrunkFlushInterval = 2ms;
+constexpr std::size_t kTrunkReadSize = 256'000;
+
+}  // namespace
+
+RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, std::size_t shard_index,
+                       const std::filesystem::path& run_directory)
+    : scenario_(scenario),
+      config_(config),
+      network_config_{run_directory, fmt::format("relay-{}-{}", config.host_index, shard_index)},
+      delay_table_(run_directory, network_config_.part_name),
+      datagram_proxy_(scenario, config, dispatcher_, *this),
+      wake_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
+  dispatcher_.watch_descriptor(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { add_posted_streams(); });
+}
+
+void RelayShard::add_trunk(std::uint32_t host_index, TlsConnection connection) {
+  trunk_scratch_.resize(kTrunkReadSize);
+  trunk_flush_time_ = {};
+  Trunk& trunk = trunks_.try_emplace(host_index, std::move(connection), trunk_pool_).first->second;
+  dispatcher_.watch_descriptor(trunk.get_socket(), EPOLLIN, [this, &trunk](std::uint32_t) {
+    const auto handle_packet = [this](const TrunkPacket& packet) { handle_trunk_packet(packet); };
+    if (!trunk.receive_packets(trunk_scratch_, handle_packet)) dispatcher_.watch_descriptor(trunk.get_socket(), 0);
+  });
+}
+
+void RelayShard::post_stream(IncomingStream stream) {
+  const std::scoped_lock lock(posted_streams_mutex_);
+  posted_streams_.push_back(std::move(stream));
+  ::eventfd_write(wake_event_.get(), 1);
+}
+
+void RelayShard::run_loop(const std::stop_token& stop_token, Timestamp start_time,
+                          std::shared_ptr<UplinkQueues> uplinks) {
+  set_thread_name(network_config_.part_name.c_str());
+  minimize_timer_slack();
+  network_config_.start_time = start_time;
+  network_config_.uplinks = std::move(uplinks);
+  network_ = create_network(scenario_, network_config_);
+  stream_proxy_ = std::make_unique<StreamProxy>(config_, dispatcher_, *network_, static_cast<PacketRouter&>(*this));
+  const std::stop_callback wake_on_stop(stop_token, [this] { ::eventfd_write(wake_event_.get(), 1); });
+  while (dispatcher_.dispatch_events() > 0 || !stop_token.stop_requested()) {
+    deliver_due_packets();
+    if (!dispatcher_.has_more_events() && !datagram_proxy_.take_backlog_flag() && !stop_token.stop_requested()) {
+      wait_for_work();
+    }
+  }
+  record_overflow();
+  fmt::print(stderr, "{}: {} delivery rounds, mean lateness {} us\n", network_config_.part_name, delivery_round_count_,
+             total_lateness_ / std::max<std::int64_t>(delivery_round_count_, 1) / 1us);
+}
+
+void RelayShard::route_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) {
+  // A datagram crosses the trunk before its access link, whose delay then hides the trunk's.
+  Trunk* trunk = header.kind == PacketKind::datagrams ? find_trunk(header) : nullptr;
+  if (trunk == nullptr) {
+    network_->send_packet(header, bytes, send_time);
+    return;
+  }
+  Network::UplinkOutput burst{bytes, send_time};
+  if (header.direction == Direction::from_gateway) burst = network_->cross_uplink(header, bytes, send_time);
+  if (!burst.bytes.empty()) trunk->queue_packet({header, burst.finish_time - network_config_.start_time, burst.bytes});
+}
+
+void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
+  if (header.kind == PacketKind::datagrams) {
+    const ByteView refused_bytes = datagram_proxy_.deliver_datagrams(header, bytes);
+    if (!refused_bytes.empty() && header.direction == Direction::from_gateway) {
+      network_->record_drop(header, refused_bytes.size(), RelayDropCause::client_absent, get_monotonic_time());
+    }
+    return;
+  }
+  if (Trunk* trunk = find_trunk(header)) {
+    trunk->queue_packet({.header = header, .bytes = bytes});
+  } else {
+    stream_proxy_->deliver_packet(header, bytes, get_monotonic_time());
+  }
+  stream_proxy_->resume_sender(header);
+}
+
+void RelayShard::handle_trunk_packet(const TrunkPacket& packet) {
+  const Timestamp time = network_config_.start_time + packet.time;
+  if (packet.header.kind != PacketKind::datagrams) {
+    stream_proxy_->deliver_packet(packet.header, packet.bytes, get_monotonic_time());
+  } else if (packet.header.direction == Direction::from_gateway) {
+    network_->cross_access_link(packet.header, {packet.bytes, time});
+  } else {
+    network_->send_packet(packet.header, packet.bytes, time);
+  }
+}
+
+Trunk* RelayShard::find_trunk(const PacketHeader& header) {
+  const std::uint32_t host_index = header.direction == Direction::to_gateway
+                                       ? config_.gateways[header.gateway].host_index
+                                       : config_.session_hosts[header.session_id];
+  return host_index == config_.host_index ? nullptr : &trunks_.at(host_index);
+}
+
+void RelayShard::add_posted_streams() {
+  eventfd_t wake_count = 0;
+  ::eventfd_read(wake_event_.get(), &wake_count);
+  const std::scoped_lock lock(posted_streams_mutex_);
+  for (IncomingStream& stream : posted_streams_) stream_proxy_->add_stream(std::move(stream), get_monotonic_time());
+  posted_streams_.clear();
+}
+
+void RelayShard::deliver_due_packets() {
+  const Timestamp now = get_monotonic_time();
+  if (network_->get_next_due_time() <= now) {
+    const Duration lateness = now - network_->get_next_due_time();
+    ++delivery_round_count_;
+    total_lateness_ += lateness;
+    if (lateness > kMinRigDelay) {
+      delay_table_.append_row({ProcessRole::relay, config_.host_index, now - network_config_.start_time, lateness});
+    }
+    network_->deliver_packets(now,
+                              [this](const PacketHeader& header, ByteView bytes) { deliver_packet(header, bytes); });
+  }
+  if (trunk_flush_time_ <= now) {
+    for (auto& [host_index, trunk] : trunks_) trunk.flush_packets();
+    trunk_flush_time_ = now + kTrunkFlushInterval;
+  }
+}
+
+void RelayShard::wait_for_work() {
+  const Duration timeout = std::min(network_->get_next_due_time(), trunk_flush_time_) - get_monotonic_time();
+  if (timeout >= kMinBlockingWait) {
+    dispatcher_.wait_for_events(timeout);
+  } else if (timeout > 0ns) {
+    std::this_thread::sleep_for(std::max(timeout, kMinWait));
+  }
+}
+
+void RelayShard::record_overflow() {
+  const std::uint32_t uncounted_count = datagram_proxy_.get_overflow_count(Direction::from_gateway);
+  if (uncounted_count > 0) {
+    delay_table_.append_row(
+        {.index = config_.host_index, .time = scenario_.duration, .overflow_count = uncounted_count});
+  }
+  fmt::print(stderr, "{}: socket overflows: {} from gateways, {} from clients\n", network_config_.part_name,
+             uncounted_count, datagram_proxy_.get_overflow_count(Direction::to_gateway));
+}
+
+}  // namespace vuora

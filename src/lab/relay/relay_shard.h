@@ -1,0 +1,58 @@
+#pragma once
+
+#include <stop_token>
+
+#include "lab/records/table_writer.h"
+#include "lab/relay/datagram_proxy.h"
+#include "lab/relay/stream_proxy.h"
+#include "lab/relay/trunk.h"
+
+namespace vuora {
+
+/// One relay thread. It carries all traffic of its sessions, and shares only the uplink queues with other threads.
+class RelayShard final : private PacketRouter {
+ public:
+  /// Binds the UDP sockets. `scenario` and `config` must outlive the shard.
+  RelayShard(const Scenario& scenario, const RelayConfig& config, std::size_t shard_index,
+             const std::filesystem::path& run_directory);
+
+  void add_trunk(std::uint32_t host_index, TlsConnection connection);
+  /// Thread-safe.
+  void post_stream(IncomingStream stream);
+  /// Returns after a stop request, once everything that the gateways sent is recorded.
+  void run_loop(const std::stop_token& stop_token, Timestamp start_time, std::shared_ptr<UplinkQueues> uplinks);
+
+ private:
+  void route_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) override;
+  void deliver_packet(const PacketHeader& header, ByteView bytes);
+  void handle_trunk_packet(const TrunkPacket& packet);
+  /// Returns null if the packet's destination is on this host.
+  Trunk* find_trunk(const PacketHeader& header);
+  void add_posted_streams();
+  void deliver_due_packets();
+  void wait_for_work();
+  void record_overflow();
+
+  const Scenario& scenario_;
+  const RelayConfig& config_;
+  NetworkConfig network_config_;
+  TableWriter<RigDelayRow> delay_table_;
+  EventDispatcher dispatcher_;
+  DatagramProxy datagram_proxy_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<StreamProxy> stream_proxy_;
+
+  BufferPool trunk_pool_;
+  ByteVector trunk_scratch_;
+  std::map<std::uint32_t, Trunk> trunks_;  // By host.
+  Timestamp trunk_flush_time_ = kNever;
+
+  FileDescriptor wake_event_;
+  std::mutex posted_streams_mutex_;
+  std::vector<IncomingStream> posted_streams_;
+
+  std::int64_t delivery_round_count_ = 0;
+  Duration total_lateness_{};
+};
+
+}  // namespace vuora

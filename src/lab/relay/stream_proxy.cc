@@ -1,0 +1,139 @@
+#include "lab/relay/stream_proxy.h"
+
+#include "io/clock.h"
+#include "io/socket_option.h"
+#include "io/tcp_socket.h"
+
+namespace vuora {
+namespace {
+
+/// Keeps the kernel from hiding the modelled TCP window behind a large buffer.
+constexpr int kReceiveBufferBytes = 200'000;
+/// Back-pressure does not cross hosts. A connection whose reader is this far behind a remote sender is closed.
+constexpr std::size_t kMaxUnsentSize = 16'000'000;
+
+Direction reverse_direction(Direction direction) {
+  return direction == Direction::to_gateway ? Direction::from_gateway : Direction::to_gateway;
+}
+
+/// Returns how many bytes were written, or discarded because the connection has failed.
+std::ptrdiff_t write_bytes(int socket, ByteView bytes) {
+  if (bytes.empty()) return 0;
+  const ssize_t size = ::send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (size >= 0) return size;
+  return errno == EAGAIN ? 0 : std::ssize(bytes);
+}
+
+}  // namespace
+
+void StreamProxy::add_stream(IncomingStream stream, Timestamp now) {
+  End& end = add_end(std::move(stream.socket), stream.header);
+  send_packet(end, PacketKind::stream_open, {}, now);
+  update_end(end);
+}
+
+void StreamProxy::deliver_packet(const PacketHeader& header, ByteView bytes, Timestamp now) {
+  if (header.kind == PacketKind::stream_open && header.direction == Direction::to_gateway) {
+    connect_gateway(header, now);
+    return;
+  }
+  End* end = find_end(header.flow_id, reverse_direction(header.direction));
+  if (end == nullptr) return;
+  end->is_open = true;
+  end->is_write_closed = header.kind == PacketKind::stream_close;
+  write_socket(*end, bytes);
+  update_end(*end);
+}
+
+void StreamProxy::resume_sender(const PacketHeader& header) {
+  if (End* end = find_end(header.flow_id, header.direction)) update_end(*end);
+}
+
+StreamProxy::End* StreamProxy::find_end(std::uint64_t flow_id, Direction direction) {
+  const auto entry = ends_.find({flow_id, direction});
+  return entry == ends_.end() ? nullptr : &entry->second;
+}
+
+StreamProxy::End& StreamProxy::add_end(FileDescriptor socket, const PacketHeader& header) {
+  set_socket_option(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (header.peer_role == Role::client) set_socket_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
+  return ends_[{header.flow_id, header.direction}] = {std::move(socket), header};
+}
+
+void StreamProxy::connect_gateway(PacketHeader header, Timestamp now) {
+  header.direction = Direction::from_gateway;
+  // If the gateway refuses the connection, the first read reports the end of the stream.
+  End& end =
+      add_end(start_tcp_connect(config_.gateways[header.gateway].ports[header.peer_role].gateway_address), header);
+  end.is_open = true;
+  send_packet(end, PacketKind::stream_open, {}, now);
+  update_end(end);
+}
+
+void StreamProxy::send_packet(const End& end, PacketKind kind, ByteView bytes, Timestamp send_time) {
+  PacketHeader header = end.header;
+  header.kind = kind;
+  router_.route_packet(header, bytes, send_time);
+}
+
+void StreamProxy::handle_events(End& end, std::uint32_t events) {
+  if (!end.is_open) {  // The peer abandoned its connection attempt.
+    send_packet(end, PacketKind::stream_close, {}, get_monotonic_time());
+    end.is_read_closed = end.is_write_closed = true;
+  }
+  if (!end.unsent_bytes.empty()) {
+    write_socket(end, {});
+    resume_sender({.direction = reverse_direction(end.header.direction), .flow_id = end.header.flow_id});
+  }
+  if (events != EPOLLOUT && can_read(end)) read_socket(end);
+  update_end(end);
+}
+
+void StreamProxy::read_socket(End& end) {
+  const bool is_to_client = end.header.peer_role == Role::client && end.header.direction == Direction::from_gateway;
+  UdpReceiver& receiver = is_to_client ? tunnel_receiver_ : bulk_receiver_;
+  for (const ReceivedSegments& read : receiver.receive_batch(end.socket.get())) {
+    if (read.bytes.empty()) {
+      end.is_read_closed = true;
+      send_packet(end, PacketKind::stream_close, {}, get_monotonic_time());
+      return;
+    }
+    if (is_to_client) {
+      end.scanner.scan_bytes(read.bytes, [&](std::size_t size) {
+        network_.record_tunnelled_datagram(end.header, size, read.arrival_time);
+      });
+    }
+    send_packet(end, PacketKind::stream_data, read.bytes, read.arrival_time);
+  }
+}
+
+void StreamProxy::write_socket(End& end, ByteView bytes) {
+  ByteVector& queue = end.unsent_bytes;
+  queue.erase(queue.begin(), queue.begin() + write_bytes(end.socket.get(), queue));
+  if (queue.empty()) bytes = bytes.subspan(write_bytes(end.socket.get(), bytes));
+  queue.insert(queue.end(), bytes.begin(), bytes.end());
+  if (queue.size() > kMaxUnsentSize) ::shutdown(end.socket.get(), SHUT_RDWR);
+  if (end.is_write_closed && queue.empty()) ::shutdown(end.socket.get(), SHUT_WR);
+}
+
+bool StreamProxy::can_read(const End& end) {
+  if (!end.is_open || end.is_read_closed || network_.is_stream_full(end.header)) return false;
+  const End* receiver = find_end(end.header.flow_id, reverse_direction(end.header.direction));
+  return receiver == nullptr || receiver->unsent_bytes.empty();
+}
+
+void StreamProxy::update_end(End& end) {
+  if (end.is_read_closed && end.is_write_closed && end.unsent_bytes.empty()) {
+    dispatcher_.watch_descriptor(end.socket.get(), 0);
+    ends_.erase({end.header.flow_id, end.header.direction});
+    return;
+  }
+  std::uint32_t events = 0;
+  if (!end.is_open) events |= EPOLLRDHUP;
+  if (can_read(end)) events |= EPOLLIN;
+  if (!end.unsent_bytes.empty()) events |= EPOLLOUT;
+  dispatcher_.watch_descriptor(end.socket.get(), events,
+                               [this, &end](std::uint32_t ready) { handle_events(end, ready); });
+}
+
+}  // namespace vuora

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <map>
+
+#include "io/udp_socket.h"
+#include "lab/link/network.h"
+#include "lab/relay/event_dispatcher.h"
+#include "lab/relay/packet_router.h"
+#include "lab/relay/relay_config.h"
+#include "lab/relay/tunnel_scanner.h"
+
+namespace vuora {
+
+/// A TCP connection from a desktop or client, with its ClientHello still unread.
+struct IncomingStream {
+  FileDescriptor socket;
+  PacketHeader header;  // Its `stream_open` packet.
+};
+
+/// One relay thread's TCP connections. A connection has two ends, a socket to the peer and a socket to the gateway,
+/// which exchange packets through the network model and may be on different hosts.
+class StreamProxy {
+ public:
+  /// Every argument must outlive the proxy.
+  StreamProxy(const RelayConfig& config, EventDispatcher& dispatcher, Network& network, PacketRouter& router)
+      : config_(config), dispatcher_(dispatcher), network_(network), router_(router) {}
+
+  void add_stream(IncomingStream stream, Timestamp now);
+  void deliver_packet(const PacketHeader& header, ByteView bytes, Timestamp now);
+  /// Lets the sender of a packet continue, once the packet has left the network model.
+  void resume_sender(const PacketHeader& header);
+
+ private:
+  struct End {
+    FileDescriptor socket;
+    PacketHeader header;   // Of the packets read from the socket.
+    bool is_open = false;  // Whether the modelled TCP handshake is complete.
+    bool is_read_closed = false;
+    bool is_write_closed = false;
+    ByteVector unsent_bytes;
+    TunnelScanner scanner;
+  };
+
+  End* find_end(std::uint64_t flow_id, Direction direction);
+  End& add_end(FileDescriptor socket, const PacketHeader& header);
+  void connect_gateway(PacketHeader header, Timestamp now);
+  void send_packet(const End& end, PacketKind kind, ByteView bytes, Timestamp send_time);
+  void handle_events(End& end, std::uint32_t events);
+  void read_socket(End& end);
+  static void write_socket(End& end, ByteView bytes);
+  [[nodiscard]] bool can_read(const End& end);
+  /// Updates the events that `end` waits for, or destroys it if both its directions are closed.
+  void update_end(End& end);
+
+  const RelayConfig& config_;
+  EventDispatcher& dispatcher_;
+  Network& network_;
+  PacketRouter& router_;
+  UdpReceiver bulk_receiver_{4};
+  UdpReceiver tunnel_receiver_{32, 1'500};  // Short reads give each tunnelled datagram its own kernel timestamp.
+  std::map<std::pair<std::uint64_t, Direction>, End> ends_;
+};
+
+}  // namespace vuora

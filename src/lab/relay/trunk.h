@@ -1,0 +1,33 @@
+#pragma once
+
+#include "io/record_stream.h"
+#include "io/tls_handshake.h"
+#include "lab/link/packet.h"
+
+namespace vuora {
+
+struct TrunkPacket {
+  PacketHeader header;
+  Duration time{};  // On the scenario's clock.
+  ByteView bytes;
+};
+
+/// Carries packets in batches over one TCP connection, between the relay threads of two hosts.
+class Trunk {
+ public:
+  Trunk(TlsConnection connection, BufferPool& pool);
+
+  [[nodiscard]] int get_socket() const { return stream_.get_socket(); }
+
+  void queue_packet(const TrunkPacket& packet);
+  /// Throws std::runtime_error if the network cannot carry the load.
+  void flush_packets();
+  /// Reads once. Returns false once the other relay has stopped.
+  bool receive_packets(MutableByteView scratch, const std::function<void(const TrunkPacket&)>& handle_packet);
+
+ private:
+  RecordStream stream_;
+  ByteVector batch_;
+};
+
+}  // namespace vuora

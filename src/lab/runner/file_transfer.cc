@@ -1,0 +1,73 @@
+#include "lab/runner/file_transfer.h"
+
+#include <algorithm>
+#include <fstream>
+#include <future>
+
+#include "lab/records/run_directory.h"
+#include "lab/records/table_part.h"
+
+namespace vuora {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::array kGatheredDirectoryNames{kTablesDirectoryName, kNodesDirectoryName, kLogsDirectoryName,
+                                             kVideoDirectoryName};
+constexpr std::size_t kChunkSize = 1'000'000;
+
+// Each file is sent as its relative path, its chunks and an empty chunk. An empty path ends the transfer.
+
+void send_file(HostChannel& channel, const fs::path& run_directory, const fs::path& path) {
+  channel.send_message(path.lexically_relative(run_directory).string());
+  std::ifstream file(path, std::ios::binary);
+  std::string chunk(kChunkSize, '\0');
+  while (file.read(chunk.data(), kChunkSize).gcount() > 0) {
+    channel.send_message(view_as_bytes(chunk).first(file.gcount()));
+  }
+  if (!file.eof()) throw std::runtime_error("cannot read " + path.string());
+  channel.send_message(ByteView{});
+}
+
+void send_files(HostChannel& channel, const fs::path& run_directory) {
+  for (const std::string_view name : kGatheredDirectoryNames) {
+    if (!fs::exists(run_directory / name)) continue;
+    for (const fs::directory_entry& entry : fs::recursive_directory_iterator(run_directory / name)) {
+      if (entry.is_regular_file()) send_file(channel, run_directory, entry.path());
+    }
+  }
+  channel.send_message(std::string{});
+}
+
+void receive_file(HostChannel& channel, const fs::path& path) {
+  fs::create_directories(path.parent_path());
+  const bool is_new = !fs::exists(path);  // Each host has its own copy of the key, the plan and the start time.
+  std::ofstream file(is_new ? path : "/dev/null", std::ios::binary);
+  for (ByteView chunk; !(chunk = channel.receive_message<ByteView>()).empty();) file << view_as_text(chunk);
+  if (!file.flush()) throw std::runtime_error("cannot write " + path.string());
+}
+
+void receive_files(HostChannel& channel, const fs::path& run_directory) {
+  while (true) {
+    const fs::path path = fs::path(channel.receive_message<std::string>()).lexically_normal();
+    if (path.empty()) return;
+    if (std::ranges::count(kGatheredDirectoryNames, path.begin()->native()) == 0) {
+      throw std::runtime_error("another host sent a file from outside its run directory: " + path.string());
+    }
+    receive_file(channel, run_directory / path);
+  }
+}
+
+}  // namespace
+
+void gather_run_files(HostGroup& hosts, const fs::path& run_directory) {
+  const auto transfer_files = hosts.is_first_host() ? receive_files : send_files;
+  std::vector<std::future<void>> transfers;
+  for (HostChannel& channel : hosts.get_channels()) {
+    transfers.push_back(std::async(std::launch::async, transfer_files, std::ref(channel), run_directory));
+  }
+  for (std::future<void>& transfer : transfers) transfer.get();
+  hosts.wait_for_hosts();
+}
+
+}  // namespace vuora

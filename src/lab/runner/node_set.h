@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+
+#include "lab/process/child_process.h"
+#include "lab/records/table_writer.h"
+#include "lab/runner/run_plan.h"
+
+namespace vuora {
+
+/// The node processes of one host. Writes a ProcessRow when one exits. Use it from one thread, which must outlive it.
+class NodeSet {
+ public:
+  NodeSet(std::filesystem::path run_directory, std::string_view part_name);
+
+  /// The node must not be running.
+  void start_node(NodeId id);
+  void wait_until_ready(NodeId id, const std::function<bool()>& is_ready);
+  /// Sends a signal that ends the node.
+  void stop_node(NodeId id, int signal_number);
+  /// The node runs again once each pause has had its resume.
+  void pause_node(NodeId id);
+  void resume_node(NodeId id);
+
+  /// Reaps exited nodes. Throws std::runtime_error for one that failed, and for a server that exited unasked.
+  void reap_nodes();
+  [[nodiscard]] bool is_running(NodeId id) const;
+  [[nodiscard]] std::vector<NodeId> get_running_nodes(ProcessRole role) const;
+
+ private:
+  struct Node {
+    std::unique_ptr<ChildProcess> process;
+    std::uint32_t start_count = 0;
+    int pause_count = 0;
+    int stop_signal = 0;
+  };
+
+  void send_signal(NodeId id, int signal_number);
+
+  std::filesystem::path run_directory_;
+  std::filesystem::path program_;
+  TableWriter<ProcessRow> process_table_;
+  std::map<NodeId, Node> nodes_;
+};
+
+}  // namespace vuora

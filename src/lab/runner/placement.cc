@@ -1,0 +1,96 @@
+#include "lab/runner/placement.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "session/endpoint/gateway_ranking.h"
+
+namespace vuora {
+namespace {
+
+/// The approximate cost of each of the desktop, the client and the relay; see journal/test-rig.md.
+constexpr double kCoresPerSession = 0.001;
+constexpr double kCoresPerGbps = 0.2;
+/// A busier thread queues work, which adds to the measured frame delay.
+constexpr double kTargetCoresPerThread = 0.3;
+
+PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
+  PayloadBytes total_size;
+  for (const TraceFrame& frame : trace.frames) total_size += frame.size;
+  return total_size / trace.period * size_scale;
+}
+
+/// Returns the cores that one session of the group needs in one role, during its busiest activity.
+double estimate_session_load(const Scenario& scenario, std::size_t group_index) {
+  const Group& group = scenario.groups[group_index];
+  PayloadRate rate = group.trace ? compute_mean_rate(*group.trace, group.size_scale) : group.max_rate;
+  PayloadBytes forced_size;
+  for (const Event& event : scenario.events) {
+    if (event.group_index != group_index) continue;
+    if (event.trace) rate = std::max(rate, compute_mean_rate(*event.trace, event.size_scale));
+    forced_size += event.keyframe_size;
+  }
+  if (group.adaptive) rate = std::min(rate, group.max_rate);
+  return kCoresPerSession + (kCoresPerGbps * (rate + forced_size / scenario.duration).to_mbps() / 1'000);
+}
+
+GatewayId find_initial_gateway(const Scenario& scenario, const SessionPlan& session) {
+  if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway;
+  std::pair<std::uint64_t, GatewayId> best;
+  for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
+    best = std::max(best, {compute_rendezvous_score(session.session_id, gateway), gateway});
+  }
+  return best.second;
+}
+
+/// `group_sessions` holds one host's sessions, by group.
+void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
+                        const std::vector<std::vector<SessionId>>& group_sessions, std::uint32_t core_count,
+                        Placement& placement) {
+  std::vector<double> group_loads;
+  double total_load = 0;
+  for (const std::vector<SessionId>& sessions : group_sessions) {
+    group_loads.push_back(static_cast<double>(sessions.size()) * estimate_session_load(scenario, group_loads.size()));
+    total_load += group_loads.back();
+  }
+  // Desktops, clients and the relay each get a third of the cores. More threads than that only add wake-ups.
+  const double max_thread_count = std::max(std::round(core_count / 3.0), 1.0);
+  const double thread_count = std::clamp(std::ceil(total_load / kTargetCoresPerThread), 1.0, max_thread_count);
+  const double thread_load = std::max(total_load / thread_count, kTargetCoresPerThread);
+  placement.relay_thread_count = std::max(placement.relay_thread_count, static_cast<std::uint32_t>(thread_count));
+
+  for (std::size_t group_index = 0; group_index < group_sessions.size(); ++group_index) {
+    const std::vector<SessionId>& sessions = group_sessions[group_index];
+    const double needed_count = std::min(std::ceil(group_loads[group_index] / thread_load), thread_count);
+    const std::size_t process_count = std::min(static_cast<std::size_t>(needed_count), sessions.size());
+    const std::size_t first_index = placement.endpoint_processes.size();
+    placement.endpoint_processes.resize(first_index + process_count, {host_index, group_index});
+    for (std::size_t index = 0; index < sessions.size(); ++index) {
+      placement.endpoint_processes[first_index + (index % process_count)].session_ids.push_back(sessions[index]);
+    }
+  }
+}
+
+}  // namespace
+
+Placement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count) {
+  Placement placement;
+  for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
+    placement.gateway_hosts.push_back(gateway % host_count);
+  }
+  std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
+  std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
+  for (const SessionPlan& session : scenario.sessions) {
+    if (session.link_index == link_hosts.size()) {
+      link_hosts.push_back(placement.gateway_hosts[find_initial_gateway(scenario, session)]);
+    }
+    placement.session_hosts.push_back(link_hosts.at(session.link_index));
+    sessions_by_host[placement.session_hosts.back()][session.group_index].push_back(session.session_id);
+  }
+  for (std::uint32_t host_index = 0; host_index < host_count; ++host_index) {
+    add_host_processes(scenario, host_index, sessions_by_host[host_index], core_count, placement);
+  }
+  return placement;
+}
+
+}  // namespace vuora

@@ -1,0 +1,20 @@
+#pragma once
+
+// Assigns gateways and sessions to hosts, processes and threads. Every host computes the same result.
+
+#include "lab/runner/run_plan.h"
+
+namespace vuora {
+
+struct Placement {
+  std::vector<std::uint32_t> gateway_hosts;
+  std::vector<std::uint32_t> session_hosts;
+  std::vector<EndpointProcessPlan> endpoint_processes;
+  std::uint32_t relay_thread_count = 1;
+};
+
+/// A session runs on the host of its initial gateway, so its video crosses the network only after it moves.
+/// The process and thread counts follow from the offered load, within `core_count` for each host.
+[[nodiscard]] Placement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count);
+
+}  // namespace vuora

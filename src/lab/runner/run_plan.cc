@@ -1,0 +1,44 @@
+#include "lab/runner/run_plan.h"
+
+#include <fmt/core.h>
+
+#include "base/error.h"
+#include "io/file.h"
+#include "lab/records/run_directory.h"
+#include "protocol/codec.h"
+
+namespace vuora {
+
+BOOST_DESCRIBE_ENUM(IpVersion, v4, v6)
+
+namespace {
+
+std::filesystem::path get_plan_path(const std::filesystem::path& run_directory) {
+  return run_directory / kNodesDirectoryName / "plan.bin";
+}
+
+}  // namespace
+
+std::string format_node_name(NodeId node) { return fmt::format("{}-{}", get_enum_name(node.role), node.index); }
+
+std::filesystem::path get_node_path(const std::filesystem::path& run_directory, NodeId node,
+                                    std::string_view extension) {
+  return run_directory / kNodesDirectoryName / format_node_name(node).append(extension);
+}
+
+std::filesystem::path get_key_path(const std::filesystem::path& run_directory) {
+  return run_directory / kNodesDirectoryName / "cluster.key";
+}
+
+void write_run_plan(const std::filesystem::path& run_directory, const RunPlan& plan) {
+  write_file_atomically(get_plan_path(run_directory), view_as_text(Encoder().encode_message(plan)));
+}
+
+RunPlan read_run_plan(const std::filesystem::path& run_directory) {
+  const std::filesystem::path path = get_plan_path(run_directory);
+  std::optional<RunPlan> plan = Decoder(view_as_bytes(read_file(path))).decode_value<RunPlan>();
+  if (!plan) throw InputError(path.string() + " was not written by this version of `vuora run`");
+  return std::move(*plan);
+}
+
+}  // namespace vuora

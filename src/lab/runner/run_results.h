@@ -1,0 +1,21 @@
+#pragma once
+
+// What the first host adds to the run directory after every node has stopped.
+
+#include "lab/runner/host_group.h"
+#include "lab/runner/run_plan.h"
+
+namespace vuora {
+
+[[nodiscard]] std::vector<std::filesystem::path> list_data_directories(const std::filesystem::path& run_directory,
+                                                                       std::uint32_t gateway_count);
+
+/// Reads the ledger back from the gateways' data directories and from `archives`.
+void write_ledger_table(const std::filesystem::path& run_directory, std::uint32_t gateway_count,
+                        const std::vector<std::string>& archives);
+
+/// Writes logs/clocks.csv from each host's offset before and after the run, and prints the largest error.
+void report_clock_error(const std::filesystem::path& run_directory, const std::vector<ClockOffset>& start_offsets,
+                        const std::vector<ClockOffset>& end_offsets);
+
+}  // namespace vuora

@@ -1,0 +1,44 @@
+"""Fixtures that the process tests share. $VUORA_BINARY selects another build than build/vuora."""
+
+import contextlib
+
+import pytest
+from lab import VUORA_BINARY, ExternalService, ScenarioRun
+
+
+@pytest.fixture(scope="session")
+def vuora_binary():
+    return VUORA_BINARY
+
+
+@pytest.fixture
+def start_scenario(tmp_path):
+    """Returns a function that starts `vuora run` on a scenario's text, and does not wait for it."""
+    runs = []
+
+    def start_run(text, *arguments):
+        runs.append(ScenarioRun(tmp_path / f"run-{len(runs)}", text, *arguments))
+        return runs[-1]
+
+    yield start_run
+    for run in runs:
+        run.process.kill()
+        run.process.wait()
+
+
+@pytest.fixture
+def run_scenario(start_scenario):
+    """Returns a function that runs a scenario's text to its end."""
+    return lambda text, *arguments: start_scenario(text, *arguments).wait_for_results()
+
+
+@pytest.fixture
+def etcd(tmp_path):
+    with contextlib.closing(ExternalService("directory", tmp_path / "etcd-service")) as service:
+        yield service
+
+
+@pytest.fixture
+def postgres(tmp_path):
+    with contextlib.closing(ExternalService("archive", tmp_path / "postgres-service")) as service:
+        yield service

@@ -1,0 +1,81 @@
+"""Drives the `vuora` program from the process tests."""
+
+import csv
+import json
+import os
+import subprocess
+import time
+from pathlib import Path
+
+PROJECT_ROOT = Path(__file__).resolve().parents[2]
+VUORA_BINARY = Path(os.environ.get("VUORA_BINARY", PROJECT_ROOT / "build/vuora")).resolve()
+
+
+def run_vuora(*arguments, check=True):
+    result = subprocess.run(
+        [VUORA_BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120, check=False
+    )
+    assert not check or result.returncode == 0, result.stderr
+    return result
+
+
+def wait_until(condition, timeout_s=30):
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
+        time.sleep(0.02)
+    return result
+
+
+class ScenarioRun:
+    """One `vuora run` process. The scenario names the project's traces as "traces/NAME.csv"."""
+
+    def __init__(self, directory, text, *arguments):
+        directory.mkdir(parents=True)
+        (directory / "traces").symlink_to(PROJECT_ROOT / "data/traces")
+        (directory / "scenario.toml").write_text(text)
+        self.output_directory = directory / "output"
+        self.output = ""
+        self.summary = None
+        command = [VUORA_BINARY, "run", directory / "scenario.toml", "--output", self.output_directory, *arguments]
+        self.process = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, start_new_session=True
+        )
+
+    def wait_for_exit(self):
+        self.output, _ = self.process.communicate(timeout=180)
+        return self.process.returncode
+
+    def wait_for_results(self):
+        """Requires a complete run, but no verdict: on a busy machine, timing can break a promise."""
+        self.wait_for_exit()
+        summary_path = self.output_directory / "summary.json"
+        assert summary_path.exists(), self.output
+        self.summary = json.loads(summary_path.read_text())
+        return self
+
+    def wait_until_started(self):
+        wait_until((self.output_directory / "nodes/start_time_ns").exists)
+
+    def read_table(self, name):
+        """Returns the rows of `vuora export`, with integer fields converted."""
+        rows = csv.DictReader(run_vuora("export", self.output_directory, name).stdout.splitlines())
+        return [{key: int(text) if text.lstrip("-").isdigit() else text for key, text in row.items()} for row in rows]
+
+
+class ExternalService:
+    """The etcd cluster ("directory") or PostgreSQL server ("archive") that `vuora run` would start."""
+
+    def __init__(self, service, directory):
+        command = [VUORA_BINARY, "service", service, "--output", directory]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.urls = self.process.stdout.readline().split()
+        assert self.urls, f"the {service} service did not start"
+
+    def apply_action(self, action):
+        """Applies "stop", "wipe" (which also stops) or "start", and waits for it to complete."""
+        print(action, file=self.process.stdin, flush=True)
+        assert self.process.stdout.readline() == "done\n"
+
+    def close(self):
+        self.process.communicate(timeout=60)
