@@ -29,7 +29,7 @@ Verdict get_verdict(const ClauseResult& result) {
 }
 
 void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& analysis) {
-  std::vector<std::string>& failures = analysis.result.failures;
+  std::vector<std::string>& failures = analysis.failures;
   for (const std::string& overload : rig.get_overloads()) failures.push_back("invalid run: " + overload);
   if (rig.has_lost_datagrams()) mark_inconclusive(analysis.clauses, kWireDependentClauses);
   if (!run.status.is_finished) {
@@ -42,15 +42,13 @@ void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& a
     if (verdict == Verdict::holds) continue;
     PromiseResult& promise = analysis.promises.at(get_promise_number(clause) - 1);
     promise.verdict = std::max(promise.verdict, verdict);
+    analysis.verdict = std::max(analysis.verdict, verdict);
     failures.push_back(fmt::format("promise {}, {}: {} in {} of {} cases; first: {}", get_promise_number(clause),
                                    get_enum_name(clause), get_enum_name(verdict),
                                    verdict == Verdict::broken ? result.violation_count : result.inconclusive_count,
                                    result.judged_count, result.examples.front()));
   }
-  if (!failures.empty()) analysis.result.exit_code = kExitRunInvalid;
-  if (std::ranges::count(analysis.promises, Verdict::broken, &PromiseResult::verdict) > 0) {
-    analysis.result.exit_code = kExitPromiseBroken;
-  }
+  if (!failures.empty()) analysis.verdict = std::max(analysis.verdict, Verdict::inconclusive);
 }
 
 ResultTable build_clause_table(const ClauseResults& results) {
@@ -68,9 +66,9 @@ ResultTable build_clause_table(const ClauseResults& results) {
   return table;
 }
 
-std::vector<ResultTable::NamedCell> collect_figures(const RunRecords& run, std::span<const GroupStatistics> groups,
-                                                    const ShareStatistics& shares, const BurstStatistics& bursts,
-                                                    const RigHealth& rig) {
+std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const GroupStatistics> groups,
+                                       const ShareStatistics& shares, const BurstStatistics& bursts,
+                                       const RigHealth& rig) {
   std::optional<double> light_p99;
   std::optional<double> oldest_picture;
   std::int64_t smooth_second_count = 0;
@@ -82,16 +80,17 @@ std::vector<ResultTable::NamedCell> collect_figures(const RunRecords& run, std::
     second_count += group.whole_second_count;
   }
   const auto to_percent = [](std::optional<double> fraction) { return fraction ? Cell(100 * *fraction) : Cell(); };
-  return {{"light_p99_ms", light_p99},
-          {"smooth_percent", compute_percent(smooth_second_count, second_count)},
-          {"gbps_per_core", compute_gbps_per_core(run, std::nullopt)},
-          {"oldest_picture_ms", oldest_picture},
-          {"max_share_error_percent", to_percent(shares.max_error)},
-          {"max_share_spread_percent", to_percent(shares.max_spread)},
-          {"max_excluded_stall_ms", to_milliseconds(shares.max_excluded_stall)},
-          {"max_flow_burst_ms", to_milliseconds(bursts.max_flow_burst)},
-          {"max_gateway_burst_ms", to_milliseconds(bursts.max_gateway_burst)},
-          {"max_rig_lateness_ms", to_milliseconds(rig.get_max_lateness())}};
+  return {{"light_p99_ms", "p99 frame delay of the worst light group (ms)", light_p99},
+          {"smooth_percent", "Smooth seconds (%)", compute_percent(smooth_second_count, second_count)},
+          {"gbps_per_core", "Wire Gbps per gateway core", compute_gbps_per_core(run, std::nullopt)},
+          {"oldest_picture_ms", "Oldest picture on a screen (ms)", oldest_picture},
+          {"max_share_error_percent", "Largest error of a 1 s share (%)", to_percent(shares.max_error)},
+          {"max_share_spread_percent", "Largest spread of 1 s shares by weight (%)", to_percent(shares.max_spread)},
+          {"max_excluded_stall_ms", "Most stall time taken out of a window (ms)",
+           to_milliseconds(shares.max_excluded_stall)},
+          {"max_flow_burst_ms", "Longest burst of a flow (ms)", to_milliseconds(bursts.max_flow_burst)},
+          {"max_gateway_burst_ms", "Longest burst of a gateway (ms)", to_milliseconds(bursts.max_gateway_burst)},
+          {"max_rig_lateness_ms", "Worst lateness of the test rig (ms)", to_milliseconds(rig.get_max_lateness())}};
 }
 
 }  // namespace
@@ -123,9 +122,9 @@ RunAnalysis analyze_run(const RunRecords& run) {
   return analysis;
 }
 
-std::string_view describe_exit_code(int exit_code) {
-  if (exit_code == kExitPromiseBroken) return "A promise is broken.";
-  return exit_code == kExitRunInvalid ? "The run is invalid." : "All five promises hold.";
+std::string_view describe_verdict(Verdict verdict) {
+  if (verdict == Verdict::broken) return "A promise is broken.";
+  return verdict == Verdict::inconclusive ? "The run is invalid." : "All five promises hold.";
 }
 
 }  // namespace vuora

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "lab/check/check.h"
 #include "lab/check/summary_tables.h"
 
 namespace vuora {
@@ -13,10 +12,18 @@ struct PromiseResult {
   Verdict verdict = Verdict::holds;
 };
 
+/// A measurement of the whole run.
+struct RunFigure {
+  std::string_view name;
+  std::string_view description;
+  Cell value;
+};
+
 /// The verdicts and measurements of one run.
 struct RunAnalysis {
   ClauseResults clauses;
-  CheckResult result;
+  Verdict verdict = Verdict::holds;  // `inconclusive` for an invalid run.
+  std::vector<std::string> failures;
   std::array<PromiseResult, 5> promises{{{"A frame is shown complete and in order, or reported lost with a reason"},
                                          {"No frame waits more than 250 ms in any queue"},
                                          {"Fair share within 10% over any 1 s, and no burst over 5 ms"},
@@ -24,13 +31,13 @@ struct RunAnalysis {
                                          {"Sessions resume on another gateway within 2 s, at a keyframe"}}};
   std::vector<GroupStatistics> groups;
   std::vector<FaultRecovery> recoveries;
-  std::vector<ResultTable::NamedCell> figures;  // Of the whole run. The three ranked numbers are first.
+  std::vector<RunFigure> figures;  // The three ranked numbers are first.
   std::vector<ResultTable> tables;
 };
 
 [[nodiscard]] RunAnalysis analyze_run(const RunRecords& run);
 
-/// Returns the sentence for an exit code of check_run.
-[[nodiscard]] std::string_view describe_exit_code(int exit_code);
+/// Returns the sentence for the verdict on a whole run.
+[[nodiscard]] std::string_view describe_verdict(Verdict verdict);
 
 }  // namespace vuora

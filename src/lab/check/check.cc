@@ -14,6 +14,7 @@ namespace {
 
 /// A fleet of 40 gateways fits. summary.json has every row.
 constexpr std::size_t kMaxPrintedRowCount = 48;
+constexpr EnumArray<Verdict, int> kExitCodes{{0, kExitRunInvalid, kExitPromiseBroken}};
 
 void print_rows(std::ostream& output, TableFormat format, const ResultTable& table, std::size_t row_count) {
   TablePrinter printer(output, format, table.column_names);
@@ -38,9 +39,9 @@ nlohmann::ordered_json convert_to_json(const ResultTable& table) {
   return nlohmann::ordered_json::parse(text);
 }
 
-ResultTable build_figure_table(const RunAnalysis& analysis) {
+ResultTable build_figure_table(const RunAnalysis& analysis, std::string_view RunFigure::* label) {
   ResultTable table{"figures", "Whole run"};
-  for (const auto& [name, value] : analysis.figures) table.add_row({{"figure", name}, {"value", value}});
+  for (const RunFigure& figure : analysis.figures) table.add_row({{"figure", figure.*label}, {"value", figure.value}});
   return table;
 }
 
@@ -58,10 +59,10 @@ nlohmann::ordered_json build_summary(const RunRecords& run, const RunAnalysis& a
   nlohmann::ordered_json summary{{"scenario", run.status.scenario_name},
                                  {"kind", get_enum_name(run.status.kind)},
                                  {"seed", run.scenario.seed},
-                                 {"exit_code", analysis.result.exit_code},
-                                 {"failures", analysis.result.failures},
+                                 {"exit_code", kExitCodes[analysis.verdict]},
+                                 {"failures", analysis.failures},
                                  {"promises", convert_to_json(build_promise_table(analysis))}};
-  for (const auto& row : convert_to_json(build_figure_table(analysis))) {
+  for (const auto& row : convert_to_json(build_figure_table(analysis, &RunFigure::name))) {
     summary["figures"][row["figure"].get<std::string>()] = row["value"];
   }
   for (const ResultTable& table : analysis.tables) summary[table.name] = convert_to_json(table);
@@ -78,11 +79,11 @@ CheckResult check_run(const std::filesystem::path& run_directory, std::ostream& 
   const RunAnalysis analysis = analyze_run(run);
   write_text_file(run_directory / kSummaryFileName, build_summary(run, analysis).dump(2) + '\n');
   for (const ResultTable& table : analysis.tables) print_table(output, table);
-  print_table(output, build_figure_table(analysis));
+  print_table(output, build_figure_table(analysis, &RunFigure::description));
   print_table(output, build_promise_table(analysis));
-  for (const std::string& failure : analysis.result.failures) output << format_cell(failure) << '\n';
-  output << describe_exit_code(analysis.result.exit_code) << '\n';
-  return analysis.result;
+  for (const std::string& failure : analysis.failures) output << format_cell(failure) << '\n';
+  output << describe_verdict(analysis.verdict) << '\n';
+  return {kExitCodes[analysis.verdict], analysis.failures};
 }
 
 }  // namespace vuora

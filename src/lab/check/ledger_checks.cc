@@ -70,6 +70,7 @@ class LedgerChecker {
       for (const Fault& fault : run.gateways[index].faults) {
         if (fault.event->action != Action::kill_gateway) continue;
         ++gateways_[index].kill_count;
+        gateways_[index].has_crash |= !fault.is_disk_lost;
         if (!fault.is_disk_lost) continue;
         host_losses.push_back({find_last_activity(index, fault) - promise::kMaxHostLossDoubt, fault.interval.end});
       }
@@ -92,6 +93,7 @@ class LedgerChecker {
  private:
   struct GatewayState {
     std::int64_t kill_count = 0;
+    bool has_crash = false;  // A kill that kept the disk.
     IntervalSet host_losses;
     int thread_count = 1;
     std::int64_t doubtful_session_count = 0;
@@ -165,7 +167,9 @@ class LedgerChecker {
     GatewayState& state = gateways_[gateway];
     const Traffic sent = account.ledger.sent;
     const auto is_within_doubt = [&](Traffic doubt) {
-      return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + account.before_host_loss + doubt);
+      // The last 100 ms before a host loss already include its last send call.
+      const Traffic missing_limit = account.before_host_loss + (state.has_crash ? doubt : Traffic{});
+      return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + missing_limit);
     };
     if (!is_within_doubt({})) ++state.doubtful_session_count;
     const bool is_bounded = is_within_doubt(

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <map>
 #include <utility>
 
 #include "lab/check/promise_limits.h"
@@ -40,9 +41,9 @@ IntervalSet find_fleet_outages(const RunRecords& run) {
   return IntervalSet(std::move(outages));
 }
 
-/// Returns how many sessions the gateways without a fault have no slot for, in the 2 s from `time`.
+/// Returns how many sessions the gateways without a fault have no slot for, in the 2 s after `time`.
 std::int64_t count_surplus_sessions(const RunRecords& run, Duration time) {
-  const Interval interval{time, time + promise::kMaxResumeTime};
+  const Interval interval{time + 1ns, time + promise::kMaxResumeTime};
   const std::int64_t session_count = std::ranges::count_if(run.scenario.sessions, [&](const SessionPlan& plan) {
     return interval.intersects({plan.start_time, plan.stop_time});
   });
@@ -81,7 +82,6 @@ class ResumeChecker {
     const Duration fault_time = fault.interval.begin;
     FaultRecovery recovery{
         .time = fault_time, .action = fault.event->action, .target = fmt::format("gateway {}", gateway)};
-    std::int64_t surplus_count = count_surplus_sessions(run_, fault_time);
     for (const SessionRecords& session : run_.sessions) {
       const Attachment* attachment = find_attachment(session, fault_time);
       if (attachment == nullptr || attachment->gateway != gateway) continue;
@@ -91,7 +91,7 @@ class ResumeChecker {
       if (resume != nullptr || session.plan.stop_time >= fault_time + promise::kMaxResumeTime) {
         recovery.resume_times.add_delay(fault_time, resume_time);
       }
-      judge_resume(session, recovery, resume_time, surplus_count);
+      judge_resume(session, recovery, resume_time);
     }
     return recovery;
   }
@@ -119,6 +119,9 @@ class ResumeChecker {
   }
 
  private:
+  /// Returns true for as many calls as there are sessions without a slot at `time`.
+  bool claim_surplus_exemption(Duration time) { return exempted_counts_[time]++ < count_surplus_sessions(run_, time); }
+
   /// Returns the first time from `time` on that is followed by 2 s in which the scenario lets the session resume.
   [[nodiscard]] Duration skip_obstructions(const SessionRecords& session, Duration time) const {
     for (const Interval& obstruction : obstructions_[session.plan.group_index].find_intersecting({time, kEndOfTime})) {
@@ -153,12 +156,12 @@ class ResumeChecker {
     }
   }
 
-  void judge_resume(const SessionRecords& session, const FaultRecovery& fault, Duration resume_time,
-                    std::int64_t& surplus_count) {
+  void judge_resume(const SessionRecords& session, const FaultRecovery& fault, Duration resume_time) {
     ClauseResult& result = results_[Clause::resume_time];
     const Duration deadline = compute_deadline(session, fault.time);
     const bool is_in_time = resume_time != kEndOfTime && resume_time <= deadline;
-    if (!is_in_time && (deadline > session.plan.stop_time || surplus_count-- > 0)) {
+    if (!is_in_time &&
+        (deadline > session.plan.stop_time || claim_surplus_exemption(deadline - promise::kMaxResumeTime))) {
       ++result.exempt_count;
       return;
     }
@@ -232,7 +235,7 @@ class ResumeChecker {
     ClauseResult& result = results_[Clause::session_start];
     const bool has_started = session.find_recovery_time(time) != kEndOfTime;
     if (!has_started && (compute_deadline(session, time) > session.plan.stop_time ||
-                         count_surplus_sessions(run_, session.plan.stop_time - promise::kMaxResumeTime) > 0)) {
+                         claim_surplus_exemption(session.plan.stop_time - promise::kMaxResumeTime))) {
       ++result.exempt_count;
       return;
     }
@@ -247,6 +250,7 @@ class ResumeChecker {
   ClauseResults& results_;
   /// By group: when it has no gateway, no running desktop or client, or no link that promise 5 covers.
   std::vector<IntervalSet> obstructions_;
+  std::map<Duration, std::int64_t> exempted_counts_;
 };
 
 }  // namespace

@@ -1,0 +1,173 @@
+// Promises 4 and 5.
+
+#include <gtest/gtest.h>
+
+#include "lab_check/synthetic_run.h"
+
+namespace vuora {
+namespace {
+
+constexpr Traffic kDatagram{1, {1'000}};  // One send of the default stream, which makes 25 in 100 ms.
+constexpr std::string_view kKill = "action = 'kill_gateway'\n";
+constexpr std::string_view kKillAndWipe =
+    "action = 'kill_gateway'\n[[events]]\nat_s = 5\ngateway = 0\naction = 'start_gateway'\nwipe = true";
+
+/// Returns a scenario of one session in which `fault_keys` hit gateway 0 at 2 s.
+std::string format_scenario(std::string_view fault_keys, std::string_view group_keys = "", int gateway_count = 2) {
+  return "cluster.gateway_count = " + std::to_string(gateway_count) + SyntheticRun::format_group("a", 1, group_keys) +
+         "[[events]]\nat_s = 2\ngateway = 0\n" + std::string(fault_keys);
+}
+
+/// The first frame from gateway 1 is shown `resume_time` after the fault.
+void add_failover(SyntheticRun& run, Duration resume_time) {
+  run.add_stream({.end = 2s});
+  run.add_stream({.gateway = 1, .begin = 2s + resume_time - SyntheticRun::kFrameLatency});
+}
+
+std::string judge_failover(const std::string& scenario, Duration resume_time) {
+  SyntheticRun run(scenario);
+  add_failover(run, resume_time);
+  return run.find_broken_clauses();
+}
+
+std::string judge_missing_tail(std::string_view fault_keys, std::int64_t datagram_count, bool is_complete = false) {
+  SyntheticRun run(format_scenario(fault_keys));
+  add_failover(run, 1s);
+  for (const std::string_view state : {"sent", "delivered"}) {
+    run.add_ledger_row(state, "", {}, {.is_complete = is_complete});
+  }
+  auto& rows = run.get_rows<LedgerRow>();
+  const auto tail_end = std::ranges::find(rows, 1, &LedgerRow::gateway);
+  rows.erase(tail_end - (2 * datagram_count), tail_end);
+  // The client cannot settle what the relay dropped.
+  const auto drop_count = static_cast<std::uint32_t>(datagram_count);
+  run.add_row(RelayDropRow{.time = 2s, .datagram_count = drop_count, .wire_bytes = drop_count * 1'000});
+  return run.find_broken_clauses();
+}
+
+class LedgerChecksTest : public testing::Test {
+ protected:
+  LedgerChecksTest() { run_.add_stream({}); }
+
+  /// Moves one datagram from `delivered` to another state.
+  void rebook_datagram(std::string_view state, std::string_view cause) {
+    run_.get_rows<LedgerRow>().erase(std::ranges::find(run_.get_rows<LedgerRow>(), "delivered", &LedgerRow::get_state));
+    run_.add_ledger_row(state, cause, kDatagram);
+  }
+
+  SyntheticRun run_{SyntheticRun::format_group("a", 1)};
+};
+
+TEST_F(LedgerChecksTest, FailsStatesThatDoNotAddUp) {
+  run_.add_ledger_row("dropped", "unknown", {0, {1}});
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_balance");
+}
+
+TEST_F(LedgerChecksTest, FailsDatagramInFlightAfterClose) {
+  rebook_datagram("in_flight", "");
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_balance");
+}
+
+TEST_F(LedgerChecksTest, FailsDropWithoutCause) {
+  rebook_datagram("dropped", "");
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_balance");
+}
+
+TEST_F(LedgerChecksTest, FailsOneUnbookedByteWithoutKill) {
+  ++run_.get_rows<WireRow>().back().wire_bytes;
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_sent");
+}
+
+TEST_F(LedgerChecksTest, RequiresLossToMatchTheRelaysDrops) {
+  run_.add_row(RelayDropRow{.time = 1s, .datagram_count = 1, .wire_bytes = 1'000});
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_fates");
+  rebook_datagram("recovered", "network_loss");
+  EXPECT_EQ(run_.find_broken_clauses(), "");
+  rebook_datagram("dropped", "network_loss");
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_fates");
+}
+
+TEST_F(LedgerChecksTest, AllowsUnknownFateOnlyForTheTail) {
+  for (int count = 0; count < 4; ++count) rebook_datagram("dropped", "unknown");
+  EXPECT_EQ(run_.find_broken_clauses(), "");
+  rebook_datagram("dropped", "unknown");
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_fates");
+}
+
+TEST(LedgerDoubtTest, BoundsDoubtAfterCrashAndRequiresItToBeDeclared) {
+  EXPECT_EQ(judge_missing_tail(kKill, 64), "");
+  EXPECT_EQ(judge_missing_tail(kKill, 65), "ledger_sent");
+  EXPECT_EQ(judge_missing_tail(kKill, 1, true), "ledger_sent");
+  EXPECT_EQ(judge_missing_tail("action = 'drain_gateway'", 1), "ledger_sent");
+}
+
+TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsAfterHostLoss) {
+  EXPECT_EQ(judge_missing_tail(kKillAndWipe, 25), "");
+  EXPECT_EQ(judge_missing_tail(kKillAndWipe, 26), "ledger_sent");
+}
+
+TEST(ResumeChecksTest, RequiresResumeWithinTwoSecondsOfEachKindOfFault) {
+  for (const std::string_view fault :
+       {"action = 'kill_gateway'\nsilent = true", "action = 'pause_gateway'\nduration_s = 5",
+        "action = 'partition'\nside = 'desktops'\nduration_s = 5", "action = 'drain_gateway'"}) {
+    EXPECT_EQ(judge_failover(format_scenario(fault), 2s), "") << fault;
+    EXPECT_EQ(judge_failover(format_scenario(fault), 2s + 1ns), "resume_time") << fault;
+    EXPECT_EQ(judge_failover(format_scenario(fault), 1h), "resume_time") << fault;
+  }
+}
+
+TEST(ResumeChecksTest, RequiresMoveFromOneWayCutOnlyIfItLasts) {
+  for (const std::string duration : {"1", "5"}) {
+    SyntheticRun run(
+        format_scenario("action = 'partition'\nside = 'clients'\ndirection = 'in'\nduration_s = " + duration));
+    run.add_stream({});
+    EXPECT_EQ(run.find_broken_clauses(), duration == "1" ? "" : "resume_time");
+  }
+}
+
+TEST(ResumeChecksTest, ExemptsOnlyLinksWorseThanThePromiseCovers) {
+  EXPECT_EQ(judge_failover(format_scenario(kKill, "link.loss_percent = 2"), 3s), "resume_time");
+  EXPECT_EQ(judge_failover(format_scenario(kKill, "link.loss_percent = 2.1"), 3s), "");
+}
+
+TEST(ResumeChecksTest, CountsFromRestartIfNoGatewaySurvives) {
+  for (const Duration begin : {4900ms, 5000ms}) {
+    SyntheticRun run(format_scenario(kKill, "", 1) + "[[events]]\nat_s = 3\ngateway = 0\naction = 'start_gateway'");
+    run.add_stream({.end = 2s});
+    run.add_stream({.begin = begin});
+    EXPECT_EQ(run.find_broken_clauses(), begin == 4900ms ? "" : "resume_time");
+  }
+}
+
+TEST(ResumeChecksTest, FailsResumeAtDeltaFrame) {
+  SyntheticRun run(format_scenario(kKill));
+  add_failover(run, 1s);
+  run.get_rows<CapturedRow>()[100].is_keyframe = false;
+  run.get_rows<CapturedRow>()[100].reference_index = 99;
+  EXPECT_EQ(run.find_broken_clauses(), "resume_time resume_keyframe");
+}
+
+TEST(ResumeChecksTest, FailsFailoverAfterStall) {
+  EXPECT_EQ(judge_failover(format_scenario("action = 'pause_gateway'\nduration_s = 0.3"), 1s), "failover_cause");
+}
+
+TEST(ResumeChecksTest, FailsSessionWhoseKeyframeIsTooLarge) {
+  SyntheticRun run(SyntheticRun::format_group("a", 1));
+  run.add_stream({});
+  run.get_rows<CapturedRow>().back().is_keyframe = true;
+  run.get_rows<SendRow>().back().is_discarded = true;
+  run.get_rows<SendRow>().back().reason = LossReason::keyframe_too_large;
+  run.get_rows<OutcomeRow>().back() = {.frame_index = 299, .time = 7s, .reason = LossReason::keyframe_too_large};
+  EXPECT_EQ(run.find_broken_clauses(), "keyframe_size");
+}
+
+TEST(ResumeChecksTest, FailsSessionThatNeverStartsUnlessTheFleetIsFull) {
+  for (const std::string max_sessions : {"1", "2"}) {
+    SyntheticRun run("cluster.max_sessions = " + max_sessions + SyntheticRun::format_group("a", 3));
+    run.add_stream({});
+    EXPECT_EQ(run.find_broken_clauses(), max_sessions == "1" ? "" : "session_start");
+  }
+}
+
+}  // namespace
+}  // namespace vuora
