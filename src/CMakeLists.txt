@@ -27,6 +27,7 @@ vuora_add_library(gateway vuora_session_gateway vuora_io vuora_admin)
 vuora_add_library(lab/scenario vuora_scheduler vuora_text)
 vuora_add_library(lab/records vuora_lab_scenario vuora_session_gateway vuora_io)
 vuora_add_library(lab/check vuora_lab_records)
+vuora_add_library(lab/report vuora_lab_check)
 vuora_add_library(lab/link vuora_lab_records)
 vuora_add_library(lab/workload vuora_lab_records vuora_session_endpoint PkgConfig::xxhash)
 vuora_add_library(lab/relay vuora_lab_link)
@@ -36,7 +37,7 @@ vuora_add_library(lab/runner vuora_lab_process vuora_lab_check vuora_lab_workloa
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cc)
 add_executable(vuora ${cli_sources})
-target_link_libraries(vuora PRIVATE vuora_lab_runner vuora_lab_simulator CLI11::CLI11)
+target_link_libraries(vuora PRIVATE vuora_lab_report vuora_lab_runner vuora_lab_simulator CLI11::CLI11)
 # These files only declare options, and optimizing CLI11 triples their compile time.
 target_compile_options(vuora PRIVATE -Og)
 set_target_properties(vuora PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")

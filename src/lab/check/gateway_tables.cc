@@ -138,19 +138,25 @@ ResultTable build_fault_table(std::span<const FaultRecovery> recoveries) {
   return table;
 }
 
-ResultTable build_ledger_table(const RunRecords& run) {
+std::vector<LedgerTotal> sum_ledger(const RunRecords& run) {
   std::map<std::string_view, std::map<std::string_view, Traffic>> totals;
   for (const SessionRecords& session : run.sessions) {
     for (const LedgerRow& row : session.ledger) totals[row.get_state()][row.get_cause()] += row.traffic;
   }
-  ResultTable table{"ledger", "Ledger by state and cause, over the whole run"};
+  std::vector<LedgerTotal> ordered_totals;
   for (const std::string_view state : {"sent", "delivered", "recovered", "dropped", "in_flight", "discarded"}) {
-    for (const auto& [cause, traffic] : totals[state]) {
-      table.add_row({{"state", state},
-                     {"cause", cause},
-                     {"datagram_count", traffic.datagram_count},
-                     {"wire_bytes", traffic.wire_bytes.count}});
-    }
+    for (const auto& [cause, traffic] : totals[state]) ordered_totals.push_back({state, cause, traffic});
+  }
+  return ordered_totals;
+}
+
+ResultTable build_ledger_table(const RunRecords& run) {
+  ResultTable table{"ledger", "Ledger by state and cause, over the whole run"};
+  for (const LedgerTotal& total : sum_ledger(run)) {
+    table.add_row({{"state", total.state},
+                   {"cause", total.cause},
+                   {"datagram_count", total.traffic.datagram_count},
+                   {"wire_bytes", total.traffic.wire_bytes.count}});
   }
   return table;
 }

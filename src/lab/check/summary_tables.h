@@ -18,6 +18,15 @@ namespace vuora {
 [[nodiscard]] ResultTable build_fault_table(std::span<const FaultRecovery> recoveries);
 [[nodiscard]] ResultTable build_ledger_table(const RunRecords& run);
 
+struct LedgerTotal {
+  std::string_view state;
+  std::string_view cause;  // Points into the run's records.
+  Traffic traffic;
+};
+
+/// Returns the ledger's totals over all sessions, by state and cause.
+[[nodiscard]] std::vector<LedgerTotal> sum_ledger(const RunRecords& run);
+
 /// Returns the wire gigabits per CPU second of one gateway, or of all. A simulated run has no CPU time.
 [[nodiscard]] std::optional<double> compute_gbps_per_core(const RunRecords& run, std::optional<GatewayId> gateway);
 
