@@ -1,4 +1,4 @@
-"""Fixtures that the process tests share. $VUORA_BINARY selects another build than build/vuora."""
+"""Fixtures that the process tests share. $VUORA_BUILD_DIRECTORY selects the build."""
 
 import contextlib
 

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
-VUORA_BINARY = Path(os.environ.get("VUORA_BINARY", PROJECT_ROOT / "build/vuora")).resolve()
+VUORA_BINARY = Path(os.environ.get("VUORA_BUILD_DIRECTORY", PROJECT_ROOT / "build")) / "vuora"
 
 
 def run_vuora(*arguments, check=True):

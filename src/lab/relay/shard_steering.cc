@@ -30,6 +30,7 @@ void attach_shard_steering(int socket, const Scenario& scenario, std::uint32_t s
                                   });
     range_begin = range_end;
   }
+  program.push_back(BPF_STMT(BPF_RET, 0));
   set_socket_option(socket, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF,
                     sock_fprog{static_cast<std::uint16_t>(program.size()), program.data()});
 }
