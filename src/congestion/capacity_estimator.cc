@@ -7,7 +7,9 @@ namespace {
 
 /// The assumed error of an interval between two timestamps.
 constexpr Duration kTimingTolerance = 80us;
-/// A train measures the link if it takes this long at the estimate, or has this size.
+/// A busy uplink may hide this much of the base delay. A rate that dispersion does not confirm allows for it.
+constexpr Duration kMaxBaseDelayError = 300us;
+/// A train measures the link if it takes this long at the estimate, and three times the jitter, or has this size.
 constexpr Duration kMinTrainDuration = 1ms;
 constexpr WireBytes kSufficientTrainSize{24'000};
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
@@ -15,6 +17,8 @@ constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
 constexpr Duration kMaxTrainSpan = 20ms;
 /// A train of this span proves its rate by itself, and jitter hardly lowers that rate.
 constexpr Duration kLongTrainSpan = 120ms;
+/// Offsets what the train's last burst and random loss take from that rate.
+constexpr double kLongTrainGain = 1.05;
 constexpr int kJitterWindowCount = 32;
 /// Limits how far one stall raises the mean jitter.
 constexpr Duration kJitterStep = 1ms;
@@ -29,6 +33,14 @@ constexpr int kDispersionIncreaseCount = 8;
 constexpr int kDecreaseCount = 4;
 constexpr int kSustainedDecreaseCount = 2;
 constexpr Duration kSustainedDecreaseSpan = 40ms;
+
+/// Jitter that keeps the order delays a datagram by the most that any just before it drew. So a train arrives
+/// stretched, by up to the mean jitter if many datagrams lie within it.
+Duration compute_jitter_stretch(Duration jitter, WireRate capacity) {
+  constexpr WireBytes kHalfStretchSize{10'000};
+  const WireBytes size = capacity * jitter;
+  return jitter * size.count / (size + kHalfStretchSize).count;
+}
 
 }  // namespace
 
@@ -70,22 +82,23 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample, const BaseDe
 
 void CapacityEstimator::extend_long_train(const DeliverySample& sample, const BaseDelay& base) {
   if (extend_train(long_train_, sample) < kLongTrainSpan) return;
-  set_capacity(std::max(capacity_, measure_train(*long_train_, base).proven_rate));
+  set_capacity(std::max(capacity_, measure_train(*long_train_, base).proven_rate * kLongTrainGain));
   long_train_.reset();
 }
 
 CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) const {
   Measurement measurement{.size = train.size, .span = train.last_arrival_time - train.first.arrival_time};
   const WireBytes dispersed_size = train.size - train.first.size;
-  if (measurement.span > kTimingTolerance)
-    measurement.min_dispersion = dispersed_size / (measurement.span + kTimingTolerance);
-  // Jitter that keeps the order delays the last datagram by the most that any before it drew, which stretches a train.
-  const Duration shortest_span = measurement.span - kTimingTolerance - jitter_;
+  const Duration margin = kTimingTolerance + jitter_ / 3;
+  if (measurement.span > 0ns) measurement.min_dispersion = dispersed_size / (measurement.span + margin);
+  const Duration shortest_span = measurement.span - kTimingTolerance - compute_jitter_stretch(jitter_, capacity_);
   if (shortest_span > 0ns) measurement.max_dispersion = dispersed_size / shortest_span;
   const Duration transit_time = train.last_arrival_time - train.first.first_send_time - base.delay;
-  const Duration base_error = kTimingTolerance + jitter_ / 8;
-  const WireRate transit_rate = (train.size - base.size) / (std::max(transit_time, 0ns) + base_error);
-  measurement.proven_rate = std::min(transit_rate, measurement.max_dispersion);
+  const auto compute_transit_rate = [&](Duration base_error) {
+    return (train.size - base.size) / (std::max(transit_time, 0ns) + margin + base_error);
+  };
+  measurement.proven_rate = std::max(std::min(compute_transit_rate(0ns), measurement.min_dispersion),
+                                     std::min(compute_transit_rate(kMaxBaseDelayError), measurement.max_dispersion));
   return measurement;
 }
 
@@ -96,7 +109,7 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   if (measurement.size < kMinTrainSize) return;
 
   sustained_decrease_.extend_below(measurement, capacity_);
-  if (measurement.size >= std::min(capacity_ * kMinTrainDuration, kSufficientTrainSize)) {
+  if (measurement.size >= std::min(capacity_ * std::max(kMinTrainDuration, 3 * jitter_), kSufficientTrainSize)) {
     apply_measurement(measurement);
     ++measurement_count_;
     measurement_time_ = now;

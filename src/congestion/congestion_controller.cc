@@ -15,7 +15,7 @@ WireBytes compute_probe_size(const RateDecision& decision) {
   constexpr Duration kProbeDuration = 2500us;
   constexpr WireBytes kMinProbeSize{3'600};
   constexpr WireBytes kMaxProbeSize{40'000};
-  return std::clamp(decision.capacity * std::max(kProbeDuration, 4 * decision.jitter), kMinProbeSize, kMaxProbeSize);
+  return std::clamp(decision.capacity * std::max(kProbeDuration, 6 * decision.jitter), kMinProbeSize, kMaxProbeSize);
 }
 
 }  // namespace vuora

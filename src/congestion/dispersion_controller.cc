@@ -24,6 +24,9 @@ constexpr double kMinDrainFactor = 0.25;
 constexpr Duration kMinProbeInterval = 120ms;
 constexpr std::int64_t kMaxProbeDoublingCount = 4;
 
+/// If this many probes form no train, the uplink is slower than the initial pacing rate, which then falls.
+constexpr int kMaxUnansweredProbeCount = 2;
+
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
 }
@@ -36,7 +39,7 @@ void DispersionController::activate_path(WireRate carried_capacity, Timestamp no
     decision_.is_measured = true;
   }
   decision_.probe_time = now;
-  peak_capacity_.add_sample(kInitialCapacity, now);
+  peak_capacity_.add_sample(estimator_.get_capacity(), now);
   update_rates(delays_.get_queue_growth());
 }
 
@@ -67,7 +70,10 @@ void DispersionController::handle_feedback_timeout(Duration excess_delay) {
 
 void DispersionController::handle_probe_started(Timestamp now) {
   probe_start_time_ = now;
-  ++unanswered_probe_count_;
+  if (++unanswered_probe_count_ > kMaxUnansweredProbeCount && !decision_.is_measured) {
+    estimator_.set_capacity(estimator_.get_capacity() / 2);
+    update_rates(delays_.get_queue_growth());
+  }
   decision_.probe_time = compute_probe_time();
 }
 

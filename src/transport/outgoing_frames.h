@@ -39,6 +39,9 @@ class OutgoingFrames {
   /// Call after each change of the path's pacing rate.
   void record_pacing_rate() { peak_pacing_rate_ = std::max(peak_pacing_rate_, path_.pacing_rate); }
 
+  /// Forgets the pacing rates so far.
+  void reset_peak_pacing_rate() { peak_pacing_rate_ = path_.pacing_rate; }
+
  private:
   [[nodiscard]] bool is_tracked(const SentBurst& burst) const {
     return burst.has_fragments() && burst.frame_serial >= first_serial_;

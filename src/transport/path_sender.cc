@@ -49,6 +49,7 @@ void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   mtu_.start_search(carried.max_datagram_size, status_.route.address.ip_version);
   frames_.get_repair_policy().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
+  frames_.reset_peak_pacing_rate();
 }
 
 // Feedback.
