@@ -32,11 +32,11 @@ VUORA_ENUM(Role, desktop, client);
 /// Why a frame was not shown.
 VUORA_ENUM(LossReason, reference_lost, deadline_expired, shed, superseded, late, network_loss, client_socket_overflow,
            keyframe_too_large, frame_too_large, encoder_skipped, no_gateway, gateway_failed, session_moved,
-           desktop_restarted, client_restarted, session_closed, unknown);
+           desktop_restarted, client_restarted, session_closed, unknown, connection_lost);
 
 /// Why the desktop raised the epoch.
 VUORA_ENUM(MoveCause, session_start, connection_closed, gateway_silent, client_report, drain, overload, client_changed,
-           desktop_restarted);
+           desktop_restarted, client_disconnected);
 
 /// Why a connection was closed or refused.
 VUORA_ENUM(CloseReason, session_closed, session_ended, session_revoked, token_expired, key_retired, replaced,

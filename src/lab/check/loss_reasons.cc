@@ -95,6 +95,13 @@ bool has_endpoint_fault(const LostFrame& loss, Action action) {
   return has_fault(loss.run.get_group(loss.session).faults, {action}, get_causal_interval(loss));
 }
 
+bool has_connection_fault(const LostFrame& loss) {
+  const GroupRecords& group = loss.run.get_group(loss.session);
+  const Interval interval = get_causal_interval(loss);
+  return has_gateway_fault(loss) || !group.link.get_degradations().find_intersecting(interval).empty() ||
+         has_fault(group.faults, {Action::pause_clients, Action::restart_clients, Action::restart_desktops}, interval);
+}
+
 std::string_view find_transit_contradiction(const LostFrame& loss) {
   if (!may_have_been_sent(loss)) return "no gateway sent it";
   if (loss.outcome.reason == LossReason::late)
@@ -144,6 +151,8 @@ std::string_view find_contradiction(const LostFrame& loss) {
       return require_fact(has_endpoint_fault(loss, Action::restart_clients), "the client did not restart");
     case LossReason::session_closed:
       return require_fact(loss.outcome.time >= loss.session.plan.stop_time, "the session was open");
+    case LossReason::connection_lost:
+      return require_fact(has_connection_fault(loss), "nothing interrupted the session's connections");
     case LossReason::unknown:
       break;
   }

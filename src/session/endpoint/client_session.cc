@@ -119,8 +119,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void handle_session_end(const SessionEnd& end, Timestamp now) {
-    if (!end_index_) end_deadline_ = now + kEndTimeout;
-    end_index_ = end.end_index;
+    if (!end_) end_deadline_ = now + kEndTimeout;
+    end_ = end;
     request_close(CloseReason::session_closed, now);
   }
 
@@ -163,7 +163,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   [[nodiscard]] LossReason explain_missing_frame(Timestamp now) const override {
-    return primary_ != nullptr ? primary_->explain_missing_frame(now) : LossReason::gateway_failed;
+    return primary_ != nullptr ? primary_->explain_missing_frame(now) : end_.value_or(SessionEnd{}).interruption_reason;
   }
 
   [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->is_responsive(); }
@@ -217,7 +217,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void retire_link(ClientLink& link, Timestamp now) override {
     if (link.get_connection_id() == 0) return;
-    if (end_index_ && (&link == primary_ || primary_ == nullptr)) sequencer_.settle_frames(*end_index_, now);
+    if (end_ && (&link == primary_ || primary_ == nullptr)) sequencer_.settle_frames(end_->end_index, now);
     handovers_.add_record(update_record(link, now));
     link.send_stream_record();
     if (lost_connection_ids_.size() == kMaxLostConnectionCount)
@@ -233,11 +233,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   bool settle_session(CloseReason reason, Timestamp now) override {
     if (primary_ != nullptr) {
-      if (!end_index_) primary_->start_close(reason, now);
+      if (!end_) primary_->start_close(reason, now);
       if (primary_->is_established() && now >= end_deadline_) primary_->set_finished();
       return false;
     }
-    if (end_index_) sequencer_.settle_frames(*end_index_, now);
+    if (end_) sequencer_.settle_frames(end_->end_index, now);
     input_.abandon_events(now);
     return true;
   }
@@ -267,7 +267,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
   std::optional<std::uint64_t> cursor_index_;
   ByteVector cursor_;
-  std::optional<FrameIndex> end_index_;
+  std::optional<SessionEnd> end_;
   Timestamp end_deadline_ = kNever;
 };
 

@@ -104,7 +104,7 @@ void DesktopLink::announce_state(const DesktopState& state) {
   send_peer_message(PeerChannel::reliable, state);
 }
 
-void DesktopLink::announce_end(const LossMap& losses, FrameIndex end_index) {
+void DesktopLink::announce_end(const LossMap& losses, const SessionEnd& end) {
   if (!attachment_ || std::exchange(attachment_->is_end_announced, true)) return;
   LossList list;
   for (const LossNotice& notice : losses.list_notices()) {
@@ -113,7 +113,7 @@ void DesktopLink::announce_end(const LossMap& losses, FrameIndex end_index) {
     send_peer_message(PeerChannel::reliable, std::exchange(list, {}));
   }
   if (!list.notices.empty()) send_peer_message(PeerChannel::reliable, list);
-  send_peer_message(PeerChannel::reliable, SessionEnd{end_index});
+  send_peer_message(PeerChannel::reliable, end);
 }
 
 DesktopHeartbeat DesktopLink::create_heartbeat(Timestamp now) {

@@ -62,7 +62,7 @@ class DesktopLink final : public GatewayLink {
   /// Sends `state` to the attached client, once for each version and connection.
   void announce_state(const DesktopState& state);
   /// Sends the remaining losses and SessionEnd to the attached client, once for each connection.
-  void announce_end(const LossMap& losses, FrameIndex end_index);
+  void announce_end(const LossMap& losses, const SessionEnd& end);
 
  private:
   [[nodiscard]] DesktopHeartbeat create_heartbeat(Timestamp now);

@@ -5,12 +5,9 @@ namespace {
 
 // A desktop that has a standby activates it within this time.
 constexpr Duration kActivationTimeout = 400ms;
-// The search covers 2 gateways at the start and 4 after a failure, and doubles at this interval up to 16.
+// The search covers 2 gateways at the start and 4 after a failure or no answer, and doubles at this interval up to 16.
 constexpr Duration kWideningInterval = 3s;
 constexpr std::int64_t kMaxWidthExponent = 4;
-// How long a first dial may take before the next gateway is dialled in its stead.
-constexpr Duration kInitialDialTimeout = 2s;
-constexpr Duration kUrgentDialTimeout = 500ms;
 
 }  // namespace
 
@@ -37,7 +34,7 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
     search_start_time_ = now;
     links_.restart_search(now);
   }
-  const Duration dial_timeout = has_been_active_ ? kUrgentDialTimeout : kInitialDialTimeout;
+  const Duration dial_timeout = has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout;
   const auto is_viable = [&](const ClientLink& link) {
     const LinkParameters& parameters = link.get_parameters();
     return link.is_responsive() || (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
@@ -50,7 +47,9 @@ std::size_t DesktopSearch::compute_search_width(Duration search_duration) const 
     if (desktop_.is_fleet_full) return 2;
     if (has_been_active_ && search_duration < kActivationTimeout) return 0;
   }
-  const std::int64_t exponent = (has_been_active_ ? 2 : 1) + (search_duration / kWideningInterval);
+  const bool is_unanswered =
+      search_duration >= kUrgentReadyTimeout && links_.find_link(&ClientLink::is_established) == nullptr;
+  const std::int64_t exponent = (has_been_active_ || is_unanswered ? 2 : 1) + (search_duration / kWideningInterval);
   return std::size_t{1} << std::min(exponent, kMaxWidthExponent);
 }
 

@@ -19,6 +19,8 @@ LossReason get_interruption_reason(MoveCause cause) {
     case MoveCause::drain:
     case MoveCause::overload:
       return LossReason::session_moved;
+    case MoveCause::client_disconnected:
+      return LossReason::connection_lost;
     case MoveCause::client_changed:
       return LossReason::client_restarted;
     case MoveCause::desktop_restarted:
@@ -73,14 +75,15 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   };
 
   void handle_role_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now) override {
-    std::visit(Overloaded{[&](const SessionUpdate& update) { handle_update(link, update, now); },
-                          [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(link, checkpoint.record); },
-                          [&](const PeerMessage& peer_message) { handle_peer_message(link, peer_message, now); },
-                          [&](const LossNotice& notice) { frames_.record_loss(notice, now); },
-                          [&](const KeyframeGrant& grant) { handle_keyframe_grant(link, grant, now); },
-                          [&](const MoveRequest& request) { handle_move_request(link, request, now); },
-                          [](const auto& /*common_message*/) {}},
-               message);
+    std::visit(
+        Overloaded{[&](const SessionUpdate& update) { handle_update(link, update, now); },
+                   [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(link, checkpoint.record, now); },
+                   [&](const PeerMessage& peer_message) { handle_peer_message(link, peer_message, now); },
+                   [&](const LossNotice& notice) { frames_.record_loss(notice, now); },
+                   [&](const KeyframeGrant& grant) { handle_keyframe_grant(link, grant, now); },
+                   [&](const MoveRequest& request) { handle_move_request(link, request, now); },
+                   [](const auto& /*common_message*/) {}},
+        message);
   }
 
   void handle_update(DesktopLink& link, const SessionUpdate& update, Timestamp now) {
@@ -133,9 +136,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     }
   }
 
-  void handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record) {
+  void handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record, Timestamp now) {
     handovers_.add_record(record);
     if (link.has_connection(record.identity.connection_id)) link.get_attachment().reset();
+    if (&link == primary_ && link.is_established() && record.identity.connection_id == active_connection_id_) {
+      end_epoch(MoveCause::client_disconnected, now);
+    }
   }
 
   void handle_peer_message(const DesktopLink& link, const PeerMessage& peer_message, Timestamp now) {
@@ -168,15 +174,16 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void retire_link(DesktopLink& link, Timestamp now) override {
     if (const auto& attachment = link.get_attachment()) handovers_.add_record(attachment->client.checkpoint);
-    if (&link != primary_) return;
+    // A gateway that stops closes the client's connection just before the desktop's.
+    const bool was_primary = move_cause_ == MoveCause::client_disconnected &&
+                             link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
+    if (&link != primary_ && !was_primary) return;
     is_end_delivered_ = is_closing() && link.has_received_close();
     end_epoch(MoveCause::connection_closed, now);
   }
 
   void update_links(Timestamp now) override {
-    if (primary_ != nullptr && (primary_->is_closing() || !primary_->has_connection(active_connection_id_))) {
-      end_epoch(MoveCause::connection_closed, now);
-    }
+    if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
     const std::optional<MoveCause> cause = find_move_cause(now);
     const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
     if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
@@ -249,7 +256,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     frames_.end_epoch();
     const bool is_session_end = reason == CloseReason::session_closed;
     if (is_session_end) {
-      for (DesktopLink& link : links_) link.announce_end(frames_.get_losses(), frames_.get_next_index());
+      const SessionEnd end{frames_.get_next_index(),
+                           primary_ != nullptr ? LossReason::connection_lost : get_interruption_reason(move_cause_)};
+      for (DesktopLink& link : links_) link.announce_end(frames_.get_losses(), end);
     }
     if (primary_ != nullptr) {
       primary_->start_close(reason, now);

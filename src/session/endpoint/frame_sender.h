@@ -33,9 +33,7 @@ class FrameSender {
   void acknowledge_outcomes(FrameIndex index);
   /// Forgets the position of the previous client.
   void reset_client_position() { client_next_index_.reset(); }
-  [[nodiscard]] bool has_unacknowledged_frames() const {
-    return client_next_index_.value_or(next_index_) < next_index_;
-  }
+  [[nodiscard]] bool has_unacknowledged_frames() const { return client_next_index_.value_or(0) < next_index_; }
   [[nodiscard]] const LossMap& get_losses() const { return losses_; }
 
   [[nodiscard]] Timestamp get_next_timeout() const { return queue_.empty() ? kNever : poll_time_; }

@@ -44,6 +44,7 @@ void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
     last_undecodable_index_ = std::max(last_undecodable_index_.value_or(0), index);
     return;
   }
+  known_end_index_ = std::max(known_end_index_, index + 1);
   frames_.try_emplace(index, WaitingFrame{std::move(frame), now});
   emit_outcomes(now);
 }
@@ -59,7 +60,9 @@ void FrameSequencer::handle_gateway_time(Timestamp gateway_time, Timestamp now) 
   if (capture_bound_ && capture_bound_->end_index > next_index_) {
     const bool has_expired = gateway_time - capture_bound_->gateway_time >= kFrameDeadline + kReorderMargin;
     if (!has_expired || next_index_ < epoch_first_index_) return;
-    settle_frames(capture_bound_->end_index, now);
+    // The timer fires after the rest of this datagram, which may hold the notices.
+    expired_end_index_ = capture_bound_->end_index;
+    verdict_time_ = now;
   }
   if (observer_.explain_partial_frame(next_index_)) known_end_index_ = std::max(known_end_index_, next_index_ + 1);
   capture_bound_ = {known_end_index_, gateway_time};
@@ -126,26 +129,21 @@ void FrameSequencer::emit_outcome(const FrameOutcome& outcome, Timestamp now) {
 
 Timestamp FrameSequencer::compute_verdict_time() const {
   if (next_index_ < expired_end_index_ || frames_.size() > kMaxWaitingFrameCount) return Timestamp::min();
+  if (next_index_ < epoch_first_index_) return kNever;  // The gateway repeats the notice until it arrives.
   Timestamp verdict_time = kNever;
   for (const auto& [index, waiting] : frames_) {
     const Timestamp capture_time = waiting.frame.descriptor.capture_time;
-    const Timestamp notice_time = next_index_ < epoch_first_index_ ? kNever : waiting.arrival_time + kNoticeTimeout;
-    if (!is_decodable(waiting.frame.descriptor) || waiting.arrival_time >= capture_time + kMaxShownAge) {
-      verdict_time = std::min(verdict_time, std::max(capture_time + kFrameDeadline, notice_time));
-    } else if (observer_.explain_partial_frame(next_index_)) {
-      return Timestamp::min();  // The reason is known, so the frame that can be shown need not wait.
-    } else {
-      verdict_time = std::min({verdict_time, capture_time + kMaxWaitingAge, notice_time});
-    }
+    if (!is_decodable(waiting.frame.descriptor) || waiting.arrival_time >= capture_time + kMaxShownAge) continue;
+    // A sequence gap is a sufficient reason, so the frame that can be shown need not wait for a notice.
+    if (observer_.explain_partial_frame(next_index_).value_or(LossReason::late) != LossReason::late)
+      return Timestamp::min();
+    verdict_time = std::min({verdict_time, capture_time + kMaxWaitingAge, waiting.arrival_time + kNoticeTimeout});
   }
   return verdict_time;
 }
 
 LossReason FrameSequencer::explain_next_frame(Timestamp now) const {
-  if (next_index_ < epoch_first_index_) return LossReason::unknown;
-  const LossReason reason = observer_.explain_partial_frame(next_index_).value_or(observer_.explain_missing_frame(now));
-  // No datagram is missing although a later frame is complete, so the gateway stopped sending this one.
-  return reason == LossReason::late && !frames_.empty() ? LossReason::deadline_expired : reason;
+  return observer_.explain_partial_frame(next_index_).value_or(observer_.explain_missing_frame(now));
 }
 
 bool FrameSequencer::is_decodable(const FrameDescriptor& descriptor) const {

@@ -8,6 +8,11 @@
 
 namespace vuora {
 
+/// How long a link may take to become ready before the next gateway is dialled. It covers a shift start.
+inline constexpr Duration kReadyTimeout = 2s;
+/// The same during an interruption, which leaves time for two rounds of dialling.
+inline constexpr Duration kUrgentReadyTimeout = 500ms;
+
 /// One endpoint's links, at most one for each gateway. It dials them in the order of the ranking.
 template <std::derived_from<GatewayLink> Link>
 class LinkSet {

@@ -59,6 +59,8 @@ struct LossList {
 /// The desktop has closed the session, and `end_index` is one past its last frame.
 struct SessionEnd {
   FrameIndex end_index = 0;
+  /// The reason of the frames in transit, if the client has no primary.
+  LossReason interruption_reason = LossReason::connection_lost;
 };
 
 using DesktopToClient = std::variant<AudioMessage, DesktopState, InputAcknowledgment, LossList, SessionEnd>;

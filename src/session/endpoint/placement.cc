@@ -3,10 +3,6 @@
 namespace vuora {
 namespace {
 
-// How long a link may take to become ready before the next gateway is dialled. It covers a shift start.
-constexpr Duration kReadyTimeout = 2s;
-// The same during an interruption, which leaves time for two rounds of dialling.
-constexpr Duration kUrgentReadyTimeout = 500ms;
 // How long a restarted end waits for a better-ranked gateway than the first that is ready.
 constexpr Duration kRestartWaitTimeout = 300ms;
 constexpr std::size_t kInitialSearchWidth = 2;
@@ -14,7 +10,8 @@ constexpr std::size_t kUrgentSearchWidth = 4;
 
 Duration get_wait_timeout(MoveCause cause) {
   if (cause == MoveCause::session_start) return kReadyTimeout;
-  const bool is_restart = cause == MoveCause::client_changed || cause == MoveCause::desktop_restarted;
+  const bool is_restart = cause == MoveCause::client_changed || cause == MoveCause::client_disconnected ||
+                          cause == MoveCause::desktop_restarted;
   return is_restart ? kRestartWaitTimeout : Duration{};
 }
 
@@ -65,7 +62,9 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
     search_start_time_ = now;
     links_.restart_search(now);
   }
-  const bool is_peer_starting = get_wait_timeout(*move_cause) > Duration{} && now - *search_start_time_ < kReadyTimeout;
+  const bool is_answered = links_.find_link(&DesktopLink::is_established) != nullptr;
+  const bool is_peer_starting = get_wait_timeout(*move_cause) > Duration{} &&
+                                now - *search_start_time_ < (is_answered ? kReadyTimeout : kUrgentReadyTimeout);
   return is_peer_starting ? kInitialSearchWidth : kUrgentSearchWidth;
 }
 

@@ -105,8 +105,9 @@ TEST_F(FrameSequencerTest, LosesPartialFrameOnStillScreenAfterItsDeadline) {
   partial_index_ = 0;
   sequencer_.handle_gateway_time(Timestamp{10s}, now_);
   sequencer_.handle_gateway_time(Timestamp{10s + 200ms}, now_);
-  EXPECT_THAT(outcomes_, IsEmpty());
+  EXPECT_EQ(sequencer_.get_next_timeout(), kNever);
   sequencer_.handle_gateway_time(Timestamp{10s + 300ms}, now_);
+  run_next_timeout();
 
   EXPECT_THAT(outcomes_, ElementsAre("client_socket_overflow"));
   EXPECT_EQ(sequencer_.get_status().last_undecodable_index, 0);
