@@ -29,7 +29,7 @@ template <typename Number>
                                          std::type_identity_t<Number> maximum) {
   const auto read_key = [=, &variable](TomlTable& table, std::string_view key) {
     if constexpr (std::integral<Number>) {
-      variable = static_cast<Number>(table.read_integer(key, minimum, maximum).value());
+      variable = static_cast<Number>(table.read_integer(key, minimum, maximum).value_or(variable));
     } else {
       variable = table.read_number(key, minimum, maximum).value_or(variable);
     }

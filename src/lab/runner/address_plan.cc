@@ -36,7 +36,7 @@ GatewayRoute allocate_route(std::uint32_t host_index, bool is_local, bool relays
 
 }  // namespace
 
-AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, Placement placement,
+AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, HostPlacement placement,
                            PortAllocator& ports, HostGroup& hosts) {
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
   AddressPlan plan{.run = {.relay = {.host_index = options.host_index,
@@ -62,8 +62,9 @@ AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, 
     const auto format_port = [&](const PortRoute& port) {
       return format_advertised_address(options, port.relay_address.value_or(port.gateway_address));
     };
-    local.gateways.push_back({{gateway, format_port(route.ports[Role::desktop]), format_port(route.ports[Role::client])},
-                              format_advertised_address(options, control.peer_bind_address)});
+    local.gateways.push_back(
+        {{gateway, format_port(route.ports[Role::desktop]), format_port(route.ports[Role::client])},
+         format_advertised_address(options, control.peer_bind_address)});
   }
 
   for (const HostAddresses& host : hosts.exchange_values(local)) {
@@ -79,7 +80,8 @@ AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, 
 
 SocketAddress get_shared_bind_address(const RunOptions& options, std::uint16_t port) {
   const auto is_loopback = [](const std::string& host) { return host == "127.0.0.1"; };
-  return parse_numeric_address({std::ranges::all_of(options.hosts, is_loopback) ? "127.0.0.1" : "0.0.0.0", port}).value();
+  return parse_numeric_address({std::ranges::all_of(options.hosts, is_loopback) ? "127.0.0.1" : "0.0.0.0", port})
+      .value();
 }
 
 }  // namespace vuora

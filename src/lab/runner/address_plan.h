@@ -20,7 +20,7 @@ struct AddressPlan {
 };
 
 /// Allocates this host's ports, and exchanges the advertised addresses with the other hosts.
-[[nodiscard]] AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, Placement placement,
+[[nodiscard]] AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, HostPlacement placement,
                                          PortAllocator& ports, HostGroup& hosts);
 
 /// Returns the address to bind so that the other hosts can reach `port`. It is on loopback if they all are.

@@ -12,8 +12,8 @@ constexpr Duration kExitPollInterval = 2ms;
 
 }  // namespace
 
-FaultInjector::FaultInjector(const Scenario& scenario, const RunPlan& plan, NodeSet& nodes,
-                             std::filesystem::path run_directory, Timestamp start_time)
+ProcessFaultInjector::ProcessFaultInjector(const Scenario& scenario, const RunPlan& plan, NodeSet& nodes,
+                                           std::filesystem::path run_directory, Timestamp start_time)
     : scenario_(scenario),
       plan_(plan),
       nodes_(nodes),
@@ -27,16 +27,16 @@ FaultInjector::FaultInjector(const Scenario& scenario, const RunPlan& plan, Node
   }
 }
 
-Timestamp FaultInjector::apply_due_steps() {
+Timestamp ProcessFaultInjector::apply_due_steps() {
   for (const auto& [event, step] : std::exchange(exit_steps_, {})) run_after_exit(*event, step);
   while (!steps_.empty() && steps_.begin()->first <= get_scenario_time()) steps_.extract(steps_.begin()).mapped()();
   const Timestamp next_time = steps_.empty() ? kNever : start_time_ + steps_.begin()->first;
   return exit_steps_.empty() ? next_time : std::min(next_time, get_monotonic_time() + kExitPollInterval);
 }
 
-Duration FaultInjector::get_scenario_time() const { return get_monotonic_time() - start_time_; }
+Duration ProcessFaultInjector::get_scenario_time() const { return get_monotonic_time() - start_time_; }
 
-std::vector<NodeId> FaultInjector::find_targets(const Event& event) const {
+std::vector<NodeId> ProcessFaultInjector::find_targets(const Event& event) const {
   if (event.gateway) return {{ProcessRole::gateway, *event.gateway}};
   const ProcessRole role = event.action == Action::restart_desktops ? ProcessRole::desktop : ProcessRole::client;
   std::vector<NodeId> targets;
@@ -49,7 +49,7 @@ std::vector<NodeId> FaultInjector::find_targets(const Event& event) const {
   return targets;
 }
 
-void FaultInjector::apply_event(std::uint32_t event_index) {
+void ProcessFaultInjector::apply_event(std::uint32_t event_index) {
   const Event& event = scenario_.events[event_index];
   // While a gateway's start waits for its drain to end, its later events wait too.
   const auto delays_event = [&](const ExitStep& step) {
@@ -90,7 +90,7 @@ void FaultInjector::apply_event(std::uint32_t event_index) {
   }
 }
 
-void FaultInjector::pause_nodes(const Event& event, const EventRow& row) {
+void ProcessFaultInjector::pause_nodes(const Event& event, const EventRow& row) {
   for (const NodeId node : find_targets(event)) nodes_.pause_node(node);
   // A late start does not shorten the pause.
   steps_.emplace(get_fault_end_time(scenario_, event) + (row.time - event.time), [this, &event, row] {
@@ -99,7 +99,7 @@ void FaultInjector::pause_nodes(const Event& event, const EventRow& row) {
   });
 }
 
-void FaultInjector::restart_nodes(const Event& event, const EventRow& row) {
+void ProcessFaultInjector::restart_nodes(const Event& event, const EventRow& row) {
   for (const NodeId node : find_targets(event)) nodes_.stop_node(node, SIGKILL);
   ++pending_restart_counts_[{event.action, event.group_index}];
   const Step start_nodes = [this, &event, row] {
@@ -112,13 +112,13 @@ void FaultInjector::restart_nodes(const Event& event, const EventRow& row) {
                  [this, &event, start_nodes] { run_after_exit(event, start_nodes); });
 }
 
-void FaultInjector::stop_gateway(const Event& event, EventRow row) {
+void ProcessFaultInjector::stop_gateway(const Event& event, EventRow row) {
   if (event.silent) row.time = event.time;  // The relay cut the gateway off at exactly this time.
   nodes_.stop_node(find_targets(event).front(), event.action == Action::kill_gateway ? SIGKILL : SIGTERM);
   run_after_exit(event, [this, row] { record_event_end(row); });
 }
 
-void FaultInjector::start_gateway(const Event& event, EventRow row) {
+void ProcessFaultInjector::start_gateway(const Event& event, EventRow row) {
   const NodeId node = find_targets(event).front();
   row.time = get_scenario_time();
   if (event.wipe) {
@@ -129,7 +129,7 @@ void FaultInjector::start_gateway(const Event& event, EventRow row) {
   record_event(row);
 }
 
-void FaultInjector::run_after_exit(const Event& event, const Step& step) {
+void ProcessFaultInjector::run_after_exit(const Event& event, const Step& step) {
   if (std::ranges::any_of(find_targets(event), [this](NodeId node) { return nodes_.is_running(node); })) {
     exit_steps_.push_back({&event, step});
   } else {
@@ -137,12 +137,12 @@ void FaultInjector::run_after_exit(const Event& event, const Step& step) {
   }
 }
 
-void FaultInjector::record_event(const EventRow& row) {
+void ProcessFaultInjector::record_event(const EventRow& row) {
   // Every host applies a group's events, and the first records them.
   if (scenario_.events[row.event_index].gateway || plan_.relay.host_index == 0) event_table_.append_row(row);
 }
 
-void FaultInjector::record_event_end(EventRow row) {
+void ProcessFaultInjector::record_event_end(EventRow row) {
   row.end_time = get_scenario_time();
   record_event(row);
 }

@@ -11,11 +11,11 @@ namespace vuora {
 
 /// Applies the events that signal or start this host's nodes, and records all events but `stop_service`.
 /// The relay and the desktops apply theirs by their own clocks.
-class FaultInjector {
+class ProcessFaultInjector {
  public:
   /// `scenario`, `plan` and `nodes` must outlive the injector.
-  FaultInjector(const Scenario& scenario, const RunPlan& plan, NodeSet& nodes, std::filesystem::path run_directory,
-                Timestamp start_time);
+  ProcessFaultInjector(const Scenario& scenario, const RunPlan& plan, NodeSet& nodes,
+                       std::filesystem::path run_directory, Timestamp start_time);
 
   /// Applies the steps that are due. Returns the time of the next one, or kNever.
   Timestamp apply_due_steps();

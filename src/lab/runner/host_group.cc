@@ -61,8 +61,8 @@ HostGroup::HostGroup(std::size_t host_index, std::size_t host_count, const Socke
   }
 }
 
-ClockOffset HostGroup::measure_clock_offset() {
-  ClockOffset best{.max_error = is_first_host() ? 0ns : Duration::max()};
+HostClockOffset HostGroup::measure_clock_offset() {
+  HostClockOffset best{.max_error = is_first_host() ? 0ns : Duration::max()};
   for (HostChannel& channel : channels_) {
     for (int index = 0; index < kClockSampleCount; ++index) {
       if (is_first_host()) {

@@ -44,7 +44,7 @@ class HostChannel {
 };
 
 /// This host's monotonic clock minus host 0's.
-struct ClockOffset {
+struct HostClockOffset {
   Duration offset{};
   Duration max_error{};  // Half the round trip of the measurement.
 };
@@ -70,7 +70,7 @@ class HostGroup {
   }
 
   void wait_for_hosts() { exchange_values(0); }
-  [[nodiscard]] ClockOffset measure_clock_offset();
+  [[nodiscard]] HostClockOffset measure_clock_offset();
 
   [[nodiscard]] bool is_first_host() const { return host_index_ == 0; }
   /// Host 0 has one for each other host, and those have one to host 0.

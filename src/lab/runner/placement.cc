@@ -46,7 +46,7 @@ GatewayId find_initial_gateway(const Scenario& scenario, const SessionPlan& sess
 /// `group_sessions` holds one host's sessions, by group.
 void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
                         const std::vector<std::vector<SessionId>>& group_sessions, std::uint32_t core_count,
-                        Placement& placement) {
+                        HostPlacement& placement) {
   std::vector<double> group_loads;
   double total_load = 0;
   for (const std::vector<SessionId>& sessions : group_sessions) {
@@ -73,8 +73,8 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
 
 }  // namespace
 
-Placement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count) {
-  Placement placement;
+HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count) {
+  HostPlacement placement;
   for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
     placement.gateway_hosts.push_back(gateway % host_count);
   }

@@ -6,7 +6,7 @@
 
 namespace vuora {
 
-struct Placement {
+struct HostPlacement {
   std::vector<std::uint32_t> gateway_hosts;
   std::vector<std::uint32_t> session_hosts;
   std::vector<EndpointProcessPlan> endpoint_processes;
@@ -15,6 +15,7 @@ struct Placement {
 
 /// A session runs on the host of its initial gateway, so its video crosses the network only after it moves.
 /// The process and thread counts follow from the offered load, within `core_count` for each host.
-[[nodiscard]] Placement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count);
+[[nodiscard]] HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count,
+                                              std::uint32_t core_count);
 
 }  // namespace vuora

@@ -22,7 +22,8 @@ std::vector<std::filesystem::path> list_data_directories(const std::filesystem::
 
 void write_ledger_table(const std::filesystem::path& run_directory, std::uint32_t gateway_count,
                         const std::vector<std::string>& archives) {
-  LedgerContents contents = read_stopped_ledgers({.data_directories = list_data_directories(run_directory, gateway_count)});
+  LedgerContents contents =
+      read_stopped_ledgers({.data_directories = list_data_directories(run_directory, gateway_count)});
   for (const std::string& archive : archives) {
     for (const auto& [key, history] : read_stopped_ledgers({.archive = archive})) {
       for (const auto& [minute, entry] : history.get_entries()) contents[key].add_entry(entry);
@@ -32,13 +33,13 @@ void write_ledger_table(const std::filesystem::path& run_directory, std::uint32_
   for (const LedgerRow& row : build_ledger_rows(contents)) table.append_row(row);
 }
 
-void report_clock_error(const std::filesystem::path& run_directory, const std::vector<ClockOffset>& start_offsets,
-                        const std::vector<ClockOffset>& end_offsets) {
+void report_clock_error(const std::filesystem::path& run_directory, const std::vector<HostClockOffset>& start_offsets,
+                        const std::vector<HostClockOffset>& end_offsets) {
   std::string text = "host,drift_ns,max_error_ns\n";
   Duration max_error{};
   for (std::size_t host_index = 0; host_index < start_offsets.size(); ++host_index) {
-    const ClockOffset& start = start_offsets[host_index];
-    const ClockOffset& end = end_offsets[host_index];
+    const HostClockOffset& start = start_offsets[host_index];
+    const HostClockOffset& end = end_offsets[host_index];
     const Duration drift = end.offset - start.offset;
     const Duration error = std::max(start.max_error, std::chrono::abs(drift) + end.max_error);
     text += fmt::format("{},{},{}\n", host_index, drift.count(), error.count());

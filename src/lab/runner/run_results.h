@@ -15,7 +15,7 @@ void write_ledger_table(const std::filesystem::path& run_directory, std::uint32_
                         const std::vector<std::string>& archives);
 
 /// Writes logs/clocks.csv from each host's offset before and after the run, and prints the largest error.
-void report_clock_error(const std::filesystem::path& run_directory, const std::vector<ClockOffset>& start_offsets,
-                        const std::vector<ClockOffset>& end_offsets);
+void report_clock_error(const std::filesystem::path& run_directory, const std::vector<HostClockOffset>& start_offsets,
+                        const std::vector<HostClockOffset>& end_offsets);
 
 }  // namespace vuora

@@ -73,7 +73,7 @@ class Run {
     start_services();
     start_nodes();
     hosts_.wait_for_hosts();
-    const ClockOffset start_offset = hosts_.measure_clock_offset();
+    const HostClockOffset start_offset = hosts_.measure_clock_offset();
     hosts_.wait_for_hosts();
     apply_events(hosts_.exchange_values(get_monotonic_time() + kStartDelay).front() + start_offset.offset);
     stop_nodes();
@@ -90,13 +90,14 @@ class Run {
   }
 
   void create_plan() {
-    const HostSettings local{read_text_file(get_run_scenario_path(directory_)), options_.hosts, count_available_cores()};
+    const HostSettings local{read_text_file(get_run_scenario_path(directory_)), options_.hosts,
+                             count_available_cores()};
     const HostSettings first = hosts_.exchange_values(hosts_.is_first_host() ? local : HostSettings{}).front();
     if (first.scenario_text != local.scenario_text || first.hosts != local.hosts) {
       throw InputError("the scenario and --hosts must be the same as on host 0");
     }
-    plan_ = plan_addresses(scenario_, options_, compute_placement(scenario_, get_host_count(), first.core_count), ports_,
-                           hosts_);
+    plan_ = plan_addresses(scenario_, options_, compute_placement(scenario_, get_host_count(), first.core_count),
+                           ports_, hosts_);
     write_run_plan(directory_, plan_.run);
   }
 
@@ -122,11 +123,13 @@ class Run {
 
   void start_nodes() {
     const std::vector<NodeId> ids = list_local_nodes();
-    fmt::print(stderr, "Starting {} processes; logs are in {}\n", ids.size(), (directory_ / kLogsDirectoryName).string());
+    fmt::print(stderr, "Starting {} processes; logs are in {}\n", ids.size(),
+               (directory_ / kLogsDirectoryName).string());
     ServiceAddresses services{.archive = get_archive(options_.host_index)};
     if (!services_.empty()) services.etcd_urls = services_.at(Service::directory).get_urls();
     for (const NodeId id : ids) {
-      if (id.role == ProcessRole::gateway) write_gateway_config(directory_, scenario_.cluster, plan_, services, id.index);
+      if (id.role == ProcessRole::gateway)
+        write_gateway_config(directory_, scenario_.cluster, plan_, services, id.index);
       nodes_.start_node(id);
     }
     for (const NodeId id : ids) nodes_.wait_until_ready(id, [&] { return is_node_ready(id); });
@@ -146,7 +149,7 @@ class Run {
 
   void apply_events(Timestamp start_time) {
     publish_start_time(directory_, start_time);
-    FaultInjector injector(scenario_, plan_.run, nodes_, directory_, start_time);
+    ProcessFaultInjector injector(scenario_, plan_.run, nodes_, directory_, start_time);
     const bool is_terminal = ::isatty(STDERR_FILENO) == 1;
     Duration progress_time{};
     while (true) {
@@ -190,9 +193,9 @@ class Run {
     }
   }
 
-  void collect_results(ClockOffset start_offset) {
-    const std::vector<ClockOffset> start_offsets = hosts_.exchange_values(start_offset);
-    const std::vector<ClockOffset> end_offsets = hosts_.exchange_values(hosts_.measure_clock_offset());
+  void collect_results(HostClockOffset start_offset) {
+    const std::vector<HostClockOffset> start_offsets = hosts_.exchange_values(start_offset);
+    const std::vector<HostClockOffset> end_offsets = hosts_.exchange_values(hosts_.measure_clock_offset());
     gather_run_files(hosts_, directory_);
     if (!hosts_.is_first_host()) return;
     if (get_host_count() > 1) report_clock_error(directory_, start_offsets, end_offsets);
