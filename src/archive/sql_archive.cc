@@ -167,8 +167,16 @@ void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisito
     }
   });
   for (; !partial_histories.empty(); partial_histories.pop_back()) {
-    read_minutes(filter.minutes.start, filter.minutes.end, partial_histories.back());
-    visit_history(partial_histories.back());
+    ConnectionHistory& history = partial_histories.back();
+    const auto [start, end] = filter.minutes;
+    if (filter.needs_every_minute) {
+      read_minutes(start, end, history);
+    } else {
+      // The counters are cumulative, so the entries on both sides of each boundary determine the sum.
+      read_minutes(start, start, history);
+      read_minutes(end, end, history);
+    }
+    visit_history(history);
   }
 }
 
