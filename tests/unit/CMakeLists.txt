@@ -13,3 +13,6 @@ foreach(directory IN LISTS test_directories)
   add_test(NAME ${directory} COMMAND ${directory}_test WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
   add_dependencies(unit_tests ${directory}_test)
 endforeach()
+
+# For its PostgreSQL server.
+target_link_libraries(archive_test PRIVATE vuora_lab_process)
