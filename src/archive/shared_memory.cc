@@ -78,7 +78,10 @@ SharedMemory::SharedMemory(FileDescriptor file, fs::path file_path, fs::path lin
       file_path_(std::move(file_path)),
       file_size_(check_system_call(::lseek(file_.get(), 0, SEEK_END), file_path_.native())) {
   if (file_size_ <= kHeaderSize) return;
-  void* address = ::mmap(nullptr, file_size_, protection, MAP_SHARED | MAP_POPULATE, file_.get(), 0);
+  // A mapping of `file_` would hold its lock, and the kernel may free a killed process's mappings after its exit.
+  const int flags = (protection == PROT_READ ? O_RDONLY : O_RDWR) | O_CLOEXEC | O_NOFOLLOW;
+  const FileDescriptor mapped_file(check_system_call(::open(file_path_.c_str(), flags), file_path_.native()));
+  void* address = ::mmap(nullptr, file_size_, protection, MAP_SHARED | MAP_POPULATE, mapped_file.get(), 0);
   check_system_call(address == MAP_FAILED ? -1 : 0, file_path_.native());
   mapping_.reset(static_cast<std::uint8_t*>(address), [size = file_size_](void* start) { ::munmap(start, size); });
 }
