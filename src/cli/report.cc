@@ -3,27 +3,18 @@
 #include <iostream>
 
 #include "cli/command.h"
+#include "cli/common_options.h"
 
 namespace vuora {
 namespace {
 
-struct ReportOptions {
-  std::string run_directory;
-  std::string plot_name;
-  std::string output_path;
-};
-
 CommandAction define_options(CLI::App& command) {
-  auto options = std::make_shared<ReportOptions>();
-  command.add_option("DIR", options->run_directory, "Output directory of `vuora run` or `vuora simulate`")->required();
-  CLI::Option* output =
-      command.add_option("--output", options->output_path, "File to write (default: DIR/report.html)");
-  command.add_option("--plot", options->plot_name, "Write only this plot, as an SVG file")
-      ->check(CLI::IsMember(std::vector<std::string>(kEnumNames<PlotKind>.begin(), kEnumNames<PlotKind>.end())))
-      ->needs(output);
-  return [options] {
-    const ReportRequest request{options->run_directory, parse_enum<PlotKind>(options->plot_name), options->output_path};
-    std::cout << write_report(request).string() << '\n';
+  auto request = std::make_shared<ReportRequest>();
+  command.add_option("DIR", request->run_directory, "Output directory of `vuora run` or `vuora simulate`")->required();
+  CLI::Option* output = command.add_option("--output", request->output_path, "File to write; default: DIR/report.html");
+  add_enum_option<PlotKind>(command, "--plot", request->plot, "Write only this plot, as an SVG file")->needs(output);
+  return [request] {
+    std::cout << write_report(*request).string() << '\n';
     return 0;
   };
 }

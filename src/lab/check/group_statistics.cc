@@ -118,6 +118,14 @@ void add_messages(const SessionRecords& session, const LinkHistory& link, Interv
   }
 }
 
+/// Returns what a group's initial trace offers with no rate target, so that a throttled encoder does not seem light.
+PayloadRate compute_trace_rate(const Group& group) {
+  if (!group.trace) return {};
+  PayloadBytes size;
+  for (const TraceFrame& frame : group.trace->frames) size += frame.size;
+  return size / group.trace->period * group.size_scale;
+}
+
 void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& groups) {
   double total_weight = 0;
   for (const Group& group : run.scenario.groups)
@@ -126,7 +134,9 @@ void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& grou
   for (std::size_t index = 0; index < groups.size(); ++index) {
     GroupStatistics& group = groups[index];
     const double share_bytes = equal_share.bytes_per_second * run.scenario.groups[index].weight * group.session_seconds;
-    group.is_light = static_cast<double>(group.offered_bytes) < std::min(share_bytes, group.link_capacity_bytes) / 4;
+    const double trace_bytes = compute_trace_rate(run.scenario.groups[index]).bytes_per_second * group.session_seconds;
+    const double demand_bytes = std::max(static_cast<double>(group.offered_bytes), trace_bytes);
+    group.is_light = demand_bytes < std::min(share_bytes, group.link_capacity_bytes) / 4;
   }
 }
 

@@ -102,6 +102,19 @@ bool has_connection_fault(const LostFrame& loss) {
          has_fault(group.faults, {Action::pause_clients, Action::restart_clients, Action::restart_desktops}, interval);
 }
 
+/// Returns whether the frames before and after this one went to one gateway, with no fault in between.
+bool was_attached(const LostFrame& loss) {
+  const Interval interval = get_causal_interval(loss);
+  const GroupRecords& group = loss.run.get_group(loss.session);
+  const auto surrounds_frame = [&](const Attachment& attachment) {
+    return Interval{attachment.interval.begin, attachment.last_frame_time}.contains(loss.frame.capture_time);
+  };
+  return std::ranges::any_of(loss.session.attachments, surrounds_frame) && !has_gateway_fault(loss) &&
+         !has_fault(group.faults, {Action::pause_clients, Action::restart_clients, Action::restart_desktops},
+                    interval) &&
+         group.link.get_degradations().find_intersecting(interval).empty();
+}
+
 std::string_view find_transit_contradiction(const LostFrame& loss) {
   if (!may_have_been_sent(loss)) return "no gateway sent it";
   if (loss.outcome.reason == LossReason::late)
@@ -140,7 +153,7 @@ std::string_view find_contradiction(const LostFrame& loss) {
     case LossReason::client_socket_overflow:
       return find_transit_contradiction(loss);
     case LossReason::no_gateway:
-      return require_fact(!has_reached_gateway(loss), "it reached a gateway");
+      return require_fact(!has_reached_gateway(loss) && !was_attached(loss), "the session had a gateway");
     case LossReason::gateway_failed:
       return require_fact(has_gateway_fault(loss), "the session's gateway had no fault");
     case LossReason::session_moved:

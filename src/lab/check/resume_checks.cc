@@ -64,6 +64,16 @@ const OutcomeRow* find_resume(const SessionRecords& session, const Fault& fault)
   return nullptr;
 }
 
+/// A draining gateway streams until the session moves, so that interruption starts with its last frame.
+Duration find_interruption_start(const SessionRecords& session, const Fault& fault, Duration resume_time) {
+  Duration start_time = fault.interval.begin;
+  if (fault.event->action != Action::drain_gateway) return start_time;
+  for (const OutcomeRow& outcome : select_rows(session.outcomes, {start_time, resume_time}, &OutcomeRow::time)) {
+    if (outcome.is_shown) start_time = outcome.time;
+  }
+  return start_time;
+}
+
 class ResumeChecker {
  public:
   ResumeChecker(const RunRecords& run, const RigHealth& rig, ClauseResults& results)
@@ -88,10 +98,11 @@ class ResumeChecker {
       const OutcomeRow* resume = find_resume(session, fault);
       const Duration resume_time = resume != nullptr ? resume->time : kEndOfTime;
       if (resume != nullptr && resume->gateway != gateway) ++recovery.moved_session_count;
-      if (resume != nullptr || session.plan.stop_time >= fault_time + promise::kMaxResumeTime) {
-        recovery.resume_times.add_delay(fault_time, resume_time);
+      const Duration start_time = find_interruption_start(session, fault, resume_time);
+      if (resume != nullptr || session.plan.stop_time >= start_time + promise::kMaxResumeTime) {
+        recovery.resume_times.add_delay(start_time, resume_time);
       }
-      judge_resume(session, recovery, resume_time);
+      judge_resume(session, recovery, start_time, resume_time);
     }
     return recovery;
   }
@@ -156,9 +167,10 @@ class ResumeChecker {
     }
   }
 
-  void judge_resume(const SessionRecords& session, const FaultRecovery& fault, Duration resume_time) {
+  void judge_resume(const SessionRecords& session, const FaultRecovery& fault, Duration start_time,
+                    Duration resume_time) {
     ClauseResult& result = results_[Clause::resume_time];
-    const Duration deadline = compute_deadline(session, fault.time);
+    const Duration deadline = compute_deadline(session, start_time);
     const bool is_in_time = resume_time != kEndOfTime && resume_time <= deadline;
     if (!is_in_time &&
         (deadline > session.plan.stop_time || claim_surplus_exemption(deadline - promise::kMaxResumeTime))) {
@@ -166,7 +178,7 @@ class ResumeChecker {
       return;
     }
     result.judge_timed_case(
-        is_in_time, [&] { return rig_.explains_failure({fault.time, resume_time}, resume_time - deadline); },
+        is_in_time, [&] { return rig_.explains_failure({start_time, resume_time}, resume_time - deadline); },
         [&] {
           const std::string delay = fmt::format("resumed {:.3f} s", to_seconds(resume_time - fault.time));
           return fmt::format("{} {} after {} of {} at {:.3f} s", run_.describe_session(session),

@@ -11,7 +11,7 @@ struct FaultRecovery {
   Duration time{};
   Action action = Action::kill_gateway;
   std::string target;         // The gateway or the group.
-  Distribution resume_times;  // In milliseconds from the fault; from its end, for a restart of desktops or clients.
+  Distribution resume_times;  // In milliseconds.
   std::int64_t moved_session_count = 0;
 };
 

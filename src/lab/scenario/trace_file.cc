@@ -57,6 +57,7 @@ bool TraceFile::match_header(const CsvRecord& record) {
   }
   field_indexes_ = indexes;
   header_ = record;
+  first_data_line_ = record.line_number + 1;
   return true;
 }
 
@@ -65,8 +66,9 @@ bool TraceFile::find_headerless_rows(std::vector<std::string> column_names, Head
   return std::ranges::any_of(kDelimiters, [&](char delimiter) {
     delimiter_ = delimiter;
     parse_csv(text_, delimiter, [&](const CsvRecord& record) {
-      field_indexes_ = match_record(record).value_or(std::vector<std::size_t>());
-      return false;
+      field_indexes_ = match_record(record);
+      first_data_line_ = record.line_number;
+      return field_indexes_.empty();
     });
     return !field_indexes_.empty();
   });
@@ -75,7 +77,7 @@ bool TraceFile::find_headerless_rows(std::vector<std::string> column_names, Head
 void TraceFile::visit_rows(const std::function<void(const CsvRecord&)>& handle_row) const {
   parse_csv(text_, delimiter_, [&](const CsvRecord& record) {
     if (record.has_unclosed_quote) reject_line(record.line_number, "a quoted field has no closing quote");
-    if (header_ && (record.line_number <= header_->line_number || record.fields == header_->fields)) return true;
+    if (record.line_number < first_data_line_ || (header_ && record.fields == header_->fields)) return true;
     // An unquoted 1,234 shifts every later column, so a surplus field makes the whole row ambiguous.
     if (header_ && record.fields.size() > header_->fields.size() && !record.fields[header_->fields.size()].empty()) {
       reject_line(record.line_number, fmt::format("the row has {} fields, but the header has {}", record.fields.size(),

@@ -10,14 +10,14 @@ namespace vuora {
 /// The requested columns of a delimited text file. Every failure throws InputError with the file, line and cause.
 class TraceFile {
  public:
-  /// Returns the field index of each requested column if `record` is a data row of a format that has no header.
-  using HeaderlessMatcher = std::optional<std::vector<std::size_t>> (*)(const CsvRecord& record);
+  /// Returns the field index of each requested column in a format that has no header, or none for a title row.
+  using HeaderlessMatcher = std::vector<std::size_t> (*)(const CsvRecord& record);
 
   explicit TraceFile(std::filesystem::path path);
 
   /// Finds the delimiter and the header that has all of `column_names`. Returns false if there is none.
   bool find_header(std::vector<std::string> column_names);
-  /// Finds the delimiter for which `match_record` accepts the first row. Returns false if there is none.
+  /// Finds the delimiter and the first row that `match_record` accepts. Returns false if there is none.
   bool find_headerless_rows(std::vector<std::string> column_names, HeaderlessMatcher match_record);
 
   /// Calls `handle_row` for each data row. It may call the methods below, where `column` indexes `column_names`.
@@ -37,6 +37,7 @@ class TraceFile {
   std::vector<std::size_t> field_indexes_;
   char delimiter_ = ',';
   std::optional<CsvRecord> header_;
+  std::size_t first_data_line_ = 1;
 };
 
 }  // namespace vuora

@@ -65,10 +65,11 @@ bool is_ffprobe_flags(std::string_view field) {
 }
 
 /// Matches "packet,0.016667,20511,K_". The section name is absent with ffprobe's -of csv=p=0.
-std::optional<std::vector<std::size_t>> match_ffprobe_record(const CsvRecord& record) {
-  const std::size_t first = !record.fields.empty() && record.fields.front() == "packet" ? 1 : 0;
-  if (record.fields.size() < first + 3 || !is_ffprobe_flags(record.fields[first + 2])) return std::nullopt;
-  return std::vector{first, first + 1, first + 2};
+std::vector<std::size_t> match_ffprobe_record(const CsvRecord& record) {
+  const std::vector<std::string>& fields = record.fields;
+  if (fields.size() >= 4 && (fields[0] == "packet" || is_ffprobe_flags(fields[3]))) return {1, 2, 3};
+  if (fields.size() >= 3 && is_ffprobe_flags(fields[2])) return {0, 1, 2};
+  return {};
 }
 
 bool parse_ffprobe_keyframe(const TraceFile& file, const CsvRecord& row) {
@@ -94,8 +95,8 @@ PayloadBytes parse_frame_size(const TraceFile& file, const CsvRecord& row) {
 
 FrameTrace read_frame_trace(const std::filesystem::path& path) {
   TraceFile file(path);
-  const bool is_ffprobe = file.find_headerless_rows({"pts_time", "size", "flags"}, match_ffprobe_record);
-  if (!is_ffprobe && !file.find_header({"timestamp_us", "size_bytes", "keyframe"})) {
+  const bool is_ffprobe = !file.find_header({"timestamp_us", "size_bytes", "keyframe"});
+  if (is_ffprobe && !file.find_headerless_rows({"pts_time", "size", "flags"}, match_ffprobe_record)) {
     file.reject_line(1,
                      "expected UTF-8 text with the header timestamp_us,size_bytes,keyframe, or the output of "
                      "`ffprobe -select_streams v:0 -show_entries packet=pts_time,size,flags -of csv`");

@@ -109,11 +109,20 @@ TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsAfterHostLoss) {
 TEST(ResumeChecksTest, RequiresResumeWithinTwoSecondsOfEachKindOfFault) {
   for (const std::string_view fault :
        {"action = 'kill_gateway'\nsilent = true", "action = 'pause_gateway'\nduration_s = 5",
-        "action = 'partition'\nside = 'desktops'\nduration_s = 5", "action = 'drain_gateway'"}) {
+        "action = 'partition'\nside = 'desktops'\nduration_s = 5"}) {
     EXPECT_EQ(judge_failover(format_scenario(fault), 2s), "") << fault;
     EXPECT_EQ(judge_failover(format_scenario(fault), 2s + 1ns), "resume_time") << fault;
     EXPECT_EQ(judge_failover(format_scenario(fault), 1h), "resume_time") << fault;
   }
+}
+
+TEST(ResumeChecksTest, CountsDrainFromLastFrameOfTheDrainingGateway) {
+  const std::string scenario = format_scenario("action = 'drain_gateway'");
+  EXPECT_EQ(judge_failover(scenario, 3s), "resume_time");
+  SyntheticRun run(scenario);
+  run.add_stream({.end = 4900ms});
+  run.add_stream({.gateway = 1, .begin = 5s});
+  EXPECT_EQ(run.find_broken_clauses(), "");
 }
 
 TEST(ResumeChecksTest, RequiresMoveFromOneWayCutOnlyIfItLasts) {

@@ -82,6 +82,13 @@ TEST_F(FrameChecksTest, RequiresTheGatewaysReasonForFrameThatNeverLeft) {
   EXPECT_EQ(run_.find_broken_clauses(), "");
 }
 
+TEST_F(FrameChecksTest, FailsFrameThatVanishesWhileTheSessionHasAGateway) {
+  frames_[11].is_keyframe = true;
+  sends_.erase(sends_.begin() + 10);
+  lose_frame(outcomes_[10], LossReason::no_gateway);
+  EXPECT_EQ(run_.find_broken_clauses(), "true_reason");
+}
+
 TEST_F(FrameChecksTest, FailsInputThatIsLostUnreportedOrAppliedTwice) {
   add_input(MessageStage::sent, {0, 1});
   add_input(MessageStage::received, {0});

@@ -32,7 +32,7 @@ TEST_F(TraceReaderTest, ReadsEverySavedFormLikeTheCleanOne) {
            "timestamp_us,size_bytes,keyframe\r0,14808,1\r20000,155,0\r",
            "Frames, March;;\n\nKeyframe;Size (bytes);TIMESTAMP_US\nTRUE;14808,0;0\n;;\nfalse;155;20000\n",
            "note\ttimestamp_us\tsize_bytes\tkeyframe\n\"a\nb\"\t5000\t14808\t1\n\t25000\t 155 \t0\n\n",
-           "packet,1.000000,14808,K_,side_data,\n\npacket,1.020000,155,__\n",
+           "Recorded in March\npacket,1.000000,14808,K_,side_data,\n\npacket,1.020000,155,__\n",
            "0.000000,14808,K__\n0.020000,155,___\n",
        }) {
     SCOPED_TRACE(text);
