@@ -88,7 +88,7 @@ std::optional<LossReason> FrameSender::find_loss_reason(const EncodedFrame& fram
   if (std::ssize(frame.payload) > kMaxFrameSize.count) return LossReason::frame_too_large;
   if (link_ == nullptr) return LossReason::no_gateway;
   if (!frame.is_keyframe && descriptor.reference_distance == 0) return LossReason::reference_lost;
-  if (!frame.is_keyframe && descriptor.get_reference_index() == interrupted_index_) return interruption_reason_;
+  if (!frame.is_keyframe && descriptor.get_reference_index() <= interrupted_index_) return interruption_reason_;
   if (queued_size_ + frame.payload.size() > kMaxQueuedSize) return LossReason::shed;
   return std::nullopt;
 }

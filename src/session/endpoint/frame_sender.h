@@ -61,8 +61,8 @@ class FrameSender {
   FrameIndex next_index_;
   std::optional<FrameIndex> last_encoded_index_;
   std::optional<FrameIndex> last_sent_index_;
-  std::optional<FrameIndex>
-      interrupted_index_;  // The last frame sent before this epoch. The client may have decoded it.
+  /// The last frame sent before this epoch. The client may have decoded it, or any frame before it.
+  std::optional<FrameIndex> interrupted_index_;
   LossReason interruption_reason_ = LossReason::no_gateway;
   std::optional<FrameIndex> client_next_index_;
   std::deque<WaitingFrame> queue_;

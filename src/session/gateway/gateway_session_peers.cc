@@ -17,11 +17,14 @@ LossReason get_loss_reason(CloseReason reason, Role closing_role) {
     case CloseReason::session_moved:
     case CloseReason::gateway_stopping:
       return LossReason::session_moved;
-    case CloseReason::peer_detached:
     case CloseReason::replaced:
       return closing_role == Role::client ? LossReason::client_restarted : LossReason::desktop_restarted;
-    default:
+    case CloseReason::session_closed:
+    case CloseReason::session_ended:
+    case CloseReason::session_revoked:
       return LossReason::session_closed;
+    default:
+      return LossReason::connection_lost;
   }
 }
 
