@@ -11,10 +11,7 @@ std::optional<std::uint64_t> EntryBacklog::append_batch(BatchKind kind, std::vec
     skipped_snapshot_count_ += shared_entries->size();
     return std::nullopt;
   }
-  if (kind == BatchKind::handover && entry_count_ >= kMaxEntryCount) {
-    ++refused_handover_count_;
-    return std::nullopt;
-  }
+  if (kind == BatchKind::handover && entry_count_ >= kMaxEntryCount) return std::nullopt;
   entry_count_ += shared_entries->size();
   batches_.push_back({++last_sequence_, kind, now, shared_entries});
   return last_sequence_;
@@ -63,7 +60,6 @@ void EntryBacklog::collect_health(LedgerHealth& health, Timestamp now) const {
     health.disk_backlog_age = std::max(health.disk_backlog_age, now - batch.enqueue_time);
   }
   health.skipped_snapshot_count = skipped_snapshot_count_;
-  health.refused_handover_count = refused_handover_count_;
 }
 
 }  // namespace vuora

@@ -58,7 +58,6 @@ class EntryBacklog {
   std::uint64_t last_sequence_ = 0;
   std::atomic<std::uint64_t> saved_sequence_ = 0;
   std::atomic<std::uint64_t> skipped_snapshot_count_ = 0;
-  std::atomic<std::uint64_t> refused_handover_count_ = 0;
 };
 
 }  // namespace vuora

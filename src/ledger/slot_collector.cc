@@ -50,7 +50,7 @@ SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, Ledg
 }
 
 std::unique_ptr<LedgerSlot> SlotCollector::open_slot(const ConnectionIdentity& identity, std::string_view account) {
-  std::unique_lock lock(free_mutex_);
+  std::unique_lock lock(sink_mutex_);
   if (free_indexes_.empty()) return nullptr;
   const std::size_t index = free_indexes_.back();
   free_indexes_.pop_back();
@@ -70,7 +70,15 @@ std::optional<std::uint64_t> SlotCollector::store_handover(std::span<const Gatew
     entries.emplace_back(empty_entry).gateway = GatewayCopy{.record = record, .origin = RecordOrigin::handover};
   }
   for (const ClientRecord& record : client_records) entries.emplace_back(empty_entry).client = record;
-  return backlog_.append_batch(BatchKind::handover, std::move(entries), collect_time_);
+  const bool is_within_limit = entries.empty() || charge_handover(entries.front().get_identity().session_id, entries.size());
+  const auto ticket = is_within_limit ? backlog_.append_batch(BatchKind::handover, std::move(entries), collect_time_) : std::nullopt;
+  if (!ticket) ++refused_handover_count_;
+  return ticket;
+}
+
+bool SlotCollector::charge_handover(SessionId session_id, std::size_t record_count) {
+  const std::scoped_lock lock(sink_mutex_);
+  return (handover_record_counts_[session_id] += record_count) <= kMaxHandoverRecordsPerMinute;
 }
 
 void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
@@ -81,6 +89,8 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
   if (floor_to_minute(now.wall) != table_.get_minute()) {
     backlog_.append_batch(BatchKind::minute, read_unretired_entries(), now.monotonic);
     table_.set_minute(floor_to_minute(now.wall));
+ const std::scoped_lock sink_lock(sink_mutex_);
+ handover_record_counts_.clear();
   }
   if (forces_snapshot || now.monotonic >= next_snapshot_time_) {
     backlog_.set_open_snapshot(read_unretired_entries());
@@ -110,7 +120,7 @@ void SlotCollector::free_saved_slots() {
     for (const std::size_t index : retired_slots_.front().indexes) {
       table_.get_slots()[index].release_slot();
       states_[index] = SlotState::free;
-      const std::scoped_lock lock(free_mutex_);
+      const std::scoped_lock lock(sink_mutex_);
       free_indexes_.push_back(index);
     }
     retired_slots_.pop_front();
@@ -129,7 +139,7 @@ std::vector<LedgerEntry> SlotCollector::read_unretired_entries() const {
 }
 
 std::size_t SlotCollector::count_used_slots() const {
-  const std::scoped_lock lock(free_mutex_);
+  const std::scoped_lock lock(sink_mutex_);
   return states_.size() - free_indexes_.size();
 }
 
@@ -141,6 +151,7 @@ LedgerTotals SlotCollector::get_totals() const {
 }
 
 void SlotCollector::collect_health(LedgerHealth& health) const {
+  health.refused_handover_count = refused_handover_count_;
   health.slot_count = states_.size();
   health.used_slot_count = count_used_slots();
 }

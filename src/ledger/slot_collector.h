@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "ledger/entry_backlog.h"
 #include "ledger/ledger_config.h"
 #include "ledger/ledger_sink.h"
@@ -11,6 +13,10 @@ namespace vuora {
 /// Allocates slots to sending threads, and copies their records to the backlog. Thread-safe.
 class SlotCollector final : public LedgerSink {
  public:
+  /// A move hands over about 3 records, and a search for a gateway one for each candidate. The limit keeps a session's
+  /// endpoints from filling the disks with invented connections.
+  static constexpr std::size_t kMaxHandoverRecordsPerMinute = 512;
+
   /// Queues the records that a crashed predecessor left in `region`.
   SlotCollector(MutableByteView region, EntryBacklog& backlog, LedgerTime now);
 
@@ -39,6 +45,8 @@ class SlotCollector final : public LedgerSink {
   /// Returns the totals of the slots that it retired.
   LedgerTotals retire_closed_slots(Timestamp now);
   void free_saved_slots();
+  /// Returns false if the session has exceeded its limit.
+  [[nodiscard]] bool charge_handover(SessionId session_id, std::size_t record_count);
   [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
   [[nodiscard]] std::size_t count_used_slots() const;
 
@@ -47,8 +55,10 @@ class SlotCollector final : public LedgerSink {
   std::vector<std::atomic<SlotState>> states_;
   std::atomic<Timestamp> collect_time_;
 
-  mutable std::mutex free_mutex_;  // Sending threads take this lock, but never `collect_mutex_`.
+  mutable std::mutex sink_mutex_;  // Sending threads take this lock, but never `collect_mutex_`.
   std::vector<std::size_t> free_indexes_;
+  std::map<SessionId, std::size_t> handover_record_counts_;  // In this minute.
+  std::atomic<std::uint64_t> refused_handover_count_ = 0;
 
   mutable std::mutex collect_mutex_;
   std::deque<RetiredSlots> retired_slots_;

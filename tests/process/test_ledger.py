@@ -153,6 +153,16 @@ def test_damaged_log_is_reported(lossy_run, tmp_path):
     assert segment.name in run_vuora("ledger", "--data-directory", tmp_path).stderr
 
 
+def test_version_1_fixture_keeps_its_meaning(tmp_path):
+    fixture = shutil.copytree(PROJECT_ROOT / "tests/fixtures/ledger-v1", tmp_path / "fixture")
+    expected_rows = list(csv.DictReader((fixture / "history.csv").read_text().splitlines()))
+    logs = ("--data-directory", *fixture.glob("gateway-*"))
+    rows = query_ledger("--history", *logs)
+    assert [{column: str(row[column]) for column in expected_rows[0]} for row in rows] == expected_rows
+    assert query_ledger("--archive", fixture / "archive.sqlite") == query_ledger(*logs)
+    assert query_ledger("--archive", fixture / "archive.sqlite", "--history", *logs) == rows
+
+
 def test_postgres_requires_verified_tls_except_on_the_standard_loopback_names(postgres, monkeypatch):
     uri = postgres.urls[0].replace("sslmode=disable&", "")
     assert query_ledger("--archive", uri) == []

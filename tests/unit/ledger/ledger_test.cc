@@ -1,4 +1,4 @@
-#include "ledger/entry_backlog.h"
+#include "ledger/slot_collector.h"
 #include "ledger/ledger_fixture.h"
 
 namespace vuora {
@@ -65,6 +65,16 @@ TEST_F(LedgerTest, HandoverIsDurableOnlyOnceADiskHasIt) {
   EXPECT_EQ(read_log_totals().sent, make_traffic(9));
 }
 
+TEST_F(LedgerTest, LimitsTheHandoversOfEachSession) {
+  for (std::size_t index = 0; index < SlotCollector::kMaxHandoverRecordsPerMinute; ++index) {
+    ASSERT_TRUE(store_handover(make_closed_record(1)));
+  }
+  EXPECT_FALSE(store_handover(make_closed_record(1)));
+  EXPECT_TRUE(store_handover(make_closed_record(1, {.session_id = kIdentity.session_id + 1})));
+  advance_time(1min);
+  EXPECT_TRUE(store_handover(make_closed_record(1)));
+}
+
 TEST_F(LedgerTest, FullDiskDelaysNeitherTheArchiveNorNewConnections) {
   storage_.set_fault(DiskFault::full);
   for (int index = 0; index < 20; ++index) {
@@ -86,8 +96,9 @@ TEST_F(LedgerTest, RefusesWorkAndLosesNothingWhileDiskAndArchiveBothFail) {
   archive_.set_available(false);
   open_connection(1);
   for (std::size_t index = 1; index < kSlotCount; ++index) ASSERT_TRUE(add_closed_connection(1));
-  for (std::size_t index = 0; index < EntryBacklog::kMaxEntryCount; ++index)
-    ASSERT_TRUE(store_handover(make_closed_record(50)));
+  for (std::size_t index = 0; index < EntryBacklog::kMaxEntryCount; ++index) {
+ ASSERT_TRUE(store_handover(make_closed_record(1, {.session_id = index})));
+}
   advance_time(1min, 10s);
   EXPECT_FALSE(add_closed_connection(1));
   EXPECT_FALSE(store_handover(make_closed_record(60)));
@@ -97,7 +108,7 @@ TEST_F(LedgerTest, RefusesWorkAndLosesNothingWhileDiskAndArchiveBothFail) {
 
   storage_.set_fault(DiskFault::none);
   advance_time(1s);
-  EXPECT_EQ(read_log_totals().sent, make_traffic(kSlotCount + 50));
+  EXPECT_EQ(read_log_totals().sent, make_traffic(kSlotCount + EntryBacklog::kMaxEntryCount));
   EXPECT_TRUE(add_closed_connection(1));
 }
 

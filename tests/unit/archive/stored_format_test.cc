@@ -1,0 +1,48 @@
+// tests/fixtures/ledger-v1 is the output of a two-gateway run in which gateway 0 was killed before it had uploaded its
+// log. Never regenerate it: add a directory for each new format.
+
+#include <gtest/gtest.h>
+
+#include "archive/ledger_query.h"
+#include "archive/ledger_service.h"
+#include "protocol/codec.h"
+#include "support/temporary_directory.h"
+
+namespace vuora {
+namespace {
+
+TEST(StoredFormatTest, GatewayCompletesAVersion1ArchiveFromAVersion1Log) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.get_path();
+  std::filesystem::copy("tests/fixtures/ledger-v1", root, std::filesystem::copy_options::recursive);
+  const auto read_minutes = [](const LedgerSources& sources) {
+    return run_ledger_query({.sources = sources, .group_by = {GroupColumn::minute, GroupColumn::gateway}});
+  };
+  const LedgerGroups log_minutes = read_minutes({.data_directories = {root / "gateway-0", root / "gateway-1"}});
+  ASSERT_EQ(log_minutes.size(), 4);
+  ASSERT_NE(read_minutes({root / "archive.sqlite"}), log_minutes);
+
+  std::ignore = LedgerService({.slot_count = 1, .data_directory = root / "gateway-0", .archive = root / "archive.sqlite"});
+
+  EXPECT_EQ(read_minutes({root / "archive.sqlite"}), log_minutes);
+}
+
+VUORA_ENUM(OldCause, first, second);
+VUORA_ENUM(NewCause, first, second, third);
+
+template <typename Cause>
+struct StoredCounters {
+  EnumArray<Cause, int> counts;
+  int following_member = 0;
+};
+
+TEST(StoredFormatTest, CountersStayReadableAfterTheirEnumerationGrows) {
+  ByteVector bytes;
+  encode_value(StoredCounters<OldCause>{{{1, 2}}, 9}, bytes);
+  const auto counters = Decoder(bytes).decode_value<StoredCounters<NewCause>>().value();
+  EXPECT_EQ(counters.counts.values, (std::array{1, 2, 0}));
+  EXPECT_EQ(counters.following_member, 9);
+}
+
+}  // namespace
+}  // namespace vuora
