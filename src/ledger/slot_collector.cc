@@ -70,8 +70,10 @@ std::optional<std::uint64_t> SlotCollector::store_handover(std::span<const Gatew
     entries.emplace_back(empty_entry).gateway = GatewayCopy{.record = record, .origin = RecordOrigin::handover};
   }
   for (const ClientRecord& record : client_records) entries.emplace_back(empty_entry).client = record;
-  const bool is_within_limit = entries.empty() || charge_handover(entries.front().get_identity().session_id, entries.size());
-  const auto ticket = is_within_limit ? backlog_.append_batch(BatchKind::handover, std::move(entries), collect_time_) : std::nullopt;
+  const bool is_within_limit =
+      entries.empty() || charge_handover(entries.front().get_identity().session_id, entries.size());
+  const auto ticket =
+      is_within_limit ? backlog_.append_batch(BatchKind::handover, std::move(entries), collect_time_) : std::nullopt;
   if (!ticket) ++refused_handover_count_;
   return ticket;
 }
@@ -89,8 +91,8 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
   if (floor_to_minute(now.wall) != table_.get_minute()) {
     backlog_.append_batch(BatchKind::minute, read_unretired_entries(), now.monotonic);
     table_.set_minute(floor_to_minute(now.wall));
- const std::scoped_lock sink_lock(sink_mutex_);
- handover_record_counts_.clear();
+    const std::scoped_lock sink_lock(sink_mutex_);
+    handover_record_counts_.clear();
   }
   if (forces_snapshot || now.monotonic >= next_snapshot_time_) {
     backlog_.set_open_snapshot(read_unretired_entries());

@@ -22,7 +22,8 @@ TEST(StoredFormatTest, GatewayCompletesAVersion1ArchiveFromAVersion1Log) {
   ASSERT_EQ(log_minutes.size(), 4);
   ASSERT_NE(read_minutes({root / "archive.sqlite"}), log_minutes);
 
-  std::ignore = LedgerService({.slot_count = 1, .data_directory = root / "gateway-0", .archive = root / "archive.sqlite"});
+  std::ignore =
+      LedgerService({.slot_count = 1, .data_directory = root / "gateway-0", .archive = root / "archive.sqlite"});
 
   EXPECT_EQ(read_minutes({root / "archive.sqlite"}), log_minutes);
 }

@@ -1,5 +1,5 @@
-#include "ledger/slot_collector.h"
 #include "ledger/ledger_fixture.h"
+#include "ledger/slot_collector.h"
 
 namespace vuora {
 namespace {
@@ -97,8 +97,8 @@ TEST_F(LedgerTest, RefusesWorkAndLosesNothingWhileDiskAndArchiveBothFail) {
   open_connection(1);
   for (std::size_t index = 1; index < kSlotCount; ++index) ASSERT_TRUE(add_closed_connection(1));
   for (std::size_t index = 0; index < EntryBacklog::kMaxEntryCount; ++index) {
- ASSERT_TRUE(store_handover(make_closed_record(1, {.session_id = index})));
-}
+    ASSERT_TRUE(store_handover(make_closed_record(1, {.session_id = index})));
+  }
   advance_time(1min, 10s);
   EXPECT_FALSE(add_closed_connection(1));
   EXPECT_FALSE(store_handover(make_closed_record(60)));
