@@ -1,12 +1,12 @@
 #include "scheduler/frame_queue.h"
 
+#include "protocol/smoothness.h"
+
 namespace vuora {
 namespace {
 
 /// An overloaded flow fills its queue to the admission limit. This margin lets its frames survive a 40 ms stall.
 constexpr Duration kStallMargin = 45ms;
-/// A recovery frame that would be older than this when it finishes replaces the unsent frames before it.
-constexpr Duration kSupersedeAge = 150ms;
 /// More than a 1,000 Hz encoder produces within the deadline.
 constexpr std::size_t kMaxFrameCount = 256;
 
@@ -36,8 +36,12 @@ void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const 
 
 std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const ServiceForecast& forecast) const {
   const Timestamp finish_time = forecast.now + (forecast.started_size + size_ + entry.size) / forecast.rate;
-  const Duration margin = forecast.is_overloaded && !is_empty() ? kStallMargin : 0ms;
-  if (finish_time + margin > entry.frame.send_deadline || entries_.size() >= kMaxFrameCount) return LossReason::shed;
+  Timestamp latest_finish_time = entry.frame.send_deadline;
+  if (forecast.is_overloaded && !is_empty()) {
+    latest_finish_time =
+        std::min(latest_finish_time - kStallMargin, forecast.now + forecast.queue_delay_limit.value_or(kFrameDeadline));
+  }
+  if (finish_time > latest_finish_time || entries_.size() >= kMaxFrameCount) return LossReason::shed;
   return std::nullopt;
 }
 
@@ -53,7 +57,7 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
   const Timestamp earliest_finish_time = forecast.now + (forecast.started_size + entry.size) / forecast.rate;
   const bool replaces_keyframe = !is_empty() && entries_.front().size >= entry.size;
   if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_keyframe) return LossReason::shed;
-  if (earliest_finish_time + size_ / forecast.rate > frame.descriptor.capture_time + kSupersedeAge ||
+  if (earliest_finish_time + size_ / forecast.rate > frame.descriptor.capture_time + kSmoothPictureAge ||
       entries_.size() >= kMaxFrameCount) {
     discard_frames(LossReason::superseded, forecast.now);
   }

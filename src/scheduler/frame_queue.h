@@ -9,10 +9,11 @@ namespace vuora {
 /// The service that a flow can expect.
 struct ServiceForecast {
   Timestamp now;
-  WireBytes started_size;      // Bytes of started frames and repairs, which go before the queue.
-  WireRate rate;               // The lesser of its share and its path rate.
-  WireRate max_rate;           // The path rate alone.
-  bool is_overloaded = false;  // The encoder has been offering more than `rate`.
+  WireBytes started_size;                     // Bytes of started frames and repairs, which go before the queue.
+  WireRate rate;                              // The lesser of its share and its path rate.
+  WireRate max_rate;                          // The path rate alone.
+  bool is_overloaded = false;                 // The encoder has been offering more than `rate`.
+  std::optional<Duration> queue_delay_limit;  // If set, an overloaded flow's deltas must finish within it.
 };
 
 /// One flow's complete frames that have not been started. It sheds at the tail, so that the queue keeps draining

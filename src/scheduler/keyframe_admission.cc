@@ -1,5 +1,7 @@
 #include "scheduler/keyframe_admission.h"
 
+#include "protocol/smoothness.h"
+
 namespace vuora {
 namespace {
 
@@ -20,8 +22,7 @@ KeyframeAdmission::KeyframeAdmission(SharedUplink& uplink, bool obeys_budgets, P
     : uplink_(uplink),
       declares_budget_support_(obeys_budgets),
       obeys_budgets_(obeys_budgets),
-      last_keyframe_size_(last_keyframe_size.count > 0 ? std::min(last_keyframe_size, kMaxFrameSize)
-                                                       : kTypicalKeyframeSize) {}
+      last_keyframe_size_(std::clamp(last_keyframe_size, {}, kMaxFrameSize)) {}
 
 PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity) const {
   const auto stagger_size = static_cast<double>((uplink_.get_grant_rate() * kMaxStagger).count);
@@ -40,13 +41,15 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
       return std::nullopt;
     }
     const PayloadBytes expected_size =
-        obeys_budgets_ ? std::min(compute_budget(capacity), std::max(last_keyframe_size_, kTypicalKeyframeSize))
-                       : last_keyframe_size_;
+        obeys_budgets_ || last_keyframe_size_.count == 0
+            ? std::min(compute_budget(capacity), std::max(last_keyframe_size_, kTypicalKeyframeSize))
+            : last_keyframe_size_;
     const WireBytes wire_size{
         static_cast<std::int64_t>(static_cast<double>(expected_size.count) * kWireBytesPerPayloadByte)};
     // No frame occupies the uplink beyond its deadline, however large it is.
     const WireBytes max_size = WireRate{capacity.rate.bytes_per_second * kWireBytesPerPayloadByte} * kFrameDeadline;
     state_ = State::reserved;
+    request_time_ = now;
     poll_time_ = uplink_.reserve_grant(std::min(wire_size, max_size), now);
     if (now < poll_time_) return std::nullopt;
   }
@@ -65,7 +68,17 @@ bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyfram
   poll_time_ = grant_time_ + kMinGrantInterval;
   obeys_budgets_ = declares_budget_support_ && size <= budget_ * 2;
   if (is_keyframe) last_keyframe_size_ = size;
+  if (std::exchange(last_answer_size_, size).count > 0) last_answer_delay_ = now - request_time_;
   return true;
+}
+
+std::optional<Duration> KeyframeAdmission::compute_queue_delay_limit(PayloadRate rate, Timestamp now) const {
+  constexpr Duration kForecastError = 10ms;
+  constexpr Duration kQueueReserve = 20ms;
+  if (!last_answer_delay_ || now > grant_time_ + kRetryInterval) return std::nullopt;
+  const Duration delay_limit = kSmoothPictureAge - kForecastError - last_answer_size_ / rate;
+  if (delay_limit < *last_answer_delay_ + kQueueReserve) return std::nullopt;
+  return delay_limit;
 }
 
 }  // namespace vuora

@@ -26,6 +26,10 @@ class KeyframeAdmission {
   /// Records a keyframe or a frame predicted from the granted reference. Returns whether it answers a grant.
   bool record_recovery_frame(PayloadBytes size, bool is_keyframe, Timestamp now);
 
+  /// Returns the queue delay that a flow that keeps being shed must stay under for its picture to stay smooth
+  /// through the next recovery. Returns nothing if its queue would then empty before the encoder answers.
+  [[nodiscard]] std::optional<Duration> compute_queue_delay_limit(PayloadRate rate, Timestamp now) const;
+
  private:
   enum class State : std::uint8_t { idle, reserved, granted };
 
@@ -35,7 +39,10 @@ class KeyframeAdmission {
   bool declares_budget_support_;
   bool obeys_budgets_;
   State state_ = State::idle;
-  PayloadBytes last_keyframe_size_;
+  PayloadBytes last_keyframe_size_;  // 0 until the encoder has answered a grant with a keyframe.
+  PayloadBytes last_answer_size_;
+  std::optional<Duration> last_answer_delay_;  // From the request. The first grant of an epoch does not count.
+  Timestamp request_time_;
   PayloadBytes budget_;
   Timestamp grant_time_ = Timestamp::min();
   Timestamp poll_time_ = Timestamp::min();

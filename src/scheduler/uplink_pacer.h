@@ -11,7 +11,8 @@ class UplinkPacer {
  public:
   /// The rest of the uplink is the headroom in which debt is repaid.
   static constexpr double kPacingFraction = 0.96;
-  static constexpr double kRepaymentFactor = 1.04;
+  /// With the bucket's 1 ms on top, repayment stays within 1.04 times the pacing rate over any 200 ms.
+  static constexpr double kRepaymentFactor = 1.035;
   /// Lateness up to this is timer jitter, and is sent at once.
   static constexpr Duration kBucketDepth = 1ms;
   static constexpr Duration kMaxDebt = 50ms;

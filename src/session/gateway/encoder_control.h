@@ -28,6 +28,9 @@ class EncoderControl {
   [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
                                                         Duration send_budget);
   [[nodiscard]] Timestamp get_grant_time() const;
+  [[nodiscard]] std::optional<Duration> compute_queue_delay_limit(WireRate rate, Timestamp now) const {
+    return admission_.compute_queue_delay_limit(convert_to_payload_rate(rate), now);
+  }
 
   [[nodiscard]] WireRate get_offered_rate() const { return unasked_rate_ + granted_rate_; }
   /// Returns the offered rate without the frames that the gateway asked for.

@@ -84,7 +84,6 @@ class GatewaySession {
   Timestamp last_update_time_;
   Timestamp periodic_check_time_;
   Epoch answered_epoch_ = 0;
-  int drain_delay_seconds_;
   SessionId session_id_;
   FlowId flow_id_;
 };

@@ -9,8 +9,6 @@ constexpr Duration kPeriodicCheckInterval = 1s;
 /// How long a closed client may take to send its final record.
 constexpr Duration kFinalRecordTimeout = 900ms;
 constexpr Duration kQueueDrainPollInterval = 10ms;
-/// A drain spreads its moves over this many seconds, so that their keyframes do not queue at the destinations.
-constexpr int kDrainSeconds = 3;
 
 LossReason get_loss_reason(CloseReason reason, Role closing_role) {
   switch (reason) {
@@ -35,7 +33,6 @@ GatewaySession::GatewaySession(ShardContext& context, SessionId session_id, Flow
       maintenance_time_(now),
       last_update_time_(now),
       periodic_check_time_(now + Duration{context.random() % kPeriodicCheckInterval.count()}),
-      drain_delay_seconds_(static_cast<int>(context.random() % kDrainSeconds)),
       session_id_(session_id),
       flow_id_(flow_id) {}
 
@@ -182,7 +179,8 @@ void GatewaySession::run_periodic_checks(Timestamp now) {
   if (!flow_) return;
   flow_->update_bottleneck(now);
   if (context_.core.is_draining()) {
-    if (drain_delay_seconds_-- <= 0) desktop_->stream.send_message(MoveRequest{MoveCause::drain});
+    // The sessions' checks have random phases, which spreads the moves and their keyframes over one interval.
+    desktop_->stream.send_message(MoveRequest{MoveCause::drain});
   } else if (context_.core.acquire_overload_move(now)) {
     desktop_->stream.send_message(MoveRequest{MoveCause::overload});
   }

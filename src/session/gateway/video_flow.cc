@@ -175,7 +175,8 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
           .started_size = get_started_size(),
           .rate = rate,
           .max_rate = path_rate,
-          .is_overloaded = encoder_.get_unasked_rate() > rate};
+          .is_overloaded = encoder_.get_unasked_rate() > rate,
+          .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now)};
 }
 
 Duration VideoFlow::get_send_budget() const {

@@ -24,13 +24,13 @@ class UplinkPacerTest : public testing::Test {
 
 TEST_F(UplinkPacerTest, PacesAt96PercentOfUplink) { EXPECT_NEAR(send_backlog(10s), 9'600, 2); }
 
-TEST_F(UplinkPacerTest, RepaysStallInOneSecondWithoutBurst) {
+TEST_F(UplinkPacerTest, RepaysStallWithoutBurst) {
   send_backlog(1s);
   now_ += 40ms;
   EXPECT_NEAR(pacer_.get_debt(now_).count, 47'000'000, 500'000);
   EXPECT_LE(pacer_.get_balance(now_).count, 1'250'000);
-  EXPECT_NEAR(send_backlog(900ms), 9'984, 15);
-  send_backlog(100ms);
+  EXPECT_NEAR(send_backlog(1s), 9'936, 15);
+  send_backlog(200ms);
   EXPECT_EQ(pacer_.get_debt(now_).count, 0);
   EXPECT_EQ(pacer_.get_forgiven_debt().count, 0);
 }
