@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(vuora VERSION 0.1.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
 
 option(VUORA_BUILD_TESTS "Build the unit tests" ON)
+option(VUORA_LIBRARY_ONLY "Build only libvuora, which needs no server or media library" OFF)
 set(VUORA_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
 include(cmake/compiler.cmake)
@@ -9,7 +10,9 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(src)
-add_subdirectory(benchmarks)
+if(NOT VUORA_LIBRARY_ONLY)
+  add_subdirectory(benchmarks)
+endif()
 
 if(VUORA_BUILD_TESTS)
   enable_testing()

@@ -11,6 +11,10 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   target_link_libraries(bulk_aead INTERFACE ${IPSEC_MB_LIBRARY})
 endif()
 
+if(VUORA_LIBRARY_ONLY)
+  return()
+endif()
+
 find_package(spdlog REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)

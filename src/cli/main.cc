@@ -23,7 +23,7 @@ std::map<std::string, CommandDefinition>& get_commands() {
 }
 
 int run_command_line(int argument_count, char** arguments) {
-  CLI::App application("Fair, paced remote desktop streaming", "vuora");
+  CLI::App application(VUORA_PROGRAM_DESCRIPTION, VUORA_PROGRAM_NAME);
   application.set_version_flag("--version", VUORA_VERSION);
   application.require_subcommand(1);
   std::map<const CLI::App*, CommandAction> actions;
@@ -52,7 +52,7 @@ int main(int argc, char** argv) {
   try {
     return vuora::run_command_line(argc, argv);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "vuora: {}\n", error.what());
+    fmt::print(stderr, "{}: {}\n", VUORA_PROGRAM_NAME, error.what());
     return dynamic_cast<const vuora::InputError*>(&error) != nullptr ? vuora::kExitBadInput : vuora::kExitRuntimeError;
   }
 }

@@ -29,7 +29,6 @@ constexpr std::size_t kStreamReadSize = 262'144;
 class EndpointLoop::State {
  public:
   void run_until_closed() {
-    const auto work_guard = asio::make_work_guard(context_);
     on_schedule_time_ = read_clock();
     while (has_work()) {
       if (!fire_due_timers()) {
@@ -95,6 +94,7 @@ class EndpointLoop::State {
   BufferPool pool_;  // Outlives `context_`, whose pending handlers own links.
   ByteVector stream_scratch_ = ByteVector(kStreamReadSize);
   asio::io_context context_{1};
+  asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context_.get_executor()};
   LinkEnvironment environment_{.context = context_, .pool = pool_, .stream_scratch = stream_scratch_};
   asio::steady_timer wake_timer_{context_};
   Timestamp wake_time_ = kNever;

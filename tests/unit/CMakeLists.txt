@@ -6,6 +6,9 @@ file(GLOB test_directories CONFIGURE_DEPENDS RELATIVE "${CMAKE_CURRENT_SOURCE_DI
 list(TRANSFORM test_directories REPLACE "/.*" "")
 list(REMOVE_DUPLICATES test_directories)
 foreach(directory IN LISTS test_directories)
+  if(NOT TARGET vuora_${directory})
+    continue()
+  endif()
   file(GLOB sources CONFIGURE_DEPENDS ${directory}/*.cc)
   add_executable(${directory}_test EXCLUDE_FROM_ALL ${sources})
   target_include_directories(${directory}_test PRIVATE .)
@@ -16,3 +19,5 @@ endforeach()
 
 # For its PostgreSQL server.
 target_link_libraries(archive_test PRIVATE vuora_lab_process)
+# libvuora exports only the C API, and its tests also issue tokens and accept connections.
+target_link_libraries(api_test PRIVATE vuora_io)

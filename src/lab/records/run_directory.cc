@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "lab/records/frame_file.h"
 #include "lab/records/table_part.h"
 #include "text/text_file.h"
 #include "text/toml_table.h"
@@ -60,6 +61,7 @@ class ScenarioCopier {
       const std::string unique_name = fmt::format("{}-{}", copy_names_.size(), source.filename().string());
       const auto [entry, is_new] = copy_names_.emplace(source, unique_name);
       if (is_new) fs::copy_file(source, output_directory_ / unique_name);
+      if (is_new && key == "video") create_frame_file(source, get_frame_file_path(output_directory_ / unique_name));
       *value = entry->second;
     }
   }

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <mutex>
 
 #include "io/address.h"
 #include "io/tls_acceptor.h"

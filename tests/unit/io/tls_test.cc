@@ -7,6 +7,7 @@
 
 #include "io/clock.h"
 #include "io/process_settings.h"
+#include "io/socket_pair.h"
 #include "io/tcp_socket.h"
 #include "io/test_acceptor.h"
 #include "io/tls_handshake.h"
@@ -22,12 +23,6 @@ bool wait_until(const std::function<bool()>& condition) {
   const Timestamp deadline = get_monotonic_time() + kTestTimeout;
   while (!condition() && get_monotonic_time() < deadline) std::this_thread::sleep_for(1ms);
   return condition();
-}
-
-std::array<FileDescriptor, 2> open_socket_pair() {
-  std::array<int, 2> sockets{};
-  check_system_call(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), "socketpair");
-  return {FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
 }
 
 FileDescriptor connect_and_send(const SocketAddress& address, std::string_view bytes) {

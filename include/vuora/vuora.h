@@ -1,0 +1,158 @@
+/* The desktop and client ends of a Vuora session. The library knows no codec.
+ *
+ * Threads: each session has one thread of its own, which makes every callback. A callback must return promptly, and
+ * may call any function except vuora_destroy_session. Other threads may call any function. Such a call waits for the
+ * session's thread, so the caller must not hold a lock that a callback takes.
+ *
+ * Buffers: the library keeps no pointer that it is given, except `user_data`. A pointer that it passes to a callback
+ * is valid until the callback returns. Names of causes and reasons are static strings. */
+#ifndef VUORA_VUORA_H
+#define VUORA_VUORA_H
+
+/* NOLINTBEGIN: C++ rules do not apply to a C header. */
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define VUORA_API __attribute__((visibility("default")))
+
+#define VUORA_MAX_FRAME_SIZE 4000000
+/** The largest cursor update, input event or audio message. */
+#define VUORA_MAX_MESSAGE_SIZE 1024
+
+typedef struct vuora_session vuora_session;
+
+typedef enum vuora_status {
+  VUORA_OK = 0,
+  VUORA_ERROR_INVALID_ARGUMENT = 1, /**< Includes a function of the other role. */
+  VUORA_ERROR_QUEUE_FULL = 2,
+  VUORA_ERROR_CLOSED = 3,
+  VUORA_ERROR_SYSTEM = 4
+} vuora_status;
+
+typedef enum vuora_state {
+  VUORA_STATE_CONNECTING = 0, /**< At the start, and during each failover. */
+  VUORA_STATE_ACTIVE = 1,
+  VUORA_STATE_REFUSED = 2, /**< The session keeps trying. */
+  VUORA_STATE_CLOSED = 3   /**< Final. */
+} vuora_state;
+
+typedef struct vuora_session_event {
+  vuora_state state;
+  uint32_t gateway_id; /**< When active. */
+  uint32_t epoch;      /**< Increases with each move. */
+  const char* cause;   /**< Such as "gateway_silent" or "session_revoked"; may be empty. */
+} vuora_session_event;
+
+/** Every callback here and below may be NULL. */
+typedef struct vuora_session_config {
+  const char* token;
+  const char* const* gateway_addresses; /**< host:port for this role. One live gateway tells the session the rest. */
+  size_t gateway_count;
+  void* user_data;
+  void (*handle_event)(void* user_data, const vuora_session_event* event);
+  /** Half of the token's lifetime has passed. Repeats until vuora_renew_token succeeds. */
+  void (*handle_token_expiring)(void* user_data);
+  /** A gap in `index` is a lost message. */
+  void (*handle_audio)(void* user_data, uint64_t index, const uint8_t* data, size_t size);
+} vuora_session_config;
+
+/** Asks for one recovery frame: predicted from `reference_index` if `has_reference`, and otherwise a keyframe. */
+typedef struct vuora_keyframe_grant {
+  size_t byte_budget;
+  bool has_reference;
+  uint64_t reference_index;
+} vuora_keyframe_grant;
+
+typedef struct vuora_desktop_config {
+  vuora_session_config session;
+  bool ignores_targets;             /**< The encoder cannot obey rate targets and byte budgets. */
+  bool supports_reference_recovery; /**< The encoder can predict from an earlier frame that a grant names. */
+  void (*handle_rate_target)(void* user_data, uint64_t bits_per_second);
+  /** The first grant means that a client is connected: start capturing then. */
+  void (*handle_keyframe_grant)(void* user_data, const vuora_keyframe_grant* grant);
+  /** The desktop or a gateway discarded these frames. A grant follows if the encoder must act. */
+  void (*handle_frames_lost)(void* user_data, uint64_t first_index, uint32_t frame_count, const char* reason);
+  /** Called once for each event, in order, also across a failover. */
+  void (*handle_input)(void* user_data, const uint8_t* data, size_t size);
+  /** The client restarted or was silent for 5 s: release every held key and button. */
+  void (*handle_input_reset)(void* user_data);
+} vuora_desktop_config;
+
+typedef struct vuora_frame {
+  const uint8_t* data;
+  size_t size;             /**< 0 for a tick that the encoder skipped. */
+  int64_t capture_time_ns; /**< From vuora_get_time_ns; 0 means now. */
+  bool is_keyframe;
+  bool has_reference; /**< If false, a delta frame is predicted from the last frame that was not skipped. */
+  uint64_t reference_index;
+} vuora_frame;
+
+/** Decode the frame if `size` is not 0. Show it if `loss_reason` is NULL. A "late" frame is decoded but not shown. */
+typedef struct vuora_frame_outcome {
+  uint64_t index;
+  const char* loss_reason;
+  const uint8_t* data;
+  size_t size;
+  bool is_keyframe;
+  int64_t age_ns; /**< Since capture, if `size` is not 0. */
+} vuora_frame_outcome;
+
+typedef struct vuora_client_config {
+  vuora_session_config session;
+  /** Called exactly once for each frame index, in increasing order. */
+  void (*handle_frame)(void* user_data, const vuora_frame_outcome* outcome);
+  /** Never called with an older update after a newer one. */
+  void (*handle_cursor)(void* user_data, const uint8_t* data, size_t size);
+  /** These input events may or may not have been applied, and are never sent again. */
+  void (*handle_input_unconfirmed)(void* user_data, uint64_t first_index, uint64_t event_count);
+} vuora_client_config;
+
+typedef struct vuora_statistics {
+  vuora_state state;
+  uint32_t gateway_id;
+  uint32_t epoch;
+  bool has_standby;
+  bool is_tunnelled;                    /**< A client receives over TCP, because UDP is blocked. */
+  int64_t round_trip_ns;                /**< The minimum to the gateway. */
+  uint64_t rate_target_bits_per_second; /**< Desktop only. */
+  uint64_t frame_count;                 /**< Submitted by a desktop, or shown by a client. */
+  uint64_t frame_bytes;
+  uint64_t lost_frame_count;
+} vuora_statistics;
+
+VUORA_API const char* vuora_get_version(void);
+/** Returns the time on the monotonic clock that the library uses. */
+VUORA_API int64_t vuora_get_time_ns(void);
+/** Describes the calling thread's last failure. The text is valid until its next one. */
+VUORA_API const char* vuora_get_last_error(void);
+
+/** These set `*session` before the first callback, and connect in the background. */
+VUORA_API vuora_status vuora_open_desktop(const vuora_desktop_config* config, vuora_session** session);
+VUORA_API vuora_status vuora_open_client(const vuora_client_config* config, vuora_session** session);
+/** Closes the session in order, which takes at most 3 s and may make callbacks, and frees it. Accepts NULL.
+ *  No other thread may be using the session. Fails only inside one of the session's callbacks. */
+VUORA_API vuora_status vuora_destroy_session(vuora_session* session);
+
+/** Desktop only. `index` may be NULL. A frame that cannot be sent is no error: both ends learn that it is lost. */
+VUORA_API vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index);
+/** Desktop only. The newest update is delivered. */
+VUORA_API vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size);
+/** Client only. `index` may be NULL. Fails with VUORA_ERROR_QUEUE_FULL if too many events are unacknowledged. */
+VUORA_API vuora_status vuora_send_input(vuora_session* session, const void* data, size_t size, uint64_t* index);
+/** Sent once, ahead of video. */
+VUORA_API vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size);
+VUORA_API vuora_status vuora_renew_token(vuora_session* session, const char* token);
+/** Also works after the session has closed. */
+VUORA_API vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* statistics);
+
+#ifdef __cplusplus
+}
+#endif
+/* NOLINTEND */
+
+#endif

@@ -1,0 +1,85 @@
+// The subcommands of vuora-media, which shares cli/main.cc with vuora.
+
+#include "media/commands.h"
+
+#include <csignal>
+
+#include "cli/command.h"
+#include "media/libav.h"
+
+namespace vuora {
+namespace {
+
+struct Options {
+  SessionOptions session;
+  std::string input_path;
+  std::string output_path;
+  std::string display_name;
+  int frame_rate = 60;
+};
+
+std::shared_ptr<Options> define_session_options(CLI::App& command, const std::string& role) {
+  auto options = std::make_shared<Options>();
+  command
+      .add_option("--gateway", options->session.gateway_addresses, "A gateway's " + role + " address; may be repeated")
+      ->type_name("HOST:PORT")
+      ->required();
+  command
+      .add_option("--token-file", options->session.token_path,
+                  "File with the " + role + " token; read again to renew it")
+      ->required();
+  return options;
+}
+
+CommandAction create_action(std::function<void()> run_command) {
+  return [run_command = std::move(run_command)] {
+    av_log_set_level(AV_LOG_ERROR);
+    std::signal(SIGPIPE, SIG_IGN);  // A closed output pipe becomes an error, so that the session closes in order.
+    run_command();
+    return 0;
+  };
+}
+
+CommandAction define_send(CLI::App& command) {
+  const auto options = define_session_options(command, "desktop");
+  CLI::App* source = command.add_option_group("Source")->require_option(1);
+  source->add_option("--input", options->input_path, "H.264 or HEVC file, raw or in a container; - is standard input");
+  CLI::Option* display = source->add_option("--display", options->display_name, "X display to stream, such as :0");
+  command.add_option("--fps", options->frame_rate, "Frames per second of the display")
+      ->check(CLI::Range(10, 240))
+      ->capture_default_str()
+      ->needs(display);
+  return create_action([options, display] {
+    if (*display) {
+      send_display(options->session, options->display_name, options->frame_rate);
+    } else {
+      send_clip(options->session, options->input_path);
+    }
+  });
+}
+
+CommandAction define_receive(CLI::App& command) {
+  const auto options = define_session_options(command, "client");
+  command.add_option("--output", options->output_path, "File to replace; - is standard output")->required();
+  return create_action([options] { receive_clip(options->session, options->output_path); });
+}
+
+CommandAction define_view(CLI::App& command) {
+  return create_action([options = define_session_options(command, "client")] { view_display(options->session); });
+}
+
+CommandAction define_split(CLI::App& command) {
+  const auto options = std::make_shared<Options>();
+  command.add_option("--input", options->input_path, "H.264 or HEVC file")->required();
+  command.add_option("--output", options->output_path, "Frame file to create")->required()->check(CLI::NonexistentPath);
+  return create_action([options] { split_clip(options->input_path, options->output_path); });
+}
+
+const CommandRegistration kSend("send", "Stream a clip or an X display as a session's desktop", define_send);
+const CommandRegistration kReceive("receive", "Write a session's video as a raw stream", define_receive);
+const CommandRegistration kView("view", "Show a session in a window, and send its keys and pointer", define_view);
+const CommandRegistration kSplit("split", "Split a clip into frames; `vuora run` calls this for the key `video`",
+                                 define_split);
+
+}  // namespace
+}  // namespace vuora

@@ -1,0 +1,11 @@
+# vuora-media is the only target that links media or X libraries.
+pkg_check_modules(media IMPORTED_TARGET libavformat libavcodec libavutil libswscale sdl2 x11 xext xtst)
+if(NOT media_FOUND)
+  message(WARNING "vuora-media and the scenario key `video` are disabled: FFmpeg, SDL2 or X11 libraries are missing")
+  return()
+endif()
+
+vuora_add_library(media vuora_api vuora_clip PkgConfig::media)
+vuora_add_program(vuora-media "Real video and a live desktop over Vuora" ../cli/main.cc ../cli/media/commands.cc)
+target_link_libraries(vuora-media PRIVATE vuora_media)
+install(TARGETS vuora-media COMPONENT media)

@@ -1,0 +1,82 @@
+#include "media/clip_reader.h"
+
+#include <utility>
+
+#include "base/error.h"
+
+namespace vuora {
+namespace {
+
+constexpr const char* kInputOptions =
+    "protocol_whitelist=file,pipe"        // A playlist must not open network connections.
+    ":framerate=60"                       // For a raw stream that states no rate.
+    ":analyzeduration=1:fpsprobesize=0";  // Whatever probing reads ahead from a live pipe adds to the delay.
+/// A longer step between timestamps is a discontinuity, not a pause.
+constexpr Duration kMaxFrameInterval = 10s;
+
+}  // namespace
+
+ClipReader::ClipReader(const std::string& path) : error_prefix_("cannot read video from " + path) {
+  AVDictionary* options = nullptr;
+  av_dict_parse_string(&options, kInputOptions, "=", ":", 0);
+  AVFormatContext* format = nullptr;
+  const int result = avformat_open_input(&format, (path == "-" ? "pipe:0" : "file:" + path).c_str(), nullptr, &options);
+  av_dict_free(&options);
+  check_av_call<InputError>(result, error_prefix_);
+  format_.reset(format);
+  check_av_call<InputError>(avformat_find_stream_info(format, nullptr), error_prefix_);
+  const int index = av_find_best_stream(format, AVMEDIA_TYPE_VIDEO, -1, -1, nullptr, 0);
+  stream_ = format->streams[check_av_call<InputError>(index, error_prefix_)];
+  open_filter();
+}
+
+void ClipReader::open_filter() {
+  const std::string codec_name = avcodec_get_name(stream_->codecpar->codec_id);
+  const std::optional<VideoCodec> codec = parse_enum<VideoCodec>(codec_name);
+  if (!codec) throw InputError(error_prefix_ + ": the codec must be h264 or hevc, got " + codec_name);
+  parser_.emplace(*codec);
+  AVBSFContext* filter = nullptr;
+  check_av_call(av_bsf_list_parse_str((codec_name + "_mp4toannexb").c_str(), &filter), error_prefix_);
+  filter_.reset(filter);
+  check_av_call(avcodec_parameters_copy(filter->par_in, stream_->codecpar), error_prefix_);
+  check_av_call<InputError>(av_bsf_init(filter), error_prefix_);
+}
+
+std::optional<ClipFrame> ClipReader::read_frame() {
+  while (read_filtered_packet()) {
+    ClipFrame frame = parser_->parse_access_unit({packet_->data, static_cast<std::size_t>(packet_->size)});
+    if (!has_started_ && (packet_->flags & AV_PKT_FLAG_KEY) == 0) continue;
+    if (!std::exchange(has_started_, true)) frame.type = ClipFrameType::keyframe;
+    frame.interval = compute_interval();
+    return frame;
+  }
+  if (!has_started_) throw InputError(error_prefix_ + ": it has no keyframe");
+  return std::nullopt;
+}
+
+bool ClipReader::read_filtered_packet() {
+  while (true) {
+    av_packet_unref(packet_.get());
+    const int filter_result = av_bsf_receive_packet(filter_.get(), packet_.get());
+    if (filter_result != AVERROR(EAGAIN)) return check_av_call<InputError>(filter_result, error_prefix_) == 0;
+    const int read_result = av_read_frame(format_.get(), packet_.get());
+    if (read_result == AVERROR_EOF) return false;
+    check_av_call<InputError>(read_result, error_prefix_);
+    if (packet_->stream_index == stream_->index && packet_->size > 0) {
+      check_av_call<InputError>(av_bsf_send_packet(filter_.get(), packet_.get()), error_prefix_);
+    }
+  }
+}
+
+Duration ClipReader::compute_interval() {
+  const auto convert_time = [&](std::int64_t time) {
+    return Duration{av_rescale_q(time, stream_->time_base, {1, Duration::period::den})};
+  };
+  const std::int64_t previous_time = std::exchange(previous_decode_time_, packet_->dts);
+  const Duration previous_duration = convert_time(std::exchange(previous_duration_, packet_->duration));
+  if (previous_time == AV_NOPTS_VALUE || packet_->dts == AV_NOPTS_VALUE) return previous_duration;
+  const Duration interval = convert_time(av_sat_sub64(packet_->dts, previous_time));
+  return interval > 0s && interval <= kMaxFrameInterval ? interval : previous_duration;
+}
+
+}  // namespace vuora

@@ -1,0 +1,48 @@
+#include "media/commands.h"
+#include "media/receiving_session.h"
+#include "media/sending_session.h"
+#include "media/video_decoder.h"
+#include "media/video_encoder.h"
+#include "media/viewer_window.h"
+#include "media/x_display.h"
+
+namespace vuora {
+namespace {
+
+/// The longest time that input waits while the viewer waits for a frame.
+constexpr Duration kInputPollInterval = 2ms;
+
+}  // namespace
+
+void send_display(const SessionOptions& options, const std::string& display_name, int frame_rate) {
+  const std::unique_ptr<ScreenCapture> capture = open_x_capture(display_name);
+  const std::unique_ptr<InputSink> input_sink = open_x_input(display_name);
+  const ScreenImage first_image = capture->capture_image();
+  VideoEncoder encoder(first_image.width, first_image.height, frame_rate);
+  SendingSession session(options, /*obeys_targets=*/true, input_sink.get());
+  session.wait_for_first_grant();
+  const Duration frame_interval = Duration{1s} / frame_rate;
+  for (Timestamp tick = get_session_time(); session.sleep_until(tick);
+       tick = std::max(tick + frame_interval, get_session_time())) {
+    const ScreenImage image = capture->capture_image();
+    const EncodedPicture picture =
+        encoder.encode_picture(image.pixels, image.row_size, session.get_target_bit_rate(), session.take_grant());
+    session.submit_frame(picture.payload, picture.is_keyframe, tick);
+  }
+}
+
+void view_display(const SessionOptions& options) {
+  ViewerWindow window;
+  VideoDecoder decoder;
+  ReceivingSession session(options);
+  while (session.is_running() && window.poll_events([&](const InputEvent& event) { session.send_input(event); })) {
+    AvPointer<AVFrame> newest_picture;
+    for (const ReceivedFrame& frame : session.take_frames(kInputPollInterval)) {
+      AvPointer<AVFrame> picture = decoder.decode_picture(frame.payload);
+      if (picture && frame.is_shown) newest_picture = std::move(picture);
+    }
+    if (newest_picture) window.show_picture(*newest_picture);
+  }
+}
+
+}  // namespace vuora

@@ -1,0 +1,37 @@
+#pragma once
+
+// The input events that `view` sends to `send --display`, encoded by protocol/codec.h.
+
+#include <cstdint>
+#include <variant>
+
+namespace vuora {
+
+struct KeyEvent {
+  std::uint32_t keysym = 0;  // The X keysym of the key without modifiers.
+  bool is_pressed = false;
+};
+
+struct ButtonEvent {
+  std::uint8_t button = 0;  // Numbered as in X, where 4 and 5 are the wheel.
+  bool is_pressed = false;
+};
+
+/// In the desktop's pixels.
+struct PointerEvent {
+  std::int32_t x = 0;
+  std::int32_t y = 0;
+};
+
+using InputEvent = std::variant<KeyEvent, ButtonEvent, PointerEvent>;
+
+/// Applies input on the desktop. Its methods run on the session's thread.
+class InputSink {
+ public:
+  virtual ~InputSink() = default;
+
+  virtual void apply_event(const InputEvent& event) = 0;
+  virtual void release_held_input() = 0;
+};
+
+}  // namespace vuora

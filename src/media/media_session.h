@@ -1,0 +1,65 @@
+#pragma once
+
+#include <vuora/vuora.h>
+
+#include <atomic>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace vuora {
+
+struct SessionOptions {
+  std::vector<std::string> gateway_addresses;
+  std::string token_path;
+};
+
+/// Owns a libvuora session: it logs the session's events, and renews its token from the token file.
+/// The role's callbacks receive this object as `user_data`.
+class MediaSession {
+ public:
+  /// How often the main thread looks at is_running while it waits.
+  static constexpr Duration kPollInterval = 20ms;
+
+  MediaSession(const MediaSession&) = delete;
+  MediaSession& operator=(const MediaSession&) = delete;
+
+  /// Returns false after the session has closed, or after SIGINT or SIGTERM. A second signal ends the process.
+  /// Throws std::runtime_error if the session closed for another reason than the other end's request.
+  [[nodiscard]] bool is_running() const;
+  /// Returns is_running, early if that becomes false.
+  bool sleep_until(Timestamp time) const;
+
+ protected:
+  explicit MediaSession(SessionOptions options);
+  ~MediaSession() = default;
+
+  void open_session(vuora_desktop_config config);
+  void open_session(vuora_client_config config);
+  /// Waits for the last callback. A derived class calls it in its destructor.
+  void close_session();
+  [[nodiscard]] vuora_session* get_handle() const { return handle_; }
+  /// Throws unless `status` is VUORA_OK, or VUORA_ERROR_CLOSED, which is_running reports.
+  static void check_status(vuora_status status);
+
+  template <typename Derived>
+  [[nodiscard]] static Derived& get_session(void* user_data) {
+    return static_cast<Derived&>(*static_cast<MediaSession*>(user_data));
+  }
+
+ private:
+  [[nodiscard]] vuora_session_config create_config();
+  void handle_event(const vuora_session_event& event);
+  void renew_token();
+
+  SessionOptions options_;
+  std::vector<const char*> addresses_;
+  std::string token_;
+  vuora_session* handle_ = nullptr;
+  std::atomic<const char*> close_cause_ = nullptr;
+};
+
+[[nodiscard]] inline Timestamp get_session_time() { return Timestamp{Duration{vuora_get_time_ns()}}; }
+
+}  // namespace vuora

@@ -1,0 +1,61 @@
+#include "media/receiving_session.h"
+
+#include <fmt/core.h>
+
+#include "protocol/codec.h"
+
+namespace vuora {
+namespace {
+
+/// 10 s at 25 Mbps. A full queue blocks the session's thread, and the session then recovers as from any client pause.
+/// Dropping frames here would corrupt the frames that are predicted from them.
+constexpr std::size_t kMaxQueuedSize = 32'000'000;
+
+}  // namespace
+
+ReceivingSession::ReceivingSession(const SessionOptions& options) : MediaSession(options) {
+  vuora_client_config config{};
+  config.handle_frame = [](void* self, const vuora_frame_outcome* outcome) {
+    if (outcome->size > 0) get_session<ReceivingSession>(self).queue_frame(*outcome);
+  };
+  config.handle_input_unconfirmed = [](void* /*self*/, std::uint64_t /*first_index*/, std::uint64_t event_count) {
+    fmt::print(stderr, "vuora-media: {} input events may not have reached the desktop\n", event_count);
+  };
+  open_session(config);
+}
+
+ReceivingSession::~ReceivingSession() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_closing_ = true;
+  }
+  condition_.notify_all();
+  close_session();
+}
+
+std::vector<ReceivedFrame> ReceivingSession::take_frames(Duration timeout) {
+  std::unique_lock lock(mutex_);
+  condition_.wait_for(lock, timeout, [&] { return !frames_.empty(); });
+  queued_size_ = 0;
+  condition_.notify_all();
+  return std::exchange(frames_, {});
+}
+
+void ReceivingSession::send_input(const InputEvent& event) {
+  ByteVector bytes;
+  encode_value(event, bytes);
+  const vuora_status status = vuora_send_input(get_handle(), bytes.data(), bytes.size(), nullptr);
+  if (status != VUORA_OK) fmt::print(stderr, "vuora-media: input was not sent: {}\n", vuora_get_last_error());
+}
+
+void ReceivingSession::queue_frame(const vuora_frame_outcome& outcome) {
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [&] { return queued_size_ < kMaxQueuedSize || is_closing_; });
+  if (is_closing_) return;
+  frames_.push_back(
+      {.payload = {outcome.data, outcome.data + outcome.size}, .is_shown = outcome.loss_reason == nullptr});
+  queued_size_ += outcome.size;
+  condition_.notify_all();
+}
+
+}  // namespace vuora

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+
+#include "base/bytes.h"
+#include "media/input_event.h"
+#include "media/media_session.h"
+
+namespace vuora {
+
+struct ReceivedFrame {
+  ByteVector payload;
+  bool is_shown = false;  // A late frame is only decoded.
+};
+
+/// The client end. It queues frames for the main thread, so that slow output does not delay the session's heartbeats.
+class ReceivingSession final : public MediaSession {
+ public:
+  explicit ReceivingSession(const SessionOptions& options);
+  ~ReceivingSession();
+
+  /// Returns the queued frames, after waiting at most `timeout` for one.
+  [[nodiscard]] std::vector<ReceivedFrame> take_frames(Duration timeout);
+  void send_input(const InputEvent& event);
+
+ private:
+  void queue_frame(const vuora_frame_outcome& outcome);
+
+  std::mutex mutex_;
+  std::condition_variable condition_;
+  std::vector<ReceivedFrame> frames_;
+  std::size_t queued_size_ = 0;
+  bool is_closing_ = false;
+};
+
+}  // namespace vuora

@@ -1,0 +1,44 @@
+#include "media/sending_session.h"
+
+#include "protocol/codec.h"
+
+namespace vuora {
+
+SendingSession::SendingSession(const SessionOptions& options, bool obeys_targets, InputSink* input_sink)
+    : MediaSession(options), input_sink_(input_sink) {
+  vuora_desktop_config config{.ignores_targets = !obeys_targets};
+  config.handle_rate_target = [](void* self, std::uint64_t bits_per_second) {
+    get_session<SendingSession>(self).target_bit_rate_ = static_cast<std::int64_t>(bits_per_second);
+  };
+  config.handle_keyframe_grant = [](void* self, const vuora_keyframe_grant* grant) {
+    get_session<SendingSession>(self).byte_budget_ = grant->byte_budget;
+  };
+  if (input_sink != nullptr) {
+    config.handle_input = [](void* self, const std::uint8_t* data, std::size_t size) {
+      const std::optional<InputEvent> event = Decoder({data, size}).decode_value<InputEvent>();
+      if (event) get_session<SendingSession>(self).input_sink_->apply_event(*event);
+    };
+    config.handle_input_reset = [](void* self) { get_session<SendingSession>(self).input_sink_->release_held_input(); };
+  }
+  open_session(config);
+}
+
+void SendingSession::wait_for_first_grant() const {
+  while (byte_budget_ == kNoGrant && sleep_until(get_session_time() + kPollInterval)) {
+  }
+}
+
+std::optional<std::size_t> SendingSession::take_grant() {
+  const std::size_t byte_budget = byte_budget_.exchange(kNoGrant);
+  return byte_budget != kNoGrant ? std::optional(byte_budget) : std::nullopt;
+}
+
+void SendingSession::submit_frame(ByteView payload, bool is_keyframe, Timestamp capture_time) {
+  const vuora_frame frame{.data = payload.data(),
+                          .size = payload.size(),
+                          .capture_time_ns = capture_time.time_since_epoch().count(),
+                          .is_keyframe = is_keyframe};
+  check_status(vuora_submit_frame(get_handle(), &frame, nullptr));
+}
+
+}  // namespace vuora

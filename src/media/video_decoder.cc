@@ -1,0 +1,29 @@
+#include "media/video_decoder.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace vuora {
+
+VideoDecoder::VideoDecoder()
+    : codec_(check_allocation(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)))) {
+  codec_->thread_type = FF_THREAD_SLICE;  // Frame threads would add a frame of delay each.
+  codec_->thread_count = 0;
+  check_av_call(avcodec_open2(codec_.get(), nullptr, nullptr), "cannot open the H.264 decoder");
+}
+
+AvPointer<AVFrame> VideoDecoder::decode_picture(ByteView access_unit) {
+  av_packet_unref(packet_.get());
+  check_av_call(av_new_packet(packet_.get(), static_cast<int>(access_unit.size())), "cannot allocate a packet");
+  std::ranges::copy(access_unit, packet_->data);
+  check_av_call<InputError>(avcodec_send_packet(codec_.get(), packet_.get()), "cannot decode the stream as H.264");
+  AvPointer<AVFrame> newest_picture;
+  while (true) {
+    AvPointer<AVFrame> picture(check_allocation(av_frame_alloc()));
+    if (avcodec_receive_frame(codec_.get(), picture.get()) < 0) return newest_picture;
+    newest_picture = std::move(picture);
+  }
+}
+
+}  // namespace vuora

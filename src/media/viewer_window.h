@@ -1,0 +1,36 @@
+#pragma once
+
+#include <SDL.h>
+
+#include <functional>
+
+#include "media/input_event.h"
+#include "media/libav.h"
+
+namespace vuora {
+
+/// A resizable window that shows the desktop. Only the main thread may use it.
+class ViewerWindow {
+ public:
+  using InputHandler = std::function<void(const InputEvent&)>;
+
+  ViewerWindow();
+  ViewerWindow(const ViewerWindow&) = delete;
+  ViewerWindow& operator=(const ViewerWindow&) = delete;
+  ~ViewerWindow();
+
+  /// Throws InputError unless `picture` is 8-bit 4:2:0.
+  void show_picture(const AVFrame& picture);
+  /// Passes pending input to `handle_input`. Returns false if the user has closed the window.
+  [[nodiscard]] bool poll_events(const InputHandler& handle_input);
+
+ private:
+  void draw_texture();
+
+  SDL_Window* window_ = nullptr;
+  SDL_Renderer* renderer_ = nullptr;
+  SDL_Texture* texture_ = nullptr;  // The renderer owns it.
+  SDL_Point texture_size_{};
+};
+
+}  // namespace vuora

@@ -1,0 +1,31 @@
+#pragma once
+
+// Capture of an X display, and input to it. Each object has its own connection, for use by one thread.
+
+#include <memory>
+#include <string>
+
+#include "media/input_event.h"
+
+namespace vuora {
+
+struct ScreenImage {
+  int width = 0;
+  int height = 0;
+  int row_size = 0;
+  const std::uint8_t* pixels = nullptr;  // In BGRX order. Valid until the next capture.
+};
+
+class ScreenCapture {
+ public:
+  virtual ~ScreenCapture() = default;
+
+  [[nodiscard]] virtual ScreenImage capture_image() = 0;
+};
+
+/// Both throw InputError if the display cannot be opened or lacks an extension.
+[[nodiscard]] std::unique_ptr<ScreenCapture> open_x_capture(const std::string& display_name);
+/// The sink releases held keys and buttons when it is destroyed.
+[[nodiscard]] std::unique_ptr<InputSink> open_x_input(const std::string& display_name);
+
+}  // namespace vuora

@@ -1,0 +1,197 @@
+#include "endpoint/endpoint_loop.h"
+
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <future>
+
+#include "io/clock.h"
+#include "io/record_stream.h"
+#include "io/tcp_socket.h"
+#include "io/test_acceptor.h"
+
+namespace vuora {
+namespace {
+
+using testing::ElementsAre;
+
+/// Records each event as text, and then runs the test's reaction to it.
+struct RecordingEndpoint final : Endpoint {
+  struct Script {
+    std::vector<std::string> events;
+    std::map<std::string, std::function<void()>> reactions;
+    Timestamp timeout;
+    bool is_closed = false;
+  };
+
+  explicit RecordingEndpoint(Script& test_script) : script(test_script) {}
+
+  void record_event(std::string_view event) {
+    if (const auto& reaction = script.reactions[script.events.emplace_back(event)]) reaction();
+  }
+
+  void handle_link_opened(LinkId, const ChannelSecrets&, Timestamp) override { record_event("opened"); }
+  void handle_link_failed(LinkId, LinkError error, Timestamp) override {
+    record_event(get_enum_name(error));
+    script.is_closed = true;
+  }
+  void handle_stream_message(LinkId, ByteView message, Timestamp) override { record_event(view_as_text(message)); }
+  void handle_datagram(LinkId, const DatagramArrival& arrival, Timestamp now) override {
+    EXPECT_LE(arrival.arrival_time, now);
+    record_event((arrival.route.is_tunnelled ? "tunnel " : "udp ") + std::string(view_as_text(arrival.bytes)));
+  }
+  void handle_timeout(Timestamp now) override {
+    EXPECT_LE(std::exchange(script.timeout, kNever), now);
+    record_event("timeout");
+  }
+  void close_session(Timestamp) override { script.is_closed = true; }
+  [[nodiscard]] Timestamp get_next_timeout() const override { return script.timeout; }
+  [[nodiscard]] bool is_closed() const override { return script.is_closed; }
+
+  Script& script;
+};
+
+class EndpointLoopTest : public testing::Test, protected RecordingEndpoint::Script {
+ protected:
+  static constexpr LinkId kLink = 7;
+
+  void run_link(const std::string& address, const Token& token = issue_test_token()) {
+    timeout = kNever;
+    is_closed = false;
+    loop_.add_endpoint(
+        [&](EndpointIo& io, Timestamp) {
+          io_ = &io;
+          io.open_link(kLink, address, token);
+          return std::make_unique<RecordingEndpoint>(static_cast<Script&>(*this));
+        },
+        options_);
+    std::future<void> result = std::async(std::launch::async, [&] { loop_.run_until_closed(); });
+    if (result.wait_for(kTestTimeout) == std::future_status::timeout) {
+      ADD_FAILURE() << "the loop did not end";
+      loop_.stop_loop();
+    }
+    result.get();
+  }
+
+  RecordStream accept_stream() {
+    AcceptedConnection connection = acceptor_.wait_for_connection();
+    return {std::move(connection.socket), connection.secrets.stream, kMaxFrameSize.count, gateway_pool_};
+  }
+
+  TestAcceptor acceptor_;
+  std::string address_ = format_address(acceptor_.get_address());
+  BufferPool gateway_pool_;
+  LinkOptions options_;
+  EndpointLoop loop_;
+  EndpointIo* io_ = nullptr;
+};
+
+TEST_F(EndpointLoopTest, ResolvesHostNameAndDeliversRecordsBeforeClose) {
+  reactions["opened"] = [&] {
+    RecordStream stream = accept_stream();
+    stream.queue_message(view_as_bytes("wel"), view_as_bytes("come"));
+    stream.queue_datagram(view_as_bytes("video"));
+    stream.flush_output();
+  };
+  options_.address_overrides[address_] = "localhost:" + std::to_string(acceptor_.get_address().port);
+  run_link(address_);
+  EXPECT_THAT(events, ElementsAre("opened", "welcome", "tunnel video", "connection_closed"));
+}
+
+TEST_F(EndpointLoopTest, ReportsCauseOfFailedLink) {
+  const FileDescriptor closed_listener = open_tcp_listener(resolve_address("127.0.0.1:0"));
+  const std::string closed_address = format_address(get_local_address(closed_listener.get()));
+  ::shutdown(closed_listener.get(), SHUT_RDWR);
+  run_link(closed_address);
+  run_link("no port");
+  run_link(address_, issue_test_token(Role::desktop));
+  EXPECT_THAT(events, ElementsAre("unreachable", "unreachable", "authentication_failed"));
+}
+
+TEST_F(EndpointLoopTest, SendsWholeBacklogAfterCloseAndDeliversNoFurtherEvent) {
+  constexpr std::size_t kFrameCount = 3;
+  const ByteVector frame(kMaxFrameSize.count, 0xab);
+  std::future<std::size_t> received_size = std::async(std::launch::async, [&] {
+    RecordStream stream = accept_stream();
+    stream.queue_message(view_as_bytes("unread"));
+    stream.flush_output();
+    ByteVector scratch(65'536);
+    std::size_t total_size = 0;
+    while (wait_for_socket(stream.get_socket(), POLLIN, get_monotonic_time() + kTestTimeout)) {
+      const ssize_t size = ::recv(stream.get_socket(), scratch.data(), scratch.size(), 0);
+      if (size <= 0) break;
+      total_size += size;
+    }
+    return total_size;
+  });
+  reactions["opened"] = [&] {
+    for (std::size_t count = 0; count < kFrameCount; ++count) io_->send_stream_message(kLink, {}, frame);
+    io_->close_link(kLink);
+    is_closed = true;
+  };
+  run_link(address_);
+  EXPECT_EQ(received_size.get(), kFrameCount * RecordWriter::get_message_record_size(frame.size()));
+  EXPECT_THAT(events, ElementsAre("opened"));
+}
+
+TEST_F(EndpointLoopTest, ReadsInputBeforeFiringTimerAfterPauseAndReportsLateness) {
+  constexpr Duration kPause = 50ms;
+  Duration reported_lateness{};
+  loop_.set_lateness_handler(2ms, [&](Duration lateness, Timestamp) { reported_lateness += lateness; });
+  std::optional<RecordStream> stream;
+  const auto send_text = [&](std::string_view text) {
+    stream->queue_message(view_as_bytes(text));
+    stream->flush_output();
+  };
+  reactions["opened"] = [&] {
+    stream = accept_stream();
+    stream->queue_message(view_as_bytes("set timer"));
+    send_text("pause");
+  };
+  reactions["set timer"] = [&] { timeout = get_monotonic_time(); };
+  reactions["pause"] = [&] {
+    send_text("echo");
+    std::this_thread::sleep_for(kPause);
+  };
+  reactions["timeout"] = [&] { stream.reset(); };
+  run_link(address_);
+  EXPECT_THAT(events, ElementsAre("opened", "set timer", "pause", "echo", "timeout", "connection_closed"));
+  EXPECT_GE(reported_lateness, kPause);
+}
+
+TEST_F(EndpointLoopTest, ExchangesDatagramsOnFastAndPortablePaths) {
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
+  sockaddr_storage storage{};
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  socklen_t length = encode_sockaddr(acceptor_.get_address(), storage);
+  ASSERT_EQ(::bind(socket.get(), address, length), 0);
+  std::optional<RecordStream> stream;
+  constexpr std::size_t kEchoCount = 40;  // More than one turn of the loop reads.
+  reactions["opened"] = [&] {
+    stream = accept_stream();
+    io_->send_datagram(kLink, view_as_bytes("ping"), false);
+    ASSERT_TRUE(wait_for_socket(socket.get(), POLLIN, get_monotonic_time() + kTestTimeout));
+    std::array<char, 16> buffer{};
+    const ssize_t size = ::recvfrom(socket.get(), buffer.data(), buffer.size(), 0, address, &length);
+    for (std::size_t count = 0; count < kEchoCount; ++count)
+      ::sendto(socket.get(), buffer.data(), size, 0, address, length);
+  };
+  reactions["udp ping"] = [&] {
+    if (events.size() > kEchoCount) stream.reset();
+  };
+  for (const bool use_fast_path : {true, false}) {
+    events.clear();
+    options_.use_fast_path = use_fast_path;
+    run_link(address_);
+    EXPECT_EQ(std::ranges::count(events, "udp ping"), kEchoCount);
+  }
+}
+
+TEST_F(EndpointLoopTest, EndsAlthoughGatewayNeverCloses) {
+  reactions["opened"] = [&] { loop_.close_endpoints(); };
+  run_link(address_);
+  EXPECT_THAT(events, ElementsAre("opened"));
+}
+
+}  // namespace
+}  // namespace vuora
