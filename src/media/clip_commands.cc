@@ -61,7 +61,7 @@ void receive_clip(const SessionOptions& options, const std::string& output_path)
   ReceivingSession session(options);  // First, so that an invalid option leaves an existing output file intact.
   OutputFile output(output_path);
   const auto write_frames = [&](Duration timeout) {
-    for (const ReceivedFrame& frame : session.take_frames(timeout)) output.write_bytes(frame.payload);
+    for (const DecodableFrame& frame : session.take_frames(timeout)) output.write_bytes(frame.payload);
   };
   while (session.is_running()) write_frames(MediaSession::kPollInterval);
   write_frames(0s);

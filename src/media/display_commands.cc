@@ -37,7 +37,7 @@ void view_display(const SessionOptions& options) {
   ReceivingSession session(options);
   while (session.is_running() && window.poll_events([&](const InputEvent& event) { session.send_input(event); })) {
     AvPointer<AVFrame> newest_picture;
-    for (const ReceivedFrame& frame : session.take_frames(kInputPollInterval)) {
+    for (const DecodableFrame& frame : session.take_frames(kInputPollInterval)) {
       AvPointer<AVFrame> picture = decoder.decode_picture(frame.payload);
       if (picture && frame.is_shown) newest_picture = std::move(picture);
     }

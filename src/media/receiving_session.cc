@@ -33,7 +33,7 @@ ReceivingSession::~ReceivingSession() {
   close_session();
 }
 
-std::vector<ReceivedFrame> ReceivingSession::take_frames(Duration timeout) {
+std::vector<DecodableFrame> ReceivingSession::take_frames(Duration timeout) {
   std::unique_lock lock(mutex_);
   condition_.wait_for(lock, timeout, [&] { return !frames_.empty(); });
   queued_size_ = 0;

@@ -9,7 +9,7 @@
 
 namespace vuora {
 
-struct ReceivedFrame {
+struct DecodableFrame {
   ByteVector payload;
   bool is_shown = false;  // A late frame is only decoded.
 };
@@ -21,7 +21,7 @@ class ReceivingSession final : public MediaSession {
   ~ReceivingSession();
 
   /// Returns the queued frames, after waiting at most `timeout` for one.
-  [[nodiscard]] std::vector<ReceivedFrame> take_frames(Duration timeout);
+  [[nodiscard]] std::vector<DecodableFrame> take_frames(Duration timeout);
   void send_input(const InputEvent& event);
 
  private:
@@ -29,7 +29,7 @@ class ReceivingSession final : public MediaSession {
 
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::vector<ReceivedFrame> frames_;
+  std::vector<DecodableFrame> frames_;
   std::size_t queued_size_ = 0;
   bool is_closing_ = false;
 };
