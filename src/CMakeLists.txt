@@ -8,6 +8,9 @@ vuora_add_library(congestion vuora_protocol)
 vuora_add_library(transport vuora_repair vuora_congestion)
 vuora_add_library(session/endpoint vuora_transport)
 vuora_add_library(io vuora_protocol OpenSSL::SSL)
+if(NOT CMAKE_SYSTEM_NAME MATCHES "Linux|Android")
+  set_source_files_properties(io/udp_socket.cc PROPERTIES HEADER_FILE_ONLY ON)  # Omits the Linux fast path.
+endif()
 vuora_add_library(endpoint vuora_session_endpoint vuora_io)
 add_subdirectory(api)
 

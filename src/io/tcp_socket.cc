@@ -20,6 +20,16 @@ FileDescriptor open_tcp_socket(int family) {
   return socket;
 }
 
+/// Where BBR is the system's default, it paces each frame and so delays it (journal/endpoint-loop.md).
+/// An unprivileged process may select CUBIC only if the system allows it, but Reno always.
+void select_unpaced_congestion_control([[maybe_unused]] int socket) {
+#ifdef __linux__
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+  }
+#endif
+}
+
 }  // namespace
 
 FileDescriptor open_tcp_listener(const SocketAddress& address) {
@@ -37,6 +47,7 @@ FileDescriptor start_tcp_connect(const SocketAddress& address) {
   sockaddr_storage storage{};
   const socklen_t length = encode_sockaddr(address, storage);
   FileDescriptor socket = open_tcp_socket(storage.ss_family);
+  select_unpaced_congestion_control(socket.get());
   const std::string operation = "connect to " + format_address(address);
   const int result = ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&storage), length);
   if (result < 0 && errno != EINPROGRESS) check_system_call(result, operation);
