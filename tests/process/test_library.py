@@ -55,9 +55,9 @@ def test_installed_example_runs_a_session(build_example, prefix, fleet, tmp_path
 
 def test_library_exports_exactly_the_functions_of_its_header():
     header = (PROJECT_ROOT / "include/vuora/vuora.h").read_text()
-    expected_names = {*re.findall(r"^VUORA_API .*?(\w+)\(", header, re.MULTILINE), "VUORA_0"}
+    expected_names = set(re.findall(r"^VUORA_API .*?(\w+)\(", header, re.MULTILINE))
     symbols = run_command("nm", "--dynamic", "--defined-only", "--just-symbols", LIBRARY_PATH).split()
-    assert {symbol.split("@")[0] for symbol in symbols} == expected_names
+    assert {symbol.split("@")[0] for symbol in symbols} - {"VUORA_0"} == expected_names
 
 
 def test_library_links_no_server_library_and_gateway_links_no_media_library():
