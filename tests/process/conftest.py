@@ -3,6 +3,7 @@
 import contextlib
 
 import pytest
+
 from lab import VUORA_BINARY, ExternalService, ScenarioRun
 
 

@@ -103,7 +103,8 @@ void StreamProxy::read_socket(End& end) {
         network_.record_tunnelled_datagram(end.header, size, read.arrival_time);
       });
     }
-    send_packet(end, PacketKind::stream_data, read.bytes, read.arrival_time);
+    // Bytes that waited for the handshake or the window enter the network only now.
+    send_packet(end, PacketKind::stream_data, read.bytes, get_monotonic_time());
   }
 }
 

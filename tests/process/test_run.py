@@ -1,0 +1,181 @@
+"""`vuora run` with real processes. The assertions are on counts and order, which a busy machine does not change."""
+
+import collections
+import contextlib
+import os
+import signal
+import socket
+from pathlib import Path
+
+import pytest
+
+from lab import run_vuora, wait_until
+
+SECOND_NS = 10**9
+
+
+def format_group(name, keys="", session_count=2):
+    return f"""
+[[groups]]
+name = "{name}"
+session_count = {session_count}
+trace = "traces/call_center.csv"
+keyframe_bytes = 20000
+{keys}
+"""
+
+
+def sum_traffic(rows):
+    totals = collections.Counter()
+    for row in rows:
+        for column in ("datagram_count", "wire_bytes"):
+            totals[row["session_id"], row["gateway"], column] += row[column]
+    return +totals
+
+
+def assert_ledger_equals_wire(run):
+    sent = sum_traffic(row for row in run.read_table("ledger") if row["state"] == "sent")
+    assert sent
+    assert sent == sum_traffic(run.read_table("wire"))
+
+
+def find_last_gateways(run, after_s):
+    """Maps each session that showed a frame after `after_s` to the gateway of its last frame."""
+    shown = [row for row in run.read_table("outcomes") if row["outcome"] == "shown"]
+    return {row["session_id"]: row["gateway"] for row in shown if row["time_ns"] > after_s * SECOND_NS}
+
+
+def find_processes(run):
+    """Maps the id of each live process whose arguments name the run's output directory to its first argument."""
+    processes = {}
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            command_line = path.read_bytes()
+            if bytes(run.output_directory) in command_line:
+                processes[int(path.parent.name)] = command_line.split(b"\0")[1].decode()
+    return processes
+
+
+def find_process_id(run, command):
+    return next(process_id for process_id, name in find_processes(run).items() if name == command)
+
+
+@pytest.mark.sanitizer
+def test_concurrent_runs_count_every_datagram(start_scenario):
+    groups = format_group("lossy", "link = {loss_percent = 5, duplicate_percent = 5, reorder_percent = 5}")
+    groups += format_group("tunnelled", "link.block_udp = true")
+    runs = [
+        start_scenario("duration_s = 4\n" + groups),
+        start_scenario("duration_s = 4\ncluster.ipv6 = true\n" + groups, "--no-relay-gro"),
+    ]
+    for run in runs:
+        run.wait_for_results()
+        assert_ledger_equals_wire(run)
+        assert find_last_gateways(run, after_s=0) == dict.fromkeys(range(4), 0)
+        assert {row["cause"] for row in run.read_table("relay_drops")} == {"random_loss"}
+        roles = {row["role"] for row in run.read_table("processes") if float(row["cpu_s"]) > 0}
+        assert roles == {"gateway", "relay", "desktop", "client"}
+        assert not find_processes(run)
+
+
+def test_sessions_survive_every_action(run_scenario):
+    run = run_scenario(
+        """
+duration_s = 10
+cluster.gateway_count = 2
+events = [
+  {at_s = 0.5, action = "set_trace", group = "a", trace = "traces/idle.csv"},
+  {at_s = 0.5, action = "set_link", group = "a", delay_ms = 20},
+  {at_s = 1, action = "force_keyframe", group = "a", size_bytes = 30000},
+  {at_s = 1, action = "rebind", group = "a"},
+  {at_s = 1.5, action = "pause_clients", group = "a", duration_s = 0.3},
+  {at_s = 1.5, action = "pause_gateway", gateway = 0, duration_s = 0.3},
+  {at_s = 2, action = "kill_gateway", gateway = 0, silent = true},
+  {at_s = 3.5, action = "start_gateway", gateway = 0, wipe = true},
+  {at_s = 4, action = "restart_clients", group = "a", duration_s = 0.2},
+  {at_s = 5, action = "restart_desktops", group = "a", duration_s = 0.2},
+  {at_s = 6, action = "partition", gateway = 1, side = "all", direction = "both", duration_s = 0.2},
+  {at_s = 7, action = "drain_gateway", gateway = 1},
+]"""
+        + format_group("a", "gateway = 0")
+    )
+    events = {row["action"]: row["time_ns"] for row in run.read_table("events")}
+    assert len(events) == 12
+    assert find_last_gateways(run, after_s=8) == {0: 0, 1: 0}
+    start_counts = collections.Counter(row["role"] for row in run.read_table("processes"))
+    assert start_counts == {"gateway": 3, "relay": 1, "desktop": 2, "client": 2}
+    for action, table in (("pause_gateway", "wire"), ("pause_clients", "outcomes")):
+        offsets_ns = [row["time_ns"] - events[action] for row in run.read_table(table) if row["gateway"] == 0]
+        assert not [offset for offset in offsets_ns if 0.15 * SECOND_NS < offset < 0.3 * SECOND_NS]
+
+
+def test_silent_kill_is_detected_only_by_timeout(run_scenario):
+    run = run_scenario(
+        "duration_s = 5\ncluster.gateway_count = 2\n"
+        "events = [{at_s = 2, action = 'kill_gateway', gateway = 0, silent = true}]" + format_group("a", "gateway = 0")
+    )
+    assert find_last_gateways(run, after_s=2) == {0: 1, 1: 1}
+    assert min(row["enqueue_ns"] for row in run.read_table("sends") if row["gateway"] == 1) > 2.3 * SECOND_NS
+
+
+@pytest.mark.parametrize("kill", [os.kill, os.killpg])
+def test_killed_run_leaves_no_process_or_shared_memory(start_scenario, kill):
+    run = start_scenario("duration_s = 60" + format_group("a"))
+    run.wait_until_started()
+    mappings = Path(f"/proc/{find_process_id(run, 'gateway')}/maps").read_text().split()
+    segments = [Path(word) for word in mappings if word.startswith("/dev/shm/")]
+    assert segments
+
+    kill(run.process.pid, signal.SIGKILL)
+    wait_until(lambda: not find_processes(run))
+    assert not any(segment.exists() for segment in segments)
+
+
+@pytest.mark.parametrize("role", ["gateway", "relay", "client"])
+def test_node_that_dies_fails_the_run(start_scenario, role):
+    run = start_scenario("duration_s = 60" + format_group("a"))
+    run.wait_until_started()
+    os.kill(find_process_id(run, role), signal.SIGKILL)
+
+    assert run.wait_for_exit() == 3
+    assert f"{role}-0 was ended by signal 9" in run.output
+    assert not find_processes(run)
+    assert run_vuora("check", run.output_directory, check=False).returncode == 3
+
+
+def test_failover_works_while_external_services_are_down(run_scenario):
+    run = run_scenario(
+        """
+duration_s = 5
+cluster = {gateway_count = 2, services = "external"}
+events = [
+  {at_s = 1, action = "stop_service", service = "directory", duration_s = 3},
+  {at_s = 1, action = "stop_service", service = "archive", duration_s = 2, wipe = true},
+  {at_s = 2, action = "kill_gateway", gateway = 0},
+]"""
+        + format_group("a", "gateway = 0")
+    )
+    assert find_last_gateways(run, after_s=3) == {0: 1, 1: 1}
+    assert [row["action"] for row in run.read_table("events")].count("stop_service") == 2
+    assert {row["gateway"] for row in run.read_table("ledger") if row["epoch"] > 0} == {0, 1}
+    assert not find_processes(run)
+
+
+@pytest.mark.sanitizer
+def test_first_host_checks_the_parts_of_all_hosts(start_scenario, tmp_path):
+    key_file = tmp_path / "cluster.key"
+    key_file.write_text(f"1 {os.urandom(32).hex()}\n")
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    text = "duration_s = 5\ncluster.gateway_count = 3\nevents = [{at_s = 2, action = 'drain_gateway', gateway = 1}]"
+    text += format_group("moved", "gateway = 1", 4) + format_group("office", "link.sessions_per_link = 4", 4)
+    options = ["--hosts=127.0.0.1,127.0.0.1,127.0.0.1", f"--port={port}", f"--key-file={key_file}"]
+    first, *others = [start_scenario(text, *options, f"--host-index={index}") for index in range(3)]
+
+    first.wait_for_results()
+    assert [part.wait_for_exit() for part in others] == [0, 0]
+    assert "Clock error: at most" in first.output
+    last_gateways = find_last_gateways(first, after_s=3.5)
+    assert len(last_gateways) == 8
+    assert set(last_gateways.values()) == {0, 2}
+    assert_ledger_equals_wire(first)

@@ -1,0 +1,49 @@
+#include "lab/runner/placement.h"
+
+#include <gmock/gmock.h>
+
+#include "support/inline_scenario.h"
+
+namespace vuora {
+namespace {
+
+constexpr std::string_view kScenarioText = R"(
+duration_s = 10
+cluster.gateway_count = 6
+groups = [
+  {name = "pinned", session_count = 10, trace = "traces/idle.csv", gateway = 4},
+  {name = "offices", session_count = 900, trace = "traces/video.csv", link.sessions_per_link = 20},
+])";
+
+TEST(HostPlacementTest, KeepsEachSessionWithItsGroupLinkAndGateway) {
+  const Scenario scenario = parse_scenario(kScenarioText);
+  const HostPlacement placement = compute_placement(scenario, 3, 8);
+
+  std::vector<int> process_counts(scenario.sessions.size());
+  std::map<std::size_t, std::uint32_t> link_hosts;
+  for (const EndpointProcessPlan& process : placement.endpoint_processes) {
+    EXPECT_TRUE(process.group_index != 0 || process.host_index == placement.gateway_hosts[4]);
+    for (const SessionId session_id : process.session_ids) {
+      const SessionPlan& session = scenario.sessions[session_id];
+      ++process_counts[session_id];
+      EXPECT_EQ(session.group_index, process.group_index);
+      EXPECT_EQ(link_hosts.emplace(session.link_index, process.host_index).first->second, process.host_index);
+    }
+  }
+  EXPECT_THAT(process_counts, testing::Each(1));
+}
+
+TEST(HostPlacementTest, SplitsOnlyBusyGroupsAndOnlyWithSpareCores) {
+  const Scenario scenario = parse_scenario(kScenarioText);
+  const HostPlacement small = compute_placement(scenario, 1, 2);
+  EXPECT_EQ(small.relay_thread_count, 1);
+  EXPECT_EQ(small.endpoint_processes.size(), 2);
+
+  const HostPlacement large = compute_placement(scenario, 1, 32);
+  EXPECT_GT(large.relay_thread_count, 3);
+  EXPECT_EQ(std::ranges::count(large.endpoint_processes, 0, &EndpointProcessPlan::group_index), 1);
+  EXPECT_GT(std::ranges::count(large.endpoint_processes, 1, &EndpointProcessPlan::group_index), 3);
+}
+
+}  // namespace
+}  // namespace vuora
