@@ -11,9 +11,9 @@ namespace {
 
 /// A shorter wait ignores the sockets, so that under load no gateway pays for waking the relay. A late read delays
 /// nothing, because the model counts from the kernel's receive timestamp.
-constexpr Duration kMinBlockingWait = 300us;
-/// A wake-up costs about as much as sending a burst, so packets that are due within this time share one.
-constexpr Duration kMinWait = 50us;
+constexpr Duration kMinBlockingWait = 500us;
+/// In a VM a wake-up costs as much as sending four bursts, so packets that are due within this time share one.
+constexpr Duration kMinWait = 150us;
 /// Bounds the packet rate between hosts. A datagram's wait counts toward its link's delay.
 constexpr Duration kTrunkFlushInterval = 2ms;
 constexpr std::size_t kTrunkReadSize = 256'000;

@@ -12,7 +12,7 @@ namespace {
 constexpr double kCoresPerSession = 0.001;
 constexpr double kCoresPerGbps = 0.2;
 /// A busier thread queues work, which adds to the measured frame delay.
-constexpr double kTargetCoresPerThread = 0.3;
+constexpr double kTargetCoresPerThread = 0.45;
 
 PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
   PayloadBytes total_size;
