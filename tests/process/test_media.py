@@ -168,7 +168,8 @@ def test_typed_keys_reach_a_remote_terminal_before_and_after_a_gateway_kill(sess
 
     def type_line(line, screenshot_name):
         previous_pixels = client.capture_pixels(tmp_path / screenshot_name)
-        client.run_xdotool("type", line + "\n")
+        client.run_xdotool("type", line)
+        client.run_xdotool("key", "Return")
         wait_until(lambda: typed_path.read_text().endswith(line + "\n"))
 
         def is_line_visible():
