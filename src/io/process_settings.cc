@@ -1,9 +1,12 @@
 #include "io/process_settings.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #ifdef __linux__
 #include <sys/prctl.h>
 #endif
+
+#include <algorithm>
 
 #include "io/file_descriptor.h"
 
@@ -14,6 +17,10 @@ std::size_t raise_descriptor_limit() {
   check_system_call(::getrlimit(RLIMIT_NOFILE, &limit), "get RLIMIT_NOFILE");
   limit.rlim_cur = limit.rlim_max;
   check_system_call(::setrlimit(RLIMIT_NOFILE, &limit), "set RLIMIT_NOFILE");
+  // Once a process has threads, each doubling of its descriptor table blocks for an RCU grace period of 15 to 30 ms.
+  constexpr rlim_t kReservedDescriptorCount = 16'384;
+  const FileDescriptor highest(
+      ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kReservedDescriptorCount) - 1));
   return limit.rlim_cur;
 }
 

@@ -4,7 +4,7 @@
 
 namespace vuora {
 
-/// Raises the soft limit of open descriptors to the hard limit, and returns it.
+/// Raises the soft limit of open descriptors to the hard limit, and returns it. Also grows the descriptor table.
 std::size_t raise_descriptor_limit();
 
 /// Stops Linux from delaying the calling thread's timeouts by its default 50 µs. Does nothing elsewhere.

@@ -27,8 +27,8 @@ RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, std:
       network_config_{run_directory, fmt::format("relay-{}-{}", config.host_index, shard_index)},
       delay_table_(run_directory, network_config_.part_name),
       datagram_proxy_(scenario, config, dispatcher_, *this),
-      wake_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
-  dispatcher_.watch_descriptor(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { add_posted_streams(); });
+      wake_event_(check_system_call(::eventfd(0, EFD_SEMAPHORE | EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
+  dispatcher_.watch_descriptor(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { add_posted_stream(); });
 }
 
 void RelayShard::add_trunk(std::uint32_t host_index, TlsConnection connection) {
@@ -113,12 +113,13 @@ Trunk* RelayShard::find_trunk(const PacketHeader& header) {
   return host_index == config_.host_index ? nullptr : &trunks_.at(host_index);
 }
 
-void RelayShard::add_posted_streams() {
+void RelayShard::add_posted_stream() {
   eventfd_t wake_count = 0;
   ::eventfd_read(wake_event_.get(), &wake_count);
   const std::scoped_lock lock(posted_streams_mutex_);
-  for (IncomingStream& stream : posted_streams_) stream_proxy_->add_stream(std::move(stream), get_monotonic_time());
-  posted_streams_.clear();
+  if (posted_streams_.empty()) return;  // A stop request woke the thread.
+  stream_proxy_->add_stream(std::move(posted_streams_.front()), get_monotonic_time());
+  posted_streams_.pop_front();
 }
 
 void RelayShard::deliver_due_packets() {

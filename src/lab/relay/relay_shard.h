@@ -28,7 +28,8 @@ class RelayShard final : private PacketRouter {
   void handle_trunk_packet(const TrunkPacket& packet);
   /// Returns null if the packet's destination is on this host.
   Trunk* find_trunk(const PacketHeader& header);
-  void add_posted_streams();
+  /// Takes one stream in each cycle, so that a burst of handshakes delays no datagram.
+  void add_posted_stream();
   void deliver_due_packets();
   void wait_for_work();
   void record_overflow();
@@ -49,7 +50,7 @@ class RelayShard final : private PacketRouter {
 
   FileDescriptor wake_event_;
   std::mutex posted_streams_mutex_;
-  std::vector<IncomingStream> posted_streams_;
+  std::deque<IncomingStream> posted_streams_;
 
   std::int64_t delivery_round_count_ = 0;
   Duration total_lateness_{};

@@ -9,10 +9,10 @@ namespace vuora {
 namespace {
 
 /// The approximate cost of each of the desktop, the client and the relay; see journal/test-rig.md.
-constexpr double kCoresPerSession = 0.001;
+constexpr Duration kCpuTimePerEvent = 40us;  // For a frame, a cursor update, an input event or an audio message.
 constexpr double kCoresPerGbps = 0.2;
 /// A busier thread queues work, which adds to the measured frame delay.
-constexpr double kTargetCoresPerThread = 0.45;
+constexpr double kTargetCoresPerThread = 0.35;
 
 PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
   PayloadBytes total_size;
@@ -31,7 +31,11 @@ double estimate_session_load(const Scenario& scenario, std::size_t group_index) 
     forced_size += event.keyframe_size;
   }
   if (group.adaptive) rate = std::min(rate, group.max_rate);
-  return kCoresPerSession + (kCoresPerGbps * (rate + forced_size / scenario.duration).to_mbps() / 1'000);
+  const double frame_hz =
+      group.trace ? static_cast<double>(group.trace->frames.size()) / to_seconds(group.trace->period) : 60;
+  const double event_hz = frame_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
+  return (event_hz * to_seconds(kCpuTimePerEvent)) +
+         (kCoresPerGbps * (rate + forced_size / scenario.duration).to_mbps() / 1'000);
 }
 
 GatewayId find_initial_gateway(const Scenario& scenario, const SessionPlan& session) {
