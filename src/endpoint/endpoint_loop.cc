@@ -9,6 +9,7 @@
 
 #include "endpoint/endpoint_driver.h"
 #include "io/clock.h"
+#include "io/wake_moderator.h"
 
 namespace vuora {
 namespace {
@@ -23,6 +24,8 @@ constexpr Duration kPauseThreshold = 20ms;
 /// Limits how long input delays the timers after a pause. It is under the interval of a heartbeat.
 constexpr Duration kMaxCatchUpDuration = 50ms;
 constexpr std::size_t kStreamReadSize = 262'144;
+/// Only a loop with dozens of sessions reaches this rate.
+constexpr ModerationSettings kEndpointModeration{.full_events_per_second = 8'000, .max_interval = 200us};
 
 }  // namespace
 
@@ -34,8 +37,7 @@ class EndpointLoop::State {
       if (!fire_due_timers()) {
         read_input(std::exchange(has_paused_, false) ? kMaxCatchUpDuration : kTimeSlice);
       } else if (has_work()) {
-        arm_wake_timer();
-        context_.run_one();
+        wait_for_work();
       }
     }
   }
@@ -61,6 +63,7 @@ class EndpointLoop::State {
     for (Timestamp now = start_time; get_next_timeout() <= now; now = read_clock()) {
       if (has_paused_ || now - start_time > kTimeSlice) return false;
       report_lateness(now);
+      moderator_.count_events(1);
       EndpointDriver& driver = *timers_.begin()->second;
       driver.get_endpoint().handle_timeout(now);
       driver.update_timer();
@@ -75,10 +78,24 @@ class EndpointLoop::State {
     handle_lateness_(lateness, now);
   }
 
-  void read_input(Duration max_duration) {
-    const Timestamp deadline = last_clock_reading_ + max_duration;
-    while (context_.poll_one() > 0 && read_clock() < deadline) {
-    }
+  /// Returns whether there was any input.
+  bool read_input(Duration max_duration) {
+    const Timestamp deadline = read_clock() + max_duration;
+    std::size_t event_count = 0;
+    for (; last_clock_reading_ < deadline && context_.poll_one() > 0; read_clock()) ++event_count;
+    moderator_.count_events(event_count);
+    return event_count > 0;
+  }
+
+  void wait_for_work() {
+    moderator_.delay_wake();
+    moderator_.record_wake(read_clock());
+    if (read_input(kTimeSlice) || get_next_timeout() <= last_clock_reading_) return;
+    arm_wake_timer();
+    context_.run_one();
+    moderator_.record_wake(read_clock());
+    moderator_.count_events(1);
+    read_input(kTimeSlice);
   }
 
   /// Never moves the timer later: most such moves are undone before it expires, and each would cost a system call.
@@ -98,6 +115,7 @@ class EndpointLoop::State {
   LinkEnvironment environment_{.context = context_, .pool = pool_, .stream_scratch = stream_scratch_};
   asio::steady_timer wake_timer_{context_};
   Timestamp wake_time_ = kNever;
+  WakeModerator moderator_{kEndpointModeration};
   std::optional<asio::signal_set> signals_;
   EndpointTimerQueue timers_;
   std::deque<EndpointDriver> drivers_;

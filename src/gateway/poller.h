@@ -7,13 +7,16 @@
 
 #include "base/time.h"
 #include "io/file_descriptor.h"
+#include "io/wake_moderator.h"
 
 namespace vuora {
 
-/// Waits for a worker's descriptors. Under load it coalesces wake-ups, as a network card moderates interrupts.
+/// Waits for a worker's descriptors, with a timeout in nanoseconds and moderated wake-ups.
 class Poller {
  public:
-  Poller();
+  /// The `wake_time` of a caller that has work left. Any other time may be delayed by moderation.
+  static constexpr Timestamp kNoWait{};
+  explicit Poller(ModerationSettings moderation);
 
   /// An event carries `descriptor` in `data.fd`. Closing the descriptor removes it.
   void add_descriptor(int descriptor, std::uint32_t events);
@@ -21,13 +24,8 @@ class Poller {
   [[nodiscard]] std::span<const epoll_event> wait_for_events(Timestamp wake_time);
 
  private:
-  void update_wake_interval(Timestamp now);
-
   FileDescriptor epoll_;
-  Duration min_wake_interval_{};
-  Timestamp last_wake_time_;
-  Timestamp window_start_time_;
-  std::size_t window_event_count_ = 0;
+  WakeModerator moderator_;
   std::array<epoll_event, 1'024> events_{};
 };
 

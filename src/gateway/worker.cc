@@ -9,6 +9,10 @@
 namespace vuora {
 namespace {
 
+constexpr ModerationSettings kWorkerModeration{.full_events_per_second = 12'000, .max_interval = 250us};
+/// Under CPU overload, sending goes before ingest: a frame that is read and never sent is wasted work.
+constexpr Duration kMaxSendSlice = 400us;
+
 constexpr std::size_t kUdpBatchSize = 64;
 constexpr std::size_t kUdpBufferSize = 2'048;
 /// Enough for the feedback of a long stall, and a bound on a flood.
@@ -31,6 +35,7 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
     : pool_(kMaxCachedBufferSize),
       tracer_(std::move(tracer)),
       shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
+      poller_(kWorkerModeration),
       udp_socket_(std::move(udp_socket)),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
       read_buffer_(kReadBufferSize),
@@ -88,10 +93,14 @@ void Worker::run_loop() {
     const Timestamp event_time = get_monotonic_time();
     for (const epoll_event& event : events) handle_event(event, event_time);
     read_streams();
-    const Timestamp now = get_monotonic_time();
-    wake_time_ = shard_.run_cycle(now);
+    Timestamp now = get_monotonic_time();
+    const Timestamp slice_end_time = now + kMaxSendSlice;
+    do {
+      wake_time_ = shard_.run_cycle(now);
+      now = get_monotonic_time();
+    } while (shard_.has_ready_turn() && now < slice_end_time);
     flush_streams(now);
-    if (!readable_streams_.empty()) wake_time_ = now;
+    if (!readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = Poller::kNoWait;
   }
 }
 

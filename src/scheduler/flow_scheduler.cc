@@ -19,7 +19,7 @@ double get_max_credit(FlowActivity activity) {
     case FlowActivity::path_held:
       return 0.5;  // Covers the gap between two paced bursts, and no lasting limit of the path.
     case FlowActivity::shedding:
-      return 2.5;  // Covers an encoder's answer to a grant, within the tolerance of a one-second share.
+      return 2;  // Covers an encoder's answer to a grant, within the tolerance of a one-second share.
     case FlowActivity::ready:
       break;
   }

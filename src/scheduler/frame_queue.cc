@@ -55,8 +55,9 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
   // when the forecast is against them, unless the flow has other frames to spend its share on.
   const bool is_mandatory = (is_granted || forecast.is_overloaded) && is_empty();
   const Timestamp earliest_finish_time = forecast.now + (forecast.started_size + entry.size) / forecast.rate;
-  const bool replaces_keyframe = !is_empty() && entries_.front().size >= entry.size;
-  if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_keyframe) return LossReason::shed;
+  // In a storm, the newest keyframe takes the place of the queue, and pop_frame judges it when its turn comes.
+  const bool replaces_queue = forecast.is_overloaded && entry.size * 2 > size_;
+  if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_queue) return LossReason::shed;
   if (earliest_finish_time + size_ / forecast.rate > frame.descriptor.capture_time + kSmoothPictureAge ||
       entries_.size() >= kMaxFrameCount) {
     discard_frames(LossReason::superseded, forecast.now);

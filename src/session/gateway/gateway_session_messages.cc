@@ -175,6 +175,7 @@ void GatewaySession::send_session_update(Timestamp now) {
   last_update_time_ = now;
   update_time_ = kNever;
   if (flow_) {
+    flow_->send_desktop_notices();
     update.rate_target = flow_->get_encoder().take_rate_target();
     // When the client's feedback is too slow to keep the replication window open, checkpoints must do so alone.
     const bool is_feedback_slow =

@@ -149,6 +149,7 @@ Timestamp GatewayShard::send_batch(Timestamp now) {
     batch_.push_back(outgoing);
     batch_sessions_.push_back(&session);
   }
+  has_ready_turn_ = scheduler_.get_next_turn_time(now) == now;
   if (batch_.empty()) return now;
   const Timestamp return_time = context_.io.send_bursts(batch_);
   for (std::size_t index = 0; index < batch_.size(); ++index) {

@@ -28,6 +28,8 @@ class GatewayShard {
   /// Fires timers and sends what is due. Returns when to call it again, which may be at once. An early call is
   /// harmless.
   [[nodiscard]] Timestamp run_cycle(Timestamp now);
+  /// Returns whether the last cycle stopped only because its batch was full.
+  [[nodiscard]] bool has_ready_turn() const { return has_ready_turn_; }
 
   /// Starts an orderly close of every connection. It completes within a second, when is_empty returns true.
   void close_sessions(Timestamp now);
@@ -66,6 +68,7 @@ class GatewayShard {
   Timestamp demand_time_;
   Timestamp trace_time_;
   Timestamp scheduled_time_;
+  bool has_ready_turn_ = false;
 };
 
 }  // namespace vuora

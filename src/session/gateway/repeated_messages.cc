@@ -14,7 +14,7 @@ constexpr Duration kCursorLimitDepth = 20ms;
 
 }  // namespace
 
-void LossNoticeSender::add_notice(const LossNotice& notice, Timestamp now) {
+void LossNoticeSender::add_notice(const LossNotice& notice, Timestamp send_time) {
   if (get_unacknowledged_notices().size() == kMaxNoticeCount) notices_.erase(notices_.begin());
   const auto position = std::ranges::upper_bound(notices_, notice.first_index, {}, &LossNotice::first_index);
   LossNotice* const previous = position == notices_.begin() ? nullptr : &*std::prev(position);
@@ -23,7 +23,7 @@ void LossNoticeSender::add_notice(const LossNotice& notice, Timestamp now) {
   } else {
     notices_.insert(position, notice);
   }
-  send_time_ = now;
+  send_time_ = std::min(send_time_, send_time);
 }
 
 void LossNoticeSender::send_notices(Timestamp now) {

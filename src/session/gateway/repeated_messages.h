@@ -10,7 +10,8 @@ class LossNoticeSender {
  public:
   explicit LossNoticeSender(ClientConnection& connection) : connection_(connection) {}
 
-  void add_notice(const LossNotice& notice, Timestamp now);
+  /// The notice is first sent at `send_time` at the latest.
+  void add_notice(const LossNotice& notice, Timestamp send_time);
   /// Sends the unacknowledged notices, also before get_send_time.
   void send_notices(Timestamp now);
   [[nodiscard]] Timestamp get_send_time() const { return connection_.is_epoch_confirmed() ? send_time_ : kNever; }

@@ -9,6 +9,9 @@ constexpr Duration kDeadlineMargin = 5ms;
 constexpr WireBytes kMinCountedBacklog{8'000};
 /// Promise 5's 2 s, less the time that the ends take to detect a fault.
 constexpr Duration kSlowResumeDuration = 1400ms;
+/// A notice that holds no later frame back waits this long, so that a run of discards shares one datagram.
+constexpr Duration kNoticeBatchDelay = 70ms;
+constexpr std::size_t kMaxDesktopNoticeCount = 32;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
 
@@ -24,6 +27,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       desktop_(desktop),
       connection_(connection),
       next_frame_index_(request.first_frame_index),
+      current_frame_index_(request.first_frame_index),
       current_enqueue_time_(now),
       notices_(connection),
       cursor_(connection, now),
@@ -85,6 +89,7 @@ void VideoFlow::advance_flow(Timestamp now) {
     if (std::optional<Frame> frame = queue_.pop_frame(get_forecast(now))) {
       // The client shows a recovery frame only once it knows why the frames before it were lost.
       if (frame->descriptor.reference_distance != 1) notices_.send_notices(now);
+      current_frame_index_ = frame->descriptor.index;
       current_enqueue_time_ = frame->enqueue_time;
       path.start_frame(std::move(*frame), now);
     }
@@ -112,6 +117,7 @@ std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp n
   queue_.discard_frames(reason, now);
   connection_.get_path().release_frames(reason, now);
   report_losses(now);
+  send_desktop_notices();
   set_backlogged_weight(0);
   return notices_.get_unacknowledged_notices();
 }
@@ -153,10 +159,16 @@ void VideoFlow::report_losses(Timestamp now) {
     const auto oldest = std::ranges::min_element(unreported_losses_, {}, &LossNotice::first_index);
     const LossNotice notice = *oldest;
     unreported_losses_.erase(oldest);
-    notices_.add_notice(notice, now);
-    desktop_.send_common_message(notice);
+    notices_.add_notice(notice, notice.first_index < current_frame_index_ ? now : now + kNoticeBatchDelay);
+    desktop_notices_.push_back(notice);
     queue_.invalidate_frame(notice.first_index, now);
   }
+  if (desktop_notices_.size() >= kMaxDesktopNoticeCount) send_desktop_notices();
+}
+
+void VideoFlow::send_desktop_notices() {
+  for (const LossNotice& notice : desktop_notices_) desktop_.send_common_message(notice);
+  desktop_notices_.clear();
 }
 
 void VideoFlow::set_backlogged_weight(std::uint32_t weight) {

@@ -23,6 +23,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Expires frames, starts the next one, and sends the grants, notices and cursor that are due.
   void advance_flow(Timestamp now);
   [[nodiscard]] Timestamp get_next_timeout() const;
+  /// Tells the desktop of the discards so far. They wait for its next message, with which they share a system call.
+  void send_desktop_notices();
   /// Discards every frame, and returns the notices that the client has not acknowledged.
   [[nodiscard]] std::span<const LossNotice> close_flow(LossReason reason, Timestamp now);
 
@@ -67,11 +69,13 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   PeerStream& desktop_;
   ClientConnection& connection_;
   FrameIndex next_frame_index_;
+  FrameIndex current_frame_index_;
   Timestamp current_enqueue_time_;
   std::uint32_t backlogged_weight_ = 0;
   Symptoms symptoms_;
   Bottleneck bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.
+  std::vector<LossNotice> desktop_notices_;
   LossNoticeSender notices_;
   CursorSender cursor_;
   EncoderControl encoder_;
