@@ -12,7 +12,7 @@ struct ExportOptions {
   std::string table_name;
 };
 
-CommandAction define_options(CLI::App& command) {
+CommandAction define_export_options(CLI::App& command) {
   auto options = std::make_shared<ExportOptions>();
   command.add_option("DIR", options->run_directory, "Output directory of `vuora run` or `vuora simulate`")->required();
   command.add_option("TABLE", options->table_name, "Table to print")
@@ -24,7 +24,7 @@ CommandAction define_options(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration("export", "Print one table of a run as CSV", define_options);
+const CommandRegistration kExportRegistration("export", "Print one table of a run as CSV", define_export_options);
 
 }  // namespace
 }  // namespace vuora

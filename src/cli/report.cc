@@ -8,7 +8,7 @@
 namespace vuora {
 namespace {
 
-CommandAction define_options(CLI::App& command) {
+CommandAction define_report_options(CLI::App& command) {
   auto request = std::make_shared<ReportRequest>();
   command.add_option("DIR", request->run_directory, "Output directory of `vuora run` or `vuora simulate`")->required();
   CLI::Option* output = command.add_option("--output", request->output_path, "File to write; default: DIR/report.html");
@@ -19,8 +19,8 @@ CommandAction define_options(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration("report", "Write a run's results as one self-contained HTML page",
-                                        define_options);
+const CommandRegistration kReportRegistration("report", "Write a run's results as one self-contained HTML page",
+                                        define_report_options);
 
 }  // namespace
 }  // namespace vuora

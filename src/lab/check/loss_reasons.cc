@@ -104,15 +104,10 @@ bool has_connection_fault(const LostFrame& loss) {
 
 /// Returns whether the frames before and after this one went to one gateway, with no fault in between.
 bool was_attached(const LostFrame& loss) {
-  const Interval interval = get_causal_interval(loss);
-  const GroupRecords& group = loss.run.get_group(loss.session);
   const auto surrounds_frame = [&](const Attachment& attachment) {
     return Interval{attachment.interval.begin, attachment.last_frame_time}.contains(loss.frame.capture_time);
   };
-  return std::ranges::any_of(loss.session.attachments, surrounds_frame) && !has_gateway_fault(loss) &&
-         !has_fault(group.faults, {Action::pause_clients, Action::restart_clients, Action::restart_desktops},
-                    interval) &&
-         group.link.get_degradations().find_intersecting(interval).empty();
+  return std::ranges::any_of(loss.session.attachments, surrounds_frame) && !has_connection_fault(loss);
 }
 
 std::string_view find_transit_contradiction(const LostFrame& loss) {

@@ -13,7 +13,7 @@ constexpr std::string_view kKillAndWipe =
     "action = 'kill_gateway'\n[[events]]\nat_s = 5\ngateway = 0\naction = 'start_gateway'\nwipe = true";
 
 /// Returns a scenario of one session in which `fault_keys` hit gateway 0 at 2 s.
-std::string format_scenario(std::string_view fault_keys, std::string_view group_keys = "", int gateway_count = 2) {
+std::string format_fault_scenario(std::string_view fault_keys, std::string_view group_keys = "", int gateway_count = 2) {
   return "cluster.gateway_count = " + std::to_string(gateway_count) + SyntheticRun::format_group("a", 1, group_keys) +
          "[[events]]\nat_s = 2\ngateway = 0\n" + std::string(fault_keys);
 }
@@ -31,7 +31,7 @@ std::string judge_failover(const std::string& scenario, Duration resume_time) {
 }
 
 std::string judge_missing_tail(std::string_view fault_keys, std::int64_t datagram_count, bool is_complete = false) {
-  SyntheticRun run(format_scenario(fault_keys));
+  SyntheticRun run(format_fault_scenario(fault_keys));
   add_failover(run, 1s);
   for (const std::string_view state : {"sent", "delivered"}) {
     run.add_ledger_row(state, "", {}, {.is_complete = is_complete});
@@ -110,14 +110,14 @@ TEST(ResumeChecksTest, RequiresResumeWithinTwoSecondsOfEachKindOfFault) {
   for (const std::string_view fault :
        {"action = 'kill_gateway'\nsilent = true", "action = 'pause_gateway'\nduration_s = 5",
         "action = 'partition'\nside = 'desktops'\nduration_s = 5"}) {
-    EXPECT_EQ(judge_failover(format_scenario(fault), 2s), "") << fault;
-    EXPECT_EQ(judge_failover(format_scenario(fault), 2s + 1ns), "resume_time") << fault;
-    EXPECT_EQ(judge_failover(format_scenario(fault), 1h), "resume_time") << fault;
+    EXPECT_EQ(judge_failover(format_fault_scenario(fault), 2s), "") << fault;
+    EXPECT_EQ(judge_failover(format_fault_scenario(fault), 2s + 1ns), "resume_time") << fault;
+    EXPECT_EQ(judge_failover(format_fault_scenario(fault), 1h), "resume_time") << fault;
   }
 }
 
 TEST(ResumeChecksTest, CountsDrainFromLastFrameOfTheDrainingGateway) {
-  const std::string scenario = format_scenario("action = 'drain_gateway'");
+  const std::string scenario = format_fault_scenario("action = 'drain_gateway'");
   EXPECT_EQ(judge_failover(scenario, 3s), "resume_time");
   SyntheticRun run(scenario);
   run.add_stream({.end = 4900ms});
@@ -128,20 +128,20 @@ TEST(ResumeChecksTest, CountsDrainFromLastFrameOfTheDrainingGateway) {
 TEST(ResumeChecksTest, RequiresMoveFromOneWayCutOnlyIfItLasts) {
   for (const std::string duration : {"1", "5"}) {
     SyntheticRun run(
-        format_scenario("action = 'partition'\nside = 'clients'\ndirection = 'in'\nduration_s = " + duration));
+        format_fault_scenario("action = 'partition'\nside = 'clients'\ndirection = 'in'\nduration_s = " + duration));
     run.add_stream({});
     EXPECT_EQ(run.find_broken_clauses(), duration == "1" ? "" : "resume_time");
   }
 }
 
 TEST(ResumeChecksTest, ExemptsOnlyLinksWorseThanThePromiseCovers) {
-  EXPECT_EQ(judge_failover(format_scenario(kKill, "link.loss_percent = 2"), 3s), "resume_time");
-  EXPECT_EQ(judge_failover(format_scenario(kKill, "link.loss_percent = 2.1"), 3s), "");
+  EXPECT_EQ(judge_failover(format_fault_scenario(kKill, "link.loss_percent = 2"), 3s), "resume_time");
+  EXPECT_EQ(judge_failover(format_fault_scenario(kKill, "link.loss_percent = 2.1"), 3s), "");
 }
 
 TEST(ResumeChecksTest, CountsFromRestartIfNoGatewaySurvives) {
   for (const Duration begin : {4900ms, 5000ms}) {
-    SyntheticRun run(format_scenario(kKill, "", 1) + "[[events]]\nat_s = 3\ngateway = 0\naction = 'start_gateway'");
+    SyntheticRun run(format_fault_scenario(kKill, "", 1) + "[[events]]\nat_s = 3\ngateway = 0\naction = 'start_gateway'");
     run.add_stream({.end = 2s});
     run.add_stream({.begin = begin});
     EXPECT_EQ(run.find_broken_clauses(), begin == 4900ms ? "" : "resume_time");
@@ -149,7 +149,7 @@ TEST(ResumeChecksTest, CountsFromRestartIfNoGatewaySurvives) {
 }
 
 TEST(ResumeChecksTest, FailsResumeAtDeltaFrame) {
-  SyntheticRun run(format_scenario(kKill));
+  SyntheticRun run(format_fault_scenario(kKill));
   add_failover(run, 1s);
   run.get_rows<CapturedRow>()[100].is_keyframe = false;
   run.get_rows<CapturedRow>()[100].reference_index = 99;
@@ -157,7 +157,7 @@ TEST(ResumeChecksTest, FailsResumeAtDeltaFrame) {
 }
 
 TEST(ResumeChecksTest, FailsFailoverAfterStall) {
-  EXPECT_EQ(judge_failover(format_scenario("action = 'pause_gateway'\nduration_s = 0.3"), 1s), "failover_cause");
+  EXPECT_EQ(judge_failover(format_fault_scenario("action = 'pause_gateway'\nduration_s = 0.3"), 1s), "failover_cause");
 }
 
 TEST(ResumeChecksTest, FailsSessionWhoseKeyframeIsTooLarge) {
