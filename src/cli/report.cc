@@ -20,7 +20,7 @@ CommandAction define_report_options(CLI::App& command) {
 }
 
 const CommandRegistration kReportRegistration("report", "Write a run's results as one self-contained HTML page",
-                                        define_report_options);
+                                              define_report_options);
 
 }  // namespace
 }  // namespace vuora

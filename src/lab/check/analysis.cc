@@ -14,9 +14,11 @@
 namespace vuora {
 namespace {
 
-/// The clauses that a datagram lost in the relay's own socket can fail.
-constexpr std::array kWireDependentClauses{Clause::true_reason,  Clause::fair_share,  Clause::ledger_sent,
-                                           Clause::ledger_fates, Clause::resume_time, Clause::failover_cause};
+/// The clauses that a correct product can fail on an overloaded rig, which acts as faults that no event records.
+constexpr std::array kRigDependentClauses{Clause::true_reason,   Clause::show_deadline,  Clause::fair_share,
+                                          Clause::flow_burst,    Clause::pacing_rate,    Clause::gateway_burst,
+                                          Clause::ledger_sent,   Clause::ledger_fates,   Clause::resume_time,
+                                          Clause::keyframe_size, Clause::failover_cause, Clause::session_start};
 
 void mark_inconclusive(ClauseResults& results, std::span<const Clause> clauses) {
   for (const Clause clause : clauses)
@@ -31,7 +33,7 @@ Verdict get_verdict(const ClauseResult& result) {
 void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& analysis) {
   std::vector<std::string>& failures = analysis.failures;
   for (const std::string& overload : rig.get_overloads()) failures.push_back("invalid run: " + overload);
-  if (rig.has_lost_datagrams()) mark_inconclusive(analysis.clauses, kWireDependentClauses);
+  if (!rig.get_overloads().empty()) mark_inconclusive(analysis.clauses, kRigDependentClauses);
   if (!run.status.is_finished) {
     failures.emplace_back("invalid run: it did not finish, so its records are incomplete");
     mark_inconclusive(analysis.clauses, kEnumValues<Clause>);

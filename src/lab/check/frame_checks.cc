@@ -104,9 +104,8 @@ class SessionFrameChecker {
           return describe_frame(frame.frame_index, fmt::format("was shown at {:.3f} s, {:.2f} ms after its capture",
                                                                to_seconds(outcome.time), to_milliseconds(age)));
         });
-    // A gateway records a frame when it releases it, so only a kill can lose the row.
     if (session_.find_sends(frame.frame_index).empty() &&
-        !has_fault(run_.gateways[outcome.gateway].faults, {Action::kill_gateway}, {frame.capture_time, kEndOfTime})) {
+        !run_.gateways[outcome.gateway].may_lack_send_row(frame.capture_time)) {
       judge_frame(Clause::send_deadline, false, frame.frame_index, "was shown, but no gateway recorded its send times");
     }
   }

@@ -13,6 +13,8 @@ namespace {
 constexpr Traffic kMaxSendMessage{64, {65'535 + (64 * 86)}};
 /// The most messages that a gateway thread passes to one sendmmsg call.
 constexpr std::int64_t kMaxMessagesPerSendCall = 48;
+/// From the sending of a datagram until the client's report of it is safe at the gateway.
+constexpr Duration kMaxReportDelay = 250ms;
 
 bool is_within(Traffic traffic, Traffic limit) {
   return traffic.datagram_count <= limit.datagram_count && traffic.wire_bytes <= limit.wire_bytes;
@@ -53,11 +55,14 @@ struct LedgerTotals {
 
 /// What the ledger, the relay and the `sends` table say about one session on one gateway.
 struct FlowAccount {
+  IntervalSet reading_periods;
+  IntervalSet unreported_periods;
   LedgerTotals ledger;
   Traffic wire;
   Traffic relay_drops;
   Traffic before_host_loss;  // In the last 100 ms before each kill that also lost the disk.
-  Traffic unconfirmable;     // What the client may have stopped reading before it arrived.
+  Traffic unconfirmable;     // What the client may not have read, or not have reported.
+  Traffic held_at_kill;
   std::int64_t unsent_frame_count = 0;
 };
 
@@ -144,15 +149,51 @@ class LedgerChecker {
     return IntervalSet(std::move(periods));
   }
 
+  /// Returns when `gateway` sent what a client received, but was killed before it could report or hand over.
+  [[nodiscard]] IntervalSet find_unreported_periods(const SessionRecords& session, GatewayId gateway) const {
+    std::vector<Interval> periods;
+    for (const Fault& restart : run_.get_group(session).faults) {
+      if (restart.event->action != Action::restart_clients) continue;
+      const Duration kill_time = restart.interval.begin;
+      periods.push_back({kill_time - kMaxReportDelay, kill_time});
+      for (const Fault& fault : run_.gateways[gateway].faults) {
+        const Interval reportable{fault.interval.begin, kill_time - kMaxReportDelay};
+        const bool has_handed_over = std::ranges::any_of(session.attachments, [&](const Attachment& next) {
+          return reportable.contains(next.first_keyframe_time) &&
+                 !run_.gateways[next.gateway].is_faulty(
+                     {next.first_keyframe_time, next.first_keyframe_time + kMaxReportDelay});
+        });
+        if (fault.interval.intersects({kill_time - promise::kMaxResumeTime, kill_time}) && !has_handed_over) {
+          periods.push_back({fault.interval.begin - kMaxReportDelay, kill_time});
+        }
+      }
+    }
+    return IntervalSet(std::move(periods));
+  }
+
+  /// Returns whether a reordering link may still have held `row`, behind a reported gap, when a kill ended the
+  /// connection.
+  [[nodiscard]] bool may_be_held_at_kill(const SessionRecords& session, const WireRow& row) const {
+    const GroupRecords& group = run_.get_group(session);
+    const Interval transit{row.time, row.time + promise::kFrameDeadline};
+    return group.link.get_settings(row.time).reorder_percent > 0 &&
+           (has_fault(run_.gateways[row.gateway].faults, {Action::kill_gateway}, transit) ||
+            has_fault(group.faults, {Action::restart_clients}, transit));
+  }
+
   std::map<GatewayId, FlowAccount> collect_accounts(const SessionRecords& session) {
     std::map<GatewayId, FlowAccount> accounts;
-    std::map<GatewayId, IntervalSet> reading_periods;
     for (const WireRow& row : session.wire) {
-      if (!accounts.contains(row.gateway)) reading_periods[row.gateway] = find_reading_periods(session, row.gateway);
+      if (!accounts.contains(row.gateway)) {
+        accounts[row.gateway] = {find_reading_periods(session, row.gateway),
+                                 find_unreported_periods(session, row.gateway)};
+      }
       FlowAccount& account = accounts[row.gateway];
       account.wire += get_traffic(row);
       if (gateways_[row.gateway].host_losses.contains(row.time)) account.before_host_loss += get_traffic(row);
-      if (!reading_periods[row.gateway].contains(row.time)) account.unconfirmable += get_traffic(row);
+      if (account.reading_periods.contains(row.time) && !account.unreported_periods.contains(row.time)) continue;
+      account.unconfirmable += get_traffic(row);
+      if (may_be_held_at_kill(session, row)) account.held_at_kill += get_traffic(row);
     }
     for (const LedgerRow& row : session.ledger) accounts[row.gateway].ledger.add_row(row);
     for (const RelayDropRow& row : session.drops) accounts[row.gateway].relay_drops += get_traffic(row);
@@ -207,7 +248,7 @@ class LedgerChecker {
     judge_bound("the ledger has, as delivered or overflowed,", has_mixed_loss ? account.ledger.delivered : arrived,
                 "the relay forwarded", forwarded);
     judge_bound("the ledger has, as network_loss,", account.ledger.network_loss, "the relay dropped",
-                account.relay_drops);
+                account.relay_drops + account.held_at_kill);
     judge_bound("the client's socket got at least", forwarded - account.unconfirmable,
                 "the ledger has, as delivered or overflowed,", arrived);
   }

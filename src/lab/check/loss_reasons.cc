@@ -28,10 +28,7 @@ bool has_reached_gateway(const LostFrame& loss) { return !loss.session.find_send
 /// Returns whether a gateway sent any of the frame, or was killed before it could record that.
 bool may_have_been_sent(const LostFrame& loss) {
   const std::span<const SendRow> sends = loss.session.find_sends(loss.frame.frame_index);
-  if (sends.empty()) {
-    return has_fault(loss.run.gateways[loss.outcome.gateway].faults, {Action::kill_gateway},
-                     {loss.frame.capture_time, kEndOfTime});
-  }
+  if (sends.empty()) return loss.run.gateways[loss.outcome.gateway].may_lack_send_row(loss.frame.capture_time);
   return std::ranges::any_of(sends, [](const SendRow& send) { return send.first_send_time != kNoTime; });
 }
 

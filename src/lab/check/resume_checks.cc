@@ -21,12 +21,6 @@ const Attachment* find_attachment(const SessionRecords& session, Duration time) 
   return attachment != session.attachments.end() && time < session.plan.stop_time ? &*attachment : nullptr;
 }
 
-bool is_faulty(const GatewayRecords& gateway, Interval interval) {
-  return std::ranges::any_of(gateway.faults, [&](const Fault& fault) {
-    return fault.permits_failover() && fault.interval.intersects(interval);
-  });
-}
-
 /// Returns when every gateway has a fault.
 IntervalSet find_fleet_outages(const RunRecords& run) {
   std::vector<Interval> outages{{0s, kEndOfTime}};
@@ -48,7 +42,7 @@ std::int64_t count_surplus_sessions(const RunRecords& run, Duration time) {
     return interval.intersects({plan.start_time, plan.stop_time});
   });
   const std::int64_t gateway_count =
-      std::ranges::count_if(run.gateways, [&](const GatewayRecords& gateway) { return !is_faulty(gateway, interval); });
+      std::ranges::count_if(run.gateways, [&](const GatewayRecords& gateway) { return !gateway.is_faulty(interval); });
   return session_count - (gateway_count * static_cast<std::int64_t>(run.scenario.cluster.max_sessions));
 }
 
@@ -231,7 +225,7 @@ class ResumeChecker {
 
   void check_move(const SessionRecords& session, const Attachment& source, GatewayId target) {
     const Interval before{source.last_frame_time - promise::kMaxResumeTime, source.interval.end};
-    const bool has_cause = is_faulty(run_.gateways[source.gateway], before) || may_have_rejoined(session, before) ||
+    const bool has_cause = run_.gateways[source.gateway].is_faulty(before) || may_have_rejoined(session, before) ||
                            may_be_overloaded(source.gateway, source.last_frame_time) ||
                            may_be_overloaded(source.gateway, before.begin);
     results_[Clause::failover_cause].judge_timed_case(

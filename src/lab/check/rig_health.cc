@@ -26,10 +26,11 @@ IntervalSet collect_client_pauses(const RunRecords& run) {
 
 RigHealth::RigHealth(const RunRecords& run) {
   const IntervalSet client_pauses = collect_client_pauses(run);
+  std::int64_t overflow_count = 0;
   std::vector<Interval> delays;
   std::map<std::pair<ProcessRole, std::uint32_t>, std::vector<Interval>> overloads_by_process;
   for (const RigDelayRow& row : run.rig_delays) {
-    overflow_count_ += row.overflow_count;
+    overflow_count += row.overflow_count;
     Duration lateness = row.lateness;
     if (row.role == ProcessRole::client) lateness -= client_pauses.compute_overlap({row.time - lateness, row.time});
     max_lateness_ = std::max(max_lateness_, lateness);
@@ -39,9 +40,9 @@ RigHealth::RigHealth(const RunRecords& run) {
   }
   delays_ = IntervalSet(std::move(delays));
 
-  if (has_lost_datagrams()) {
+  if (overflow_count > 0) {
     overloads_.push_back(
-        fmt::format("the relay's socket overflowed {} times, so the wire table is incomplete", overflow_count_));
+        fmt::format("the relay's socket overflowed {} times, so the wire table is incomplete", overflow_count));
   }
   for (const auto& [process, intervals] : overloads_by_process) {
     const Duration overload_time = IntervalSet(intervals).compute_overlap({0s, run.scenario.duration});

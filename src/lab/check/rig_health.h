@@ -14,13 +14,11 @@ class RigHealth {
 
   /// Returns why the run is invalid whatever its results, which is empty for a healthy rig.
   [[nodiscard]] const std::vector<std::string>& get_overloads() const { return overloads_; }
-  [[nodiscard]] bool has_lost_datagrams() const { return overflow_count_ > 0; }
   [[nodiscard]] Duration get_max_lateness() const { return max_lateness_; }
 
  private:
   IntervalSet delays_;
   std::vector<std::string> overloads_;
-  std::int64_t overflow_count_ = 0;
   Duration max_lateness_{};
 };
 

@@ -156,6 +156,18 @@ WireBytes GatewayRecords::sum_wire_bytes(Interval interval) const {
   return {sum_before(interval.end) - sum_before(interval.begin)};
 }
 
+bool GatewayRecords::is_faulty(Interval interval) const {
+  return std::ranges::any_of(
+      faults, [&](const Fault& fault) { return fault.permits_failover() && fault.interval.intersects(interval); });
+}
+
+bool GatewayRecords::may_lack_send_row(Duration capture_time) const {
+  Interval held{capture_time, capture_time + promise::kFrameDeadline};
+  for (const Interval& stall : stalls.find_intersecting(held)) held.end = std::max(held.end, stall.end);
+  held.end += kMinObservedStall;  // Its timer may be late by less than a stall.
+  return has_fault(faults, {Action::kill_gateway}, held);
+}
+
 RunRecords::RunRecords(const fs::path& run_directory)
     : status(read_run_status(run_directory)),
       scenario(load_run_scenario(run_directory)),
@@ -178,7 +190,13 @@ RunRecords::RunRecords(const fs::path& run_directory)
   sort_rows(events, &EventRow::event_index);
   for (const EventRow& row : events) add_applied_event(*this, row);
   for (GatewayRecords& gateway : gateways) gateway.stalls = find_stalls(gateway);
-  for (SessionRecords& session : sessions) session.attachments = find_attachments(session);
+  for (SessionRecords& session : sessions) {
+    session.attachments = find_attachments(session);
+    // A clip plays once, so its capture can end before the planned time.
+    if (!scenario.groups[session.plan.group_index].video.empty() && !session.captured.empty()) {
+      session.plan.stop_time = std::min(session.plan.stop_time, session.captured.back().capture_time + 1ns);
+    }
+  }
 }
 
 WireRate RunRecords::get_pacing_rate() const { return get_uplink_rate() * promise::kPacingFraction; }

@@ -58,6 +58,10 @@ struct GatewayRecords {
   IntervalSet stalls;  // When the process did not run: injected pauses, and those that its host caused.
 
   [[nodiscard]] WireBytes sum_wire_bytes(Interval interval) const;
+  /// Returns whether a fault that permits a failover intersects `interval`.
+  [[nodiscard]] bool is_faulty(Interval interval) const;
+  /// A gateway records a frame when it releases it. Returns whether a kill can have come first.
+  [[nodiscard]] bool may_lack_send_row(Duration capture_time) const;
 };
 
 struct GroupRecords {

@@ -13,7 +13,8 @@ constexpr std::string_view kKillAndWipe =
     "action = 'kill_gateway'\n[[events]]\nat_s = 5\ngateway = 0\naction = 'start_gateway'\nwipe = true";
 
 /// Returns a scenario of one session in which `fault_keys` hit gateway 0 at 2 s.
-std::string format_fault_scenario(std::string_view fault_keys, std::string_view group_keys = "", int gateway_count = 2) {
+std::string format_fault_scenario(std::string_view fault_keys, std::string_view group_keys = "",
+                                  int gateway_count = 2) {
   return "cluster.gateway_count = " + std::to_string(gateway_count) + SyntheticRun::format_group("a", 1, group_keys) +
          "[[events]]\nat_s = 2\ngateway = 0\n" + std::string(fault_keys);
 }
@@ -106,6 +107,18 @@ TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsAfterHostLoss) {
   EXPECT_EQ(judge_missing_tail(kKillAndWipe, 26), "ledger_sent");
 }
 
+TEST(LedgerDoubtTest, RequiresTheClientsRecordUnlessItWasKilledBeforeTheHandover) {
+  for (const std::string kill_time : {"2.5", "5.9"}) {
+    SyntheticRun run(format_fault_scenario(kKill) +
+                     "[[events]]\naction = 'restart_clients'\ngroup = 'a'\nduration_s = 0.4\nat_s = " + kill_time);
+    add_failover(run, 1s);
+    auto& rows = run.get_rows<LedgerRow>();
+    for (int count = 0; count < 10; ++count) rows.erase(std::ranges::find(rows, "delivered", &LedgerRow::get_state));
+    run.add_ledger_row("dropped", "unknown", {10, {10'000}});
+    EXPECT_EQ(run.find_broken_clauses(), kill_time == "2.5" ? "" : "ledger_fates");
+  }
+}
+
 TEST(ResumeChecksTest, RequiresResumeWithinTwoSecondsOfEachKindOfFault) {
   for (const std::string_view fault :
        {"action = 'kill_gateway'\nsilent = true", "action = 'pause_gateway'\nduration_s = 5",
@@ -141,7 +154,8 @@ TEST(ResumeChecksTest, ExemptsOnlyLinksWorseThanThePromiseCovers) {
 
 TEST(ResumeChecksTest, CountsFromRestartIfNoGatewaySurvives) {
   for (const Duration begin : {4900ms, 5000ms}) {
-    SyntheticRun run(format_fault_scenario(kKill, "", 1) + "[[events]]\nat_s = 3\ngateway = 0\naction = 'start_gateway'");
+    SyntheticRun run(format_fault_scenario(kKill, "", 1) +
+                     "[[events]]\nat_s = 3\ngateway = 0\naction = 'start_gateway'");
     run.add_stream({.end = 2s});
     run.add_stream({.begin = begin});
     EXPECT_EQ(run.find_broken_clauses(), begin == 4900ms ? "" : "resume_time");
