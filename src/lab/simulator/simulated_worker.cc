@@ -8,6 +8,8 @@ namespace {
 
 /// A thread that has gone to sleep does not run again sooner than this, which is Linux's default timer slack.
 constexpr Duration kMinSleepDuration = 50us;
+/// Thins the `uplink` table of a run over 17 minutes. At a row every 10 ms, 48 hours would take a gigabyte.
+constexpr int kMaxUplinkRowCount = 100'000;
 
 }  // namespace
 
@@ -19,7 +21,7 @@ SimulatedWorker::SimulatedWorker(const SimulatedProcess& process, GatewayCore& c
       timer_(context_.clock, [this] { handle_timer(); }),
       spin_detector_("gateway", gateway_id),
       tracer_(context_.run_directory, gateway_id, shard_index, process.get_local_start_time()),
-      shard_(core, shard_index, *this, context_.pool, &tracer_, seed, process.get_local_time()) {
+      shard_(core, shard_index, *this, context_.pool, this, seed, process.get_local_time()) {
   request_cycle();
 }
 
@@ -83,6 +85,12 @@ void SimulatedWorker::close_stream(StreamId stream_id) {
   if (stream == streams_.end()) return;
   context_.network.close_stream(stream->second.header);
   streams_.erase(stream);
+}
+
+void SimulatedWorker::record_uplink(const UplinkStatus& status, Timestamp now) {
+  if (now < next_uplink_row_time_) return;
+  next_uplink_row_time_ = now + context_.scenario.duration / kMaxUplinkRowCount;
+  tracer_.record_uplink(status, now);
 }
 
 bool SimulatedWorker::send_burst(const OutgoingBurst& outgoing) {

@@ -10,7 +10,7 @@
 namespace vuora {
 
 /// Drives one GatewayShard as a worker thread does, with simulated sockets and a virtual timer.
-class SimulatedWorker final : private GatewayIo {
+class SimulatedWorker final : private GatewayIo, private GatewayTracer {
  public:
   SimulatedWorker(const SimulatedProcess& process, GatewayCore& core, GatewayId gateway_id, std::size_t shard_index,
                   std::uint64_t seed);
@@ -34,6 +34,11 @@ class SimulatedWorker final : private GatewayIo {
   [[nodiscard]] bool is_stream_writable(StreamId stream_id) override;
   void close_stream(StreamId stream_id) override;
 
+  void record_frame(SessionId session_id, const FrameTransfer& transfer) override {
+    tracer_.record_frame(session_id, transfer);
+  }
+  void record_uplink(const UplinkStatus& status, Timestamp now) override;
+
   bool send_burst(const OutgoingBurst& outgoing);
   bool tunnel_burst(const OutgoingBurst& outgoing);
   void handle_stream_data(const ReceivedPacket& packet);
@@ -48,6 +53,7 @@ class SimulatedWorker final : private GatewayIo {
   VirtualTimer timer_;
   SpinDetector spin_detector_;
   Timestamp earliest_wake_time_;
+  Timestamp next_uplink_row_time_;
   TableTracer tracer_;
   GatewayShard shard_;
 };
