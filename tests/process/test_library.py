@@ -5,6 +5,7 @@ import re
 import subprocess
 
 import pytest
+
 from lab import PROJECT_ROOT, VUORA_BINARY, run_vuora
 
 LIBRARY_PATH = VUORA_BINARY.with_name("libvuora.so")
@@ -22,7 +23,9 @@ def list_linked_libraries(path):
 @pytest.fixture
 def prefix(tmp_path):
     for component in ("library", "development"):
-        run_command("cmake", "--install", VUORA_BINARY.parent, "--prefix", tmp_path / "prefix", "--component", component)
+        run_command(
+            "cmake", "--install", VUORA_BINARY.parent, "--prefix", tmp_path / "prefix", "--component", component
+        )
     return tmp_path / "prefix"
 
 

@@ -7,6 +7,7 @@ import signal
 import subprocess
 
 import pytest
+
 from lab import VUORA_BINARY, run_vuora, wait_until
 
 MEDIA_BINARY = VUORA_BINARY.with_name("vuora-media")
@@ -67,7 +68,9 @@ class MediaSession:
             return self.start_process(*command, stderr=log, **options)
 
     def list_activations(self):
-        return [int(text) for text in re.findall(r"active on gateway (\d+)", (self.directory / "client.log").read_text())]
+        return [
+            int(text) for text in re.findall(r"active on gateway (\d+)", (self.directory / "client.log").read_text())
+        ]
 
     def kill_primary(self):
         primary_id = wait_until(self.list_activations)[-1]
@@ -81,7 +84,9 @@ def session(fleet, start_process):
 
 
 @pytest.mark.sanitizer
-@pytest.mark.parametrize(("name", "options"), [("clip.mp4", H264_OPTIONS), ("clip.hevc", HEVC_OPTIONS)], ids=["mp4", "hevc"])
+@pytest.mark.parametrize(
+    ("name", "options"), [("clip.mp4", H264_OPTIONS), ("clip.hevc", HEVC_OPTIONS)], ids=["mp4", "hevc"]
+)
 def test_every_frame_of_a_file_reaches_a_pipe(session, tmp_path, name, options):
     source_path = encode_clip(tmp_path / name, options, duration_s=2)
     receiver = session.start_end("client", "receive", "--output", "-", stdout=subprocess.PIPE)
@@ -137,9 +142,26 @@ def test_scenario_refuses_another_codec(tmp_path):
 
 class VirtualDisplay:
     def __init__(self, start_process):
-        server = start_process("Xvfb", "-displayfd", "1", "-screen", "0", "640x360x24", "-nolisten", "tcp", "-noreset", "-r", stdout=subprocess.PIPE)
+        server = start_process(
+            "Xvfb",
+            "-displayfd",
+            "1",
+            "-screen",
+            "0",
+            "640x360x24",
+            "-nolisten",
+            "tcp",
+            "-noreset",
+            "-r",
+            stdout=subprocess.PIPE,
+        )
         self.name = f":{int(server.stdout.readline())}"
-        self.environment = {**os.environ, "DISPLAY": self.name, "SDL_RENDER_DRIVER": "software", "SDL_FRAMEBUFFER_ACCELERATION": "0"}
+        self.environment = {
+            **os.environ,
+            "DISPLAY": self.name,
+            "SDL_RENDER_DRIVER": "software",
+            "SDL_FRAMEBUFFER_ACCELERATION": "0",
+        }
 
     def run_xdotool(self, *arguments):
         subprocess.run(["xdotool", *arguments], env=self.environment, check=True, timeout=30)
@@ -147,7 +169,9 @@ class VirtualDisplay:
     def capture_pixels(self, screenshot_path):
         """Saves a screenshot, and returns the luminance of its pixels."""
         source = ["-f", "x11grab", "-draw_mouse", "0", "-i", self.name]
-        return run_ffmpeg(*source, "-frames", "1", screenshot_path, "-frames", "1", "-pix_fmt", "gray", "-f", "rawvideo", "-")
+        return run_ffmpeg(
+            *source, "-frames", "1", screenshot_path, "-frames", "1", "-pix_fmt", "gray", "-f", "rawvideo", "-"
+        )
 
 
 def count_different_pixels(first_image, second_image):
