@@ -3,7 +3,7 @@
 #include "endpoint/endpoint_loop.h"
 
 namespace boost::asio {
-class io_context;
+class io_context;  // NOLINT(readability-identifier-naming): Asio names it.
 }
 
 namespace vuora {

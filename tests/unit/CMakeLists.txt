@@ -18,6 +18,8 @@ foreach(directory IN LISTS test_directories)
 endforeach()
 
 # For its PostgreSQL server.
-target_link_libraries(archive_test PRIVATE vuora_lab_process)
+if(TARGET archive_test)
+  target_link_libraries(archive_test PRIVATE vuora_lab_process)
+endif()
 # libvuora exports only the C API, and its tests also issue tokens and accept connections.
 target_link_libraries(api_test PRIVATE vuora_io)
