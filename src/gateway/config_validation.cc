@@ -67,7 +67,7 @@ void validate_admin(const HttpServerConfig& admin) {
 }
 
 void validate_etcd(const EtcdConfig& etcd) {
-  require_condition(etcd.certificate_file.empty() == etcd.private_key_file.empty(),
+  require_condition(etcd.tls.certificate_file.empty() == etcd.tls.private_key_file.empty(),
                     "etcd_certificate_file and etcd_private_key_file must be set together");
   require_condition(etcd.user.empty() == etcd.password_file.empty(),
                     "etcd_user and etcd_password_file must be set together");

@@ -62,9 +62,9 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
 
       {"etcd_endpoints", bind_strings(config.etcd.endpoints), "URLs of the etcd members"},
       {"etcd_prefix", bind_string(config.etcd.key_prefix), "Key prefix of this fleet in etcd"},
-      {"etcd_ca_file", bind_path(config.etcd.ca_file), "PEM certificate authority of etcd"},
-      {"etcd_certificate_file", bind_path(config.etcd.certificate_file), "PEM client certificate for etcd"},
-      {"etcd_private_key_file", bind_path(config.etcd.private_key_file), "PEM client private key for etcd"},
+      {"etcd_ca_file", bind_path(config.etcd.tls.ca_file), "PEM certificate authority of etcd"},
+      {"etcd_certificate_file", bind_path(config.etcd.tls.certificate_file), "PEM client certificate for etcd"},
+      {"etcd_private_key_file", bind_path(config.etcd.tls.private_key_file), "PEM client private key for etcd"},
       {"etcd_user", bind_string(config.etcd.user), "etcd user name"},
       {"etcd_password_file", bind_path(config.etcd.password_file), "File with the password of the etcd user"},
 

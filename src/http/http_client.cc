@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "io/address.h"
+#include "io/socket_option.h"
 
 namespace vuora {
 
@@ -46,6 +47,12 @@ HttpClient::HttpClient(const std::string& url, const TlsClientFiles& tls_files, 
   client_->set_read_timeout(read_timeout);
   client_->set_keep_alive(true);
   client_->set_tcp_nodelay(true);
+  client_->set_socket_options([](int socket) {
+    // Keeps a firewall from discarding the state of a quiet stream, and detects within 20 s that one did.
+    set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+    set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  });
 }
 
 HttpClient::~HttpClient() = default;
@@ -57,12 +64,19 @@ HttpResponse HttpClient::send_request(const HttpCall& call) {
   request.body = call.body;
   request.headers.insert(call.headers.begin(), call.headers.end());
   request.set_header("Content-Type", "application/json");
+  std::exception_ptr receiver_error;  // httplib is not exception-safe.
   if (call.receive_data) {
     request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
-      return call.receive_data({data, size});
+      try {
+        call.receive_data({data, size});
+      } catch (const std::exception&) {
+        receiver_error = std::current_exception();
+      }
+      return !receiver_error;
     };
   }
   httplib::Result result = client_->send(request);
+  if (receiver_error) std::rethrow_exception(receiver_error);
   if (!result) {
     throw std::runtime_error(
         fmt::format("{} {}{} failed: {} error", call.method, url_, call.path, httplib::to_string(result.error())));

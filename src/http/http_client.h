@@ -25,8 +25,8 @@ struct HttpCall {
   std::string path;
   std::string body;  // JSON.
   std::map<std::string, std::string> headers;
-  /// Optional. Receives the body as it arrives, in place of HttpResponse::body. Returning false fails the call.
-  std::function<bool(std::string_view data)> receive_data;
+  /// Optional. Receives the body as it arrives, in place of HttpResponse::body. It may throw to end the call.
+  std::function<void(std::string_view data)> receive_data;
 };
 
 /// Returns whether `host_and_port` resolves to a loopback address. Throws InputError if it does not resolve.

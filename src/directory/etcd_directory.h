@@ -1,0 +1,56 @@
+#pragma once
+
+#include <mutex>
+
+#include "directory/etcd_client.h"
+#include "directory/membership_view.h"
+#include "directory/operation_health.h"
+#include "directory/periodic_task.h"
+
+namespace vuora {
+
+/// The fleet's membership in etcd, with a cache on disk. One thread renews the local gateway's lease, and another
+/// watches the directory.
+class EtcdDirectory {
+ public:
+  /// Reads the cache and tries each endpoint once. An outage of etcd is no error.
+  /// Throws InputError if `config` is invalid, and std::runtime_error if another gateway has the local id.
+  EtcdDirectory(const EtcdConfig& config, const FleetMember& local_member, const std::vector<FleetMember>& seeds,
+                std::filesystem::path cache_file);
+  /// Removes the registration.
+  ~EtcdDirectory();
+
+  /// Adds the local gateway to the directory, and adds it again whenever the directory loses it.
+  void start_registration();
+
+  /// If the list has changed, passes it to `apply_members` and then writes the cache.
+  void poll_members(const std::function<void(const std::vector<FleetMember>&)>& apply_members);
+
+  /// Returns whether the registration and the watch both work. Thread-safe.
+  [[nodiscard]] bool is_connected() const { return registration_health_.is_healthy() && watch_health_.is_healthy(); }
+
+ private:
+  /// Runs `call` on each endpoint in turn until it succeeds.
+  void try_endpoints(const std::function<void()>& call);
+  void renew_registration();
+  void watch_directory();
+
+  FleetMember local_member_;
+  std::filesystem::path cache_file_;
+  EtcdClient client_;
+  std::optional<LeaseId> lease_id_;
+  bool is_key_claimed_ = false;
+  std::atomic<bool> is_key_missing_ = false;
+  std::atomic<bool> is_stopping_ = false;
+
+  std::mutex view_mutex_;
+  MembershipView view_;
+
+  OperationHealth registration_health_{"registration in etcd"};
+  OperationHealth watch_health_{"watching etcd"};
+  OperationHealth cache_health_{"writing the directory cache"};
+  std::optional<PeriodicTask> registration_task_;
+  std::optional<PeriodicTask> watch_task_;
+};
+
+}  // namespace vuora

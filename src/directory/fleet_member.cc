@@ -1,0 +1,32 @@
+#include "directory/fleet_member.h"
+
+#include <nlohmann/json.hpp>
+
+#include "io/address.h"
+
+namespace vuora {
+
+nlohmann::ordered_json describe_member(const FleetMember& member) {
+  return {{"gateway_id", member.addresses.gateway_id},
+          {"desktop_address", member.addresses.desktop_address},
+          {"client_address", member.addresses.client_address},
+          {"peer_address", member.peer_address}};
+}
+
+nlohmann::ordered_json describe_members(const std::vector<FleetMember>& members) {
+  auto descriptions = nlohmann::ordered_json::array();
+  std::ranges::transform(members, std::back_inserter(descriptions), describe_member);
+  return descriptions;
+}
+
+FleetMember parse_member(const nlohmann::ordered_json& description) {
+  const auto read_address = [&](const char* key) {
+    std::string address = description.at(key);
+    std::ignore = split_address(address);
+    return address;
+  };
+  return {{description.at("gateway_id"), read_address("desktop_address"), read_address("client_address")},
+          read_address("peer_address")};
+}
+
+}  // namespace vuora

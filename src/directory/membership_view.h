@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "directory/fleet_member.h"
+
+namespace vuora {
+
+/// The directory's new entry for each gateway. An unset value is a deletion.
+using MemberChanges = std::map<GatewayId, std::optional<FleetMember>>;
+
+/// Derives the fleet list from the directory's content, so that an emptied directory does not empty the list.
+/// A directory that lacks the local gateway has lost data, so its deletions are deferred. Sans-I/O.
+class MembershipView {
+ public:
+  /// How long the directory must hold the local gateway before the absence of another one counts. A running gateway
+  /// registers again within about two seconds.
+  static constexpr Duration kRegistrationGracePeriod = 10s;
+
+  /// `seeds` come from the cache and the static list.
+  MembershipView(FleetMember local_member, const std::vector<FleetMember>& seeds);
+
+  /// Applies a complete listing, which starts a new watch.
+  void apply_listing(const MemberChanges& listing, Timestamp now);
+  void apply_changes(const MemberChanges& changes, Timestamp now);
+
+  /// Returns the list, in id order and with the local gateway, if it changed since the last call.
+  [[nodiscard]] std::optional<std::vector<FleetMember>> poll_members(Timestamp now);
+  [[nodiscard]] bool is_local_member_registered() const { return grace_end_time_ != kNever; }
+
+ private:
+  struct Entry {
+    FleetMember member;
+    bool is_registered = false;
+  };
+
+  FleetMember local_member_;
+  std::map<GatewayId, Entry> entries_;
+  Timestamp grace_end_time_ = kNever;
+  bool has_changed_ = false;
+};
+
+}  // namespace vuora
