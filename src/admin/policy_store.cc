@@ -1,22 +1,117 @@
 #include "admin/policy_store.h"
 
-#include <algorithm>
+#include <fmt/core.h>
 
+#include "base/error.h"
 #include "io/clock.h"
+#include "io/file.h"
 #include "io/key_file.h"
+#include "protocol/codec.h"
 
 namespace vuora {
+namespace {
 
-PolicyStore::PolicyStore(const std::filesystem::path& key_file) : keys_(read_key_file(key_file)) {}
+struct BucketFile {
+  std::uint64_t digest = 0;  // Serves as the checksum.
+  std::vector<PolicyEntry> entries;
+};
+
+}  // namespace
+
+PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory)
+    : directory_(std::move(directory)) {
+  load_key_file(key_file);
+  create_directories(directory_);
+  expire_entries();
+  for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
+}
 
 std::optional<ClusterKey> PolicyStore::find_key(std::uint32_t key_id) const {
-  const auto key = std::ranges::find(keys_, key_id, &ClusterKey::key_id);
-  return key != keys_.end() ? std::optional(*key) : std::nullopt;
+  // A retired key still completes the handshake, so that the endpoint can be told why it is refused.
+  const std::shared_lock lock(mutex_);
+  const KeyState* state = find_key_state(key_states_, key_id);
+  return state != nullptr ? std::optional(state->key) : std::nullopt;
 }
 
 AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
-  if (claims.expiry_time <= get_wall_time()) return {CloseReason::token_expired, claims.weight};
-  return {std::nullopt, claims.weight};
+  const std::shared_lock lock(mutex_);
+  return decide_access(claims, key_states_, table_, get_wall_time());
+}
+
+void PolicyStore::load_key_file(const std::filesystem::path& key_file) {
+  std::vector<ClusterKey> keys = read_key_file(key_file);
+  const std::scoped_lock lock(mutex_);
+  file_keys_ = std::move(keys);
+  key_states_ = derive_key_states(file_keys_, table_);
+}
+
+std::vector<KeyState> PolicyStore::get_key_states() const {
+  const std::shared_lock lock(mutex_);
+  return key_states_;
+}
+
+bool PolicyStore::merge_entries(std::span<const PolicyEntry> entries) {
+  bool has_changed = false;
+  for (const PolicyEntry& entry : entries) {
+    const std::scoped_lock lock(mutex_);  // Per entry, so that a large merge stalls no worker.
+    if (!table_.merge_entry(entry)) continue;
+    has_changed = true;
+    if (entry.kind == PolicyKind::key_rotation) key_states_ = derive_key_states(file_keys_, table_);
+  }
+  return has_changed;
+}
+
+void PolicyStore::expire_entries() {
+  const std::scoped_lock lock(mutex_);
+  table_.expire_entries(get_wall_time());
+}
+
+void PolicyStore::save_table() {
+  const std::scoped_lock lock(save_mutex_);
+  const PolicyTable::Digests digests = get_digests();
+  for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) {
+    if (digests[index] == saved_digests_[index]) continue;
+    BucketFile file{.entries = copy_bucket(index)};
+    file.digest = PolicyTable::compute_digest(file.entries);
+    write_file_atomically(get_bucket_path(index), view_as_text(Encoder().encode_message(file)));
+    saved_digests_[index] = file.digest;
+  }
+}
+
+PolicyTable::Digests PolicyStore::get_digests() const {
+  const std::shared_lock lock(mutex_);
+  return table_.get_digests();
+}
+
+std::size_t PolicyStore::get_entry_count() const {
+  const std::shared_lock lock(mutex_);
+  return table_.get_entry_count();
+}
+
+std::optional<PolicyEntry> PolicyStore::find_entry(PolicyKind kind, std::uint64_t subject_id) const {
+  const std::shared_lock lock(mutex_);
+  const PolicyEntry* entry = table_.find_entry(kind, subject_id);
+  return entry != nullptr ? std::optional(*entry) : std::nullopt;
+}
+
+std::vector<PolicyEntry> PolicyStore::copy_bucket(std::size_t bucket_index) const {
+  const std::shared_lock lock(mutex_);
+  return table_.copy_bucket(bucket_index);
+}
+
+std::filesystem::path PolicyStore::get_bucket_path(std::size_t bucket_index) const {
+  return directory_ / fmt::format("bucket-{:02}.v1", bucket_index);
+}
+
+void PolicyStore::load_bucket(std::size_t bucket_index) {
+  const std::filesystem::path path = get_bucket_path(bucket_index);
+  if (!exists(path)) return;
+  const std::optional<BucketFile> file = Decoder(view_as_bytes(read_file(path))).decode_value<BucketFile>();
+  if (!file || file->digest != PolicyTable::compute_digest(file->entries)) {
+    throw InputError(path.string() + " is corrupt and may hold revocations; delete it to restore it from the fleet");
+  }
+  merge_entries(file->entries);
+  saved_digests_[bucket_index] = file->digest;
 }
 
 }  // namespace vuora

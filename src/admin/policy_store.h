@@ -1,21 +1,50 @@
 #pragma once
 
 #include <filesystem>
+#include <mutex>
+#include <shared_mutex>
 
-#include "session/gateway/access_policy.h"
+#include "admin/access_rules.h"
 
 namespace vuora {
 
-/// The access policy of a running gateway.
+/// The access policy of a running gateway: its key file and its copy of the policy table. Thread-safe.
 class PolicyStore final : public AccessPolicy {
  public:
-  explicit PolicyStore(const std::filesystem::path& key_file);
+  /// Loads the table from `directory`, which it creates. Throws InputError if a file is invalid.
+  PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory);
 
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override;
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override;
 
+  /// Keeps the current keys if it throws.
+  void load_key_file(const std::filesystem::path& key_file);
+  /// The first key signs new tokens.
+  [[nodiscard]] std::vector<KeyState> get_key_states() const;
+
+  /// Applies the entries at once, in memory. Returns whether the table changed.
+  bool merge_entries(std::span<const PolicyEntry> entries);
+  void expire_entries();
+  /// Writes the changed buckets to disk. If it throws, the next call tries again.
+  void save_table();
+
+  [[nodiscard]] PolicyTable::Digests get_digests() const;
+  [[nodiscard]] std::size_t get_entry_count() const;
+  [[nodiscard]] std::optional<PolicyEntry> find_entry(PolicyKind kind, std::uint64_t subject_id) const;
+  [[nodiscard]] std::vector<PolicyEntry> copy_bucket(std::size_t bucket_index) const;
+
  private:
-  std::vector<ClusterKey> keys_;
+  [[nodiscard]] std::filesystem::path get_bucket_path(std::size_t bucket_index) const;
+  void load_bucket(std::size_t bucket_index);
+
+  std::filesystem::path directory_;
+  mutable std::shared_mutex mutex_;  // Never held during I/O.
+  PolicyTable table_;
+  std::vector<ClusterKey> file_keys_;
+  std::vector<KeyState> key_states_;
+
+  std::mutex save_mutex_;
+  PolicyTable::Digests saved_digests_{};
 };
 
 }  // namespace vuora

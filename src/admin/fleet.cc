@@ -1,0 +1,88 @@
+#include "admin/fleet.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+#include <thread>
+
+#include "io/clock.h"
+#include "io/random.h"
+
+namespace vuora {
+namespace {
+
+/// A silent gateway occupies a thread for its 1 s timeout, so this many of them delay a broadcast by a second.
+constexpr std::size_t kMaxConcurrentCalls = 64;
+/// Covers 1,000 gateways in five batches.
+constexpr std::size_t kBatchGrowthFactor = 8;
+
+GatewayId get_member_id(const FleetMember& member) { return member.addresses.gateway_id; }
+
+}  // namespace
+
+std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call) {
+  std::atomic<std::size_t> next_index = 0;
+  std::atomic<std::size_t> success_count = 0;
+  const auto run_calls = [&] {
+    for (std::size_t index = next_index++; index < members.size(); index = next_index++) {
+      try {
+        call(members[index]);
+        ++success_count;
+      } catch (const std::exception& error) {
+        spdlog::debug("the call to gateway {} failed: {}", get_member_id(members[index]), error.what());
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min(members.size(), kMaxConcurrentCalls)) threads.emplace_back(run_calls);
+  run_calls();
+  threads.clear();
+  return success_count;
+}
+
+Fleet::Fleet(FleetMember local_member) : local_member_(std::move(local_member)) { set_members({}); }
+
+void Fleet::set_members(std::vector<FleetMember> members) {
+  if (std::ranges::count(members, get_local_id(), get_member_id) == 0) members.push_back(local_member_);
+  std::ranges::sort(members, {}, get_member_id);
+  const std::scoped_lock lock(mutex_);
+  members_ = std::move(members);
+  change_time_ = get_wall_time();
+}
+
+std::vector<FleetMember> Fleet::get_members() const {
+  const std::scoped_lock lock(mutex_);
+  return members_;
+}
+
+std::size_t Fleet::get_member_count() const {
+  const std::scoped_lock lock(mutex_);
+  return members_.size();
+}
+
+WallTime Fleet::get_change_time() const {
+  const std::scoped_lock lock(mutex_);
+  return change_time_;
+}
+
+std::vector<FleetMember> Fleet::sample_peers(std::size_t max_count) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::reference_wrapper<const FleetMember>> peers(members_.begin(), members_.end());
+  std::erase_if(peers, [this](const FleetMember& member) { return get_member_id(member) == get_local_id(); });
+  std::ranges::shuffle(peers, std::minstd_rand(generate_random<std::uint32_t>()));
+  const std::span sample = std::span(peers).first(std::min(max_count, peers.size()));
+  return {sample.begin(), sample.end()};
+}
+
+bool Fleet::call_any_peer(const MemberCall& call) const {
+  const std::vector<FleetMember> peers = sample_peers();
+  std::span remaining(peers);
+  for (std::size_t batch_size = 1; !remaining.empty(); batch_size *= kBatchGrowthFactor) {
+    const std::span batch = remaining.first(std::min(batch_size, remaining.size()));
+    if (call_members(batch, call) > 0) return true;
+    remaining = remaining.subspan(batch.size());
+  }
+  return false;
+}
+
+}  // namespace vuora
