@@ -32,7 +32,7 @@ vuora_add_library(text vuora_base nlohmann_json::nlohmann_json PkgConfig::tomlpl
 vuora_add_library(archive vuora_ledger vuora_io vuora_text spdlog::spdlog SQLite::SQLite3 PkgConfig::libpq)
 vuora_add_library(http vuora_io nlohmann_json::nlohmann_json PkgConfig::httplib)
 vuora_add_library(directory vuora_http vuora_text spdlog::spdlog)
-vuora_add_library(admin vuora_session_gateway vuora_directory vuora_archive)
+vuora_add_library(admin vuora_session_gateway vuora_directory vuora_archive PkgConfig::prometheus)
 
 # The gateway node.
 vuora_add_library(gateway vuora_session_gateway vuora_io vuora_admin)

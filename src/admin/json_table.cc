@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
+
 namespace vuora {
 namespace {
 
@@ -37,6 +39,32 @@ void print_json_rows(std::ostream& output, TableFormat format, const Json& rows)
     printer.add_row(cells);
   }
   printer.finish_table();
+}
+
+void print_json_report(std::ostream& output, TableFormat format, const Json& report, const std::string& table_name) {
+  std::vector<std::string> table_names;
+  std::size_t name_width = 0;
+  for (const auto& [name, value] : report.items()) {
+    if (value.is_array()) table_names.push_back(name);
+    name_width = std::max(name_width, name.size());
+  }
+  if (!table_name.empty() && std::ranges::count(table_names, table_name) == 0) {
+    throw InputError(fmt::format("the table must be one of {}, got {:?}", fmt::join(table_names, ", "), table_name));
+  }
+  if (!table_name.empty() || format == TableFormat::csv) {
+    return print_json_rows(output, format, report.at(table_name.empty() ? table_names.at(0) : table_name));
+  }
+  if (format == TableFormat::json) {
+    output << format_json(report, 2) << '\n';
+    return;
+  }
+  for (const auto& [name, value] : report.items()) {
+    if (!value.is_array()) {
+      output << fmt::format("{:<{}}  {}\n", name, name_width, format_cell(convert_to_cell(value)));
+    } else if (!value.empty()) {
+      print_json_rows(output << '\n', format, value);
+    }
+  }
 }
 
 }  // namespace vuora

@@ -16,4 +16,8 @@ using Json = nlohmann::ordered_json;
 /// Prints an array of flat objects as a table, whose columns are the union of their keys. One object is one row.
 void print_json_rows(std::ostream& output, TableFormat format, const Json& rows);
 
+/// Prints an object of scalars and tables: all of it, or only the table `table_name` if that is not empty.
+/// CSV holds one table, by default the first. Throws InputError if no table has that name.
+void print_json_report(std::ostream& output, TableFormat format, const Json& report, const std::string& table_name);
+
 }  // namespace vuora

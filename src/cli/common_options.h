@@ -32,10 +32,14 @@ CLI::Option* add_integer_option(CLI::App& command, const std::string& name, Vari
   return command.add_option_function<std::string>(name, store_value, description)->type_name("INTEGER");
 }
 
+inline CLI::Option* add_path_option(CLI::App& command, const std::string& name, std::filesystem::path& path,
+                                    const std::string& description) {
+  return command.add_option(name, path, description)->type_name("PATH");
+}
+
 inline void add_config_option(CLI::App& command, std::filesystem::path& config_file) {
-  const auto store_value = [&config_file](const std::string& text) { config_file = text; };
-  command.add_option_function<std::string>(
-      "--config", store_value, "Gateway's TOML file; default: $VUORA_CONFIG, or /etc/vuora/gateway.toml if it exists");
+  add_path_option(command, "--config", config_file,
+                  "Gateway's TOML file; default: $VUORA_CONFIG, or /etc/vuora/gateway.toml if it exists");
 }
 
 }  // namespace vuora

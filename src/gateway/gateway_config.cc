@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "gateway/setting.h"
+#include "io/address.h"
 
 namespace vuora {
 namespace {
@@ -149,6 +150,18 @@ GatewayConfig load_gateway_config(const GatewayConfigSources& sources) {
   }
   config.core.scheduler.uplink_rate = WireRate::from_mbps(config.uplink_mbps);
   return config;
+}
+
+AdminClientConfig apply_admin_defaults(AdminClientConfig client, const std::filesystem::path& config_file) {
+  if (!client.url.empty()) return client;
+  const HttpServerConfig server = load_gateway_config({config_file}).admin;
+  const auto [host, port] = split_address(server.bind_address);
+  const bool is_wildcard = host == "0.0.0.0" || host == "::";
+  client.url = (server.certificate_file.empty() ? "http://" : "https://") +
+               (is_wildcard ? fmt::format("localhost:{}", port) : server.bind_address);
+  if (client.token_file.empty()) client.token_file = server.token_file;
+  if (client.ca_file.empty()) client.ca_file = server.certificate_file;
+  return client;
 }
 
 }  // namespace vuora

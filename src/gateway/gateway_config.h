@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "admin/admin_client.h"
 #include "directory/etcd_config.h"
 #include "directory/fleet_member.h"
 #include "http/http_server.h"
@@ -68,5 +69,8 @@ struct GatewayConfigSources {
 
 /// Throws InputError if a required setting is missing, or if settings conflict or would expose a secret.
 void validate_gateway_config(const GatewayConfig& config);
+
+/// If `client.url` is empty, fills the empty members from the local gateway's configuration.
+[[nodiscard]] AdminClientConfig apply_admin_defaults(AdminClientConfig client, const std::filesystem::path& config_file);
 
 }  // namespace vuora

@@ -1,9 +1,18 @@
 #include "gateway/gateway_node.h"
 
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/overloaded.h"
 #include "io/address.h"
+#include "io/clock.h"
 
 namespace vuora {
 namespace {
+
+/// A snapshot takes time on every worker thread, so a flood of requests must not set its rate.
+constexpr Duration kMinSnapshotInterval = 10ms;
 
 LedgerServiceConfig create_ledger_config(const GatewayConfig& config) {
   LedgerServiceConfig ledger{.gateway_id = config.core.gateway_id,
@@ -26,26 +35,85 @@ DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const Trac
 
 }  // namespace
 
-GatewayNode::GatewayNode(GatewayConfig config, const TracerFactory& create_tracer)
-    : config_(std::move(config)),
-      policy_(config_.key_file),
-      ledger_(create_ledger_config(config_)),
-      data_plane_(create_data_plane_config(config_, create_tracer), policy_, ledger_.get_sink()) {
-  std::vector<GatewayAddresses> gateways;
-  for (const FleetMember& member : config_.gateways) gateways.push_back(member.addresses);
-  data_plane_.get_core().set_membership(std::move(gateways));
-  const auto get_readiness = [this](const HttpRequest&) {
-    return HttpResponse{is_draining_ ? kHttpUnavailable : kHttpOk, is_draining_ ? "draining\n" : "ready\n",
-                        "text/plain"};
-  };
-  admin_server_.emplace(config_.admin, HttpRoutes{{"GET /readyz", {get_readiness, true}}});
+GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer)
+    : core_config_(config.core),
+      policy_(config.key_file, config.data_directory / "policy"),
+      ledger_(create_ledger_config(config)),
+      fleet_(config.get_local_member()),
+      status_service_(*this, fleet_, policy_) {
+  if (config.etcd.endpoints.empty()) {
+    set_members(config.gateways);
+  } else {
+    directory_.emplace(config.etcd, config.get_local_member(), config.gateways, config.data_directory / "members.json");
+    poll_directory();
+  }
+  // A restarted or wiped gateway learns the revocations before it accepts a session.
+  replicator_.emplace(policy_, fleet_);
+  data_plane_.emplace(create_data_plane_config(config, create_tracer), policy_, ledger_.get_sink());
+  if (fleet_.get_member_count() > 1) publish_members();
+  start_servers(config);
+  if (directory_) directory_->start_registration();
+}
+
+void GatewayNode::poll_directory() {
+  if (directory_) directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
+}
+
+void GatewayNode::reload_config(const GatewayConfig& config) {
+  policy_.load_key_file(config.key_file);
+  if (!directory_) set_members(config.gateways);
+}
+
+GatewaySnapshot GatewayNode::take_snapshot() {
+  const std::scoped_lock lock(snapshot_mutex_);
+  std::this_thread::sleep_until(next_snapshot_time_);
+  next_snapshot_time_ = get_monotonic_time() + kMinSnapshotInterval;
+  return {.config = core_config_,
+          .status = data_plane_->get_status(),
+          .ledger = ledger_.get_totals(),
+          .ledger_health = ledger_.get_health(),
+          .member_count = fleet_.get_member_count(),
+          .is_directory_connected = !directory_ || directory_->is_connected(),
+          .policy_entry_count = policy_.get_entry_count(),
+          .policy_reconciliation_age = replicator_->get_reconciliation_age()};
+}
+
+std::vector<MinuteTotals> GatewayNode::read_session_history(SessionId session_id, WallTime start_time) {
+  return ledger_.read_session_history(session_id, start_time);
 }
 
 void GatewayNode::start_drain() {
-  is_draining_ = true;
-  data_plane_.get_core().start_drain();
+  if (!is_draining_.exchange(true)) spdlog::info("draining {} active sessions", get_active_session_count());
+  data_plane_->get_core().start_drain();
 }
 
-bool GatewayNode::has_drain_destination() const { return config_.gateways.size() > 1; }
+void GatewayNode::set_members(const std::vector<FleetMember>& members) {
+  fleet_.set_members(members);
+  if (data_plane_ && !members.empty()) publish_members();
+}
+
+void GatewayNode::publish_members() {
+  std::vector<GatewayAddresses> gateways;
+  for (FleetMember& member : fleet_.get_members()) gateways.push_back(std::move(member.addresses));
+  spdlog::info("the fleet has {} gateways", gateways.size());
+  data_plane_->get_core().set_membership(std::move(gateways));
+}
+
+void GatewayNode::start_servers(const GatewayConfig& config) {
+  const Overloaded peer_handlers{
+      [this](const PolicyPush& push) { return replicator_->handle_push(push); },
+      [this](const PolicyPull& pull) { return replicator_->handle_pull(pull); },
+      [this](const GatewayRequest& request) { return status_service_.handle_peer_request(request); }};
+  peer_server_.emplace(config.peer.bind_address, policy_,
+                       [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });
+
+  HttpRoutes routes = status_service_.create_monitoring_routes(is_loopback_address(config.admin.bind_address));
+  routes.merge(status_service_.create_status_routes());
+  routes.merge(session_control_.emplace(policy_, *replicator_).create_routes());
+  admin_server_.emplace(config.admin, std::move(routes));
+  if (!config.metrics_bind_address.empty()) {
+    metrics_server_.emplace(HttpServerConfig{config.metrics_bind_address}, status_service_.create_monitoring_routes(true));
+  }
+}
 
 }  // namespace vuora

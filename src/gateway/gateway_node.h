@@ -1,9 +1,9 @@
 #pragma once
 
-#include <atomic>
-
-#include "admin/policy_store.h"
+#include "admin/session_control.h"
+#include "admin/status_service.h"
 #include "archive/ledger_service.h"
+#include "directory/etcd_directory.h"
 #include "gateway/data_plane.h"
 #include "gateway/gateway_config.h"
 
@@ -11,24 +11,47 @@ namespace vuora {
 
 using TracerFactory = decltype(DataPlaneConfig::create_tracer);
 
-/// A running gateway. Its members start in declaration order and stop in reverse order.
-class GatewayNode {
+/// A running gateway: the data plane, the ledger, the directory and the admin servers.
+class GatewayNode final : public ManagedGateway {
  public:
-  /// `config` must be valid. `create_tracer` may be empty.
-  GatewayNode(GatewayConfig config, const TracerFactory& create_tracer);
+  /// Returns once the gateway accepts sessions. `config` must be valid. `create_tracer` may be empty.
+  GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer);
 
-  void start_drain();
-  [[nodiscard]] std::size_t get_active_session_count() { return data_plane_.get_core().get_active_session_count(); }
-  /// Returns whether another gateway can take a session.
-  [[nodiscard]] bool has_drain_destination() const;
+  /// Applies the directory's changes. Call it periodically, from the thread that calls reload_config.
+  void poll_directory();
+  /// Applies the key file and the static gateway list. Changes nothing if it throws.
+  void reload_config(const GatewayConfig& config);
+
+  [[nodiscard]] std::size_t get_active_session_count() { return data_plane_->get_core().get_active_session_count(); }
+  [[nodiscard]] bool has_drain_destination() const { return status_service_.has_available_peer(); }
+
+  [[nodiscard]] GatewaySnapshot take_snapshot() override;
+  [[nodiscard]] std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time) override;
+  void start_drain() override;
+  [[nodiscard]] bool is_draining() const override { return is_draining_; }
 
  private:
-  GatewayConfig config_;
+  void set_members(const std::vector<FleetMember>& members);
+  void publish_members();
+  void start_servers(const GatewayConfig& config);
+
+  GatewayCoreConfig core_config_;
   std::atomic<bool> is_draining_ = false;
+  std::mutex snapshot_mutex_;
+  Timestamp next_snapshot_time_;
+
+  // Each component uses only those above it, and they stop in reverse order.
   PolicyStore policy_;
   LedgerService ledger_;
-  DataPlane data_plane_;
+  Fleet fleet_;
+  std::optional<PolicyReplicator> replicator_;
+  std::optional<DataPlane> data_plane_;
+  std::optional<EtcdDirectory> directory_;
+  StatusService status_service_;
+  std::optional<SessionControl> session_control_;
+  std::optional<PeerServer> peer_server_;
   std::optional<HttpServer> admin_server_;
+  std::optional<HttpServer> metrics_server_;
 };
 
 }  // namespace vuora

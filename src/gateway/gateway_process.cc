@@ -1,6 +1,8 @@
 #include "gateway/gateway_process.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <csignal>
 
@@ -13,6 +15,21 @@ namespace {
 
 /// Adds little to a drain, whose moves each take a round trip and a keyframe.
 constexpr timespec kDrainPollInterval{.tv_nsec = Duration{50ms}.count()};
+/// Changes of the directory within this time reach the sessions as one list.
+constexpr timespec kDirectoryPollInterval{.tv_nsec = Duration{200ms}.count()};
+constexpr Duration kPeerCheckInterval = 1s;
+
+/// Sends `state` as sd_notify(3) does, if systemd started the process.
+void notify_service_manager(std::string_view state) {
+  const char* path = std::getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t path_size = std::string_view(path).copy(address.sun_path, sizeof(address.sun_path));
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';  // An abstract socket.
+  const FileDescriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ::sendto(socket.get(), state.data(), state.size(), MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address),
+           offsetof(sockaddr_un, sun_path) + path_size);
+}
 
 sigset_t create_signal_set(std::initializer_list<int> signal_numbers) {
   sigset_t signals;
@@ -21,13 +38,28 @@ sigset_t create_signal_set(std::initializer_list<int> signal_numbers) {
   return signals;
 }
 
+void reload_config(GatewayNode& node, const GatewayConfigSources& sources) {
+  try {
+    const GatewayConfig config = load_gateway_config(sources);
+    validate_gateway_config(config);
+    node.reload_config(config);
+    set_log_level(config.log_level);
+    spdlog::info("reloaded key_file, gateways and log_level; other settings take effect at the next start");
+  } catch (const std::exception& error) {
+    spdlog::error("keeping the previous configuration: {}", error.what());
+  }
+}
+
 /// Returns why the drain ended.
 const char* drain_sessions(GatewayNode& node, Duration timeout) {
   const sigset_t stop_signals = create_signal_set({SIGTERM, SIGINT});
   const Timestamp deadline = get_monotonic_time() + timeout;
   node.start_drain();
-  while (node.get_active_session_count() > 0) {
-    if (!node.has_drain_destination()) return "no other gateway has room";
+  for (Timestamp peer_check_time; node.get_active_session_count() > 0;) {
+    if (get_monotonic_time() >= peer_check_time) {
+      if (!node.has_drain_destination()) return "no other gateway has room";
+      peer_check_time = get_monotonic_time() + kPeerCheckInterval;
+    }
     if (get_monotonic_time() >= deadline) return "drain_timeout_s expired";
     if (sigtimedwait(&stop_signals, nullptr, &kDrainPollInterval) > 0) return "a second signal arrived";
   }
@@ -40,7 +72,7 @@ void run_gateway_process(const GatewayConfigSources& sources, const TracerFactor
   const GatewayConfig config = load_gateway_config(sources);
   validate_gateway_config(config);
   configure_logging(config);
-  const sigset_t signals = create_signal_set({SIGTERM, SIGINT});
+  const sigset_t signals = create_signal_set({SIGTERM, SIGINT, SIGHUP});
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   const std::size_t socket_count = config.core.get_max_connections() * 2;
@@ -51,8 +83,13 @@ void run_gateway_process(const GatewayConfigSources& sources, const TracerFactor
   GatewayNode node(config, create_tracer);
   spdlog::info("ready: desktops on {}, clients on {}, admin on {}", config.desktop.bind_address,
                config.client.bind_address, config.admin.bind_address);
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
+  notify_service_manager("READY=1");
+  for (int signal_number = 0; signal_number != SIGTERM && signal_number != SIGINT;) {
+    node.poll_directory();
+    signal_number = sigtimedwait(&signals, nullptr, &kDirectoryPollInterval);
+    if (signal_number == SIGHUP) reload_config(node, sources);
+  }
+  notify_service_manager("STOPPING=1");
   const char* reason = drain_sessions(node, from_seconds(config.drain_timeout_s));
   spdlog::info("stopping with {} active sessions: {}", node.get_active_session_count(), reason);
 }

@@ -24,8 +24,6 @@ class JsonMessageFlag final : public spdlog::custom_flag_formatter {
 
 void configure_logging(const GatewayConfig& config) {
   constexpr std::string_view kTimePattern = "%Y-%m-%dT%H:%M:%S.%eZ";
-  constexpr EnumArray<LogLevel, spdlog::level::level_enum> kLevels{
-      {spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err}};
   const GatewayId gateway_id = config.core.gateway_id;
   auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
   formatter->add_flag<JsonMessageFlag>('J').set_pattern(
@@ -34,8 +32,14 @@ void configure_logging(const GatewayConfig& config) {
           : fmt::format("{} %l gateway {}: %v", kTimePattern, gateway_id));
   auto logger = std::make_shared<spdlog::logger>("gateway", std::make_shared<spdlog::sinks::stderr_sink_mt>());
   logger->set_formatter(std::move(formatter));
-  logger->set_level(kLevels[config.log_level]);
   spdlog::set_default_logger(std::move(logger));
+  set_log_level(config.log_level);
+}
+
+void set_log_level(LogLevel level) {
+  constexpr EnumArray<LogLevel, spdlog::level::level_enum> kLevels{
+      {spdlog::level::debug, spdlog::level::info, spdlog::level::warn, spdlog::level::err}};
+  spdlog::set_level(kLevels[level]);
 }
 
 }  // namespace vuora

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "admin/fleet.h"
+#include "admin/peer_channel.h"
+#include "admin/status_report.h"
+#include "http/http_server.h"
+
+namespace vuora {
+
+/// The local gateway as the status routes see it. Every method is thread-safe.
+class ManagedGateway {
+ public:
+  virtual ~ManagedGateway() = default;
+
+  [[nodiscard]] virtual GatewaySnapshot take_snapshot() = 0;
+  [[nodiscard]] virtual std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time) = 0;
+  virtual void start_drain() = 0;
+  [[nodiscard]] virtual bool is_draining() const = 0;
+};
+
+/// The operator's part of the admin API: health, metrics, status and drain. It forwards a request for another gateway
+/// over the peer port, so one admin address serves the whole fleet. Thread-safe.
+class StatusService {
+ public:
+  StatusService(ManagedGateway& gateway, const Fleet& fleet, const PolicyStore& policy)
+      : gateway_(gateway), fleet_(fleet), policy_(policy) {}
+
+  // The routes refer to this object.
+  [[nodiscard]] HttpRoutes create_monitoring_routes(bool are_metrics_public) const;
+  [[nodiscard]] HttpRoutes create_status_routes() const;
+
+  [[nodiscard]] PeerReply handle_peer_request(const GatewayRequest& request) const;
+  /// Asks the peers whether one of them can take a session.
+  [[nodiscard]] bool has_available_peer() const;
+
+ private:
+  [[nodiscard]] Json run_local_request(const GatewayRequest& request) const;
+  [[nodiscard]] Json call_member(const FleetMember& member, const GatewayRequest& request) const;
+  [[nodiscard]] Json call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const;
+  /// Returns each member's reply, or its `gateway_id` and an `error`.
+  [[nodiscard]] std::vector<Json> call_all_members(const GatewayRequest& request) const;
+  [[nodiscard]] Json get_session_report(const HttpRequest& request) const;
+
+  ManagedGateway& gateway_;
+  const Fleet& fleet_;
+  const PolicyStore& policy_;
+};
+
+}  // namespace vuora
