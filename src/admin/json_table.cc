@@ -1,5 +1,7 @@
 #include "admin/json_table.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"

@@ -92,7 +92,8 @@ void add_frame_metrics(MetricList& metrics, const GatewayCounters& counters, con
   metrics.add_value("keyframe_grants_total", "Recovery frames granted.", counters.keyframe_grant_count);
   metrics.add_value("shown_frames_total", "Frames that clients reported as shown.", ledger.shown_frame_count);
   metrics.add_values("lost_frames_total", "Frames that clients reported as lost.", "reason", ledger.lost_frame_counts);
-  metrics.add_value("smooth_seconds_total", "Session-seconds with a picture at most 150 ms old.", ledger.smooth_seconds);
+  metrics.add_value("smooth_seconds_total", "Session-seconds with a picture at most 150 ms old.",
+                    ledger.smooth_seconds);
   metrics.add_value("unsmooth_seconds_total", "All other session-seconds.", ledger.unsmooth_seconds);
   metrics.add_values("bottleneck_seconds_total", "Session-seconds by what limited the picture.", "bottleneck",
                      ledger.bottleneck_seconds);
@@ -127,8 +128,10 @@ void add_storage_metrics(MetricList& metrics, const LedgerHealth& health) {
   metrics.add_value("ledger_log_bytes", "Size of the log.", health.log_bytes);
   metrics.add_value("ledger_torn_segments_total", "Log files that end in an incomplete write.",
                     health.torn_segment_count);
-  metrics.add_value("ledger_corrupt_segments_total", "Log files with a checksum mismatch.", health.corrupt_segment_count);
-  metrics.add_value("ledger_restored_entries_total", "Entries downloaded from the archive.", health.restored_entry_count);
+  metrics.add_value("ledger_corrupt_segments_total", "Log files with a checksum mismatch.",
+                    health.corrupt_segment_count);
+  metrics.add_value("ledger_restored_entries_total", "Entries downloaded from the archive.",
+                    health.restored_entry_count);
   metrics.add_value("archive_errors_total", "Failed operations on the archive.", health.archive.error_count);
   metrics.add_value("archive_backlog_bytes", "Log bytes that wait for the archive.", health.archive_backlog_bytes);
   metrics.add_value("archive_backlog_seconds", "Time since the archive last held the whole log.",

@@ -12,7 +12,8 @@ RequestFields::RequestFields(const HttpRequest& request, std::initializer_list<s
   if (!fields_.is_object()) throw InputError("the request body must be a JSON object");
   for (const auto& [name, value] : fields_.items()) {
     if (std::ranges::count(valid_names, name) == 0) {
-      throw InputError(fmt::format("unknown field {:?}; the valid fields are [{}]", name, fmt::join(valid_names, ", ")));
+      throw InputError(
+          fmt::format("unknown field {:?}; the valid fields are [{}]", name, fmt::join(valid_names, ", ")));
     }
     if (value.is_structured()) throw InputError(name + " must not be an array or an object");
   }

@@ -19,7 +19,8 @@ constexpr EnumArray<Bottleneck, std::string_view> kBottleneckExplanations{{
 }};
 
 Json describe_session_status(const SessionStatus& session) {
-  const LedgerTotals totals = derive_totals({.gateway = session.gateway_record, .client = session.client_record});
+  const LedgerTotals totals =
+      derive_totals({.gateway = GatewayCopy{session.gateway_record}, .client = session.client_record});
   return {{"session_id", session.session_id},
           {"account", session.account},
           {"role", session.epoch != 0 ? "primary" : "standby"},
@@ -37,8 +38,8 @@ Json describe_session_status(const SessionStatus& session) {
 Json describe_minute(const MinuteTotals& minute) {
   const LedgerTotals& totals = minute.totals;
   const std::int64_t lost_frame_count = sum_causes(totals.lost_frame_counts);
-  const LossReason main_reason =
-      std::ranges::max(kEnumValues<LossReason>, {}, [&](LossReason reason) { return totals.lost_frame_counts[reason]; });
+  const LossReason main_reason = std::ranges::max(kEnumValues<LossReason>, {},
+                                                  [&](LossReason reason) { return totals.lost_frame_counts[reason]; });
   Json row{{"time", format_wall_time(minute.minute)}, {"bottleneck", get_enum_name(totals.get_main_bottleneck())}};
   for (const Bottleneck bottleneck : kEnumValues<Bottleneck>) {
     if (bottleneck == Bottleneck::none) continue;

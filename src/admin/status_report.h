@@ -1,6 +1,7 @@
 #pragma once
 
-// The JSON documents of the status routes. Each is an object of scalars and of tables, which are arrays of flat objects.
+// The JSON documents of the status routes. Each is an object of scalars and of tables, which are arrays of flat
+// objects.
 
 #include "admin/gateway_snapshot.h"
 #include "admin/json_table.h"

@@ -71,6 +71,7 @@ struct GatewayConfigSources {
 void validate_gateway_config(const GatewayConfig& config);
 
 /// If `client.url` is empty, fills the empty members from the local gateway's configuration.
-[[nodiscard]] AdminClientConfig apply_admin_defaults(AdminClientConfig client, const std::filesystem::path& config_file);
+[[nodiscard]] AdminClientConfig apply_admin_defaults(AdminClientConfig client,
+                                                     const std::filesystem::path& config_file);
 
 }  // namespace vuora

@@ -112,7 +112,8 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
   routes.merge(session_control_.emplace(policy_, *replicator_).create_routes());
   admin_server_.emplace(config.admin, std::move(routes));
   if (!config.metrics_bind_address.empty()) {
-    metrics_server_.emplace(HttpServerConfig{config.metrics_bind_address}, status_service_.create_monitoring_routes(true));
+    metrics_server_.emplace(HttpServerConfig{config.metrics_bind_address},
+                            status_service_.create_monitoring_routes(true));
   }
 }
 
