@@ -1,0 +1,40 @@
+# Debian packages: `cmake --build build --target package` writes them to build/packages.
+install(TARGETS vuora COMPONENT gateway)
+install(FILES gateway.toml DESTINATION /etc/vuora COMPONENT gateway EXCLUDE_FROM_ALL)
+install(FILES vuora-gateway.service DESTINATION lib/systemd/system COMPONENT gateway)
+install(FILES 60-vuora-gateway.conf DESTINATION lib/sysctl.d COMPONENT gateway)
+install(DIRECTORY monitoring ../data/traces DESTINATION share/vuora COMPONENT gateway)
+install(DIRECTORY ../docs/ DESTINATION share/doc/vuora-gateway COMPONENT gateway)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_DIRECTORY "${PROJECT_BINARY_DIR}/packages")
+set(CPACK_PACKAGE_CONTACT "Vuora Desk maintainers")
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION net)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS_PRIVATE_DIRS "${PROJECT_BINARY_DIR}")
+
+set(CPACK_DEBIAN_GATEWAY_PACKAGE_NAME vuora-gateway)
+set(CPACK_DEBIAN_GATEWAY_DESCRIPTION "The gateway service, the operator commands and the test lab.")
+set(CPACK_DEBIAN_GATEWAY_PACKAGE_DEPENDS "passwd, procps")
+file(GLOB CPACK_DEBIAN_GATEWAY_PACKAGE_CONTROL_EXTRA debian/*)
+
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libvuora${PROJECT_VERSION_MAJOR})
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The shared library for desktops and clients.")
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
+set(library_dependency "${CPACK_DEBIAN_LIBRARY_PACKAGE_NAME} (= ${PROJECT_VERSION})")
+
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_NAME libvuora-dev)
+set(CPACK_DEBIAN_DEVELOPMENT_DESCRIPTION "The C header, the CMake and pkg-config files, and an example.")
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_SECTION libdevel)
+set(CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS "${library_dependency}")
+
+set(CPACK_DEBIAN_MEDIA_PACKAGE_NAME vuora-media)
+set(CPACK_DEBIAN_MEDIA_DESCRIPTION "Real video and a live X desktop over libvuora.")
+set(CPACK_DEBIAN_MEDIA_PACKAGE_SECTION video)
+set(CPACK_DEBIAN_MEDIA_PACKAGE_DEPENDS "${library_dependency}")
+
+include(CPack)

@@ -1,0 +1,147 @@
+"""Starts gateway processes on loopback, outside a scenario, and calls their admin API."""
+
+import contextlib
+import http.client
+import json
+import random
+import shutil
+import signal
+import socket
+import subprocess
+
+from lab import VUORA_BINARY, run_vuora, wait_until
+
+# These lie below the ephemeral range, so no outgoing connection takes a port between its selection and its use.
+CANDIDATE_PORTS = iter(random.sample(range(10_000, 20_000), 10_000))
+
+
+def allocate_address():
+    for port in CANDIDATE_PORTS:
+        with contextlib.suppress(OSError), socket.socket() as probe:
+            probe.bind(("127.0.0.1", port))
+            return f"127.0.0.1:{port}"
+    raise RuntimeError("no free port is left")
+
+
+def send_request(address, method, path, body=None, headers=None):
+    """Returns the status code and the text of the response."""
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=60)) as connection:
+        connection.request(method, path, body, headers or {})
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+def is_listening(address):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", int(address.split(":")[1]))) == 0
+
+
+def format_toml(settings):
+    return "".join(f"{key} = {json.dumps(value, default=str)}\n" for key, value in settings.items())
+
+
+def create_certificate(directory, name):
+    """Returns the paths of a self-signed certificate for 127.0.0.1, with no common name, and of its private key."""
+    certificate, private_key = directory / f"{name}.crt", directory / f"{name}.key"
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -addext subjectAltName=IP:127.0.0.1"
+    arguments = ["-subj", f"/O={name}", "-out", certificate, "-keyout", private_key]
+    subprocess.run([*command.split(), *arguments], check=True, capture_output=True)
+    return certificate, private_key
+
+
+class Gateway:
+    def __init__(self, directory, gateway_id, settings):
+        self.gateway_id = gateway_id
+        self.config_file = directory / f"gateway-{gateway_id}.toml"
+        self.log_file = directory / f"gateway-{gateway_id}.log"
+        self.data_directory = directory / f"gateway-{gateway_id}"
+        self.settings = {
+            "gateway_id": gateway_id,
+            "data_directory": self.data_directory,
+            "key_file": "cluster.key",
+            "archive": "archive.sqlite",
+            "uplink_mbps": 200,
+            "max_sessions": 10,
+            **{f"{name}_bind": allocate_address() for name in ("desktop", "client", "peer", "admin")},
+            **settings,
+        }
+        self.process = None
+
+    def write_config(self, static_members=()):
+        text = format_toml(self.settings)
+        for member in static_members:
+            addresses = {f"{name}_address": member.settings[f"{name}_bind"] for name in ("desktop", "client", "peer")}
+            text += "[[gateways]]\n" + format_toml({"id": member.gateway_id, **addresses})
+        self.config_file.write_text(text)
+
+    def spawn_process(self, **options):
+        with self.log_file.open("a") as log:
+            command = [VUORA_BINARY, "gateway", "--config", self.config_file]
+            self.process = subprocess.Popen(command, stderr=log, **options)
+
+    def wait_until_ready(self):
+        wait_until(lambda: self.process.poll() is not None or is_listening(self.settings["admin_bind"]))
+        assert self.process.poll() is None, self.log_file.read_text()
+
+    def start_process(self):
+        self.spawn_process()
+        self.wait_until_ready()
+
+    def stop_process(self, signal_number=signal.SIGTERM):
+        self.process.send_signal(signal_number)
+        expected_code = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
+        assert self.process.wait(60) == expected_code, self.log_file.read_text()
+
+    def wipe_data(self):
+        shutil.rmtree(self.data_directory)
+
+    def send_request(self, method, path, body=None, headers=None):
+        return send_request(self.settings["admin_bind"], method, path, body, headers)
+
+    def call_api(self, method, path, **fields):
+        status_code, text = self.send_request(method, path, json.dumps(fields) if fields else None)
+        assert status_code == 200, text
+        return json.loads(text)
+
+    def run_command(self, *arguments):
+        return json.loads(run_vuora(*arguments, "--config", self.config_file, "--format", "json").stdout)
+
+    def get_status(self):
+        return self.call_api("GET", "/v1/gateways/local")
+
+    def get_member_ids(self):
+        return [member["gateway_id"] for member in self.call_api("GET", "/v1/members")["members"]]
+
+
+class Fleet:
+    def __init__(self, directory):
+        self.directory = directory
+        self.gateways = []
+        run_vuora("key", "generate", directory / "cluster.key")
+
+    def add_gateway(self, **settings):
+        """Configures a gateway with no static list, and does not start it."""
+        self.gateways.append(Gateway(self.directory, len(self.gateways), settings))
+        self.gateways[-1].write_config()
+        return self.gateways[-1]
+
+    def start_gateways(self, count, **settings):
+        """Starts gateways that find each other through `etcd_endpoints`, or else through a static list."""
+        gateways = [self.add_gateway(**settings) for _ in range(count)]
+        for gateway in gateways:
+            gateway.write_config(() if "etcd_endpoints" in settings else gateways)
+            gateway.spawn_process()
+        for gateway in gateways:
+            gateway.wait_until_ready()
+        return gateways
+
+    def close(self):
+        """Stops every gateway in order, so that a sanitizer's finding fails the test."""
+        running = [gateway for gateway in self.gateways if gateway.process and gateway.process.returncode is None]
+        with contextlib.ExitStack() as cleanup:
+            for gateway in running:
+                cleanup.callback(gateway.process.kill)
+                gateway.process.send_signal(signal.SIGCONT)
+                gateway.process.terminate()
+            for gateway in running:
+                gateway.stop_process()

@@ -1,0 +1,117 @@
+"""A real desktop and client on libvuora. They always use the release build, which Python can load."""
+
+import ctypes
+import functools
+import threading
+from ctypes import CFUNCTYPE, POINTER, Structure, byref, c_bool, c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
+
+from lab import PROJECT_ROOT, wait_until
+
+STATE_ACTIVE = 1
+STATE_CLOSED = 3
+FRAME_INTERVAL_S = 1 / 30
+
+
+def define_structure(**fields):
+    return type("Structure", (Structure,), {"_fields_": list(fields.items())})
+
+
+Event = define_structure(state=c_int, gateway_id=c_uint32, epoch=c_uint32, cause=c_char_p)
+OutcomePrefix = define_structure(index=c_uint64, loss_reason=c_char_p)
+Frame = define_structure(
+    data=c_char_p, size=c_size_t, capture_time_ns=c_uint64, is_keyframe=c_bool, has_reference=c_bool, reference=c_uint64
+)
+EventHandler = CFUNCTYPE(None, c_void_p, POINTER(Event))
+GrantHandler = CFUNCTYPE(None, c_void_p, c_void_p)
+FrameHandler = CFUNCTYPE(None, c_void_p, POINTER(OutcomePrefix))
+SessionConfig = define_structure(
+    token=c_char_p,
+    gateway_addresses=POINTER(c_char_p),
+    gateway_count=c_size_t,
+    user_data=c_void_p,
+    handle_event=EventHandler,
+    unused_handlers=c_void_p * 2,
+)
+DesktopConfig = define_structure(
+    session=SessionConfig,
+    ignores_targets=c_bool,
+    supports_reference_recovery=c_bool,
+    handle_rate_target=c_void_p,
+    handle_keyframe_grant=GrantHandler,
+    unused_handlers=c_void_p * 3,
+)
+ClientConfig = define_structure(session=SessionConfig, handle_frame=FrameHandler, unused_handlers=c_void_p * 2)
+
+
+@functools.cache
+def load_library():
+    return ctypes.CDLL(PROJECT_ROOT / "build/libvuora.so")
+
+
+class Endpoint:
+    def __init__(self, role, token, gateways, config):
+        self.token = token
+        self.gateway_id = None
+        self.close_cause = None
+        self.activation_causes = []
+        self.handle = c_void_p()
+        self.config = config  # Keeps the callbacks alive.
+        addresses = [gateway.settings[f"{role}_bind"].encode() for gateway in gateways]
+        address_array = (c_char_p * len(addresses))(*addresses)
+        handler = EventHandler(self.handle_event)
+        config.session = SessionConfig(token.encode(), address_array, len(addresses), None, handler)
+        assert load_library()[f"vuora_open_{role}"](byref(config), byref(self.handle)) == 0
+
+    def handle_event(self, _, event):
+        if event[0].state == STATE_ACTIVE:
+            self.activation_causes.append(event[0].cause.decode())
+            self.gateway_id = event[0].gateway_id
+        if event[0].state == STATE_CLOSED:
+            self.close_cause = event[0].cause.decode()
+
+    def renew_token(self, gateway):
+        self.token = gateway.call_api("POST", "/v1/tokens/renew", token=self.token)["token"]
+        assert load_library().vuora_renew_token(self.handle, self.token.encode()) == 0
+
+
+class LiveSession:
+    """Streams frames of a constant size, whatever the rate target."""
+
+    def __init__(self, tokens, gateways, frame_size):
+        self.shown_count = 0
+        self.keyframe_granted = threading.Event()
+        self.stopping = threading.Event()
+        desktop_config = DesktopConfig(ignores_targets=True, handle_keyframe_grant=GrantHandler(self.handle_grant))
+        client_config = ClientConfig(handle_frame=FrameHandler(self.handle_frame))
+        self.desktop = Endpoint("desktop", tokens[0]["token"], gateways, desktop_config)
+        self.client = Endpoint("client", tokens[1]["token"], gateways, client_config)
+        self.encoder = threading.Thread(target=self.submit_frames, args=(bytes(frame_size),))
+        self.encoder.start()
+
+    def handle_grant(self, *_):
+        self.keyframe_granted.set()
+
+    def handle_frame(self, _, outcome):
+        self.shown_count += outcome[0].loss_reason is None
+
+    def submit_frames(self, data):
+        while not self.stopping.wait(FRAME_INTERVAL_S):
+            if is_keyframe := self.keyframe_granted.is_set():
+                self.keyframe_granted.clear()
+            load_library().vuora_submit_frame(self.desktop.handle, byref(Frame(data, len(data), 0, is_keyframe)), None)
+
+    def wait_for_frames(self, frame_count=5):
+        expected_count = self.shown_count + frame_count
+        wait_until(lambda: self.shown_count >= expected_count)
+
+    def wait_for_close(self):
+        """Returns the set of the two ends' causes."""
+        wait_until(lambda: self.desktop.close_cause and self.client.close_cause)
+        return {self.desktop.close_cause, self.client.close_cause}
+
+    def close(self):
+        self.stopping.set()
+        self.encoder.join()
+        for endpoint in (self.desktop, self.client):
+            load_library().vuora_destroy_session(endpoint.handle)
+            endpoint.handle = c_void_p()

@@ -1,0 +1,99 @@
+"""The gateway's start-up, signals, logs and HTTP guards."""
+
+import json
+import os
+import signal
+import socket
+
+import pytest
+from fleet import allocate_address, create_certificate, send_request
+from lab import run_vuora, wait_until
+
+pytestmark = pytest.mark.sanitizer
+
+
+def read_log_messages(gateway):
+    return [json.loads(line)["message"] for line in gateway.log_file.read_text().splitlines()]
+
+
+def test_notifies_systemd_when_ready_and_when_stopping(fleet):
+    gateway = fleet.add_gateway()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind("")  # Selects an unused abstract address.
+        manager.settimeout(30)
+        gateway.spawn_process(env={**os.environ, "NOTIFY_SOCKET": "@" + manager.getsockname()[1:].decode()})
+        assert manager.recv(64) == b"READY=1"
+        assert gateway.send_request("GET", "/readyz") == (200, "ready\n")
+        assert gateway.send_request("GET", "/healthz") == (200, "ok\n")
+        gateway.stop_process()
+        assert manager.recv(64) == b"STOPPING=1"
+
+
+def test_sighup_reloads_the_list_and_keeps_it_when_the_file_is_invalid(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    gateway.write_config([gateway, fleet.add_gateway()])
+    gateway.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: gateway.get_member_ids() == [0, 1])
+
+    gateway.config_file.write_text('log_level = "a\\"b"\n')
+    gateway.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: any(":1: log_level must be one of" in message for message in read_log_messages(gateway)))
+    assert gateway.get_member_ids() == [0, 1]
+
+
+def test_second_gateway_cannot_share_the_admin_port(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    other = fleet.add_gateway(admin_bind=gateway.settings["admin_bind"])
+    result = run_vuora("gateway", "--config", other.config_file, check=False)
+    assert result.returncode == 3
+    assert f"{gateway.settings['admin_bind']}: Address already in use" in result.stderr
+
+
+def test_invalid_requests_name_their_cause(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    for path, body, headers, expected_code, expected_text in [
+        ("/v1/tokens", "{", {}, 400, "must be a JSON object"),
+        ("/v1/tokens", "{}", {}, 400, "session_id is required"),
+        ("/v1/tokens", '{"session_id": -1}', {}, 400, "session_id must be an integer"),
+        ("/v1/tokens", '{"session_id": 1.5}', {}, 400, "session_id must be an integer"),
+        ("/v1/tokens", '{"session_id": 1, "wieght": 2}', {}, 400, "unknown field"),
+        ("/v1/tokens", '{"session_id": 1, "lifetime_s": 172801}', {}, 400, "from 1 to 172800"),
+        ("/v1/tokens", '{"session_id": 1, "role": "admin"}', {}, 400, "role must be"),
+        ("/v1/tokens", '{"account":' + "[" * 8000 + "]" * 8000 + ',"role":1}', {}, 400, "an array or an object"),
+        ("/v1/tokens", json.dumps({"session_id": 1, "account": "a" * 65}), {}, 400, "at most 64 bytes"),
+        ("/v1/tokens", " " * 20_000, {}, 413, ""),
+        ("/v1/tokens", None, {"Content-Encoding": "gzip"}, 400, "Content-Encoding"),
+        ("/v1/tokens/renew", '{"token": "x"}', {}, 400, "not a session token"),
+        ("/v1/sessions/1/weight", '{"weight": 101}', {}, 400, "from 1 to 100"),
+        ("/v1/sessions/18446744073709551616/end", None, {}, 400, "the session id must be"),
+        ("/v1/sessions/1/revoke", None, {"Origin": "https://example.com"}, 403, "not local"),
+        ("/v1/sessions/1/revoke", None, {"Host": "example.com"}, 403, "not local"),
+        ("/v1/gateways/9/drain", None, {}, 404, "gateway 9 is not in the fleet"),
+        ("/v1/gateways/{id}/drain", None, {}, 404, "no route"),
+    ]:
+        status_code, text = gateway.send_request("POST", path, body, headers)
+        assert status_code == expected_code and expected_text in text, (path, text)
+    status = gateway.get_status()
+    assert (status["policy_entries"], status["state"]) == (0, "available")
+
+
+def test_admin_token_and_https_protect_the_api_but_not_the_metrics_port(fleet, tmp_path):
+    certificate, private_key = create_certificate(tmp_path, "admin")
+    (tmp_path / "admin.token").write_bytes(b"\xef\xbb\xbf0123456789abcdef\r\n")
+    (tmp_path / "wrong.token").write_text("0123456789abcdeF")
+    (gateway,) = fleet.start_gateways(
+        1,
+        admin_token_file="admin.token",
+        admin_certificate_file=certificate,
+        admin_private_key_file=private_key,
+        metrics_bind=allocate_address(),
+    )
+    assert gateway.run_command("status")["reachable_gateways"] == 1
+
+    command = ["status", "--admin-url", "https://" + gateway.settings["admin_bind"]]
+    assert "certificate" in run_vuora(*command, check=False).stderr
+    for token_options in ([], ["--admin-token-file", tmp_path / "wrong.token"]):
+        result = run_vuora(*command, "--admin-ca-file", certificate, *token_options, check=False)
+        assert (result.returncode, result.stderr) == (2, "vuora: the bearer token is missing or wrong\n")
+    assert send_request(gateway.settings["metrics_bind"], "GET", "/metrics")[0] == 200
+    assert send_request(gateway.settings["metrics_bind"], "GET", "/v1/keys")[0] == 404

@@ -1,0 +1,141 @@
+"""The broker's operations, as real desktops and clients experience them."""
+
+import json
+import signal
+import time
+
+import pytest
+from lab import run_vuora, wait_until
+
+PROPAGATION_LIMIT_S = 5
+
+
+def get_session(gateway, session_id):
+    return gateway.call_api("GET", f"/v1/sessions/{session_id}")
+
+
+def request_renewal(gateway, token):
+    return gateway.send_request("POST", "/v1/tokens/renew", json.dumps({"token": token}))
+
+
+def test_revocation_reaches_primary_and_standby_during_an_etcd_outage(etcd, fleet, open_session):
+    gateways = fleet.start_gateways(3, etcd_endpoints=etcd.urls)
+    wait_until(lambda: all(len(gateway.get_member_ids()) == 3 for gateway in gateways))
+    revoked, other = open_session(gateways[:1], 1), open_session(gateways[:1], 2)
+    revoked.wait_for_frames()
+    wait_until(lambda: get_session(gateways[0], 1).get("has_standby"))
+    etcd.apply_action("stop")
+
+    start_time = time.monotonic()
+    gateways[revoked.desktop.gateway_id - 1].run_command("session", "revoke", 1)
+    assert revoked.wait_for_close() == {"session_revoked"}
+    wait_until(lambda: get_session(gateways[0], 1)["gateways"] == [])
+    assert time.monotonic() - start_time < PROPAGATION_LIMIT_S
+    other.wait_for_frames()
+
+
+@pytest.mark.sanitizer
+def test_revocation_survives_restarts_and_wipes(fleet, open_session):
+    first, second, absent = fleet.start_gateways(3)
+    tokens = first.run_command("token", "--session", 7)
+    absent.stop_process()
+    first.call_api("POST", "/v1/sessions/7/revoke")
+    for gateway in (first, second):
+        gateway.stop_process(signal.SIGKILL)
+    first.wipe_data()
+
+    for gateway in (second, first, absent):
+        gateway.start_process()
+        assert gateway.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
+        assert "session_revoked" in request_renewal(gateway, tokens[1]["token"])[1]
+    assert open_session([first], tokens=tokens).wait_for_close() == {"session_revoked"}
+
+
+@pytest.mark.sanitizer
+def test_isolated_gateway_reports_an_unconfirmed_change_and_spreads_it_later(fleet):
+    isolated, paused = fleet.start_gateways(2)
+    paused.process.send_signal(signal.SIGSTOP)
+    status_code, text = isolated.send_request("POST", "/v1/sessions/7/revoke")
+    assert status_code == 503 and "no other gateway confirmed" in text
+    assert isolated.run_command("status")["unreachable_gateways"] == 1
+    paused.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: paused.get_status()["policy_entries"] == 1, PROPAGATION_LIMIT_S)
+
+
+def test_ended_session_refuses_old_tokens_and_accepts_new_ones(fleet, open_session):
+    gateways = fleet.start_gateways(2)
+    session = open_session(gateways, 1)
+    session.wait_for_frames()
+    gateways[0].run_command("session", "end", 1)
+    assert session.wait_for_close() == {"session_ended"}
+    assert "session_ended" in request_renewal(gateways[1], session.client.token)[1]
+    open_session(gateways, 1).wait_for_frames()
+
+
+def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_session):
+    first, second = fleet.start_gateways(2, uplink_mbps=20)
+    second.stop_process()
+    sessions = [open_session([first], session_id, frame_size=80_000) for session_id in (1, 2)]
+
+    def measure_byte_ratio(gateway):
+        before = [get_session(gateway, session_id)["sent_wire_bytes"] for session_id in (1, 2)]
+        sessions[1].wait_for_frames(15)
+        after = [get_session(gateway, session_id)["sent_wire_bytes"] for session_id in (1, 2)]
+        return (after[0] - before[0]) / (after[1] - before[1])
+
+    wait_until(lambda: first.get_status()["active_sessions"] == 2)
+    first.run_command("session", "weight", 1, 2)
+    wait_until(lambda: measure_byte_ratio(first) == pytest.approx(2, rel=0.15))
+
+    second.start_process()
+    first.stop_process(signal.SIGKILL)
+    wait_until(lambda: second.get_status()["active_sessions"] == 2)
+    assert [session["weight"] for session in second.get_status()["sessions"]] == [2, 1]
+    wait_until(lambda: measure_byte_ratio(second) == pytest.approx(2, rel=0.15))
+    assert json.loads(request_renewal(second, sessions[0].client.token)[1])["weight"] == 2
+
+
+def test_rotation_keeps_renewed_sessions_and_closes_the_others(fleet, open_session):
+    gateways = fleet.start_gateways(2, log_level="debug")
+    renewed, stale = open_session(gateways, 1), open_session(gateways, 2)
+    renewed.wait_for_frames()
+    stale.wait_for_frames()
+
+    keys = gateways[0].run_command("key", "rotate", "--overlap-s", 3)
+    assert [(key["source"], key["state"]) for key in keys] == [("rotation", "signing"), ("key_file", "accepted")]
+    renewed.desktop.renew_token(gateways[1])
+    renewed.client.renew_token(gateways[1])
+    assert "key_retired" in stale.wait_for_close()
+    renewed.wait_for_frames()
+
+    # The wiped gateway has only the retired key in its key file, yet it must serve the session after a failover.
+    primary, standby = gateways[renewed.desktop.gateway_id], gateways[1 - renewed.desktop.gateway_id]
+    standby.stop_process()
+    standby.wipe_data()
+    standby.start_process()
+    primary.stop_process(signal.SIGKILL)
+    wait_until(lambda: renewed.client.gateway_id == standby.gateway_id)
+    renewed.wait_for_frames()
+    assert [key["state"] for key in standby.run_command("key", "list")] == ["signing", "retired"]
+
+    secrets = [(fleet.directory / "cluster.key").read_text().split()[-1], renewed.client.token[-64:], "vuora1_"]
+    assert not any(secret in gateway.log_file.read_text() for secret in secrets for gateway in gateways)
+
+
+@pytest.mark.sanitizer
+def test_key_file_is_replaced_without_a_restart(fleet, tmp_path):
+    gateways = fleet.start_gateways(2)
+    key_file = tmp_path / "cluster.key"
+    run_vuora("token", "--key-file", key_file, "--session", "010", "--output-directory", tmp_path)
+    token_file = tmp_path / "client.token"
+    assert token_file.stat().st_mode & 0o077 == 0
+    assert gateways[0].run_command("token", "--renew", token_file)[0]["session_id"] == 10
+    assert request_renewal(gateways[0], token_file.read_text().strip()[:-8] + "00000000")[0] == 403
+
+    run_vuora("key", "generate", key_file)
+    key_file.write_text(key_file.read_text().splitlines()[-1])
+    for gateway, expected_unreachable_count in zip(gateways, (1, 0), strict=True):
+        gateway.process.send_signal(signal.SIGHUP)
+        wait_until(lambda gateway=gateway: gateway.call_api("GET", "/v1/keys")[0]["key_id"] == 2)
+        assert gateways[1].run_command("status")["unreachable_gateways"] == expected_unreachable_count
+    assert request_renewal(gateways[0], token_file.read_text())[0] == 403
