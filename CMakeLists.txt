@@ -12,6 +12,7 @@ include(cmake/targets.cmake)
 add_subdirectory(src)
 if(NOT VUORA_LIBRARY_ONLY)
   add_subdirectory(benchmarks)
+  add_subdirectory(packaging)
 endif()
 
 if(VUORA_BUILD_TESTS)

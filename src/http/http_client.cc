@@ -8,6 +8,23 @@
 #include "io/socket_option.h"
 
 namespace vuora {
+namespace {
+
+std::string describe_error(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout:
+      return "cannot connect";
+    case httplib::Error::Read:
+      return "the connection closed or timed out";
+    case httplib::Error::SSLServerVerification:
+      return "the server's certificate is not trusted, or does not name this host";
+    default:
+      return httplib::to_string(error) + " error";
+  }
+}
+
+}  // namespace
 
 bool is_loopback_address(std::string_view host_and_port) {
   const SocketAddress address = resolve_address(host_and_port);
@@ -79,7 +96,7 @@ HttpResponse HttpClient::send_request(const HttpCall& call) {
   if (receiver_error) std::rethrow_exception(receiver_error);
   if (!result) {
     throw std::runtime_error(
-        fmt::format("{} {}{} failed: {} error", call.method, url_, call.path, httplib::to_string(result.error())));
+        fmt::format("{} {}{} failed: {}", call.method, url_, call.path, describe_error(result.error())));
   }
   return {result->status, std::move(result->body)};
 }

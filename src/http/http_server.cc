@@ -155,7 +155,9 @@ class HttpServer::Listener {
 
   void check_headers(const httplib::Request& request) const {
     const auto route = routes_.find(split_route(request).first);
-    if (route == routes_.end()) throw HttpError(kHttpNotFound, "no route matches this method and path");
+    if (route == routes_.end() || request.path.find('{') != std::string::npos) {
+      throw HttpError(kHttpNotFound, "no route matches this method and path");
+    }
     if (!route->second.is_public) authorize_request(request);
     // httplib does not apply kMaxBodySize to chunked or compressed bodies.
     if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding")) {

@@ -3,6 +3,8 @@
 import contextlib
 
 import pytest
+from fleet import Fleet
+from live_session import LiveSession
 
 from lab import VUORA_BINARY, ExternalService, ScenarioRun
 
@@ -43,3 +45,21 @@ def etcd(tmp_path):
 def postgres(tmp_path):
     with contextlib.closing(ExternalService("archive", tmp_path / "postgres-service")) as service:
         yield service
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with contextlib.closing(Fleet(tmp_path)) as gateways:
+        yield gateways
+
+
+@pytest.fixture
+def open_session(fleet):
+    """Returns a function that starts a LiveSession. Sessions close before the fleet stops."""
+    with contextlib.ExitStack() as sessions:
+
+        def start_session(gateways, session_id=None, tokens=None, frame_size=2_000):
+            tokens = tokens or gateways[0].call_api("POST", "/v1/tokens", session_id=session_id)
+            return sessions.enter_context(contextlib.closing(LiveSession(tokens, gateways, frame_size)))
+
+        yield start_session

@@ -7,6 +7,7 @@ import socket
 
 import pytest
 from fleet import allocate_address, create_certificate, send_request
+
 from lab import run_vuora, wait_until
 
 pytestmark = pytest.mark.sanitizer

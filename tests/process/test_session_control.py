@@ -5,6 +5,7 @@ import signal
 import time
 
 import pytest
+
 from lab import run_vuora, wait_until
 
 PROPAGATION_LIMIT_S = 5

@@ -2,31 +2,23 @@
 
 #include <tuple>
 
+#include "ledger/traffic_states.h"
+
 namespace vuora {
 namespace {
 
 using RowKey = std::tuple<SessionId, Epoch, GatewayId>;
 
 void append_state_rows(const RowKey& key, const LedgerTotals& totals, std::vector<LedgerRow>& rows) {
-  const auto append_row = [&](std::string_view state, std::string_view cause, Traffic traffic) {
+  for (const TrafficState& item : list_traffic_states(totals)) {
+    if (item.is_unused_cause()) continue;
     LedgerRow& row = rows.emplace_back();
     std::tie(row.session_id, row.epoch, row.gateway) = key;
     row.is_complete = totals.incomplete_record_count == 0;
-    state.copy(row.state.data(), row.state.size() - 1);
-    cause.copy(row.cause.data(), row.cause.size() - 1);
-    row.traffic = traffic;
-  };
-  const auto append_causes = [&]<typename Cause>(std::string_view state, const EnumArray<Cause, Traffic>& by_cause) {
-    for (const Cause cause : kEnumValues<Cause>) {
-      if (by_cause[cause] != Traffic{}) append_row(state, get_enum_name(cause), by_cause[cause]);
-    }
-  };
-  append_row("sent", "", totals.sent);
-  append_row("delivered", "", totals.delivered);
-  append_causes("recovered", totals.recovered);
-  append_causes("dropped", totals.dropped);
-  append_row("in_flight", "", totals.in_flight);
-  append_causes("discarded", totals.discarded);
+    item.state.copy(row.state.data(), row.state.size() - 1);
+    item.cause.copy(row.cause.data(), row.cause.size() - 1);
+    row.traffic = item.traffic;
+  }
 }
 
 }  // namespace

@@ -1,0 +1,117 @@
+#!/usr/bin/python3
+"""Starts idle gateway processes on three real etcd members, all on loopback, and measures how long the whole fleet
+takes to learn of a join, a leave, a crash and a revocation. Run `scripts/setup test` first."""
+
+import argparse
+import contextlib
+import os
+import signal
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
+
+from fleet import Fleet, Gateway
+
+from lab import ExternalService, wait_until
+
+# The gateways record when they learned of a change, so nothing polls them until the 5 s target has passed.
+QUIET_PERIOD_S = 6
+TIMEOUT_S = 300
+START_BATCH_SIZE = 50
+SESSION_BUCKET_COUNT = 61
+
+
+def measure_membership_delay(gateways: list[Gateway], start_time: float) -> float:
+    """Returns the time from `start_time` to the last change of any gateway's list."""
+    time.sleep(QUIET_PERIOD_S)
+    expected_ids = [gateway.gateway_id for gateway in gateways]
+
+    def get_change_time(gateway: Gateway) -> float:
+        def read_expected_list() -> float | None:
+            reply = gateway.call_api("GET", "/v1/members")
+            is_expected = [member["gateway_id"] for member in reply["members"]] == expected_ids
+            return reply["change_time_ns"] / 1e9 if is_expected else None
+
+        return wait_until(read_expected_list, TIMEOUT_S)
+
+    return max(map(get_change_time, gateways)) - start_time
+
+
+def measure_revocation_delay(gateways: list[Gateway], session_id: int, should_kill_origin: bool) -> float:
+    """Returns the time from the request until the revocation is on the last gateway's disk."""
+    start_time = time.time()
+    gateways[-1].call_api("POST", f"/v1/sessions/{session_id}/revoke")
+    if should_kill_origin:
+        gateways.pop().stop_process(signal.SIGKILL)
+    time.sleep(QUIET_PERIOD_S)
+    name = f"policy/bucket-{1 + session_id % SESSION_BUCKET_COUNT:02}.v1"
+    paths = [gateway.data_directory / name for gateway in gateways]
+    wait_until(lambda: all(path.exists() for path in paths), TIMEOUT_S)
+    return max(path.stat().st_mtime for path in paths) - start_time
+
+
+def read_process_statistics(gateways: list[Gateway]) -> tuple[float, float, float]:
+    """Returns the means of CPU seconds, thread count and resident megabytes."""
+    rows = [Path(f"/proc/{gateway.process.pid}/stat").read_text().split() for gateway in gateways]
+
+    def get_mean(*field_numbers: int) -> float:
+        return sum(int(row[number - 1]) for row in rows for number in field_numbers) / len(rows)
+
+    return get_mean(14, 15) / os.sysconf("SC_CLK_TCK"), get_mean(20), get_mean(24) * os.sysconf("SC_PAGE_SIZE") / 1e6
+
+
+def print_idle_cost(gateways: list[Gateway], duration_s: float = 10) -> None:
+    start_cpu_s, _, _ = read_process_statistics(gateways)
+    time.sleep(duration_s)
+    cpu_s, thread_count, resident_mb = read_process_statistics(gateways)
+    core_share = (cpu_s - start_cpu_s) / duration_s
+    print(f"idle gateway: {core_share:.2%} of a core, {thread_count:.0f} threads, {resident_mb:.0f} MB resident")
+
+
+def run_benchmark(fleet: Fleet, etcd: ExternalService, gateway_count: int, repeat_count: int) -> None:
+    settings = {"etcd_endpoints": etcd.urls, "log_level": "warning"}
+    gateways: list[Gateway] = []
+    start_time = time.time()
+    while len(gateways) < gateway_count:
+        gateways += fleet.start_gateways(min(START_BATCH_SIZE, gateway_count - len(gateways)), **settings)
+    start_s = measure_membership_delay(gateways, start_time)
+    print(f"{gateway_count} gateways on {os.cpu_count()} cores started and converged in {start_s:.2f} s", flush=True)
+    print_idle_cost(gateways)
+
+    for _ in range(repeat_count):
+        for signal_number in (signal.SIGTERM, signal.SIGKILL):
+            start_time = time.time()
+            gateways += fleet.start_gateways(1, **settings)
+            join_s = measure_membership_delay(gateways, start_time)
+            start_time = time.time()
+            gateways.pop().stop_process(signal_number)
+            leave_s = measure_membership_delay(gateways, start_time)
+            print(f"join: {join_s:.2f} s; leave by {signal_number.name}: {leave_s:.2f} s", flush=True)
+
+    etcd.apply_action("stop")
+    for index in range(repeat_count):
+        normal_s = measure_revocation_delay(gateways, 2 * index, should_kill_origin=False)
+        killed_s = measure_revocation_delay(gateways, 2 * index + 1, should_kill_origin=True)
+        print(f"revocation with etcd down: {normal_s:.2f} s; with its origin killed too: {killed_s:.2f} s", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--gateway-count", type=int, default=30)
+    parser.add_argument("--repeat-count", type=int, default=3, choices=range(1, 11))
+    arguments = parser.parse_args()
+    if arguments.gateway_count <= arguments.repeat_count:
+        parser.error("--gateway-count must exceed --repeat-count, because each repeat kills a gateway")
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        contextlib.closing(ExternalService("directory", Path(directory) / "etcd")) as etcd,
+        contextlib.closing(Fleet(Path(directory))) as fleet,
+    ):
+        run_benchmark(fleet, etcd, arguments.gateway_count, arguments.repeat_count)
+
+
+if __name__ == "__main__":
+    main()

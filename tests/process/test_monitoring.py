@@ -1,0 +1,145 @@
+"""/metrics, `vuora status`, the alert rules and the dashboard, with a real Prometheus."""
+
+import csv
+import json
+import re
+import subprocess
+import urllib.parse
+
+from fleet import allocate_address, is_listening, send_request
+
+from lab import PROJECT_ROOT, run_vuora, wait_until
+
+ALERT_FILE = PROJECT_ROOT / "packaging/monitoring/alerts.yml"
+DASHBOARD_FILE = PROJECT_ROOT / "packaging/monitoring/dashboard.json"
+ACCOUNT = '=1+1 "a",\n<b>'
+
+
+def read_metrics(gateway):
+    lines = gateway.send_request("GET", "/metrics")[1].splitlines()
+    return {line.split()[0]: float(line.split()[1]) for line in lines if not line.startswith("#")}
+
+
+def run_promtool(*arguments, **options):
+    result = subprocess.run(["promtool", *arguments], capture_output=True, text=True, check=False, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_metrics_status_and_ledger_agree(fleet, open_session):
+    (gateway,) = fleet.start_gateways(1)
+    idle_series = read_metrics(gateway).keys()
+    session = open_session([gateway], tokens=gateway.run_command("token", "--session", 1, "--account", ACCOUNT))
+    session.wait_for_frames(30)
+    assert read_metrics(gateway)["vuora_active_sessions"] == gateway.run_command("status")["active_sessions"] == 1
+    assert read_metrics(gateway).keys() == idle_series
+    output = run_vuora("status", "--config", gateway.config_file, "--gateway", 0, "--format", "csv").stdout
+    assert [row["account"] for row in csv.DictReader(output.splitlines(keepends=True))] == ["'" + ACCOUNT]
+
+    session.close()
+    wait_until(lambda: gateway.get_status()["sessions"] == [])
+    wait_until(lambda: {row["record"] for row in gateway.run_command("ledger")} == {"complete"})
+    metrics, status = read_metrics(gateway), gateway.run_command("status", "--gateway", 0)
+    gateway.stop_process()
+    (ledger,) = gateway.run_command("ledger", "--group-by", "gateway")
+    assert ledger["sent_datagrams"] > session.shown_count
+    assert metrics["vuora_shown_frames_total"] == status["shown_frames"] == session.shown_count
+    assert ledger["shown_frames"] == session.shown_count
+    for state in ("sent", "delivered", "recovered", "dropped", "in_flight", "discarded"):
+        for metric, status_column, unit in (
+            ("datagrams", "datagram_count", "datagrams"),
+            ("wire_bytes", "wire_bytes", "bytes"),
+        ):
+            prefix = f'vuora_ledger_{metric}{{state="{state}"'
+            metric_total = sum(value for name, value in metrics.items() if name.startswith(prefix))
+            status_total = sum(row[status_column] for row in status["ledger"] if row["state"] == state)
+            assert metric_total == status_total == ledger[f"{state}_{unit}"], (state, metric)
+
+
+def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_session):
+    (gateway,) = fleet.start_gateways(1, uplink_mbps=10)
+    session = open_session([gateway], 1, frame_size=80_000)
+
+    def get_bottlenecks():
+        rows = gateway.run_command("status", "--session", 1, "--table", "history")
+        return {(row["time"] == "now", row["bottleneck"]) for row in rows}
+
+    wait_until(lambda: (True, "uplink_share") in get_bottlenecks())
+    text = run_vuora("status", "--config", gateway.config_file, "--session", 1).stdout
+    assert "share of the gateway's uplink limits the picture" in text
+    session.wait_for_frames(30)
+    session.close()
+    wait_until(lambda: "not active" in gateway.run_command("status", "--session", 1)["explanation"])
+    wait_until(lambda: (False, "uplink_share") in get_bottlenecks())
+
+
+def test_promtool_accepts_the_metrics_and_every_referenced_metric_exists(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    run_promtool("check", "metrics", input=gateway.send_request("GET", "/metrics")[1])
+    referenced_names = set(re.findall(r"vuora_\w+", ALERT_FILE.read_text() + DASHBOARD_FILE.read_text()))
+    assert referenced_names <= {series.split("{")[0] for series in read_metrics(gateway)}
+
+
+def test_each_alert_fires_on_its_fault_and_no_other(fleet, tmp_path):
+    (gateway,) = fleet.start_gateways(1)
+    increasing = "0+10000000x30"
+    healthy = {series: f"{value:f}+0x30" for series, value in read_metrics(gateway).items()}
+    healthy |= {'up{job="vuora"}': "1+0x30", "vuora_fleet_members": "2+0x30"}
+    healthy |= {"vuora_shown_frames_total": increasing, "vuora_received_frames_total": increasing}
+    faults = {
+        "VuoraFramesLost": {'vuora_lost_frames_total{reason="late"}': increasing},
+        "VuoraFrameLossUnexplained": {'vuora_lost_frames_total{reason="unknown"}': "0+1x30"},
+        "VuoraQueueDeadlineExceeded": {"vuora_queue_delay_seconds_count": increasing},
+        "VuoraFramesExpiring": {'vuora_discarded_frames_total{reason="deadline_expired"}': increasing},
+        "VuoraDebtForgiven": {"vuora_forgiven_debt_bytes_total": increasing},
+        "VuoraFairShareLow": {'vuora_availability{state="congested"}': "1+0x30"},
+        "VuoraLedgerDiskFailing": {"vuora_ledger_disk_errors_total": increasing},
+        "VuoraLedgerLogCorrupt": {"vuora_ledger_corrupt_segments_total": "1+0x30"},
+        "VuoraResumeSlow": {"vuora_slow_resumes_total": increasing},
+        "VuoraGatewayDown": {'up{job="vuora"}': "0+0x30"},
+        "VuoraStandbyMissing": {"vuora_sessions_without_standby": "1+0x30"},
+        "VuoraArchiveBacklog": {"vuora_archive_backlog_seconds": "0+60x30"},
+        "VuoraDirectoryDisconnected": {"vuora_directory_connected": "0+0x30"},
+        "VuoraPolicyStale": {"vuora_policy_reconciliation_age_seconds": "0+60x30"},
+    }
+    assert set(faults) == set(re.findall(r"alert: (\w+)", ALERT_FILE.read_text()))
+    assert ALERT_FILE.read_text().count(" action: ") == len(faults)
+    tests = [
+        {
+            "interval": "1m",
+            "input_series": [{"series": series, "values": values} for series, values in (healthy | fault).items()],
+            "promql_expr_test": [
+                {
+                    "expr": 'count by (alertname) (ALERTS{alertstate="firing"})',
+                    "eval_time": "20m",
+                    "exp_samples": [{"labels": f'{{alertname="{name}"}}', "value": 1}],
+                }
+            ],
+        }
+        for name, fault in faults.items()
+    ]
+    (tmp_path / "tests.yml").write_text(json.dumps({"rule_files": [str(ALERT_FILE)], "tests": tests}))
+    run_promtool("check", "rules", ALERT_FILE)
+    run_promtool("test", "rules", tmp_path / "tests.yml")
+
+
+def test_prometheus_scrapes_a_gateway_and_every_dashboard_query_has_data(fleet, tmp_path):
+    (gateway,) = fleet.start_gateways(1, metrics_bind=allocate_address())
+    job = {"job_name": "vuora", "static_configs": [{"targets": [gateway.settings["metrics_bind"]]}]}
+    config = {"global": {"scrape_interval": "500ms"}, "rule_files": [str(ALERT_FILE)], "scrape_configs": [job]}
+    (tmp_path / "prometheus.yml").write_text(json.dumps(config))
+    address = allocate_address()
+
+    def has_data(expression):
+        expression = expression.replace("$instance", ".*").replace("$__rate_interval", "1m")
+        status_code, text = send_request(address, "GET", "/api/v1/query?query=" + urllib.parse.quote(expression))
+        assert status_code in (200, 503), text
+        return status_code == 200 and json.loads(text)["data"]["result"]
+
+    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
+    with subprocess.Popen(["prometheus", *options], cwd=tmp_path, stderr=subprocess.DEVNULL) as prometheus:
+        try:
+            wait_until(lambda: is_listening(address) and has_data("up == 1"))
+            panels = json.loads(DASHBOARD_FILE.read_text())["panels"]
+            wait_until(lambda: all(has_data(target["expr"]) for panel in panels for target in panel["targets"]))
+        finally:
+            prometheus.kill()

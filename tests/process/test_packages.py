@@ -1,0 +1,65 @@
+"""The Debian packages, unpacked outside the checkout."""
+
+import json
+import re
+import subprocess
+
+import pytest
+
+from lab import VUORA_BINARY
+
+
+def run_program(*command, **options):
+    result = subprocess.run(command, capture_output=True, text=True, check=False, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout + result.stderr
+
+
+@pytest.fixture(scope="module")
+def packages(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("packages")
+    run_program("cpack", "-B", directory, cwd=VUORA_BINARY.parent)
+    return {path.name.split("_")[0]: path for path in directory.glob("*.deb")}
+
+
+@pytest.fixture
+def root(packages, tmp_path):
+    run_program("dpkg-deb", "--extract", packages["vuora-gateway"], tmp_path / "root")
+    return tmp_path / "root"
+
+
+def test_gateway_needs_no_media_library_and_libvuora_no_server_library(packages):
+    dependencies = {name: run_program("dpkg-deb", "--field", path, "Depends") for name, path in packages.items()}
+    assert dependencies.keys() == {"vuora-gateway", "vuora-media", "libvuora0", "libvuora-dev"}
+    assert "libpq" in dependencies["vuora-gateway"] and "libavcodec" in dependencies["vuora-media"]
+    assert not re.search("libav|libsw|libsdl|libx11|libxext|libxtst|libxcb", dependencies["vuora-gateway"])
+    assert not re.search("libpq|sqlite|httplib|prometheus|libav", dependencies["libvuora0"])
+
+
+def test_packaged_configuration_and_unit_are_valid(root):
+    program = root / "usr/bin/vuora"
+    run_program(program, "key", "generate", root / "etc/vuora/cluster.key")
+    run_program(program, "gateway", "--config", root / "etc/vuora/gateway.toml", "--validate")
+
+    unit = root / "usr/lib/systemd/system/vuora-gateway.service"
+    unit.write_text(unit.read_text().replace("/usr/bin/vuora", str(program)))
+    assert "vuora" not in run_program("systemd-analyze", "verify", unit)
+    run_program("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
+
+
+def test_main_job_runs_from_the_package(root, tmp_path):
+    (tmp_path / "scenario.toml").write_text("""
+        duration_s = 3
+        warmup_s = 1
+        [cluster]
+        uplink_mbps = 100
+        [[groups]]
+        name = "agents"
+        session_count = 3
+        trace = "root/usr/share/vuora/traces/call_center.csv"
+    """)
+    program = root / "usr/bin/vuora"
+    # On a busy machine, timing can break a promise, so the exit code is not checked.
+    subprocess.run([program, "run", "scenario.toml", "--output", "output"], cwd=tmp_path, check=False, timeout=120)
+    assert json.loads((tmp_path / "output/summary.json").read_text())
+    assert run_program(program, "export", tmp_path / "output", "outcomes").count(",shown,") > 3 * 60
