@@ -11,8 +11,8 @@ namespace {
 constexpr double kMinSessionMbps = 4;
 
 constexpr EnumArray<Bottleneck, std::string_view> kBottleneckExplanations{{
-    "Nothing limits the picture.",
-    "The desktop's encoder limits the picture: check its load and its settings.",
+    "The desktop sent no frame in the last second.",
+    "The network carries all that the encoder produces: if the picture is bad, check the desktop.",
     "The session's share of the gateway's uplink limits the picture: add a gateway or raise the weight.",
     "The user's access link limits the picture: see its capacity, loss and queue delay.",
     "The client limits the picture: the device does not read its socket fast enough.",

@@ -30,7 +30,8 @@ TEST(ToleratedFailuresTest, AssumesThatTheLargestGatewayFailsAndIgnoresDrainingO
 TEST(SessionReportTest, TakesTheCurrentStateFromTheHighestEpoch) {
   const auto describe_primary = [](GatewayId gateway_id, Epoch epoch, Bottleneck bottleneck) {
     GatewaySnapshot snapshot{.config = {.gateway_id = gateway_id}};
-    snapshot.status.sessions = {{.session_id = 7, .epoch = epoch, .is_client_attached = true, .bottleneck = bottleneck}};
+    snapshot.status.sessions = {
+        {.session_id = 7, .epoch = epoch, .is_client_attached = true, .bottleneck = bottleneck}};
     return describe_connection(snapshot, 7);
   };
   MinuteTotals minute;
@@ -38,7 +39,8 @@ TEST(SessionReportTest, TakesTheCurrentStateFromTheHighestEpoch) {
   minute.totals.lost_frame_counts[LossReason::late] = 3;
 
   const Json report = describe_session(
-      7, {describe_primary(1, 5, Bottleneck::access_link), nullptr, describe_primary(3, 4, Bottleneck::client)}, {minute});
+      7, {describe_primary(1, 5, Bottleneck::access_link), nullptr, describe_primary(3, 4, Bottleneck::client)},
+      {minute});
 
   EXPECT_EQ(report["gateway_id"], 1);
   EXPECT_THAT(report["explanation"].get<std::string>(), HasSubstr("access link"));

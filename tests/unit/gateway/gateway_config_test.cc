@@ -74,7 +74,8 @@ TEST_F(GatewayConfigTest, RefusesToExposeASecret) {
 }
 
 TEST_F(GatewayConfigTest, RefusesAFleetThatCouldNotConnect) {
-  const std::string entry = "[[gateways]]\nid = 0\ndesktop_address = 'a:1'\nclient_address = 'a:2'\npeer_address = 'a:3'\n";
+  const std::string entry =
+      "[[gateways]]\nid = 0\ndesktop_address = 'a:1'\nclient_address = 'a:2'\npeer_address = 'a:3'\n";
   EXPECT_THAT(get_error(entry), HasSubstr("must have this gateway's advertised addresses"));
   EXPECT_THAT(get_error(entry + entry), HasSubstr("must be unique"));
   EXPECT_THAT(get_error("client_bind = '0.0.0.0:1'"), HasSubstr("client_advertise: must be an address that other"));
