@@ -8,6 +8,7 @@ from ctypes import CFUNCTYPE, POINTER, Structure, byref, c_bool, c_char_p, c_int
 from lab import PROJECT_ROOT, wait_until
 
 STATE_ACTIVE = 1
+STATE_REFUSED = 2
 STATE_CLOSED = 3
 FRAME_INTERVAL_S = 1 / 30
 
@@ -52,6 +53,7 @@ class Endpoint:
     def __init__(self, role, token, gateways, config):
         self.token = token
         self.gateway_id = None
+        self.refusal_cause = None
         self.close_cause = None
         self.activation_causes = []
         self.handle = c_void_p()
@@ -66,6 +68,8 @@ class Endpoint:
         if event[0].state == STATE_ACTIVE:
             self.activation_causes.append(event[0].cause.decode())
             self.gateway_id = event[0].gateway_id
+        if event[0].state == STATE_REFUSED:
+            self.refusal_cause = event[0].cause.decode()
         if event[0].state == STATE_CLOSED:
             self.close_cause = event[0].cause.decode()
 

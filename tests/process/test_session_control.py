@@ -85,10 +85,10 @@ def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_se
         return (after[0] - before[0]) / (after[1] - before[1])
 
     wait_until(lambda: first.get_status()["active_sessions"] == 2)
+    second.start_process()
     first.run_command("session", "weight", 1, 2)
     wait_until(lambda: measure_byte_ratio(first) == pytest.approx(2, rel=0.15))
 
-    second.start_process()
     first.stop_process(signal.SIGKILL)
     wait_until(lambda: second.get_status()["active_sessions"] == 2)
     assert [session["weight"] for session in second.get_status()["sessions"]] == [2, 1]
@@ -96,7 +96,7 @@ def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_se
     assert json.loads(request_renewal(second, sessions[0].client.token)[1])["weight"] == 2
 
 
-def test_rotation_keeps_renewed_sessions_and_closes_the_others(fleet, open_session):
+def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_session):
     gateways = fleet.start_gateways(2, log_level="debug")
     renewed, stale = open_session(gateways, 1), open_session(gateways, 2)
     renewed.wait_for_frames()
@@ -106,8 +106,10 @@ def test_rotation_keeps_renewed_sessions_and_closes_the_others(fleet, open_sessi
     assert [(key["source"], key["state"]) for key in keys] == [("rotation", "signing"), ("key_file", "accepted")]
     renewed.desktop.renew_token(gateways[1])
     renewed.client.renew_token(gateways[1])
-    assert "key_retired" in stale.wait_for_close()
+    wait_until(lambda: stale.desktop.refusal_cause == stale.client.refusal_cause == "key_retired")
     renewed.wait_for_frames()
+    assert renewed.desktop.activation_causes == ["session_start"]
+    assert gateways[0].run_command("status")["active_sessions"] == 1
 
     # The wiped gateway has only the retired key in its key file, yet it must serve the session after a failover.
     primary, standby = gateways[renewed.desktop.gateway_id], gateways[1 - renewed.desktop.gateway_id]
