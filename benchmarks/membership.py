@@ -40,12 +40,10 @@ def measure_membership_delay(gateways: list[Gateway], start_time: float) -> floa
     return max(map(get_change_time, gateways)) - start_time
 
 
-def measure_revocation_delay(gateways: list[Gateway], session_id: int, should_kill_origin: bool) -> float:
+def measure_revocation_delay(gateways: list[Gateway], origin: Gateway, session_id: int) -> float:
     """Returns the time from the request until the revocation is on the last gateway's disk."""
     start_time = time.time()
-    gateways[-1].call_api("POST", f"/v1/sessions/{session_id}/revoke")
-    if should_kill_origin:
-        gateways.pop().stop_process(signal.SIGKILL)
+    origin.call_api("POST", f"/v1/sessions/{session_id}/revoke")
     time.sleep(QUIET_PERIOD_S)
     name = f"policy/bucket-{1 + session_id % SESSION_BUCKET_COUNT:02}.v1"
     paths = [gateway.data_directory / name for gateway in gateways]
@@ -92,10 +90,14 @@ def run_benchmark(fleet: Fleet, etcd: ExternalService, gateway_count: int, repea
             print(f"join: {join_s:.2f} s; leave by {signal_number.name}: {leave_s:.2f} s", flush=True)
 
     etcd.apply_action("stop")
+    # This origin knows one gateway, and none knows it, as if it had died before its broadcast.
+    isolated_origin = fleet.add_gateway()
+    isolated_origin.write_config([isolated_origin, gateways[0]])
+    isolated_origin.start_process()
     for index in range(repeat_count):
-        normal_s = measure_revocation_delay(gateways, 2 * index, should_kill_origin=False)
-        killed_s = measure_revocation_delay(gateways, 2 * index + 1, should_kill_origin=True)
-        print(f"revocation with etcd down: {normal_s:.2f} s; with its origin killed too: {killed_s:.2f} s", flush=True)
+        broadcast_s = measure_revocation_delay(gateways, gateways[0], 2 * index)
+        gossip_s = measure_revocation_delay(gateways, isolated_origin, 2 * index + 1)
+        print(f"revocation with etcd down: {broadcast_s:.2f} s; without the broadcast: {gossip_s:.2f} s", flush=True)
 
 
 def main() -> None:
@@ -103,8 +105,6 @@ def main() -> None:
     parser.add_argument("--gateway-count", type=int, default=30)
     parser.add_argument("--repeat-count", type=int, default=3, choices=range(1, 11))
     arguments = parser.parse_args()
-    if arguments.gateway_count <= arguments.repeat_count:
-        parser.error("--gateway-count must exceed --repeat-count, because each repeat kills a gateway")
     with (
         tempfile.TemporaryDirectory() as directory,
         contextlib.closing(ExternalService("directory", Path(directory) / "etcd")) as etcd,
