@@ -8,7 +8,7 @@ namespace vuora {
 namespace {
 
 /// Keeps the kernel from hiding the modelled TCP window behind a large buffer.
-constexpr int kReceiveBufferBytes = 200'000;
+constexpr int kStreamBufferBytes = 200'000;
 /// Back-pressure does not cross hosts. A connection whose reader is this far behind a remote sender is closed.
 constexpr std::size_t kMaxUnsentSize = 16'000'000;
 
@@ -56,7 +56,7 @@ StreamProxy::End* StreamProxy::find_end(std::uint64_t flow_id, Direction directi
 
 StreamProxy::End& StreamProxy::add_end(FileDescriptor socket, const PacketHeader& header) {
   set_socket_option(socket.get(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  if (header.peer_role == Role::client) set_socket_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kReceiveBufferBytes);
+  if (header.peer_role == Role::client) set_socket_option(socket.get(), SOL_SOCKET, SO_RCVBUF, kStreamBufferBytes);
   return ends_[{header.flow_id, header.direction}] = {std::move(socket), header};
 }
 

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kFullBatchSize = 48'000;
 /// A full batch plus the largest packet.
 constexpr std::size_t kMaxBatchSize = kFullBatchSize + 70'000;
-constexpr std::size_t kMaxUnsentSize = 256'000'000;
+constexpr std::size_t kMaxTrunkBacklog = 256'000'000;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ void Trunk::flush_packets() {
   if (!batch_.empty()) stream_.queue_message(batch_);
   batch_.clear();
   stream_.flush_output();
-  if (stream_.get_unsent_size() > kMaxUnsentSize) {
+  if (stream_.get_unsent_size() > kMaxTrunkBacklog) {
     throw std::runtime_error("the network between the hosts is too slow for this scenario");
   }
 }

@@ -8,7 +8,7 @@
 namespace vuora {
 namespace {
 
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kServicePollInterval = 10ms;
 
 }  // namespace
 
@@ -38,7 +38,7 @@ void ServiceSupervisor::run_service(const std::stop_token& stop_token, ExternalS
   const auto wait_until = [&](Duration time) {
     while (!stop_token.stop_requested() && get_scenario_time() < time) {
       service.check_processes();
-      std::this_thread::sleep_for(kPollInterval);
+      std::this_thread::sleep_for(kServicePollInterval);
     }
     return !stop_token.stop_requested();
   };
