@@ -9,7 +9,7 @@
 namespace vuora {
 namespace {
 
-CommandAction define_options(CLI::App& command) {
+CommandAction define_search_options(CLI::App& command) {
   auto config = std::make_shared<FaultSearchConfig>();
   config->job_count = std::max(1U, std::thread::hardware_concurrency());
   const CLI::Range seed_range(std::int64_t{1}, std::int64_t{1'000'000'000'000});
@@ -27,8 +27,8 @@ CommandAction define_options(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration("search", "Simulate random fleets and faults, and check every promise",
-                                        define_options);
+const CommandRegistration kSearchCommand("search", "Simulate random fleets and faults, and check every promise",
+                                         define_search_options);
 
 }  // namespace
 }  // namespace vuora

@@ -10,7 +10,7 @@
 namespace vuora {
 namespace {
 
-struct Options {
+struct SimulateOptions {
   std::filesystem::path scenario_path;
   std::filesystem::path output_directory;
 };
@@ -20,8 +20,8 @@ void print_progress(Duration time, Duration duration) {
              time < duration ? "" : "\n");
 }
 
-CommandAction define_options(CLI::App& command) {
-  auto options = std::make_shared<Options>();
+CommandAction define_simulate_options(CLI::App& command) {
+  auto options = std::make_shared<SimulateOptions>();
   command.add_option("scenario", options->scenario_path, "Scenario file (TOML)")->required();
   command.add_option("-o,--output", options->output_directory, "Directory for the run's records")->required();
   return [options] {
@@ -31,8 +31,8 @@ CommandAction define_options(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration("simulate", "Run a scenario on a virtual clock and check the promises",
-                                        define_options);
+const CommandRegistration kSimulateCommand("simulate", "Run a scenario on a virtual clock and check the promises",
+                                           define_simulate_options);
 
 }  // namespace
 }  // namespace vuora
