@@ -48,9 +48,6 @@ std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const Serv
 std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, bool is_granted,
                                                            const ServiceForecast& forecast) {
   const Frame& frame = entry.frame;
-  if (frame.descriptor.capture_time + entry.size / forecast.max_rate > frame.send_deadline) {
-    return frame.descriptor.is_keyframe() ? LossReason::keyframe_too_large : LossReason::shed;
-  }
   // An overloaded flow is owed its share, and a granted frame is the flow's only way to recover. Both are sent even
   // when the forecast is against them, unless the flow has other frames to spend its share on.
   const bool is_mandatory = (is_granted || forecast.is_overloaded) && is_empty();

@@ -11,7 +11,6 @@ struct ServiceForecast {
   Timestamp now;
   WireBytes started_size;                     // Bytes of started frames and repairs, which go before the queue.
   WireRate rate;                              // The lesser of its share and its path rate.
-  WireRate max_rate;                          // The path rate alone.
   bool is_overloaded = false;                 // The encoder has been offering more than `rate`.
   std::optional<Duration> queue_delay_limit;  // If set, an overloaded flow's deltas must finish within it.
 };

@@ -83,6 +83,7 @@ void VideoFlow::handle_client_status(Timestamp now) {
 
 void VideoFlow::advance_flow(Timestamp now) {
   PathSender& path = connection_.get_path();
+  if (now >= keyframe_verdict_time_) abandon_oversized_keyframe(now);
   queue_.expire_frames(now);
   report_losses(now);
   if (!queue_.is_empty() && path.can_start_frame()) {
@@ -90,6 +91,8 @@ void VideoFlow::advance_flow(Timestamp now) {
       // The client shows a recovery frame only once it knows why the frames before it were lost.
       if (frame->descriptor.reference_distance != 1) notices_.send_notices(now);
       current_frame_index_ = frame->descriptor.index;
+      current_frame_size_ = frame->body.size();
+      keyframe_verdict_time_ = frame->descriptor.is_keyframe() ? now + (frame->send_deadline - now) * 3 / 4 : kNever;
       current_enqueue_time_ = frame->enqueue_time;
       path.start_frame(std::move(*frame), now);
     }
@@ -106,6 +109,18 @@ void VideoFlow::advance_flow(Timestamp now) {
   }
   if (now >= notices_.get_send_time()) notices_.send_notices(now);
   if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
+}
+
+/// A keyframe is the best probe of its own link, so it is called too large only after most of its time was spent on it.
+void VideoFlow::abandon_oversized_keyframe(Timestamp now) {
+  PathSender& path = connection_.get_path();
+  const PathStatus& status = path.get_status();
+  const Duration transit_time =
+      (status.min_round_trip / 2) + path.compute_frame_traffic(current_frame_size_).wire_bytes / status.drain_rate;
+  if (!path.can_start_frame() && transit_time > kFrameDeadline) {
+    path.abandon_frame(current_frame_index_, LossReason::keyframe_too_large, DiscardCause::keyframe_too_large, now);
+  }
+  keyframe_verdict_time_ = kNever;
 }
 
 Timestamp VideoFlow::get_next_timeout() const {
@@ -125,8 +140,7 @@ std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp n
 void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) {
   const PathSender& path = connection_.get_path();
   connection_.book_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.body.size()));
-  symptoms_.has_queueing =
-      symptoms_.has_queueing || reason == LossReason::shed || reason == LossReason::keyframe_too_large;
+  symptoms_.has_queueing = symptoms_.has_queueing || reason == LossReason::shed;
   handle_frame_released({.descriptor = frame.descriptor,
                          .enqueue_time = frame.enqueue_time,
                          .dequeue_time = now,
@@ -186,7 +200,7 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
   return {.now = now,
           .started_size = get_started_size(),
           .rate = rate,
-          .max_rate = path_rate,
+
           .is_overloaded = encoder_.get_unasked_rate() > rate,
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now)};
 }
@@ -209,8 +223,8 @@ Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {
   }
   if (symptoms_.has_network_loss) return Bottleneck::access_link;
   if (symptoms_.has_queueing || encoder_.is_target_limited()) {
-    const ServiceForecast forecast = get_forecast(now);
-    return forecast.rate < forecast.max_rate ? Bottleneck::uplink_share : Bottleneck::access_link;
+    const bool is_share_lower = get_forecast(now).rate < connection_.get_path().get_status().drain_rate;
+    return is_share_lower ? Bottleneck::uplink_share : Bottleneck::access_link;
   }
   return symptoms_.has_frames ? Bottleneck::encoder : Bottleneck::none;
 }

@@ -58,6 +58,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void handle_started_frame_orphaned(FrameIndex index, Timestamp now) override;
   void handle_frame_released(const FrameTransfer& transfer) override;
 
+  void abandon_oversized_keyframe(Timestamp now);
   void report_losses(Timestamp now);
   void set_backlogged_weight(std::uint32_t weight);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
@@ -70,6 +71,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   ClientConnection& connection_;
   FrameIndex next_frame_index_;
   FrameIndex current_frame_index_;
+  std::size_t current_frame_size_ = 0;
+  Timestamp keyframe_verdict_time_ = kNever;
   Timestamp current_enqueue_time_;
   std::uint32_t backlogged_weight_ = 0;
   Symptoms symptoms_;

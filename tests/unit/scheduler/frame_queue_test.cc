@@ -11,7 +11,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
 
-/// The flow drains 1,000 bytes per millisecond, on a path ten times as fast.
+/// The flow drains 1,000 bytes per millisecond.
 class FrameQueueTest : public testing::Test, protected FrameQueue::Observer {
  protected:
   void handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp /*now*/) override {
@@ -32,7 +32,7 @@ class FrameQueueTest : public testing::Test, protected FrameQueue::Observer {
     return indexes;
   }
 
-  ServiceForecast forecast_{.now = Timestamp{1s}, .rate = {1e6}, .max_rate = {1e7}};
+  ServiceForecast forecast_{.now = Timestamp{1s}, .rate = {1e6}};
   FrameIndex next_index_ = 0;
   FrameQueue queue_{0, *this};
   std::map<FrameIndex, LossReason> discards_;
@@ -65,10 +65,11 @@ TEST_F(FrameQueueTest, KeyframeKeepsShortQueue) {
   EXPECT_THAT(discards_, IsEmpty());
 }
 
-TEST_F(FrameQueueTest, DistinguishesSlowPathFromSmallShare) {
-  push_frame(2'600'000, 0, true);
+TEST_F(FrameQueueTest, SendsOnlyGrantedKeyframeAgainstForecast) {
   push_frame(300'000, 0);
-  EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::keyframe_too_large), Pair(1, LossReason::shed)));
+  push_frame(300'000, 0, true);
+  EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::shed)));
+  EXPECT_THAT(pop_frames(), ElementsAre(1));
 }
 
 TEST_F(FrameQueueTest, ExpiredFrameDiscardsItsDependents) {
