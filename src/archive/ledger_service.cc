@@ -28,7 +28,7 @@ constexpr Duration kHealthLogInterval = 5s;
 
 LedgerTime read_clocks() { return {get_monotonic_time(), get_wall_time()}; }
 
-const LedgerServiceConfig& validate_config(const LedgerServiceConfig& config) {
+LedgerServiceConfig validate_config(const LedgerServiceConfig& config) {
   validate_archive_location(config.archive);
   if (config.archive_retention && *config.archive_retention < config.log_retention) {
     throw InputError("the archive's retention must not be shorter than the log's, or it could not rebuild the log");

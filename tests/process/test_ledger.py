@@ -54,6 +54,12 @@ nft --file rules.nft
 nft --json list set ip ledger source_ports
 """
 
+ENABLE_TLS_SCRIPT = """
+openssl req -x509 -newkey rsa:2048 -noenc -subj /CN=127.0.0.1 -keyout server.key -out server.crt
+chown --reference . server.key
+echo "ssl = on" >> postgresql.conf
+"""
+
 
 def query_ledger(*arguments):
     return json.loads(run_vuora("ledger", "--format", "json", *arguments).stdout)
@@ -163,12 +169,19 @@ def test_version_1_fixture_keeps_its_meaning(tmp_path):
     assert query_ledger("--archive", fixture / "archive.sqlite", "--history", *logs) == rows
 
 
-def test_postgres_requires_verified_tls_except_on_the_standard_loopback_names(postgres, monkeypatch):
+def test_postgres_requires_verified_tls_except_on_the_standard_loopback_names(postgres, monkeypatch, tmp_path):
     uri = postgres.urls[0].replace("sslmode=disable&", "")
     assert query_ledger("--archive", uri) == []
     monkeypatch.setenv("PGHOST", "127.0.0.1")
-    result = run_vuora("ledger", "--archive", uri.replace("127.0.0.1", ""), check=False)
-    assert "SSL was required" in result.stderr
+    uri = uri.replace("127.0.0.1", "")
+    assert "SSL was required" in run_vuora("ledger", "--archive", uri, check=False).stderr
+
+    data_directory = tmp_path / "postgres-service/postgres/data"
+    subprocess.run(["sh", "-ec", ENABLE_TLS_SCRIPT], cwd=data_directory, check=True)
+    postgres.apply_action("stop")
+    postgres.apply_action("start")
+    assert "certificate" in run_vuora("ledger", "--archive", uri, check=False).stderr
+    assert query_ledger("--archive", f"{uri}&sslrootcert={data_directory}/server.crt") == []
 
 
 def test_closed_records_survive_a_wiped_gateway_and_then_a_wiped_archive(run_scenario):

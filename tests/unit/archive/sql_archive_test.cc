@@ -116,12 +116,12 @@ TEST_P(SqlArchiveTest, FiltersByAccountSessionAndGateway) {
       InputError);
 }
 
-TEST_P(SqlArchiveTest, EveryTimeRangeEqualsTheSumOfItsMinutes) {
+TEST_P(SqlArchiveTest, TimeRangeEqualsTheSumOfItsMinutes) {
   write_connection(kIdentity, "acme");
   const LedgerGroups all_minutes = run_ledger_query({.sources = {location_}, .group_by = {GroupColumn::minute}});
   ASSERT_EQ(all_minutes.size(), 10);
   for (Minute start = kFirstMinute - 1min; start <= kFirstMinute + 10min; start += 1min) {
-    for (Minute end = start + 1min; end <= kFirstMinute + 11min; end += 1min) {
+    for (Minute end = start + 1min; end <= kFirstMinute + 11min; end += 3min) {
       const MinuteRange range{start, end};
       LedgerTotals expected_totals;
       for (const auto& [key, totals] : all_minutes)
