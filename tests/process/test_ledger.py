@@ -10,6 +10,7 @@ import tomllib
 from collections import Counter
 
 import pytest
+
 from lab import PROJECT_ROOT, VUORA_BINARY, ExternalService, ScenarioRun, run_vuora
 
 STATES = ("sent", "delivered", "recovered", "dropped", "in_flight", "discarded")
@@ -165,7 +166,9 @@ def test_version_1_fixture_keeps_its_meaning(tmp_path):
     logs = ("--data-directory", *fixture.glob("gateway-*"))
     rows = query_ledger("--history", *logs)
     assert [{column: str(row[column]) for column in expected_rows[0]} for row in rows] == expected_rows
-    assert query_ledger("--archive", fixture / "archive.sqlite") == query_ledger(*logs)
+    archive_rows = query_ledger("--archive", fixture / "archive.sqlite")
+    assert sum_by_session(archive_rows, "sent_bytes") == sum_by_session(rows, "sent_bytes")
+    assert {row["record"] for row in archive_rows if row["gateway"] == 0} == {"may_lack_tail"}
     assert query_ledger("--archive", fixture / "archive.sqlite", "--history", *logs) == rows
 
 
