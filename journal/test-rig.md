@@ -1,0 +1,84 @@
+# The test rig: relay and runner
+
+The relay sits inside every measured frame delay, and its count is what the ledger is held against. It has to be
+punctual, exact and cheap. Unless stated, figures are single runs on the 8-core VM while compilers shared it (load
+average 10 to 20), so they compare options and are no benchmark.
+
+## Sockets and threads
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Sockets toward a gateway | One per session: no batching | A few per thread. The cleartext session id separates sessions, and a redial or rebinding moves to the next socket. |
+| Which thread gets a datagram | One reader that hands over: a wake-up and a cross-core copy each | A classic BPF program on the `SO_REUSEPORT` group maps session id to link to thread. It needs no root. |
+| One uplink queue for several threads | A shared busy-until time: a thread that reads late finds the idle time gone, and invents delay or drops | A list of idle intervals, which a late report can still use |
+| Desktop TCP under a fault | `splice`: a second path around the model | The same model as all other streams. |
+| Faults in the network | A control channel from the runner | The model reads the scenario and applies them by time, as in the simulator |
+
+These were decided by reasoning. Only the chosen ones were built.
+
+## Wake-ups cost more than bytes
+
+The first guess was 0.3 core for `storm.toml` (0.9 Gbps). It took 0.77, and `perf` showed a flat profile. A loop timed
+with the thread's CPU clock explained it:
+
+| Operation | CPU time |
+| --- | --- |
+| Send and receive 100 bytes on loopback | 6.7 µs |
+| The same for 10 segments, 14,720 bytes | 8.0 µs |
+| Sleep for 100 µs | 27 to 31 µs |
+
+| Relay, over 8 s of `storm.toml` | Cores | Mean lateness of a round's oldest packet |
+| --- | --- | --- |
+| 2 threads, waits of at least 50 µs (four runs) | 0.68 to 0.78 | 85 to 133 µs |
+| 2 threads, 150 µs | 0.69 | 110 µs |
+| 1 thread, 150 µs | 0.45 | 165 µs |
+
+The longer wait gained nothing by itself here. The saving came from the thread count, at the price of lateness, so the
+runner keeps two threads at this load. Wake-ups amortize with load: 300 video sessions at 3.3 Gbps took 1.0 core on 3
+threads, with 177 µs of lateness and no overflow.
+
+Processes were first sized by sessions and bytes. `restart.toml` then got 4 desktop and 4 client processes on 32 cores,
+each 65% busy. The estimate now charges 40 µs for each frame or message.
+
+A late relay delivers chunks closer together than the link sent them, which looks like a faster link. Keeping their
+spacing was rejected: on a saturated link each late wake-up would then cost capacity for good.
+
+## Stalls while sessions start
+
+Starting 1,000 sessions stalled the nodes. One cause: in a process with threads, each doubling of the descriptor table
+waits for an RCU grace period. A loop of `dup` calls blocked for 14 to 32 ms at each of 256, 512 and so on to 8,192.
+Every node now grows its table at start-up. The relay also admits one new connection per cycle. Neither change was
+timed by itself in a full run.
+
+A wrong guess: a stream's bytes entered the model at their kernel timestamp, like datagrams. Bytes that had waited for
+the modelled handshake were then overdue at once, and counted as lateness of the rig. They now enter when read.
+
+## Time 0 and clean-up
+
+A start time passed on the command line needs a margin that suits both one gateway and a thousand. The runner instead
+publishes it in a file once every node is ready.
+
+`PR_SET_PDEATHSIG` ends the children of a killed runner, but the ledger's shared memory outlives a gateway by design.
+A forked process in its own session waits for the last node to die and releases it. PostgreSQL gets SIGQUIT, since
+SIGKILL would leave its System V segment behind.
+
+1,000 gateways on real etcd, with 100 sessions, ran on the 8 cores: 77 s in all for a 9 s scenario. After a silent kill,
+the worst of 50 sessions resumed in 814 ms, against 695 ms with 100 gateways.
+
+## Several hosts
+
+The hosts' network carries a few hundred Mbit/s of MTU-sized UDP per core, and TCP much faster. `fleet.toml` offers
+about 70 Gbps.
+
+| Option | Traffic that crosses the network, estimated |
+| --- | --- |
+| Desktops, gateways and clients on separate hosts | All of it, twice: over 1.4 Gbps of UDP from each gateway |
+| Sessions beside their first gateway, plain UDP otherwise | After a kill, 750 sessions bring 1.4 Gbps of UDP into one host |
+| **The same, with the relays joined by TCP** | The same bytes, in batches every 2 ms |
+
+A packet carries its timestamp across, and its access link is modelled on the receiving host. So the link's delay hides
+the trip, and a shared office link stays one queue whichever gateways serve it.
+
+Wall clocks there agree only within tens of milliseconds, so a common start time on the command line was dropped. The
+hosts measure their offsets from host 0 instead. With four parts on loopback, 80 sessions and two gateways killed at
+once, all five promises held, the worst resume was 781 ms, and the clock error bound was 0.04 ms.
