@@ -16,6 +16,7 @@ struct FrameTransfer {
   /// Set if the frame cannot be complete at the client: it expired with fragments unsent, or reported lost and not
   /// repaired. Unset if it was acknowledged, or if what the client needs may still be in flight.
   std::optional<LossReason> loss_reason;
+  bool is_acknowledged = false;
 };
 
 class FrameTransferObserver {

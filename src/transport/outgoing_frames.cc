@@ -47,6 +47,7 @@ void OutgoingFrames::release_frame(OutgoingFrame& frame, std::optional<LossReaso
   if (!transfer.first_send_time) transfer.pacing_rate = peak_pacing_rate_;
   transfer.capacity_estimate = path_.estimate.capacity;
   transfer.loss_reason = reason;
+  transfer.is_acknowledged = frame.is_delivered();
   observer_.handle_frame_released(transfer);
 }
 

@@ -4,6 +4,10 @@ namespace vuora {
 namespace {
 
 constexpr Duration kRecordInterval = 1s;
+// On a silent link, each record also probes the stream for a reset.
+constexpr Duration kSilentRecordInterval = 250ms;
+// Two consecutive TCP retransmission timeouts stop a healthy tunnel for almost this long.
+constexpr Duration kTunnelSilenceTimeout = 1100ms;
 // Close travels on the stream, which may overtake the last datagrams by the access link's queue.
 constexpr Duration kDrainTimeout = 300ms;
 // A frame's verdict follows the overflow that lost it within this time.
@@ -42,15 +46,15 @@ bool ClientLink::is_drained() const {
   return final_sent_ && receiver_ && receiver_->get_counters().covered.datagram_count >= final_sent_->datagram_count;
 }
 
-std::optional<LossReason> ClientLink::explain_partial_frame(FrameIndex index) const {
-  const bool has_failed = get_phase() == LinkPhase::finished && !final_sent_;
-  return has_failed ? std::nullopt : receiver_->explain_partial_frame(index);
+bool ClientLink::has_failed() const {
+  return get_echoes().has_failed() && (!is_tunnelled() || get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout);
 }
 
-LossReason ClientLink::explain_missing_frame(Timestamp now) const {
+LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) const {
   if (get_phase() == LinkPhase::finished && !is_drained()) {
     return final_sent_ ? LossReason::session_closed : LossReason::gateway_failed;
   }
+  if (const std::optional<LossReason> reason = receiver_->explain_partial_frame(index)) return *reason;
   return overflow_time_ > now - kOverflowAttributionTime ? LossReason::client_socket_overflow
                                                          : LossReason::network_loss;
 }
@@ -82,7 +86,9 @@ bool ClientLink::accept_cursor(const CursorUpdate& update) {
   return true;
 }
 
-bool ClientLink::is_record_due(Timestamp now) const { return record_time_ <= now - kRecordInterval; }
+bool ClientLink::is_record_due(Timestamp now) const {
+  return record_time_ <= now - (get_echoes().is_silent() ? kSilentRecordInterval : kRecordInterval);
+}
 
 ClientRecord& ClientLink::update_record(Timestamp now) {
   record_time_ = now;

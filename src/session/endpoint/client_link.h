@@ -32,10 +32,11 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   void set_epoch(Epoch epoch) { record_.identity.epoch = epoch; }
   void set_desktop_attached(bool is_attached) { is_desktop_attached_ = is_attached; }
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
+  /// Returns whether the desktop should stop using this connection.
+  [[nodiscard]] bool has_failed() const;
   [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
 
-  [[nodiscard]] std::optional<LossReason> explain_partial_frame(FrameIndex index) const;
-  [[nodiscard]] LossReason explain_missing_frame(Timestamp now) const;
+  [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const;
   void release_frames_before(FrameIndex index);
 
   [[nodiscard]] Timestamp get_feedback_time() const;

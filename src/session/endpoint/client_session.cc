@@ -65,7 +65,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
  private:
   void handle_role_message(ClientLink& link, const GatewayToClient& message, Timestamp now) override {
     if (const auto* peer_message = std::get_if<PeerMessage>(&message)) handle_peer_message(link, *peer_message, now);
-    if (const auto* notice = std::get_if<LossNotice>(&message)) handle_notice(link, *notice, now);
+    // The stream may overtake the datagrams of a frame that is merely unacknowledged.
+    const auto* notice = std::get_if<LossNotice>(&message);
+    if (notice != nullptr && notice->reason != LossReason::late) handle_notice(link, *notice, now);
   }
 
   void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
@@ -74,7 +76,6 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
       link.set_desktop_attached(echo.is_desktop_attached);
     }
     if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);
-    if (&link == primary_) sequencer_.handle_gateway_time(send_time, now);
   }
 
   void handle_activation(ClientLink& link, const ClientEcho& echo, Timestamp now) {
@@ -158,12 +159,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     observer_.handle_frame_outcome(outcome, now);
   }
 
-  [[nodiscard]] std::optional<LossReason> explain_partial_frame(FrameIndex index) const override {
-    return primary_ != nullptr ? primary_->explain_partial_frame(index) : std::nullopt;
-  }
-
-  [[nodiscard]] LossReason explain_missing_frame(Timestamp now) const override {
-    return primary_ != nullptr ? primary_->explain_missing_frame(now) : end_.value_or(SessionEnd{}).interruption_reason;
+  [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const override {
+    return primary_ != nullptr ? primary_->explain_missing_frame(index, now)
+                               : end_.value_or(SessionEnd{}).interruption_reason;
   }
 
   [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->is_responsive(); }
@@ -180,14 +178,15 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
       // The stream is otherwise idle, so only a write reveals that the gateway's host has restarted.
       if (link.is_established() && link.get_echoes().is_silent()) link.send_stream_record();
     }
-    if (!has_working_primary() && link.reaches_peer()) queue_failure_report(link);
+    // A silent link carries the report too, because it may be cut only towards the client.
+    if (!has_working_primary()) queue_failure_report(link);
     send_status(link, now);
   }
 
   void queue_failure_report(ClientLink& carrier) {
     FailureReport report{lost_connection_ids_};
     for (const ClientLink& link : links_) {
-      if (link.get_echoes().has_failed()) report.connection_ids.push_back(link.get_connection_id());
+      if (link.has_failed()) report.connection_ids.push_back(link.get_connection_id());
     }
     if (!report.connection_ids.empty()) carrier.queue_peer_message(PeerChannel::control, report);
   }

@@ -7,8 +7,19 @@ namespace {
 
 // Two clocks diverge by at most 1 part in 5,000: twice the 100 ppm tolerance of a commodity crystal.
 constexpr int kDriftDivisor = 5'000;
+// About 6 s of a primary's echoes.
+constexpr int kMaxAveragedSampleCount = 64;
+// Loss-based flows keep a queue over 70% full, so its mean is 15% above its minimum. Half of that minimum is under
+// three times the mean excess. The rest allows for several flows, which vary the queue less.
+constexpr int kStandingQueueFactor = 6;
 
 }  // namespace
+
+Timestamp ClockOffset::estimate_gateway_time(Timestamp local_time) const {
+  const Duration one_way_delay = min_round_trip_ / 2;
+  const Duration uncertainty = std::clamp(kStandingQueueFactor * queue_asymmetry_, Duration{}, one_way_delay);
+  return local_time + upper_bound_ - one_way_delay + uncertainty;
+}
 
 void ClockOffset::add_sample(const Sample& sample) {
   const Duration lower_bound = sample.gateway_send_time - sample.local_receive_time;
@@ -26,6 +37,11 @@ void ClockOffset::add_sample(const Sample& sample) {
     upper_bound_ = upper_bound;
   }
   last_sample_time_ = sample.local_receive_time;
+
+  const Duration asymmetry = round_trip - min_round_trip_ - 2 * (upper_bound - upper_bound_);
+  averaged_sample_count_ = std::min(averaged_sample_count_ + 1, kMaxAveragedSampleCount);
+  queue_asymmetry_ +=
+      (std::clamp(asymmetry, -min_round_trip_, min_round_trip_) - queue_asymmetry_) / averaged_sample_count_;
 }
 
 }  // namespace vuora

@@ -21,11 +21,9 @@ class ClockOffset {
 
   /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + lower_bound_; }
-  /// Returns the gateway's clock at `local_time` if the minimum delay is the same in both directions.
-  /// It rests on the direction towards the gateway, which carries no video and so has no standing queue.
-  [[nodiscard]] Timestamp estimate_gateway_time(Timestamp local_time) const {
-    return local_time + upper_bound_ - min_round_trip_ / 2;
-  }
+  /// Returns the latest possible reading of the gateway's clock at `local_time`, less the likely upstream delay.
+  /// That delay is half the minimum round trip, and shrinks to zero when a standing downstream queue may inflate it.
+  [[nodiscard]] Timestamp estimate_gateway_time(Timestamp local_time) const;
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
 
  private:
@@ -33,6 +31,8 @@ class ClockOffset {
   Duration lower_bound_{};
   Duration upper_bound_{};
   Duration min_round_trip_{};
+  Duration queue_asymmetry_{};  // The mean delay above the minimum, downstream minus upstream.
+  int averaged_sample_count_ = 0;
 };
 
 }  // namespace vuora

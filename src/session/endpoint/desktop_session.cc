@@ -198,6 +198,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
     if (primary_->get_echoes().is_silent()) return MoveCause::gateway_silent;
     if (pending_move_ && now < pending_move_->expiry_time) return pending_move_->cause;
+    // The client may be cut off from every connected gateway, and then needs another one to report through.
+    if (!primary_->reaches_peer()) return MoveCause::client_report;
     return std::nullopt;
   }
 
@@ -207,6 +209,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (primary_ != nullptr) {
       // Silence starts the search at once, but counts only after another gateway has kept echoing.
       if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
+      if (cause == MoveCause::client_report && !primary_->is_reported_failed(now)) return;
       links_.record_failure(*primary_);
       primary_->start_close(CloseReason::session_moved, now);
       end_epoch(cause, now);

@@ -61,7 +61,7 @@ class FrameSender {
   FrameIndex next_index_;
   std::optional<FrameIndex> last_encoded_index_;
   std::optional<FrameIndex> last_sent_index_;
-  /// The last frame sent before this epoch. The client may have decoded it, or any frame before it.
+  // The last frame sent before this epoch. The client may have decoded it, but it is no longer a valid reference.
   std::optional<FrameIndex> interrupted_index_;
   LossReason interruption_reason_ = LossReason::no_gateway;
   std::optional<FrameIndex> client_next_index_;

@@ -7,12 +7,6 @@ namespace {
 
 // 1 ms covers the drift and error of the clock offset.
 constexpr Duration kMaxShownAge = kFrameDeadline - 1ms;
-// A frame that could be shown waits no longer than this for earlier frames, which leaves room for a late timer.
-constexpr Duration kMaxWaitingAge = kFrameDeadline - 25ms;
-// How long a frame waits for the repetition of a lost notice.
-constexpr Duration kNoticeTimeout = 150ms;
-// A datagram may arrive this much after one that was sent later.
-constexpr Duration kReorderMargin = 50ms;
 // Eight times the frames of one deadline at 60 fps.
 constexpr std::size_t kMaxWaitingFrameCount = 128;
 // A long run of lost frames is reported over several calls, so that it cannot block the caller's event loop.
@@ -23,7 +17,6 @@ constexpr std::size_t kMaxOutcomesPerCall = 4'096;
 void FrameSequencer::start_epoch(FrameIndex first_index) {
   end_epoch();
   if (!std::exchange(has_position_, true)) next_index_ = first_index;
-  epoch_first_index_ = first_index;
   // A restarted desktop may reuse indexes, so no frame of an earlier epoch is a reference.
   decoded_.reset();
   last_decoded_index_.reset();
@@ -33,9 +26,6 @@ void FrameSequencer::start_epoch(FrameIndex first_index) {
 void FrameSequencer::end_epoch() {
   frames_.clear();
   notices_ = {};
-  known_end_index_ = expired_end_index_ = 0;
-  capture_bound_.reset();
-  verdict_time_ = kNever;
 }
 
 void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
@@ -44,37 +34,23 @@ void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
     last_undecodable_index_ = std::max(last_undecodable_index_.value_or(0), index);
     return;
   }
-  known_end_index_ = std::max(known_end_index_, index + 1);
-  frames_.try_emplace(index, WaitingFrame{std::move(frame), now});
+  frames_.try_emplace(index, std::move(frame));
   emit_outcomes(now);
 }
 
 void FrameSequencer::add_notice(const LossNotice& notice, Timestamp now) {
   if (notice.get_end_index() <= next_index_) return;
   notices_.add_notice(notice);
-  known_end_index_ = std::max(known_end_index_, notice.get_end_index());
   emit_outcomes(now);
 }
 
-void FrameSequencer::handle_gateway_time(Timestamp gateway_time, Timestamp now) {
-  if (capture_bound_ && capture_bound_->end_index > next_index_) {
-    const bool has_expired = gateway_time - capture_bound_->gateway_time >= kFrameDeadline + kReorderMargin;
-    if (!has_expired || next_index_ < epoch_first_index_) return;
-    // The timer fires after the rest of this datagram, which may hold the notices.
-    expired_end_index_ = capture_bound_->end_index;
-    verdict_time_ = now;
-  }
-  if (observer_.explain_partial_frame(next_index_)) known_end_index_ = std::max(known_end_index_, next_index_ + 1);
-  capture_bound_ = {known_end_index_, gateway_time};
-}
-
 void FrameSequencer::settle_frames(FrameIndex end_index, Timestamp now) {
-  expired_end_index_ = std::max(expired_end_index_, end_index);
+  settled_end_index_ = end_index;
   emit_outcomes(now);
 }
 
 void FrameSequencer::handle_timeout(Timestamp now) {
-  if (now >= verdict_time_) emit_outcomes(now);
+  if (now >= resume_time_) emit_outcomes(now);
 }
 
 ClientStatus FrameSequencer::get_status() const {
@@ -88,22 +64,24 @@ void FrameSequencer::emit_outcomes(Timestamp now) {
   std::size_t outcome_count = 0;
   while (outcome_count < kMaxOutcomesPerCall && emit_next_outcome(now)) ++outcome_count;
   notices_.erase_before(next_index_);
-  verdict_time_ = outcome_count == kMaxOutcomesPerCall ? now : compute_verdict_time();
+  resume_time_ = outcome_count == kMaxOutcomesPerCall ? now : kNever;
 }
 
 bool FrameSequencer::emit_next_outcome(Timestamp now) {
   if (!frames_.empty() && frames_.begin()->first == next_index_) {
-    const ReceivedFrame frame = std::move(frames_.begin()->second.frame);
+    const ReceivedFrame frame = std::move(frames_.begin()->second);
     frames_.erase(frames_.begin());
     emit_frame(frame, now);
-  } else if (const std::optional<LossReason> reason = notices_.find_reason(next_index_)) {
-    emit_outcome({.index = next_index_, .loss_reason = reason}, now);
-  } else if (now >= compute_verdict_time()) {
-    last_undecodable_index_ = next_index_;
-    emit_outcome({.index = next_index_, .loss_reason = explain_next_frame(now)}, now);
-  } else {
-    return false;
+    return true;
   }
+  std::optional<LossReason> reason = notices_.find_reason(next_index_);
+  if (!reason && next_index_ >= settled_end_index_ && frames_.size() <= kMaxWaitingFrameCount) return false;
+  // A `late` notice says only that the frame was sent and not acknowledged by its deadline.
+  if (!reason || reason == LossReason::late) {
+    reason = observer_.explain_missing_frame(next_index_, now);
+    last_undecodable_index_ = next_index_;
+  }
+  emit_outcome({.index = next_index_, .loss_reason = reason}, now);
   return true;
 }
 
@@ -125,25 +103,6 @@ void FrameSequencer::emit_outcome(const FrameOutcome& outcome, Timestamp now) {
   decoded_[next_index_ % decoded_.size()] = last_decoded_index_ == next_index_;
   ++next_index_;
   observer_.handle_outcome(outcome, now);
-}
-
-Timestamp FrameSequencer::compute_verdict_time() const {
-  if (next_index_ < expired_end_index_ || frames_.size() > kMaxWaitingFrameCount) return Timestamp::min();
-  if (next_index_ < epoch_first_index_) return kNever;  // The gateway repeats the notice until it arrives.
-  Timestamp verdict_time = kNever;
-  for (const auto& [index, waiting] : frames_) {
-    const Timestamp capture_time = waiting.frame.descriptor.capture_time;
-    if (!is_decodable(waiting.frame.descriptor) || waiting.arrival_time >= capture_time + kMaxShownAge) continue;
-    // A sequence gap is a sufficient reason, so the frame that can be shown need not wait for a notice.
-    if (observer_.explain_partial_frame(next_index_).value_or(LossReason::late) != LossReason::late)
-      return Timestamp::min();
-    verdict_time = std::min({verdict_time, capture_time + kMaxWaitingAge, waiting.arrival_time + kNoticeTimeout});
-  }
-  return verdict_time;
-}
-
-LossReason FrameSequencer::explain_next_frame(Timestamp now) const {
-  return observer_.explain_partial_frame(next_index_).value_or(observer_.explain_missing_frame(now));
 }
 
 bool FrameSequencer::is_decodable(const FrameDescriptor& descriptor) const {

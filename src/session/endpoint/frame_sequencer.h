@@ -17,16 +17,15 @@ struct ReceivedFrame {
 };
 
 /// Turns complete frames and loss notices, in any order, into exactly one outcome for each index, in index order.
+/// No timer judges a frame: the gateway repeats a notice for every frame that the client has not acknowledged.
 class FrameSequencer {
  public:
   class Observer {
    public:
     virtual ~Observer() = default;
     virtual void handle_outcome(FrameOutcome outcome, Timestamp now) = 0;
-    /// See PathReceiver::explain_partial_frame.
-    [[nodiscard]] virtual std::optional<LossReason> explain_partial_frame(FrameIndex index) const = 0;
-    /// Returns why no datagram of a recent frame has arrived.
-    [[nodiscard]] virtual LossReason explain_missing_frame(Timestamp now) const = 0;
+    /// Returns why frame `index`, which no one is known to have discarded, is not complete.
+    [[nodiscard]] virtual LossReason explain_missing_frame(FrameIndex index, Timestamp now) const = 0;
   };
 
   /// Without `next_index`, outcomes begin at the first frame of the first epoch.
@@ -40,48 +39,29 @@ class FrameSequencer {
 
   void add_frame(ReceivedFrame frame, Timestamp now);
   void add_notice(const LossNotice& notice, Timestamp now);
-  /// Every datagram that the gateway sent before `gateway_time` has arrived or is lost.
-  void handle_gateway_time(Timestamp gateway_time, Timestamp now);
   /// Gives every index before `end_index` its outcome without further waiting.
   void settle_frames(FrameIndex end_index, Timestamp now);
 
-  [[nodiscard]] Timestamp get_next_timeout() const { return verdict_time_; }
+  [[nodiscard]] Timestamp get_next_timeout() const { return resume_time_; }
   void handle_timeout(Timestamp now);
 
   /// Only the frame fields are set.
   [[nodiscard]] ClientStatus get_status() const;
 
  private:
-  /// Every frame before `end_index` was captured before `gateway_time`.
-  struct CaptureBound {
-    FrameIndex end_index = 0;
-    Timestamp gateway_time;
-  };
-
-  struct WaitingFrame {
-    ReceivedFrame frame;
-    Timestamp arrival_time;
-  };
-
   void emit_outcomes(Timestamp now);
   [[nodiscard]] bool emit_next_outcome(Timestamp now);
   void emit_frame(const ReceivedFrame& frame, Timestamp now);
   void emit_outcome(const FrameOutcome& outcome, Timestamp now);
-  /// Returns when the next index is lost if neither its frame nor a notice arrives.
-  [[nodiscard]] Timestamp compute_verdict_time() const;
-  [[nodiscard]] LossReason explain_next_frame(Timestamp now) const;
   [[nodiscard]] bool is_decodable(const FrameDescriptor& descriptor) const;
 
   Observer& observer_;
   FrameIndex next_index_;
   bool has_position_;
-  FrameIndex epoch_first_index_ = 0;
-  FrameIndex known_end_index_ = 0;    // One past the newest index known to exist.
-  FrameIndex expired_end_index_ = 0;  // Nothing more arrives for the indexes before this.
-  std::optional<CaptureBound> capture_bound_;
-  boost::container::flat_map<FrameIndex, WaitingFrame> frames_;
+  FrameIndex settled_end_index_ = 0;  // Nothing more arrives for the indexes before this.
+  boost::container::flat_map<FrameIndex, ReceivedFrame> frames_;
   LossMap notices_;
-  Timestamp verdict_time_ = kNever;
+  Timestamp resume_time_ = kNever;
   std::bitset<2 * kMaxReferenceDistance> decoded_;  // Indexed modulo its size.
   std::optional<FrameIndex> last_decoded_index_;
   std::optional<FrameIndex> last_undecodable_index_;

@@ -62,6 +62,9 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
     search_start_time_ = now;
     links_.restart_search(now);
   }
+  // The desktop cannot see which gateways the client can reach, so these do not count as failed.
+  if (move_cause == MoveCause::client_report && now - *search_start_time_ >= kUrgentReadyTimeout)
+    return 2 * kUrgentSearchWidth;
   const bool is_answered = links_.find_link(&DesktopLink::is_established) != nullptr;
   const bool is_peer_starting = get_wait_timeout(*move_cause) > Duration{} &&
                                 now - *search_start_time_ < (is_answered ? kReadyTimeout : kUrgentReadyTimeout);

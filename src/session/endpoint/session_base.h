@@ -274,7 +274,8 @@ class SessionBase : public Interface {
       if (!is_settled || (!handovers_.is_empty() && links_.find_link(&Link::is_responsive) != nullptr)) return;
       settle_deadline_ = now;
     }
-    for (Link& link : links_) link.start_close(reason, now);
+    // Releasing a standby leaves the other end connected to it, for the handover of its own records.
+    for (Link& link : links_) link.start_close(&link == primary_ ? reason : CloseReason::standby_released, now);
     remove_finished_links(now);
     if (links_.is_empty()) report_state(SessionState::closed, get_enum_name(reason), now);
   }

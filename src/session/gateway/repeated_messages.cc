@@ -8,6 +8,8 @@ constexpr std::size_t kMaxNoticeCount = 1'024;
 /// Fits one datagram. The client reports outcomes in order, so it needs the oldest ones first.
 constexpr std::size_t kMaxNoticesPerSend = 48;
 
+/// A recovery frame waits at the client for the notices before it, so a lost one is repeated well within its deadline.
+constexpr Duration kMaxNoticeInterval = 40ms;
 /// Admits a 1,000 Hz pointer.
 constexpr WireRate kCursorRateLimit = WireRate::from_mbps(1.2);
 constexpr Duration kCursorLimitDepth = 20ms;
@@ -32,7 +34,8 @@ void LossNoticeSender::send_notices(Timestamp now) {
   for (const LossNotice& notice : notices.first(std::min(notices.size(), kMaxNoticesPerSend))) {
     connection_.send_message(notice);
   }
-  send_time_ = notices.empty() ? kNever : now + connection_.get_path().get_status().retransmission_timeout;
+  const Duration interval = std::min(connection_.get_path().get_status().retransmission_timeout, kMaxNoticeInterval);
+  send_time_ = notices.empty() ? kNever : now + interval;
 }
 
 std::span<const LossNotice> LossNoticeSender::get_unacknowledged_notices() {

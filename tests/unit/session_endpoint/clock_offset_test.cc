@@ -15,14 +15,15 @@ ClockOffset::Sample create_sample(Timestamp send_time, Duration upstream_delay, 
   return {send_time, gateway_time, gateway_time, send_time + upstream_delay + downstream_delay};
 }
 
-TEST(ClockOffsetTest, IgnoresStandingDownstreamQueue) {
+TEST(ClockOffsetTest, DoesNotUnderestimateAgeBehindQueueThatNeverEmpties) {
   ClockOffset clock;
   Timestamp now;
-  clock.add_sample(create_sample(now, 10ms, 10ms, kOffset));
-  for (; now < Timestamp{60s}; now += 100ms) clock.add_sample(create_sample(now, 10ms, 200ms, kOffset));
+  for (int index = 0; index < 100; ++index, now += 100ms) {
+    clock.add_sample(create_sample(now, 10ms, 200ms + 5ms * (index % 10), kOffset));
+  }
 
-  EXPECT_EQ(clock.estimate_gateway_time(now), now + kOffset);
-  EXPECT_EQ(clock.get_min_round_trip(), 20ms);
+  EXPECT_GE(clock.estimate_gateway_time(now), now + kOffset);
+  EXPECT_LE(clock.estimate_gateway_time(now), now + kOffset + 10ms);
 }
 
 TEST(ClockOffsetTest, KeepsValidAndTightBoundsUnderDrift) {

@@ -20,10 +20,9 @@ class FrameSequencerTest : public testing::Test, public FrameSequencer::Observer
     EXPECT_EQ(!outcome.payload.empty(), !outcome.loss_reason || outcome.loss_reason == LossReason::late);
     outcomes_.push_back(outcome.loss_reason ? get_enum_name(*outcome.loss_reason) : "shown");
   }
-  [[nodiscard]] std::optional<LossReason> explain_partial_frame(FrameIndex index) const override {
-    return index == partial_index_ ? std::optional(LossReason::client_socket_overflow) : std::nullopt;
+  [[nodiscard]] LossReason explain_missing_frame(FrameIndex /*index*/, Timestamp /*now*/) const override {
+    return LossReason::network_loss;
   }
-  [[nodiscard]] LossReason explain_missing_frame(Timestamp /*now*/) const override { return LossReason::network_loss; }
 
   void add_frame(FrameIndex index, std::uint32_t reference_distance, Duration age = 10ms) {
     PooledBuffer storage = pool_.copy_bytes(view_as_bytes("frame"));
@@ -31,16 +30,9 @@ class FrameSequencerTest : public testing::Test, public FrameSequencer::Observer
     sequencer_.add_frame({{index, reference_distance, now_ - age}, std::move(storage), payload}, now_);
   }
 
-  void run_next_timeout() {
-    now_ = sequencer_.get_next_timeout();
-    ASSERT_NE(now_, kNever);
-    sequencer_.handle_timeout(now_);
-  }
-
   BufferPool pool_;
   FrameSequencer sequencer_{std::nullopt, *this};
   Timestamp now_{1s};
-  std::optional<FrameIndex> partial_index_;
   std::vector<std::string_view> outcomes_;
 };
 
@@ -87,30 +79,18 @@ TEST_F(FrameSequencerTest, WaitsForRepeatedNoticeBeforeShowingKeyframe) {
   EXPECT_THAT(outcomes_, ElementsAre("superseded", "shown"));
 }
 
-TEST_F(FrameSequencerTest, ShowsKeyframeBeforeItsDeadlineWithoutNotice) {
-  add_frame(1, 0, 200ms);
-  run_next_timeout();
+TEST_F(FrameSequencerTest, JudgesUnacknowledgedFramesByWhatArrived) {
+  add_frame(1, 0);
+  sequencer_.add_notice({0, 2, LossReason::late}, now_);
 
   EXPECT_THAT(outcomes_, ElementsAre("network_loss", "shown"));
-}
-
-TEST_F(FrameSequencerTest, ShowsKeyframeAtOnceWhenEarlierLossIsExplained) {
-  partial_index_ = 0;
-  add_frame(1, 0);
-
-  EXPECT_THAT(outcomes_, ElementsAre("client_socket_overflow", "shown"));
-}
-
-TEST_F(FrameSequencerTest, LosesPartialFrameOnStillScreenAfterItsDeadline) {
-  partial_index_ = 0;
-  sequencer_.handle_gateway_time(Timestamp{10s}, now_);
-  sequencer_.handle_gateway_time(Timestamp{10s + 200ms}, now_);
-  EXPECT_EQ(sequencer_.get_next_timeout(), kNever);
-  sequencer_.handle_gateway_time(Timestamp{10s + 300ms}, now_);
-  run_next_timeout();
-
-  EXPECT_THAT(outcomes_, ElementsAre("client_socket_overflow"));
   EXPECT_EQ(sequencer_.get_status().last_undecodable_index, 0);
+}
+
+TEST_F(FrameSequencerTest, BoundsFramesThatWaitForNotice) {
+  for (FrameIndex index = 1; index < 200; ++index) add_frame(index, 0);
+
+  EXPECT_EQ(outcomes_.size(), 200);
 }
 
 TEST_F(FrameSequencerTest, RefusesReferenceToIndexThatRestartedDesktopReused) {
@@ -128,7 +108,7 @@ TEST_F(FrameSequencerTest, ShowsDeltaAfterLongRunOfSkippedTicks) {
   add_frame(0, 0);
   sequencer_.add_notice({1, kSkippedCount, LossReason::encoder_skipped}, now_);
   add_frame(kSkippedCount + 1, kSkippedCount + 1);
-  while (sequencer_.get_next_timeout() != kNever) run_next_timeout();
+  while (sequencer_.get_next_timeout() != kNever) sequencer_.handle_timeout(now_);
 
   EXPECT_EQ(std::ranges::count(outcomes_, "encoder_skipped"), kSkippedCount);
   EXPECT_EQ(outcomes_.back(), "shown");

@@ -1,0 +1,90 @@
+"""Failover in a loaded fleet. Time limits are judged on the virtual clock, and correctness also with real processes."""
+
+import json
+
+import pytest
+from lab import PROJECT_ROOT, run_vuora
+
+GATEWAY_FAULTS = {
+    "kill": 'action = "kill_gateway"',
+    "silent_kill": 'action = "kill_gateway"\nsilent = true',
+    "pause": 'action = "pause_gateway"\nduration_s = 5',
+} | {
+    f"cut_{side}_{direction}": f'action = "partition"\nside = "{side}"\ndirection = "{direction}"\nduration_s = 5'
+    for side in ("clients", "desktops", "all")
+    for direction in ("in", "out", "both")
+}
+
+
+def read_scenario(name):
+    return (PROJECT_ROOT / f"scenarios/{name}.toml").read_text()
+
+
+@pytest.fixture
+def simulate_scenario(tmp_path):
+    """Returns a function that simulates a scenario's text, requires every promise and returns the summary."""
+    (tmp_path / "data").symlink_to(PROJECT_ROOT / "data")
+    (tmp_path / "scenarios").mkdir()
+
+    def simulate_text(text):
+        path = tmp_path / "scenarios/scenario.toml"
+        path.write_text(text)
+        result = run_vuora("simulate", path, "--output", tmp_path / "output", check=False)
+        assert result.returncode == 0, result.stdout + result.stderr
+        return json.loads((tmp_path / "output/summary.json").read_text())
+
+    return simulate_text
+
+
+def get_row(summary, table, **columns):
+    (row,) = (row for row in summary[table] if columns.items() <= row.items())
+    return row
+
+
+@pytest.mark.parametrize("fault", GATEWAY_FAULTS)
+def test_sessions_resume_once_after_gateway_fault(simulate_scenario, fault):
+    fleet, _ = read_scenario("failover").split("[[events]]")
+    summary = simulate_scenario(f"{fleet}[[events]]\nat_s = 4\ngateway = 0\n{GATEWAY_FAULTS[fault]}\n")
+
+    recovery = get_row(summary, "faults")
+    assert recovery["moved"] == recovery["sessions"] > 0
+    assert get_row(summary, "clauses", clause="failover_cause")["judged"] == recovery["moved"]
+    assert recovery["worst_resume_ms"] <= 2000
+    assert recovery["median_resume_ms"] <= 1000
+    assert all(gateway["wire_percent"] >= 80 for gateway in summary["gateways"][1:])
+    assert get_row(summary, "picture", group="other_agents")["freezes"] == 0
+
+
+def test_stalls_and_client_outages_move_no_session(simulate_scenario):
+    summary = simulate_scenario(read_scenario("no_failover"))
+
+    assert get_row(summary, "clauses", clause="failover_cause")["judged"] == 0
+
+
+def test_rolling_restart_keeps_every_picture_under_500_ms_old(simulate_scenario):
+    summary = simulate_scenario(read_scenario("rolling_restart"))
+
+    assert [drain["moved"] == drain["sessions"] > 0 for drain in summary["faults"]] == [True] * 4
+    assert summary["figures"]["oldest_picture_ms"] <= 500
+
+
+@pytest.mark.parametrize("name", ["double_fault", "endpoint_restarts"])
+def test_sessions_resume_after_combined_faults(simulate_scenario, name):
+    summary = simulate_scenario(read_scenario(name))
+
+    assert max(recovery["worst_resume_ms"] for recovery in summary["faults"]) <= 2000
+
+
+def test_returning_gateway_process_disturbs_no_session(run_scenario):
+    run = run_scenario("""
+        duration_s = 8
+        cluster = { gateway_count = 3 }
+        groups = [{ name = "agents", session_count = 4, trace = "traces/call_center.csv", gateway = 0, input_hz = 50 }]
+        events = [{ at_s = 2, action = "pause_gateway", gateway = 0, duration_s = 4 }]
+    """)
+
+    assert get_row(run.summary, "faults")["moved"] == 4
+    for name in ("one_outcome", "frame_order", "reference_chain", "input_order", "ledger_sent", "resume_keyframe"):
+        clause = get_row(run.summary, "clauses", clause=name)
+        assert clause["judged"] > 0
+        assert clause["violations"] == 0, clause
