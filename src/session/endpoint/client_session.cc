@@ -97,25 +97,27 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     report_state(SessionState::active, "", now);
   }
 
-  void handle_peer_message(const ClientLink& link, const PeerMessage& peer_message, Timestamp now) {
+  void handle_peer_message(ClientLink& link, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
     if (!message) return;
     std::visit(Overloaded{[&](const AudioMessage& audio) { handle_audio(link, audio, now); },
-                          [&](const DesktopState& state) { handle_desktop_state(state, now); },
+                          [&](const DesktopState& state) { handle_desktop_state(link, state, now); },
                           [&](const InputAcknowledgment& acknowledgment) {
                             input_.handle_acknowledgment(acknowledgment, now);
                           },
                           [&](const LossList& list) {
                             for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
                           },
+                          [&](const PathEstimate& path) { path_ = path; },
                           [&](const SessionEnd& end) { handle_session_end(end, now); }},
                *message);
     send_input_batches(now);
   }
 
-  void handle_desktop_state(const DesktopState& state, Timestamp now) {
+  void handle_desktop_state(ClientLink& link, const DesktopState& state, Timestamp now) {
     if (!search_.handle_desktop_state(state, now)) return;
     input_.set_stream_id(state.input_stream_id, now);
+    if (epoch_ > 0 && !has_working_primary()) send_heartbeat(link, now);  // A restarted desktop awaits the report.
     if (state.is_fleet_full && primary_ == nullptr) report_state(SessionState::refused, kFleetFullCause, now);
   }
 
@@ -184,7 +186,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void queue_failure_report(ClientLink& carrier) {
-    FailureReport report{lost_connection_ids_};
+    FailureReport report{lost_connection_ids_, path_};
     for (const ClientLink& link : links_) {
       if (link.has_failed()) report.connection_ids.push_back(link.get_connection_id());
     }
@@ -262,6 +264,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   PictureMonitor picture_;
   InputSender input_;
   DesktopSearch search_;
+  PathEstimate path_;
   GatewayId last_gateway_id_ = 0;
   std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
   std::optional<std::uint64_t> cursor_index_;

@@ -1,5 +1,7 @@
 #include "session/endpoint/desktop_session.h"
 
+#include <cmath>
+
 #include "session/endpoint/frame_sender.h"
 #include "session/endpoint/input_receiver.h"
 #include "session/endpoint/placement.h"
@@ -10,6 +12,11 @@ namespace {
 
 // How long a session looks for an available gateway after an `overload` request.
 constexpr Duration kOverloadSearchTimeout = 2s;
+// The client's copy of the capacity estimate is renewed when it errs by this fraction, at most once per interval.
+constexpr double kPathCopyThreshold = 0.05;
+constexpr Duration kMinPathCopyInterval = 500ms;
+// How long a restarted desktop waits for that copy before it activates a gateway without it.
+constexpr Duration kPathWaitTimeout = 500ms;
 
 /// Returns the loss reason of the frames that were in transit when the session moved for `cause`.
 LossReason get_interruption_reason(MoveCause cause) {
@@ -96,7 +103,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     // The update may have waited in a socket buffer, so its durations count from when the gateway wrote it.
     const Timestamp update_time = now - (link.get_clock().get_earliest_gateway_time(now) - update.gateway_time);
     identify_client(link, {update.client->instance_id, update_time - update.client->instance_age}, now);
-    if (epoch_ == 0 && update.client->highest_epoch > 0) move_cause_ = MoveCause::desktop_restarted;
+    if (epoch_ == 0 && update.client->highest_epoch > 0) {
+      move_cause_ = MoveCause::desktop_restarted;
+      if (!path_wait_deadline_) path_wait_deadline_ = now + kPathWaitTimeout;
+    }
     highest_client_epoch_ = std::max(highest_client_epoch_, update.client->highest_epoch);
     if (&link == primary_ && update.answered_epoch == epoch_) {
       handle_primary_update(*update.client, update.rate_target, update_time, now);
@@ -111,12 +121,21 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       return;
     }
     report_state(SessionState::active, get_enum_name(move_cause_), now);
-    if (client.path.capacity > WireRate{}) path_ = client.path;
+    if (client.path.capacity > WireRate{}) update_path(client.path, now);
     if (client.next_frame_index) frames_.acknowledge_outcomes(*client.next_frame_index);
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
     if (rate_target > PayloadRate{} && std::exchange(rate_target_, rate_target) != rate_target) {
       observer_.handle_rate_target(rate_target, now);
     }
+  }
+
+  /// The client keeps a copy of the estimate, which survives a restart of the desktop.
+  void update_path(const PathEstimate& path, Timestamp now) {
+    path_ = path;
+    if (now < path_copy_time_ || std::abs((copied_capacity_ / path.capacity) - 1) < kPathCopyThreshold) return;
+    copied_capacity_ = path.capacity;
+    path_copy_time_ = now + kMinPathCopyInterval;
+    primary_->send_peer_message(PeerChannel::reliable, path);
   }
 
   /// Keeps the youngest client instance, and detaches every other one.
@@ -130,6 +149,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       for (DesktopLink& other : links_) other.detach_client(client_->id);
       client_ = instance;
       path_ = {};
+      copied_capacity_ = {};
       frames_.reset_client_position();
       input_.reset_stream(now);
       if (epoch_ > 0) end_epoch(MoveCause::client_changed, now);
@@ -149,10 +169,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (!message || !link.is_established()) return;
     std::visit(Overloaded{[&](const AudioMessage& audio) { handle_audio(link, audio, now); },
                           [&](const InputBatch& batch) { input_.handle_batch(batch, now); },
-                          [&](const FailureReport& report) {
-                            for (DesktopLink& other : links_) other.handle_failure_report(report, now);
-                          }},
+                          [&](const FailureReport& report) { handle_failure_report(report, now); }},
                *message);
+  }
+
+  void handle_failure_report(const FailureReport& report, Timestamp now) {
+    for (DesktopLink& link : links_) link.handle_failure_report(report, now);
+    if (epoch_ == 0) path_ = report.path;
+    path_wait_deadline_ = now;
   }
 
   void handle_keyframe_grant(const DesktopLink& link, const KeyframeGrant& grant, Timestamp now) {
@@ -205,7 +229,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void move_session(DesktopLink& destination, MoveCause cause, Timestamp now) {
     const auto& attachment = destination.get_attachment();
-    if (!attachment) return;
+    if (!attachment || now < path_wait_deadline_) return;
     if (primary_ != nullptr) {
       // Silence starts the search at once, but counts only after another gateway has kept echoing.
       if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
@@ -294,6 +318,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   std::optional<ClientInstance> client_;
   Epoch highest_client_epoch_ = 0;
   PathEstimate path_;
+  WireRate copied_capacity_;
+  Timestamp path_copy_time_ = Timestamp::min();
+  std::optional<Timestamp> path_wait_deadline_;
   PayloadRate rate_target_;
   DesktopState state_;
   ByteVector cursor_;

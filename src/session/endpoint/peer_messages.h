@@ -47,6 +47,7 @@ struct AudioMessage {
 /// Connections that the client has lost or that no longer echo. Repeated while the client has no working primary.
 struct FailureReport {
   std::vector<ConnectionId> connection_ids;
+  PathEstimate path;  // The last one that a desktop sent, which a restarted desktop needs.
 };
 
 /// The losses that the client has not acknowledged when the desktop closes. SessionEnd follows the last list.
@@ -63,7 +64,8 @@ struct SessionEnd {
   LossReason interruption_reason = LossReason::connection_lost;
 };
 
-using DesktopToClient = std::variant<AudioMessage, DesktopState, InputAcknowledgment, LossList, SessionEnd>;
+using DesktopToClient =
+    std::variant<AudioMessage, DesktopState, InputAcknowledgment, LossList, SessionEnd, PathEstimate>;
 using ClientToDesktop = std::variant<AudioMessage, InputBatch, FailureReport>;
 
 }  // namespace vuora
