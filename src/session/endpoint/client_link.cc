@@ -10,6 +10,8 @@ constexpr Duration kSilentRecordInterval = 250ms;
 constexpr Duration kTunnelSilenceTimeout = 1100ms;
 // Close travels on the stream, which may overtake the last datagrams by the access link's queue.
 constexpr Duration kDrainTimeout = 300ms;
+// A datagram that the last one overtook has this long to arrive.
+constexpr Duration kReorderTimeout = 20ms;
 // A frame's verdict follows the overflow that lost it within this time.
 constexpr Duration kOverflowAttributionTime = 600ms;
 
@@ -35,11 +37,13 @@ ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arriva
 void ClientLink::handle_close(const Close& close, Timestamp now) {
   final_sent_ = close.sent;
   set_closing(now + kDrainTimeout);
-  finish_if_drained();
+  finish_if_drained(now);
 }
 
-void ClientLink::finish_if_drained() {
-  if (is_drained()) set_finished();
+void ClientLink::finish_if_drained(Timestamp now) {
+  if (!is_drained()) return;
+  set_closing(now + kReorderTimeout);
+  if (receiver_->get_counters().received == final_sent_) set_finished();
 }
 
 bool ClientLink::is_drained() const {

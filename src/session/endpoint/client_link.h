@@ -25,7 +25,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] Delivery& receive_datagram(const DatagramArrival& arrival, Timestamp now);
   /// The link stays open until it has covered `close.sent`, or briefly if the last datagrams were lost.
   void handle_close(const Close& close, Timestamp now);
-  void finish_if_drained();
+  void finish_if_drained(Timestamp now);
 
   [[nodiscard]] ConnectionId get_connection_id() const { return get_welcomed_connection_id(); }
   [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }

@@ -22,7 +22,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
         pool_(pool),
         sequencer_(config.next_frame_index, *this),
         input_(observer),
-        search_(links_) {}
+        search_(links_, config.next_frame_index > 0) {}
 
   void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) override {
     if (ClientLink* link = find_link(link_id))
@@ -44,7 +44,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
                  *message);
     }
     for (PooledBuffer& body : delivery.frame_bodies) handle_frame_body(*link, std::move(body), now);
-    link->finish_if_drained();
+    link->finish_if_drained(now);
     if (link->get_phase() == LinkPhase::finished) request_update(now);
   }
 

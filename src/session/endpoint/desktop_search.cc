@@ -5,7 +5,7 @@ namespace {
 
 // A desktop that has a standby activates it within this time.
 constexpr Duration kActivationTimeout = 400ms;
-// The search covers 2 gateways at the start and 4 after a failure or no answer, and doubles at this interval up to 16.
+// The search covers 2 gateways at the start and 4 after a failure, and doubles at this interval up to 16.
 constexpr Duration kWideningInterval = 3s;
 constexpr std::int64_t kMaxWidthExponent = 4;
 
@@ -47,9 +47,8 @@ std::size_t DesktopSearch::compute_search_width(Duration search_duration) const 
     if (desktop_.is_fleet_full) return 2;
     if (has_been_active_ && search_duration < kActivationTimeout) return 0;
   }
-  const bool is_unanswered =
-      search_duration >= kUrgentReadyTimeout && links_.find_link(&ClientLink::is_established) == nullptr;
-  const std::int64_t exponent = (has_been_active_ || is_unanswered ? 2 : 1) + (search_duration / kWideningInterval);
+  if (!has_been_active_ && search_duration < kFirstDialTimeout) return 1;
+  const std::int64_t exponent = (has_been_active_ ? 2 : 1) + (search_duration / kWideningInterval);
   return std::size_t{1} << std::min(exponent, kMaxWidthExponent);
 }
 

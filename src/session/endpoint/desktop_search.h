@@ -8,7 +8,8 @@ namespace vuora {
 /// The client's choice of gateways: the desktop's candidates, and a widening search while it has no working primary.
 class DesktopSearch {
  public:
-  explicit DesktopSearch(LinkSet<ClientLink>& links) : links_(links) {}
+  /// `has_been_active` is true for a client that knows that it restarted.
+  DesktopSearch(LinkSet<ClientLink>& links, bool has_been_active) : links_(links), has_been_active_(has_been_active) {}
 
   /// Returns false, and changes nothing, if a newer state has already arrived through another gateway.
   bool handle_desktop_state(const DesktopState& state, Timestamp now);
@@ -20,7 +21,7 @@ class DesktopSearch {
 
   LinkSet<ClientLink>& links_;
   DesktopState desktop_;
-  bool has_been_active_ = false;
+  bool has_been_active_;
   std::optional<Timestamp> search_start_time_;
 };
 

@@ -46,7 +46,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
         encoder_(encoder),
         frames_(config.next_frame_index.value_or(0), observer),
         input_(static_cast<InputStreamId>(get_instance_id()), observer),
-        placement_(links_),
+        placement_(links_, get_instance_id()),
         move_cause_(frames_.get_next_index() > 0 ? MoveCause::desktop_restarted : MoveCause::session_start) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {

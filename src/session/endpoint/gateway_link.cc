@@ -4,7 +4,9 @@ namespace vuora {
 namespace {
 
 // For the handshake, and again for the first echo. It covers a gateway that admits 1,000 sessions at once.
-constexpr Duration kSetupTimeout = 3s;
+constexpr Duration kSetupTimeout = 6s;
+// A retry is renewed sooner, so that TCP's SYN back-off does not hide a gateway's return.
+constexpr Duration kRetrySetupTimeout = 3s;
 // Covers the gateway's last frames, which leave within kFrameDeadline, and a stall or a long round trip.
 constexpr Duration kCloseTimeout = 700ms;
 // A gateway closes a connection after 10 s of silence, and a partition may swallow that close.
@@ -14,7 +16,7 @@ constexpr Duration kAbandonTimeout = 12s;
 
 GatewayLink::GatewayLink(LinkParameters parameters)
     : parameters_(std::move(parameters)),
-      deadline_(parameters_.dial_time + kSetupTimeout),
+      deadline_(parameters_.dial_time + (parameters_.is_retry ? kRetrySetupTimeout : kSetupTimeout)),
       needed_time_(parameters_.dial_time) {}
 
 bool GatewayLink::is_responsive() const { return is_established() && echoes_.has_echoed() && !echoes_.is_silent(); }

@@ -12,6 +12,8 @@ namespace vuora {
 inline constexpr Duration kReadyTimeout = 2s;
 /// The same during an interruption, which leaves time for two rounds of dialling.
 inline constexpr Duration kUrgentReadyTimeout = 500ms;
+/// A new session dials one gateway, and a second only after this long. This halves the handshakes of a shift start.
+inline constexpr Duration kFirstDialTimeout = 1200ms;
 
 /// One endpoint's links, at most one for each gateway. It dials them in the order of the ranking.
 template <std::derived_from<GatewayLink> Link>
@@ -64,12 +66,12 @@ class LinkSet {
     }
   }
 
-  /// Cancels every back-off and every stalled retry, because a gateway may have returned since it was last dialled.
+  /// Cancels every back-off and every stalled dial, because a gateway may have returned since it was last dialled.
   void restart_search(Timestamp now) {
     ranking_.cancel_backoff();
     for (Link& link : *this) {
       const LinkParameters& parameters = link.get_parameters();
-      const bool is_stalled = parameters.is_retry && now - parameters.dial_time >= kStalledDialAge;
+      const bool is_stalled = now - parameters.dial_time >= (parameters.is_retry ? kUrgentReadyTimeout : kReadyTimeout);
       if (link.get_phase() == LinkPhase::dialling && is_stalled) link.set_finished();
     }
   }
@@ -104,7 +106,6 @@ class LinkSet {
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
   static constexpr Duration kReleasedBackoff = 10s;
-  static constexpr Duration kStalledDialAge = 500ms;
 
   Link* find_or_dial_link(const GatewayRanking::Entry& entry, Timestamp now) {
     const auto has_target = [&](const Link& link) {

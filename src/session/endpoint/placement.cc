@@ -5,6 +5,11 @@ namespace {
 
 // How long a restarted end waits for a better-ranked gateway than the first that is ready.
 constexpr Duration kRestartWaitTimeout = 300ms;
+// After this long, a client that has not appeared may be unable to reach the top-ranked gateways.
+constexpr Duration kPeerStartTimeout = 4s;
+// The next standby is dialled this long after an activation, so that its handshakes do not compete with keyframes.
+constexpr Duration kMinStandbyDelay = 300ms;
+constexpr Duration kStandbyDelaySpread = 500ms;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
 
@@ -18,6 +23,9 @@ Duration get_wait_timeout(MoveCause cause) {
 bool is_available(const DesktopLink& link) { return link.get_availability() == Availability::available; }
 
 }  // namespace
+
+Placement::Placement(LinkSet<DesktopLink>& links, std::uint64_t seed)
+    : links_(links), standby_delay_(kMinStandbyDelay + Duration{seed % kStandbyDelaySpread.count()}) {}
 
 Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
                                                Timestamp now) {
@@ -33,6 +41,7 @@ Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::
   if (standby != nullptr && (top_link == nullptr || !top_link->is_ready(now))) standby->mark_needed(now);
 
   if (move_cause && standby != nullptr) {
+    standby_dial_time_ = now + standby_delay_;
     return {.destination = choose_destination(*move_cause, top_link, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
@@ -53,22 +62,22 @@ DesktopLink* Placement::find_standby(const DesktopLink* primary, Timestamp now) 
 }
 
 std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
-  if (!move_cause || has_standby) {
+  if (!move_cause || has_standby || move_cause == MoveCause::overload) {
     search_start_time_.reset();
-    return move_cause && get_wait_timeout(*move_cause) > Duration{} ? kInitialSearchWidth : 1;
+    return move_cause || now >= standby_dial_time_ ? 1 : 0;
   }
-  if (move_cause == MoveCause::overload) return 1;
   if (!search_start_time_) {
     search_start_time_ = now;
     links_.restart_search(now);
   }
-  // The desktop cannot see which gateways the client can reach, so these do not count as failed.
-  if (move_cause == MoveCause::client_report && now - *search_start_time_ >= kUrgentReadyTimeout)
-    return 2 * kUrgentSearchWidth;
-  const bool is_answered = links_.find_link(&DesktopLink::is_established) != nullptr;
-  const bool is_peer_starting = get_wait_timeout(*move_cause) > Duration{} &&
-                                now - *search_start_time_ < (is_answered ? kReadyTimeout : kUrgentReadyTimeout);
-  return is_peer_starting ? kInitialSearchWidth : kUrgentSearchWidth;
+  const Duration duration = now - *search_start_time_;
+  if (move_cause == MoveCause::session_start && duration < kFirstDialTimeout) return 1;
+  // The desktop cannot see which gateways the client can reach, so none of them counts as failed.
+  if (move_cause == MoveCause::client_report && duration >= kUrgentReadyTimeout) return 2 * kUrgentSearchWidth;
+  if (get_wait_timeout(*move_cause) == Duration{}) return kUrgentSearchWidth;
+  return duration < (move_cause == MoveCause::session_start ? kPeerStartTimeout : kUrgentReadyTimeout)
+             ? kInitialSearchWidth
+             : kUrgentSearchWidth;
 }
 
 void Placement::mark_usable_links(Timestamp now) {

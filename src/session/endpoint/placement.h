@@ -14,7 +14,8 @@ class Placement {
     bool is_fleet_full = false;
   };
 
-  explicit Placement(LinkSet<DesktopLink>& links) : links_(links) {}
+  /// `seed` must be uniformly distributed.
+  Placement(LinkSet<DesktopLink>& links, std::uint64_t seed);
 
   /// Dials and marks the links that the session needs. `move_cause` is set while it needs another primary.
   [[nodiscard]] Decision choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
@@ -32,6 +33,8 @@ class Placement {
                                                 Timestamp now);
 
   LinkSet<DesktopLink>& links_;
+  Duration standby_delay_;
+  Timestamp standby_dial_time_ = Timestamp::min();
   std::optional<Timestamp> search_start_time_;  // Since when a move has been needed without a standby.
   std::optional<Timestamp> wait_start_time_;    // Since when a move has waited for a better gateway than the standby.
 };

@@ -21,9 +21,10 @@ class DesktopSessionTest : public testing::Test {
   }
   [[nodiscard]] FakeGateway& get_ranked_gateway(std::size_t rank) { return fleet_.get_gateway(get_ranked_id(rank)); }
 
-  void start_session() {
+  /// The default duration lets the session connect its standby.
+  void start_session(Duration duration = 1s) {
     session_ = create_desktop_session(config_, {}, fleet_, observer_, fleet_.get_time());
-    run_for(100ms);
+    run_for(duration);
   }
 
   void run_for(Duration duration) { fleet_.run_session(*session_, duration); }
@@ -62,7 +63,8 @@ class DesktopSessionTest : public testing::Test {
 };
 
 TEST_F(DesktopSessionTest, KeepsOnePrimaryAndOneStandby) {
-  start_session();
+  start_session(200ms);
+  EXPECT_EQ(get_ranked_gateway(1).dial_count, 0);
   run_for(30s);
 
   EXPECT_EQ(describe_state(), "active session_start rank 0 epoch 1");
@@ -84,8 +86,7 @@ TEST_F(DesktopSessionTest, LearnsFleetFromSeedAddress) {
 TEST_F(DesktopSessionTest, WaitsForSlowPreferredGateway) {
   config_.preferred_gateway = get_ranked_id(4);
   get_ranked_gateway(4).is_paused = true;
-  start_session();
-  run_for(1500ms);
+  start_session(1600ms);
   get_ranked_gateway(4).is_paused = false;
   run_for(20ms);
 
@@ -233,14 +234,16 @@ TEST_F(DesktopSessionTest, GivesSessionToNewestClientOnly) {
   EXPECT_THAT(observer_.inputs, ElementsAre("reset"));
 }
 
-TEST_F(DesktopSessionTest, LearnsEpochAndFrameIndexFromClientAfterRestart) {
+TEST_F(DesktopSessionTest, LearnsEpochFrameIndexAndPathFromClientAfterRestart) {
   for (std::size_t rank = 0; rank < kGatewayCount; ++rank) {
     get_ranked_gateway(rank).client->highest_epoch = 6;
     get_ranked_gateway(rank).client->next_frame_index = 900;
   }
-  start_session();
+  start_session(100ms);
+  send_from_client(0, FailureReport{.path = {.capacity = WireRate::from_mbps(4)}});
 
   EXPECT_EQ(describe_state(), "active desktop_restarted rank 0 epoch 7");
+  EXPECT_EQ(get_ranked_gateway(0).activations.at(0).path.capacity, WireRate::from_mbps(4));
   EXPECT_EQ(session_->get_next_frame_index(), 900);
 }
 
@@ -288,8 +291,7 @@ TEST_F(DesktopSessionTest, ClosesPrimaryWhenStandbyReportsRevocation) {
 
 TEST_F(DesktopSessionTest, RequestsTokenAtHalfLifeAndRenewsItOnEveryLink) {
   config_.token_age = 40s;
-  start_session();
-  run_for(9s);
+  start_session(9s);
   EXPECT_THAT(observer_.token_request_times, IsEmpty());
   run_for(9s);
   EXPECT_THAT(observer_.token_request_times, SizeIs(2));
