@@ -86,7 +86,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
       return;
     }
     if (primary_ != nullptr) {
-      update_record(*primary_, now);
+      // The final record follows only after the close timeout, which the session may not outlast.
+      handovers_.add_record(update_record(*primary_, now));
       primary_->start_close(CloseReason::session_moved, now);
     }
     primary_ = &link;
