@@ -57,7 +57,7 @@ void CapacityEstimator::Streak::extend_below(const Measurement& measurement, Wir
 void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now) {
   for (const DeliverySample& sample : report.samples) {
     if (train_ && train_->first.train_id != sample.train_id) finish_train(base, now);
-    update_jitter(sample, base);
+    update_jitter(sample);
     if (extend_train(train_, sample) >= kMaxTrainSpan) finish_train(base, now);
     extend_long_train(sample, base);
   }
@@ -71,17 +71,23 @@ Duration CapacityEstimator::extend_train(std::optional<Train>& train, const Deli
   return sample.arrival_time - train->first.arrival_time;
 }
 
-void CapacityEstimator::update_jitter(const DeliverySample& sample, const BaseDelay& base) {
-  const Timestamp earliest_time = sample.return_time + base.delay;
-  if (earliest_time <= std::exchange(last_arrival_time_, sample.arrival_time)) return;
-  const Duration excess = sample.arrival_time - earliest_time - (sample.burst_size - base.size) / capacity_;
+void CapacityEstimator::update_jitter(const DeliverySample& sample) {
+  const DeliverySample previous = std::exchange(last_sample_, sample);
+  const bool follows_pause = sample.arrival_time - previous.arrival_time > 2 * (sample.size / capacity_);
+  if (sample.train_id == previous.train_id || !follows_pause) return;
+  const Duration delay = sample.arrival_time - sample.return_time - sample.burst_size / capacity_;
+  const std::optional<Duration> previous_delay = std::exchange(train_start_delay_, delay);
+  if (!previous_delay) return;
+  const Duration limit = 4 * jitter_ + kJitterStep;
+  const Duration change = std::clamp(delay, *previous_delay - limit, *previous_delay + limit) - *previous_delay;
   jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kJitterWindowCount);
-  jitter_ += (std::clamp(excess, 0ns, 4 * jitter_ + kJitterStep) - jitter_) / jitter_sample_count_;
-  jitter_ = std::min(jitter_, kMaxTrainSpan / 4);
+  // Two uniformly distributed delays differ by two thirds of their mean.
+  jitter_ = std::min(jitter_ + (std::chrono::abs(change) * 3 / 2 - jitter_) / jitter_sample_count_, kMaxTrainSpan / 4);
 }
 
 void CapacityEstimator::extend_long_train(const DeliverySample& sample, const BaseDelay& base) {
   if (extend_train(long_train_, sample) < kLongTrainSpan) return;
+  long_train_id_ = sample.train_id;
   set_capacity(std::max(capacity_, measure_train(*long_train_, base).proven_rate * kLongTrainGain));
   long_train_.reset();
 }
@@ -89,7 +95,7 @@ void CapacityEstimator::extend_long_train(const DeliverySample& sample, const Ba
 CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) const {
   Measurement measurement{.size = train.size, .span = train.last_arrival_time - train.first.arrival_time};
   const WireBytes dispersed_size = train.size - train.first.size;
-  const Duration margin = kTimingTolerance + jitter_ / 3;
+  const Duration margin = kTimingTolerance + jitter_ / 2;
   if (measurement.span > 0ns) measurement.min_dispersion = dispersed_size / (measurement.span + margin);
   const Duration shortest_span = measurement.span - kTimingTolerance - compute_jitter_stretch(jitter_, capacity_);
   if (shortest_span > 0ns) measurement.max_dispersion = dispersed_size / shortest_span;

@@ -14,7 +14,9 @@ class CapacityEstimator {
   void add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now);
 
   [[nodiscard]] WireRate get_capacity() const { return capacity_; }
-  /// Returns the mean delay, above the base, of datagrams that did not queue behind this flow's own.
+  /// Returns whether the current train is long, so that the pacer and not the encoder sets the flow's rate.
+  [[nodiscard]] bool is_backlogged() const { return long_train_id_ == last_sample_.train_id; }
+  /// Returns the mean random delay, from the first arrivals of consecutive trains.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
   [[nodiscard]] bool is_measured() const { return measurement_count_ >= kStartupMeasurementCount; }
   /// Returns when a train that was long enough to measure the link last ended.
@@ -52,7 +54,7 @@ class CapacityEstimator {
 
   /// Returns the span of the extended train.
   static Duration extend_train(std::optional<Train>& train, const DeliverySample& sample);
-  void update_jitter(const DeliverySample& sample, const BaseDelay& base);
+  void update_jitter(const DeliverySample& sample);
   void extend_long_train(const DeliverySample& sample, const BaseDelay& base);
   [[nodiscard]] Measurement measure_train(const Train& train, const BaseDelay& base) const;
   void finish_train(const BaseDelay& base, Timestamp now);
@@ -64,7 +66,9 @@ class CapacityEstimator {
   std::optional<Train> long_train_;
   Duration jitter_{};
   int jitter_sample_count_ = 0;
-  Timestamp last_arrival_time_ = kNever;
+  DeliverySample last_sample_;
+  std::optional<Duration> train_start_delay_;
+  std::optional<std::uint32_t> long_train_id_;
   Streak proven_increase_;
   Streak dispersion_increase_;
   Streak decrease_;

@@ -5,9 +5,9 @@
 
 namespace vuora {
 
-std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind kind) {
+std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind kind, Timestamp now) {
   if (kind == EstimatorKind::delay_gradient) return std::make_unique<DelayGradientController>();
-  return std::make_unique<DispersionController>();
+  return std::make_unique<DispersionController>(now);
 }
 
 WireBytes compute_probe_size(const RateDecision& decision) {

@@ -42,6 +42,7 @@ struct RateDecision {
   WireRate sustainable_rate = kInitialCapacity;
   Duration queue_delay{};
   bool is_measured = false;
+  bool has_standing_queue = false;
   Duration jitter{};
   Timestamp probe_time = kNever;  // When to send a train of padding, unless frames measure the link first.
 };
@@ -62,7 +63,7 @@ class CongestionController {
   [[nodiscard]] virtual const RateDecision& get_decision() const = 0;
 };
 
-[[nodiscard]] std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind kind);
+[[nodiscard]] std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind kind, Timestamp now);
 
 /// Returns the size of a probe train that measures the link that `decision` describes.
 [[nodiscard]] WireBytes compute_probe_size(const RateDecision& decision);

@@ -6,7 +6,8 @@ namespace vuora {
 namespace {
 
 /// Pacing this far above the estimate reveals more capacity, and stays under 1.25 × the true capacity even if the
-/// estimate is 11% too high. The gain falls to 1 at kBacklogQueueDelay, so a backlog waits in the gateway's queue.
+/// estimate is 11% too high. A backlogged flow's gain falls to 1 at kBacklogQueueDelay, so a backlog waits in the
+/// gateway's queue.
 constexpr double kPacingGain = 1.12;
 constexpr Duration kBacklogQueueDelay = 25ms;
 /// After a decrease, a flow that uses this part of its link paces at up to this gain, to find the earlier capacity
@@ -15,6 +16,8 @@ constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
 /// Queue delay up to this is jitter or lateness.
 constexpr Duration kDelayTolerance = 10ms;
+/// The rest of the link absorbs frames that are larger than the mean.
+constexpr double kMaxUtilization = 0.92;
 /// The sustainable rate is cut to drain the queue within this time, but not below kMinDrainFactor.
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kMinDrainFactor = 0.25;
@@ -23,6 +26,8 @@ constexpr double kMinDrainFactor = 0.25;
 /// then notices a slower link before that link counts as steady.
 constexpr Duration kMinProbeInterval = 120ms;
 constexpr std::int64_t kMaxProbeDoublingCount = 4;
+constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
+constexpr Duration kProbeBudgetDepth = 8s;
 
 /// If this many probes form no train, the uplink is slower than the initial pacing rate, which then falls.
 constexpr int kMaxUnansweredProbeCount = 2;
@@ -32,6 +37,8 @@ double compute_excess_ratio(Duration delay, Duration scale) {
 }
 
 }  // namespace
+
+DispersionController::DispersionController(Timestamp now) : probe_budget_(kMaxProbeRate, kProbeBudgetDepth, now) {}
 
 void DispersionController::activate_path(WireRate carried_capacity, Timestamp now) {
   if (carried_capacity > WireRate{}) {
@@ -50,6 +57,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   estimator_.add_report(report, delays_.get_base_delay(), now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
+  decision_.has_standing_queue = delays_.get_standing_delay() > kDelayTolerance;
   decision_.jitter = estimator_.get_jitter();
   peak_capacity_.add_sample(estimator_.get_capacity(), now);
   share_.update_limit({.capacity = estimator_.get_capacity(),
@@ -64,12 +72,12 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
 }
 
 void DispersionController::handle_feedback_timeout(Duration excess_delay) {
-  const Duration standing_delay = delays_.get_queue_delay() - delays_.get_queue_growth();
-  update_rates(std::max(delays_.get_queue_growth(), excess_delay - standing_delay));
+  update_rates(std::max(delays_.get_queue_growth(), excess_delay - delays_.get_standing_delay()));
 }
 
 void DispersionController::handle_probe_started(Timestamp now) {
   probe_start_time_ = now;
+  probe_budget_.charge_bytes(compute_probe_size(decision_), now);
   if (++unanswered_probe_count_ > kMaxUnansweredProbeCount && !decision_.is_measured) {
     estimator_.set_capacity(estimator_.get_capacity() / 2);
     update_rates(delays_.get_queue_growth());
@@ -79,17 +87,21 @@ void DispersionController::handle_probe_started(Timestamp now) {
 
 void DispersionController::update_rates(Duration queue_growth) {
   const WireRate capacity = estimator_.get_capacity();
-  const double backlog_ratio = compute_excess_ratio(decision_.queue_delay, kBacklogQueueDelay - kDelayTolerance);
+
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
   decision_.capacity = capacity;
-  decision_.pacing_rate = capacity * std::lerp(compute_pacing_gain(), 1.0, backlog_ratio);
-  decision_.sustainable_rate = std::min(capacity, share_.get_limit()) * drain_factor;
+  decision_.pacing_rate = capacity * compute_pacing_gain();
+  decision_.sustainable_rate = std::min(capacity * kMaxUtilization, share_.get_limit()) * drain_factor;
 }
 
 double DispersionController::compute_pacing_gain() const {
   const WireRate capacity = estimator_.get_capacity();
-  if (delivery_rate_.get_rate() < capacity * kRecoveryUtilization) return kPacingGain;
-  return std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, kMaxRecoveryGain);
+  const double max_gain = delivery_rate_.get_rate() < capacity * kRecoveryUtilization ? kPacingGain : kMaxRecoveryGain;
+  const double gain = std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, max_gain);
+  const bool is_backlogged = estimator_.is_backlogged();
+  const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
+  return std::lerp(gain, is_backlogged ? 1 : kPacingGain,
+                   compute_excess_ratio(queue_delay, kBacklogQueueDelay - kDelayTolerance));
 }
 
 Timestamp DispersionController::compute_probe_time() const {
@@ -99,7 +111,8 @@ Timestamp DispersionController::compute_probe_time() const {
   };
   if (unanswered_probe_count_ > 0) return *probe_start_time_ + round_trip_ + get_interval(unanswered_probe_count_ - 1);
   if (!estimator_.is_measured()) return estimator_.get_measurement_time();
-  return estimator_.get_measurement_time() + get_interval(2 * estimator_.get_agreement_count());
+  return std::max(estimator_.get_measurement_time() + get_interval(2 * estimator_.get_agreement_count()),
+                  probe_budget_.get_ready_time());
 }
 
 }  // namespace vuora

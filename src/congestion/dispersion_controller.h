@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "congestion/capacity_estimator.h"
 #include "congestion/rate_meter.h"
 #include "congestion/share_limiter.h"
@@ -10,6 +11,8 @@ namespace vuora {
 /// of the capacity the session should use.
 class DispersionController final : public CongestionController {
  public:
+  explicit DispersionController(Timestamp now);
+
   void activate_path(WireRate carried_capacity, Timestamp now) override;
   void handle_report(const DeliveryReport& report, Timestamp now) override;
   void handle_feedback_timeout(Duration excess_delay) override;
@@ -27,10 +30,12 @@ class DispersionController final : public CongestionController {
   RateMeter delivery_rate_{200ms};
   ShareLimiter share_;
   /// Forgets an old capacity well within the 3 s after which a link counts as steady.
-  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{1s};
+  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{750ms};
   Duration round_trip_{};
   std::optional<Timestamp> probe_start_time_;
   int unanswered_probe_count_ = 0;
+  /// Bounds the probes on a link whose measurements never agree.
+  TokenBucket probe_budget_;
 };
 
 }  // namespace vuora

@@ -33,6 +33,8 @@ class QueueDelayTracker {
   /// loss-based flow or a longer route.
   [[nodiscard]] Duration get_queue_growth() const { return get_delay_above(recent_.get_value()); }
 
+  [[nodiscard]] Duration get_standing_delay() const { return get_queue_delay() - get_queue_growth(); }
+
  private:
   static constexpr Duration kMaxQueueDelay = 5s;
 

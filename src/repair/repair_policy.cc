@@ -21,6 +21,10 @@ constexpr double kLightFlowUtilization = 0.25;
 constexpr double kParityBudget = 0.05;
 constexpr double kLastRoundParityBudget = 0.25;
 constexpr double kMaxParityCredit = 16;
+/// A loss-based flow fills the queue until it overflows. If a retransmission through that queue would take this long,
+/// it would freeze the picture, so parity is sized in advance for the loss rate during an overflow.
+constexpr Duration kVisibleRepairDelay = 100ms;
+constexpr double kOverflowLossRate = 0.02;
 /// A higher loss rate suggests congestion, which duplicates would worsen.
 constexpr double kMaxDuplicationLossRate = 0.1;
 /// The time to detect a loss, beyond the round trip.
@@ -65,7 +69,7 @@ std::size_t RepairPolicy::allocate_parity(const FragmentLayout& layout, const Re
   std::size_t parity_count = 0;
   if (mode_ == RepairMode::fixed_parity) {
     parity_count = (layout.get_data_count() + kFixedDataPerParity - 1) / kFixedDataPerParity;
-  } else if (mode_ == RepairMode::adaptive_parity && get_loss_rate() >= kMinParityLossRate) {
+  } else if (mode_ == RepairMode::adaptive_parity) {
     parity_count = allocate_adaptive_parity(layout, conditions);
   }
   recent_repair_bytes_ =
@@ -74,14 +78,17 @@ std::size_t RepairPolicy::allocate_parity(const FragmentLayout& layout, const Re
 }
 
 std::size_t RepairPolicy::allocate_adaptive_parity(const FragmentLayout& layout, const RepairConditions& conditions) {
+  const bool expects_overflow = conditions.standing_queue_delay > 0ms &&
+                                conditions.standing_queue_delay + conditions.round_trip > kVisibleRepairDelay;
+  const double loss_rate = std::max(get_loss_rate(), expects_overflow ? kOverflowLossRate : 0);
+  if (loss_rate < kMinParityLossRate) return 0;
   const double block_failure_rate = kTargetFrameFailureRate / static_cast<double>(layout.get_block_count());
   const std::size_t required_count =
-      layout.get_block_count() *
-      compute_block_parity(layout.get_block_data_count(0), get_loss_rate(), block_failure_rate);
+      layout.get_block_count() * compute_block_parity(layout.get_block_data_count(0), loss_rate, block_failure_rate);
   const WireRate frame_rate{recent_frame_bytes_ / to_seconds(kRateWindow)};
   if (frame_rate < std::min(kLightFlowRate, conditions.available_rate * kLightFlowUtilization)) return required_count;
 
-  const double budget = is_last_round(conditions) ? kLastRoundParityBudget : kParityBudget;
+  const double budget = expects_overflow || is_last_round(conditions) ? kLastRoundParityBudget : kParityBudget;
   parity_credit_ = std::min(parity_credit_, kMaxParityCredit) + (budget * static_cast<double>(layout.get_data_count()));
   const std::size_t parity_count = std::min(required_count, static_cast<std::size_t>(parity_credit_));
   parity_credit_ -= static_cast<double>(parity_count);

@@ -14,6 +14,7 @@ struct RepairConditions {
   WireRate available_rate;
   Duration round_trip{};
   Duration time_left{};  // Until the frame's send deadline.
+  Duration standing_queue_delay{};
 };
 
 /// Measures a path's loss rate, and decides how much redundancy frames and retransmissions get.

@@ -121,7 +121,8 @@ Traffic OutgoingFrames::compute_traffic(const OutgoingFrame& frame, std::size_t 
 RepairConditions OutgoingFrames::get_repair_conditions(Timestamp send_deadline, Timestamp now) const {
   return {.available_rate = path_.sustainable_rate,
           .round_trip = path_.smoothed_round_trip,
-          .time_left = send_deadline - now};
+          .time_left = send_deadline - now,
+          .standing_queue_delay = path_.has_standing_queue ? path_.queue_delay : 0ms};
 }
 
 void OutgoingFrames::add_to_totals(const OutgoingFrame& frame) {

@@ -39,7 +39,7 @@ PathSender::PathSender(const TransportConfig& config, SessionId session_id, cons
       history_(counters, *this),
       frames_(config.repair, status_, counters, pool, observer, now),
       validator_(seed),
-      controller_(create_congestion_controller(config.estimator)) {
+      controller_(create_congestion_controller(config.estimator, now)) {
   update_status();
 }
 
@@ -150,6 +150,7 @@ void PathSender::update_status() {
   status_.smoothed_round_trip = round_trip_.get_smoothed();
   status_.retransmission_timeout = round_trip_.get_upper_bound() + kMaxFeedbackDelay;
   status_.queue_delay = decision.queue_delay;
+  status_.has_standing_queue = decision.has_standing_queue;
   in_flight_limit_ = std::max(decision.capacity * (status_.min_round_trip + kInFlightAllowance), kMinInFlightLimit);
   probe_time_ = decision.probe_time;
   frames_.record_pacing_rate();

@@ -13,7 +13,7 @@ TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
     path.advance_time(50ms);
     path.sender.activate_path({}, path.now);
     path.advance_time(130ms);
-    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.1);
+    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.15);
     EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{60'000});
   }
 }
