@@ -67,7 +67,7 @@ class CapacityEstimator {
   Duration jitter_{};
   int jitter_sample_count_ = 0;
   DeliverySample last_sample_;
-  std::optional<Duration> train_start_delay_;
+  std::optional<DeliverySample> last_train_start_;
   std::optional<std::uint32_t> long_train_id_;
   Streak proven_increase_;
   Streak dispersion_increase_;

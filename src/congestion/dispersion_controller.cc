@@ -16,8 +16,13 @@ constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
 /// Queue delay up to this is jitter or lateness.
 constexpr Duration kDelayTolerance = 10ms;
+/// Spans the time in which a loss-based flow refills the queue after it has backed off.
+constexpr Duration kBulkFlowCycle = 15s;
 /// The rest of the link absorbs frames that are larger than the mean.
 constexpr double kMaxUtilization = 0.92;
+/// A link whose capacity has been falling is likely to fall again, faster than an encoder can follow.
+constexpr double kHeadroomPerVolatility = 0.5;
+constexpr double kMinUtilization = 0.5;
 /// The sustainable rate is cut to drain the queue within this time, but not below kMinDrainFactor.
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kMinDrainFactor = 0.25;
@@ -57,13 +62,16 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   estimator_.add_report(report, delays_.get_base_delay(), now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
-  decision_.has_standing_queue = delays_.get_standing_delay() > kDelayTolerance;
-  decision_.jitter = estimator_.get_jitter();
+  if (delays_.get_standing_delay() > kDelayTolerance) standing_queue_time_ = now;
+decision_.has_standing_queue = now < standing_queue_time_ + kBulkFlowCycle;
+  if (estimator_.is_measured()) volatility_.add_sample(estimator_.get_capacity(), now);
+decision_.jitter = estimator_.get_jitter();
   peak_capacity_.add_sample(estimator_.get_capacity(), now);
   share_.update_limit({.capacity = estimator_.get_capacity(),
                        .delivery_rate = delivery_rate_.get_rate(),
                        .queue_delay = decision_.queue_delay,
                        .queue_growth = delays_.get_queue_growth(),
+.samples = report.samples,
                        .round_trip = round_trip_},
                       now);
   update_rates(delays_.get_queue_growth());
@@ -89,9 +97,10 @@ void DispersionController::update_rates(Duration queue_growth) {
   const WireRate capacity = estimator_.get_capacity();
 
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
-  decision_.capacity = capacity;
+  const double utilization = std::max(kMaxUtilization - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
+decision_.capacity = capacity;
   decision_.pacing_rate = capacity * compute_pacing_gain();
-  decision_.sustainable_rate = std::min(capacity * kMaxUtilization, share_.get_limit()) * drain_factor;
+  decision_.sustainable_rate = std::min(capacity * utilization, share_.get_limit()) * drain_factor;
 }
 
 double DispersionController::compute_pacing_gain() const {

@@ -4,6 +4,7 @@
 #include "congestion/capacity_estimator.h"
 #include "congestion/rate_meter.h"
 #include "congestion/share_limiter.h"
+#include "congestion/volatility_meter.h"
 
 namespace vuora {
 
@@ -31,7 +32,9 @@ class DispersionController final : public CongestionController {
   ShareLimiter share_;
   /// Forgets an old capacity well within the 3 s after which a link counts as steady.
   WindowedExtremum<WireRate, std::greater<>> peak_capacity_{750ms};
-  Duration round_trip_{};
+  VolatilityMeter volatility_;
+Duration round_trip_{};
+Timestamp standing_queue_time_ = Timestamp::min();
   std::optional<Timestamp> probe_start_time_;
   int unanswered_probe_count_ = 0;
   /// Bounds the probes on a link whose measurements never agree.

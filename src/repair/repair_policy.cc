@@ -21,10 +21,12 @@ constexpr double kLightFlowUtilization = 0.25;
 constexpr double kParityBudget = 0.05;
 constexpr double kLastRoundParityBudget = 0.25;
 constexpr double kMaxParityCredit = 16;
-/// A loss-based flow fills the queue until it overflows. If a retransmission through that queue would take this long,
-/// it would freeze the picture, so parity is sized in advance for the loss rate during an overflow.
-constexpr Duration kVisibleRepairDelay = 100ms;
+/// A loss-based flow fills the queue until it overflows. With a longer round trip than this, a retransmission
+/// would freeze the picture, so parity is sized in advance for the loss rate during an overflow.
+constexpr Duration kFreezingRoundTrip = 60ms;
 constexpr double kOverflowLossRate = 0.02;
+/// What remains of one loss in the average after 20,000 datagrams.
+constexpr double kResidualLossRate = 2e-8;
 /// A higher loss rate suggests congestion, which duplicates would worsen.
 constexpr double kMaxDuplicationLossRate = 0.1;
 /// The time to detect a loss, beyond the round trip.
@@ -78,8 +80,7 @@ std::size_t RepairPolicy::allocate_parity(const FragmentLayout& layout, const Re
 }
 
 std::size_t RepairPolicy::allocate_adaptive_parity(const FragmentLayout& layout, const RepairConditions& conditions) {
-  const bool expects_overflow = conditions.standing_queue_delay > 0ms &&
-                                conditions.standing_queue_delay + conditions.round_trip > kVisibleRepairDelay;
+  const bool expects_overflow = conditions.has_standing_queue && conditions.round_trip > kFreezingRoundTrip && get_loss_rate() > kResidualLossRate;
   const double loss_rate = std::max(get_loss_rate(), expects_overflow ? kOverflowLossRate : 0);
   if (loss_rate < kMinParityLossRate) return 0;
   const double block_failure_rate = kTargetFrameFailureRate / static_cast<double>(layout.get_block_count());

@@ -14,7 +14,7 @@ struct RepairConditions {
   WireRate available_rate;
   Duration round_trip{};
   Duration time_left{};  // Until the frame's send deadline.
-  Duration standing_queue_delay{};
+  bool has_standing_queue = false;
 };
 
 /// Measures a path's loss rate, and decides how much redundancy frames and retransmissions get.

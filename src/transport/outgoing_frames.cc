@@ -122,7 +122,7 @@ RepairConditions OutgoingFrames::get_repair_conditions(Timestamp send_deadline, 
   return {.available_rate = path_.sustainable_rate,
           .round_trip = path_.smoothed_round_trip,
           .time_left = send_deadline - now,
-          .standing_queue_delay = path_.has_standing_queue ? path_.queue_delay : 0ms};
+          .has_standing_queue = path_.has_standing_queue};
 }
 
 void OutgoingFrames::add_to_totals(const OutgoingFrame& frame) {
