@@ -76,11 +76,14 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
   const bool follows_pause = sample.arrival_time - previous.arrival_time > 2 * (sample.size / capacity_);
   if (sample.train_id == previous.train_id || !follows_pause) return;
   const std::optional<DeliverySample> previous_start = std::exchange(last_train_start_, sample);
-if (!previous_start || measurement_count_ == 0) return;
-const auto compute_delay = [&](const DeliverySample& start) { return start.arrival_time - start.return_time - start.burst_size / capacity_; };
-const Duration previous_delay = compute_delay(*previous_start);
+  if (!previous_start || measurement_count_ == 0) return;
+  const auto compute_delay = [&](const DeliverySample& start) {
+    return start.arrival_time - start.return_time - start.burst_size / capacity_;
+  };
+  const Duration previous_delay = compute_delay(*previous_start);
   const Duration limit = 4 * jitter_ + kJitterStep;
-  const Duration change = std::clamp(compute_delay(sample), previous_delay - limit, previous_delay + limit) - previous_delay;
+  const Duration change =
+      std::clamp(compute_delay(sample), previous_delay - limit, previous_delay + limit) - previous_delay;
   jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kJitterWindowCount);
   // Two uniformly distributed delays differ by two thirds of their mean.
   jitter_ = std::min(jitter_ + (std::chrono::abs(change) * 3 / 2 - jitter_) / jitter_sample_count_, kMaxTrainSpan / 4);

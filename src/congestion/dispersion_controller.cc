@@ -63,15 +63,15 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
   if (delays_.get_standing_delay() > kDelayTolerance) standing_queue_time_ = now;
-decision_.has_standing_queue = now < standing_queue_time_ + kBulkFlowCycle;
+  decision_.has_standing_queue = now < standing_queue_time_ + kBulkFlowCycle;
   if (estimator_.is_measured()) volatility_.add_sample(estimator_.get_capacity(), now);
-decision_.jitter = estimator_.get_jitter();
+  decision_.jitter = estimator_.get_jitter();
   peak_capacity_.add_sample(estimator_.get_capacity(), now);
   share_.update_limit({.capacity = estimator_.get_capacity(),
                        .delivery_rate = delivery_rate_.get_rate(),
                        .queue_delay = decision_.queue_delay,
                        .queue_growth = delays_.get_queue_growth(),
-.samples = report.samples,
+                       .samples = report.samples,
                        .round_trip = round_trip_},
                       now);
   update_rates(delays_.get_queue_growth());
@@ -97,8 +97,9 @@ void DispersionController::update_rates(Duration queue_growth) {
   const WireRate capacity = estimator_.get_capacity();
 
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
-  const double utilization = std::max(kMaxUtilization - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
-decision_.capacity = capacity;
+  const double utilization =
+      std::max(kMaxUtilization - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
+  decision_.capacity = capacity;
   decision_.pacing_rate = capacity * compute_pacing_gain();
   decision_.sustainable_rate = std::min(capacity * utilization, share_.get_limit()) * drain_factor;
 }

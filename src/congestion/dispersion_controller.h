@@ -33,8 +33,8 @@ class DispersionController final : public CongestionController {
   /// Forgets an old capacity well within the 3 s after which a link counts as steady.
   WindowedExtremum<WireRate, std::greater<>> peak_capacity_{750ms};
   VolatilityMeter volatility_;
-Duration round_trip_{};
-Timestamp standing_queue_time_ = Timestamp::min();
+  Duration round_trip_{};
+  Timestamp standing_queue_time_ = Timestamp::min();
   std::optional<Timestamp> probe_start_time_;
   int unanswered_probe_count_ = 0;
   /// Bounds the probes on a link whose measurements never agree.

@@ -24,7 +24,7 @@ constexpr double kSoleUserShare = 0.7;
 
 void ShareLimiter::update_limit(const LinkObservation& link, Timestamp now) {
   const Duration own_delay = update_own_queue(link);
-if (link.queue_growth - own_delay > kMaxQueueGrowth || link.queue_delay - own_delay > kMaxQueueDelay) {
+  if (link.queue_growth - own_delay > kMaxQueueGrowth || link.queue_delay - own_delay > kMaxQueueDelay) {
     congestion_start_time_ = std::min(congestion_start_time_, now);
     if (now - congestion_start_time_ >= kMinCongestionDuration) decrease_limit(link, now);
   } else {
@@ -37,14 +37,14 @@ if (link.queue_growth - own_delay > kMaxQueueGrowth || link.queue_delay - own_de
 }
 
 Duration ShareLimiter::update_own_queue(const LinkObservation& link) {
-Duration delay = Duration::max();
-for (const DeliverySample& sample : link.samples) {
-own_queue_end_time_ = std::max(own_queue_end_time_, sample.send_time) + sample.size / link.capacity;
-delay = std::min(delay, own_queue_end_time_ - sample.send_time);
-}
-// A low capacity estimate must not accumulate a queue that does not exist.
-own_queue_end_time_ -= std::max(delay - link.queue_delay, 0ns);
-return std::min(delay, link.queue_delay);
+  Duration delay = Duration::max();
+  for (const DeliverySample& sample : link.samples) {
+    own_queue_end_time_ = std::max(own_queue_end_time_, sample.send_time) + sample.size / link.capacity;
+    delay = std::min(delay, own_queue_end_time_ - sample.send_time);
+  }
+  // A low capacity estimate must not accumulate a queue that does not exist.
+  own_queue_end_time_ -= std::max(delay - link.queue_delay, 0ns);
+  return std::min(delay, link.queue_delay);
 }
 
 void ShareLimiter::decrease_limit(const LinkObservation& link, Timestamp now) {

@@ -9,7 +9,7 @@ struct LinkObservation {
   WireRate delivery_rate;
   Duration queue_delay{};
   Duration queue_growth{};
-std::span<const DeliverySample> samples;
+  std::span<const DeliverySample> samples;
   Duration round_trip{};
 };
 
@@ -23,13 +23,13 @@ class ShareLimiter {
 
  private:
   /// Returns the queue delay that this flow would cause on a link of its own.
-Duration update_own_queue(const LinkObservation& link);
-void decrease_limit(const LinkObservation& link, Timestamp now);
+  Duration update_own_queue(const LinkObservation& link);
+  void decrease_limit(const LinkObservation& link, Timestamp now);
   void increase_limit(Timestamp now);
 
   WireRate limit_ = kMaxCapacity;
   Timestamp update_time_;
-Timestamp own_queue_end_time_ = Timestamp::min();
+  Timestamp own_queue_end_time_ = Timestamp::min();
   Timestamp congestion_start_time_ = kNever;
   Timestamp decrease_time_ = Timestamp::min();
   Duration delay_at_decrease_{};

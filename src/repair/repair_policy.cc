@@ -80,7 +80,8 @@ std::size_t RepairPolicy::allocate_parity(const FragmentLayout& layout, const Re
 }
 
 std::size_t RepairPolicy::allocate_adaptive_parity(const FragmentLayout& layout, const RepairConditions& conditions) {
-  const bool expects_overflow = conditions.has_standing_queue && conditions.round_trip > kFreezingRoundTrip && get_loss_rate() > kResidualLossRate;
+  const bool expects_overflow = conditions.has_standing_queue && conditions.round_trip > kFreezingRoundTrip &&
+                                get_loss_rate() > kResidualLossRate;
   const double loss_rate = std::max(get_loss_rate(), expects_overflow ? kOverflowLossRate : 0);
   if (loss_rate < kMinParityLossRate) return 0;
   const double block_failure_rate = kTargetFrameFailureRate / static_cast<double>(layout.get_block_count());
