@@ -50,8 +50,10 @@ void CapacityEstimator::Streak::extend_above(WireRate rate, WireRate estimate) {
 }
 
 void CapacityEstimator::Streak::extend_below(const Measurement& measurement, WireRate estimate) {
-  const WireRate rate = measurement.max_dispersion;
-  *this = rate < estimate ? Streak{count + 1, span + measurement.span, std::max(nearest_rate, rate)} : Streak{};
+  const WireRate rate = (measurement.min_dispersion + measurement.max_dispersion) / 2;
+  *this = measurement.max_dispersion < estimate
+              ? Streak{count + 1, span + measurement.span, std::max(nearest_rate, rate)}
+              : Streak{};
 }
 
 void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now) {

@@ -151,7 +151,10 @@ TEST_P(RandomLinkTest, LightFlowPacesNearCapacity) {
         << "estimate " << transfer.capacity_estimate.to_mbps() << " of " << path.conditions.capacity.to_mbps()
         << " Mbps, jitter " << to_milliseconds(path.conditions.jitter) << " ms, at "
         << to_seconds(transfer.enqueue_time - path.sent_datagrams.front().send_time) << " s";
-    ASSERT_GE(transfer.pacing_rate / path.conditions.capacity, path.conditions.jitter < 1ms ? 0.85 : 0.5);
+    // Jitter hides some capacity from short trains. That may cost a frame about as much as the jitter does.
+    constexpr WireBytes kFrameSize{20'000};
+    ASSERT_LE(kFrameSize / transfer.pacing_rate,
+              kFrameSize / (path.conditions.capacity * 0.85) + 2 * path.conditions.jitter);
   }
 }
 

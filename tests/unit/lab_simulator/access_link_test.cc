@@ -1,0 +1,77 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+Traffic sum_ledger_rows(const SimulatedRun& run, std::string_view name) {
+  Traffic total;
+  for (const LedgerRow& row : run.read_rows<LedgerRow>()) {
+    if (row.get_state() == name || row.get_cause() == name) total += row.traffic;
+  }
+  return total;
+}
+
+std::int64_t sum_shown_bytes(const SimulatedRun& run) {
+  const std::vector<CapturedRow> frames = run.read_rows<CapturedRow>();
+  std::int64_t total = 0;
+  for (const OutcomeRow& row : run.read_rows<OutcomeRow>()) {
+    if (row.is_shown) total += std::ranges::find(frames, row.frame_index, &CapturedRow::frame_index)->size_bytes;
+  }
+  return total;
+}
+
+/// Returns a scenario of one video session, with further group keys and events.
+std::string format_video_scenario(std::string_view details) {
+  return fmt::format("duration_s = 8\n[[groups]]\nname = 'user'\nsession_count = 1\ntrace = 'traces/video.csv'\n{}",
+                     details);
+}
+
+TEST(AccessLinkTest, ShedsWholeFramesOfEncoderThatOverloadsItsLink) {
+  const SimulatedRun run(format_video_scenario(R"(
+    size_scale = 0.7
+    adaptive = false
+    keyframe_bytes = 40000
+    link = { capacity_mbps = 5, loss_percent = 1 })"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+
+  const std::vector<SendRow> sends = run.read_rows<SendRow>();
+  const auto is_partly_sent = [](const SendRow& row) {
+    return row.reason == LossReason::deadline_expired && row.first_send_time != kNoTime;
+  };
+  EXPECT_GT(std::ranges::count_if(sends, &SendRow::is_discarded), 100);
+  EXPECT_LE(std::ranges::count_if(sends, is_partly_sent), 2);
+  EXPECT_LT(sum_ledger_rows(run, "network_loss").datagram_count, sum_ledger_rows(run, "sent").datagram_count / 50);
+  EXPECT_GT(sum_shown_bytes(run), sum_ledger_rows(run, "sent").wire_bytes.count * 2 / 3);
+}
+
+TEST(AccessLinkTest, BooksLossOfPausedClientAsSocketOverflow) {
+  const SimulatedRun run(format_video_scenario(R"(
+    receive_buffer_kb = 64
+    [[events]]
+    at_s = 4
+    action = 'pause_clients'
+    group = 'user'
+    duration_s = 0.3)"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  EXPECT_GT(sum_ledger_rows(run, "client_socket_overflow").datagram_count, 100);
+  EXPECT_EQ(sum_ledger_rows(run, "network_loss"), Traffic{});
+}
+
+class ImpairedLinkTest : public testing::TestWithParam<const char*> {};
+
+TEST_P(ImpairedLinkTest, ShowsNearlyAllOfTenMegabitStream) {
+  const SimulatedRun run(format_video_scenario(fmt::format("link = {{ capacity_mbps = 40, {} }}", GetParam())));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  EXPECT_GT(sum_shown_bytes(run), (PayloadRate::from_mbps(8) * 8s).count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Links, ImpairedLinkTest,
+                         testing::Values("block_udp = true", "mtu = 1280", "hold_ms = 100, hold_interval_ms = 2000",
+                                         "reorder_percent = 20, duplicate_percent = 5", "jitter_ms = 8",
+                                         "loss_percent = 8", "queue_ms = 1", "delay_ms = 80", "upstream_mbps = 0.3"));
+
+}  // namespace
+}  // namespace vuora

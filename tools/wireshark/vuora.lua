@@ -1,0 +1,69 @@
+-- Wireshark dissector for the cleartext headers of Vuora datagrams, which docs/access-links.md describes.
+-- Usage: tshark -X lua_script:vuora.lua -d udp.port==PORT,vuora -r capture.pcap
+
+local vuora = Proto("vuora", "Vuora Desk datagram")
+
+local FRAGMENT_TYPE = 0x01
+local FIRST_CLIENT_TYPE = 0x11
+local IPV6_FLAG = 0x08
+local TYPE_MASK = 0xff - IPV6_FLAG
+local TAG_SIZE = 16
+local TYPE_NAMES = {
+  [0x01] = "Fragment",
+  [0x02] = "Messages",
+  [0x03] = "Probe",
+  [0x04] = "Challenge",
+  [0x11] = "Feedback",
+  [0x12] = "Client messages",
+}
+
+local fields = {
+  type = ProtoField.uint8("vuora.type", "Type", base.DEC, TYPE_NAMES, TYPE_MASK),
+  ipv6 = ProtoField.bool("vuora.ipv6", "Counted with IPv6 overhead", 8, nil, IPV6_FLAG),
+  session_id = ProtoField.uint64("vuora.session_id", "Session id"),
+  nonce = ProtoField.uint32("vuora.nonce", "Nonce"),
+  sequence = ProtoField.uint24("vuora.sequence", "Sequence number"),
+  wire_offset = ProtoField.uint32("vuora.wire_offset", "Wire offset"),
+  frame_number = ProtoField.uint32("vuora.frame_number", "Frame number"),
+  body_size = ProtoField.uint24("vuora.body_size", "Body size"),
+  fragment_index = ProtoField.uint16("vuora.fragment_index", "Fragment index"),
+  sealed = ProtoField.bytes("vuora.sealed", "Sealed payload and tag"),
+}
+vuora.fields = fields
+
+-- Each layout lists the fields after the type byte, with their sizes.
+local CLIENT_LAYOUT = { { "session_id", 8 }, { "nonce", 4 } }
+local CONTROL_LAYOUT = { { "session_id", 8 }, { "nonce", 3 }, { "sequence", 3 }, { "wire_offset", 4 } }
+local FRAGMENT_LAYOUT = { { "frame_number", 4 }, { "body_size", 3 }, { "fragment_index", 2 } }
+
+local function add_fields(layout, buffer, offset, packet_info, tree)
+  for _, field in ipairs(layout) do
+    local name, range = field[1], buffer(offset, field[2])
+    tree:add(fields[name], range)
+    packet_info.cols.info:append(" " .. name .. "=" .. range:uint64())
+    offset = offset + range:len()
+  end
+  return offset
+end
+
+function vuora.dissector(buffer, packet_info, root)
+  local datagram_type = bit.band(buffer(0, 1):uint(), TYPE_MASK)
+  if not TYPE_NAMES[datagram_type] or buffer:reported_len() <= TAG_SIZE then
+    return 0
+  end
+  packet_info.cols.protocol = "Vuora"
+  packet_info.cols.info = TYPE_NAMES[datagram_type]
+  local tree = root:add(vuora, buffer())
+  tree:add(fields.type, buffer(0, 1))
+  tree:add(fields.ipv6, buffer(0, 1))
+
+  local layout = datagram_type >= FIRST_CLIENT_TYPE and CLIENT_LAYOUT or CONTROL_LAYOUT
+  local offset = add_fields(layout, buffer, 1, packet_info, tree)
+  if datagram_type == FRAGMENT_TYPE then
+    offset = add_fields(FRAGMENT_LAYOUT, buffer, offset, packet_info, tree)
+  end
+  tree:add(fields.sealed, buffer(offset))
+  return buffer:len()
+end
+
+DissectorTable.get("udp.port"):add_for_decode_as(vuora)
