@@ -13,12 +13,14 @@ constexpr Duration kMaxBaseDelayError = 300us;
 constexpr Duration kMinTrainDuration = 1ms;
 constexpr WireBytes kSufficientTrainSize{24'000};
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
+constexpr Duration kMinStallDuration = 1500us;
 /// A longer train is measured in parts.
 constexpr Duration kMaxTrainSpan = 20ms;
 /// A train of this span proves its rate by itself, and jitter hardly lowers that rate.
 constexpr Duration kLongTrainSpan = 120ms;
 /// Offsets what the train's last burst and random loss take from that rate.
 constexpr double kLongTrainGain = 1.05;
+constexpr Duration kHighJitter = 400us;
 constexpr int kJitterWindowCount = 32;
 /// Limits how far one stall raises the mean jitter.
 constexpr Duration kJitterStep = 1ms;
@@ -67,7 +69,9 @@ void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay
 }
 
 Duration CapacityEstimator::extend_train(std::optional<Train>& train, const DeliverySample& sample) {
-  if (!train || train->first.train_id != sample.train_id) train = Train{.first = sample};
+  if (!train || train->first.train_id != sample.train_id)
+    train = Train{.first = sample, .last_arrival_time = sample.arrival_time};
+  train->longest_gap = std::max(train->longest_gap, sample.arrival_time - train->last_arrival_time);
   train->size += sample.size;
   train->last_arrival_time = sample.arrival_time;
   return sample.arrival_time - train->first.arrival_time;
@@ -78,7 +82,7 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
   const bool follows_pause = sample.arrival_time - previous.arrival_time > 2 * (sample.size / capacity_);
   if (sample.train_id == previous.train_id || !follows_pause) return;
   const std::optional<DeliverySample> previous_start = std::exchange(last_train_start_, sample);
-  if (!previous_start || measurement_count_ == 0) return;
+  if (!previous_start || !is_measured_) return;
   const auto compute_delay = [&](const DeliverySample& start) {
     return start.arrival_time - start.return_time - start.burst_size / capacity_;
   };
@@ -101,9 +105,11 @@ void CapacityEstimator::extend_long_train(const DeliverySample& sample, const Ba
 CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) const {
   Measurement measurement{.size = train.size, .span = train.last_arrival_time - train.first.arrival_time};
   const WireBytes dispersed_size = train.size - train.first.size;
-  const Duration margin = kTimingTolerance + jitter_ / 2;
+  const Duration margin = kTimingTolerance + jitter_ / 3;
   if (measurement.span > 0ns) measurement.min_dispersion = dispersed_size / (measurement.span + margin);
   const Duration shortest_span = measurement.span - kTimingTolerance - compute_jitter_stretch(jitter_, capacity_);
+  measurement.is_stalled =
+      dispersed_size >= kMinTrainSize && train.longest_gap > std::max(kMinStallDuration, measurement.span * 2 / 3);
   if (shortest_span > 0ns) measurement.max_dispersion = dispersed_size / shortest_span;
   const Duration transit_time = train.last_arrival_time - train.first.first_send_time - base.delay;
   const auto compute_transit_rate = [&](Duration base_error) {
@@ -118,12 +124,13 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   if (!train_) return;
   const Measurement measurement = measure_train(*train_, base);
   train_.reset();
-  if (measurement.size < kMinTrainSize) return;
+  if (measurement.size < kMinTrainSize || measurement.is_stalled) return;
 
   sustained_decrease_.extend_below(measurement, capacity_);
   if (measurement.size >= std::min(capacity_ * std::max(kMinTrainDuration, 3 * jitter_), kSufficientTrainSize)) {
     apply_measurement(measurement);
     ++measurement_count_;
+    is_measured_ = is_measured_ || (measurement_count_ >= kStartupMeasurementCount && decrease_.count == 0);
     measurement_time_ = now;
   }
   if (sustained_decrease_.count >= kSustainedDecreaseCount && sustained_decrease_.span >= kSustainedDecreaseSpan) {
@@ -135,16 +142,19 @@ void CapacityEstimator::apply_measurement(const Measurement& measurement) {
   const bool agrees =
       std::max(measurement.proven_rate, measurement.min_dispersion) < capacity_ * (1 + kAgreementTolerance) &&
       measurement.max_dispersion > capacity_ / (1 + kAgreementTolerance);
-  agreement_count_ = agrees ? agreement_count_ + 1 : 0;
+  // A train that arrived late but undispersed leaves the capacity open. Above kSufficientTrainSize that costs little.
+  const bool is_conclusive = measurement.max_dispersion < capacity_ * 2 || measurement.size >= kSufficientTrainSize;
+  agreement_count_ = agrees && is_conclusive ? agreement_count_ + 1 : 0;
 
   proven_increase_.extend_above(measurement.proven_rate, capacity_);
   dispersion_increase_.extend_above(measurement.min_dispersion, capacity_);
   decrease_.extend_below(measurement, capacity_);
-  if (proven_increase_.count >= (is_measured() ? kProvenIncreaseCount : 1)) {
+  const int proven_count = jitter_ > kHighJitter ? 2 * kProvenIncreaseCount : kProvenIncreaseCount;
+  if (proven_increase_.count >= (is_measured() ? proven_count : 1)) {
     accept_streak(proven_increase_);
   } else if (dispersion_increase_.count >= kDispersionIncreaseCount) {
     accept_streak(dispersion_increase_);
-  } else if (decrease_.count >= (is_measured() ? kDecreaseCount : 1)) {
+  } else if (decrease_.count >= (is_measured() ? kDecreaseCount : kStartupMeasurementCount)) {
     accept_streak(decrease_);
   }
 }

@@ -18,20 +18,21 @@ class CapacityEstimator {
   [[nodiscard]] bool is_backlogged() const { return long_train_id_ == last_sample_.train_id; }
   /// Returns the mean random delay, from the first arrivals of consecutive trains.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
-  [[nodiscard]] bool is_measured() const { return measurement_count_ >= kStartupMeasurementCount; }
+  [[nodiscard]] bool is_measured() const { return is_measured_; }
   /// Returns when a train that was long enough to measure the link last ended.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
   /// Returns how many consecutive such trains have agreed with the estimate.
   [[nodiscard]] std::int64_t get_agreement_count() const { return agreement_count_; }
 
  private:
-  /// Each of the first measurements moves the estimate by itself.
+  /// Shorter streaks move the estimate until this many measurements are in.
   static constexpr int kStartupMeasurementCount = 2;
 
   struct Train {
     DeliverySample first;
     WireBytes size;
     Timestamp last_arrival_time;
+    Duration longest_gap{};  // Between two arrivals.
   };
 
   struct Measurement {
@@ -40,6 +41,7 @@ class CapacityEstimator {
     WireRate proven_rate;     // From the first send to the last arrival. Delay anywhere can only lower it.
     WireRate min_dispersion;  // The arrival rate over `span`, at either end of the timing tolerance.
     WireRate max_dispersion = kMaxCapacity;
+    bool is_stalled = false;  // One pause explains most of `span`, whereas a slow link spaces datagrams evenly.
   };
 
   /// Consecutive measurements on one side of the estimate.
@@ -73,6 +75,7 @@ class CapacityEstimator {
   Streak dispersion_increase_;
   Streak decrease_;
   Streak sustained_decrease_;  // Counts short trains too.
+  bool is_measured_ = false;
   std::int64_t measurement_count_ = 0;
   std::int64_t agreement_count_ = 0;
   Timestamp measurement_time_ = Timestamp::min();

@@ -12,9 +12,9 @@ std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind
 
 WireBytes compute_probe_size(const RateDecision& decision) {
   // Well above timing noise, yet little delay for a frame that queues behind the train.
-  constexpr Duration kProbeDuration = 2500us;
-  constexpr WireBytes kMinProbeSize{3'600};
-  constexpr WireBytes kMaxProbeSize{40'000};
+  constexpr Duration kProbeDuration = 4ms;
+  constexpr WireBytes kMinProbeSize{4'800};
+  constexpr WireBytes kMaxProbeSize{28'800};
   return std::clamp(decision.capacity * std::max(kProbeDuration, 6 * decision.jitter), kMinProbeSize, kMaxProbeSize);
 }
 

@@ -35,7 +35,7 @@ constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
 constexpr Duration kProbeBudgetDepth = 8s;
 
 /// If this many probes form no train, the uplink is slower than the initial pacing rate, which then falls.
-constexpr int kMaxUnansweredProbeCount = 2;
+constexpr int kMaxUnansweredProbeCount = 3;
 
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
@@ -51,7 +51,6 @@ void DispersionController::activate_path(WireRate carried_capacity, Timestamp no
     decision_.is_measured = true;
   }
   decision_.probe_time = now;
-  peak_capacity_.add_sample(estimator_.get_capacity(), now);
   update_rates(delays_.get_queue_growth());
 }
 
@@ -66,7 +65,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   decision_.has_standing_queue = now < standing_queue_time_ + kBulkFlowCycle;
   if (estimator_.is_measured()) volatility_.add_sample(estimator_.get_capacity(), now);
   decision_.jitter = estimator_.get_jitter();
-  peak_capacity_.add_sample(estimator_.get_capacity(), now);
+  if (decision_.is_measured) peak_capacity_.add_sample(estimator_.get_capacity(), now);
   share_.update_limit({.capacity = estimator_.get_capacity(),
                        .delivery_rate = delivery_rate_.get_rate(),
                        .queue_delay = decision_.queue_delay,

@@ -55,6 +55,8 @@ bool is_last_round(const RepairConditions& conditions) {
 void RepairPolicy::seed_loss_rate(double loss_rate) { lost_count_ = std::min(loss_rate, 1.0) * datagram_count_; }
 
 void RepairPolicy::record_outcomes(std::int64_t datagram_count, std::int64_t lost_count) {
+  // Parity cannot repair an outage, so one counts no more than heavy random loss.
+  lost_count = std::min(lost_count, 2 + (datagram_count / 8));
   datagram_count_ += static_cast<double>(datagram_count);
   lost_count_ = std::min(lost_count_ + static_cast<double>(lost_count), datagram_count_);
   if (datagram_count_ <= kLossWindowDatagramCount) return;

@@ -13,14 +13,19 @@ namespace vuora {
 
 enum class DatagramType : std::uint8_t {
   // Gateway to client.
-  fragment = 0x01,   // Frame data or parity.
-  messages = 0x02,   // Encoded messages.
-  probe = 0x03,      // Padding, possibly empty, that asks for prompt feedback.
-  challenge = 0x04,  // A PathChallenge.
+  fragment = 0x01,       // Frame data or parity.
+  messages = 0x02,       // Encoded messages.
+  probe = 0x03,          // Padding, possibly empty, that asks for prompt feedback.
+  challenge = 0x04,      // A PathChallenge.
+  lazy_fragment = 0x05,  // A fragment whose report may wait longer.
   // Client to gateway.
   feedback = 0x11,         // A Feedback, then encoded messages.
   client_messages = 0x12,  // Encoded messages, possibly none.
 };
+
+[[nodiscard]] constexpr bool is_fragment_type(DatagramType type) {
+  return type == DatagramType::fragment || type == DatagramType::lazy_fragment;
+}
 
 using PathChallenge = std::array<std::uint8_t, 8>;
 

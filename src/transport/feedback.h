@@ -11,6 +11,8 @@ namespace vuora {
 
 /// The longest that a client holds back the report of a fragment. Each report costs the gateway a datagram's work.
 inline constexpr Duration kMaxFeedbackDelay = 25ms;
+/// The same for a lazy fragment. It is short enough that a NAT rebinding still freezes no picture.
+inline constexpr Duration kMaxLazyFeedbackDelay = 55ms;
 
 /// A gap is `pending` while reordering may still explain it.
 VUORA_ENUM(GapState, pending, network_loss, socket_overflow);

@@ -19,7 +19,7 @@ class GatewayDatagramCodec {
  public:
   GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets);
 
-  /// Writes one datagram to the start of `output`. `fragment` is null unless `type` is `fragment`.
+  /// Writes one datagram to the start of `output`. `fragment` is null unless `type` is a fragment type.
   void seal_datagram(DatagramType type, IpVersion ip_version, Traffic sent_before, const FragmentHeader* fragment,
                      ByteView payload, MutableByteView output);
   /// Decrypts in place. Returns nothing if `datagram` is malformed, forged or replayed.

@@ -5,7 +5,7 @@
 namespace vuora {
 namespace {
 
-/// The gateway learns the client's address from its datagrams, so these repeat until the first answer.
+/// The gateway learns the client's address from its datagrams, so these repeat until a route answers.
 constexpr Duration kContactRetryInterval = 80ms;
 /// A probe train is reported once it has paused for this long.
 constexpr Duration kProbeFeedbackDelay = 4ms;
@@ -32,8 +32,10 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
   if (!sequence) return false;
 
   switch (header.get_type()) {
-    case DatagramType::fragment: {
-      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + kMaxFeedbackDelay);
+    case DatagramType::fragment:
+    case DatagramType::lazy_fragment: {
+      const Duration delay = header.get_type() == DatagramType::fragment ? kMaxFeedbackDelay : kMaxLazyFeedbackDelay;
+      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + delay);
       const auto fragment_header = load_header<FragmentHeader>(arrival.bytes.subspan(sizeof(GatewayHeader)));
       std::optional<PooledBuffer> body = reassembler_.add_fragment(fragment_header, *payload, *sequence);
       if (body) observer_.handle_frame_body(std::move(*body), now);
@@ -59,7 +61,7 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
 }
 
 std::optional<ByteView> PathReceiver::open_datagram(const GatewayHeader& header, MutableByteView datagram) {
-  const std::size_t overhead = header.get_type() == DatagramType::fragment ? kFragmentOverhead : kControlOverhead;
+  const std::size_t overhead = is_fragment_type(header.get_type()) ? kFragmentOverhead : kControlOverhead;
   if (header.session_id != session_id_ || datagram.size() < overhead) return std::nullopt;
   const std::size_t header_size = overhead - kAeadTagSize;
   const MutableByteView sealed = datagram.subspan(header_size);
@@ -81,6 +83,8 @@ std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& h
   if (is_udp) {
     socket_drop_count_ = arrival.socket_drop_count;
     tunnel_selector_.record_udp_arrival();
+  } else {
+    tunnel_selector_.record_tunnel_arrival(arrival.arrival_time);
   }
   return datagram.sent_before.datagram_count;
 }
@@ -95,10 +99,11 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
     --remaining_response_count_;
     feedback.challenge_response = challenge_;
   }
-  feedback_time_ = feedback.counters.received.datagram_count == 0 ? now + kContactRetryInterval : kNever;
+
+  if (tunnel_selector_.record_report(now)) send_sealed(DatagramType::client_messages, {}, !is_tunnelled());
+  feedback_time_ = tunnel_selector_.is_undecided() ? now + kContactRetryInterval : kNever;
   probe_feedback_time_ = kNever;
 
-  if (tunnel_selector_.record_report(now)) send_sealed(DatagramType::client_messages, {}, false);
   feedback_payload_.clear();
   encode_value(feedback, feedback_payload_);
   if (kClientOverhead + feedback_payload_.size() + encoded_messages.size() <= kMinDatagramSize) {

@@ -11,6 +11,11 @@ namespace {
 /// report stops nothing, and the link's queue.
 constexpr Duration kInFlightAllowance = 110ms;
 constexpr WireBytes kMinInFlightLimit{12'000};
+/// A flow needs few reports while its path is nearly free of loss and it uses this little of its in-flight limit.
+constexpr std::uint32_t kMaxLazyLossPerMillion = 500;
+constexpr int kLazyWindowDivisor = 16;
+/// On such a path, an overdue report more likely means a late host than a loss.
+constexpr Duration kLazyTailDelay = kMaxLazyFeedbackDelay + 15ms;
 /// The wait for the kernel's send buffer to drain.
 constexpr Duration kSendRetryDelay = 1ms;
 /// The tail-loss timeout doubles after this many expiries, and then again up to the limit.
@@ -19,9 +24,10 @@ constexpr int kMaxTailBackoffShift = 3;
 
 constexpr std::array<std::uint8_t, kMaxDatagramSize> kPadding{};
 
-DatagramType get_control_type(BurstKind kind) {
-  if (kind == BurstKind::messages) return DatagramType::messages;
-  return kind == BurstKind::challenge ? DatagramType::challenge : DatagramType::probe;
+DatagramType get_datagram_type(const SentBurst& burst) {
+  if (burst.has_fragments()) return burst.is_lazy ? DatagramType::lazy_fragment : DatagramType::fragment;
+  if (burst.kind == BurstKind::messages) return DatagramType::messages;
+  return burst.kind == BurstKind::challenge ? DatagramType::challenge : DatagramType::probe;
 }
 
 SentBurst plan_control_datagram(BurstKind kind, std::size_t payload_size) {
@@ -259,6 +265,9 @@ Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, Mu
   written_burst_.first_sequence = counters_.sent.datagram_count;
   written_burst_.send_time = now;
   written_burst_.train_id = train_id;
+  written_burst_.is_lazy = plan->kind == BurstKind::fragments &&
+                           status_.estimate.loss_per_million < kMaxLazyLossPerMillion &&
+                           history_.get_in_flight_size() < in_flight_limit_ / kLazyWindowDivisor;
   written_burst_.ip_version = route.address.ip_version;
   seal_burst(written_burst_, output);
   return {.bytes = output.first(std::size_t{plan->datagram_count} * plan->datagram_size),
@@ -270,18 +279,17 @@ Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, Mu
 void PathSender::seal_burst(const SentBurst& burst, MutableByteView output) {
   const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
   const OutgoingFrame* frame = burst.has_fragments() ? &frames_.get_frame(burst.frame_serial) : nullptr;
+  const DatagramType type = get_datagram_type(burst);
   Traffic sent_before = counters_.sent;
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
     const MutableByteView datagram = output.subspan(offset * burst.datagram_size);
     if (frame == nullptr) {
-      codec_.seal_datagram(get_control_type(burst.kind), burst.ip_version, sent_before, nullptr,
-                           get_control_payload(burst), datagram);
+      codec_.seal_datagram(type, burst.ip_version, sent_before, nullptr, get_control_payload(burst), datagram);
       continue;
     }
     const std::size_t index = burst.first_fragment_index + offset;
     const FragmentHeader header = frame->get_header(index);
-    codec_.seal_datagram(DatagramType::fragment, burst.ip_version, sent_before, &header, frame->get_payload(index),
-                         datagram);
+    codec_.seal_datagram(type, burst.ip_version, sent_before, &header, frame->get_payload(index), datagram);
   }
 }
 
@@ -362,7 +370,7 @@ void PathSender::arm_tail_timer(Duration client_idle_time, Timestamp now) {
   // The datagram arrives after its own trip, or after the last one reported if it is queued behind that one. A report
   // from after that time which lacks it shows its loss.
   const Timestamp due_time = std::max(oldest->return_time + round_trip_.get_smoothed(), now - client_idle_time) + slack;
-  tail_timeout_ = due_time <= now ? now : due_time + kMaxFeedbackDelay;
+  tail_timeout_ = due_time <= now ? now : due_time + (oldest->is_lazy ? kLazyTailDelay : kMaxFeedbackDelay);
 }
 
 void PathSender::handle_tail_timeout(Timestamp now) {

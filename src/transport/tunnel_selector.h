@@ -6,41 +6,44 @@
 
 namespace vuora {
 
-/// Moves a client to the TCP tunnel when its UDP datagrams go unanswered, and back when one arrives over UDP.
+/// Moves a client to the TCP tunnel when that answers while UDP stays silent, and back when a UDP datagram arrives.
+/// An outage or an overloaded host silences both routes, so it moves nothing.
 class TunnelSelector {
  public:
   [[nodiscard]] bool is_tunnelled() const { return is_tunnelled_; }
+  [[nodiscard]] bool is_undecided() const { return !is_tunnelled_ && (!has_udp_answered_ || fallback_time_ != kNever); }
 
   void record_udp_arrival() {
-    is_tunnelled_ = false;
-    unanswered_count_ = 0;
-    timeout_ = kEstablishedTimeout;
+    *this = {};
+    has_udp_answered_ = true;
   }
 
-  /// Call before each report. Returns whether to also send a datagram over UDP, to find out if UDP works again.
+  void record_tunnel_arrival(Timestamp now) {
+    if (unanswered_count_ > kMinUnansweredCount) fallback_time_ = std::min(fallback_time_, now + kFallbackDelay);
+  }
+
+  /// Call before each report. Returns whether to also try the route that is not selected.
   [[nodiscard]] bool record_report(Timestamp now) {
-    if (!is_tunnelled_) {
-      if (unanswered_count_++ == 0) expiry_time_ = now + timeout_;
-      is_tunnelled_ = unanswered_count_ > kMinUnansweredCount && now >= expiry_time_;
-    }
-    if (!is_tunnelled_ || now < expiry_time_) return false;
-    expiry_time_ = now + kUdpRetryInterval;
+    if (unanswered_count_++ == 0) trial_time_ = now + (has_udp_answered_ ? kTrialInterval : kFirstTrialDelay);
+    is_tunnelled_ = now >= fallback_time_;
+    if (unanswered_count_ <= kMinUnansweredCount || now < trial_time_) return false;
+    trial_time_ = now + kTrialInterval;
     return true;
   }
 
  private:
-  /// Longer than any round trip on which frames can meet their deadline.
-  static constexpr Duration kInitialTimeout = 400ms;
-  /// Longer than a gateway stall or a Wi-Fi scan.
-  static constexpr Duration kEstablishedTimeout = 1s;
-  static constexpr Duration kUdpRetryInterval = 500ms;
-  /// Keeps the random loss of a standby's infrequent heartbeats from selecting the tunnel.
-  static constexpr int kMinUnansweredCount = 4;
+  static constexpr Duration kFirstTrialDelay = 300ms;
+  static constexpr Duration kTrialInterval = 500ms;
+  /// How long UDP may lag behind the tunnel's answer. It spans two of a primary's echoes.
+  static constexpr Duration kFallbackDelay = 250ms;
+  /// Keeps the random loss of a standby's infrequent heartbeats from starting a trial.
+  static constexpr std::int64_t kMinUnansweredCount = 4;
 
   bool is_tunnelled_ = false;
-  int unanswered_count_ = 0;
-  Duration timeout_ = kInitialTimeout;
-  Timestamp expiry_time_;  // Of the wait for an answer, or in the tunnel, of the wait before the next UDP attempt.
+  bool has_udp_answered_ = false;
+  std::int64_t unanswered_count_ = 0;  // Reports since the last UDP arrival.
+  Timestamp trial_time_;
+  Timestamp fallback_time_ = kNever;
 };
 
 }  // namespace vuora

@@ -3,7 +3,7 @@
 
 local vuora = Proto("vuora", "Vuora Desk datagram")
 
-local FRAGMENT_TYPE = 0x01
+local FRAGMENT_TYPES = { [0x01] = true, [0x05] = true }
 local FIRST_CLIENT_TYPE = 0x11
 local IPV6_FLAG = 0x08
 local TYPE_MASK = 0xff - IPV6_FLAG
@@ -13,6 +13,7 @@ local TYPE_NAMES = {
   [0x02] = "Messages",
   [0x03] = "Probe",
   [0x04] = "Challenge",
+  [0x05] = "Lazy fragment",
   [0x11] = "Feedback",
   [0x12] = "Client messages",
 }
@@ -59,7 +60,7 @@ function vuora.dissector(buffer, packet_info, root)
 
   local layout = datagram_type >= FIRST_CLIENT_TYPE and CLIENT_LAYOUT or CONTROL_LAYOUT
   local offset = add_fields(layout, buffer, 1, packet_info, tree)
-  if datagram_type == FRAGMENT_TYPE then
+  if FRAGMENT_TYPES[datagram_type] then
     offset = add_fields(FRAGMENT_LAYOUT, buffer, offset, packet_info, tree)
   end
   tree:add(fields.sealed, buffer(offset))

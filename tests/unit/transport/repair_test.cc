@@ -42,7 +42,7 @@ TEST(RepairTest, RepairsLostTailOfLastFrame) {
     const FrameIndex index = path.send_frame(fragment_count * kFragmentSize);
     path.advance_time(300ms);
 
-    EXPECT_LT(path.frame_delays.at(index), 65ms);
+    EXPECT_LT(path.frame_delays.at(index), 100ms);
     EXPECT_EQ(path.dropped.datagram_count, 1);
     EXPECT_EQ(path.counters.recovered[DropCause::network_loss], path.dropped);
   }
@@ -56,7 +56,7 @@ TEST(RepairTest, RepairsLastFrameLostWhole) {
   };
   const FrameIndex index = path.send_frame(10 * kFragmentSize);
   path.advance_time(300ms);
-  EXPECT_LT(path.frame_delays.at(index), 90ms);
+  EXPECT_LT(path.frame_delays.at(index), 125ms);
 }
 
 TEST(RepairTest, RepairsLostRetransmission) {
@@ -66,7 +66,7 @@ TEST(RepairTest, RepairsLostRetransmission) {
   const FrameIndex index = path.send_frame(10 * kFragmentSize);
   path.advance_time(300ms);
 
-  EXPECT_LT(path.frame_delays.at(index), 90ms);
+  EXPECT_LT(path.frame_delays.at(index), 125ms);
   EXPECT_EQ(path.counters.recovered[DropCause::network_loss].datagram_count, 2);
 }
 
@@ -154,7 +154,7 @@ TEST(RepairTest, StopsRepairsAtDeadline) {
   EXPECT_GT(path.counters.retransmitted.datagram_count, 2);
   EXPECT_EQ(path.counters.recovered[DropCause::network_loss], Traffic{});
   for (const WireDatagram& datagram : path.sent_datagrams) {
-    EXPECT_TRUE(datagram.get_type() != DatagramType::fragment || datagram.send_time < deadline);
+    EXPECT_TRUE(!datagram.has_fragment() || datagram.send_time < deadline);
   }
 }
 
@@ -164,7 +164,7 @@ TEST(RepairTest, BooksUnsentFragmentsOfExpiredFrame) {
   path.send_frame(200 * kFragmentSize);
   path.advance_time(1s);
 
-  const auto sent_count = std::ranges::count(path.sent_datagrams, DatagramType::fragment, &WireDatagram::get_type);
+  const auto sent_count = std::ranges::count_if(path.sent_datagrams, &WireDatagram::has_fragment);
   EXPECT_EQ(path.transfers.at(0).loss_reason, LossReason::deadline_expired);
   EXPECT_EQ(sent_count + path.counters.discarded[DiscardCause::deadline_expired].datagram_count, 200);
   EXPECT_TRUE(path.sender.can_start_frame());

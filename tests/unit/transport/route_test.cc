@@ -80,12 +80,21 @@ TEST(RouteTest, LeavesMtuBlackHoleAndReturns) {
   EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, kMaxDatagramSize);
 }
 
+TEST(RouteTest, SlowAnswersDoNotSelectTunnel) {
+  TestPath path({.delay = 600ms});
+  for (int step_index = 0; step_index < 400; ++step_index) {
+    path.advance_time(10ms);
+    ASSERT_FALSE(path.receiver.is_tunnelled());
+  }
+  EXPECT_TRUE(path.sender.get_status().is_validated);
+}
+
 TEST(RouteTest, UsesTunnelOnlyWhileUdpIsBlocked) {
   TestPath path({.blocks_udp = true});
   path.connect_path();
   for (const bool blocks_udp : {true, false, true}) {
     path.conditions.blocks_udp = blocks_udp;
-    path.stream_frames(5'000, 1500ms);
+    path.stream_frames(5'000, 2s);
     EXPECT_EQ(path.receiver.is_tunnelled(), blocks_udp);
     EXPECT_EQ(path.sender.get_status().route.is_tunnelled, blocks_udp);
     EXPECT_TRUE(can_deliver_frame(path));

@@ -18,8 +18,9 @@ struct WireDatagram {
 
   [[nodiscard]] DatagramType get_type() const { return load_header<GatewayHeader>(bytes).get_type(); }
   [[nodiscard]] WireBytes get_wire_size() const { return compute_wire_size(bytes.size(), route.address.ip_version); }
+  [[nodiscard]] bool has_fragment() const { return is_fragment_type(get_type()); }
   [[nodiscard]] bool is_fragment(std::size_t fragment_index) const {
-    return get_type() == DatagramType::fragment &&
+    return has_fragment() &&
            load_header<FragmentHeader>(ByteView(bytes).subspan(sizeof(GatewayHeader))).fragment_index == fragment_index;
   }
 };
