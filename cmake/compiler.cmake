@@ -15,6 +15,8 @@ add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitial
 if(VUORA_SANITIZERS)
   add_compile_options(-fsanitize=${VUORA_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${VUORA_SANITIZERS})
+  # Asio adds memory fences, which TSan cannot model, to handlers that its mutex already orders.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 
 find_program(CCACHE_PROGRAM ccache)

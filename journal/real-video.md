@@ -38,4 +38,4 @@ frame, needs no queue limit, and returns the frame's index.
   that keyboards lack. The test now presses Return.
 - Under qemu-user, a test that decrypted 12 MB took 26 s and outlasted a closed link's 1 s limit. It now counts the
   bytes, and `RecordStreamTest` checks content across partial sends. The transport's simulated-link suites had not
-  finished after several minutes there, so `scripts/test-arm64` omits them.
+  finished after several minutes with qemu's default CPU model, so `scripts/test-arm64` omits them.
