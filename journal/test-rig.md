@@ -68,7 +68,7 @@ the worst of 50 sessions resumed in 814 ms, against 695 ms with 100 gateways.
 ## Several hosts
 
 The hosts' network carries a few hundred Mbit/s of MTU-sized UDP per core, and TCP much faster. `fleet.toml` offers
-about 70 Gbps.
+about 60 Gbps.
 
 | Option | Traffic that crosses the network, estimated |
 | --- | --- |

@@ -47,6 +47,14 @@ GatewayId find_initial_gateway(const Scenario& scenario, const SessionPlan& sess
   return best.second;
 }
 
+/// With more hosts than gateways, host `h` takes a part of the sessions of gateway `h % gateway_count`.
+std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count) {
+  const std::uint32_t gateway_count = scenario.cluster.gateway_count;
+  const std::uint32_t gateway_host = find_initial_gateway(scenario, session) % host_count;
+  const std::uint32_t candidate_count = ((host_count - 1 - gateway_host) / gateway_count) + 1;
+  return gateway_host + (gateway_count * (session.link_index % candidate_count));
+}
+
 /// `group_sessions` holds one host's sessions, by group.
 void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
                         const std::vector<std::vector<SessionId>>& group_sessions, std::uint32_t core_count,
@@ -86,7 +94,7 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {
-      link_hosts.push_back(placement.gateway_hosts[find_initial_gateway(scenario, session)]);
+      link_hosts.push_back(choose_session_host(scenario, session, host_count));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));
     sessions_by_host[placement.session_hosts.back()][session.group_index].push_back(session.session_id);

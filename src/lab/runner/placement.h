@@ -13,7 +13,7 @@ struct HostPlacement {
   std::uint32_t relay_thread_count = 1;
 };
 
-/// A session runs on the host of its initial gateway, so its video crosses the network only after it moves.
+/// Unless there are spare hosts, a session runs beside its initial gateway, so its video stays on loopback.
 /// The process and thread counts follow from the offered load, within `core_count` for each host.
 [[nodiscard]] HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count,
                                               std::uint32_t core_count);

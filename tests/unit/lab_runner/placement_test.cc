@@ -33,6 +33,12 @@ TEST(HostPlacementTest, KeepsEachSessionWithItsGroupLinkAndGateway) {
   EXPECT_THAT(process_counts, testing::Each(1));
 }
 
+TEST(HostPlacementTest, SpreadsSessionsOverSpareHosts) {
+  const HostPlacement placement = compute_placement(parse_scenario(kScenarioText), 12, 8);
+  EXPECT_THAT(std::vector(placement.session_hosts.begin(), placement.session_hosts.begin() + 4),
+              testing::ElementsAre(4, 10, 4, 10));
+}
+
 TEST(HostPlacementTest, SplitsOnlyBusyGroupsAndOnlyWithSpareCores) {
   const Scenario scenario = parse_scenario(kScenarioText);
   const HostPlacement small = compute_placement(scenario, 1, 2);
