@@ -70,8 +70,12 @@ void FaultInjector::apply_event(std::uint32_t event_index) {
 
 void FaultInjector::schedule_event_end(EventRow& row, std::function<void()> end_event) {
   const Scenario& scenario = context_.scenario;
-  row.end_time = std::min(row.time + scenario.events[row.event_index].duration, scenario.duration);
-  schedule_action(row.end_time, std::move(end_event));
+  const Event& event = scenario.events[row.event_index];
+  row.end_time = std::min(row.time + event.duration, scenario.duration);
+  int& active_count = ++active_counts_[{event.action, event.group_index, event.gateway, event.service}];
+  schedule_action(row.end_time, [&active_count, end_event = std::move(end_event)] {
+    if (--active_count == 0) end_event();
+  });
 }
 
 void FaultInjector::pause_process(SimulatedProcess& process, EventRow& row) {

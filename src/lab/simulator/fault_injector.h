@@ -18,6 +18,7 @@ class FaultInjector {
   [[nodiscard]] Duration get_scenario_time() const { return context_.clock.get_time() - kVirtualStartTime; }
 
   void apply_event(std::uint32_t event_index);
+  /// Events with the same action and target that overlap end together, with the last of them.
   void schedule_event_end(EventRow& row, std::function<void()> end_event);
   void pause_process(SimulatedProcess& process, EventRow& row);
   void restart_process(SimulatedGroup& process, EventRow& row);
@@ -26,6 +27,7 @@ class FaultInjector {
   SimulationContext& context_;
   SimulatedFleet& fleet_;
   std::multimap<Duration, std::function<void()>> actions_;
+  std::map<std::tuple<Action, std::optional<std::size_t>, std::optional<GatewayId>, Service>, int> active_counts_;
   VirtualTimer timer_;
   std::deque<EventRow> rows_;
 };

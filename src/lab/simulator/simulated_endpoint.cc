@@ -19,7 +19,10 @@ SimulatedEndpoint::SimulatedEndpoint(const SimulatedProcess& process, Workload& 
 void SimulatedEndpoint::handle_packet(const ReceivedPacket& packet) {
   const auto link =
       std::ranges::find(links_, packet.header.flow_id, [](const Link& candidate) { return candidate.header.flow_id; });
-  if (link == links_.end()) return;
+  if (link == links_.end()) {
+    network_.drop_packet(packet.header, packet.bytes);
+    return;
+  }
   const LinkId link_id = link->link_id;
   const Timestamp now = process_.get_local_time();
   switch (packet.header.kind) {

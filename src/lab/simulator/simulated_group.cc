@@ -48,7 +48,11 @@ SimulatedProcess::UdpSocketInfo SimulatedGroup::find_udp_socket(const PacketHead
 }
 
 void SimulatedGroup::handle_packet(const ReceivedPacket& packet) {
-  if (workload_) endpoints_[packet.header.session_id - sessions_.front().session_id].handle_packet(packet);
+  if (workload_) {
+    endpoints_[packet.header.session_id - sessions_.front().session_id].handle_packet(packet);
+  } else {
+    get_context().network.drop_packet(packet.header, packet.bytes);
+  }
 }
 
 void SimulatedGroup::restart_timers() {

@@ -69,6 +69,13 @@ void VirtualNetwork::write_stream(PacketHeader header, StreamContent content, By
   links_->send_packet(header, packet_, clock_.get_time());
 }
 
+void VirtualNetwork::drop_packet(const PacketHeader& header, MutableByteView bytes) {
+  if (header.kind != PacketKind::stream_data) return;
+  const auto [content, body] = parse_stream_packet(bytes);
+  if (content != StreamContent::datagram) return;
+  links_->record_drop(header, body.size(), RelayDropCause::client_absent, clock_.get_time());
+}
+
 void VirtualNetwork::consume_stream_bytes(const PacketHeader& header, std::size_t size) {
   auto& sizes = unread_sizes_[header.direction];
   const auto entry = sizes.find(header.flow_id);

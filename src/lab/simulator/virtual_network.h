@@ -40,6 +40,8 @@ class VirtualNetwork {
   void close_stream(PacketHeader header);
   void write_stream(PacketHeader header, StreamContent content, ByteView first_part = {}, ByteView second_part = {});
 
+  /// Takes a packet for a closed socket. A tunnelled datagram that its connection never delivered is a relay drop.
+  void drop_packet(const PacketHeader& header, MutableByteView bytes);
   /// Records that the receiving process has read a delivered packet of `size` bytes.
   void consume_stream_bytes(const PacketHeader& header, std::size_t size);
   /// Returns the bytes written and not yet read that exceed the socket buffers of both ends.
