@@ -7,6 +7,7 @@
 
 #include "admin/policy_store.h"
 #include "io/tls_acceptor.h"
+#include "ledger/ledger_entry.h"
 
 namespace vuora {
 
@@ -35,6 +36,7 @@ struct PeerReply {
   std::string json;
   std::optional<PolicyTable::Digests> digests;
   std::vector<PolicyEntry> entries;
+  std::vector<LedgerEntry> ledger_entries;  // For get_session.
 };
 
 /// Blocks for at most a second per step. Throws std::exception if the call fails or the peer reports an error.

@@ -73,10 +73,13 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   if (decision.refusal) {
     throw HttpError(kHttpForbidden, fmt::format("token is refused: {}", get_enum_name(*decision.refusal)));
   }
-  // `issue_time` stays, so a decision that has not yet reached this gateway applies to the new token too.
+  const WallTime now = get_wall_time();
   TokenClaims claims = token->claims;
   claims.weight = decision.weight;
-  claims.expiry_time = compute_expiry_time(get_wall_time(), read_lifetime(fields));
+  claims.expiry_time = compute_expiry_time(now, read_lifetime(fields));
+  // Backdated, so that a decision that has not yet reached this gateway applies to the new token too. Endpoints derive
+  // the half-life from `issue_time`, so it moves back by at most a quarter of the lifetime.
+  claims.issue_time = std::max(claims.issue_time, now - ((claims.expiry_time - now) / 4));
   return describe_token(issue_token(policy_.get_key_states().front().key, claims));
 }
 

@@ -9,6 +9,8 @@
 namespace vuora {
 namespace {
 
+/// Every gateway adds this much of its own log, because the archive may lag, be down or not be shared. A longer scan
+/// would delay the revocations that arrive on the same thread.
 constexpr std::chrono::minutes kDefaultHistory = 1h;
 constexpr std::chrono::minutes kMaxHistory = std::chrono::days{31};
 
@@ -42,7 +44,7 @@ HttpRoutes StatusService::create_status_routes() const {
     return Json{{"change_time_ns", fleet_.get_change_time().time_since_epoch().count()}, {"members", members}};
   };
   const auto get_fleet = [this](const HttpRequest&) {
-    return describe_fleet(call_all_members({GatewayOperation::get_summary}));
+    return describe_fleet(call_all_members({GatewayOperation::get_summary}).documents);
   };
   return {{"GET /v1/members", create_json_route(get_members)},
           {"GET /v1/fleet", create_json_route(get_fleet)},
@@ -53,13 +55,20 @@ HttpRoutes StatusService::create_status_routes() const {
           {"GET /v1/sessions/{id}", create_json_route(std::bind_front(&StatusService::get_session_report, this))}};
 }
 
-PeerReply StatusService::handle_peer_request(const GatewayRequest& request) const {
-  return {.json = format_json(run_local_request(request))};
+PeerReply StatusService::handle_request(const GatewayRequest& request) const {
+  if (request.operation == GatewayOperation::start_drain) gateway_.start_drain();
+  const GatewaySnapshot snapshot = gateway_.take_snapshot();
+  if (request.operation == GatewayOperation::get_session) {
+    return {.json = format_json(describe_connection(snapshot, request.session_id)),
+            .ledger_entries = ledger_.read_session_entries(request.session_id, get_wall_time() - kDefaultHistory)};
+  }
+  const bool has_details = request.operation == GatewayOperation::get_details;
+  return {.json = format_json(has_details ? describe_gateway(snapshot) : summarize_gateway(snapshot))};
 }
 
 bool StatusService::has_available_peer() const {
   return fleet_.call_any_peer([this](const FleetMember& peer) {
-    const std::string state = call_member(peer, {GatewayOperation::get_summary}).at("state");
+    const std::string state = Json::parse(call_member(peer, {GatewayOperation::get_summary}).json).at("state");
     const std::optional<Availability> availability = parse_enum<Availability>(state);
     if (availability == Availability::full || availability == Availability::draining) {
       throw std::runtime_error("its state is " + state);
@@ -67,26 +76,18 @@ bool StatusService::has_available_peer() const {
   });
 }
 
-Json StatusService::run_local_request(const GatewayRequest& request) const {
-  if (request.operation == GatewayOperation::start_drain) gateway_.start_drain();
-  const GatewaySnapshot snapshot = gateway_.take_snapshot();
-  if (request.operation == GatewayOperation::get_details) return describe_gateway(snapshot);
-  if (request.operation == GatewayOperation::get_session) return describe_connection(snapshot, request.session_id);
-  return summarize_gateway(snapshot);
-}
-
-Json StatusService::call_member(const FleetMember& member, const GatewayRequest& request) const {
-  if (member.addresses.gateway_id == fleet_.get_local_id()) return run_local_request(request);
-  return Json::parse(call_peer(member.peer_address, policy_, request).json);
+PeerReply StatusService::call_member(const FleetMember& member, const GatewayRequest& request) const {
+  if (member.addresses.gateway_id == fleet_.get_local_id()) return handle_request(request);
+  return call_peer(member.peer_address, policy_, request);
 }
 
 Json StatusService::call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const {
-  if (request.path_parameter.empty()) return run_local_request({operation});
+  if (request.path_parameter.empty()) return Json::parse(handle_request({operation}).json);
   const std::uint64_t gateway_id = parse_parameter("the gateway id", request.path_parameter);
   for (const FleetMember& member : fleet_.get_members()) {
     if (member.addresses.gateway_id != gateway_id) continue;
     try {
-      return call_member(member, {operation});
+      return Json::parse(call_member(member, {operation}).json);
     } catch (const std::exception& error) {
       throw HttpError(kHttpUnavailable, fmt::format("gateway {} is unreachable: {}", gateway_id, error.what()));
     }
@@ -94,15 +95,19 @@ Json StatusService::call_selected_gateway(GatewayOperation operation, const Http
   throw HttpError(kHttpNotFound, fmt::format("gateway {} is not in the fleet", gateway_id));
 }
 
-std::vector<Json> StatusService::call_all_members(const GatewayRequest& request) const {
+StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest& request) const {
   const std::vector<FleetMember> members = fleet_.get_members();
-  std::vector<Json> replies(members.size());
+  FleetReplies replies{.documents = std::vector<Json>(members.size())};
+  std::mutex entry_mutex;
   call_members(members, [&](const FleetMember& member) {
-    Json& reply = replies[&member - members.data()];
+    Json& document = replies.documents[&member - members.data()];
     try {
-      reply = call_member(member, request);
+      const PeerReply reply = call_member(member, request);
+      document = Json::parse(reply.json);
+      const std::scoped_lock lock(entry_mutex);
+      std::ranges::copy(reply.ledger_entries, std::back_inserter(replies.ledger_entries));
     } catch (const std::exception& error) {
-      reply = {{"gateway_id", member.addresses.gateway_id}, {"state", "unreachable"}, {"error", error.what()}};
+      document = {{"gateway_id", member.addresses.gateway_id}, {"state", "unreachable"}, {"error", error.what()}};
     }
   });
   return replies;
@@ -114,8 +119,9 @@ Json StatusService::get_session_report(const HttpRequest& request) const {
   if (request.query.contains("minutes")) {
     history = std::chrono::minutes(parse_parameter("minutes", request.query.at("minutes"), 0, kMaxHistory.count()));
   }
-  return describe_session(session_id, call_all_members({GatewayOperation::get_session, session_id}),
-                          gateway_.read_session_history(session_id, get_wall_time() - history));
+  const FleetReplies replies = call_all_members({GatewayOperation::get_session, session_id});
+  return describe_session(session_id, replies.documents,
+                          ledger_.read_session_history(session_id, get_wall_time() - history, replies.ledger_entries));
 }
 
 }  // namespace vuora

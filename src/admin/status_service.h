@@ -3,6 +3,7 @@
 #include "admin/fleet.h"
 #include "admin/peer_channel.h"
 #include "admin/status_report.h"
+#include "archive/ledger_service.h"
 #include "http/http_server.h"
 
 namespace vuora {
@@ -13,7 +14,6 @@ class ManagedGateway {
   virtual ~ManagedGateway() = default;
 
   [[nodiscard]] virtual GatewaySnapshot take_snapshot() = 0;
-  [[nodiscard]] virtual std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time) = 0;
   virtual void start_drain() = 0;
   [[nodiscard]] virtual bool is_draining() const = 0;
 };
@@ -22,28 +22,32 @@ class ManagedGateway {
 /// over the peer port, so one admin address serves the whole fleet. Thread-safe.
 class StatusService {
  public:
-  StatusService(ManagedGateway& gateway, const Fleet& fleet, const PolicyStore& policy)
-      : gateway_(gateway), fleet_(fleet), policy_(policy) {}
+  StatusService(ManagedGateway& gateway, const Fleet& fleet, const PolicyStore& policy, const LedgerService& ledger)
+      : gateway_(gateway), fleet_(fleet), policy_(policy), ledger_(ledger) {}
 
   // The routes refer to this object.
   [[nodiscard]] HttpRoutes create_monitoring_routes(bool are_metrics_public) const;
   [[nodiscard]] HttpRoutes create_status_routes() const;
 
-  [[nodiscard]] PeerReply handle_peer_request(const GatewayRequest& request) const;
+  [[nodiscard]] PeerReply handle_request(const GatewayRequest& request) const;
   /// Asks the peers whether one of them can take a session.
   [[nodiscard]] bool has_available_peer() const;
 
  private:
-  [[nodiscard]] Json run_local_request(const GatewayRequest& request) const;
-  [[nodiscard]] Json call_member(const FleetMember& member, const GatewayRequest& request) const;
+  struct FleetReplies {
+    std::vector<Json> documents;  // Each member's reply, or its `gateway_id` and an `error`.
+    std::vector<LedgerEntry> ledger_entries;
+  };
+
+  [[nodiscard]] PeerReply call_member(const FleetMember& member, const GatewayRequest& request) const;
   [[nodiscard]] Json call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const;
-  /// Returns each member's reply, or its `gateway_id` and an `error`.
-  [[nodiscard]] std::vector<Json> call_all_members(const GatewayRequest& request) const;
+  [[nodiscard]] FleetReplies call_all_members(const GatewayRequest& request) const;
   [[nodiscard]] Json get_session_report(const HttpRequest& request) const;
 
   ManagedGateway& gateway_;
   const Fleet& fleet_;
   const PolicyStore& policy_;
+  const LedgerService& ledger_;
 };
 
 }  // namespace vuora

@@ -57,6 +57,14 @@ void log_status_change(std::string_view resource, const ErrorStatus& previous, c
   }
 }
 
+LedgerQuery create_session_query(const std::filesystem::path& data_directory, SessionId session_id,
+                                 WallTime start_time) {
+  return {.sources = {"", {data_directory}, kStatusQueryTimeout, start_time - 2min},
+          .filter = {.session_id = session_id, .minutes = {floor_to_minute(start_time)}, .needs_every_minute = true},
+          .group_by = {GroupColumn::minute},
+          .now = get_wall_time()};
+}
+
 }  // namespace
 
 struct LedgerService::Components {
@@ -145,14 +153,20 @@ LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_
 
 LedgerHealth LedgerService::get_health() const { return components_->ledger.get_health(get_monotonic_time()); }
 
-std::vector<MinuteTotals> LedgerService::read_session_history(SessionId session_id, WallTime start_time) const {
-  LedgerQuery query{.sources = {components_->config.archive,
-                                {components_->config.data_directory},
-                                kStatusQueryTimeout,
-                                start_time - 2min},
-                    .filter = {.session_id = session_id, .minutes = {.start = floor_to_minute(start_time)}},
-                    .group_by = {GroupColumn::minute},
-                    .now = get_wall_time()};
+std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_id, WallTime start_time) const {
+  const LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
+  std::vector<LedgerEntry> entries;
+  visit_ledger(query.sources, query.filter, [&](const ConnectionHistory& history) {
+    for (const auto& [minute, entry] : history.get_entries()) entries.push_back(entry);
+  });
+  return entries;
+}
+
+std::vector<MinuteTotals> LedgerService::read_session_history(SessionId session_id, WallTime start_time,
+                                                              std::span<const LedgerEntry> peer_entries) const {
+  LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
+  query.sources.archive = components_->config.archive;
+  query.sources.peer_entries = peer_entries;
   LedgerGroups groups;
   try {
     groups = run_ledger_query(query);

@@ -35,9 +35,12 @@ class LedgerService {
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health() const;
 
-  /// Returns the session's minutes from `start_time` on, over all gateways, or over this one while the archive is
-  /// unavailable. Blocks on the disk and the archive.
-  [[nodiscard]] std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time) const;
+  /// Returns the entries in this gateway's log that the session's minutes from `start_time` on need.
+  [[nodiscard]] std::vector<LedgerEntry> read_session_entries(SessionId session_id, WallTime start_time) const;
+  /// Returns those minutes, merged from this gateway's log, `peer_entries` and the archive if it is available.
+  /// Both methods block on I/O.
+  [[nodiscard]] std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time,
+                                                               std::span<const LedgerEntry> peer_entries = {}) const;
 
  private:
   struct Components;

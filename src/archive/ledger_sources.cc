@@ -103,6 +103,7 @@ void visit_ledger(const LedgerSources& sources, const LedgerFilter& filter, cons
   std::optional<SqlArchive> archive;
   if (!sources.archive.empty()) archive.emplace(sources.archive, SqlOptions{.timeout = sources.archive_timeout});
   LedgerContents log_contents = read_data_directories(sources, filter, find_skipped_segments(sources, archive));
+  for (const LedgerEntry& entry : sources.peer_entries) log_contents[entry.get_key()].add_entry(entry);
   if (archive) {
     archive->visit_histories(filter, [&](ConnectionHistory& history) {
       if (const auto log_history = log_contents.extract(history.get_key())) {

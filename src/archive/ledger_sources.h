@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <span>
 
 #include "archive/ledger_filter.h"
 
@@ -13,6 +14,7 @@ struct LedgerSources {
   /// If set, log files that ended before this time are skipped. Otherwise, those that the archive holds are.
   std::optional<WallTime> log_start_time;
   std::function<void(const std::filesystem::path&)> report_damaged_file = [](const std::filesystem::path&) {};
+  std::span<const LedgerEntry> peer_entries;  // From the logs of gateways on other hosts.
 };
 
 [[nodiscard]] bool has_ledger_directory(const std::filesystem::path& data_directory);

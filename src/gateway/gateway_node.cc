@@ -40,7 +40,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
       policy_(config.key_file, config.data_directory / "policy"),
       ledger_(create_ledger_config(config)),
       fleet_(config.get_local_member()),
-      status_service_(*this, fleet_, policy_) {
+      status_service_(*this, fleet_, policy_, ledger_) {
   if (config.etcd.endpoints.empty()) {
     set_members(config.gateways);
   } else {
@@ -78,10 +78,6 @@ GatewaySnapshot GatewayNode::take_snapshot() {
           .policy_reconciliation_age = replicator_->get_reconciliation_age()};
 }
 
-std::vector<MinuteTotals> GatewayNode::read_session_history(SessionId session_id, WallTime start_time) {
-  return ledger_.read_session_history(session_id, start_time);
-}
-
 void GatewayNode::start_drain() {
   if (!is_draining_.exchange(true)) spdlog::info("draining {} active sessions", get_active_session_count());
   data_plane_->get_core().start_drain();
@@ -103,7 +99,7 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
   const Overloaded peer_handlers{
       [this](const PolicyPush& push) { return replicator_->handle_push(push); },
       [this](const PolicyPull& pull) { return replicator_->handle_pull(pull); },
-      [this](const GatewayRequest& request) { return status_service_.handle_peer_request(request); }};
+      [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};
   peer_server_.emplace(config.peer.bind_address, policy_,
                        [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });
 

@@ -26,7 +26,6 @@ class GatewayNode final : public ManagedGateway {
   [[nodiscard]] bool has_drain_destination() const { return status_service_.has_available_peer(); }
 
   [[nodiscard]] GatewaySnapshot take_snapshot() override;
-  [[nodiscard]] std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time) override;
   void start_drain() override;
   [[nodiscard]] bool is_draining() const override { return is_draining_; }
 

@@ -23,6 +23,7 @@ Frame = define_structure(
     data=c_char_p, size=c_size_t, capture_time_ns=c_uint64, is_keyframe=c_bool, has_reference=c_bool, reference=c_uint64
 )
 EventHandler = CFUNCTYPE(None, c_void_p, POINTER(Event))
+ExpiryHandler = CFUNCTYPE(None, c_void_p)
 GrantHandler = CFUNCTYPE(None, c_void_p, c_void_p)
 FrameHandler = CFUNCTYPE(None, c_void_p, POINTER(OutcomePrefix))
 SessionConfig = define_structure(
@@ -31,7 +32,8 @@ SessionConfig = define_structure(
     gateway_count=c_size_t,
     user_data=c_void_p,
     handle_event=EventHandler,
-    unused_handlers=c_void_p * 2,
+    handle_token_expiring=ExpiryHandler,
+    handle_audio=c_void_p,
 )
 DesktopConfig = define_structure(
     session=SessionConfig,
@@ -56,12 +58,13 @@ class Endpoint:
         self.refusal_cause = None
         self.close_cause = None
         self.activation_causes = []
+        self.renewal_requests = threading.Semaphore(0)
         self.handle = c_void_p()
         self.config = config  # Keeps the callbacks alive.
         addresses = [gateway.settings[f"{role}_bind"].encode() for gateway in gateways]
         address_array = (c_char_p * len(addresses))(*addresses)
-        handler = EventHandler(self.handle_event)
-        config.session = SessionConfig(token.encode(), address_array, len(addresses), None, handler)
+        handlers = EventHandler(self.handle_event), ExpiryHandler(lambda _: self.renewal_requests.release())
+        config.session = SessionConfig(token.encode(), address_array, len(addresses), None, *handlers)
         assert load_library()[f"vuora_open_{role}"](byref(config), byref(self.handle)) == 0
 
     def handle_event(self, _, event):
@@ -73,8 +76,8 @@ class Endpoint:
         if event[0].state == STATE_CLOSED:
             self.close_cause = event[0].cause.decode()
 
-    def renew_token(self, gateway):
-        self.token = gateway.call_api("POST", "/v1/tokens/renew", token=self.token)["token"]
+    def renew_token(self, gateway, **fields):
+        self.token = gateway.call_api("POST", "/v1/tokens/renew", token=self.token, **fields)["token"]
         assert load_library().vuora_renew_token(self.handle, self.token.encode()) == 0
 
 

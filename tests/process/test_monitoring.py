@@ -56,8 +56,11 @@ def test_metrics_status_and_ledger_agree(fleet, open_session):
 
 
 def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_session):
-    (gateway,) = fleet.start_gateways(1, uplink_mbps=10)
-    session = open_session([gateway], 1, frame_size=80_000)
+    (primary,) = fleet.start_gateways(1, uplink_mbps=10)
+    gateway = fleet.add_gateway(archive="other.sqlite")  # It has neither the session nor the primary's archive.
+    gateway.write_config([primary, gateway])
+    gateway.start_process()
+    session = open_session([primary], 1, frame_size=80_000)
 
     def get_bottlenecks():
         rows = gateway.run_command("status", "--session", 1, "--table", "history")
@@ -70,6 +73,8 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
     session.close()
     wait_until(lambda: "not active" in gateway.run_command("status", "--session", 1)["explanation"])
     wait_until(lambda: (False, "uplink_share") in get_bottlenecks())
+    history = gateway.run_command("status", "--session", 1, "--minutes", 5)["history"]
+    assert sum(row["shown_frames"] for row in history) == session.shown_count
 
 
 def test_promtool_accepts_the_metrics_and_every_referenced_metric_exists(fleet):

@@ -73,6 +73,18 @@ def test_ended_session_refuses_old_tokens_and_accepts_new_ones(fleet, open_sessi
     open_session(gateways, 1).wait_for_frames()
 
 
+def test_repeated_renewals_at_half_life_never_let_a_token_expire(fleet, open_session):
+    (gateway,) = fleet.start_gateways(1)
+    desktop_tokens = gateway.run_command("token", "--session", 1, "--role", "desktop")
+    client_tokens = gateway.run_command("token", "--session", 1, "--role", "client", "--lifetime-s", 2)
+    session = open_session([gateway], tokens=desktop_tokens + client_tokens)
+    for _ in range(4):
+        assert session.client.renewal_requests.acquire(timeout=30)
+        session.client.renew_token(gateway, lifetime_s=2)
+    session.wait_for_frames()
+    assert session.desktop.activation_causes == ["session_start"]
+
+
 def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_session):
     first, second = fleet.start_gateways(2, uplink_mbps=20)
     second.stop_process()
