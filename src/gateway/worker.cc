@@ -91,6 +91,10 @@ void Worker::run_loop() {
   while (!is_stopping_ || !shard_.is_empty()) {
     const std::span<const epoll_event> events = poller_.wait_for_events(wake_time_);
     const Timestamp event_time = get_monotonic_time();
+    for (const epoll_event& event : events) {
+      if (std::cmp_less(event.data.fd, streams_.size()) && streams_[event.data.fd])
+        prefetch_bytes(streams_[event.data.fd].get(), sizeof(Stream));
+    }
     for (const epoll_event& event : events) handle_event(event, event_time);
     read_streams();
     Timestamp now = get_monotonic_time();
@@ -155,6 +159,8 @@ void Worker::read_streams() {
   for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !readable_streams_.empty();) {
     Stream& stream = *streams_[readable_streams_.pop()];
     const Timestamp now = get_monotonic_time();
+    stream.socket.prepare_read(now);
+    shard_.prepare_stream_input(stream.id);
     const std::size_t size = stream.socket.receive_records(
         read_buffer_, [&](StreamRecord record) { deliver_record(stream, std::move(record), now); });
     ingest_size += size;

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/prefetch.h"
 #include "gateway/poller.h"
 #include "gateway/stream_socket.h"
 #include "io/udp_socket.h"

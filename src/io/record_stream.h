@@ -40,6 +40,8 @@ class RecordStream {
   [[nodiscard]] bool has_failed() const { return has_ended_ || has_invalid_record(); }
   [[nodiscard]] bool has_invalid_record() const { return reader_.has_failed(); }
 
+  void list_hot_memory(PrefetchList& list) const { reader_.list_hot_memory(list); }
+
  private:
   [[nodiscard]] MutableByteView append_buffer(std::size_t size);
   void remove_sent_bytes(std::size_t size);

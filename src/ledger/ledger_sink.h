@@ -8,6 +8,8 @@
 
 namespace vuora {
 
+class PrefetchList;
+
 /// The storage of one open connection's records. What a call wrote survives a crash of the process at any later
 /// instruction. Only the thread that owns the connection calls it, and no call blocks or allocates.
 /// The owner writes the closed gateway record before it destroys the slot.
@@ -19,6 +21,7 @@ class LedgerSlot {
   virtual void write_intent(Traffic traffic) = 0;
   virtual void write_gateway_record(const GatewayRecord& record) = 0;
   virtual void write_client_record(const ClientRecord& record) = 0;
+  virtual void list_hot_memory(PrefetchList& list) const = 0;
 };
 
 /// The ledger as sending threads see it. Thread-safe. No call waits for a disk.

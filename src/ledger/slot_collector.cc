@@ -1,5 +1,7 @@
 #include "ledger/slot_collector.h"
 
+#include "base/prefetch.h"
+
 namespace vuora {
 namespace {
 
@@ -23,6 +25,10 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
     if (rank < client_rank_) return;
     client_rank_ = rank;
     slot_.write_client_record(record);
+  }
+  void list_hot_memory(PrefetchList& list) const override {
+    list.add_object(*this);
+    slot_.list_hot_memory(list);
   }
 
  private:

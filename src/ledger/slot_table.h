@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/prefetch.h"
 #include "ledger/double_buffer.h"
 #include "ledger/ledger_entry.h"
 #include "protocol/token.h"
@@ -13,6 +14,7 @@ class SharedSlot {
   void release_slot();
 
   void write_intent(Traffic traffic);
+  void list_hot_memory(PrefetchList& list) const { list.add_object(gateway_record_); }
   void write_gateway_record(const GatewayRecord& record) { gateway_record_.write_value(record); }
   void write_client_record(const ClientRecord& record) { client_record_.write_value(record); }
 

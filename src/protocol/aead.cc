@@ -8,6 +8,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "protocol/gcm_key.h"
 
 namespace vuora {
@@ -109,6 +110,11 @@ void AeadCipher::start_message(AeadOperation operation, std::uint64_t sequence, 
 
 void AeadCipher::process_bytes(ByteView input, std::uint8_t* output) {
   state_->current.key->process_bytes(input, output);
+}
+
+void AeadCipher::list_hot_memory(PrefetchList& list) const {
+  list.add_range(state_.get(), offsetof(State, previous));
+  state_->current.key->list_hot_memory(list);
 }
 
 void AeadCipher::write_tag(std::uint8_t* tag) { state_->current.key->write_tag(tag); }

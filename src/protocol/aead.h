@@ -7,6 +7,8 @@
 
 namespace vuora {
 
+class PrefetchList;
+
 using Secret = std::array<std::uint8_t, 32>;
 
 /// The secrets of one channel, as one of its two ends sees them.
@@ -53,6 +55,8 @@ class AeadCipher {
   void process_bytes(ByteView input, std::uint8_t* output);
   void write_tag(std::uint8_t* tag);
   [[nodiscard]] bool verify_tag(const std::uint8_t* tag);
+
+  void list_hot_memory(PrefetchList& list) const;
 
  private:
   struct State;

@@ -24,6 +24,8 @@ class GcmKey {
   virtual void process_bytes(ByteView input, std::uint8_t* output) = 0;
   virtual void write_tag(std::uint8_t* tag) = 0;
   [[nodiscard]] virtual bool verify_tag(const std::uint8_t* tag) = 0;
+
+  virtual void list_hot_memory(PrefetchList& /*list*/) const {}
 };
 
 [[nodiscard]] std::unique_ptr<GcmKey> create_openssl_gcm_key(GcmKeyBytes key);

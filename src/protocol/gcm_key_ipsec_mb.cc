@@ -1,5 +1,7 @@
 #include "protocol/gcm_key.h"
 
+#include "base/prefetch.h"
+
 #ifdef __x86_64__
 
 // The header aligns gcm_key_data, as its assembly code requires, only if LINUX is defined.
@@ -52,10 +54,16 @@ class IpsecMbGcmKey final : public GcmKey {
   }
 
   void process_bytes(ByteView input, std::uint8_t* output) override {
-    if (operation_ == AeadOperation::seal) {
-      IMB_AES128_GCM_ENC_UPDATE(table_, &key_, &context_, output, input.data(), input.size());
-    } else {
-      IMB_AES128_GCM_DEC_UPDATE(table_, &key_, &context_, output, input.data(), input.size());
+    // A frame buffer is rarely in cache, and the processor's own prefetcher stops at each page boundary.
+    constexpr std::size_t kChunkSize = 1'536;
+    for (std::size_t offset = 0; offset < input.size(); offset += kChunkSize) {
+      const std::size_t size = std::min(kChunkSize, input.size() - offset);
+      prefetch_bytes(output + offset + size, std::min(kChunkSize, input.size() - offset - size));
+      if (operation_ == AeadOperation::seal) {
+        IMB_AES128_GCM_ENC_UPDATE(table_, &key_, &context_, output + offset, &input[offset], size);
+      } else {
+        IMB_AES128_GCM_DEC_UPDATE(table_, &key_, &context_, output + offset, &input[offset], size);
+      }
     }
   }
 
@@ -68,6 +76,8 @@ class IpsecMbGcmKey final : public GcmKey {
     IMB_AES128_GCM_DEC_FINALIZE(table_, &key_, &context_, expected_tag.data(), kAeadTagSize);
     return CRYPTO_memcmp(expected_tag.data(), tag, kAeadTagSize) == 0;
   }
+
+  void list_hot_memory(PrefetchList& list) const override { list.add_object(*this); }
 
  private:
   using Tag = std::array<std::uint8_t, kAeadTagSize>;

@@ -52,6 +52,7 @@ class RecordReader {
 
   /// Returns whether a record had an unknown type, exceeded `max_body_size` or was not authentic.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  void list_hot_memory(PrefetchList& list) const { cipher_.list_hot_memory(list); }
 
  private:
   /// Each of these consumes one part of the record from `input`, and returns whether the part is complete and valid.

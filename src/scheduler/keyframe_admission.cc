@@ -50,9 +50,10 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
     const WireBytes max_size = WireRate{capacity.rate.bytes_per_second * kWireBytesPerPayloadByte} * kFrameDeadline;
     state_ = State::reserved;
     request_time_ = now;
-    poll_time_ = uplink_.reserve_grant(std::min(wire_size, max_size), now);
-    if (now < poll_time_) return std::nullopt;
+    ticket_ = uplink_.reserve_grant(std::min(wire_size, max_size), now);
   }
+  poll_time_ = std::min(uplink_.get_grant_time(ticket_, now), now + kMinGrantInterval);
+  if (now < poll_time_) return std::nullopt;
   state_ = State::granted;
   budget_ = compute_budget(capacity);
   grant_time_ = now;
@@ -62,7 +63,7 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
 
 bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyframe, Timestamp now) {
   // A pending reservation stays, so that an encoder that sends keyframes unasked cannot pile reservations up.
-  if (state_ == State::reserved && now >= poll_time_) state_ = State::idle;
+  if (state_ == State::reserved && now >= uplink_.get_grant_time(ticket_, now)) state_ = State::idle;
   if (state_ != State::granted) return false;
   state_ = State::idle;
   poll_time_ = grant_time_ + kMinGrantInterval;

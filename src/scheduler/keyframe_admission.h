@@ -43,6 +43,7 @@ class KeyframeAdmission {
   PayloadBytes last_answer_size_;
   std::optional<Duration> last_answer_delay_;  // From the request. The first grant of an epoch does not count.
   Timestamp request_time_;
+  GrantTicket ticket_;
   PayloadBytes budget_;
   Timestamp grant_time_ = Timestamp::min();
   Timestamp poll_time_ = Timestamp::min();

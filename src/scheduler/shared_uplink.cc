@@ -1,5 +1,8 @@
 #include "scheduler/shared_uplink.h"
 
+#include <cmath>
+#include <utility>
+
 namespace vuora {
 namespace {
 
@@ -13,6 +16,10 @@ constexpr Duration kMaxTurnDuration = 250us;
 /// Shards can spend the same balance at once, each up to two turns. This keeps their sum within the burst ceiling.
 constexpr Duration kMaxConcurrentTurnDuration = 1250us;
 
+constexpr double kMaxGrantFraction = 0.5;
+/// Low enough for any host. It also keeps a few slow access links from delaying a small gateway's grants.
+constexpr WireRate kMinAdaptedGrantRate = WireRate::from_mbps(1'000);
+
 }  // namespace
 
 SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now)
@@ -22,9 +29,10 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       pacer_(config, now),
       head_tags_(shard_count, kNoFinishTag),
       report_time_(now),
-      next_grant_time_(now),
+      grant_update_time_(now),
       shard_demands_(shard_count) {
   share_per_weight_ = get_pacing_rate();
+  grant_rate_ = get_pacing_rate() * kMaxGrantFraction;
 }
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
@@ -51,18 +59,28 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   return {.balance = balance, .clock = {frontier_, lookahead}, .peer_tag = peer_tag};
 }
 
-void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, WireRate offered_rate) {
+void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, const ShardLoad& load) {
   const std::scoped_lock lock(demand_mutex_);
   shard_demands_[shard_index].flows.assign(demands.begin(), demands.end());
-  shard_demands_[shard_index].offered_rate = offered_rate;
+  shard_demands_[shard_index].load = load;
   merged_demands_.clear();
-  WireRate total_offered_rate;
+  ShardLoad total;
   for (const ShardDemands& shard : shard_demands_) {
     merged_demands_.insert(merged_demands_.end(), shard.flows.begin(), shard.flows.end());
-    total_offered_rate = total_offered_rate + shard.offered_rate;
+    total.offered_rate = total.offered_rate + shard.load.offered_rate;
+    total.delayed_flow_count += shard.load.delayed_flow_count;
   }
   share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
-  offered_rate_ = total_offered_rate;
+  offered_rate_ = total.offered_rate;
+  adapt_grant_rate(total.delayed_flow_count * 4 > merged_demands_.size());
+}
+
+/// When many flows are delayed together, a host or a link that they share is slower than the uplink. Keyframes granted
+/// at the full rate would then expire and be asked for again, without end.
+void SharedUplink::adapt_grant_rate(bool is_congested) {
+  const double factor = std::pow(is_congested ? 0.75 : 1.2, 1.0 / static_cast<double>(shard_demands_.size()));
+  grant_rate_ =
+      std::min(std::max(get_grant_rate() * factor, kMinAdaptedGrantRate), get_pacing_rate() * kMaxGrantFraction);
 }
 
 WireRate SharedUplink::get_fair_share(std::uint32_t weight) const {
@@ -81,11 +99,22 @@ WireBytes SharedUplink::get_flow_debt(std::uint32_t backlogged_weight) const {
   return get_status().debt * backlogged_weight / std::max<std::int64_t>(backlogged_weight_, backlogged_weight);
 }
 
-Timestamp SharedUplink::reserve_grant(WireBytes size, Timestamp now) {
+GrantTicket SharedUplink::reserve_grant(WireBytes size, Timestamp now) {
   const std::scoped_lock lock(pacer_mutex_);
-  const Timestamp grant_time = std::max(next_grant_time_, now);
-  next_grant_time_ = grant_time + size / get_grant_rate();
-  return grant_time;
+  advance_grants(now);
+  return {std::exchange(reserved_grant_size_, reserved_grant_size_ + size)};
+}
+
+Timestamp SharedUplink::get_grant_time(GrantTicket ticket, Timestamp now) {
+  const std::scoped_lock lock(pacer_mutex_);
+  advance_grants(now);
+  return now + (ticket.position - released_grant_size_) / get_grant_rate();
+}
+
+void SharedUplink::advance_grants(Timestamp now) {
+  if (now <= grant_update_time_) return;
+  const Duration interval = now - std::exchange(grant_update_time_, now);
+  released_grant_size_ = std::min(released_grant_size_ + get_grant_rate() * interval, reserved_grant_size_);
 }
 
 UplinkStatus SharedUplink::get_status() const {

@@ -18,6 +18,15 @@ struct ShardReport {
   Timestamp scheduled_time;             // When the shard meant to run. Time after it was lost to a stall.
 };
 
+struct ShardLoad {
+  WireRate offered_rate;
+  std::size_t delayed_flow_count = 0;  // Flows whose frames wait outside the gateway's queue.
+};
+
+struct GrantTicket {
+  WireBytes position;  // The cumulative size of the earlier reservations.
+};
+
 struct SendPermit {
   WireBytes balance;
   FairQueuingClock clock;
@@ -31,8 +40,8 @@ class SharedUplink {
 
   /// Publishes a shard's progress. A shard calls it before and after each batch.
   [[nodiscard]] SendPermit exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now);
-  /// Replaces a shard's demands and recomputes the max-min level.
-  void set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, WireRate offered_rate);
+  /// Replaces a shard's demands, recomputes the max-min level, and adapts the pace of grants.
+  void set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, const ShardLoad& load);
   void add_backlogged_weight(std::int64_t weight) { backlogged_weight_.fetch_add(weight, std::memory_order_relaxed); }
 
   /// Returns the long-run share of a flow that would take all that it can get.
@@ -42,9 +51,11 @@ class SharedUplink {
   /// Returns the part of the debt that is owed to a flow with `backlogged_weight`.
   [[nodiscard]] WireBytes get_flow_debt(std::uint32_t backlogged_weight) const;
 
-  /// Returns when a keyframe of `size` may be granted. Reservations are served in order, so none starves.
-  [[nodiscard]] Timestamp reserve_grant(WireBytes size, Timestamp now);
-  [[nodiscard]] WireRate get_grant_rate() const { return get_pacing_rate() / 2; }
+  /// Queues the grant of a keyframe of `size`. Reservations are served in order, so none starves.
+  [[nodiscard]] GrantTicket reserve_grant(WireBytes size, Timestamp now);
+  /// Returns when the grant is due at the current grant rate.
+  [[nodiscard]] Timestamp get_grant_time(GrantTicket ticket, Timestamp now);
+  [[nodiscard]] WireRate get_grant_rate() const { return grant_rate_; }
 
   [[nodiscard]] SchedulerKind get_kind() const { return kind_; }
   [[nodiscard]] WireRate get_pacing_rate() const { return pacer_.get_pacing_rate(); }
@@ -54,13 +65,17 @@ class SharedUplink {
  private:
   struct ShardDemands {
     std::vector<FlowDemand> flows;
-    WireRate offered_rate;
+    ShardLoad load;
   };
+
+  void adapt_grant_rate(bool is_congested);
+  void advance_grants(Timestamp now);
 
   SchedulerKind kind_;
   WireBytes max_turn_size_;
   std::atomic<WireRate> share_per_weight_;
   std::atomic<WireRate> offered_rate_;
+  std::atomic<WireRate> grant_rate_;
   alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;
 
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
@@ -69,7 +84,9 @@ class SharedUplink {
   VirtualTime frontier_ = 0;
   bool is_idle_ = true;
   Timestamp report_time_;
-  Timestamp next_grant_time_;
+  Timestamp grant_update_time_;
+  WireBytes reserved_grant_size_;
+  WireBytes released_grant_size_;
   WireBytes sent_;
 
   std::mutex demand_mutex_;  // Guards the members below.

@@ -25,6 +25,11 @@ class GatewayDatagramCodec {
   /// Decrypts in place. Returns nothing if `datagram` is malformed, forged or replayed.
   [[nodiscard]] std::optional<ClientDatagram> open_datagram(MutableByteView datagram);
 
+  void list_hot_memory(PrefetchList& send_list, PrefetchList& receive_list) const {
+    send_cipher_.list_hot_memory(send_list);
+    receive_cipher_.list_hot_memory(receive_list);
+  }
+
  private:
   static constexpr std::int64_t kReplayWindowSize = 64;
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/prefetch.h"
 #include "protocol/codec.h"
 
 namespace vuora {
@@ -56,6 +57,14 @@ void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   frames_.get_repair_policy().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
   frames_.reset_peak_pacing_rate();
+}
+
+void PathSender::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
+  constexpr std::size_t kTypicalBurstCount = 8;
+  constexpr std::size_t kControllerSize = 512;
+  codec_.list_hot_memory(list, feedback_list);
+  list.add_range(history_.get_unreported_bursts().data(), kTypicalBurstCount * sizeof(SentBurst));
+  feedback_list.add_range(controller_.get(), kControllerSize);
 }
 
 // Feedback.
@@ -289,7 +298,9 @@ void PathSender::seal_burst(const SentBurst& burst, MutableByteView output) {
     }
     const std::size_t index = burst.first_fragment_index + offset;
     const FragmentHeader header = frame->get_header(index);
-    codec_.seal_datagram(type, burst.ip_version, sent_before, &header, frame->get_payload(index), datagram);
+    const ByteView payload = frame->get_payload(index);
+    if (offset + 2 < burst.datagram_count) prefetch_bytes(payload.data() + payload.size(), payload.size());
+    codec_.seal_datagram(type, burst.ip_version, sent_before, &header, payload, datagram);
   }
 }
 

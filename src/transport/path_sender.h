@@ -82,6 +82,9 @@ class PathSender final : private SentHistory::Listener {
 
   [[nodiscard]] const PathStatus& get_status() const { return status_; }
 
+  /// `feedback_list` gets the memory that only feedback touches.
+  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+
  private:
   void handle_delivery(const SentBurst& datagrams) override;
   void handle_loss(const SentBurst& datagram, DropCause cause) override;

@@ -94,6 +94,12 @@ void ClientConnection::handle_timeout(Timestamp now) {
   if (now >= echo_time_) send_echo(now);
 }
 
+void ClientConnection::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
+  list.add_range(this, sizeof(*this) - sizeof(client_record_));
+  path_.list_hot_memory(list, feedback_list);
+  slot_->list_hot_memory(list);
+}
+
 void ClientConnection::publish_record() {
   ++record_.version;
   slot_->write_gateway_record(record_);

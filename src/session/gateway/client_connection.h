@@ -46,6 +46,8 @@ class ClientConnection final : private PathSender::Observer {
   [[nodiscard]] ReplicationWindow& get_replication_window() { return replication_window_; }
   [[nodiscard]] PathSender& get_path() { return path_; }
 
+  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+
  private:
   void handle_frame_released(const FrameTransfer& transfer) override {
     frame_observer_->handle_frame_released(transfer);

@@ -38,6 +38,7 @@ class GatewaySession {
   /// Returns null on a standby.
   [[nodiscard]] VideoFlow* get_flow() const { return flow_.get(); }
   [[nodiscard]] SessionStatus get_status() const;
+  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
 
  private:
   enum class PeerState : std::uint8_t { awaiting_hello, attached, closing };

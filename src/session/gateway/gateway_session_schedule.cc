@@ -59,6 +59,15 @@ OutgoingBurst GatewaySession::write_burst(bool is_urgent, MutableByteView output
   return {.burst = burst, .stream_id = client_->stream.get_id()};
 }
 
+void GatewaySession::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
+  list.add_object(*this);
+  if (desktop_ != nullptr) list.add_object(desktop_->stream);
+  if (flow_) list.add_range(flow_.get(), sizeof(VideoFlow) - sizeof(ReferenceTracker) + sizeof(FrameIndex));
+  if (client_ == nullptr) return;
+  list.add_object(client_->stream);
+  connection_->list_hot_memory(list, feedback_list);
+}
+
 void GatewaySession::commit_burst(std::size_t accepted_count, Timestamp return_time) {
   connection_->commit_burst(accepted_count, return_time);
 }

@@ -10,6 +10,7 @@ namespace {
 constexpr std::size_t kBatchBufferSize = 3 * kMaxBurstSize;
 constexpr std::size_t kMaxBatchBurstCount = 48;
 constexpr Duration kDemandInterval = 50ms;
+constexpr Duration kPrefetchListLifetime = 500ms;
 constexpr Duration kTraceInterval = 10ms;
 /// Timers fire this much later at the earliest, so that time advances even when one is always due.
 constexpr Duration kMinTimerDelay = 20us;
@@ -55,7 +56,10 @@ FlowId GatewayShard::find_or_create_session(SessionId session_id, Timestamp now)
 
 GatewaySession& GatewayShard::modify_session(FlowId flow_id) {
   SessionSlot& slot = slots_[flow_id];
-  if (!std::exchange(slot.is_changed, true)) changed_flow_ids_.push_back(flow_id);
+  if (!std::exchange(slot.is_changed, true)) {
+    slot.hot_memory.prefetch_ranges();
+    changed_flow_ids_.push_back(flow_id);
+  }
   return *slot.session;
 }
 
@@ -68,6 +72,11 @@ void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& c
   }
   modify_session(find_or_create_session(claims.session_id, now))
       .handle_stream_opened(stream_id, claims, datagram_secrets, now);
+}
+
+void GatewayShard::prepare_stream_input(StreamId stream_id) {
+  const auto position = context_.stream_flow_ids.find(stream_id);
+  if (position != context_.stream_flow_ids.end()) modify_session(position->second);
 }
 
 void GatewayShard::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
@@ -88,6 +97,7 @@ void GatewayShard::handle_datagram(const DatagramArrival& arrival, Timestamp now
     context_.count_rejection(session_id ? Rejection::unknown_session : Rejection::invalid_datagram);
     return;
   }
+  slots_[position->second].feedback_memory.prefetch_ranges();
   modify_session(position->second).handle_datagram(arrival, now);
 }
 
@@ -126,6 +136,10 @@ void GatewayShard::refresh_changed_sessions(Timestamp now) {
       timers_.erase(flow_id);
       free_flow_ids_.push_back(flow_id);
     } else {
+      if (now >= slot.prefetch_expiry_time) {
+        slot.prefetch_expiry_time = now + kPrefetchListLifetime;
+        slot.session->list_hot_memory(slot.hot_memory = {}, slot.feedback_memory = {});
+      }
       scheduler_.update_flow(flow_id, schedule.flow);
       timers_.lower_key(flow_id, std::max(schedule.wake_time, now + kMinTimerDelay));
     }
@@ -161,14 +175,15 @@ Timestamp GatewayShard::send_batch(Timestamp now) {
 void GatewayShard::publish_demands(Timestamp now) {
   const Duration interval = now - std::exchange(demand_time_, now);
   demands_.clear();
-  WireRate offered_rate;
+  ShardLoad load;
   for (const SessionSlot& slot : slots_) {
     VideoFlow* const flow = slot.session ? slot.session->get_flow() : nullptr;
     if (flow == nullptr) continue;
     demands_.push_back(flow->update_demand(interval));
-    offered_rate = offered_rate + flow->get_encoder().get_offered_rate();
+    load.offered_rate = load.offered_rate + flow->get_encoder().get_offered_rate();
+    if (flow->is_delayed_outside_queue()) ++load.delayed_flow_count;
   }
-  context_.core.get_uplink().set_demands(shard_index_, demands_, offered_rate);
+  context_.core.get_uplink().set_demands(shard_index_, demands_, load);
 }
 
 void GatewayShard::close_sessions(Timestamp now) {

@@ -21,6 +21,8 @@ class GatewayShard {
   /// Adds a connection whose handshake proved `claims`.
   void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& datagram_secrets,
                             Timestamp now);
+  /// Optional. Starts loading the session's state, so that its cache misses overlap the caller's read.
+  void prepare_stream_input(StreamId stream_id);
   void handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now);
   void handle_stream_closed(StreamId stream_id, Timestamp now);
   void handle_datagram(const DatagramArrival& arrival, Timestamp now);
@@ -42,6 +44,9 @@ class GatewayShard {
   struct SessionSlot {
     std::unique_ptr<GatewaySession> session;
     bool is_changed = false;
+    Timestamp prefetch_expiry_time;
+    PrefetchList hot_memory;
+    PrefetchList feedback_memory;
   };
 
   [[nodiscard]] FlowId find_or_create_session(SessionId session_id, Timestamp now);

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <random>
 
+#include "base/prefetch.h"
 #include "protocol/codec.h"
 #include "scheduler/flow_scheduler.h"
 #include "session/gateway/gateway_core.h"

@@ -32,9 +32,9 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       notices_(connection),
       cursor_(connection, now),
       encoder_(context, connection, request, now),
-      queue_(request.first_frame_index, *this),
       first_frame_index_(request.first_frame_index),
-      resume_deadline_(now + kSlowResumeDuration) {
+      resume_deadline_(now + kSlowResumeDuration),
+      queue_(request.first_frame_index, *this) {
   connection_.activate_connection(request, *this, now);
   encoder_.update_rate_target(desktop_.get_weight(), 0ms);
 }
@@ -47,6 +47,8 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
   ++context_.counters.received_frame_count;
   symptoms_.has_frames = true;
   descriptor->capture_time = std::min(descriptor->capture_time, now);
+  ingest_delay_ = now - descriptor->capture_time;
+  min_ingest_delay_ = std::min(min_ingest_delay_, ingest_delay_);
   Frame frame{.descriptor = *descriptor,
               .storage = std::move(storage),
               .body = body,
@@ -217,6 +219,11 @@ Duration VideoFlow::get_send_budget() const {
 FlowDemand VideoFlow::update_demand(Duration interval) {
   encoder_.update_offered_rates(interval);
   return {.rate = encoder_.compute_demand(get_started_size() + queue_.get_size()), .weight = desktop_.get_weight()};
+}
+
+bool VideoFlow::is_delayed_outside_queue() const {
+  constexpr Duration kMaxNormalDelay = 30ms;
+  return ingest_delay_ - min_ingest_delay_ + connection_.get_path().get_status().queue_delay > kMaxNormalDelay;
 }
 
 Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {

@@ -42,6 +42,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] bool is_settled() const {
     return connection_.get_client_status().next_frame_index >= next_frame_index_;
   }
+  /// Returns whether frames wait before the gateway's queue or after it.
+  [[nodiscard]] bool is_delayed_outside_queue() const;
   [[nodiscard]] WireBytes get_queued_size() const { return queue_.get_size(); }
   [[nodiscard]] Timestamp get_current_enqueue_time() const { return current_enqueue_time_; }
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
@@ -74,6 +76,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   std::size_t current_frame_size_ = 0;
   Timestamp keyframe_verdict_time_ = kNever;
   Timestamp current_enqueue_time_;
+  Duration ingest_delay_{};  // Of the newest frame, from capture.
+  Duration min_ingest_delay_ = kFrameDeadline;
   std::uint32_t backlogged_weight_ = 0;
   Symptoms symptoms_;
   Bottleneck bottleneck_ = Bottleneck::none;
@@ -82,10 +86,10 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   LossNoticeSender notices_;
   CursorSender cursor_;
   EncoderControl encoder_;
-  FrameQueue queue_;
   FrameIndex first_frame_index_;
   Timestamp resume_deadline_;
   Traffic overflowed_traffic_;
+  FrameQueue queue_;  // Last, because it ends with a large table that is not worth prefetching.
 };
 
 }  // namespace vuora
