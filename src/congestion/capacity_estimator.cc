@@ -13,10 +13,14 @@ constexpr Duration kMaxBaseDelayError = 300us;
 constexpr Duration kMinTrainDuration = 1ms;
 constexpr WireBytes kSufficientTrainSize{24'000};
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
+/// A host has stalled a train if one gap of at least this length takes most of its span, or if datagrams arrive
+/// together that would take the link longer than Wi-Fi aggregates.
 constexpr Duration kMinStallDuration = 1500us;
+constexpr WireBytes kMinBatchSize{2'400};
+constexpr Duration kMaxAggregationDuration = 5ms;
 /// A longer train is measured in parts.
 constexpr Duration kMaxTrainSpan = 20ms;
-/// A train of this span proves its rate by itself, and jitter hardly lowers that rate.
+/// A train of this span moves the estimate by itself, because jitter and aggregation hardly affect it.
 constexpr Duration kLongTrainSpan = 120ms;
 /// Offsets what the train's last burst and random loss take from that rate.
 constexpr double kLongTrainGain = 1.05;
@@ -73,6 +77,7 @@ Duration CapacityEstimator::extend_train(std::optional<Train>& train, const Deli
     train = Train{.first = sample, .last_arrival_time = sample.arrival_time};
   train->longest_gap = std::max(train->longest_gap, sample.arrival_time - train->last_arrival_time);
   train->size += sample.size;
+  train->largest_sample_size = std::max(train->largest_sample_size, sample.size);
   train->last_arrival_time = sample.arrival_time;
   return sample.arrival_time - train->first.arrival_time;
 }
@@ -98,7 +103,11 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
 void CapacityEstimator::extend_long_train(const DeliverySample& sample, const BaseDelay& base) {
   if (extend_train(long_train_, sample) < kLongTrainSpan) return;
   long_train_id_ = sample.train_id;
-  set_capacity(std::max(capacity_, measure_train(*long_train_, base).proven_rate * kLongTrainGain));
+  const Measurement measurement = measure_train(*long_train_, base);
+  const Duration gap_allowance = 2 * long_train_->longest_gap;
+  if (gap_allowance < measurement.span / 2)
+    set_capacity(std::min(capacity_, long_train_->size / (measurement.span - gap_allowance)));
+  set_capacity(std::max(capacity_, measurement.proven_rate * kLongTrainGain));
   long_train_.reset();
 }
 
@@ -108,15 +117,20 @@ CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& tra
   const Duration margin = kTimingTolerance + jitter_ / 3;
   if (measurement.span > 0ns) measurement.min_dispersion = dispersed_size / (measurement.span + margin);
   const Duration shortest_span = measurement.span - kTimingTolerance - compute_jitter_stretch(jitter_, capacity_);
-  measurement.is_stalled =
-      dispersed_size >= kMinTrainSize && train.longest_gap > std::max(kMinStallDuration, measurement.span * 2 / 3);
+
   if (shortest_span > 0ns) measurement.max_dispersion = dispersed_size / shortest_span;
   const Duration transit_time = train.last_arrival_time - train.first.first_send_time - base.delay;
   const auto compute_transit_rate = [&](Duration base_error) {
     return (train.size - base.size) / (std::max(transit_time, 0ns) + margin + base_error);
   };
-  measurement.proven_rate = std::max(std::min(compute_transit_rate(0ns), measurement.min_dispersion),
-                                     std::min(compute_transit_rate(kMaxBaseDelayError), measurement.max_dispersion));
+  measurement.proven_rate =
+      std::max(std::min(compute_transit_rate(0ns), measurement.min_dispersion),
+               std::min(compute_transit_rate(kMaxBaseDelayError + jitter_ / 2), measurement.max_dispersion));
+  const bool has_batch = train.largest_sample_size >= kMinBatchSize;
+  const bool has_dominant_gap = (has_batch || dispersed_size >= kMinTrainSize) &&
+                                train.longest_gap > std::max(kMinStallDuration, measurement.span * 2 / 3);
+  measurement.is_stalled = has_dominant_gap || (has_batch && train.largest_sample_size >
+                                                                 measurement.max_dispersion * kMaxAggregationDuration);
   return measurement;
 }
 
@@ -124,7 +138,12 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   if (!train_) return;
   const Measurement measurement = measure_train(*train_, base);
   train_.reset();
-  if (measurement.size < kMinTrainSize || measurement.is_stalled) return;
+  if (measurement.size < kMinTrainSize) return;
+  has_seen_train_ = has_seen_train_ || measurement.size >= kMinBatchSize;
+  if (measurement.is_stalled) {
+    decrease_ = sustained_decrease_ = {};
+    return;
+  }
 
   sustained_decrease_.extend_below(measurement, capacity_);
   if (measurement.size >= std::min(capacity_ * std::max(kMinTrainDuration, 3 * jitter_), kSufficientTrainSize)) {
@@ -141,7 +160,7 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
 void CapacityEstimator::apply_measurement(const Measurement& measurement) {
   const bool agrees =
       std::max(measurement.proven_rate, measurement.min_dispersion) < capacity_ * (1 + kAgreementTolerance) &&
-      measurement.max_dispersion > capacity_ / (1 + kAgreementTolerance);
+      measurement.max_dispersion >= capacity_;
   // A train that arrived late but undispersed leaves the capacity open. Above kSufficientTrainSize that costs little.
   const bool is_conclusive = measurement.max_dispersion < capacity_ * 2 || measurement.size >= kSufficientTrainSize;
   agreement_count_ = agrees && is_conclusive ? agreement_count_ + 1 : 0;

@@ -19,6 +19,8 @@ class CapacityEstimator {
   /// Returns the mean random delay, from the first arrivals of consecutive trains.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
   [[nodiscard]] bool is_measured() const { return is_measured_; }
+  /// Returns whether datagrams have arrived, but never two of one train.
+  [[nodiscard]] bool lacks_trains() const { return last_sample_.size > WireBytes{} && !has_seen_train_; }
   /// Returns when a train that was long enough to measure the link last ended.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
   /// Returns how many consecutive such trains have agreed with the estimate.
@@ -33,6 +35,7 @@ class CapacityEstimator {
     WireBytes size;
     Timestamp last_arrival_time;
     Duration longest_gap{};  // Between two arrivals.
+    WireBytes largest_sample_size;
   };
 
   struct Measurement {
@@ -41,7 +44,7 @@ class CapacityEstimator {
     WireRate proven_rate;     // From the first send to the last arrival. Delay anywhere can only lower it.
     WireRate min_dispersion;  // The arrival rate over `span`, at either end of the timing tolerance.
     WireRate max_dispersion = kMaxCapacity;
-    bool is_stalled = false;  // One pause explains most of `span`, whereas a slow link spaces datagrams evenly.
+    bool is_stalled = false;  // Pauses explain `span`, whereas a slow link spaces datagrams evenly.
   };
 
   /// Consecutive measurements on one side of the estimate.
@@ -75,6 +78,7 @@ class CapacityEstimator {
   Streak dispersion_increase_;
   Streak decrease_;
   Streak sustained_decrease_;  // Counts short trains too.
+  bool has_seen_train_ = false;
   bool is_measured_ = false;
   std::int64_t measurement_count_ = 0;
   std::int64_t agreement_count_ = 0;

@@ -15,7 +15,7 @@ WireBytes compute_probe_size(const RateDecision& decision) {
   constexpr Duration kProbeDuration = 4ms;
   constexpr WireBytes kMinProbeSize{4'800};
   constexpr WireBytes kMaxProbeSize{28'800};
-  return std::clamp(decision.capacity * std::max(kProbeDuration, 6 * decision.jitter), kMinProbeSize, kMaxProbeSize);
+  return std::clamp(decision.capacity * std::max(kProbeDuration, 8 * decision.jitter), kMinProbeSize, kMaxProbeSize);
 }
 
 }  // namespace vuora

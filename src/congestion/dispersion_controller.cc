@@ -85,7 +85,7 @@ void DispersionController::handle_feedback_timeout(Duration excess_delay) {
 void DispersionController::handle_probe_started(Timestamp now) {
   probe_start_time_ = now;
   probe_budget_.charge_bytes(compute_probe_size(decision_), now);
-  if (++unanswered_probe_count_ > kMaxUnansweredProbeCount && !decision_.is_measured) {
+  if (++unanswered_probe_count_ > kMaxUnansweredProbeCount && !decision_.is_measured && estimator_.lacks_trains()) {
     estimator_.set_capacity(estimator_.get_capacity() / 2);
     update_rates(delays_.get_queue_growth());
   }

@@ -68,6 +68,24 @@ TEST(RateTest, DelaySpikeDoesNotLowerEstimate) {
   for (const FrameTransfer& transfer : path.transfers) ASSERT_NEAR(transfer.capacity_estimate.to_mbps(), 50, 4);
 }
 
+TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
+  for (int seed = 0; seed < 100; ++seed) {
+    TestPath path({.capacity = WireRate::from_mbps(100)});
+    const Duration max_pause = 5ms + seed * 1ms;
+    path.conditions.get_extra_delay = [=, random = std::mt19937_64(seed),
+                                       resume_time = path.now](const WireDatagram& datagram) mutable {
+      while (resume_time < datagram.due_time) resume_time += Duration{random() % max_pause.count()};
+      return resume_time - datagram.due_time;
+    };
+    path.connect_path();
+    path.stream_frames(3'000, 2s);
+    path.conditions.get_extra_delay = nullptr;
+    path.stream_frames(3'000, 4s);
+    for (const FrameTransfer& transfer : path.transfers) ASSERT_GT(transfer.pacing_rate.to_mbps(), 20) << seed;
+    EXPECT_NEAR(get_estimate_mbps(path), 90, 20) << seed;
+  }
+}
+
 TEST(RateTest, ShrinksBurstsForShallowBuffer) {
   TestPath path({.capacity = WireRate::from_mbps(100), .queue_limit = 2ms});
   path.connect_path();

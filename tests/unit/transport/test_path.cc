@@ -102,7 +102,7 @@ void TestPath::send_burst(TrafficClass traffic_class) {
   }
 }
 
-void TestPath::forward_datagram(const WireDatagram& datagram) {
+void TestPath::forward_datagram(WireDatagram& datagram) {
   const bool is_unreachable =
       !datagram.route.is_tunnelled && (conditions.blocks_udp || datagram.route.address != conditions.client_address);
   const bool is_queued = !is_unreachable && link_idle_time_ - now < conditions.queue_limit;
@@ -113,6 +113,7 @@ void TestPath::forward_datagram(const WireDatagram& datagram) {
   }
   const Duration jitter{random_() % (conditions.jitter.count() + 1)};
   last_arrival_time_ = std::max(last_arrival_time_, link_idle_time_ + conditions.delay + jitter);
+  datagram.due_time = last_arrival_time_;
   const Duration extra_delay = conditions.get_extra_delay ? conditions.get_extra_delay(datagram) : 0ms;
   deliveries_.emplace(last_arrival_time_ + extra_delay, [this, copy = datagram]() mutable {
     const Timestamp client_time = now + kClientClockOffset;

@@ -15,6 +15,7 @@ struct WireDatagram {
   Timestamp send_time;
   ByteVector bytes;
   Route route;
+  Timestamp due_time;  // When the link delivers it, before any extra delay.
 
   [[nodiscard]] DatagramType get_type() const { return load_header<GatewayHeader>(bytes).get_type(); }
   [[nodiscard]] WireBytes get_wire_size() const { return compute_wire_size(bytes.size(), route.address.ip_version); }
@@ -88,7 +89,7 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   /// Returns when the next work is due.
   Timestamp run_due_work();
   void send_burst(TrafficClass traffic_class);
-  void forward_datagram(const WireDatagram& datagram);
+  void forward_datagram(WireDatagram& datagram);
   bool draw_loss() { return std::bernoulli_distribution(conditions.loss_rate)(random_); }
 
   std::mt19937_64 random_;
