@@ -166,28 +166,44 @@ void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisito
       visit_history(history);
     }
   });
-  for (; !partial_histories.empty(); partial_histories.pop_back()) {
-    ConnectionHistory& history = partial_histories.back();
-    const auto [start, end] = filter.minutes;
+  const auto [start, end] = filter.minutes;
+  while (!partial_histories.empty()) {
+    const auto chunk = std::span(partial_histories).last(std::min(kMaxRowsPerStatement, partial_histories.size()));
     if (filter.needs_every_minute) {
-      read_minutes(start, end, history);
+      read_minutes(start, end, chunk);
     } else {
       // The counters are cumulative, so the entries on both sides of each boundary determine the sum.
-      read_minutes(start, start, history);
-      read_minutes(end, end, history);
+      read_minutes(start, start, chunk);
+      read_minutes(end, end, chunk);
     }
-    visit_history(history);
+    std::ranges::for_each(chunk, visit_history);
+    partial_histories.resize(partial_histories.size() - chunk.size());
   }
 }
 
-void SqlArchive::read_minutes(Minute first, Minute last, ConnectionHistory& history) {
-  const LedgerEntry latest = history.get_entries().rbegin()->second;
-  const auto [session_id, connection_id] = latest.get_key();
-  execute_sql(R"(SELECT minute, gateway_record, client_record FROM ledger_minutes
-                 WHERE session_id = ? AND connection_id = ? AND minute <= ? AND minute >= COALESCE(
-                   (SELECT MAX(minute) FROM ledger_minutes WHERE session_id = ? AND connection_id = ? AND minute < ?), ?))",
-              encode_row(session_id, connection_id, last, session_id, connection_id, first, first),
-              [&](const SqlRow& row) { history.add_entry(decode_entry(row, latest.account)); });
+void SqlArchive::read_minutes(Minute first, Minute last, std::span<ConnectionHistory> histories) {
+  SqlValues parameters;
+  for (std::size_t index = 0; index < histories.size(); ++index) {
+    const auto [session_id, connection_id] = histories[index].get_key();
+    std::ranges::move(encode_row(index, session_id, connection_id), std::back_inserter(parameters));
+  }
+  std::ranges::move(encode_row(first, first, last), std::back_inserter(parameters));
+  const std::string sql = fmt::format(
+      R"(WITH requested (history_index, session_id, connection_id) AS (VALUES {}),
+         bounds AS MATERIALIZED (
+           SELECT r.*, COALESCE((SELECT minute FROM ledger_minutes
+                                 WHERE session_id = r.session_id AND connection_id = r.connection_id AND minute < ?
+                                 ORDER BY minute DESC LIMIT 1), ?) AS first_minute
+           FROM requested AS r)
+         SELECT m.minute, m.gateway_record, m.client_record, b.history_index
+         FROM bounds AS b CROSS JOIN ledger_minutes AS m
+         WHERE m.session_id = b.session_id AND m.connection_id = b.connection_id
+           AND m.minute BETWEEN b.first_minute AND ?)",
+      repeat_list_item("(?,?,?)", histories.size()));
+  execute_sql(sql, parameters, [&](const SqlRow& row) {
+    ConnectionHistory& history = histories[row.get_integer(3)];
+    history.add_entry(decode_entry(row, history.get_entries().rbegin()->second.account));
+  });
 }
 
 bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end) {

@@ -30,7 +30,7 @@ class SqlArchive final : public Archive {
   void write_connections(const LedgerContents& contents);
   void write_minutes(GatewayId uploader_id, const LedgerContents& contents);
   /// Adds the entries from the last one before `first` through `last`.
-  void read_minutes(Minute first, Minute last, ConnectionHistory& history);
+  void read_minutes(Minute first, Minute last, std::span<ConnectionHistory> histories);
 
   std::unique_ptr<SqlConnection> connection_;
   bool has_schema_;
