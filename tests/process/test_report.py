@@ -8,6 +8,7 @@ import subprocess
 from xml.etree import ElementTree
 
 import pytest
+
 from lab import PROJECT_ROOT, run_vuora
 
 GROUP_NAME = '=<img src="x">&,é'
