@@ -43,6 +43,8 @@ runs. The rule is the share of the run spent over 20 ms late, or a delay that co
 - **Every datagram before a shown frame must be `delivered`.** The fault search found two seeds in which the gateway and then the
   client died before the client's record reached anyone, and two in which a reordered datagram was still in the link at a kill.
   The ledger had the best evidence that existed. Both cases are exempt, around the kill only.
+- **Each event judged alone.** The search overlapped pauses of 299 and 288 ms, which is one 579 ms fault, and paused a client while
+  its failover keyframe arrived. A late keyframe still fails promise 5 if the client was running: the promise says "shown".
 - **Spare slots counted at the time of the fault.** With one gateway there are none then, so a slow resume after its restart was
   exempt. The checker's own test found it. Slots are now counted when the 2 s start.
 - **Any later kill excuses a missing `sends` row, and `no_gateway` needs no fault.** Both were lenient, and were tightened on

@@ -20,7 +20,7 @@ IntervalSet find_disconnections(const RunRecords& run, const SessionRecords& ses
     intervals.push_back({outage.begin, std::min(session.find_recovery_time(outage.end), limit)});
   };
   for (const Fault& fault : run.gateways[attachment.gateway].faults) {
-    if (fault.permits_failover() && fault.event->action != Action::drain_gateway) add_with_recovery(fault.interval);
+    if (fault.permits_failover && fault.event->action != Action::drain_gateway) add_with_recovery(fault.interval);
   }
   for (const Fault& fault : run.get_group(session).faults) add_with_recovery(fault.interval);
   for (const Interval& outage : run.get_group(session).link.get_outages().get_intervals()) {

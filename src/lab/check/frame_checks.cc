@@ -14,7 +14,7 @@ bool is_cut_off_at_stop(const RunRecords& run, const SessionRecords& session) {
   const GroupRecords& group = run.get_group(session);
   const auto has_fault_at_stop = [&](const auto& node) {
     return std::ranges::any_of(
-        node.faults, [&](const Fault& fault) { return fault.permits_failover() && fault.interval.intersects(stop); });
+        node.faults, [&](const Fault& fault) { return fault.permits_failover && fault.interval.intersects(stop); });
   };
   const auto is_lasting = [&](Interval outage) { return outage.end > stop.end + promise::kFrameDeadline; };
   return has_fault_at_stop(group) || std::ranges::all_of(run.gateways, has_fault_at_stop) ||

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <boost/range/adaptor/reversed.hpp>
 #include <map>
 
 #include "lab/check/promise_limits.h"
@@ -154,7 +155,11 @@ class LedgerChecker {
     std::vector<Interval> periods;
     for (const Fault& restart : run_.get_group(session).faults) {
       if (restart.event->action != Action::restart_clients) continue;
-      const Duration kill_time = restart.interval.begin;
+      Duration kill_time = restart.interval.begin;
+      // A client that is killed while paused made its last report before the pause.
+      for (const Fault& pause : boost::adaptors::reverse(run_.get_group(session).faults)) {
+        if (pause.interval.contains(kill_time)) kill_time = pause.interval.begin;
+      }
       periods.push_back({kill_time - kMaxReportDelay, kill_time});
       for (const Fault& fault : run_.gateways[gateway].faults) {
         const Interval reportable{fault.interval.begin, kill_time - kMaxReportDelay};

@@ -48,12 +48,17 @@ std::int64_t count_surplus_sessions(const RunRecords& run, Duration time) {
 
 /// Returns the outcome that ends a session's interruption: a keyframe from another gateway, or any frame captured after
 /// the fault ended. Returns null if there is none.
-const OutcomeRow* find_resume(const SessionRecords& session, const Fault& fault) {
+const OutcomeRow* find_resume(const SessionRecords& session, const GroupRecords& group, const Fault& fault) {
+  bool has_keyframe = false;
   for (const OutcomeRow& outcome : session.find_outcomes_since(fault.interval.begin)) {
     const CapturedRow* frame = session.find_frame(outcome.frame_index);
-    if (!outcome.is_shown || frame == nullptr || frame->capture_time < fault.interval.begin) continue;
-    const bool is_failover = frame->is_keyframe && outcome.gateway != fault.event->gateway;
-    if (is_failover || frame->capture_time >= fault.interval.end) return &outcome;
+    if (frame == nullptr || frame->capture_time < fault.interval.begin) continue;
+    if (frame->is_keyframe && outcome.is_decoded && outcome.gateway != fault.event->gateway) {
+      // A paused client can only decode its keyframe late, and then resumes with the next frame that it shows.
+      has_keyframe |=
+          outcome.is_shown || has_fault(group.faults, {Action::pause_clients}, {frame->capture_time, outcome.time});
+    }
+    if (outcome.is_shown && (has_keyframe || frame->capture_time >= fault.interval.end)) return &outcome;
   }
   return nullptr;
 }
@@ -89,7 +94,7 @@ class ResumeChecker {
     for (const SessionRecords& session : run_.sessions) {
       const Attachment* attachment = find_attachment(session, fault_time);
       if (attachment == nullptr || attachment->gateway != gateway) continue;
-      const OutcomeRow* resume = find_resume(session, fault);
+      const OutcomeRow* resume = find_resume(session, run_.get_group(session), fault);
       const Duration resume_time = resume != nullptr ? resume->time : kEndOfTime;
       if (resume != nullptr && resume->gateway != gateway) ++recovery.moved_session_count;
       const Duration start_time = find_interruption_start(session, fault, resume_time);
@@ -142,7 +147,7 @@ class ResumeChecker {
     for (const WireRow& row :
          select_rows(session.wire, {interval.begin - promise::kMaxResumeTime, interval.end}, &WireRow::time)) {
       for (const Fault& fault : run_.gateways[row.gateway].faults) {
-        if (fault.permits_failover() && interval.contains(fault.interval.begin)) {
+        if (fault.permits_failover && interval.contains(fault.interval.begin)) {
           last_time = std::max(last_time, fault.interval.begin);
         }
       }
@@ -266,7 +271,7 @@ std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth&
   std::vector<FaultRecovery> recoveries;
   for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
     for (const Fault& fault : run.gateways[gateway].faults) {
-      if (fault.permits_failover()) recoveries.push_back(checker.check_gateway_fault(gateway, fault));
+      if (fault.permits_failover) recoveries.push_back(checker.check_gateway_fault(gateway, fault));
     }
   }
   for (std::size_t index = 0; index < run.groups.size(); ++index) {

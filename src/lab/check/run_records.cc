@@ -73,6 +73,22 @@ void add_applied_event(RunRecords& run, const EventRow& row) {
   }
 }
 
+/// Overlapping pauses count as one.
+void mark_short_pauses(std::vector<Fault>& faults) {
+  std::vector<Interval> intervals;
+  for (const Fault& fault : faults) {
+    const Event& event = *fault.event;
+    if (event.action == Action::pause_gateway) intervals.push_back({event.time, event.time + event.duration});
+  }
+  const IntervalSet pauses(std::move(intervals));
+  for (Fault& fault : faults) {
+    const Event& event = *fault.event;
+    if (event.action != Action::pause_gateway) continue;
+    fault.permits_failover =
+        pauses.find_intersecting({event.time, event.time}).front().get_length() > promise::kMaxStall;
+  }
+}
+
 /// A stall that no event injected is a period with neither a datagram nor an uplink sample, between two samples.
 IntervalSet find_stalls(const GatewayRecords& gateway) {
   std::vector<Interval> stalls;
@@ -114,10 +130,6 @@ std::vector<Attachment> find_attachments(const SessionRecords& session) {
 
 }  // namespace
 
-bool Fault::permits_failover() const {
-  return event->action != Action::pause_gateway || event->duration > promise::kMaxStall;
-}
-
 bool has_fault(std::span<const Fault> faults, std::initializer_list<Action> actions, Interval interval) {
   return std::ranges::any_of(faults, [&](const Fault& fault) {
     return fault.interval.intersects(interval) && std::ranges::count(actions, fault.event->action) > 0;
@@ -158,7 +170,7 @@ WireBytes GatewayRecords::sum_wire_bytes(Interval interval) const {
 
 bool GatewayRecords::is_faulty(Interval interval) const {
   return std::ranges::any_of(
-      faults, [&](const Fault& fault) { return fault.permits_failover() && fault.interval.intersects(interval); });
+      faults, [&](const Fault& fault) { return fault.permits_failover && fault.interval.intersects(interval); });
 }
 
 bool GatewayRecords::may_lack_send_row(Duration capture_time) const {
@@ -189,7 +201,10 @@ RunRecords::RunRecords(const fs::path& run_directory)
   std::vector<EventRow> events = read_valid_table<EventRow>(run_directory, scenario);
   sort_rows(events, &EventRow::event_index);
   for (const EventRow& row : events) add_applied_event(*this, row);
-  for (GatewayRecords& gateway : gateways) gateway.stalls = find_stalls(gateway);
+  for (GatewayRecords& gateway : gateways) {
+    mark_short_pauses(gateway.faults);
+    gateway.stalls = find_stalls(gateway);
+  }
   for (SessionRecords& session : sessions) {
     session.attachments = find_attachments(session);
     // A clip plays once, so its capture can end before the planned time.

@@ -10,10 +10,8 @@ namespace vuora {
 struct Fault {
   const Event* event = nullptr;
   Interval interval;
-  bool is_disk_lost = false;  // The gateway's next start was on an empty disk.
-
-  /// Returns false for a pause that is only a stall.
-  [[nodiscard]] bool permits_failover() const;
+  bool is_disk_lost = false;     // The gateway's next start was on an empty disk.
+  bool permits_failover = true;  // False for a pause that is only a stall.
 };
 
 /// Returns whether one of `faults` has one of `actions` and intersects `interval`.

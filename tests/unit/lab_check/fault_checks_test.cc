@@ -174,6 +174,21 @@ TEST(ResumeChecksTest, FailsFailoverAfterStall) {
   EXPECT_EQ(judge_failover(format_fault_scenario("action = 'pause_gateway'\nduration_s = 0.3"), 1s), "failover_cause");
 }
 
+TEST(ResumeChecksTest, CountsOverlappingPausesAsOneFault) {
+  const std::string pause = "action = 'pause_gateway'\nduration_s = 0.3\n";
+  EXPECT_EQ(judge_failover(format_fault_scenario(pause) + "[[events]]\nat_s = 2.2\ngateway = 0\n" + pause, 1s), "");
+}
+
+TEST(ResumeChecksTest, AcceptsLateKeyframeOnlyFromPausedClient) {
+  for (const std::string pause :
+       {"", "[[events]]\nat_s = 2.9\naction = 'pause_clients'\ngroup = 'a'\nduration_s = 0.3"}) {
+    SyntheticRun run(format_fault_scenario(kKill) + pause);
+    add_failover(run, 1s);
+    run.get_rows<OutcomeRow>()[100].is_shown = false;
+    EXPECT_EQ(run.analyze_rows().clauses[Clause::resume_time].violation_count, pause.empty() ? 1 : 0);
+  }
+}
+
 TEST(ResumeChecksTest, FailsSessionWhoseKeyframeIsTooLarge) {
   SyntheticRun run(SyntheticRun::format_group("a", 1));
   run.add_stream({});
