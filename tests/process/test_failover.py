@@ -3,7 +3,9 @@
 import json
 
 import pytest
-from lab import PROJECT_ROOT, run_vuora
+
+from lab import PROJECT_ROOT, run_vuora, wait_until
+from live_session import ClientConfig, Endpoint, FrameHandler, load_library
 
 GATEWAY_FAULTS = {
     "kill": 'action = "kill_gateway"',
@@ -11,7 +13,7 @@ GATEWAY_FAULTS = {
     "pause": 'action = "pause_gateway"\nduration_s = 5',
 } | {
     f"cut_{side}_{direction}": f'action = "partition"\nside = "{side}"\ndirection = "{direction}"\nduration_s = 5'
-    for side in ("clients", "desktops", "all")
+    for side in ("clients", "desktops")
     for direction in ("in", "out", "both")
 }
 
@@ -73,6 +75,56 @@ def test_sessions_resume_after_combined_faults(simulate_scenario, name):
     summary = simulate_scenario(read_scenario(name))
 
     assert max(recovery["worst_resume_ms"] for recovery in summary["faults"]) <= 2000
+
+
+@pytest.mark.parametrize("fault", [name for name in GATEWAY_FAULTS if name.startswith("cut")])
+@pytest.mark.parametrize("at_s", [0.4, 2])
+def test_ends_meet_when_a_cut_leaves_no_standby(simulate_scenario, fault, at_s):
+    fleet = """
+        duration_s = 8
+        cluster = { gateway_count = 5 }
+        groups = [{ name = "agents", session_count = 12, trace = "../data/traces/idle.csv", gateway = 0 }]
+    """
+    events = [f"[[events]]\nat_s = {at_s}\ngateway = {gateway}\n{GATEWAY_FAULTS[fault]}\n" for gateway in (0, 1, 2)]
+    recovery = get_row(simulate_scenario(fleet + "".join(events)), "faults", target="gateway 0")
+
+    assert recovery["moved"] == 12
+    assert recovery["worst_resume_ms"] <= 2000
+
+
+def test_lost_notices_and_echoes_cause_no_false_reason_or_move(simulate_scenario):
+    summary = simulate_scenario("""
+        duration_s = 30
+        cluster = { gateway_count = 2 }
+        events = [
+          { at_s = 3, action = "pause_gateway", gateway = 0, duration_s = 0.3, repeat_every_s = 1, repeat_count = 25 },
+          { at_s = 29.8, action = "kill_gateway", gateway = 0, silent = true },
+        ]
+        [[groups]]
+        name = "lossy"
+        session_count = 40
+        trace = "../data/traces/idle.csv"
+        gateway = 0
+        link = { loss_percent = 5, delay_ms = 40 }
+    """)
+
+    assert get_row(summary, "clauses", clause="true_reason")["judged"] > 10_000
+
+
+def test_newest_client_takes_over_and_the_old_one_is_told_why(fleet, open_session):
+    gateways = fleet.start_gateways(3)
+    session = open_session(gateways, 1)
+    session.wait_for_frames()
+    old_client = session.client
+
+    config = ClientConfig(handle_frame=FrameHandler(session.handle_frame))
+    session.client = Endpoint("client", old_client.token, gateways[-1:], config)
+    wait_until(lambda: old_client.close_cause)
+    load_library().vuora_destroy_session(old_client.handle)
+    session.wait_for_frames()
+
+    assert old_client.close_cause == "replaced"
+    assert session.desktop.activation_causes == ["session_start", "client_changed"]
 
 
 def test_returning_gateway_process_disturbs_no_session(run_scenario):

@@ -167,7 +167,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
                                : end_.value_or(SessionEnd{}).interruption_reason;
   }
 
-  [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->is_responsive(); }
+  [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->reaches_peer(); }
 
   void send_status(ClientLink& link, Timestamp now) {
     ClientStatus status = sequencer_.get_status();

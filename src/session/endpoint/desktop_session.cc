@@ -277,6 +277,16 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     for (DesktopLink& link : links_) link.announce_state(state_);
   }
 
+  /// The standbys close last, when no gateway is left to store a second copy of their records.
+  void send_standby_checkpoints() {
+    LedgerHandover handover;
+    for (DesktopLink& link : links_) {
+      const auto& attachment = link.get_attachment();
+      if (&link != primary_ && attachment) handover.gateway_records.push_back(attachment->client.checkpoint);
+    }
+    if (!handover.gateway_records.empty()) primary_->send_message(handover);
+  }
+
   /// The end is announced through every gateway, because the primary may have just failed.
   bool settle_session(CloseReason reason, Timestamp now) override {
     frames_.flush_frames(now);
@@ -288,6 +298,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       for (DesktopLink& link : links_) link.announce_end(frames_.get_losses(), end);
     }
     if (primary_ != nullptr) {
+      send_standby_checkpoints();
       primary_->start_close(reason, now);
       return false;
     }

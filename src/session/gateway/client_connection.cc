@@ -5,6 +5,8 @@ namespace {
 
 /// The echo announces the epoch, and no frame leaves until the client confirms it, so a lost one is repeated soon.
 constexpr Duration kActivationEchoInterval = 20ms;
+/// A desktop that is silent for this long is looking for another gateway, so its client must look too.
+constexpr Duration kDesktopSilenceTimeout = 550ms;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
 }
 
 void ClientConnection::set_desktop_attached(bool is_attached, Timestamp now) {
-  is_desktop_attached_ = is_attached;
+  desktop_contact_time_ = is_attached ? std::optional(now) : std::nullopt;
   if (has_status_) echo_time_ = now;
 }
 
@@ -115,7 +117,7 @@ void ClientConnection::send_echo(Timestamp now) {
                           .hold_time = now - status_arrival_time_,
                           .epoch = record_.identity.epoch,
                           .first_frame_index = first_frame_index_,
-                          .is_desktop_attached = is_desktop_attached_});
+                          .is_desktop_attached = desktop_contact_time_ > now - kDesktopSilenceTimeout});
 }
 
 }  // namespace vuora

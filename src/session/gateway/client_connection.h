@@ -14,6 +14,7 @@ class ClientConnection final : private PathSender::Observer {
   /// `frame_observer` gets the path's released frames, and must live for as long as the path holds any.
   void activate_connection(const Activate& request, PathSender::Observer& frame_observer, Timestamp now);
   void set_desktop_attached(bool is_attached, Timestamp now);
+  void record_desktop_heartbeat(Timestamp now) { desktop_contact_time_ = now; }
   /// Closes the gateway's record. No datagram is sent afterwards.
   void close_record();
 
@@ -63,7 +64,7 @@ class ClientConnection final : private PathSender::Observer {
   Timestamp status_arrival_time_;
   FrameIndex first_frame_index_ = 0;
   bool has_status_ = false;
-  bool is_desktop_attached_ = false;
+  std::optional<Timestamp> desktop_contact_time_;
   ClientStatus status_;
   GatewayRecord record_;
   ReplicationWindow replication_window_;

@@ -124,8 +124,10 @@ void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp n
 
 void GatewaySession::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now) {
   heartbeat_ = heartbeat;
-  if (connection_ != nullptr)
+  if (connection_ != nullptr) {
     connection_->get_replication_window().acknowledge_checkpoint(heartbeat.checkpoint_version);
+    connection_->record_desktop_heartbeat(now);
+  }
   if (!flow_) update_time_ = std::min(update_time_, std::max(now, last_update_time_ + kMinStandbyUpdateInterval));
 }
 
