@@ -74,12 +74,12 @@ class EndpointLoopTest : public testing::Test, protected RecordingEndpoint::Scri
   }
 
   RecordStream accept_stream() {
-    AcceptedConnection connection = acceptor_.wait_for_connection();
+    AcceptedConnection connection = acceptor_->wait_for_connection();
     return {std::move(connection.socket), connection.secrets.stream, kMaxFrameSize.count, gateway_pool_};
   }
 
-  TestAcceptor acceptor_;
-  std::string address_ = format_address(acceptor_.get_address());
+  std::optional<TestAcceptor> acceptor_{std::in_place};
+  std::string address_ = format_address(acceptor_->get_address());
   BufferPool gateway_pool_;
   LinkOptions options_;
   EndpointLoop loop_;
@@ -93,7 +93,7 @@ TEST_F(EndpointLoopTest, ResolvesHostNameAndDeliversRecordsBeforeClose) {
     stream.queue_datagram(view_as_bytes("video"));
     stream.flush_output();
   };
-  options_.address_overrides[address_] = "localhost:" + std::to_string(acceptor_.get_address().port);
+  options_.address_overrides[address_] = "localhost:" + std::to_string(acceptor_->get_address().port);
   run_link(address_);
   EXPECT_THAT(events, ElementsAre("opened", "welcome", "tunnel video", "connection_closed"));
 }
@@ -163,8 +163,11 @@ TEST_F(EndpointLoopTest, ExchangesDatagramsOnFastAndPortablePaths) {
   const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
   sockaddr_storage storage{};
   auto* address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t length = encode_sockaddr(acceptor_.get_address(), storage);
-  ASSERT_EQ(::bind(socket.get(), address, length), 0);
+  while (::bind(socket.get(), address, encode_sockaddr(acceptor_->get_address(), storage)) != 0) {
+    ASSERT_EQ(errno, EADDRINUSE);  // A free TCP port may be in use for UDP.
+    address_ = format_address(acceptor_.emplace().get_address());
+  }
+  socklen_t length = sizeof(storage);
   std::optional<RecordStream> stream;
   constexpr std::size_t kEchoCount = 40;  // More than one turn of the loop reads.
   reactions["opened"] = [&] {
