@@ -7,6 +7,7 @@
 
 #include "gateway/worker.h"
 #include "io/clock.h"
+#include "io/process_settings.h"
 #include "io/socket_option.h"
 #include "protocol/datagram_prefix.h"
 
@@ -14,7 +15,7 @@ namespace vuora {
 namespace {
 
 /// About half of what one thread can carry, which keeps its queueing delay small.
-constexpr WireRate kRatePerShard = WireRate::from_mbps(1'700);
+constexpr WireRate kRatePerShard = WireRate::from_mbps(1'250);
 
 /// Makes the kernel deliver each datagram to the socket of GatewayCore::get_shard_index.
 void attach_steering_program(int socket, std::size_t shard_count) {
@@ -53,7 +54,7 @@ std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, std
 }  // namespace
 
 std::size_t choose_shard_count(WireRate uplink_rate) {
-  const std::size_t max_count = std::clamp<std::size_t>(std::thread::hardware_concurrency() / 2, 1, kMaxShardCount);
+  const std::size_t max_count = std::clamp<std::size_t>(count_available_cores() / 2, 1, kMaxShardCount);
   return std::min(static_cast<std::size_t>(std::ceil(uplink_rate / kRatePerShard)), max_count);
 }
 

@@ -26,16 +26,10 @@ StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
   set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentLowWatermark);
 }
 
-void StreamSocket::prepare_read(Timestamp now) {
+void StreamSocket::prefetch_key() const {
   PrefetchList key_memory;
   records_.list_hot_memory(key_memory);
   key_memory.prefetch_ranges();
-  // Linux acknowledges every small message that empties the socket, unless it is in the mode that this selects.
-  // It leaves that mode whenever its acknowledgment timer expires.
-  constexpr Duration kDelayedAckLifetime = 12ms;
-  if (now < delayed_ack_expiry_time_) return;
-  delayed_ack_expiry_time_ = now + kDelayedAckLifetime;
-  set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_QUICKACK, 0);
 }
 
 void StreamSocket::write_message(ByteView message) {

@@ -12,8 +12,7 @@ class StreamSocket {
  public:
   StreamSocket(AcceptedConnection connection, BufferPool& pool);
 
-  /// Makes the next read cheaper: it loads the key into the cache, and delays the read's acknowledgment.
-  void prepare_read(Timestamp now);
+  void prefetch_key() const;
   /// Reads once into `buffer`, passes each completed record to `handle_record`, and returns the size read.
   template <typename Handler>
   std::size_t receive_records(MutableByteView buffer, Handler handle_record) {
@@ -50,7 +49,6 @@ class StreamSocket {
   bool is_finishing_ = false;
   std::size_t expected_read_size_ = 0;
   SocketAddress peer_address_;
-  Timestamp delayed_ack_expiry_time_;
 };
 
 }  // namespace vuora

@@ -159,7 +159,7 @@ void Worker::read_streams() {
   for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !readable_streams_.empty();) {
     Stream& stream = *streams_[readable_streams_.pop()];
     const Timestamp now = get_monotonic_time();
-    stream.socket.prepare_read(now);
+    stream.socket.prefetch_key();
     shard_.prepare_stream_input(stream.id);
     const std::size_t size = stream.socket.receive_records(
         read_buffer_, [&](StreamRecord record) { deliver_record(stream, std::move(record), now); });

@@ -1,7 +1,10 @@
 #include "io/process_settings.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/resource.h>
+
+#include <thread>
 #ifdef __linux__
 #include <sys/prctl.h>
 #endif
@@ -22,6 +25,16 @@ std::size_t raise_descriptor_limit() {
   const FileDescriptor highest(
       ::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, std::min(limit.rlim_cur, kReservedDescriptorCount) - 1));
   return limit.rlim_cur;
+}
+
+unsigned count_available_cores() {
+#ifdef __linux__
+  cpu_set_t cores;
+  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  return CPU_COUNT(&cores);
+#else
+  return std::thread::hardware_concurrency();
+#endif
 }
 
 void minimize_timer_slack() {

@@ -7,6 +7,9 @@ namespace vuora {
 /// Raises the soft limit of open descriptors to the hard limit, and returns it. Also grows the descriptor table.
 std::size_t raise_descriptor_limit();
 
+/// Returns the number of cores on which the calling thread may run.
+[[nodiscard]] unsigned count_available_cores();
+
 /// Stops Linux from delaying the calling thread's timeouts by its default 50 µs. Does nothing elsewhere.
 void minimize_timer_slack();
 

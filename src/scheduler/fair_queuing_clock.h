@@ -17,8 +17,6 @@ struct FairQueuingClock {
 
   /// Returns the start tag of a flow that becomes backlogged now. No queued flow starts before it, credit aside.
   [[nodiscard]] VirtualTime get_time() const { return frontier - lookahead; }
-  /// Returns how far service may leave finish tag order, between shards and within one batch.
-  [[nodiscard]] VirtualTime get_tolerance() const { return lookahead / 8; }
 };
 
 }  // namespace vuora

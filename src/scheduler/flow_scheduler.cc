@@ -8,6 +8,11 @@ namespace {
 constexpr Duration kUrgentOverdraft = 1ms;
 constexpr Duration kMaxBulkOverdraft = 500us;
 
+/// How far service may leave finish tag order, in lookaheads. A shard that leads needs a higher balance, so it uses
+/// only link time that the others leave. A briefly preempted shard thus idles no link, and catches up afterwards.
+constexpr double kMaxBatchLead = 0.125;
+constexpr double kMaxShardLead = 1;
+
 /// How often a shard that is ahead of another one looks again.
 constexpr Duration kPeerPollInterval = 100us;
 
@@ -35,7 +40,7 @@ void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) 
                            .scheduled_time = scheduled_time};
   permit_ = uplink_.exchange_report(shard_index_, report, now);
   batch_size_ = {};
-  competing_tag_ = permit_.peer_tag;
+  batch_tag_ = kNoFinishTag;
 }
 
 void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
@@ -97,13 +102,18 @@ WireBytes FlowScheduler::get_urgent_balance() const {
 
 WireBytes FlowScheduler::get_bulk_balance() const {
   const FairQueuingClock& clock = permit_.clock;
-  const double priority = std::clamp((clock.frontier - bulk_queue_.top().key) / clock.lookahead, 0.0, 1.0);
+  const double priority = std::clamp((clock.frontier - bulk_queue_.top().key) / clock.lookahead, 0.0, 1.0) -
+                          get_head_lead(permit_.peer_tag);
   return permit_.balance - batch_size_ + uplink_.get_pacing_rate() * priority * kMaxBulkOverdraft;
 }
 
+double FlowScheduler::get_head_lead(VirtualTime tag) const {
+  if (uplink_.get_kind() != SchedulerKind::fair) return 0;
+  return std::max(bulk_queue_.top().key - std::max(tag, permit_.clock.frontier), 0.0) / permit_.clock.lookahead;
+}
+
 bool FlowScheduler::is_head_in_order() const {
-  return uplink_.get_kind() != SchedulerKind::fair ||
-         bulk_queue_.top().key <= std::max(competing_tag_, permit_.clock.frontier) + permit_.clock.get_tolerance();
+  return get_head_lead(batch_tag_) <= kMaxBatchLead && get_head_lead(permit_.peer_tag) <= kMaxShardLead;
 }
 
 std::optional<Turn> FlowScheduler::take_turn() {
@@ -122,7 +132,7 @@ void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlo
   flow.start_tag += static_cast<double>(size.count) / flow.weight;
   served_tag_ = std::max(served_tag_, flow.start_tag);
   batch_size_ += size;
-  if (is_backlogged) competing_tag_ = std::min(competing_tag_, flow.start_tag + permit_.clock.lookahead);
+  if (is_backlogged) batch_tag_ = std::min(batch_tag_, flow.start_tag + permit_.clock.lookahead);
 }
 
 Timestamp FlowScheduler::get_next_turn_time(Timestamp now) const {

@@ -48,6 +48,7 @@ class FlowScheduler {
 
   /// Returns when take_turn can next succeed, given that synchronize_uplink was called at `now`.
   [[nodiscard]] Timestamp get_next_turn_time(Timestamp now) const;
+  [[nodiscard]] bool has_balance_left() const { return permit_.balance > batch_size_; }
 
  private:
   struct Flow {
@@ -61,6 +62,8 @@ class FlowScheduler {
   [[nodiscard]] VirtualTime compute_round_robin_tag(Flow& flow);
   [[nodiscard]] WireBytes get_urgent_balance() const;
   [[nodiscard]] WireBytes get_bulk_balance() const;
+  /// Returns how far the head of `bulk_queue_` is beyond `tag`, in lookaheads.
+  [[nodiscard]] double get_head_lead(VirtualTime tag) const;
   [[nodiscard]] bool is_head_in_order() const;
 
   SharedUplink& uplink_;
@@ -70,7 +73,7 @@ class FlowScheduler {
   IndexedQueue<VirtualTime> bulk_queue_;
   SendPermit permit_;
   WireBytes batch_size_;
-  VirtualTime competing_tag_ = kNoFinishTag;  // The smallest tag outside `bulk_queue_`: other shards and this batch.
+  VirtualTime batch_tag_ = kNoFinishTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.
   VirtualTime served_tag_ = 0;
   VirtualTime round_robin_position_ = 0;
 };

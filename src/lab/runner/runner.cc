@@ -42,12 +42,6 @@ struct HostSettings {
   std::uint32_t core_count = 1;  // The first host's applies.
 };
 
-std::uint32_t count_available_cores() {
-  cpu_set_t cores;
-  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
-  return CPU_COUNT(&cores);
-}
-
 SocketAddress get_coordination_address(const RunOptions& options) {
   if (options.host_index == 0) return get_shared_bind_address(options, options.coordination_port);
   return resolve_address(fmt::format("{}:{}", options.hosts.front(), options.coordination_port));

@@ -109,14 +109,16 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
   refresh_changed_sessions(now);
   scheduler_.synchronize_uplink(scheduled_time_, now);
 
+  const Timestamp turn_time = scheduler_.get_next_turn_time(now);
+  has_ready_turn_ = has_ready_turn_ && turn_time == now;
+
   if (now >= demand_time_ + kDemandInterval || (is_empty() && !demands_.empty())) publish_demands(now);
   if (now >= trace_time_) {
     context_.tracer->record_uplink(context_.core.get_uplink().get_status(), now);
     trace_time_ = now + kTraceInterval;
   }
   // An active session's checkpoint timer also keeps the demands current.
-  scheduled_time_ =
-      is_empty() ? kNever : std::min({scheduler_.get_next_turn_time(now), timers_.top().key, trace_time_});
+  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, timers_.top().key, trace_time_});
   return scheduled_time_;
 }
 
@@ -163,7 +165,8 @@ Timestamp GatewayShard::send_batch(Timestamp now) {
     batch_.push_back(outgoing);
     batch_sessions_.push_back(&session);
   }
-  has_ready_turn_ = scheduler_.get_next_turn_time(now) == now;
+  // The balance that accrues during the send does not count, or a backlogged shard would never sleep.
+  has_ready_turn_ = scheduler_.has_balance_left() || scheduler_.get_next_turn_time(now) == now;
   if (batch_.empty()) return now;
   const Timestamp return_time = context_.io.send_bursts(batch_);
   for (std::size_t index = 0; index < batch_.size(); ++index) {
