@@ -14,7 +14,6 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
 
 from fleet import Fleet, Gateway
-
 from lab import ExternalService, wait_until
 
 # The gateways record when they learned of a change, so nothing polls them until the 5 s target has passed.

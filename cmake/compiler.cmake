@@ -12,6 +12,13 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fstac
 # GCC 12 reports false positives for these in std::string, std::optional and std::variant at -O2.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
 
+# A unity build compiles each target as one translation unit, so file-local names must be unique within a directory.
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+if(CMAKE_UNITY_BUILD)
+  # GCC treats the included sources as headers, where it warns about members of file-local types.
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+endif()
+
 if(VUORA_SANITIZERS)
   add_compile_options(-fsanitize=${VUORA_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${VUORA_SANITIZERS})

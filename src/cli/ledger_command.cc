@@ -74,9 +74,9 @@ CommandAction define_options(CLI::App& command) {
   };
 }
 
-const CommandRegistration kRegistration("ledger",
-                                        "Print traffic and picture quality by account, session, gateway and time",
-                                        define_options);
+const CommandRegistration kLedgerCommand("ledger",
+                                         "Print traffic and picture quality by account, session, gateway and time",
+                                         define_options);
 
 }  // namespace
 }  // namespace vuora

@@ -4,8 +4,8 @@ namespace vuora {
 namespace {
 
 // The customary parameters of GCC.
-constexpr double kDecreaseFactor = 0.85;
-constexpr double kGrowthPerSecond = 0.08;
+constexpr double kOveruseDecreaseFactor = 0.85;
+constexpr double kRateGrowthPerSecond = 0.08;
 constexpr double kMaxRatePerDeliveryRate = 1.5;
 constexpr WireBytes kAdditiveIncrease{1'200};  // Per response time.
 constexpr Duration kResponseTime = 100ms;      // Beyond the round trip.
@@ -17,7 +17,7 @@ constexpr double kApplicationLimitedUtilization = 0.65;
 constexpr Duration kPushbackDelay = 100ms;
 
 /// GCC paces at up to 2.5 × its rate, which the limit of 1.25 × the capacity does not permit.
-constexpr double kPacingGain = 1.2;
+constexpr double kGradientPacingGain = 1.2;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ void DelayGradientController::activate_path(WireRate carried_capacity, Timestamp
   decision_.probe_time = now;
   if (carried_capacity <= WireRate{}) return;
   probe_estimator_.set_capacity(carried_capacity);
-  set_rate(carried_capacity * kDecreaseFactor);
+  set_rate(carried_capacity * kOveruseDecreaseFactor);
   decision_.is_measured = true;
 }
 
@@ -43,7 +43,7 @@ void DelayGradientController::handle_report(const DeliveryReport& report, Timest
 
 void DelayGradientController::apply_probe_result(Timestamp now) {
   awaits_probe_result_ = false;
-  const WireRate probed_rate = probe_estimator_.get_capacity() * kDecreaseFactor;
+  const WireRate probed_rate = probe_estimator_.get_capacity() * kOveruseDecreaseFactor;
   if (!decision_.is_measured) {
     set_rate(probed_rate);
     decision_.is_measured = probe_estimator_.is_measured();
@@ -57,14 +57,14 @@ void DelayGradientController::apply_usage(Duration round_trip, Timestamp now) {
   const WireRate delivery_rate = delivery_rate_.get_rate();
   WireRate rate = decision_.capacity;
   if (detector_.get_usage() == LinkUsage::overused && now > decrease_time_ + round_trip) {
-    rate = std::min(rate, delivery_rate * kDecreaseFactor);
+    rate = std::min(rate, delivery_rate * kOveruseDecreaseFactor);
     rate_at_overuse_ = delivery_rate;
     decrease_time_ = now;
   } else if (detector_.get_usage() == LinkUsage::normal && rate < delivery_rate * kMaxRatePerDeliveryRate) {
     const bool is_near_capacity =
         rate < rate_at_overuse_ * kNearCapacityRatio && rate * kNearCapacityRatio > rate_at_overuse_;
     const WireRate increase_per_second =
-        is_near_capacity ? kAdditiveIncrease / (round_trip + kResponseTime) : rate * kGrowthPerSecond;
+        is_near_capacity ? kAdditiveIncrease / (round_trip + kResponseTime) : rate * kRateGrowthPerSecond;
     rate = rate + increase_per_second * to_seconds(now - std::min(update_time_, now));
   }
   set_rate(rate);
@@ -92,7 +92,7 @@ void DelayGradientController::handle_probe_started(Timestamp now) {
 
 void DelayGradientController::set_rate(WireRate rate) {
   decision_.capacity = decision_.sustainable_rate = std::clamp(rate, kMinCapacity, kMaxCapacity);
-  decision_.pacing_rate = decision_.capacity * kPacingGain;
+  decision_.pacing_rate = decision_.capacity * kGradientPacingGain;
 }
 
 }  // namespace vuora

@@ -3,10 +3,10 @@
 import contextlib
 
 import pytest
-from fleet import Fleet
-from live_session import LiveSession
 
+from fleet import Fleet
 from lab import VUORA_BINARY, ExternalService, ScenarioRun
+from live_session import LiveSession
 
 
 @pytest.fixture(scope="session")

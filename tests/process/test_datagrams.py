@@ -6,6 +6,7 @@ import subprocess
 import tomllib
 
 import pytest
+
 from lab import PROJECT_ROOT
 
 FRAGMENT_TYPES = ("1", "5")

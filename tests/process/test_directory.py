@@ -8,8 +8,8 @@ import time
 from pathlib import Path
 
 import pytest
-from fleet import allocate_address, create_certificate
 
+from fleet import allocate_address, create_certificate
 from lab import run_vuora, wait_until
 
 MEMBERSHIP_LIMIT_S = 5

@@ -6,8 +6,8 @@ import signal
 import socket
 
 import pytest
-from fleet import allocate_address, create_certificate, send_request
 
+from fleet import allocate_address, create_certificate, send_request
 from lab import run_vuora, wait_until
 
 pytestmark = pytest.mark.sanitizer

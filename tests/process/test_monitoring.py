@@ -7,7 +7,6 @@ import subprocess
 import urllib.parse
 
 from fleet import allocate_address, is_listening, send_request
-
 from lab import PROJECT_ROOT, run_vuora, wait_until
 
 ALERT_FILE = PROJECT_ROOT / "packaging/monitoring/alerts.yml"

@@ -40,7 +40,7 @@ CommandAction create_action(std::function<void()> run_command) {
   };
 }
 
-CommandAction define_send(CLI::App& command) {
+CommandAction define_send_options(CLI::App& command) {
   const auto options = define_session_options(command, "desktop");
   CLI::App* source = command.add_option_group("Source")->require_option(1);
   source->add_option("--input", options->input_path, "H.264 or HEVC file, raw or in a container; - is standard input");
@@ -58,28 +58,30 @@ CommandAction define_send(CLI::App& command) {
   });
 }
 
-CommandAction define_receive(CLI::App& command) {
+CommandAction define_receive_options(CLI::App& command) {
   const auto options = define_session_options(command, "client");
   command.add_option("--output", options->output_path, "File to replace; - is standard output")->required();
   return create_action([options] { receive_clip(options->session, options->output_path); });
 }
 
-CommandAction define_view(CLI::App& command) {
+CommandAction define_view_options(CLI::App& command) {
   return create_action([options = define_session_options(command, "client")] { view_display(options->session); });
 }
 
-CommandAction define_split(CLI::App& command) {
+CommandAction define_split_options(CLI::App& command) {
   const auto options = std::make_shared<Options>();
   command.add_option("--input", options->input_path, "H.264 or HEVC file")->required();
   command.add_option("--output", options->output_path, "Frame file to create")->required()->check(CLI::NonexistentPath);
   return create_action([options] { split_clip(options->input_path, options->output_path); });
 }
 
-const CommandRegistration kSend("send", "Stream a clip or an X display as a session's desktop", define_send);
-const CommandRegistration kReceive("receive", "Write a session's video as a raw stream", define_receive);
-const CommandRegistration kView("view", "Show a session in a window, and send its keys and pointer", define_view);
-const CommandRegistration kSplit("split", "Split a clip into frames; `vuora run` calls this for the key `video`",
-                                 define_split);
+const CommandRegistration kSendCommand("send", "Stream a clip or an X display as a session's desktop",
+                                       define_send_options);
+const CommandRegistration kReceiveCommand("receive", "Write a session's video as a raw stream", define_receive_options);
+const CommandRegistration kViewCommand("view", "Show a session in a window, and send its keys and pointer",
+                                       define_view_options);
+const CommandRegistration kSplitCommand("split", "Split a clip into frames; `vuora run` calls this for the key `video`",
+                                        define_split_options);
 
 }  // namespace
 }  // namespace vuora

@@ -12,7 +12,7 @@ constexpr std::size_t kMaxRedundantBatchSize = 200;
 // Bounds the burst of a retransmission.
 constexpr std::size_t kWindowSize = 8'000;
 constexpr Duration kRetransmissionMargin = kInputAcknowledgmentInterval + 10ms;
-constexpr int kMaxBackoffExponent = 2;
+constexpr int kMaxRetransmissionExponent = 2;
 
 }  // namespace
 
@@ -79,7 +79,7 @@ void InputSender::handle_timeout(Timestamp now) {
   // Later events depend on the expired one, and the user made them without seeing the screen.
   if (now >= get_expiry_time()) abandon_events(now);
   if (now >= retransmission_time_) {
-    retransmission_count_ = std::min(retransmission_count_ + 1, kMaxBackoffExponent);
+    retransmission_count_ = std::min(retransmission_count_ + 1, kMaxRetransmissionExponent);
     rewind_to_base();
   }
 }

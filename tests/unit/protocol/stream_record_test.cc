@@ -7,7 +7,7 @@
 namespace vuora {
 namespace {
 
-constexpr Secret kSecret{4, 5, 6};
+constexpr Secret kRecordSecret{4, 5, 6};
 constexpr std::size_t kMaxBodySize = 70'000;
 
 class StreamRecordTest : public testing::Test {
@@ -28,7 +28,7 @@ class StreamRecordTest : public testing::Test {
   }
 
   Records read_records(std::size_t max_read_size = 1'000) {
-    RecordReader reader(kSecret, kMaxBodySize, pool_);
+    RecordReader reader(kRecordSecret, kMaxBodySize, pool_);
     Records records;
     for (ByteView remaining = stream_; !remaining.empty();) {
       ByteView input = remaining.first(std::min(remaining.size(), 1 + (generator_() % max_read_size)));
@@ -44,7 +44,7 @@ class StreamRecordTest : public testing::Test {
 
   std::mt19937 generator_{1};
   BufferPool pool_;
-  RecordWriter writer_{kSecret};
+  RecordWriter writer_{kRecordSecret};
   ByteVector stream_;
   Records written_;
   bool has_failed_ = false;

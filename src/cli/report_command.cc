@@ -19,8 +19,8 @@ CommandAction define_report_options(CLI::App& command) {
   };
 }
 
-const CommandRegistration kReportRegistration("report", "Write a run's results as one self-contained HTML page",
-                                              define_report_options);
+const CommandRegistration kReportCommand("report", "Write a run's results as one self-contained HTML page",
+                                         define_report_options);
 
 }  // namespace
 }  // namespace vuora

@@ -24,7 +24,7 @@ CommandAction define_export_options(CLI::App& command) {
   };
 }
 
-const CommandRegistration kExportRegistration("export", "Print one table of a run as CSV", define_export_options);
+const CommandRegistration kExportCommand("export", "Print one table of a run as CSV", define_export_options);
 
 }  // namespace
 }  // namespace vuora

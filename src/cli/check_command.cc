@@ -14,8 +14,7 @@ CommandAction define_check_options(CLI::App& command) {
   return [run_directory] { return check_run(*run_directory, std::cout).exit_code; };
 }
 
-const CommandRegistration kCheckRegistration("check", "Check the five promises from a run's records",
-                                             define_check_options);
+const CommandRegistration kCheckCommand("check", "Check the five promises from a run's records", define_check_options);
 
 }  // namespace
 }  // namespace vuora
