@@ -15,7 +15,7 @@ namespace vuora {
 namespace {
 
 /// About half of what one thread can carry, which keeps its queueing delay small.
-constexpr WireRate kRatePerShard = WireRate::from_mbps(1'250);
+constexpr WireRate kRatePerShard = WireRate::from_mbps(1'500);
 
 /// Makes the kernel deliver each datagram to the socket of GatewayCore::get_shard_index.
 void attach_steering_program(int socket, std::size_t shard_count) {

@@ -9,7 +9,9 @@
 namespace vuora {
 namespace {
 
-constexpr ModerationSettings kWorkerModeration{.full_events_per_second = 12'000, .max_interval = 250us};
+/// Busy workers together wake at most once in this interval; see journal/wake-ups.md.
+constexpr Duration kGatewayWakeInterval = 55us;
+constexpr double kBusyEventsPerSecond = 8'000;
 /// Under CPU overload, sending goes before ingest: a frame that is read and never sent is wasted work.
 constexpr Duration kMaxSendSlice = 400us;
 
@@ -35,7 +37,7 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
     : pool_(kMaxCachedBufferSize),
       tracer_(std::move(tracer)),
       shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
-      poller_(kWorkerModeration),
+      poller_({kBusyEventsPerSecond, kGatewayWakeInterval * static_cast<int>(core.get_config().shard_count)}),
       udp_socket_(std::move(udp_socket)),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
       read_buffer_(kReadBufferSize),
