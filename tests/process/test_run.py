@@ -78,6 +78,20 @@ def test_concurrent_runs_count_every_datagram(start_scenario):
         assert not find_processes(run)
 
 
+@pytest.mark.sanitizer
+def test_sessions_on_several_gateway_threads_survive_a_kill(run_scenario):
+    run = run_scenario(
+        """
+duration_s = 8
+cluster = {gateway_count = 2, thread_count = 3}
+events = [{at_s = 3, action = "kill_gateway", gateway = 0}, {at_s = 5, action = "start_gateway", gateway = 0}]
+"""
+        + format_group("lossy", "gateway = 0\ninput_hz = 20\ncursor_hz = 20\nlink.loss_percent = 2", 6)
+        + format_group("tunnelled", "gateway = 0\nlink.block_udp = true")
+    )
+    assert find_last_gateways(run, after_s=3) == dict.fromkeys(range(8), 1)
+
+
 def test_sessions_survive_every_action(run_scenario):
     run = run_scenario(
         """

@@ -13,7 +13,7 @@ foreach(directory IN LISTS test_directories)
   add_executable(${directory}_test EXCLUDE_FROM_ALL ${sources})
   target_include_directories(${directory}_test PRIVATE .)
   target_link_libraries(${directory}_test PRIVATE vuora_${directory} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${directory} COMMAND ${directory}_test WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
+  add_test(NAME ${directory} COMMAND ${directory}_test --gtest_brief=1 WORKING_DIRECTORY "${PROJECT_SOURCE_DIR}")
   add_dependencies(unit_tests ${directory}_test)
 endforeach()
 
