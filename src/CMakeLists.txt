@@ -28,7 +28,7 @@ vuora_add_library(scheduler vuora_protocol)
 vuora_add_library(session/gateway vuora_transport vuora_scheduler vuora_ledger)
 
 # Services.
-vuora_add_library(text vuora_base nlohmann_json::nlohmann_json PkgConfig::tomlplusplus ${CSV_LIBRARY})
+vuora_add_library(text vuora_io nlohmann_json::nlohmann_json PkgConfig::tomlplusplus ${CSV_LIBRARY})
 vuora_add_library(archive vuora_ledger vuora_io vuora_text spdlog::spdlog SQLite::SQLite3 PkgConfig::libpq)
 vuora_add_library(http vuora_io nlohmann_json::nlohmann_json PkgConfig::httplib)
 vuora_add_library(directory vuora_http vuora_text spdlog::spdlog)

@@ -28,9 +28,9 @@ std::optional<ClusterKey> find_peer_key(const PolicyStore& policy, std::optional
 }
 
 /// Blocking messages over a record stream. It throws after kPeerTimeout without progress.
-class PeerStream {
+class PeerMessageStream {
  public:
-  PeerStream(FileDescriptor socket, const ConnectionSecrets& secrets)
+  PeerMessageStream(FileDescriptor socket, const ConnectionSecrets& secrets)
       : stream_(std::move(socket), secrets.stream, kMaxMessageSize, pool_) {}
 
   template <typename Message>
@@ -69,7 +69,7 @@ class PeerStream {
 PeerReply call_peer(const std::string& peer_address, const PolicyStore& policy, const PeerRequest& request) {
   const Token token = issue_token(find_peer_key(policy, std::nullopt).value(), {});
   TlsConnection connection = connect_tls(resolve_address(peer_address), token, kPeerTimeout);
-  PeerStream stream(std::move(connection.socket), connection.secrets);
+  PeerMessageStream stream(std::move(connection.socket), connection.secrets);
   stream.send_message(request);
   auto reply = stream.receive_message<PeerReply>();
   if (!reply.error.empty()) throw std::runtime_error(reply.error);
@@ -84,7 +84,7 @@ PeerServer::PeerServer(const std::string& bind_address, const PolicyStore& polic
           [this](AcceptedConnection connection) { serve_connection(std::move(connection)); }) {}
 
 void PeerServer::serve_connection(AcceptedConnection connection) const {
-  PeerStream stream(std::move(connection.socket), connection.secrets);
+  PeerMessageStream stream(std::move(connection.socket), connection.secrets);
   PeerReply reply;
   try {
     reply = handle_request_(stream.receive_message<PeerRequest>());

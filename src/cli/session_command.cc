@@ -3,13 +3,13 @@
 namespace vuora {
 namespace {
 
-struct SessionOptions : AdminOptions {
+struct SessionControlOptions : AdminOptions {
   SessionId session_id = 0;
   std::optional<std::uint32_t> weight;
 };
 
 CommandAction define_session_options(CLI::App& command) {
-  const auto options = std::make_shared<SessionOptions>();
+  const auto options = std::make_shared<SessionControlOptions>();
   command.require_subcommand(1);
   const auto add_action = [&](const char* name, const char* description) {
     CLI::App* action = command.add_subcommand(name, description);

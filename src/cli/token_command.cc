@@ -28,7 +28,7 @@ CommandAction define_token_options(CLI::App& command) {
   CLI::App& subject = *command.add_option_group("Subject")->require_option(1);
   CLI::Option* session = add_integer_option<SessionId>(subject, "--session", request.session_id, "Issue new tokens");
   add_path_option(subject, "--renew", options->renewal_file, "Renew the token in this file");
-  command.add_option("--account", request.account, "Account that the ledger books the session to")->needs(session);
+  command.add_option("--account", request.account, "Account that the ledger records the session to")->needs(session);
   add_enum_option<Role>(command, "--role", request.role, "Issue only this end's token")->needs(session);
   add_integer_option<std::uint32_t>(command, "--weight", request.weight, "Weight of the fair share")->needs(session);
   add_integer_option<std::int64_t>(command, "--lifetime-s", request.lifetime_s, "Time until the token expires")

@@ -1,12 +1,10 @@
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <array>
 #include <span>
 
 #include "base/time.h"
-#include "io/file_descriptor.h"
+#include "io/epoll.h"
 #include "io/wake_moderator.h"
 
 namespace vuora {
@@ -24,7 +22,7 @@ class Poller {
   [[nodiscard]] std::span<const epoll_event> wait_for_events(Timestamp wake_time);
 
  private:
-  FileDescriptor epoll_;
+  Epoll epoll_;
   WakeModerator moderator_;
   std::array<epoll_event, 1'024> events_{};
 };

@@ -6,6 +6,7 @@
 #include <sstream>
 #include <utility>
 
+#include "base/byte_order_mark.h"
 #include "base/error.h"
 #include "io/file.h"
 #include "io/random.h"
@@ -13,8 +14,6 @@
 
 namespace vuora {
 namespace {
-
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 std::optional<ClusterKey> parse_key(std::istream& fields) {
   std::int64_t key_id = 0;
@@ -34,8 +33,7 @@ ClusterKey generate_cluster_key(std::uint32_t key_id) {
 }
 
 std::vector<ClusterKey> read_key_file(const std::filesystem::path& path) {
-  std::istringstream lines(read_file(path));
-  if (lines.view().starts_with(kByteOrderMark)) lines.ignore(kByteOrderMark.size());
+  std::istringstream lines{std::string(skip_byte_order_mark(read_file(path)))};
   std::vector<ClusterKey> keys;
   std::string line;
   for (int line_number = 1; std::getline(lines, line); ++line_number) {

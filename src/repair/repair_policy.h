@@ -27,7 +27,7 @@ class RepairPolicy {
   void record_outcomes(std::int64_t datagram_count, std::int64_t lost_count);
   void record_retransmission(std::size_t size) { recent_repair_bytes_ += static_cast<double>(size); }
 
-  /// Returns the number of parity fragments for a new frame, and books the frame and its parity.
+  /// Returns the number of parity fragments for a new frame, and records the frame and its parity.
   [[nodiscard]] std::size_t allocate_parity(const FragmentLayout& layout, const RepairConditions& conditions,
                                             Timestamp now);
   /// Returns whether to send a retransmission twice. `is_repeated` says that an earlier one was lost.

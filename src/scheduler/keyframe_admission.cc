@@ -62,7 +62,7 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
 }
 
 bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyframe, Timestamp now) {
-  // A pending reservation stays, so that an encoder that sends keyframes unasked cannot pile reservations up.
+  // A pending reservation stays, so that an encoder that sends unsolicited keyframes cannot pile reservations up.
   if (state_ == State::reserved && now >= uplink_.get_grant_time(ticket_, now)) state_ = State::idle;
   if (state_ != State::granted) return false;
   state_ = State::idle;

@@ -5,11 +5,10 @@
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
 #include <memory>
+#include "base/byte_order_mark.h"
 
 namespace vuora {
 namespace {
-
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 struct PartialRecord {
   CsvRecord record{.line_number = 1};
@@ -34,7 +33,7 @@ std::size_t get_line_size(std::string_view text) {
 }  // namespace
 
 void parse_csv(std::string_view text, char delimiter, const std::function<bool(const CsvRecord&)>& handle_record) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text = skip_byte_order_mark(text);
   csv_parser parser{};
   csv_init(&parser, CSV_REPALL_NL | CSV_STRICT_FINI);
   const std::unique_ptr<csv_parser, decltype(&csv_free)> parser_owner(&parser, csv_free);

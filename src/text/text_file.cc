@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "io/file.h"
 
 namespace vuora {
 namespace {
@@ -23,13 +24,10 @@ std::string read_text_file(const std::filesystem::path& path) {
   std::error_code error;
   const std::uintmax_t size = std::filesystem::file_size(path, error);
   if (error) reject_file(path, error.message());
-  if (size > kMaxTextFileSize)
+  if (size > kMaxTextFileSize) {
     reject_file(path, fmt::format("{} bytes exceed the limit of {}", size, kMaxTextFileSize));
-  std::string text(size, '\0');
-  if (!std::ifstream(path, std::ios::binary).read(text.data(), std::ssize(text))) {
-    reject_file(path, std::generic_category().message(errno));
   }
-  return text;
+  return read_file(path);
 }
 
 void write_text_file(const std::filesystem::path& path, std::string_view text) {

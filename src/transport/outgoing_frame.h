@@ -44,7 +44,7 @@ class OutgoingFrame {
 
   /// Queues `copy_count` copies of as many lost fragments as the parity does not replace.
   void queue_repairs(int copy_count);
-  /// Queues a fragment whose fate is unknown.
+  /// Queues a fragment whose delivery is unknown.
   void queue_speculative_repair(std::uint16_t fragment_index);
 
   /// Returns why the client cannot complete the frame with what has been sent, if that is known.

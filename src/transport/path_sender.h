@@ -57,7 +57,8 @@ class PathSender final : private SentHistory::Listener {
   /// Returns whether every data and parity fragment of the frames started so far has been sent once.
   [[nodiscard]] bool can_start_frame() const;
   void start_frame(Frame frame, Timestamp now);
-  /// Releases a started frame with `reason`, and books its unsent fragments under `cause`. Ignores an unknown `index`.
+  /// Releases a started frame with `reason`, and records its unsent fragments under `cause`. Ignores an unknown
+  /// `index`.
   void abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now);
   /// Releases every frame. One with unsent fragments gets `reason`.
   void release_frames(LossReason reason, Timestamp now);
@@ -73,7 +74,7 @@ class PathSender final : private SentHistory::Listener {
   /// datagram. It is empty if nothing may be sent. Otherwise commit_burst is the next non-const call.
   [[nodiscard]] Burst write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output,
                                   Timestamp now);
-  /// Books the first `accepted_count` datagrams as sent, and charges the pacer at `return_time`, when the send call
+  /// Records the first `accepted_count` datagrams as sent, and charges the pacer at `return_time`, when the send call
   /// returned. The others are discarded as `send_buffer_full`, and their content is sent again after a short delay.
   void commit_burst(std::size_t accepted_count, Timestamp return_time);
 

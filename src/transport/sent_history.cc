@@ -6,7 +6,7 @@ namespace vuora {
 namespace {
 
 /// The in-flight limit keeps a live path far below both. Beyond them, datagrams still count, but are not repaired or
-/// booked as recovered.
+/// recorded as recovered.
 constexpr std::size_t kMaxBurstCount = 4'096;
 constexpr std::size_t kMaxMissingCount = 4'096;
 /// Even a shallow buffer holds this much of a burst.
@@ -133,7 +133,7 @@ FeedbackDigest SentHistory::apply_feedback(const Feedback& feedback) {
     *burst = burst->get_slice(end_sequence, burst->get_end_sequence());
   }
   bursts_.erase(bursts_.begin(), burst);
-  book_recoveries();
+  record_recoveries();
   digest.ends_train =
       bursts_.empty() || digest.samples.empty() || bursts_.front().train_id != digest.samples.back().train_id;
   return digest;
@@ -186,7 +186,7 @@ void SentHistory::declare_loss(MissingDatagram& missing, std::optional<DropCause
   listener_.handle_loss(missing.datagram, *cause);
 }
 
-void SentHistory::book_recoveries() {
+void SentHistory::record_recoveries() {
   for (MissingDatagram& missing : missing_) {
     if (missing.is_recovered || !missing.cause || !listener_.is_replaced(missing.datagram)) continue;
     missing.is_recovered = true;

@@ -51,7 +51,7 @@ struct FeedbackDigest {
   int other_loss_count = 0;         // Other bursts with a gap.
 };
 
-/// The gateway's record of unreported and missing datagrams. It matches feedback to them, and books as `recovered`
+/// The gateway's record of unreported and missing datagrams. It matches feedback to them, and records as `recovered`
 /// each lost datagram whose content the client got another way.
 class SentHistory {
  public:
@@ -91,7 +91,7 @@ class SentHistory {
   void review_missing(GapCursor& cursor, FeedbackDigest& digest);
   void cover_burst(const SentBurst& burst, GapCursor& cursor, SampleBuilder& samples, FeedbackDigest& digest);
   void declare_loss(MissingDatagram& missing, std::optional<DropCause> cause, FeedbackDigest& digest);
-  void book_recoveries();
+  void record_recoveries();
 
   TransportCounters& counters_;
   Listener& listener_;

@@ -5,13 +5,8 @@ import contextlib
 import pytest
 
 from fleet import Fleet
-from lab import VUORA_BINARY, ExternalService, ScenarioRun
+from lab import ExternalService, ScenarioRun
 from live_session import LiveSession
-
-
-@pytest.fixture(scope="session")
-def vuora_binary():
-    return VUORA_BINARY
 
 
 @pytest.fixture

@@ -11,12 +11,15 @@ PROJECT_ROOT = Path(__file__).resolve().parents[2]
 VUORA_BINARY = Path(os.environ.get("VUORA_BUILD_DIRECTORY", PROJECT_ROOT / "build")) / "vuora"
 
 
-def run_vuora(*arguments, check=True):
-    result = subprocess.run(
-        [VUORA_BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120, check=False
-    )
-    assert not check or result.returncode == 0, result.stderr
+def run_program(*command, check=True, **options):
+    """Runs a program to its end and captures its output. `options` are those of subprocess.run."""
+    result = subprocess.run([*map(str, command)], capture_output=True, text=True, timeout=300, check=False, **options)
+    assert not check or result.returncode == 0, result.stdout + result.stderr
     return result
+
+
+def run_vuora(*arguments, **options):
+    return run_program(VUORA_BINARY, *arguments, **options)
 
 
 def wait_until(condition, timeout_s=30):

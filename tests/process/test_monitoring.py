@@ -7,7 +7,7 @@ import subprocess
 import urllib.parse
 
 from fleet import allocate_address, is_listening, send_request
-from lab import PROJECT_ROOT, run_vuora, wait_until
+from lab import PROJECT_ROOT, run_program, run_vuora, wait_until
 
 ALERT_FILE = PROJECT_ROOT / "packaging/monitoring/alerts.yml"
 DASHBOARD_FILE = PROJECT_ROOT / "packaging/monitoring/dashboard.json"
@@ -17,11 +17,6 @@ ACCOUNT = '=1+1 "a",\n<b>'
 def read_metrics(gateway):
     lines = gateway.send_request("GET", "/metrics")[1].splitlines()
     return {line.split()[0]: float(line.split()[1]) for line in lines if not line.startswith("#")}
-
-
-def run_promtool(*arguments, **options):
-    result = subprocess.run(["promtool", *arguments], capture_output=True, text=True, check=False, **options)
-    assert result.returncode == 0, result.stdout + result.stderr
 
 
 def test_metrics_status_and_ledger_agree(fleet, open_session):
@@ -78,7 +73,7 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
 
 def test_promtool_accepts_the_metrics_and_every_referenced_metric_exists(fleet):
     (gateway,) = fleet.start_gateways(1)
-    run_promtool("check", "metrics", input=gateway.send_request("GET", "/metrics")[1])
+    run_program("promtool", "check", "metrics", input=gateway.send_request("GET", "/metrics")[1])
     referenced_names = set(re.findall(r"vuora_\w+", ALERT_FILE.read_text() + DASHBOARD_FILE.read_text()))
     assert referenced_names <= {series.split("{")[0] for series in read_metrics(gateway)}
 
@@ -122,8 +117,8 @@ def test_each_alert_fires_on_its_fault_and_no_other(fleet, tmp_path):
         for name, fault in faults.items()
     ]
     (tmp_path / "tests.yml").write_text(json.dumps({"rule_files": [str(ALERT_FILE)], "tests": tests}))
-    run_promtool("check", "rules", ALERT_FILE)
-    run_promtool("test", "rules", tmp_path / "tests.yml")
+    run_program("promtool", "check", "rules", ALERT_FILE)
+    run_program("promtool", "test", "rules", tmp_path / "tests.yml")
 
 
 def test_prometheus_scrapes_a_gateway_and_every_dashboard_query_has_data(fleet, tmp_path):

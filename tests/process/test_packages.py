@@ -2,17 +2,10 @@
 
 import json
 import re
-import subprocess
 
 import pytest
 
-from lab import VUORA_BINARY
-
-
-def run_program(*command, **options):
-    result = subprocess.run(command, capture_output=True, text=True, check=False, **options)
-    assert result.returncode == 0, result.stdout + result.stderr
-    return result.stdout + result.stderr
+from lab import VUORA_BINARY, run_program
 
 
 @pytest.fixture(scope="module")
@@ -29,7 +22,7 @@ def root(packages, tmp_path):
 
 
 def test_gateway_needs_no_media_library_and_libvuora_no_server_library(packages):
-    dependencies = {name: run_program("dpkg-deb", "--field", path, "Depends") for name, path in packages.items()}
+    dependencies = {name: run_program("dpkg-deb", "--field", path, "Depends").stdout for name, path in packages.items()}
     assert dependencies.keys() == {"vuora-gateway", "vuora-media", "libvuora0", "libvuora-dev"}
     assert "libpq" in dependencies["vuora-gateway"] and "libavcodec" in dependencies["vuora-media"]
     assert not re.search("libav|libsw|libsdl|libx11|libxext|libxtst|libxcb", dependencies["vuora-gateway"])
@@ -43,7 +36,8 @@ def test_packaged_configuration_and_unit_are_valid(root):
 
     unit = root / "usr/lib/systemd/system/vuora-gateway.service"
     unit.write_text(unit.read_text().replace("/usr/bin/vuora", str(program)))
-    assert "vuora" not in run_program("systemd-analyze", "verify", unit)
+    verification = run_program("systemd-analyze", "verify", unit)
+    assert "vuora" not in verification.stdout + verification.stderr
     run_program("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
 
@@ -60,6 +54,6 @@ def test_main_job_runs_from_the_package(root, tmp_path):
     """)
     program = root / "usr/bin/vuora"
     # On a busy machine, timing can break a promise, so the exit code is not checked.
-    subprocess.run([program, "run", "scenario.toml", "--output", "output"], cwd=tmp_path, check=False, timeout=120)
+    run_program(program, "run", "scenario.toml", "--output", "output", cwd=tmp_path, check=False)
     assert json.loads((tmp_path / "output/summary.json").read_text())
-    assert run_program(program, "export", tmp_path / "output", "outcomes").count(",shown,") > 3 * 60
+    assert run_program(program, "export", tmp_path / "output", "outcomes").stdout.count(",shown,") > 3 * 60

@@ -15,10 +15,10 @@ namespace vuora {
 namespace {
 
 /// The clauses that a correct product can fail on an overloaded rig, which acts as faults that no event records.
-constexpr std::array kRigDependentClauses{Clause::true_reason,   Clause::show_deadline,  Clause::fair_share,
-                                          Clause::flow_burst,    Clause::pacing_rate,    Clause::gateway_burst,
-                                          Clause::ledger_sent,   Clause::ledger_fates,   Clause::resume_time,
-                                          Clause::keyframe_size, Clause::failover_cause, Clause::session_start};
+constexpr std::array kRigDependentClauses{Clause::true_reason,   Clause::show_deadline,   Clause::fair_share,
+                                          Clause::flow_burst,    Clause::pacing_rate,     Clause::gateway_burst,
+                                          Clause::ledger_sent,   Clause::ledger_delivery, Clause::resume_time,
+                                          Clause::keyframe_size, Clause::failover_cause,  Clause::session_start};
 
 void mark_inconclusive(ClauseResults& results, std::span<const Clause> clauses) {
   for (const Clause clause : clauses)

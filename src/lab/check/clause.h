@@ -10,7 +10,8 @@ namespace vuora {
 /// The separately judged parts of the promises, in the order of the promises. docs/promises.md defines each.
 VUORA_ENUM(Clause, one_outcome, frame_order, checksum, reference_chain, true_reason, input_order, send_deadline,
            queue_time, show_deadline, fair_share, flow_burst, pacing_rate, gateway_burst, ledger_balance, ledger_sent,
-           ledger_fates, ledger_discards, resume_time, resume_keyframe, keyframe_size, failover_cause, session_start);
+           ledger_delivery, ledger_discards, resume_time, resume_keyframe, keyframe_size, failover_cause,
+           session_start);
 
 /// Returns the number, from 1, of the promise that `clause` belongs to.
 [[nodiscard]] constexpr std::size_t get_promise_number(Clause clause) {

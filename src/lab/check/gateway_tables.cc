@@ -11,7 +11,7 @@ constexpr Duration kNegligibleDebt = 1ms;
 /// Long enough that a burst within the ceiling adds little to a measured rate.
 constexpr Duration kRateWindow = 250ms;
 
-struct GatewayLoad {
+struct MeasuredLoad {
   double offered_bytes = 0;
   std::int64_t shown_bytes = 0;
   std::int64_t frame_count = 0;
@@ -20,14 +20,14 @@ struct GatewayLoad {
   std::optional<double> max_rss_megabytes;
 };
 
-std::vector<GatewayLoad> measure_loads(const RunRecords& run) {
-  std::vector<GatewayLoad> loads(run.gateways.size());
+std::vector<MeasuredLoad> measure_loads(const RunRecords& run) {
+  std::vector<MeasuredLoad> loads(run.gateways.size());
   const Interval measured = run.get_measured_interval();
   for (const SessionRecords& session : run.sessions) {
     for (const SendRow& send : session.sends) {
       const CapturedRow* frame = session.find_frame(send.frame_index);
       if (frame == nullptr || !measured.contains(frame->capture_time)) continue;
-      GatewayLoad& load = loads[send.gateway];
+      MeasuredLoad& load = loads[send.gateway];
       load.offered_bytes += compute_offered_bytes(*frame);
       ++load.frame_count;
       if (send.is_discarded) ++load.discarded_counts[send.reason];
@@ -39,7 +39,7 @@ std::vector<GatewayLoad> measure_loads(const RunRecords& run) {
   }
   for (const ProcessRow& process : run.processes) {
     if (process.role != ProcessRole::gateway || process.index >= loads.size() || process.cpu_s <= 0) continue;
-    GatewayLoad& load = loads[process.index];
+    MeasuredLoad& load = loads[process.index];
     load.cpu_seconds = load.cpu_seconds.value_or(0) + process.cpu_s;
     load.max_rss_megabytes =
         std::max(load.max_rss_megabytes.value_or(0), static_cast<double>(process.max_rss_bytes) / 1e6);
@@ -93,9 +93,9 @@ ResultTable build_gateway_table(const RunRecords& run) {
   const Interval measured = run.get_measured_interval();
   const double seconds = to_seconds(measured.get_length());
   const double uplink_bytes = run.get_uplink_rate().bytes_per_second * seconds;
-  const std::vector<GatewayLoad> loads = measure_loads(run);
+  const std::vector<MeasuredLoad> loads = measure_loads(run);
   for (GatewayId gateway = 0; gateway < loads.size(); ++gateway) {
-    const GatewayLoad& load = loads[gateway];
+    const MeasuredLoad& load = loads[gateway];
     const std::int64_t wire_bytes = run.gateways[gateway].sum_wire_bytes(measured).count;
     const std::int64_t shed_count = load.discarded_counts[LossReason::shed] +
                                     load.discarded_counts[LossReason::superseded] +

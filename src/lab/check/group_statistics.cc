@@ -1,11 +1,11 @@
 #include "lab/check/group_statistics.h"
 
 #include "lab/check/messages.h"
+#include "lab/check/promise_limits.h"
 
 namespace vuora {
 namespace {
 
-constexpr Duration kMaxSmoothPictureAge = 150ms;
 /// Ten frames at 60 fps.
 constexpr Duration kMinFreeze = 167ms;
 
@@ -38,7 +38,7 @@ class PictureMeter {
     if (time <= measured_.begin || show_time_ >= measured_.end) return;
     max_age_ = std::max(max_age_, time - origin_time_);
     if (show_time_ != kNoTime && time - show_time_ > kMinFreeze) ++statistics_.freeze_count;
-    const Duration stale_time = std::max({origin_time_ + kMaxSmoothPictureAge, show_time_, measured_.begin});
+    const Duration stale_time = std::max({origin_time_ + promise::kMaxSmoothPictureAge, show_time_, measured_.begin});
     if (stale_time >= time) return;
     const auto last_second = std::min((time - 1ns - measured_.begin) / 1s, std::ssize(is_second_smooth_) - 1);
     for (auto second = (stale_time - measured_.begin) / 1s; second <= last_second; ++second) {

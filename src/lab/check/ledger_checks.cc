@@ -27,7 +27,7 @@ std::string format_traffic(Traffic traffic) {
   return fmt::format("{} datagrams ({} bytes)", traffic.datagram_count, traffic.wire_bytes.count);
 }
 
-struct LedgerTotals {
+struct RecordedTotals {
   Traffic sent;
   Traffic delivered;
   Traffic lost;  // Recovered or dropped. The next two are parts of it.
@@ -58,7 +58,7 @@ struct LedgerTotals {
 struct FlowAccount {
   IntervalSet reading_periods;
   IntervalSet unreported_periods;
-  LedgerTotals ledger;
+  RecordedTotals ledger;
   Traffic wire;
   Traffic relay_drops;
   Traffic before_host_loss;  // In the last 100 ms before each kill that also lost the disk.
@@ -89,7 +89,7 @@ class LedgerChecker {
       check_balances(session);
       for (const auto& [gateway, account] : collect_accounts(session)) {
         check_sent(session, gateway, account);
-        check_fates(session, gateway, account);
+        check_delivery(session, gateway, account);
         check_discards(session, gateway, account);
       }
     }
@@ -102,7 +102,7 @@ class LedgerChecker {
     bool has_crash = false;  // A kill that kept the disk.
     IntervalSet host_losses;
     int thread_count = 1;
-    std::int64_t doubtful_session_count = 0;
+    std::int64_t in_doubt_session_count = 0;
   };
 
   /// The traffic of a gateway that is killed while paused ended when the pause began.
@@ -112,10 +112,10 @@ class LedgerChecker {
   }
 
   void check_balances(const SessionRecords& session) {
-    std::map<std::pair<Epoch, GatewayId>, LedgerTotals> epochs;
+    std::map<std::pair<Epoch, GatewayId>, RecordedTotals> epochs;
     for (const LedgerRow& row : session.ledger) epochs[{row.epoch, row.gateway}].add_row(row);
     for (const auto& entry : epochs) {
-      const LedgerTotals& totals = entry.second;
+      const RecordedTotals& totals = entry.second;
       const bool is_balanced = totals.sent == totals.delivered + totals.lost && totals.in_flight == Traffic{};
       results_[Clause::ledger_balance].judge_case(is_balanced && !totals.has_invalid_row, [&] {
         return fmt::format("{}, epoch {}: sent {}, delivered {}, recovered or dropped {}, in flight {}{}",
@@ -217,7 +217,7 @@ class LedgerChecker {
       const Traffic missing_limit = account.before_host_loss + (state.has_crash ? doubt : Traffic{});
       return is_within(sent, account.wire + doubt) && is_within(account.wire, sent + missing_limit);
     };
-    if (!is_within_doubt({})) ++state.doubtful_session_count;
+    if (!is_within_doubt({})) ++state.in_doubt_session_count;
     const bool is_bounded = is_within_doubt(
         {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
     const bool is_declared = sent == account.wire || !account.ledger.is_complete || sent == Traffic{};
@@ -232,16 +232,16 @@ class LedgerChecker {
     const GatewayState& state = gateways_[gateway];
     if (state.kill_count == 0) return;
     const std::int64_t limit = state.kill_count * state.thread_count * kMaxMessagesPerSendCall;
-    results_[Clause::ledger_sent].judge_case(state.doubtful_session_count <= limit, [&] {
+    results_[Clause::ledger_sent].judge_case(state.in_doubt_session_count <= limit, [&] {
       return fmt::format(
           "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
-          state.doubtful_session_count, limit);
+          state.in_doubt_session_count, limit);
     });
   }
 
-  void check_fates(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
+  void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit) {
-      results_[Clause::ledger_fates].judge_case(is_within(traffic, limit), [&] {
+      results_[Clause::ledger_delivery].judge_case(is_within(traffic, limit), [&] {
         return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name, format_traffic(traffic),
                            limit_name, format_traffic(limit));
       });

@@ -8,6 +8,7 @@ namespace vuora::promise {
 
 inline constexpr Duration kFrameDeadline = 250ms;
 inline constexpr std::uint32_t kMaxFrameBytes = 4'000'000;
+inline constexpr Duration kMaxSmoothPictureAge = 150ms;
 
 inline constexpr double kPacingFraction = 0.96;
 inline constexpr double kShareTolerance = 0.10;

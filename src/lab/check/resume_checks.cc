@@ -83,7 +83,7 @@ class ResumeChecker {
       for (const Fault& fault : group.faults) intervals.push_back(fault.interval);
       std::ranges::copy_if(group.link.get_degradations().get_intervals(), std::back_inserter(intervals),
                            [](Interval interval) { return interval.get_length() >= promise::kFrameDeadline; });
-      obstructions_.emplace_back(std::move(intervals));
+      outages_.emplace_back(std::move(intervals));
     }
   }
 
@@ -123,8 +123,8 @@ class ResumeChecker {
     }
     check_start(session, session.plan.start_time);
     const Interval lifetime{session.plan.start_time, session.plan.stop_time};
-    for (const Interval& obstruction : obstructions_[session.plan.group_index].find_intersecting(lifetime)) {
-      check_start(session, obstruction.end);
+    for (const Interval& outage : outages_[session.plan.group_index].find_intersecting(lifetime)) {
+      check_start(session, outage.end);
     }
   }
 
@@ -133,10 +133,10 @@ class ResumeChecker {
   bool claim_surplus_exemption(Duration time) { return exempted_counts_[time]++ < count_surplus_sessions(run_, time); }
 
   /// Returns the first time from `time` on that is followed by 2 s in which the scenario lets the session resume.
-  [[nodiscard]] Duration skip_obstructions(const SessionRecords& session, Duration time) const {
-    for (const Interval& obstruction : obstructions_[session.plan.group_index].find_intersecting({time, kEndOfTime})) {
-      if (obstruction.begin >= time + promise::kMaxResumeTime) break;
-      time = obstruction.end;
+  [[nodiscard]] Duration skip_outages(const SessionRecords& session, Duration time) const {
+    for (const Interval& outage : outages_[session.plan.group_index].find_intersecting({time, kEndOfTime})) {
+      if (outage.begin >= time + promise::kMaxResumeTime) break;
+      time = outage.end;
     }
     return time;
   }
@@ -155,12 +155,11 @@ class ResumeChecker {
     return last_time;
   }
 
-  /// The 2 s start again after an obstruction, and at a further fault of the session's primary or standby.
+  /// The 2 s start again after an outage, and at a further fault of the session's primary or standby.
   [[nodiscard]] Duration compute_deadline(const SessionRecords& session, Duration start_time) const {
     while (true) {
       const Duration deadline = start_time + promise::kMaxResumeTime;
-      const Duration next_start_time =
-          skip_obstructions(session, find_last_fault_time(session, {start_time, deadline}));
+      const Duration next_start_time = skip_outages(session, find_last_fault_time(session, {start_time, deadline}));
       if (next_start_time == start_time) return deadline;
       start_time = next_start_time;
     }
@@ -260,7 +259,7 @@ class ResumeChecker {
   const RigHealth& rig_;
   ClauseResults& results_;
   /// By group: when it has no gateway, no running desktop or client, or no link that promise 5 covers.
-  std::vector<IntervalSet> obstructions_;
+  std::vector<IntervalSet> outages_;
   std::map<Duration, std::int64_t> exempted_counts_;
 };
 

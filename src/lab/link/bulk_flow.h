@@ -16,7 +16,7 @@ class BulkFlow {
   void handle_next_report(const LinkSettings& settings, LinkQueue& queue);
 
  private:
-  /// When the sender learns the fate of a packet.
+  /// When the sender learns whether a packet was delivered.
   struct Report {
     Timestamp time;
     Timestamp send_time;

@@ -13,34 +13,31 @@ constexpr int kMaxEventCount = 32;
 
 }  // namespace
 
-EventDispatcher::EventDispatcher() : epoll_(check_system_call(::epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
-
 void EventDispatcher::watch_descriptor(int descriptor, std::uint32_t events, Handler handler) {
   watches_.resize(std::max<std::size_t>(watches_.size(), descriptor + 1));
   Watch& watch = watches_[descriptor];
   if (watch.events == events) return;
   int operation = watch.events == 0 ? EPOLL_CTL_ADD : EPOLL_CTL_MOD;
   if (events == 0) operation = EPOLL_CTL_DEL;
-  epoll_event event{.events = events, .data = {.fd = descriptor}};
-  check_system_call(::epoll_ctl(epoll_.get(), operation, descriptor, &event), "epoll_ctl");
+  epoll_.change_interest(operation, descriptor, events);
   watch = {events, std::move(handler)};
 }
 
 void EventDispatcher::wait_for_events(Duration timeout) const {
-  pollfd request{.fd = epoll_.get(), .events = POLLIN};
-  const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  pollfd request{.fd = epoll_.get_descriptor(), .events = POLLIN};
+  const timespec limit = to_timespec(timeout);
   ::ppoll(&request, 1, &limit, nullptr);
 }
 
 std::size_t EventDispatcher::dispatch_events() {
-  std::array<epoll_event, kMaxEventCount> events{};
-  const std::size_t event_count = std::max(::epoll_wait(epoll_.get(), events.data(), kMaxEventCount, 0), 0);
-  for (const epoll_event& event : std::span(events).first(event_count)) {
+  std::array<epoll_event, kMaxEventCount> buffer{};
+  const std::span<const epoll_event> events = epoll_.read_events(buffer, 0s);
+  for (const epoll_event& event : events) {
     const Watch watch = watches_[event.data.fd];  // A copy, because the handler may change any watch.
     if (watch.events != 0) watch.handler(event.events);
   }
-  has_more_events_ = event_count == events.size();
-  return event_count;
+  has_more_events_ = events.size() == buffer.size();
+  return events.size();
 }
 
 }  // namespace vuora

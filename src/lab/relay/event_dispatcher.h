@@ -1,12 +1,10 @@
 #pragma once
 
-#include <sys/epoll.h>
-
 #include <functional>
 #include <vector>
 
 #include "base/time.h"
-#include "io/file_descriptor.h"
+#include "io/epoll.h"
 
 namespace vuora {
 
@@ -14,8 +12,6 @@ namespace vuora {
 class EventDispatcher {
  public:
   using Handler = std::function<void(std::uint32_t events)>;
-
-  EventDispatcher();
 
   /// Replaces the events that `descriptor` is watched for. Pass no events before closing it.
   void watch_descriptor(int descriptor, std::uint32_t events, Handler handler = {});
@@ -32,7 +28,7 @@ class EventDispatcher {
     Handler handler;
   };
 
-  FileDescriptor epoll_;
+  Epoll epoll_;
   bool has_more_events_ = false;
   std::vector<Watch> watches_;  // By descriptor.
 };

@@ -22,7 +22,7 @@ class NodeSet {
   void pause_node(NodeId id);
   void resume_node(NodeId id);
 
-  /// Reaps exited nodes. Throws std::runtime_error for one that failed, and for a server that exited unasked.
+  /// Reaps exited nodes. Throws std::runtime_error for one that failed, and for a server that exited unexpectedly.
   void reap_nodes();
   [[nodiscard]] bool is_running(NodeId id) const;
   [[nodiscard]] std::vector<NodeId> get_running_nodes(ProcessRole role) const;

@@ -35,7 +35,7 @@ class DesktopLink final : public GatewayLink {
   [[nodiscard]] bool has_connection(ConnectionId connection_id) const;
   [[nodiscard]] Availability get_availability() const { return availability_; }
   [[nodiscard]] bool has_room() const;
-  /// Returns whether the gateway is responsive and has recently heard from the current client.
+  /// Returns whether the gateway is responsive and has recent feedback from the current client.
   [[nodiscard]] bool reaches_peer() const;
   [[nodiscard]] bool is_reported_failed(Timestamp now) const;
   /// Returns whether the session could be activated here now.

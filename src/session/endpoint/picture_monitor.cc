@@ -1,11 +1,7 @@
 #include "session/endpoint/picture_monitor.h"
+#include "protocol/smoothness.h"
 
 namespace vuora {
-namespace {
-
-constexpr Duration kMaxSmoothAge = 150ms;
-
-}  // namespace
 
 void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_way_delay, Timestamp now) {
   if (outcome.loss_reason) {
@@ -18,7 +14,7 @@ void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_wa
   statistics_.frame_bytes += PayloadBytes{std::ssize(outcome.payload)};
   if (second_end_time_ == kNever) second_end_time_ = now + 1s;
   advance_time(now);
-  stale_time_ = now - outcome.age + one_way_delay + kMaxSmoothAge;
+  stale_time_ = now - outcome.age + one_way_delay + kSmoothPictureAge;
 }
 
 void PictureMonitor::flush_counts(ClientRecord& record, Timestamp now) {

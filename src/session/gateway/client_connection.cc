@@ -66,11 +66,11 @@ void ClientConnection::handle_client_record(const ClientRecord& record) {
 void ClientConnection::send_message(const GatewayDatagramMessage& message) {
   const ByteView encoding = context_.encoder.encode_message(message);
   if (!path_.queue_message(encoding)) {
-    book_discard(DiscardCause::message_rate_limit, path_.compute_message_traffic(encoding.size()));
+    record_discard(DiscardCause::message_rate_limit, path_.compute_message_traffic(encoding.size()));
   }
 }
 
-void ClientConnection::book_discard(DiscardCause cause, Traffic traffic) {
+void ClientConnection::record_discard(DiscardCause cause, Traffic traffic) {
   record_.transport.discarded[cause] += traffic;
   publish_record();
 }

@@ -21,10 +21,10 @@ class ClientConnection final : private PathSender::Observer {
   void handle_status(const ClientStatus& status, Timestamp arrival_time, Timestamp now);
   void handle_client_record(const ClientRecord& record);
 
-  /// Queues an urgent message, or books it as discarded if the path's queue is full.
+  /// Queues an urgent message, or records it as discarded if the path's queue is full.
   void send_message(const GatewayDatagramMessage& message);
-  void book_discard(DiscardCause cause, Traffic traffic);
-  void book_bottleneck(Bottleneck bottleneck) { ++record_.bottleneck_seconds[bottleneck]; }
+  void record_discard(DiscardCause cause, Traffic traffic);
+  void record_bottleneck(Bottleneck bottleneck) { ++record_.bottleneck_seconds[bottleneck]; }
 
   /// Brackets the send call of a burst that the path wrote.
   void write_intent(Traffic traffic) { slot_->write_intent(traffic); }

@@ -28,20 +28,20 @@ bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
   const PayloadBytes size{static_cast<std::int64_t>(frame.body.size())};
   const bool is_granted = (descriptor.is_keyframe() || descriptor.get_reference_index() == granted_reference_index_) &&
                           admission_.record_recovery_frame(size, descriptor.is_keyframe(), frame.enqueue_time);
-  (is_granted ? granted_size_ : unasked_size_) += wire_size;
+  (is_granted ? granted_size_ : unsolicited_size_) += wire_size;
   return is_granted;
 }
 
 void EncoderControl::update_offered_rates(Duration interval) {
   const double gain = to_seconds(interval) / to_seconds(interval + kRateTimeConstant);
   const auto update_mean = [gain](WireRate& mean, WireRate sample) { mean = mean + (sample - mean) * gain; };
-  update_mean(unasked_rate_, std::exchange(unasked_size_, {}) / interval);
+  update_mean(unsolicited_rate_, std::exchange(unsolicited_size_, {}) / interval);
   update_mean(granted_rate_, std::exchange(granted_size_, {}) / interval);
   update_mean(mean_target_rate_, announced_target_rate_);
 }
 
 bool EncoderControl::is_target_limited() const {
-  return capabilities_.obeys_targets && unasked_rate_ > mean_target_rate_ * kTargetLimitedFraction;
+  return capabilities_.obeys_targets && unsolicited_rate_ > mean_target_rate_ * kTargetLimitedFraction;
 }
 
 WireRate EncoderControl::compute_demand(WireBytes backlog) const {

@@ -32,9 +32,9 @@ class EncoderControl {
     return admission_.compute_queue_delay_limit(convert_to_payload_rate(rate), now);
   }
 
-  [[nodiscard]] WireRate get_offered_rate() const { return unasked_rate_ + granted_rate_; }
+  [[nodiscard]] WireRate get_offered_rate() const { return unsolicited_rate_ + granted_rate_; }
   /// Returns the offered rate without the frames that the gateway asked for.
-  [[nodiscard]] WireRate get_unasked_rate() const { return unasked_rate_; }
+  [[nodiscard]] WireRate get_unsolicited_rate() const { return unsolicited_rate_; }
   /// Returns whether the encoder produces about as much as its target allows, and so may be held back by it.
   [[nodiscard]] bool is_target_limited() const;
 
@@ -44,9 +44,9 @@ class EncoderControl {
   ShardContext& context_;
   ClientConnection& connection_;
   EncoderCapabilities capabilities_;
-  WireBytes unasked_size_;
+  WireBytes unsolicited_size_;
   WireBytes granted_size_;
-  WireRate unasked_rate_;
+  WireRate unsolicited_rate_;
   WireRate granted_rate_;
   WireRate target_rate_;
   WireRate mean_target_rate_;

@@ -159,8 +159,8 @@ bool GatewaySession::forward_message(Peer& sender, const PeerMessage& message, T
   if (is_admitted && (message.channel == PeerChannel::control || connection_->get_replication_window().is_open(now))) {
     connection_->send_message(message);
   } else {
-    connection_->book_discard(is_admitted ? DiscardCause::deadline_expired : DiscardCause::message_rate_limit,
-                              connection_->get_path().compute_message_traffic(message.payload.size()));
+    connection_->record_discard(is_admitted ? DiscardCause::deadline_expired : DiscardCause::message_rate_limit,
+                                connection_->get_path().compute_message_traffic(message.payload.size()));
   }
   return true;
 }

@@ -50,7 +50,8 @@ CursorSender::CursorSender(ClientConnection& connection, Timestamp now)
 bool CursorSender::set_cursor(const CursorUpdate& update, Timestamp now) {
   const bool is_limited = !is_sent_ && rate_limit_.get_ready_time() > now;
   if (!is_sent_) {
-    connection_.book_discard(DiscardCause::superseded, connection_.get_path().compute_message_traffic(payload_.size()));
+    connection_.record_discard(DiscardCause::superseded,
+                               connection_.get_path().compute_message_traffic(payload_.size()));
   }
   index_ = update.index;
   payload_.assign(update.payload.begin(), update.payload.end());

@@ -141,7 +141,7 @@ std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp n
 
 void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) {
   const PathSender& path = connection_.get_path();
-  connection_.book_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.body.size()));
+  connection_.record_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.body.size()));
   symptoms_.has_queueing = symptoms_.has_queueing || reason == LossReason::shed;
   handle_frame_released({.descriptor = frame.descriptor,
                          .enqueue_time = frame.enqueue_time,
@@ -206,7 +206,7 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
           .started_size = get_started_size(),
           .rate = rate,
 
-          .is_overloaded = encoder_.get_unasked_rate() > rate,
+          .is_overloaded = encoder_.get_unsolicited_rate() > rate,
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now)};
 }
 
@@ -241,7 +241,7 @@ Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {
 
 void VideoFlow::update_bottleneck(Timestamp now) {
   bottleneck_ = find_bottleneck(now);
-  connection_.book_bottleneck(bottleneck_);
+  connection_.record_bottleneck(bottleneck_);
   symptoms_ = {};
   overflowed_traffic_ = connection_.get_gateway_record().transport.confirmed.overflowed;
   if (now >= resume_deadline_) {

@@ -30,7 +30,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
   /// Returns the demand, after folding the last `interval` into it.
   [[nodiscard]] FlowDemand update_demand(Duration interval);
-  /// Books what limited the picture. Call it once a second.
+  /// Records what limited the picture. Call it once a second.
   void update_bottleneck(Timestamp now);
   void collect_status(SessionStatus& status) const;
 

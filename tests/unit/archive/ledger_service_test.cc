@@ -13,17 +13,12 @@
 #include "base/error.h"
 #include "io/clock.h"
 #include "ledger/test_records.h"
+#include "support/wait_until.h"
 
 namespace vuora {
 namespace {
 
 namespace fs = std::filesystem;
-
-bool wait_until(const std::function<bool()>& condition) {
-  const Timestamp deadline = get_monotonic_time() + 30s;
-  while (!condition() && get_monotonic_time() < deadline) std::this_thread::sleep_for(1ms);
-  return condition();
-}
 
 class LedgerServiceTest : public testing::Test {
  protected:
@@ -33,7 +28,7 @@ class LedgerServiceTest : public testing::Test {
     service.get_sink().open_slot(kIdentity, "acme")->write_gateway_record(make_closed_record(sent_count));
   }
 
-  /// Kills a process that books one datagram at a time without pause, and returns the number that it really sent.
+  /// Kills a process that records one datagram at a time without pause, and returns the number that it really sent.
   std::int64_t run_sender_until_killed() {
     void* page = ::mmap(nullptr, sizeof(std::int64_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     const std::atomic_ref sent_count(*static_cast<std::int64_t*>(page));

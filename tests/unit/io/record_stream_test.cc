@@ -4,7 +4,7 @@
 
 #include "io/socket_option.h"
 #include "io/socket_pair.h"
-#include "protocol/random_bytes.h"
+#include "support/random_bytes.h"
 
 namespace vuora {
 namespace {

@@ -6,12 +6,11 @@
 
 #include "io/address.h"
 #include "io/tls_acceptor.h"
+#include "support/wait_until.h"
 
 namespace vuora {
 
 inline constexpr ClusterKey kTestKey{.key_id = 3, .secret = {1, 2, 3}};
-/// Only a failing test waits this long.
-inline constexpr Duration kTestTimeout = 20s;
 
 inline Token issue_test_token(Role role = Role::client, const ClusterKey& key = kTestKey) {
   return issue_token(key, {.session_id = 42, .account = "acme", .role = role});

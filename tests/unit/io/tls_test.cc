@@ -12,18 +12,13 @@
 #include "io/test_acceptor.h"
 #include "io/tls_handshake.h"
 #include "protocol/client_hello.h"
+#include "support/wait_until.h"
 
 namespace vuora {
 namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-bool wait_until(const std::function<bool()>& condition) {
-  const Timestamp deadline = get_monotonic_time() + kTestTimeout;
-  while (!condition() && get_monotonic_time() < deadline) std::this_thread::sleep_for(1ms);
-  return condition();
-}
 
 FileDescriptor connect_and_send(const SocketAddress& address, std::string_view bytes) {
   FileDescriptor socket = start_tcp_connect(address);

@@ -51,7 +51,7 @@ class LedgerChecksTest : public testing::Test {
   LedgerChecksTest() { run_.add_stream({}); }
 
   /// Moves one datagram from `delivered` to another state.
-  void rebook_datagram(std::string_view state, std::string_view cause) {
+  void reclassify_datagram(std::string_view state, std::string_view cause) {
     run_.get_rows<LedgerRow>().erase(std::ranges::find(run_.get_rows<LedgerRow>(), "delivered", &LedgerRow::get_state));
     run_.add_ledger_row(state, cause, kDatagram);
   }
@@ -65,34 +65,34 @@ TEST_F(LedgerChecksTest, FailsStatesThatDoNotAddUp) {
 }
 
 TEST_F(LedgerChecksTest, FailsDatagramInFlightAfterClose) {
-  rebook_datagram("in_flight", "");
+  reclassify_datagram("in_flight", "");
   EXPECT_EQ(run_.find_broken_clauses(), "ledger_balance");
 }
 
 TEST_F(LedgerChecksTest, FailsDropWithoutCause) {
-  rebook_datagram("dropped", "");
+  reclassify_datagram("dropped", "");
   EXPECT_EQ(run_.find_broken_clauses(), "ledger_balance");
 }
 
-TEST_F(LedgerChecksTest, FailsOneUnbookedByteWithoutKill) {
+TEST_F(LedgerChecksTest, FailsOneUnrecordedByteWithoutKill) {
   ++run_.get_rows<WireRow>().back().wire_bytes;
   EXPECT_EQ(run_.find_broken_clauses(), "ledger_sent");
 }
 
 TEST_F(LedgerChecksTest, RequiresLossToMatchTheRelaysDrops) {
   run_.add_row(RelayDropRow{.time = 1s, .datagram_count = 1, .wire_bytes = 1'000});
-  EXPECT_EQ(run_.find_broken_clauses(), "ledger_fates");
-  rebook_datagram("recovered", "network_loss");
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_delivery");
+  reclassify_datagram("recovered", "network_loss");
   EXPECT_EQ(run_.find_broken_clauses(), "");
-  rebook_datagram("dropped", "network_loss");
-  EXPECT_EQ(run_.find_broken_clauses(), "ledger_fates");
+  reclassify_datagram("dropped", "network_loss");
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_delivery");
 }
 
 TEST_F(LedgerChecksTest, AllowsUnknownFateOnlyForTheTail) {
-  for (int count = 0; count < 4; ++count) rebook_datagram("dropped", "unknown");
+  for (int count = 0; count < 4; ++count) reclassify_datagram("dropped", "unknown");
   EXPECT_EQ(run_.find_broken_clauses(), "");
-  rebook_datagram("dropped", "unknown");
-  EXPECT_EQ(run_.find_broken_clauses(), "ledger_fates");
+  reclassify_datagram("dropped", "unknown");
+  EXPECT_EQ(run_.find_broken_clauses(), "ledger_delivery");
 }
 
 TEST(LedgerDoubtTest, BoundsDoubtAfterCrashAndRequiresItToBeDeclared) {
@@ -115,7 +115,7 @@ TEST(LedgerDoubtTest, RequiresTheClientsRecordUnlessItWasKilledBeforeTheHandover
     auto& rows = run.get_rows<LedgerRow>();
     for (int count = 0; count < 10; ++count) rows.erase(std::ranges::find(rows, "delivered", &LedgerRow::get_state));
     run.add_ledger_row("dropped", "unknown", {10, {10'000}});
-    EXPECT_EQ(run.find_broken_clauses(), kill_time == "2.5" ? "" : "ledger_fates");
+    EXPECT_EQ(run.find_broken_clauses(), kill_time == "2.5" ? "" : "ledger_delivery");
   }
 }
 

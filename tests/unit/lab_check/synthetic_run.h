@@ -62,7 +62,7 @@ class SyntheticRun {
     add_row(row);
   }
 
-  /// Adds an arrival at the relay, and books it as sent and delivered.
+  /// Adds an arrival at the relay, and records it as sent and delivered.
   void add_delivery(const WireRow& row) {
     add_row(row);
     for (const std::string_view state : {"sent", "delivered"}) {

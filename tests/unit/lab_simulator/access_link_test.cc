@@ -47,7 +47,7 @@ TEST(AccessLinkTest, ShedsWholeFramesOfEncoderThatOverloadsItsLink) {
   EXPECT_GT(sum_shown_bytes(run), sum_ledger_rows(run, "sent").wire_bytes.count * 2 / 3);
 }
 
-TEST(AccessLinkTest, BooksLossOfPausedClientAsSocketOverflow) {
+TEST(AccessLinkTest, RecordsLossOfPausedClientAsSocketOverflow) {
   const SimulatedRun run(format_video_scenario(R"(
     receive_buffer_kb = 64
     [[events]]

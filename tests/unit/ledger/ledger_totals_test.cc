@@ -23,7 +23,7 @@ TEST(LedgerTotalsTest, SplitsSentTrafficByStateAndCause) {
   EXPECT_EQ(totals.open_record_count, 1);
 }
 
-TEST(LedgerTotalsTest, BooksUncoveredTrafficAsUnknownOnceTheGatewayIsGone) {
+TEST(LedgerTotalsTest, RecordsUncoveredTrafficAsUnknownOnceTheGatewayIsGone) {
   for (const RecordOrigin origin : {RecordOrigin::interrupted, RecordOrigin::handover, RecordOrigin::final}) {
     const LedgerTotals totals = derive_totals(make_entry(make_gateway_record(100, make_counters(90, 90)), origin));
     EXPECT_EQ(totals.in_flight, Traffic{});

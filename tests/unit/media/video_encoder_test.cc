@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "media/video_decoder.h"
-#include "protocol/random_bytes.h"
+#include "support/random_bytes.h"
 
 namespace vuora {
 namespace {

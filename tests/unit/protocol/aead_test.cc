@@ -6,7 +6,7 @@
 
 #include "protocol/gcm_key.h"
 #include "protocol/hex.h"
-#include "protocol/random_bytes.h"
+#include "support/random_bytes.h"
 
 namespace vuora {
 namespace {

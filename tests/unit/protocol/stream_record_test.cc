@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "protocol/random_bytes.h"
+#include "support/random_bytes.h"
 
 namespace vuora {
 namespace {

@@ -6,12 +6,17 @@
 
 namespace vuora {
 
-/// Loads a scenario from its text, in which the recorded traces are "traces/NAME.csv".
+/// Writes a scenario file, in which the recorded traces are "traces/NAME.csv", and returns its path.
+inline std::filesystem::path write_scenario(const TemporaryDirectory& directory, std::string_view text) {
+  std::filesystem::create_directory_symlink(std::filesystem::absolute("data/traces"), directory.get_path() / "traces");
+  std::filesystem::path path = directory.get_path() / "scenario.toml";
+  write_text_file(path, text);
+  return path;
+}
+
 inline Scenario parse_scenario(std::string_view text) {
   const TemporaryDirectory directory;
-  std::filesystem::create_directory_symlink(std::filesystem::absolute("data/traces"), directory.get_path() / "traces");
-  write_text_file(directory.get_path() / "scenario.toml", text);
-  return load_scenario(directory.get_path() / "scenario.toml");
+  return load_scenario(write_scenario(directory, text));
 }
 
 }  // namespace vuora

@@ -5,8 +5,7 @@
 #include "lab/check/check.h"
 #include "lab/records/table_writer.h"
 #include "lab/simulator/simulator.h"
-#include "support/temporary_directory.h"
-#include "text/text_file.h"
+#include "support/inline_scenario.h"
 
 namespace vuora {
 
@@ -15,11 +14,8 @@ namespace vuora {
 class SimulatedRun {
  public:
   explicit SimulatedRun(std::string_view scenario_text, const SimulationOptions& options = {}) {
-    const std::filesystem::path& path = directory_.get_path();
-    std::filesystem::create_directory_symlink(std::filesystem::absolute("data/traces"), path / "traces");
-    write_text_file(path / "scenario.toml", scenario_text);
-    simulate_scenario(path / "scenario.toml", path, options);
-    result_ = check_run(path, report_);
+    simulate_scenario(write_scenario(directory_, scenario_text), get_run_directory(), options);
+    result_ = check_run(get_run_directory(), report_);
   }
 
   /// Empty if every promise holds.

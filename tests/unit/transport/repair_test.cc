@@ -124,7 +124,7 @@ TEST(RepairTest, ReorderingCausesFewRetransmissions) {
   EXPECT_LT(path.counters.retransmitted.datagram_count, path.counters.sent.datagram_count / 500);
 }
 
-TEST(RepairTest, BooksGapAfterSocketDropsAsOverflow) {
+TEST(RepairTest, RecordsGapAfterSocketDropsAsOverflow) {
   TestPath path({}, kWithoutParity);
   path.connect_path();
   drop_fragment(path, 9);
@@ -158,7 +158,7 @@ TEST(RepairTest, StopsRepairsAtDeadline) {
   }
 }
 
-TEST(RepairTest, BooksUnsentFragmentsOfExpiredFrame) {
+TEST(RepairTest, RecordsUnsentFragmentsOfExpiredFrame) {
   TestPath path({.capacity = WireRate::from_mbps(5)});
   path.connect_path();
   path.send_frame(200 * kFragmentSize);
