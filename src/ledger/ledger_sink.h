@@ -34,7 +34,7 @@ class LedgerSink {
                                                               std::string_view account) = 0;
 
   /// Stores records that an endpoint carried from another connection. Returns a ticket for is_durable, or nothing if
-  /// the backlog is full. The caller has verified that each record's session id is the endpoint's own.
+  /// the backlog is full or the session exceeded its rate. The caller has verified each record's session id.
   [[nodiscard]] virtual std::optional<std::uint64_t> store_handover(std::span<const GatewayRecord> gateway_records,
                                                                     std::span<const ClientRecord> client_records,
                                                                     std::string_view account) = 0;

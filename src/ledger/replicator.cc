@@ -32,16 +32,19 @@ Timestamp Replicator::run_due_round(LedgerTime now) {
   }
   if (now.monotonic >= next_round_time_) {
     const Duration idle_delay = floor_to_minute(now.wall) + 1min - now.wall + draw_delay(kMaxMinuteDelay);
-    next_round_time_ = now.monotonic + run_round(now, true).value_or(idle_delay);
+    const RoundResult result = run_round(now, true);
+    const Duration busy_delay = draw_delay(result == RoundResult::failed ? kMaxRetryDelay : kMaxCloseDelay);
+    next_round_time_ = now.monotonic + (result == RoundResult::complete ? idle_delay : busy_delay);
   }
   return next_round_time_;
 }
 
 void Replicator::flush_uploads(LedgerTime now) {
-  if (history_.is_loaded()) run_round(now, false);
+  while (history_.is_loaded() && run_round(now, false) == RoundResult::partial) {
+  }
 }
 
-std::optional<Duration> Replicator::run_round(LedgerTime now, bool includes_maintenance) {
+Replicator::RoundResult Replicator::run_round(LedgerTime now, bool includes_maintenance) {
   Round round{.time = now.wall, .remaining_segment_count = kMaxSegmentsPerRound};
   const bool has_succeeded = archive_errors_.run_attempt([&] {
     round.archive = connect_archive_();
@@ -59,8 +62,8 @@ std::optional<Duration> Replicator::run_round(LedgerTime now, bool includes_main
     restore_segments(round);
   });
   disk_errors_.record_outcome(round.disk_error);
-  if (!has_succeeded) return draw_delay(kMaxRetryDelay);
-  return round.remaining_segment_count == 0 ? std::optional(draw_delay(kMaxCloseDelay)) : std::nullopt;
+  if (!has_succeeded) return RoundResult::failed;
+  return round.remaining_segment_count == 0 ? RoundResult::partial : RoundResult::complete;
 }
 
 bool Replicator::process_segment(Round& round, const std::function<void()>& operation) {

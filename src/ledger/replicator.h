@@ -18,7 +18,7 @@ class Replicator {
 
   /// Runs one bounded round if it is due. Returns when the next round is due, unless the log requests an upload.
   Timestamp run_due_round(LedgerTime now);
-  /// Uploads the newest segments at once.
+  /// Uploads until the archive holds the whole log, or fails.
   void flush_uploads(LedgerTime now);
   /// Thread-safe.
   void collect_health(LedgerHealth& health, Timestamp now) const;
@@ -31,8 +31,9 @@ class Replicator {
     std::string disk_error;
   };
 
-  /// Returns the delay until the next round, or nothing if no work remains.
-  std::optional<Duration> run_round(LedgerTime now, bool includes_maintenance);
+  enum class RoundResult : std::uint8_t { complete, partial, failed };
+
+  RoundResult run_round(LedgerTime now, bool includes_maintenance);
   /// Runs `operation` on one segment if the round's budget permits, and returns whether it succeeded.
   /// A disk error affects only that segment.
   static bool process_segment(Round& round, const std::function<void()>& operation);

@@ -31,6 +31,17 @@ TEST_F(ReplicatorTest, UploadsTheBacklogAfterAnOutage) {
   EXPECT_EQ(get_health().archive_backlog_age, 0s);
 }
 
+TEST_F(ReplicatorTest, OrderlyStopUploadsEverySegment) {
+  archive_.set_available(false);
+  for (int index = 0; index < 20; ++index) {
+    save_closed_connection(1);
+    restart_ledger(Failure::process);
+  }
+  archive_.set_available(true);
+  ledger_->flush_tasks(now_);
+  expect_both_copies(20);
+}
+
 TEST_F(ReplicatorTest, EachCopyRebuildsTheOtherAfterAWipe) {
   ASSERT_TRUE(store_handover(make_closed_record(5, {.connection_id = 99, .session_id = 8, .gateway_id = 2})));
   save_closed_connection(10);
