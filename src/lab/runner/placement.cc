@@ -47,10 +47,11 @@ GatewayId find_initial_gateway(const Scenario& scenario, const SessionPlan& sess
   return best.second;
 }
 
-/// With more hosts than gateways, host `h` takes a part of the sessions of gateway `h % gateway_count`.
+/// With more hosts than gateways, host `h` takes a part of the unpinned sessions of gateway `h % gateway_count`.
 std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count) {
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
   const std::uint32_t gateway_host = find_initial_gateway(scenario, session) % host_count;
+  if (scenario.groups[session.group_index].gateway) return gateway_host;
   const std::uint32_t candidate_count = ((host_count - 1 - gateway_host) / gateway_count) + 1;
   return gateway_host + (gateway_count * (session.link_index % candidate_count));
 }
