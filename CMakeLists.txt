@@ -2,6 +2,7 @@ cmake_minimum_required(VERSION 3.25)
 project(vuora VERSION 0.1.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
 
 option(VUORA_BUILD_TESTS "Build the unit tests" ON)
+option(VUORA_BUILD_BENCHMARKS "Build the peers and experiments, which need libsrt and liburing" OFF)
 option(VUORA_LIBRARY_ONLY "Build only libvuora, which needs no server or media library" OFF)
 set(VUORA_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
 
@@ -13,6 +14,10 @@ add_subdirectory(src)
 if(NOT VUORA_LIBRARY_ONLY)
   add_subdirectory(benchmarks EXCLUDE_FROM_ALL)  # The target benchmarks/all builds them.
   add_subdirectory(packaging)
+endif()
+
+if(VUORA_BUILD_BENCHMARKS)
+  add_subdirectory(experiments)
 endif()
 
 if(VUORA_BUILD_TESTS)

@@ -5,3 +5,18 @@ endforeach()
 
 add_executable(security_cost security_cost.cc)
 target_link_libraries(security_cost PRIVATE vuora_io)
+
+if(VUORA_BUILD_BENCHMARKS)
+  add_library(benchmark_support INTERFACE)
+  target_include_directories(benchmark_support INTERFACE .)
+  target_link_libraries(benchmark_support INTERFACE vuora_lab_workload vuora_lab_check vuora_gateway)
+
+  pkg_check_modules(srt REQUIRED IMPORTED_TARGET srt)
+  file(GLOB peer_sources CONFIGURE_DEPENDS peers/*.cc)
+  add_executable(peer_benchmark ${peer_sources})
+  set_source_files_properties(peers/main.cc PROPERTIES COMPILE_OPTIONS -O0)  # It only declares options.
+  target_link_libraries(peer_benchmark PRIVATE benchmark_support vuora_endpoint CLI11::CLI11 PkgConfig::srt)
+
+  add_custom_target(benchmark_programs)
+  add_dependencies(benchmark_programs vuora peer_benchmark ledger_cost ledger_history security_cost)
+endif()

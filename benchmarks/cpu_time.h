@@ -1,0 +1,17 @@
+#pragma once
+
+#include <ctime>
+
+#include "base/time.h"
+#include "io/file_descriptor.h"
+
+namespace vuora {
+
+/// Returns the user and system time on the CPU clock of a thread or process.
+[[nodiscard]] inline Duration read_cpu_time(clockid_t clock) {
+  timespec time{};
+  check_system_call(::clock_gettime(clock, &time), "read CPU clock");
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace vuora

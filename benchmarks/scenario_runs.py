@@ -1,0 +1,121 @@
+"""Runs variants of the files in scenarios/, and extracts their figures."""
+
+import math
+import os
+import subprocess
+import tempfile
+import time
+import tomllib
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import tomli_w
+from access_links import VUORA, Run
+
+SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
+SAMPLE_INTERVAL_S = 0.5
+
+Figures = dict[str, float]
+
+
+def parse_figures(output: str) -> Figures:
+    """Parse a benchmark program's `name value` lines."""
+    return {name: float(value) for name, value in map(str.split, output.splitlines())}
+
+
+def load_scenario(name: str, session_count: int | None = None, **cluster_settings: str) -> dict[str, Any]:
+    """Return scenarios/`name`.toml with other cluster settings, and with `session_count` sessions in each group."""
+    scenario = tomllib.loads((SCENARIO_DIRECTORY / f"{name}.toml").read_text())
+    scenario.setdefault("cluster", {}).update(cluster_settings)
+    for group in scenario["groups"]:
+        group["trace"] = str(SCENARIO_DIRECTORY / group["trace"])
+        group["session_count"] = session_count or group["session_count"]
+        if "capacity_trace" in group.get("link", {}):
+            group["link"]["capacity_trace"] = str(SCENARIO_DIRECTORY / group["link"]["capacity_trace"])
+    return scenario
+
+
+def write_scenario(scenario: dict[str, Any], directory: Path) -> Path:
+    path = directory / "scenario.toml"
+    path.write_text(tomli_w.dumps(scenario))
+    return path
+
+
+class ProcessSample(NamedTuple):
+    time_s: float
+    cpu_s: float
+    rss_mb: float
+
+
+def sample_first_gateway(runner: subprocess.Popen[bytes]) -> list[ProcessSample]:
+    """Sample the runner's oldest gateway process until either ends."""
+    pid = ""
+    samples = []
+    while runner.poll() is None:
+        time.sleep(SAMPLE_INTERVAL_S)
+        command = ["pgrep", "--oldest", f"--parent={runner.pid}", "--full", " gateway "]
+        pid = pid or subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
+        if not pid:
+            continue
+        try:
+            fields = Path(f"/proc/{pid}/stat").read_text().split()
+        except OSError:
+            break
+        cpu_s = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+        samples.append(ProcessSample(time.monotonic(), cpu_s, int(fields[23]) * os.sysconf("SC_PAGE_SIZE") / 1e6))
+    return samples
+
+
+class SampledRun(Run):
+    """Runs or simulates a scenario in `directory`."""
+
+    def __init__(self, scenario: dict[str, Any], command: str, directory: Path) -> None:
+        arguments = [*command.split(), str(write_scenario(scenario, directory)), f"--output={directory}"]
+        with subprocess.Popen([VUORA, *arguments], stdout=subprocess.DEVNULL) as runner:
+            samples = sample_first_gateway(runner)
+        self.samples = [sample for sample in samples if sample.time_s - samples[0].time_s < scenario["duration_s"] - 1]
+        super().__init__(directory)
+
+    def get_column(self, table: str, column: str) -> list[float]:
+        return [float(row[column]) for row in self.summary[table] if row[column] is not None] or [math.nan]
+
+    def compute_steady_cores(self) -> float:
+        first, last = self.samples[len(self.samples) // 2], self.samples[-1]
+        return (last.cpu_s - first.cpu_s) / (last.time_s - first.time_s)
+
+    def compute_admission_ms(self) -> float:
+        """Return when the last session captured its first frame, which follows its first keyframe grant."""
+        times_ns = [int(row["capture_ns"]) for row in self.export_table("captured") if row["frame_index"] == "0"]
+        return max(times_ns) / 1e6 if len(times_ns) == len(self.export_table("sessions")) else math.inf
+
+    def read_figure(self, name: str) -> float:
+        """`name` is a key of DERIVED_FIGURES, `table.column` for that column's maximum, or a key of `figures`."""
+        if name in DERIVED_FIGURES:
+            return DERIVED_FIGURES[name](self)
+        if "." in name:
+            return max(self.get_column(*name.split(".")))
+        value = self.summary["figures"][name]
+        return math.nan if value is None else float(value)
+
+
+DERIVED_FIGURES: dict[str, Callable[[SampledRun], float]] = {
+    "exit_code": lambda run: run.summary["exit_code"],
+    "light_p999_ms": lambda run: max(float(row["p999_ms"]) for row in run.summary["frame_delay"] if row["light"]),
+    "steady_cores": SampledRun.compute_steady_cores,
+    "middle_rss_mb": lambda run: run.samples[len(run.samples) // 2].rss_mb,
+    "final_rss_mb": lambda run: run.samples[-1].rss_mb,
+    "admission_ms": SampledRun.compute_admission_ms,
+}
+
+
+def measure_scenario(scenario: dict[str, Any], figure_names: str, command: str = "run") -> Figures:
+    """Return the figures in the space-separated `figure_names`, and the violation count of each broken clause."""
+    with tempfile.TemporaryDirectory() as directory:
+        run = SampledRun(scenario, command, Path(directory))
+        figures = {name.split(".")[-1]: run.read_figure(name) for name in ["exit_code", *figure_names.split()]}
+    if figures["exit_code"]:
+        print("check:", *(failure[:160] for failure in run.summary["failures"][:1]), flush=True)
+    return figures | {
+        f"broken_{row['clause']}": row["violations"] for row in run.summary["clauses"] if row["violations"]
+    }

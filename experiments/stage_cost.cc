@@ -1,0 +1,173 @@
+// Measures one stage of a gateway on one thread that never sleeps; see journal/send-path.md.
+// Usage: stage_cost SCENARIO ingest|seal|sendmmsg|sendmmsg_zerocopy|io_uring|io_uring_zerocopy
+// Each sending stage includes `seal`. The other end runs on the same thread, outside the measured time.
+
+#include <fmt/core.h>
+#include <liburing.h>
+#include <poll.h>
+
+#include <deque>
+
+#include "cpu_time.h"
+#include "experiment.h"
+#include "gateway/poller.h"
+#include "io/address.h"
+#include "io/record_stream.h"
+#include "io/socket_option.h"
+#include "io/tcp_socket.h"
+#include "protocol/frame.h"
+#include "traffic.h"
+
+namespace vuora {
+
+VUORA_ENUM(Stage, ingest, seal, sendmmsg, sendmmsg_zerocopy, io_uring, io_uring_zerocopy);
+
+namespace {
+
+constexpr Duration kTrafficDuration = 3s;
+/// What one of a full gateway's four workers finds on a wake-up.
+constexpr std::size_t kFramesPerBatch = 6;
+constexpr unsigned kRingSize = 1'024;
+
+class CpuStopwatch {
+ public:
+  void measure_call(const auto& function) {
+    elapsed_ -= read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+    function();
+    elapsed_ += read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  }
+  [[nodiscard]] Duration get_elapsed() const { return elapsed_; }
+
+ private:
+  Duration elapsed_{};
+};
+
+/// Replaces sendmmsg with one io_uring_enter call, on a registered socket.
+class RingSender {
+ public:
+  RingSender(int socket, bool is_zero_copy) : is_zero_copy_(is_zero_copy) {
+    errno = -io_uring_queue_init(kRingSize, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
+    check_system_call(-errno, "create io_uring");
+    errno = -io_uring_register_files(&ring_, &socket, 1);
+    check_system_call(-errno, "register socket with io_uring");
+  }
+  RingSender(const RingSender&) = delete;
+  ~RingSender() { io_uring_queue_exit(&ring_); }
+
+  /// Returns once the kernel has released the buffers.
+  int send_messages(std::span<mmsghdr> messages) {
+    for (mmsghdr& message : messages) {
+      io_uring_sqe* entry = io_uring_get_sqe(&ring_);
+      if (entry == nullptr) throw std::length_error("a batch exceeds kRingSize");
+      (is_zero_copy_ ? io_uring_prep_sendmsg_zc : io_uring_prep_sendmsg)(entry, 0, &message.msg_hdr, 0);
+      io_uring_sqe_set_flags(entry, IOSQE_FIXED_FILE);
+    }
+    const unsigned completion_count = messages.size() * (is_zero_copy_ ? 2 : 1);
+    while (io_uring_cq_ready(&ring_) < completion_count) io_uring_submit_and_wait(&ring_, completion_count);
+    io_uring_cq_advance(&ring_, completion_count);
+    return static_cast<int>(messages.size());
+  }
+
+ private:
+  io_uring ring_{};
+  bool is_zero_copy_;
+};
+
+class SendStage {
+ public:
+  SendStage(const Scenario& scenario, Stage stage)
+      : scenario_(scenario), stage_(stage), sealer_(scenario.sessions.size()), sender_(create_send_call()) {}
+
+  void process_frames(std::span<const OfferedFrame> frames, CpuStopwatch& stopwatch) {
+    std::vector<Burst> bursts;
+    WireBytes expected_size;
+    for (OfferedFrame frame : frames) {
+      expected_size += compute_sealed_wire_size(frame.size);
+      while (frame.size > 0) bursts.push_back(take_burst(scenario_, frame));
+    }
+    stopwatch.measure_call([&] {
+      const std::span<OutgoingSegments> batch = sealer_.seal_bursts(bursts);
+      if (stage_ != Stage::seal) sender_.send_batch(sealer_.get_socket(), batch);
+      if (stage_ == Stage::sendmmsg_zerocopy) drain_error_queue(sealer_.get_socket());
+    });
+    if (stage_ != Stage::seal && sealer_.drain_receiver() != expected_size) {
+      throw std::runtime_error("the receiver did not get every datagram");
+    }
+  }
+
+ private:
+  UdpSender::SendCall create_send_call() {
+    if (stage_ == Stage::seal || stage_ == Stage::sendmmsg) return ::sendmmsg;
+    if (stage_ == Stage::sendmmsg_zerocopy) {
+      set_socket_option(sealer_.get_socket(), SOL_SOCKET, SO_ZEROCOPY, 1);
+      return [](int socket, mmsghdr* messages, unsigned count, int flags) {
+        return ::sendmmsg(socket, messages, count, flags | MSG_ZEROCOPY);
+      };
+    }
+    const auto ring = std::make_shared<RingSender>(sealer_.get_socket(), stage_ == Stage::io_uring_zerocopy);
+    return [ring](int, mmsghdr* messages, unsigned count, int) { return ring->send_messages({messages, count}); };
+  }
+
+  const Scenario& scenario_;
+  Stage stage_;
+  BurstSealer sealer_;
+  UdpSender sender_;
+};
+
+/// Polls, reads and decrypts one TCP connection for each session.
+class IngestStage {
+ public:
+  explicit IngestStage(std::size_t session_count) {
+    const FileDescriptor listener = open_tcp_listener(resolve_address("127.0.0.1:0"));
+    while (desktops_.size() < session_count) {
+      desktops_.emplace_back(start_tcp_connect(get_local_address(listener.get())), ChannelSecrets{}, 0, pool_);
+      std::ignore = wait_for_socket(listener.get(), POLLIN, kNever);
+      const int socket = check_system_call(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK), "accept");
+      streams_.try_emplace(socket, FileDescriptor(socket), ChannelSecrets{}, kMaxFrameBodySize, pool_);
+      poller_.add_descriptor(socket, EPOLLIN);
+    }
+  }
+
+  void process_frames(std::span<const OfferedFrame> frames, CpuStopwatch& stopwatch) {
+    for (const OfferedFrame& frame : frames) {
+      desktops_[frame.session_id].queue_message(ByteView(payload_).first(std::min(frame.size, payload_.size())));
+    }
+    for (std::size_t record_count = 0; record_count < frames.size();) {
+      for (const OfferedFrame& frame : frames) desktops_[frame.session_id].flush_output();
+      stopwatch.measure_call([&] {
+        for (const epoll_event& event : poller_.wait_for_events(Poller::kNoWait)) {
+          streams_.at(event.data.fd).receive_records(scratch_, [&](const StreamRecord&) { ++record_count; });
+        }
+      });
+    }
+  }
+
+ private:
+  BufferPool pool_;
+  ByteVector payload_ = ByteVector(kMaxFrameBodySize);
+  ByteVector scratch_ = ByteVector(256'000);
+  Poller poller_{{.full_events_per_second = 1, .max_interval = 0s}};
+  std::deque<RecordStream> desktops_;
+  std::unordered_map<int, RecordStream> streams_;
+};
+
+void measure_stage(const Scenario& scenario, auto&& stage) {
+  const std::vector<OfferedFrame> frames = list_offered_frames(scenario, kTrafficDuration);
+  CpuStopwatch stopwatch;
+  for (std::size_t index = 0; index < count_segments(frames.size(), kFramesPerBatch); ++index) {
+    stage.process_frames(get_segment(std::span(frames), kFramesPerBatch, index), stopwatch);
+  }
+  WireBytes size;
+  for (const OfferedFrame& frame : frames) size += compute_sealed_wire_size(frame.size);
+  fmt::print("cores_per_10_gbps {}\n", WireRate::from_mbps(10'000) / (size / stopwatch.get_elapsed()));
+}
+
+}  // namespace
+
+void run_experiment(const Scenario& scenario, std::string_view variant) {
+  const auto stage = parse_variant<Stage>(variant);
+  if (stage == Stage::ingest) return measure_stage(scenario, IngestStage(scenario.sessions.size()));
+  measure_stage(scenario, SendStage(scenario, stage));
+}
+
+}  // namespace vuora
