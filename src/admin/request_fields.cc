@@ -7,8 +7,10 @@
 
 namespace vuora {
 
+using nlohmann::json;
+
 RequestFields::RequestFields(const HttpRequest& request, std::initializer_list<std::string_view> valid_names)
-    : fields_(request.body.empty() ? Json::object() : Json::parse(request.body, nullptr, false)) {
+    : fields_(request.body.empty() ? json::object() : json::parse(request.body, nullptr, false)) {
   if (!fields_.is_object()) throw InputError("the request body must be a JSON object");
   for (const auto& [name, value] : fields_.items()) {
     if (std::ranges::count(valid_names, name) == 0) {
@@ -20,7 +22,7 @@ RequestFields::RequestFields(const HttpRequest& request, std::initializer_list<s
 }
 
 std::optional<std::string> RequestFields::read_string(const std::string& name) const {
-  const Json value = fields_.value(name, Json());
+  const json value = fields_.value(name, json());
   if (value.is_null()) return std::nullopt;
   if (!value.is_string()) throw InputError(name + " must be a string");
   return value.get<std::string>();
@@ -28,13 +30,13 @@ std::optional<std::string> RequestFields::read_string(const std::string& name) c
 
 std::optional<std::uint64_t> RequestFields::read_integer(const std::string& name, std::uint64_t minimum,
                                                          std::uint64_t maximum) const {
-  const Json value = fields_.value(name, Json());
+  const json value = fields_.value(name, json());
   if (value.is_null()) return std::nullopt;
   return parse_parameter(name, value.is_string() ? value.get<std::string>() : value.dump(), minimum, maximum);
 }
 
 void RequestFields::require_field(const std::string& name) const {
-  if (fields_.value(name, Json()).is_null()) throw InputError(name + " is required");
+  if (fields_.value(name, json()).is_null()) throw InputError(name + " is required");
 }
 
 std::uint64_t parse_parameter(std::string_view name, std::string_view text, std::uint64_t minimum,

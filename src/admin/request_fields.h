@@ -20,7 +20,8 @@ class RequestFields {
   void require_field(const std::string& name) const;
 
  private:
-  Json fields_;
+  /// Not Json: its ordered map copies values as it grows, and a deeply nested value would overflow the stack.
+  nlohmann::json fields_;
 };
 
 /// Throws InputError, naming `name`, unless `text` is a decimal integer in the inclusive range.

@@ -113,7 +113,7 @@ void AeadCipher::process_bytes(ByteView input, std::uint8_t* output) {
 }
 
 void AeadCipher::list_hot_memory(PrefetchList& list) const {
-  list.add_range(state_.get(), offsetof(State, previous));
+  list.add_range(state_.get(), sizeof(State) - sizeof(state_->previous) - sizeof(state_->secret));
   state_->current.key->list_hot_memory(list);
 }
 
