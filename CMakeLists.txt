@@ -12,7 +12,7 @@ include(cmake/targets.cmake)
 
 add_subdirectory(src)
 if(NOT VUORA_LIBRARY_ONLY)
-  add_subdirectory(benchmarks EXCLUDE_FROM_ALL)  # The target benchmarks/all builds them.
+  add_subdirectory(benchmarks EXCLUDE_FROM_ALL)
   add_subdirectory(packaging)
 endif()
 
