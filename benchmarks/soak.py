@@ -9,14 +9,14 @@ from pathlib import Path
 
 def find_first_gateway(runner_pid: int) -> Path:
     """Returns the /proc directory of the oldest gateway process that the runner started."""
-    command = ["pgrep", "--oldest", "--parent", str(runner_pid), "--full", " gateway --config "]
+    command = ["pgrep", "--oldest", "--parent", str(runner_pid), "--full", " gateway --"]
     return Path("/proc", subprocess.check_output(command, text=True).strip())
 
 
 def format_resources(process_directory: Path) -> str:
     status = dict(line.split(":", 1) for line in (process_directory / "status").read_text().splitlines())
     arguments = (process_directory / "cmdline").read_text().split("\0")
-    config_path = Path(arguments[arguments.index("--config") + 1])
+    config_path = Path(next(value.removeprefix("--config=") for value in arguments if value.startswith("--config=")))
     gateway_directory = config_path.parent / tomllib.loads(config_path.read_text())["data_directory"]
     disk_bytes = sum(path.stat().st_size for path in gateway_directory.rglob("*") if path.is_file())
     descriptor_count = len(list((process_directory / "fd").iterdir()))
