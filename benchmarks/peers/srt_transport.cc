@@ -76,9 +76,9 @@ class SrtTransport final : public PeerTransport {
   void write_bytes(std::size_t stream_index, ByteView bytes) override {
     Stream& stream = streams_[stream_index];
     while (!bytes.empty()) {
-      const int size = static_cast<int>(std::min<std::size_t>(bytes.size(), SRT_LIVE_MAX_PLSIZE));
-      if (srt_sendmsg(stream.socket, view_as_text(bytes).data(), size, /*ttl=*/-1, /*inorder=*/1) != size) break;
-      bytes = bytes.subspan(size);
+      const std::string_view message = view_as_text(bytes).substr(0, SRT_LIVE_MAX_PLSIZE);
+      if (srt_sendmsg(stream.socket, message.data(), message.size(), /*ttl=*/-1, /*inorder=*/1) <= 0) break;
+      bytes = bytes.subspan(message.size());
     }
     stream.unsent_bytes = ByteVector(bytes.begin(), bytes.end());
   }
