@@ -22,6 +22,9 @@ but after a wipe that revision lies in the future, and the watch would wait with
 The lease is 3 s, renewed each second with a 1 s timeout, so it outlives one silent member. A longer lease leaves too
 little of the 5 s. A lease that expires wrongly moves no session, because failover is detected on the data path.
 
+Authentication first shared that 1 s timeout. At a load average of 49, etcd's bcrypt took longer, so a gateway gave up
+before each answer, as a large fleet would after a restart of etcd. It now has 15 s, after a 1 s liveness check.
+
 ## An emptied directory
 
 "Ignore an empty list" is not enough: after a wipe, gateways register one by one, and each would see a fleet of one, then

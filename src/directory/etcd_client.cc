@@ -15,6 +15,8 @@ using nlohmann::json;
 
 /// Short enough that a lease outlives one unanswered renewal.
 constexpr Duration kCallTimeout = 1s;
+/// etcd spends a bcrypt hash on each authentication, and a whole fleet authenticates after etcd restarts.
+constexpr Duration kAuthenticationTimeout = 15s;
 /// By default, etcd sends a progress notification on a watch that was quiet for 10 to 20 minutes.
 constexpr Duration kWatchTimeout = 25min;
 /// etcd puts at most 1,000 revisions in one watch response.
@@ -66,12 +68,13 @@ EtcdEntries parse_watch_response(const std::string& prefix, std::string_view lin
 
 }  // namespace
 
-/// The two connections to one etcd member, and their authentication token.
+/// The connections to one etcd member, and their authentication token.
 class EtcdClient::Endpoint {
  public:
   Endpoint(const std::string& url, const EtcdConfig& config)
       : call_client(url, config.tls, kCallTimeout, kCallTimeout),
-        watch_client(url, config.tls, kCallTimeout, kWatchTimeout) {
+        watch_client(url, config.tls, kCallTimeout, kWatchTimeout),
+        authentication_client(url, config.tls, kCallTimeout, kAuthenticationTimeout) {
     if (config.user.empty()) return;
     credentials_ = json{{"name", config.user}, {"password", read_secret_file(config.password_file)}}.dump();
   }
@@ -82,7 +85,7 @@ class EtcdClient::Endpoint {
                    const decltype(HttpCall::receive_data)& receive_data = {}) {
     // A member that has lost its leader then fails the call, instead of serving stale data or blocking.
     HttpCall call{"POST", path, request.dump(), {{"Grpc-Metadata-Hasleader", "true"}}, receive_data};
-    if (!credentials_.empty()) call.headers["Authorization"] = get_token(client);
+    if (!credentials_.empty()) call.headers["Authorization"] = get_token();
     try {
       return parse_response(path, client.send_request(call));
     } catch (const HttpError& error) {
@@ -94,6 +97,7 @@ class EtcdClient::Endpoint {
 
   HttpClient call_client;
   HttpClient watch_client;
+  HttpClient authentication_client;
 
  private:
   static json parse_response(const std::string& path, const HttpResponse& response) {
@@ -102,12 +106,13 @@ class EtcdClient::Endpoint {
                     fmt::format("etcd answered {} with status {}: {:.300}", path, response.status_code, response.body));
   }
 
-  std::string get_token(HttpClient& client) {
-    if (const std::scoped_lock lock(token_mutex_); !token_.empty()) return token_;
-    const HttpCall call{"POST", "/v3/auth/authenticate", credentials_};
-    const std::string token = parse_response(call.path, client.send_request(call)).at("token");
+  std::string get_token() {
     const std::scoped_lock lock(token_mutex_);
-    return token_ = token;
+    if (!token_.empty()) return token_;
+    call_client.send_request({"GET", "/version"});  // A silent member fails here, within kCallTimeout.
+    const HttpCall call{"POST", "/v3/auth/authenticate", credentials_};
+    token_ = parse_response(call.path, authentication_client.send_request(call)).at("token");
+    return token_;
   }
 
   std::string credentials_;
@@ -125,7 +130,7 @@ EtcdClient::~EtcdClient() = default;
 
 void EtcdClient::select_next_endpoint() {
   ++endpoint_index_;
-  cancel_watch();
+  cancel_long_calls();
 }
 
 LeaseId EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
@@ -176,8 +181,11 @@ void EtcdClient::watch_entries(const EntryHandler& handle_listing, const EntryHa
   throw std::runtime_error("etcd closed the watch");
 }
 
-void EtcdClient::cancel_watch() {
-  for (const auto& endpoint : endpoints_) endpoint->watch_client.cancel_request();
+void EtcdClient::cancel_long_calls() {
+  for (const auto& endpoint : endpoints_) {
+    endpoint->watch_client.cancel_request();
+    endpoint->authentication_client.cancel_request();
+  }
 }
 
 }  // namespace vuora

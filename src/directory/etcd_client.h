@@ -34,7 +34,8 @@ class EtcdClient {
   [[nodiscard]] EtcdEntries list_entries();
   /// Lists the entries, and then passes on each change. It ends only by an exception.
   [[noreturn]] void watch_entries(const EntryHandler& handle_listing, const EntryHandler& handle_changes);
-  void cancel_watch();
+  /// Makes a watch or an authentication in progress fail.
+  void cancel_long_calls();
 
  private:
   class Endpoint;

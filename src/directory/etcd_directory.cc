@@ -69,7 +69,7 @@ EtcdDirectory::EtcdDirectory(const EtcdConfig& config, const FleetMember& local_
     watch_health_.run_operation([this] { watch_directory(); });
     return choose_watch_retry_delay();
   };
-  watch_task_.emplace("vuora-watch", run_watch, [this] { client_.cancel_watch(); });
+  watch_task_.emplace("vuora-watch", run_watch, [this] { client_.cancel_long_calls(); });
 }
 
 EtcdDirectory::~EtcdDirectory() {
@@ -80,10 +80,11 @@ EtcdDirectory::~EtcdDirectory() {
 }
 
 void EtcdDirectory::start_registration() {
-  registration_task_.emplace("vuora-lease", [this] {
+  const auto run_renewal = [this] {
     try_endpoints([this] { renew_registration(); });
     return kRenewalInterval;
-  });
+  };
+  registration_task_.emplace("vuora-lease", run_renewal, [this] { client_.cancel_long_calls(); });
 }
 
 void EtcdDirectory::try_endpoints(const std::function<void()>& call) {

@@ -2,10 +2,13 @@
 
 #include <atomic>
 #include <functional>
+#include <mutex>
+#include <set>
+#include <string>
 
 namespace vuora {
 
-/// The state of an operation that is retried in the background. Logs only a change of state. Thread-safe.
+/// The state of an operation that is retried in the background. Logs each cause of an outage once. Thread-safe.
 class OperationHealth {
  public:
   explicit OperationHealth(const char* operation_name) : operation_name_(operation_name) {}
@@ -18,6 +21,8 @@ class OperationHealth {
  private:
   const char* operation_name_;
   std::atomic<bool> is_healthy_ = true;
+  std::mutex mutex_;
+  std::set<std::string> logged_errors_;
 };
 
 }  // namespace vuora

@@ -37,6 +37,7 @@ struct HttpCall {
 void validate_url(std::string_view url, bool carries_secrets);
 
 /// A blocking client of one server, which reuses its connection and verifies the server's certificate.
+/// Thread-safe: concurrent requests run one after the other.
 class HttpClient {
  public:
   /// Throws InputError if `url` or a file is invalid.
@@ -45,7 +46,7 @@ class HttpClient {
 
   /// Throws std::runtime_error if no complete response arrives.
   HttpResponse send_request(const HttpCall& call);
-  /// Makes the request in progress fail. This method alone may be called from another thread.
+  /// Makes the request in progress fail.
   void cancel_request();
 
  private:

@@ -9,7 +9,7 @@ import signal
 import socket
 import subprocess
 
-from lab import VUORA_BINARY, run_vuora, wait_until
+from lab import VUORA_BINARY, run_program, run_vuora, wait_until
 
 # These lie below the ephemeral range, so no outgoing connection takes a port between its selection and its use.
 CANDIDATE_PORTS = iter(random.sample(range(10_000, 20_000), 10_000))
@@ -44,8 +44,7 @@ def create_certificate(directory, name):
     """Returns the paths of a self-signed certificate for 127.0.0.1, with no common name, and of its private key."""
     certificate, private_key = directory / f"{name}.crt", directory / f"{name}.key"
     command = "openssl req -x509 -newkey rsa:2048 -nodes -addext subjectAltName=IP:127.0.0.1"
-    arguments = ["-subj", f"/O={name}", "-out", certificate, "-keyout", private_key]
-    subprocess.run([*command.split(), *arguments], check=True, capture_output=True)
+    run_program(*command.split(), "-subj", f"/O={name}", "-out", certificate, "-keyout", private_key)
     return certificate, private_key
 
 

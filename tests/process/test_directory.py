@@ -10,15 +10,13 @@ from pathlib import Path
 import pytest
 
 from fleet import allocate_address, create_certificate
-from lab import run_vuora, wait_until
+from lab import run_program, run_vuora, wait_until
 
 MEMBERSHIP_LIMIT_S = 5
 
 
 def run_etcdctl(url, *arguments, **options):
-    command = ["etcdctl", "--endpoints", url, *arguments]
-    environment = {**os.environ, "ETCDCTL_API": "3"}
-    return subprocess.run(command, env=environment, check=True, capture_output=True, text=True, **options).stdout
+    return run_program("etcdctl", "--command-timeout=30s", "--endpoints", url, *arguments, **options).stdout
 
 
 def count_registrations(etcd):
@@ -124,7 +122,7 @@ def test_tls_client_certificate_and_password(fleet, tmp_path):
     with run_server():
         options = ["--cacert", server_certificate, "--cert", client_certificate, "--key", client_key]
         for arguments in (
-            "--command-timeout=30s role add gateway",
+            "role add gateway",
             "role grant-permission gateway --prefix readwrite /vuora/gateways/",
             "user add vuora --interactive=false",
             "user grant-role vuora gateway",
