@@ -7,8 +7,8 @@ namespace vuora {
 namespace {
 
 constexpr Duration kMinBackoff = 250ms;
-// The longest back-off is 2 s, which bounds the time for which a restarted gateway is not a standby.
-constexpr std::uint32_t kMaxBackoffExponent = 3;
+// The longest back-off is 1 s, which bounds the time for which a restarted gateway is not a standby.
+constexpr std::uint32_t kMaxBackoffExponent = 2;
 
 // The SplitMix64 output function. It is part of the protocol: both ends must rank gateways alike.
 std::uint64_t mix_bits(std::uint64_t value) {

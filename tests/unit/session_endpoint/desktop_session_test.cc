@@ -122,7 +122,7 @@ TEST_F(DesktopSessionTest, ReportsAuthenticationFailureAndBacksOff) {
   run_for(20s);
 
   EXPECT_EQ(describe_state(), "refused authentication_failed");
-  EXPECT_NEAR(get_ranked_gateway(0).dial_count, 17, 6);
+  EXPECT_NEAR(get_ranked_gateway(0).dial_count, 30, 10);
 }
 
 TEST_F(DesktopSessionTest, MovesOffSilentGatewayAndAccountsForEveryFrame) {

@@ -45,8 +45,8 @@ TEST(GatewayRankingTest, KeepsBoundedBackoffAcrossMembershipChange) {
   ranking.set_gateways({});
 
   ASSERT_EQ(ranking.get_entries().size(), 1);
-  EXPECT_GE(ranking.get_entries()[0].retry_time, Timestamp{1s});
-  EXPECT_LE(ranking.get_entries()[0].retry_time, Timestamp{2s});
+  EXPECT_GE(ranking.get_entries()[0].retry_time, Timestamp{500ms});
+  EXPECT_LE(ranking.get_entries()[0].retry_time, Timestamp{1s});
 }
 
 }  // namespace

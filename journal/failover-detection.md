@@ -1,0 +1,52 @@
+# Failover: detection, and how the two ends meet again
+
+## Problem
+
+A session must resume within 2 s, with a median under 1 s. A 300 ms stall, a 3 s outage of the client's link and a pause of
+an end must move nothing. Figures are from `vuora simulate`, one seed each, unless marked as real.
+
+## Detection
+
+| Option | Result |
+| --- | --- |
+| 600 ms since the last echo | Rejected on paper. A paused endpoint sees every gateway as silent when it resumes. A 300 ms stall, the 100 ms echo interval and two lost echoes also reach 600 ms. |
+| Any datagram counts as an echo | Rejected on paper. Under an upstream cut, a light flow keeps receiving video while its input is lost. |
+| **550 ms of unanswered heartbeats, while another gateway has echoed for 400 ms** | Chosen. Silence accumulates only when a heartbeat is sent, so a pause adds at most 200 ms. An overdue client asks for immediate echoes. |
+
+With the chosen rule, 120 sessions at 2% burst loss or 5% random loss went through 58 stalls of 300 ms each with no move.
+A silent kill resumes at a median of 732 ms. Detection is about 535 ms of that: a kill with a reset takes 198 ms.
+
+One threshold did not fit TCP tunnels. Two of 20 tunnelled sessions at 2% burst loss moved within 60 s with no fault,
+presumably after consecutive retransmission timeouts. With 1,100 ms for tunnels, none did.
+
+## Meeting again
+
+The first version assumed that an end with no working gateway knows it. That was wrong three times.
+
+| Failure | Cause | Fix |
+| --- | --- | --- |
+| Three of eight gateways cut towards clients: 7 of 31 sessions missed 2 s, and the worst took 5.2 s | The client reported only through links that echoed, and the desktop saw nothing wrong | The report also goes through silent links. The worst became 2.0 s. |
+| Primary and standby both cut from the client (found by reading, after the row above) | To the desktop this looks like the client's own outage, so it dialled nothing | The desktop searches while the client is silent, but moves only on a report. |
+| Desktop cut off with no standby: search seed 387 never resumed | The client's primary still echoed, so the client dialled nothing | The echo says when the desktop has been silent for 550 ms. |
+
+A restarted client could search the fleet for its desktop, but clients that start before their desktops would then dial
+every gateway. Instead, the desktop always stays connected to the top-ranked gateway that it can reach.
+
+## When to dial the standby
+
+Dialling primary and standby together made 4,000 simultaneous handshakes in `restart.toml`. The real run collapsed at
+start-up, with false TCP fallbacks and low path estimates as further causes. A new session now dials one gateway, and the
+standby 300 to 800 ms after activation, which halves the initial handshakes. Its effect was not measured separately
+from the transport's fixes. The cost is up to 0.9 s without a standby, which is how the fault search found seed 387.
+
+## Not built
+
+A drain could keep the old gateway sending until the new one has shown a keyframe. That needs two live epochs at the
+client. The simple move keeps the picture under 431 ms old in a real run, against a limit of 500 ms.
+
+## Known weaknesses
+
+- Without a standby, recovery depends on TCP's handshake. Search seed 30351 took 3.0 s because one dial took 3 s, the
+  delay of two lost SYNs at 1% loss. A second, parallel dial would hide that.
+- If a gateway dies 0.2 s before a session closes on a lossy link, the client's last record may reach no gateway. This
+  happened to two sessions in one run of 100. The ledger then books those datagrams as `unknown`.
