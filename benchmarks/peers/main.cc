@@ -28,7 +28,8 @@ int main(int argc, char** argv) try {
   CLI::App* gateway = app.add_subcommand("gateway", "Forward streams until killed");
   std::optional<WireRate> max_session_rate;
   gateway->add_option_function<double>(
-      "--max-session-mbps", [&](double mbps) { max_session_rate = WireRate::from_mbps(mbps); }, "SRT only");
+      "--max-session-mbps", [&](double mbps) { max_session_rate = WireRate::from_mbps(mbps); },
+      "The pacing limit toward each client");
   gateway->callback([&] { run_peer_gateway(options, max_session_rate); });
 
   CLI::App* load = app.add_subcommand("load", "Play the scenario and print its figures");

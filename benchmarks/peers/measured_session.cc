@@ -10,17 +10,16 @@ void MeasuredSession::grant_keyframe(const KeyframeGrant& grant, Timestamp now) 
   encoder_.handle_keyframe_grant(grant, now - start_time_);
 }
 
-Timestamp MeasuredSession::capture_frames(Timestamp now, const std::function<void(const EncodedFrame&)>& submit_frame) {
-  while (encoder_.get_next_tick() < scenario_.duration) {
-    const Timestamp capture_time = start_time_ + encoder_.get_next_tick();
-    if (capture_time > now) return capture_time;
-    const SourceFrame source = encoder_.encode_frame(next_frame_index_++);
-    frame_.resize(std::max(source.payload.size(), sizeof(FrameStamp)));
-    const FrameStamp stamp{frame_.size(), capture_time};
-    std::memcpy(frame_.data(), &stamp, sizeof(stamp));
-    submit_frame({frame_, capture_time, source.is_keyframe, source.reference_index});
-  }
-  return kNever;
+Timestamp MeasuredSession::capture_frame(Timestamp now, const std::function<void(const EncodedFrame&)>& submit_frame) {
+  if (encoder_.get_next_tick() >= scenario_.duration) return kNever;
+  const Timestamp capture_time = start_time_ + encoder_.get_next_tick();
+  if (capture_time > now) return capture_time;
+  const SourceFrame source = encoder_.encode_frame(next_frame_index_++);
+  frame_.resize(std::max(source.payload.size(), sizeof(FrameStamp)));
+  const FrameStamp stamp{frame_.size(), capture_time};
+  std::memcpy(frame_.data(), &stamp, sizeof(stamp));
+  submit_frame({frame_, capture_time, source.is_keyframe, source.reference_index});
+  return start_time_ + encoder_.get_next_tick();
 }
 
 void MeasuredSession::record_arrival(const FrameStamp& stamp) {

@@ -25,8 +25,8 @@ class MeasuredSession {
 
   /// Source: the first grant starts the capture.
   void grant_keyframe(const KeyframeGrant& grant, Timestamp now);
-  /// Source: passes each due frame to `submit_frame`, and returns when the next one is due.
-  Timestamp capture_frames(Timestamp now, const std::function<void(const EncodedFrame&)>& submit_frame);
+  /// Source: passes the next frame to `submit_frame` if it is due. Returns when to call again.
+  Timestamp capture_frame(Timestamp now, const std::function<void(const EncodedFrame&)>& submit_frame);
   /// Sink: records a complete frame.
   void record_arrival(const FrameStamp& stamp);
 

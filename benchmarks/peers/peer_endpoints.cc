@@ -6,6 +6,9 @@
 namespace vuora {
 namespace {
 
+/// Under backpressure, a frame waits this long at the source, as in the product's desktop.
+constexpr Duration kMaxSourceDelay = 250ms;
+
 /// Finds the ends of frames in a byte stream.
 class FrameParser {
  public:
@@ -33,12 +36,12 @@ void send_frames(PeerTransport& transport, const std::vector<MeasuredSession*>& 
   for (Timestamp now = get_monotonic_time(); now < end_time; now = get_monotonic_time()) {
     Timestamp wake_time = end_time;
     for (std::size_t index = 0; index < sessions.size(); ++index) {
-      // Under backpressure, the source skips frames.
+      if (!transport.flush_output(index)) continue;
       const auto submit_frame = [&](const EncodedFrame& frame) {
         if (frame.payload.size() > kPeerBufferSize) throw std::length_error("a frame exceeds kPeerBufferSize");
-        if (transport.flush_output(index)) transport.write_bytes(index, frame.payload);
+        if (now - frame.capture_time < kMaxSourceDelay) transport.write_bytes(index, frame.payload);
       };
-      wake_time = std::min(wake_time, sessions[index]->capture_frames(now, submit_frame));
+      wake_time = std::min(wake_time, sessions[index]->capture_frame(now, submit_frame));
     }
     for (const std::size_t index : transport.wait_for_streams(wake_time)) transport.flush_output(index);
   }

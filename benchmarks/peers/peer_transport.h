@@ -16,7 +16,7 @@ inline constexpr std::size_t kPeerBufferSize = 320'000;
 
 struct PeerSettings {
   Secret secret{};
-  /// SRT's SRTO_MAXBW toward each client. Unset keeps the default of 1 Gbps.
+  /// The pacing limit toward each client.
   std::optional<WireRate> max_session_rate;
 };
 

@@ -29,8 +29,8 @@ class SessionAdapter final : public DesktopObserver, public ClientObserver {
     return desktop;
   }
 
-  Timestamp capture_frames(Timestamp now) {
-    return session_.capture_frames(now, [&](const EncodedFrame& frame) { desktop_->submit_frame(frame, now); });
+  Timestamp capture_frame(Timestamp now) {
+    return session_.capture_frame(now, [&](const EncodedFrame& frame) { desktop_->submit_frame(frame, now); });
   }
 
   void handle_keyframe_grant(const KeyframeGrant& grant, Timestamp now) override {
@@ -76,7 +76,7 @@ void submit_frames(EndpointLoop& loop, std::deque<SessionAdapter>& adapters, Tim
     const auto next_capture_time = std::make_shared<std::promise<Timestamp>>();
     loop.post_task([&adapters, next_capture_time](Timestamp now) {
       Timestamp wake_time = now + kMaxCaptureInterval;
-      for (SessionAdapter& adapter : adapters) wake_time = std::min(wake_time, adapter.capture_frames(now));
+      for (SessionAdapter& adapter : adapters) wake_time = std::min(wake_time, adapter.capture_frame(now));
       next_capture_time->set_value(wake_time);
     });
     std::this_thread::sleep_until(next_capture_time->get_future().get());

@@ -1,4 +1,4 @@
-// TLS 1.3 over TCP with OpenSSL: AES-128-GCM, TCP_NODELAY, BBR toward clients, and one system call per frame.
+// TLS 1.3 over TCP with OpenSSL: AES-128-GCM, TCP_NODELAY, BBR toward clients, read-ahead, and one write per frame.
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -33,7 +33,7 @@ unsigned copy_pre_shared_key(SSL* ssl, const char* /*identity*/, unsigned char* 
 
 class TlsTransport final : public PeerTransport {
  public:
-  explicit TlsTransport(const PeerSettings& settings) : secret_(settings.secret) {
+  explicit TlsTransport(const PeerSettings& settings) : settings_(settings) {
     SSL_CTX* context = context_.get();
     SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
     SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
@@ -51,6 +51,10 @@ class TlsTransport final : public PeerTransport {
   void open_listener(Role role, const SocketAddress& address) override {
     listeners_[role] = open_tcp_listener(address);
     set_socket_option(listeners_[role].get(), IPPROTO_TCP, TCP_CONGESTION, "bbr");
+    if (role == Role::client && settings_.max_session_rate) {
+      set_socket_option(listeners_[role].get(), SOL_SOCKET, SO_MAX_PACING_RATE,
+                        (*settings_.max_session_rate * 1s).count);
+    }
   }
 
   void accept_stream(Role role) override {
@@ -79,10 +83,7 @@ class TlsTransport final : public PeerTransport {
     std::size_t record_size = 0;
     while (size < buffer.size() && SSL_read_ex(ssl, &buffer[size], buffer.size() - size, &record_size) == 1) {
       size += record_size;
-      // The read-ahead took all of the socket's input, so another call would only return EAGAIN.
-      if (SSL_has_pending(ssl) == 0 && size <= buffer.size() / 2 && !streams_[stream_index].has_input) break;
     }
-    streams_[stream_index].has_input = size == buffer.size();
     return buffer.first(size);
   }
 
@@ -99,7 +100,6 @@ class TlsTransport final : public PeerTransport {
   struct Stream {
     FileDescriptor socket;
     std::unique_ptr<SSL, decltype(&SSL_free)> ssl;
-    bool has_input = false;  // The last read stopped at the end of the caller's buffer.
   };
 
   void add_stream(FileDescriptor socket, int (*advance_handshake)(SSL*)) {
@@ -107,7 +107,7 @@ class TlsTransport final : public PeerTransport {
     stream_indexes_[descriptor] = streams_.size();
     SSL* ssl = SSL_new(context_.get());
     streams_.push_back({std::move(socket), {ssl, SSL_free}});
-    SSL_set_app_data(ssl, &secret_);
+    SSL_set_app_data(ssl, &settings_.secret);
     // The buffer holds all records of one write_bytes call, so SSL_write never blocks.
     BIO* output = BIO_new(BIO_f_buffer());
     BIO_set_write_buffer_size(output, 2 * kPeerBufferSize);
@@ -122,7 +122,7 @@ class TlsTransport final : public PeerTransport {
     poller_.add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
   }
 
-  Secret secret_;
+  PeerSettings settings_;
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
   Poller poller_{{.full_events_per_second = 1, .max_interval = 0s}};
   EnumArray<Role, FileDescriptor> listeners_;

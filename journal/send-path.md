@@ -1,0 +1,25 @@
+# The sending interface, and the roofline
+
+Would io_uring or zero-copy sends make the gateway cheaper than `sendmmsg`? `experiments/stage_cost.cc` replays 3 s of
+`full_gateway.toml`'s frames and cursor updates through one stage. It uses 1,000 keys, plaintext from a cold 200 MB pool,
+bursts of up to 4 ms of each link, and six frames per call. The receiver has GRO, and must get every byte.
+
+Cores per 10 wire Gbps. The three runs were concurrent, on an 8-core AMD EPYC VM that other builds shared, at a load
+average near 30. Noise only adds, so the lowest is the best estimate.
+
+| Stage | Three runs |
+| --- | --- |
+| Ingest: epoll, read and decrypt, on 1,000 TCP sockets | 0.67, 0.85, 1.04 |
+| Seal only | 0.30, 0.34, 0.49 |
+| Seal and `sendmmsg` | 0.68, 0.98, 1.03 |
+| Seal and io_uring `SENDMSG`, with a registered socket | 0.71, 0.72, 0.72 |
+| Seal and `sendmmsg` with `MSG_ZEROCOPY` | 0.89, 1.35, 1.40 |
+| Seal and io_uring `SENDMSG_ZC` | 0.85, 1.05, 1.16 |
+
+Ingest plus sending gives a roofline of **1.35 to 2.1 cores per 10 Gbps** there, against the first estimate of 1.2.
+That omits feedback, the ledger and wake-ups, and the ingested bytes are still in the cache.
+
+The gateway keeps `sendmmsg`. It already makes one system call per batch, and io_uring's figures lie within its range.
+
+Zero-copy cost 0.2 to 0.4 core more, but **loopback cannot show its gain**: the kernel copies such pages before it delivers
+them locally. The most that a real network card could save is the copy's part of the 0.4 core that the kernel takes.
