@@ -33,10 +33,14 @@ TEST(HostPlacementTest, KeepsEachSessionWithItsGroupLinkAndGateway) {
   EXPECT_THAT(process_counts, testing::Each(1));
 }
 
-TEST(HostPlacementTest, SpreadsSessionsOverSpareHosts) {
-  const HostPlacement placement = compute_placement(parse_scenario(kScenarioText), 12, 8);
-  EXPECT_THAT(std::vector(placement.session_hosts.begin(), placement.session_hosts.begin() + 4),
-              testing::ElementsAre(4, 10, 4, 10));
+TEST(HostPlacementTest, SpreadsOnlyUnpinnedSessionsOverSpareHosts) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 10
+groups = [
+  {name = "pinned", session_count = 4, trace = "traces/idle.csv", gateway = 0},
+  {name = "unpinned", session_count = 4, trace = "traces/idle.csv"},
+])");
+  EXPECT_THAT(compute_placement(scenario, 2, 8).session_hosts, testing::ElementsAre(0, 0, 0, 0, 0, 1, 0, 1));
 }
 
 TEST(HostPlacementTest, SplitsOnlyBusyGroupsAndOnlyWithSpareCores) {
