@@ -59,8 +59,9 @@ void measure_cost(const std::filesystem::path& directory, std::size_t session_co
     std::this_thread::sleep_until(time);
     if (connections.empty()) continue;
     sender_time -= read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
-    for (std::size_t index = 0; index < kSendsPerBatch; ++index)
+    for (std::size_t index = 0; index < kSendsPerBatch; ++index) {
       connections[random() % connections.size()].record_send();
+    }
     sender_time += read_cpu_time(CLOCK_THREAD_CPUTIME_ID);
     send_count += kSendsPerBatch;
   }

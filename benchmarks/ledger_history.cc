@@ -57,8 +57,9 @@ void write_day(SqlArchive& archive, int day) {
     const ConnectionIdentity identity{random(), index / 2, static_cast<GatewayId>(random() % kGatewayCount), index % 2};
     const std::uint32_t fleet_minute_count = day == kDetailedDay ? kDetailedMinutes : 1;
     const std::uint32_t minute_count = identity.session_id % kAccountCount == 0 ? kShiftMinutes : fleet_minute_count;
-    for (std::uint32_t count = 1; count <= minute_count; ++count)
+    for (std::uint32_t count = 1; count <= minute_count; ++count) {
       entries.push_back(build_entry(identity, shift_start, count));
+    }
     entries.push_back(build_entry(identity, shift_start, kShiftMinutes));
     if (entries.size() >= kBatchEntryCount) archive.write_batch(0, std::exchange(entries, {}), {});
   }

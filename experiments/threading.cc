@@ -178,8 +178,9 @@ void print_figures(const Scenario& scenario, const std::deque<Sender>& senders, 
       const WireBytes size = compute_sealed_wire_size(burst.payload_size);
       total_size += size;
       if (&group == &scenario.groups.back()) shares.record_bytes(burst.session_id, size.count, time);
-      if (burst.frame_time && group.name.starts_with("light"))
+      if (burst.frame_time && group.name.starts_with("light")) {
         light_delays.add_delay(*burst.frame_time, time - start_time);
+      }
     }
   }
   fmt::print("wire_mbps {}\n", (total_size / (kTrafficDuration - kWarmup)).to_mbps());

@@ -94,8 +94,9 @@ std::vector<PolicyEntry> PolicyReplicator::copy_differing_buckets(const PolicyTa
   const PolicyTable::Digests digests = policy_.get_digests();
   std::vector<PolicyEntry> entries;
   for (std::size_t index = 0; index < digests.size(); ++index) {
-    if (digests[index] != peer_digests[index])
+    if (digests[index] != peer_digests[index]) {
       std::ranges::copy(policy_.copy_bucket(index), std::back_inserter(entries));
+    }
   }
   return entries;
 }

@@ -57,8 +57,9 @@ void FileStorage::append_file(const std::string& name, ByteView bytes) {
     const FileDescriptor file(
         check_system_call(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kLogFileMode), "open"));
     const bool is_new = check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek") == 0;
-    while (!bytes.empty())
+    while (!bytes.empty()) {
       bytes = bytes.subspan(check_system_call(::write(file.get(), bytes.data(), bytes.size()), "write"));
+    }
     check_system_call(::fdatasync(file.get()), "fdatasync");
     if (!is_new) return;
     const FileDescriptor directory(check_system_call(::open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "open"));

@@ -75,8 +75,9 @@ LedgerContents read_data_directories(const LedgerSources& sources, const LedgerF
     const GatewayLedgerView view{storage, memory ? memory->get_region() : ByteView{},
                                  memory && memory->has_running_writer()};
     const auto add_entry = [&](const LedgerEntry& entry) { collector.add_entry(entry); };
-    for (const std::string& name : visit_gateway_entries(view, skipped_ids, add_entry))
+    for (const std::string& name : visit_gateway_entries(view, skipped_ids, add_entry)) {
       sources.report_damaged_file(directory / name);
+    }
   }
   return std::move(collector.get_contents());
 }

@@ -33,8 +33,9 @@ class SqliteConnection final : public SqlConnection {
  public:
   SqliteConnection(std::string path, SqlOptions options) : path_(std::move(path)), options_(std::move(options)) {
     std::error_code ignored_error;  // sqlite3_open_v2 reports the failure.
-    if (options_.is_writer)
+    if (options_.is_writer) {
       std::filesystem::create_directories(std::filesystem::path(path_).parent_path(), ignored_error);
+    }
     // A reader also asks for write access, to roll back the transaction of a writer that was killed.
     const int flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX | (options_.is_writer ? SQLITE_OPEN_CREATE : 0);
     sqlite3* database = nullptr;

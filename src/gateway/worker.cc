@@ -94,8 +94,9 @@ void Worker::run_loop() {
     const std::span<const epoll_event> events = poller_.wait_for_events(wake_time_);
     const Timestamp event_time = get_monotonic_time();
     for (const epoll_event& event : events) {
-      if (std::cmp_less(event.data.fd, streams_.size()) && streams_[event.data.fd])
+      if (std::cmp_less(event.data.fd, streams_.size()) && streams_[event.data.fd]) {
         prefetch_bytes(streams_[event.data.fd].get(), sizeof(Stream));
+      }
     }
     for (const epoll_event& event : events) handle_event(event, event_time);
     read_streams();
@@ -114,8 +115,9 @@ void Worker::handle_event(const epoll_event& event, Timestamp now) {
   if (event.data.fd == task_event_.get()) {
     run_tasks();
   } else if (event.data.fd == udp_socket_.get()) {
-    if ((event.events & EPOLLERR) != 0)
+    if ((event.events & EPOLLERR) != 0) {
       rejection_counts_[Rejection::icmp_error] += drain_error_queue(udp_socket_.get());
+    }
     read_datagrams();
   } else {
     Stream& stream = *streams_[event.data.fd];

@@ -21,8 +21,9 @@ constexpr std::array kRigDependentClauses{Clause::true_reason,   Clause::show_de
                                           Clause::keyframe_size, Clause::failover_cause,  Clause::session_start};
 
 void mark_inconclusive(ClauseResults& results, std::span<const Clause> clauses) {
-  for (const Clause clause : clauses)
+  for (const Clause clause : clauses) {
     results[clause].inconclusive_count += std::exchange(results[clause].violation_count, 0);
+  }
 }
 
 Verdict get_verdict(const ClauseResult& result) {

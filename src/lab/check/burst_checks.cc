@@ -17,8 +17,9 @@ class BurstMeter {
   Duration add_arrival(Duration time, double bytes, WireRate rate, double allowance) {
     level_ = std::max(0.0, level_ - (std::max(rate, rate_).bytes_per_second * to_seconds(time - time_)));
     // An interval that began at a higher rate keeps the 5 ms of that rate.
-    if (rate < rate_)
+    if (rate < rate_) {
       level_ = std::max(0.0, level_ - ((rate_ - rate).bytes_per_second * to_seconds(promise::kMaxBurst)));
+    }
     level_ += bytes;
     time_ = time;
     rate_ = rate;
@@ -135,8 +136,9 @@ BurstStatistics check_bursts(const RunRecords& run, const RigHealth& rig, Clause
     for (const Attachment& attachment : session.attachments) gateways.insert(attachment.gateway);
     for (const GatewayId gateway : gateways) {
       std::vector<PacingPeriod> periods = collect_pacing_periods(run, session, gateway);
-      for (const PacingPeriod& period : periods)
+      for (const PacingPeriod& period : periods) {
         check_pacing_rate(run, rig, session, period, results[Clause::pacing_rate]);
+      }
       const Duration burst = check_flow_bursts(run, session, gateway, std::move(periods), results[Clause::flow_burst]);
       statistics.max_flow_burst = std::max(statistics.max_flow_burst, burst);
     }

@@ -89,8 +89,9 @@ void add_sends(const SessionRecords& session, Interval measured, GroupStatistics
     statistics.sent_payload_bytes += frame->size_bytes;
     estimates.add_sample(send.estimate_mbps);
   }
-  if (const std::optional<double> median = estimates.compute_quantile(0.5))
+  if (const std::optional<double> median = estimates.compute_quantile(0.5)) {
     statistics.session_estimates.add_sample(*median);
+  }
 }
 
 void add_wire(const SessionRecords& session, Interval measured, GroupStatistics& statistics) {
@@ -128,8 +129,9 @@ PayloadRate compute_trace_rate(const Group& group) {
 
 void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& groups) {
   double total_weight = 0;
-  for (const Group& group : run.scenario.groups)
+  for (const Group& group : run.scenario.groups) {
     total_weight += static_cast<double>(group.weight) * group.session_count;
+  }
   const WireRate equal_share = run.get_pacing_rate() * run.scenario.cluster.gateway_count / total_weight;
   for (std::size_t index = 0; index < groups.size(); ++index) {
     GroupStatistics& group = groups[index];
@@ -151,8 +153,9 @@ std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run) {
     GroupStatistics& statistics = groups[session.plan.group_index];
     const LinkHistory& link = run.get_group(session).link;
     statistics.session_seconds += to_seconds(measured.get_length());
-    if (previous_link_index != session.plan.link_index)
+    if (previous_link_index != session.plan.link_index) {
       statistics.link_capacity_bytes += link.compute_capacity(measured);
+    }
     previous_link_index = session.plan.link_index;
     add_frames(session, link, measured, statistics);
     add_sends(session, measured, statistics);

@@ -135,8 +135,9 @@ std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<
 ResultTable build_link_change_table(const RunRecords& run) {
   ResultTable table{"link_changes", "Link changes"};
   for (const Event& event : run.scenario.events) {
-    if (event.action == Action::set_link && event.group_index)
+    if (event.action == Action::set_link && event.group_index) {
       add_link_change_row(table, run, event, *event.group_index);
+    }
   }
   return table;
 }

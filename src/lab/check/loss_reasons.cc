@@ -109,8 +109,9 @@ bool was_attached(const LostFrame& loss) {
 
 std::string_view find_transit_contradiction(const LostFrame& loss) {
   if (!may_have_been_sent(loss)) return "no gateway sent it";
-  if (loss.outcome.reason == LossReason::late)
+  if (loss.outcome.reason == LossReason::late) {
     return require_fact(has_deadline_passed(loss), "its deadline was not near");
+  }
   if (loss.outcome.reason == LossReason::network_loss) {
     return require_fact(has_relay_drop(loss), "the relay dropped none of the session's datagrams meanwhile");
   }

@@ -275,8 +275,9 @@ std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth&
   }
   for (std::size_t index = 0; index < run.groups.size(); ++index) {
     for (const Fault& fault : run.groups[index].faults) {
-      if (fault.event->action != Action::pause_clients)
+      if (fault.event->action != Action::pause_clients) {
         recoveries.push_back(checker.check_endpoint_restart(index, fault));
+      }
     }
   }
   for (const SessionRecords& session : run.sessions) checker.check_session(session);

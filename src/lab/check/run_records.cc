@@ -122,8 +122,9 @@ std::vector<Attachment> find_attachments(const SessionRecords& session) {
     }
     Attachment& attachment = attachments.back();
     attachment.last_frame_time = frame->capture_time;
-    if (frame->is_keyframe)
+    if (frame->is_keyframe) {
       attachment.first_keyframe_time = std::min(attachment.first_keyframe_time, frame->capture_time);
+    }
   }
   return attachments;
 }

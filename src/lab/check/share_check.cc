@@ -144,8 +144,9 @@ class ShareChecker {
     for (const std::size_t index : flow_indexes) {
       const FlowTotals totals = get_totals(index);
       sent += totals.sent;
-      if (totals.served > 0)
+      if (totals.served > 0) {
         share.minimum += totals.served * compute_counted_fraction(get_flow(index).attachment.gateway);
+      }
     }
     judge_window(sent, share,
                  [&] { return "the shared link of " + run_.describe_session(*get_flow(*limited).session); });
@@ -173,8 +174,9 @@ class ShareChecker {
     std::vector<double> bytes_per_weight;
     double sum = 0;
     for (const std::size_t index : flow_indexes) {
-      if (is_uplink_limited(index))
+      if (is_uplink_limited(index)) {
         sum += bytes_per_weight.emplace_back(get_totals(index).sent / get_flow(index).weight);
+      }
     }
     if (bytes_per_weight.size() < 2 || sum == 0) return;
     const double mean = sum / static_cast<double>(bytes_per_weight.size());

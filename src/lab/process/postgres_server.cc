@@ -21,8 +21,9 @@ fs::path find_program(std::string_view name) {
   fs::path newest_directory;
   std::error_code error;
   for (const fs::directory_entry& version : fs::directory_iterator("/usr/lib/postgresql", error)) {
-    if (fs::exists(version.path() / "bin/postgres"))
+    if (fs::exists(version.path() / "bin/postgres")) {
       newest_directory = std::max(newest_directory, version.path() / "bin");
+    }
   }
   return newest_directory / name;
 }

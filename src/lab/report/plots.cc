@@ -21,8 +21,9 @@ class TimeBins {
   TimeBins(const RunRecords& run, Duration min_width, const std::vector<std::string>& series_names)
       : duration_(run.scenario.duration), bin_count_(std::clamp<std::int64_t>(duration_ / min_width, 1, kMaxBinCount)) {
     std::vector<PlotPoint> points;
-    for (std::int64_t bin = 0; bin < bin_count_; ++bin)
+    for (std::int64_t bin = 0; bin < bin_count_; ++bin) {
       points.push_back({to_seconds(get_width() * (2 * bin + 1) / 2), 0});
+    }
     for (const std::string& name : series_names) series_.push_back({name, points});
   }
 
@@ -98,8 +99,9 @@ std::string render_share_plot(const RunRecords& run) {
   for (const SessionRecords& session : run.sessions) {
     const Group& group = run.scenario.groups[session.plan.group_index];
     const double mbps_per_byte = (WireBytes{1} / bins.get_width()).to_mbps() / group.weight / group.session_count;
-    for (const WireRow& row : session.wire)
+    for (const WireRow& row : session.wire) {
       bins.get_value(session.plan.group_index, row.time) += row.wire_bytes * mbps_per_byte;
+    }
   }
   return render_time_plot(run, "Share: mean wire rate per unit of weight", "Mbps", bins);
 }

@@ -122,8 +122,9 @@ class Run {
     ServiceAddresses services{.archive = get_archive(options_.host_index)};
     if (!services_.empty()) services.etcd_urls = services_.at(Service::directory).get_urls();
     for (const NodeId id : ids) {
-      if (id.role == ProcessRole::gateway)
+      if (id.role == ProcessRole::gateway) {
         write_gateway_config(directory_, scenario_.cluster, plan_, services, id.index);
+      }
       nodes_.start_node(id);
     }
     for (const NodeId id : ids) nodes_.wait_until_ready(id, [&] { return is_node_ready(id); });

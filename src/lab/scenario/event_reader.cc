@@ -168,8 +168,9 @@ std::vector<Event> read_events(std::span<TomlTable> tables, const Scenario& scen
   EventReader reader(scenario, traces);
   std::vector<Event> events;
   events.reserve(occurrences.size());
-  for (const Occurrence& occurrence : occurrences)
+  for (const Occurrence& occurrence : occurrences) {
     events.push_back(reader.read_event(*occurrence.table, occurrence.time));
+  }
   return events;
 }
 

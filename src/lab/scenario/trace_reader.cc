@@ -129,8 +129,9 @@ CapacityTrace read_capacity_trace(const std::filesystem::path& path) {
     trace.bins.push_back({.start_time = start_time, .capacity = WireRate::from_mbps(kbps / 1e3)});
   });
   trace.period = times.compute_period_from_last();
-  if (compute_mean_capacity(trace) == WireRate{})
+  if (compute_mean_capacity(trace) == WireRate{}) {
     file.reject_line(1, "the trace has no row with capacity_kbps above 0");
+  }
   return trace;
 }
 

@@ -92,8 +92,9 @@ class ClientWorkload final : public Workload {
     const std::filesystem::path path = directory / fmt::format("{}.h264", session.session_id);
     const auto file = std::make_shared<std::ofstream>(path, std::ios::binary | std::ios::app);
     return [file, path](const FrameOutcome& outcome) {
-      if (!(*file << view_as_text(outcome.payload) << std::flush))
+      if (!(*file << view_as_text(outcome.payload) << std::flush)) {
         throw std::runtime_error("cannot write " + path.string());
+      }
     };
   }
 

@@ -25,8 +25,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
         search_(links_, config.next_frame_index > 0) {}
 
   void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) override {
-    if (ClientLink* link = find_link(link_id))
+    if (ClientLink* link = find_link(link_id)) {
       link->open_path(get_token().claims.session_id, datagram_secrets, pool_, now);
+    }
     SessionBase::handle_link_opened(link_id, datagram_secrets, now);
   }
 
@@ -207,8 +208,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void send_input_batches(Timestamp now) {
     if (primary_ == nullptr) return;
-    while (const std::optional<InputBatch> batch = input_.poll_batch(now))
+    while (const std::optional<InputBatch> batch = input_.poll_batch(now)) {
       send_to_desktop(PeerChannel::control, *batch, now);
+    }
   }
 
   const ClientRecord& update_record(ClientLink& link, Timestamp now) {
@@ -222,8 +224,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     if (end_ && (&link == primary_ || primary_ == nullptr)) sequencer_.settle_frames(end_->end_index, now);
     handovers_.add_record(update_record(link, now));
     link.send_stream_record();
-    if (lost_connection_ids_.size() == kMaxLostConnectionCount)
+    if (lost_connection_ids_.size() == kMaxLostConnectionCount) {
       lost_connection_ids_.erase(lost_connection_ids_.begin());
+    }
     lost_connection_ids_.push_back(link.get_connection_id());
     if (&link != primary_) return;
     primary_ = nullptr;

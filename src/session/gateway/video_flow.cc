@@ -165,8 +165,9 @@ void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
     return;
   }
   // Only the client knows whether an unacknowledged frame arrived. The notice tells it that no more of it will.
-  if (!transfer.is_acknowledged)
+  if (!transfer.is_acknowledged) {
     notices_.add_notice({transfer.descriptor.index, 1, LossReason::late}, transfer.dequeue_time);
+  }
   const Duration queue_delay = transfer.dequeue_time - transfer.enqueue_time;
   ++counters.queue_delay_counts[std::ranges::lower_bound(kQueueDelayBounds, queue_delay) - kQueueDelayBounds.begin()];
   counters.queue_delay_sum += queue_delay;

@@ -110,8 +110,9 @@ TEST_F(AccessRulesTest, RetiresAKeyAtTheEarliestTimeThatALaterRotationSets) {
   EXPECT_EQ(decide_at(1'019s, 0s, 30).refusal, std::nullopt);
 
   rotate_key(25, 30s, 0);
-  for (const std::uint32_t key_id : {1, 20, 30})
+  for (const std::uint32_t key_id : {1, 20, 30}) {
     EXPECT_EQ(decide_at(30s, 0s, key_id).refusal, CloseReason::key_retired);
+  }
   EXPECT_EQ(decide_at(11h, 0s, 25).refusal, std::nullopt);
 }
 

@@ -124,8 +124,9 @@ TEST_P(SqlArchiveTest, TimeRangeEqualsTheSumOfItsMinutes) {
     for (Minute end = start + 1min; end <= kFirstMinute + 11min; end += 3min) {
       const MinuteRange range{start, end};
       LedgerTotals expected_totals;
-      for (const auto& [key, totals] : all_minutes)
+      for (const auto& [key, totals] : all_minutes) {
         expected_totals += range.contains(key.minute) ? totals : LedgerTotals{};
+      }
       ASSERT_EQ(query_totals({.minutes = range}), expected_totals);
       ASSERT_EQ(query_totals({.minutes = range}, {GroupColumn::minute}), expected_totals);
     }

@@ -176,8 +176,9 @@ TEST_F(EndpointLoopTest, ExchangesDatagramsOnFastAndPortablePaths) {
     ASSERT_TRUE(wait_for_socket(socket.get(), POLLIN, get_monotonic_time() + kTestTimeout));
     std::array<char, 16> buffer{};
     const ssize_t size = ::recvfrom(socket.get(), buffer.data(), buffer.size(), 0, address, &length);
-    for (std::size_t count = 0; count < kEchoCount; ++count)
+    for (std::size_t count = 0; count < kEchoCount; ++count) {
       ::sendto(socket.get(), buffer.data(), size, 0, address, length);
+    }
   };
   reactions["udp ping"] = [&] {
     if (events.size() > kEchoCount) stream.reset();

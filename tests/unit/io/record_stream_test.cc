@@ -73,8 +73,9 @@ TEST_F(RecordStreamTest, ReportsClosedPeerAfterItsLastRecordWithoutSigpipe) {
   EXPECT_EQ(sender_->get_unsent_size(), 0);
   ByteVector scratch(1'000);
   int record_count = 0;
-  for (int count = 0; count < 2; ++count)
+  for (int count = 0; count < 2; ++count) {
     sender_->receive_records(scratch, [&](const StreamRecord&) { ++record_count; });
+  }
   EXPECT_EQ(record_count, 1);
   EXPECT_TRUE(sender_->has_failed());
 }

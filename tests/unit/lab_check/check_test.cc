@@ -135,8 +135,9 @@ TEST_F(CheckTest, ExportsEveryTable) {
 }
 
 TEST_F(CheckTest, ExportsReplacedCursorUpdateWithArrivalOfNewerOne) {
-  for (std::int64_t index = 0; index < 3; ++index)
+  for (std::int64_t index = 0; index < 3; ++index) {
     run_.add_row(MessageRow{.message_index = index, .time = index * 1ns});
+  }
   run_.add_row(MessageRow{.stage = MessageStage::received, .message_index = 1, .time = 9ns});
   EXPECT_EQ(export_rows("messages"),
             "session_id,channel,message_index,sent_ns,received_ns,received_count,unconfirmed\n"

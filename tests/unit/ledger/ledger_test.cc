@@ -116,8 +116,9 @@ TEST_F(LedgerTest, CompactsTheSnapshotsOfOpenConnections) {
   for (std::size_t index = 0; index < kSlotCount; ++index) open_connection(100);
   const auto count_open_bytes = [&] {
     std::size_t size = 0;
-    for (const SegmentFile& segment : list_segments(storage_))
+    for (const SegmentFile& segment : list_segments(storage_)) {
       size += segment.kind == SegmentKind::open ? segment.size : 0;
+    }
     return size;
   };
   advance_time(1s, 1s);

@@ -48,8 +48,9 @@ class DesktopSessionTest : public testing::Test {
     const SessionEvent& event = observer_.last_event;
     std::string text = std::string(get_enum_name(event.state)) + " " + std::string(event.cause);
     for (std::size_t rank = 0; rank < kGatewayCount && event.state == SessionState::active; ++rank) {
-      if (get_ranked_id(rank) == event.gateway_id)
+      if (get_ranked_id(rank) == event.gateway_id) {
         text += " rank " + std::to_string(rank) + " epoch " + std::to_string(event.epoch);
+      }
     }
     return text;
   }
@@ -69,8 +70,9 @@ TEST_F(DesktopSessionTest, KeepsOnePrimaryAndOneStandby) {
 
   EXPECT_EQ(describe_state(), "active session_start rank 0 epoch 1");
   EXPECT_TRUE(session_->get_statistics().has_standby);
-  for (std::size_t rank = 0; rank < kGatewayCount; ++rank)
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank) {
     EXPECT_EQ(get_ranked_gateway(rank).dial_count, rank < 2 ? 1 : 0);
+  }
 }
 
 TEST_F(DesktopSessionTest, LearnsFleetFromSeedAddress) {
@@ -116,8 +118,9 @@ TEST_F(DesktopSessionTest, ReportsFullFleetUntilCongestedGatewayHasRoom) {
 }
 
 TEST_F(DesktopSessionTest, ReportsAuthenticationFailureAndBacksOff) {
-  for (std::size_t rank = 0; rank < kGatewayCount; ++rank)
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank) {
     get_ranked_gateway(rank).link_error = LinkError::authentication_failed;
+  }
   start_session();
   run_for(20s);
 
@@ -195,8 +198,9 @@ TEST_F(DesktopSessionTest, MovesOnClientReportAndIgnoresItsRepetition) {
 
 TEST_F(DesktopSessionTest, MovesToCongestedGatewayForDrainButNotForOverload) {
   start_session();
-  for (std::size_t rank = 0; rank < kGatewayCount; ++rank)
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank) {
     get_ranked_gateway(rank).availability = Availability::congested;
+  }
   run_for(1s);
   get_ranked_gateway(0).outbox.emplace_back(MoveRequest{MoveCause::overload});
   run_for(5s);

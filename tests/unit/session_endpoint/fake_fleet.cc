@@ -118,8 +118,9 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
                                   },
                                   [&](const Activate& activation) {
                                     gateway.activations.push_back(activation);
-                                    if (gateway.availability != Availability::full)
+                                    if (gateway.availability != Availability::full) {
                                       gateway.client.value().checkpoint.identity.epoch = activation.epoch;
+                                    }
                                     send_update(gateway);
                                   },
                                   [&](const LedgerHandover& handover) {

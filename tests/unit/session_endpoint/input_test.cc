@@ -29,8 +29,9 @@ class InputTest : public testing::Test {
     for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       if (now_ >= sender_.get_next_timeout()) sender_.handle_timeout(now_);
       while (const auto batch = sender_.poll_batch(now_)) send_batch(*batch);
-      while (!deliveries_.empty() && deliveries_.begin()->first <= now_)
+      while (!deliveries_.empty() && deliveries_.begin()->first <= now_) {
         deliveries_.extract(deliveries_.begin()).mapped()();
+      }
       if (now_ < receiver_.get_next_timeout()) continue;
       if (const auto acknowledgment = receiver_.handle_timeout(now_)) {
         schedule_delivery([this, acknowledgment] { sender_.handle_acknowledgment(*acknowledgment, now_); });
