@@ -79,7 +79,7 @@ class SendStage {
       : scenario_(scenario), stage_(stage), sealer_(scenario.sessions.size()), sender_(create_send_call()) {}
 
   void process_frames(std::span<const OfferedFrame> frames, CpuStopwatch& stopwatch) {
-    std::vector<Burst> bursts;
+    std::vector<TrafficBurst> bursts;
     WireBytes expected_size;
     for (OfferedFrame frame : frames) {
       expected_size += compute_sealed_wire_size(frame.size);

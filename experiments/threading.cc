@@ -32,20 +32,20 @@ constexpr Duration kMaxQueueAge = 250ms;
 /// About 5 ms of one sender's bursts. A full queue blocks the scheduler.
 constexpr std::size_t kMaxQueuedBurstCount = 128;
 
-using BatchHandler = std::function<void(std::span<const Burst>)>;
+using BatchHandler = std::function<void(std::span<const TrafficBurst>)>;
 
 class Sender {
  public:
   explicit Sender(std::size_t session_count) : sealer_(session_count) {}
 
-  void send_bursts(std::span<const Burst> bursts) {
+  void send_bursts(std::span<const TrafficBurst> bursts) {
     udp_sender_.send_batch(sealer_.get_socket(), sealer_.seal_bursts(bursts));
     const Timestamp now = get_monotonic_time();
-    for (const Burst& burst : bursts) log_.emplace_back(now, burst);
+    for (const TrafficBurst& burst : bursts) log_.emplace_back(now, burst);
   }
 
   /// Passes `bursts` to the thread in send_queued_bursts.
-  void queue_bursts(std::span<const Burst> bursts) {
+  void queue_bursts(std::span<const TrafficBurst> bursts) {
     std::unique_lock lock(mutex_);
     queue_changed_.wait(lock, [&] { return queue_.size() < kMaxQueuedBurstCount; });
     queue_.insert(queue_.end(), bursts.begin(), bursts.end());
@@ -55,7 +55,7 @@ class Sender {
 
   void send_queued_bursts(const std::stop_token& stop_token) {
     std::unique_lock lock(mutex_);
-    for (std::vector<Burst> bursts; queue_changed_.wait(lock, stop_token, [&] { return !queue_.empty(); });) {
+    for (std::vector<TrafficBurst> bursts; queue_changed_.wait(lock, stop_token, [&] { return !queue_.empty(); });) {
       bursts.swap(queue_);
       lock.unlock();
       queue_changed_.notify_one();
@@ -70,10 +70,10 @@ class Sender {
  private:
   BurstSealer sealer_;
   UdpSender udp_sender_;
-  std::deque<std::pair<Timestamp, Burst>> log_;
+  std::deque<std::pair<Timestamp, TrafficBurst>> log_;
   std::mutex mutex_;
   std::condition_variable_any queue_changed_;
-  std::vector<Burst> queue_;
+  std::vector<TrafficBurst> queue_;
 };
 
 /// The frame queues and the FlowScheduler of one scheduling thread.
@@ -115,7 +115,7 @@ class SchedulerLoop {
       if (queue.front().size == 0) queue.pop_front();
       scheduler_.charge_turn(*turn, compute_sealed_wire_size(batch_.back().payload_size), !queue.empty());
     }
-    for (const Burst& burst : batch_) update_flow(burst.session_id);
+    for (const TrafficBurst& burst : batch_) update_flow(burst.session_id);
   }
 
   void update_flow(SessionId session_id) {
@@ -129,7 +129,7 @@ class SchedulerLoop {
   const Scenario& scenario_;
   FlowScheduler scheduler_;
   std::vector<std::deque<OfferedFrame>> queues_;
-  std::vector<Burst> batch_;
+  std::vector<TrafficBurst> batch_;
 };
 
 /// Returns the frames or bursts of each sender's sessions.
@@ -147,7 +147,7 @@ void run_sharded(const Scenario& scenario, std::span<const OfferedFrame> frames,
   std::vector<std::jthread> threads;
   for (std::size_t index = 0; index < kSenderCount; ++index) {
     threads.emplace_back([&, index] {
-      const auto send_batch = [&](std::span<const Burst> batch) { senders[index].send_bursts(batch); };
+      const auto send_batch = [&](std::span<const TrafficBurst> batch) { senders[index].send_bursts(batch); };
       SchedulerLoop(scenario, uplink, index).schedule_frames(parts[index], start_time, send_batch);
     });
   }
@@ -158,7 +158,7 @@ void run_central(const Scenario& scenario, std::span<const OfferedFrame> frames,
   SharedUplink uplink(scenario.cluster.scheduler, 1, start_time);
   std::vector<std::jthread> threads;
   for (Sender& sender : senders) threads.emplace_back(std::bind_front(&Sender::send_queued_bursts, &sender));
-  SchedulerLoop(scenario, uplink, 0).schedule_frames(frames, start_time, [&](std::span<const Burst> batch) {
+  SchedulerLoop(scenario, uplink, 0).schedule_frames(frames, start_time, [&](std::span<const TrafficBurst> batch) {
     const auto parts = split_by_sender(batch);
     for (std::size_t index = 0; index < kSenderCount; ++index) {
       if (!parts[index].empty()) senders[index].queue_bursts(parts[index]);

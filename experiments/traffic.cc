@@ -45,7 +45,7 @@ std::vector<OfferedFrame> list_offered_frames(const Scenario& scenario, Duration
   return frames;
 }
 
-Burst take_burst(const Scenario& scenario, OfferedFrame& frame) {
+TrafficBurst take_burst(const Scenario& scenario, OfferedFrame& frame) {
   const WireBytes limit = get_session_group(scenario, frame.session_id).link.capacity * kMaxBurstDuration;
   const auto segment_count = std::clamp<std::size_t>(limit.count / kDatagramSize, 1, kMaxSegmentCount);
   const std::size_t size = std::min(frame.size, segment_count * kFragmentSize);
@@ -66,10 +66,10 @@ BurstSealer::BurstSealer(std::size_t session_count)
   while (ciphers_.size() < session_count) ciphers_.emplace_back(generate_random<Secret>(), /*key_update_shift=*/40);
 }
 
-std::span<OutgoingSegments> BurstSealer::seal_bursts(std::span<const Burst> bursts) {
+std::span<OutgoingSegments> BurstSealer::seal_bursts(std::span<const TrafficBurst> bursts) {
   while (buffers_.size() < bursts.size()) buffers_.emplace_back(kMaxSegmentCount * kDatagramSize);
   batch_.clear();
-  for (const Burst& burst : bursts) {
+  for (const TrafficBurst& burst : bursts) {
     pool_offset_ = (pool_offset_ + kPoolStride) % kFramePoolSize;
     const ByteView payload = ByteView(frame_pool_).subspan(pool_offset_, burst.payload_size);
     const MutableByteView buffer = buffers_[batch_.size()];

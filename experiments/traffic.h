@@ -16,7 +16,7 @@ struct OfferedFrame {
 };
 
 /// One GSO send.
-struct Burst {
+struct TrafficBurst {
   SessionId session_id = 0;
   std::size_t payload_size = 0;
   std::optional<Duration> frame_time;  // Set on a frame's last burst.
@@ -25,7 +25,7 @@ struct Burst {
 /// Returns what the scenario offers for `duration` after its warm-up, in time order.
 [[nodiscard]] std::vector<OfferedFrame> list_offered_frames(const Scenario& scenario, Duration duration);
 /// Removes up to 4 ms of the session's link from `frame`.
-[[nodiscard]] Burst take_burst(const Scenario& scenario, OfferedFrame& frame);
+[[nodiscard]] TrafficBurst take_burst(const Scenario& scenario, OfferedFrame& frame);
 [[nodiscard]] WireBytes compute_sealed_wire_size(std::size_t payload_size);
 [[nodiscard]] const Group& get_session_group(const Scenario& scenario, SessionId session_id);
 
@@ -35,7 +35,7 @@ class BurstSealer {
   explicit BurstSealer(std::size_t session_count);
 
   /// The result is valid until the next call.
-  [[nodiscard]] std::span<OutgoingSegments> seal_bursts(std::span<const Burst> bursts);
+  [[nodiscard]] std::span<OutgoingSegments> seal_bursts(std::span<const TrafficBurst> bursts);
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   /// Discards the receiver's datagrams, and returns their wire size. A full receiver drops them in the send call.
   WireBytes drain_receiver();
