@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRateTimeConstant = 250ms;
 /// The longest that the first grant waits for the path's first capacity measurement.
 constexpr Duration kMeasurementTimeout = 500ms;
+/// Without that measurement, a byte budget must fit the slowest link that promise 5 covers.
+constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
 /// An encoder above this fraction of its target may be limited by it.
 constexpr double kTargetLimitedFraction = 0.8;
 constexpr double kUrgentTargetFraction = 0.75;
@@ -71,7 +73,9 @@ Timestamp EncoderControl::get_grant_time() const {
 
 std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
                                                         Duration send_budget) {
-  const RecoveryCapacity capacity{.rate = convert_to_payload_rate(forecast.rate),
+  const bool is_rate_assumed = capabilities_.obeys_targets && !connection_.get_path().get_status().is_measured;
+  const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
+  const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
                                   .send_budget = send_budget,
                                   .session_count = context_.core.get_active_session_count()};
   const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
