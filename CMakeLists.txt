@@ -24,3 +24,7 @@ if(VUORA_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests/unit)
 endif()
+
+if(VUORA_SANITIZERS MATCHES "fuzzer")
+  add_subdirectory(tests/fuzz)
+endif()

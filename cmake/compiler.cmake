@@ -11,6 +11,8 @@ set(CMAKE_CXX_FLAGS_DEBUG "-Og -g1 -D_GLIBCXX_ASSERTIONS")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fstack-protector-strong)
 # GCC 12 reports false positives for these in std::string, std::optional and std::variant at -O2.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-restrict;-Wno-maybe-uninitialized>")
+# With libstdc++ 12, Clang reports these for std::stable_sort and for a struct that holds a std::unique_ptr.
+add_compile_options("$<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations;-Wno-invalid-offsetof>")
 
 # A unity build compiles each target as one translation unit, so file-local names must be unique within a directory.
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)

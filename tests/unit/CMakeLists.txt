@@ -21,5 +21,9 @@ endforeach()
 if(TARGET archive_test)
   target_link_libraries(archive_test PRIVATE vuora_lab_process)
 endif()
+# For the desktops and clients of its sessions.
+if(TARGET session_gateway_test)
+  target_link_libraries(session_gateway_test PRIVATE vuora_session_endpoint)
+endif()
 # libvuora exports only the C API, and its tests also issue tokens and accept connections.
 target_link_libraries(api_test PRIVATE vuora_io)

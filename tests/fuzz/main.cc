@@ -1,0 +1,42 @@
+// VUORA_FUZZ_TARGET selects the target. Without it, the program lists the targets.
+
+#include <cstdlib>
+#include <iostream>
+#include <map>
+
+#include "base/error.h"
+#include "targets.h"
+
+namespace vuora {
+namespace {
+
+auto select_target() {
+  const std::map<std::string_view, void (*)(ByteView)> targets{{"bad_desktop", fuzz_bad_desktop},
+                                                               {"bad_client", fuzz_bad_client},
+                                                               {"bad_gateway", fuzz_bad_gateway},
+                                                               {"stream_records", fuzz_stream_records},
+                                                               {"token", fuzz_token},
+                                                               {"client_hello", fuzz_client_hello},
+                                                               {"ledger_log", fuzz_ledger_log},
+                                                               {"clip", fuzz_clip},
+                                                               {"trace", fuzz_trace},
+                                                               {"scenario", fuzz_scenario},
+                                                               {"settings", fuzz_settings}};
+  if (const char* name = std::getenv("VUORA_FUZZ_TARGET")) return targets.at(name);
+  for (const auto& [name, target] : targets) std::cout << name << '\n';
+  std::cout.flush();
+  std::_Exit(0);
+}
+
+}  // namespace
+}  // namespace vuora
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static const auto run_target = vuora::select_target();
+  try {
+    run_target({data, size});
+  } catch (const vuora::InputError&) {
+    // A refusal is a correct result.
+  }
+  return 0;
+}

@@ -1,0 +1,138 @@
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "session_gateway/test_gateway.h"
+#include "targets.h"
+#include "transport/datagram_format.h"
+
+namespace vuora {
+namespace {
+
+enum class Party : std::uint8_t { desktop, client, gateway };
+enum class Action : std::uint8_t { none, frame, cursor, input, audio, inject, pause, reset, close, kMaxValue = close };
+enum class Edit : std::uint8_t { number, byte, append, truncate, repeat, drop, kMaxValue = drop };
+
+constexpr int kStartStepCount = 30;
+constexpr int kMaxStepCount = 300;
+
+/// Reads the input as a script: what the applications do in each step, and how the bad party edits its packets.
+class SessionFuzzer {
+ public:
+  SessionFuzzer(ByteView input, Party bad_party) : input_(input.data(), input.size()), bad_party_(bad_party) {}
+
+  void run_script() {
+    const int clean_step_count = input_.ConsumeBool() ? 1 : kStartStepCount;
+    for (int step = 0; step < clean_step_count; ++step) gateway_.run_step(2ms);
+    if (clean_step_count == kStartStepCount && gateway_.get_status().active_session_count != 1) {
+      throw std::logic_error("the session did not start");
+    }
+    gateway_.filter_packet = [this](TestPacket& packet) {
+      return get_sender(packet) != bad_party_ || input_.ConsumeIntegral<std::uint8_t>() < 192 || edit_packet(packet);
+    };
+    for (int step = 0; step < kMaxStepCount && input_.remaining_bytes() > 0; ++step) {
+      run_action(input_.ConsumeEnum<Action>(), gateway_.get_time());
+      gateway_.run_step(input_.ConsumeIntegral<std::uint8_t>() * 100us);
+    }
+    for (const Duration duration : {1ms, 30ms, 300ms, 1000ms}) gateway_.run_step(duration);
+    static_cast<void>(gateway_.get_status());
+  }
+
+ private:
+  [[nodiscard]] Party get_sender(const TestPacket& packet) const {
+    if (!packet.is_to_gateway) return Party::gateway;
+    return packet.stream_id == session_.desktop_peer.stream_id ? Party::desktop : Party::client;
+  }
+
+  void run_action(Action action, Timestamp now) {
+    const auto amount = input_.ConsumeIntegral<std::uint8_t>();
+    const ByteVector message(std::size_t{amount} * 4);
+    const TestPeer& peer = amount % 2 == 0 ? session_.desktop_peer : session_.client_peer;
+    const bool permits_disruption = amount >= 224;  // Most scripts should keep their session.
+    switch (action) {
+      case Action::none:
+        break;
+      case Action::frame:
+        session_.submit_frame(std::size_t{amount} * amount, now);
+        break;
+      case Action::cursor:
+        session_.desktop->send_cursor(message, now);
+        break;
+      case Action::input:
+        session_.client->send_input(message, now);
+        break;
+      case Action::audio:
+        session_.desktop->send_audio(message, now);
+        session_.client->send_audio(message, now);
+        break;
+      case Action::inject:
+        inject_message(peer.stream_id);
+        break;
+      case Action::pause:
+        if (permits_disruption) gateway_.run_step((256 - amount) * 400ms);
+        break;
+      case Action::reset:
+        if (permits_disruption) gateway_.reset_stream(peer.stream_id);
+        break;
+      case Action::close:
+        if (permits_disruption) peer.endpoint->close_session(now);
+        break;
+    }
+  }
+
+  ByteVector consume_bytes() { return input_.ConsumeBytes<std::uint8_t>(input_.ConsumeIntegral<std::uint8_t>()); }
+
+  void inject_message(StreamId stream_id) {
+    const TestPacket packet{
+        .stream_id = stream_id, .is_to_gateway = bad_party_ != Party::gateway, .bytes = consume_bytes()};
+    if (get_sender(packet) == bad_party_) gateway_.send_packet(packet);
+  }
+
+  /// Replaces the LEB128 number at `position` with one near a power of two, which keeps the message well-formed.
+  void replace_number(ByteVector& bytes, ByteVector::iterator position) {
+    const std::uint64_t power = std::uint64_t{2} << input_.ConsumeIntegralInRange(0, 63);
+    ByteVector encoding;
+    encode_value(power + input_.ConsumeIntegralInRange(-4, 3), encoding);
+    const auto last = std::find_if(position, bytes.end() - 1, [](std::uint8_t byte) { return byte < 0x80; });
+    bytes.insert(bytes.erase(position, last + 1), encoding.begin(), encoding.end());
+  }
+
+  /// Returns false to drop the packet.
+  bool edit_packet(TestPacket& packet) {
+    ByteVector& bytes = packet.bytes;
+    for (bool has_edit = true; has_edit && !bytes.empty(); has_edit = input_.ConsumeBool()) {
+      const auto position = bytes.begin() + (input_.ConsumeIntegral<std::uint8_t>() % std::ssize(bytes));
+      switch (input_.ConsumeEnum<Edit>()) {
+        case Edit::number:
+          replace_number(bytes, position);
+          break;
+        case Edit::byte:
+          *position = input_.ConsumeIntegral<std::uint8_t>();
+          break;
+        case Edit::append:
+          std::ranges::copy(consume_bytes(), std::back_inserter(bytes));
+          break;
+        case Edit::truncate:
+          bytes.erase(position, bytes.end());
+          break;
+        case Edit::repeat:
+          gateway_.send_packet(packet);
+          break;
+        case Edit::drop:
+          return false;
+      }
+    }
+    return true;
+  }
+
+  FuzzedDataProvider input_;
+  Party bad_party_;
+  TestGateway gateway_{{.scheduler = {.uplink_rate = WireRate::from_mbps(100)}}};
+  TestSession& session_ = gateway_.add_session();
+};
+
+}  // namespace
+
+void fuzz_bad_desktop(ByteView input) { SessionFuzzer(input, Party::desktop).run_script(); }
+void fuzz_bad_client(ByteView input) { SessionFuzzer(input, Party::client).run_script(); }
+void fuzz_bad_gateway(ByteView input) { SessionFuzzer(input, Party::gateway).run_script(); }
+
+}  // namespace vuora

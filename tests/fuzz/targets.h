@@ -1,0 +1,25 @@
+#pragma once
+
+// A target may throw InputError. Any other exception, sanitizer report, hang or excess of memory is a finding.
+
+#include "base/bytes.h"
+
+namespace vuora {
+
+// Each of these runs a whole session, in which one party's authentic messages and datagrams are changed.
+void fuzz_bad_desktop(ByteView input);
+void fuzz_bad_client(ByteView input);
+void fuzz_bad_gateway(ByteView input);
+
+void fuzz_stream_records(ByteView input);
+void fuzz_token(ByteView input);
+void fuzz_client_hello(ByteView input);
+void fuzz_ledger_log(ByteView input);
+void fuzz_clip(ByteView input);
+void fuzz_trace(ByteView input);
+void fuzz_scenario(ByteView input);
+
+/// Key files, addresses and calendar times.
+void fuzz_settings(ByteView input);
+
+}  // namespace vuora

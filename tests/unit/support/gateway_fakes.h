@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+
+#include "ledger/ledger_sink.h"
+#include "session/gateway/access_policy.h"
+
+namespace vuora {
+
+/// One cluster key, and a wall clock that stays at its epoch.
+class FakePolicy final : public AccessPolicy {
+ public:
+  static constexpr ClusterKey kKey{.key_id = 1, .secret = {7}};
+
+  [[nodiscard]] static Token create_token(SessionId session_id, Role role, Duration remaining_lifetime = 24h) {
+    return issue_token(kKey, {.session_id = session_id,
+                              .account = "acme",
+                              .role = role,
+                              .issue_time = WallTime{-1h},
+                              .expiry_time = WallTime{remaining_lifetime}});
+  }
+
+  [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override {
+    return key_id == kKey.key_id ? std::optional(kKey) : std::nullopt;
+  }
+
+  [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override {
+    if (claims.expiry_time <= WallTime{}) return {.refusal = CloseReason::token_expired};
+    return {.weight = claims.weight};
+  }
+};
+
+/// Counts what a gateway stores, and discards it.
+struct FakeLedger final : LedgerSink {
+  struct Slot final : LedgerSlot {
+    void write_intent(Traffic /*traffic*/) override {}
+    void write_gateway_record(const GatewayRecord& /*record*/) override {}
+    void write_client_record(const ClientRecord& /*record*/) override {}
+    void list_hot_memory(PrefetchList& /*list*/) const override {}
+  };
+
+  std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& /*identity*/, std::string_view /*account*/) override {
+    ++record_count;
+    return std::make_unique<Slot>();
+  }
+
+  std::optional<std::uint64_t> store_handover(std::span<const GatewayRecord> gateway_records,
+                                              std::span<const ClientRecord> client_records,
+                                              std::string_view /*account*/) override {
+    return record_count += gateway_records.size() + client_records.size();
+  }
+
+  [[nodiscard]] bool is_durable(std::uint64_t /*ticket*/) const override { return true; }
+
+  std::atomic<std::size_t> record_count = 0;
+};
+
+}  // namespace vuora
