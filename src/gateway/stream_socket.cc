@@ -17,11 +17,25 @@ constexpr std::size_t kMaxOutputSize = 256'000;
 /// Keeps tunnelled frames in the frame queue, where they can expire, and out of the kernel.
 constexpr int kUnsentLowWatermark = 16'384;
 
+/// The largest frames at 60 fps, or 10,000 records a second. The depth admits what a long stall leaves unread.
+constexpr WireRate kInputRateLimit = WireRate::from_mbps(2'000);
+constexpr std::size_t kChargePerRecord = 25'000;
+constexpr Duration kInputLimitDepth = 500ms;
+
+/// Handling a record takes about as long as decrypting this many bytes.
+constexpr std::size_t kMinRecordCost = 512;
+
+/// A read of this many records delays the other sessions, so the stream's reads are small for a while afterwards.
+constexpr std::size_t kFloodRecordCount = 1'000;
+constexpr std::size_t kFloodReadSize = 4'096;
+constexpr Duration kFloodDuration = 10s;
+
 }  // namespace
 
 StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
     : records_(std::move(connection.socket), connection.secrets.stream,
                connection.claims.role == Role::desktop ? kMaxDesktopRecordSize : kMaxClientRecordSize, pool),
+      input_limit_(kInputRateLimit, kInputLimitDepth, {}),
       peer_address_(connection.peer_address) {
   set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentLowWatermark);
 }
@@ -30,6 +44,18 @@ void StreamSocket::prefetch_key() const {
   PrefetchList key_memory;
   records_.list_hot_memory(key_memory);
   key_memory.prefetch_ranges();
+}
+
+MutableByteView StreamSocket::limit_read_buffer(MutableByteView buffer, Timestamp now) const {
+  return now < flood_end_time_ ? buffer.first(kFloodReadSize) : buffer;
+}
+
+StreamSocket::ReadResult StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
+  const std::size_t size = records_.get_last_read_size();
+  expected_read_size_ = is_full ? size : ((expected_read_size_ * 7) + size) / 8;
+  input_limit_.charge_bytes({static_cast<std::int64_t>(size + (record_count * kChargePerRecord))}, now);
+  if (record_count >= kFloodRecordCount) flood_end_time_ = now + kFloodDuration;
+  return {.cost = std::max(size, record_count * kMinRecordCost), .may_have_input = is_full};
 }
 
 void StreamSocket::write_message(ByteView message) {

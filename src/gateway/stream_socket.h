@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/prefetch.h"
+#include "base/token_bucket.h"
 #include "io/record_stream.h"
 #include "io/tls_acceptor.h"
 #include "transport/path_sender.h"
@@ -13,16 +14,25 @@ class StreamSocket {
   StreamSocket(AcceptedConnection connection, BufferPool& pool);
 
   void prefetch_key() const;
-  /// Reads once into `buffer`, passes each completed record to `handle_record`, and returns the size read.
+  struct ReadResult {
+    std::size_t cost = 0;  // The size read, with a minimum for each record.
+    bool may_have_input = false;
+  };
+
+  /// Reads once into `buffer`, and passes each completed record to `handle_record`.
   template <typename Handler>
-  std::size_t receive_records(MutableByteView buffer, Handler handle_record) {
-    const bool is_full = records_.receive_records(buffer, [&](StreamRecord record) {
+  ReadResult receive_records(MutableByteView buffer, Timestamp now, Handler handle_record) {
+    std::size_t record_count = 0;
+    const bool is_full = records_.receive_records(limit_read_buffer(buffer, now), [&](StreamRecord record) {
+      ++record_count;
       if (!is_finishing_) handle_record(std::move(record));
     });
-    const std::size_t size = records_.get_last_read_size();
-    expected_read_size_ = is_full ? size : ((expected_read_size_ * 7) + size) / 8;
-    return size;
+    return charge_read(record_count, is_full, now);
   }
+
+  /// Returns when the input rate limit permits the next read. Until then, TCP holds the sender back.
+  [[nodiscard]] Timestamp get_read_time() const { return input_limit_.get_ready_time(); }
+
   [[nodiscard]] std::size_t get_expected_read_size() const { return expected_read_size_; }
 
   /// Queues a message for flush_output.
@@ -44,7 +54,12 @@ class StreamSocket {
   [[nodiscard]] const SocketAddress& get_peer_address() const { return peer_address_; }
 
  private:
+  [[nodiscard]] MutableByteView limit_read_buffer(MutableByteView buffer, Timestamp now) const;
+  ReadResult charge_read(std::size_t record_count, bool is_full, Timestamp now);
+
   RecordStream records_;
+  TokenBucket input_limit_;
+  Timestamp flood_end_time_;
   bool has_overflowed_ = false;
   bool is_finishing_ = false;
   std::size_t expected_read_size_ = 0;

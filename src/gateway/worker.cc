@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "io/address.h"
 #include "io/clock.h"
 #include "io/process_settings.h"
 #include "io/random.h"
@@ -39,6 +40,7 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
       shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
       poller_({kBusyEventsPerSecond, kGatewayWakeInterval * static_cast<int>(core.get_config().shard_count)}),
       udp_socket_(std::move(udp_socket)),
+      is_wildcard_bound_(get_local_address(udp_socket_.get()).ip == SocketAddress{}.ip),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
       read_buffer_(kReadBufferSize),
       task_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create eventfd")) {
@@ -99,6 +101,9 @@ void Worker::run_loop() {
       }
     }
     for (const epoll_event& event : events) handle_event(event, event_time);
+    while (!paused_streams_.empty() && paused_streams_.top().key <= event_time) {
+      schedule_read(*streams_[paused_streams_.pop()], event_time);
+    }
     read_streams();
     Timestamp now = get_monotonic_time();
     const Timestamp slice_end_time = now + kMaxSendSlice;
@@ -107,6 +112,7 @@ void Worker::run_loop() {
       now = get_monotonic_time();
     } while (shard_.has_ready_turn() && now < slice_end_time);
     flush_streams(now);
+    if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
     if (!readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = Poller::kNoWait;
   }
 }
@@ -134,6 +140,7 @@ void Worker::open_stream(AcceptedConnection connection) {
   const TokenClaims claims = connection.claims;
   const ChannelSecrets datagram_secrets = connection.secrets.datagram;
   auto stream = std::make_unique<Stream>(Stream{.id = stream_id, .socket = {std::move(connection), pool_}});
+  stream->local_address = get_local_address(stream->socket.get_descriptor());
   poller_.add_descriptor(stream->socket.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET);
   if (descriptor >= streams_.size()) streams_.resize(descriptor + 1);
   streams_[descriptor] = std::move(stream);
@@ -163,15 +170,20 @@ void Worker::read_streams() {
   for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !readable_streams_.empty();) {
     Stream& stream = *streams_[readable_streams_.pop()];
     const Timestamp now = get_monotonic_time();
+    if (stream.socket.get_read_time() > now) {
+      paused_streams_.lower_key(stream.socket.get_descriptor(), stream.socket.get_read_time());
+      continue;
+    }
     stream.socket.prefetch_key();
     shard_.prepare_stream_input(stream.id);
-    const std::size_t size = stream.socket.receive_records(
-        read_buffer_, [&](StreamRecord record) { deliver_record(stream, std::move(record), now); });
-    ingest_size += size;
+    const StreamSocket::ReadResult result = stream.socket.receive_records(
+        read_buffer_, now, [&](StreamRecord record) { deliver_record(stream, std::move(record), now); });
+    ingest_size += result.cost;
+    if (stream.socket.get_read_time() > now) ++rejection_counts_[Rejection::message_rate_limit];
     if (const RecordStream& records = stream.socket.get_records(); records.has_failed()) {
       if (records.has_invalid_record()) ++rejection_counts_[Rejection::invalid_stream_message];
       remove_stream(stream, now);
-    } else if (size == read_buffer_.size() || stream.has_ended) {
+    } else if (result.may_have_input || stream.has_ended) {
       schedule_read(stream, now);
     }
   }
@@ -208,6 +220,7 @@ void Worker::remove_stream(Stream& stream, Timestamp now) {
   if (!stream.socket.is_finishing()) shard_.handle_stream_closed(stream.id, now);
   wake_time_ = now;
   readable_streams_.erase(stream.socket.get_descriptor());
+  paused_streams_.erase(stream.socket.get_descriptor());
   streams_[stream.socket.get_descriptor()].reset();
 }
 
@@ -219,7 +232,10 @@ Worker::Stream* Worker::find_stream(StreamId stream_id) {
 Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
   udp_batch_.clear();
   for (const auto& [burst, stream_id, accepted_count] : bursts) {
-    if (!burst.route.is_tunnelled) udp_batch_.push_back({burst.bytes, burst.segment_size, burst.route.address});
+    if (burst.route.is_tunnelled) continue;
+    udp_batch_.push_back({burst.bytes, burst.segment_size, burst.route.address});
+    // The client and its NAT accept only the address that it dialled, and the kernel's route may choose another.
+    if (is_wildcard_bound_) udp_batch_.back().source = &find_stream(stream_id)->local_address;
   }
   udp_sender_.send_batch(udp_socket_.get(), udp_batch_);
   auto udp_result = udp_batch_.begin();

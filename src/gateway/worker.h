@@ -31,6 +31,7 @@ class Worker final : private GatewayIo {
     StreamId id = 0;  // A serial number in the upper half, and the descriptor in the lower half.
     StreamSocket socket;
     bool has_ended = false;  // The end of the stream is waiting to be read, and raises no further event.
+    SocketAddress local_address;
   };
 
   Timestamp send_bursts(std::span<OutgoingBurst> bursts) override;
@@ -60,6 +61,7 @@ class Worker final : private GatewayIo {
   EnumArray<Rejection, std::uint64_t> rejection_counts_;
 
   FileDescriptor udp_socket_;
+  bool is_wildcard_bound_;
   UdpReceiver udp_receiver_;
   UdpSender udp_sender_;
   std::vector<OutgoingSegments> udp_batch_;
@@ -68,6 +70,7 @@ class Worker final : private GatewayIo {
   std::vector<std::unique_ptr<Stream>> streams_;  // By descriptor.
   std::uint32_t stream_serial_ = 0;
   IndexedQueue<Timestamp> readable_streams_;  // By descriptor.
+  IndexedQueue<Timestamp> paused_streams_;    // Readable, but over their input rate limit.
   std::vector<StreamId> unflushed_stream_ids_;
   std::deque<std::pair<Timestamp, StreamId>> lingering_streams_;
   ByteVector read_buffer_;

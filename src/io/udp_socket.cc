@@ -31,6 +31,28 @@ Value read_control_value(const cmsghdr* control) {
   return value;
 }
 
+template <typename Value>
+void append_control_value(msghdr& header, int level, int type, const Value& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+  header.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+void append_source_address(msghdr& header, const SocketAddress& source) {
+  if (source.ip_version == IpVersion::v4) {
+    in_pktinfo information{};
+    std::memcpy(&information.ipi_spec_dst, source.ip.data(), sizeof(in_addr));
+    append_control_value(header, IPPROTO_IP, IP_PKTINFO, information);
+  } else {
+    in6_pktinfo information{};
+    std::memcpy(&information.ipi6_addr, source.ip.data(), sizeof(in6_addr));
+    append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO, information);
+  }
+}
+
 /// Simultaneous readings of both clocks. The kernel stamps datagrams with the wall clock.
 struct ClockPair {
   Timestamp monotonic_time;
@@ -176,16 +198,14 @@ void UdpSender::build_messages(std::span<OutgoingSegments> batch) {
     msghdr header{.msg_name = &slot.destination,
                   .msg_namelen = encode_sockaddr(slot.owner->destination, slot.destination),
                   .msg_iov = &slot.buffer,
-                  .msg_iovlen = 1};
-    if (slot.buffer.iov_len > slot.owner->segment_size) {
-      header.msg_control = slot.control.data();
-      header.msg_controllen = slot.control.size();
-      const auto segment_size = static_cast<std::uint16_t>(slot.owner->segment_size);
-      cmsghdr* control = CMSG_FIRSTHDR(&header);
-      control->cmsg_len = CMSG_LEN(sizeof(segment_size));
-      control->cmsg_level = SOL_UDP;
-      control->cmsg_type = UDP_SEGMENT;
-      std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
+                  .msg_iovlen = 1,
+                  .msg_control = slot.control.data()};
+    const OutgoingSegments& segments = *slot.owner;
+    if (slot.buffer.iov_len > segments.segment_size) {
+      append_control_value(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segments.segment_size));
+    }
+    if (segments.source != nullptr && segments.source->ip_version == segments.destination.ip_version) {
+      append_source_address(header, *segments.source);
     }
     headers_.push_back({.msg_hdr = header});
   }
@@ -205,7 +225,7 @@ std::span<OutgoingSegments> UdpSender::send_messages(int socket, std::span<Outgo
     }
     OutgoingSegments* const failed_segments = slots_[index].owner;
     if (errno == EAGAIN || errno == ENOBUFS) break;
-    if (errno == EIO && headers_[index].msg_hdr.msg_controllen != 0) {
+    if (errno == EIO && slots_[index].buffer.iov_len > failed_segments->segment_size) {
       is_gso_enabled_ = false;
       return batch.subspan(failed_segments - batch.data());
     }

@@ -2,6 +2,7 @@
 
 // Batched Linux UDP I/O with segmentation offload. No call blocks, and none allocates once its buffers have grown.
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <functional>
@@ -89,7 +90,8 @@ struct OutgoingSegments {
   ByteView bytes;                // At most 64 datagrams and 65,507 bytes.
   std::size_t segment_size = 0;  // Only the last datagram may be shorter.
   SocketAddress destination;
-  std::size_t accepted_count = 0;  // Set by send_batch: the leading datagrams that the kernel accepted.
+  std::size_t accepted_count = 0;         // Set by send_batch: the leading datagrams that the kernel accepted.
+  const SocketAddress* source = nullptr;  // Optional. Only its IP address is used, if `destination` has that version.
 };
 
 /// Sends each datagram at most once, and reports exactly which ones the kernel accepted.
@@ -110,7 +112,7 @@ class UdpSender {
     OutgoingSegments* owner;
     iovec buffer;
     sockaddr_storage destination;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control;
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
   void build_messages(std::span<OutgoingSegments> batch);

@@ -10,6 +10,7 @@ VideoDecoder::VideoDecoder()
     : codec_(check_allocation(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)))) {
   codec_->thread_type = FF_THREAD_SLICE;  // Frame threads would add a frame of delay each.
   codec_->thread_count = 0;
+  codec_->max_pixels = std::int64_t{8'192} * 4'352;  // H.264 level 6.2. By default, a stream can claim gigabytes.
   check_av_call(avcodec_open2(codec_.get(), nullptr, nullptr), "cannot open the H.264 decoder");
 }
 

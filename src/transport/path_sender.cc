@@ -313,7 +313,16 @@ void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time)
     counters_.discarded[DiscardCause::send_buffer_full] += written - accepted;
     retry_time_ = return_time + kSendRetryDelay;
   }
-  if (accepted_count == 0) return;
+  if (accepted_count == 0) {
+    // The kernel always refuses a datagram over its own interface's MTU, so MTU discovery takes a refusal as a loss.
+    if (written_burst_.kind == BurstKind::mtu_probe) {
+      mtu_.record_probe_sent();
+      mtu_.record_probe_result(written_burst_.datagram_size, false);
+    } else {
+      mtu_.record_loss(written_burst_.datagram_size);
+    }
+    return;
+  }
   pacer_.charge_bytes(accepted.wire_bytes, return_time);
   history_.record_burst(written_burst_);
   consume_content(written_burst_);

@@ -25,6 +25,7 @@ Frame = define_structure(
 EventHandler = CFUNCTYPE(None, c_void_p, POINTER(Event))
 ExpiryHandler = CFUNCTYPE(None, c_void_p)
 GrantHandler = CFUNCTYPE(None, c_void_p, c_void_p)
+InputHandler = CFUNCTYPE(None, c_void_p, c_void_p, c_size_t)
 FrameHandler = CFUNCTYPE(None, c_void_p, POINTER(OutcomePrefix))
 SessionConfig = define_structure(
     token=c_char_p,
@@ -41,7 +42,9 @@ DesktopConfig = define_structure(
     supports_reference_recovery=c_bool,
     handle_rate_target=c_void_p,
     handle_keyframe_grant=GrantHandler,
-    unused_handlers=c_void_p * 3,
+    handle_frames_lost=c_void_p,
+    handle_input=InputHandler,
+    handle_input_reset=c_void_p,
 )
 ClientConfig = define_structure(session=SessionConfig, handle_frame=FrameHandler, unused_handlers=c_void_p * 2)
 
@@ -89,6 +92,8 @@ class LiveSession:
         self.keyframe_granted = threading.Event()
         self.stopping = threading.Event()
         desktop_config = DesktopConfig(ignores_targets=True, handle_keyframe_grant=GrantHandler(self.handle_grant))
+        self.inputs = []
+        desktop_config.handle_input = InputHandler(lambda _, *data: self.inputs.append(ctypes.string_at(*data)))
         client_config = ClientConfig(handle_frame=FrameHandler(self.handle_frame))
         self.desktop = Endpoint("desktop", tokens[0]["token"], gateways, desktop_config)
         self.client = Endpoint("client", tokens[1]["token"], gateways, client_config)
@@ -110,6 +115,10 @@ class LiveSession:
     def wait_for_frames(self, frame_count=5):
         expected_count = self.shown_count + frame_count
         wait_until(lambda: self.shown_count >= expected_count)
+
+    def deliver_input(self, data):
+        assert load_library().vuora_send_input(self.client.handle, data, c_size_t(len(data)), None) == 0
+        wait_until(lambda: data in self.inputs)
 
     def wait_for_close(self):
         """Returns the set of the two ends' causes."""

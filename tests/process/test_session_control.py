@@ -113,6 +113,8 @@ def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_sess
     renewed, stale = open_session(gateways, 1), open_session(gateways, 2)
     renewed.wait_for_frames()
     stale.wait_for_frames()
+    keystrokes = b"typed-password"
+    renewed.deliver_input(keystrokes)
 
     keys = gateways[0].run_command("key", "rotate", "--overlap-s", 3)
     assert [(key["source"], key["state"]) for key in keys] == [("rotation", "signing"), ("key_file", "accepted")]
@@ -134,6 +136,7 @@ def test_rotation_keeps_renewed_sessions_and_refuses_the_others(fleet, open_sess
     assert [key["state"] for key in standby.run_command("key", "list")] == ["signing", "retired"]
 
     secrets = [(fleet.directory / "cluster.key").read_text().split()[-1], renewed.client.token[-64:], "vuora1_"]
+    secrets += [keystrokes.decode(), keystrokes.hex()]
     assert not any(secret in gateway.log_file.read_text() for secret in secrets for gateway in gateways)
 
 

@@ -11,6 +11,9 @@ constexpr Duration kMinStandbyUpdateInterval = 5ms;
 /// How long a closing desktop's frames may take to get their outcomes.
 constexpr Duration kQueueDrainTimeout = kFrameDeadline + 50ms;
 
+/// Excludes a frame's body. It holds the largest LedgerHandover, whose decoded lists are ten times their encoding.
+constexpr std::size_t kMaxDecodedSize = 16'384;
+
 }  // namespace
 
 void GatewaySession::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
@@ -54,16 +57,17 @@ bool GatewaySession::handle_common_message(Peer& peer, const Variant& message, s
 
 bool GatewaySession::handle_desktop_message(Peer& peer, PooledBuffer record, Timestamp now) {
   const std::size_t size = record.get_bytes().size();
-  Decoder decoder(record.get_bytes());
+  const std::size_t head_size = std::min(size, kMaxDecodedSize);
+  Decoder decoder(record.get_bytes().first(head_size));
   const std::optional<DesktopToGateway> message = decoder.decode_value<DesktopToGateway>();
   if (!message) return false;
   if (&peer != desktop_) return handle_common_message(peer, *message, size, now);
+  const ByteView body = record.get_bytes().subspan(head_size - decoder.get_remaining_bytes().size());
   bool is_valid = true;
   // Without a flow, the desktop has not yet learned that its client left. It reports those frames itself.
   std::visit(Overloaded{[&](const FrameHeader& header) {
                           handle_heartbeat(header.heartbeat, now);
-                          is_valid =
-                              !flow_ || flow_->handle_frame(std::move(record), decoder.get_remaining_bytes(), now);
+                          is_valid = !flow_ || flow_->handle_frame(std::move(record), body, now);
                         },
                         [&](const CursorUpdate& update) {
                           is_valid = update.payload.size() <= kMaxMessagePayloadSize;

@@ -12,6 +12,9 @@ constexpr std::size_t kMaxBatchBurstCount = 48;
 constexpr Duration kDemandInterval = 50ms;
 constexpr Duration kPrefetchListLifetime = 500ms;
 constexpr Duration kTraceInterval = 10ms;
+
+/// For one session. Each client connection costs a ledger slot and a stored record. Redialling ends stay well below it.
+constexpr int kMaxConnectionsPerSecond = 32;
 /// Timers fire this much later at the earliest, so that time advances even when one is always due.
 constexpr Duration kMinTimerDelay = 20us;
 
@@ -65,7 +68,14 @@ GatewaySession& GatewayShard::modify_session(FlowId flow_id) {
 
 void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& claims,
                                         const ChannelSecrets& datagram_secrets, Timestamp now) {
-  if (context_.stream_flow_ids.size() >= 2 * context_.core.get_config().get_max_connections()) {
+  if (now >= connection_count_reset_time_) {
+    connection_counts_.clear();
+    connection_count_reset_time_ = now + 1s;
+  }
+  // A refused token must not use up the allowance of the session's valid ones.
+  const bool is_over_rate = !context_.core.get_policy().check_claims(claims).refusal &&
+                            ++connection_counts_[claims.session_id] > kMaxConnectionsPerSecond;
+  if (is_over_rate || context_.stream_flow_ids.size() >= 2 * context_.core.get_config().get_max_connections()) {
     context_.count_rejection(Rejection::connection_limit);
     context_.io.close_stream(stream_id);
     return;

@@ -66,6 +66,8 @@ class GatewayShard {
   std::vector<FlowId> changed_flow_ids_;
   boost::unordered_flat_map<SessionId, FlowId> session_flow_ids_;
   IndexedQueue<Timestamp> timers_;
+  boost::unordered_flat_map<SessionId, int> connection_counts_;  // Opened in the second before the reset time.
+  Timestamp connection_count_reset_time_;
   ByteVector batch_buffer_;
   std::vector<OutgoingBurst> batch_;
   std::vector<GatewaySession*> batch_sessions_;

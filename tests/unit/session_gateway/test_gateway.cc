@@ -145,7 +145,7 @@ void TestGateway::deliver_to_gateway(Connection& connection, TestPacket& packet)
     const ByteVector sealed = seal_datagram(connection.uplink_cipher, nonce, sizeof(ClientHeader), packet.bytes);
     ByteVector datagram = sealed;
     shard_.handle_datagram({.bytes = datagram, .route = kRoute, .arrival_time = now_}, now_);
-    observe_datagram(packet.stream_id, sealed);
+    observe_datagram(sealed);
   }
 }
 

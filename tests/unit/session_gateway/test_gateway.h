@@ -91,7 +91,7 @@ class TestGateway final : private GatewayIo {
   std::function<bool(TestPacket&)> filter_packet = [](TestPacket&) { return true; };
 
   /// Sees each sealed datagram after its delivery to the gateway.
-  std::function<void(StreamId, ByteView)> observe_datagram = [](StreamId, ByteView) {};
+  std::function<void(ByteView)> observe_datagram = [](ByteView) {};
 
  private:
   friend class TestPeer;

@@ -80,6 +80,19 @@ TEST(RouteTest, LeavesMtuBlackHoleAndReturns) {
   EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, kMaxDatagramSize);
 }
 
+TEST(RouteTest, FitsMtuOfGatewayInterface) {
+  TestPath path({.max_accepted_size = 1'432});
+  path.connect_path();
+  EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, 1'392);
+  EXPECT_TRUE(path.sender.get_status().is_measured);
+  EXPECT_LE(path.counters.discarded[DiscardCause::send_buffer_full].datagram_count, 4);
+
+  // As when the size was carried from a gateway with a larger MTU.
+  path.conditions.max_accepted_size = 1'252;
+  path.stream_frames(20'000, 700ms);
+  EXPECT_TRUE(can_deliver_frame(path));
+}
+
 TEST(RouteTest, SlowAnswersDoNotSelectTunnel) {
   TestPath path({.delay = 600ms});
   for (int step_index = 0; step_index < 400; ++step_index) {

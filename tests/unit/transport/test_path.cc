@@ -94,6 +94,7 @@ void TestPath::send_burst(TrafficClass traffic_class) {
   std::size_t count = burst.traffic.datagram_count;
   if (count == 0) return;
   if (conditions.get_accepted_count) count = conditions.get_accepted_count(count);
+  if (burst.segment_size > conditions.max_accepted_size) count = 0;
   sender.commit_burst(count, now);
   for (std::size_t index = 0; index < count; ++index) {
     const ByteView bytes = burst.bytes.subspan(index * burst.segment_size, burst.segment_size);

@@ -34,6 +34,7 @@ struct PathConditions {
   Duration queue_limit = 100ms;
   double loss_rate = 0;  // In both directions.
   bool blocks_udp = false;
+  std::size_t max_accepted_size = kMaxDatagramSize;  // The gateway's kernel refuses a larger datagram.
   SocketAddress client_address{.port = 1};
   std::uint32_t socket_drop_count = 0;
   std::function<bool(const WireDatagram&)> should_drop;
