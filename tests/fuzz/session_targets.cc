@@ -129,10 +129,13 @@ class SessionFuzzer {
   TestSession& session_ = gateway_.add_session();
 };
 
+/// Even InputError is a finding here, because no exception may leave the data path.
+void fuzz_session(ByteView input, Party bad_party) noexcept { SessionFuzzer(input, bad_party).run_script(); }
+
 }  // namespace
 
-void fuzz_bad_desktop(ByteView input) { SessionFuzzer(input, Party::desktop).run_script(); }
-void fuzz_bad_client(ByteView input) { SessionFuzzer(input, Party::client).run_script(); }
-void fuzz_bad_gateway(ByteView input) { SessionFuzzer(input, Party::gateway).run_script(); }
+void fuzz_bad_desktop(ByteView input) { fuzz_session(input, Party::desktop); }
+void fuzz_bad_client(ByteView input) { fuzz_session(input, Party::client); }
+void fuzz_bad_gateway(ByteView input) { fuzz_session(input, Party::gateway); }
 
 }  // namespace vuora

@@ -79,6 +79,7 @@ class GatewaySession {
   Timestamp update_time_ = kNever;
   Timestamp maintenance_time_;
   WireBytes backlog_;
+  TokenBucket urgent_limit_;
   boost::container::static_vector<std::unique_ptr<Peer>, 8> peers_;
   std::unique_ptr<VideoFlow> flow_;
   std::optional<DesktopHeartbeat> heartbeat_;

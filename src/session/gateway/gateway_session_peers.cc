@@ -10,6 +10,10 @@ constexpr Duration kPeriodicCheckInterval = 1s;
 constexpr Duration kFinalRecordTimeout = 900ms;
 constexpr Duration kQueueDrainPollInterval = 10ms;
 
+/// Urgent datagrams pass every session's video, so a burst of them is spread out. The message limits sum to less.
+constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
+constexpr Duration kUrgentLimitDepth = 4ms;
+
 LossReason get_loss_reason(CloseReason reason, Role closing_role) {
   switch (reason) {
     case CloseReason::session_moved:
@@ -31,6 +35,7 @@ LossReason get_loss_reason(CloseReason reason, Role closing_role) {
 GatewaySession::GatewaySession(ShardContext& context, SessionId session_id, FlowId flow_id, Timestamp now)
     : context_(context),
       maintenance_time_(now),
+      urgent_limit_(kUrgentPeakRate, kUrgentLimitDepth, now),
       last_update_time_(now),
       periodic_check_time_(now + Duration{context.random() % kPeriodicCheckInterval.count()}),
       session_id_(session_id),

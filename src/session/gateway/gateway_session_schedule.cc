@@ -25,8 +25,9 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
 
   const PathDemand demand = connection_->get_path().get_demand(context_.core.get_uplink().get_max_turn_size());
   wake_at(connection_->get_next_timeout());
-  schedule.flow.has_urgent_traffic = demand.urgent_time <= now;
-  if (!schedule.flow.has_urgent_traffic) wake_at(demand.urgent_time);
+  const Timestamp urgent_time = std::max(demand.urgent_time, urgent_limit_.get_ready_time());
+  schedule.flow.has_urgent_traffic = urgent_time <= now;
+  if (!schedule.flow.has_urgent_traffic) wake_at(urgent_time);
   if (!flow_) return schedule;
 
   wake_at(flow_->get_next_timeout());
@@ -56,6 +57,7 @@ OutgoingBurst GatewaySession::write_burst(bool is_urgent, MutableByteView output
   const Burst burst = connection_->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
                                                           context_.core.get_uplink().get_max_turn_size(), output, now);
   if (!burst.bytes.empty()) connection_->write_intent(burst.traffic);
+  if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   return {.burst = burst, .stream_id = client_->stream.get_id()};
 }
 

@@ -145,7 +145,7 @@ TEST_F(DataPlaneTest, AnswersFromDialledAddressOnWildcardBind) {
   const SocketAddress dialled_address{.ip = {127, 0, 0, 2}, .port = config_.client_bind_address.port};
   RawPeer client(dialled_address, FakePolicy::create_token(1, Role::client));
   client.send_messages(Hello{});
-  ASSERT_TRUE(wait_until([&] { return ledger_.record_count == 1; }));
+  ASSERT_TRUE(wait_until([&] { return ledger_.slot_count == 1; }));
 
   ByteVector datagram(kMinDatagramSize);
   const ClientHeader header{.type = DatagramType::client_messages, .session_id = 1, .nonce = 0};

@@ -160,7 +160,7 @@ TEST_F(BadPeerTest, BoundsAudioFloodOfClient) {
             1.2);
 }
 
-TEST_F(BadPeerTest, BoundsLedgerRecordsOfConnectionFlood) {
+TEST_F(BadPeerTest, BoundsLedgerSlotsOfConnectionFlood) {
   TestSession& flooding = gateway_.add_session();
   const Token token = FakePolicy::create_token(kBadSessionId + 1, Role::client);
   EndpointIo& io = flooding.client_peer;
@@ -171,7 +171,7 @@ TEST_F(BadPeerTest, BoundsLedgerRecordsOfConnectionFlood) {
     send_message<ClientToGateway>(flooding.client_peer, Hello{});
     io.close_link(link_id);
   });
-  EXPECT_LT(gateway_.get_ledger().record_count, 100);
+  EXPECT_LE(gateway_.get_ledger().slot_count, 2 + (2 * 32));
   EXPECT_GT(get_count(Rejection::connection_limit), 1'000);
 }
 

@@ -7,17 +7,18 @@
 
 namespace vuora {
 
-/// One cluster key, and a wall clock that stays at its epoch.
+/// One cluster key, and a wall clock that stands still.
 class FakePolicy final : public AccessPolicy {
  public:
   static constexpr ClusterKey kKey{.key_id = 1, .secret = {7}};
+  static constexpr WallTime kNow{1h};
 
   [[nodiscard]] static Token create_token(SessionId session_id, Role role, Duration remaining_lifetime = 24h) {
     return issue_token(kKey, {.session_id = session_id,
                               .account = "acme",
                               .role = role,
-                              .issue_time = WallTime{-1h},
-                              .expiry_time = WallTime{remaining_lifetime}});
+                              .issue_time = WallTime{},
+                              .expiry_time = kNow + remaining_lifetime});
   }
 
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override {
@@ -25,12 +26,12 @@ class FakePolicy final : public AccessPolicy {
   }
 
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override {
-    if (claims.expiry_time <= WallTime{}) return {.refusal = CloseReason::token_expired};
+    if (claims.expiry_time <= kNow) return {.refusal = CloseReason::token_expired};
     return {.weight = claims.weight};
   }
 };
 
-/// Counts what a gateway stores, and discards it.
+/// Counts the slots that a gateway opens, and stores nothing.
 struct FakeLedger final : LedgerSink {
   struct Slot final : LedgerSlot {
     void write_intent(Traffic /*traffic*/) override {}
@@ -40,19 +41,19 @@ struct FakeLedger final : LedgerSink {
   };
 
   std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& /*identity*/, std::string_view /*account*/) override {
-    ++record_count;
+    ++slot_count;
     return std::make_unique<Slot>();
   }
 
-  std::optional<std::uint64_t> store_handover(std::span<const GatewayRecord> gateway_records,
-                                              std::span<const ClientRecord> client_records,
+  std::optional<std::uint64_t> store_handover(std::span<const GatewayRecord> /*gateway_records*/,
+                                              std::span<const ClientRecord> /*client_records*/,
                                               std::string_view /*account*/) override {
-    return record_count += gateway_records.size() + client_records.size();
+    return 0;
   }
 
   [[nodiscard]] bool is_durable(std::uint64_t /*ticket*/) const override { return true; }
 
-  std::atomic<std::size_t> record_count = 0;
+  std::atomic<std::size_t> slot_count = 0;
 };
 
 }  // namespace vuora
