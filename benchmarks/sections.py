@@ -67,9 +67,9 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "shift_start": {"1,000 sessions": define_run("shift_start", "admission_ms")},
     "storm_kill_spare": {"1 spare": define_storm_kill(gateway_count=2)},
     "storm_kill_fleet": {"7 spares": define_storm_kill(gateway_count=8)},
-    # 22 Mbps for each storming session leaves room for the light ones.
+    # The caps leave room for the light sessions. SRT fills the link at 22 Mbps.
     "peers_storm": define_gateways(
-        load_scenario("peers_storm"), "vuora", "tls", "tls --max-session-mbps=22", "srt", "srt --max-session-mbps=22"
+        load_scenario("peers_storm"), "vuora", "tls", "tls --max-session-mbps=22", "srt", "srt --max-session-mbps=20"
     ),
     "peers_cost": define_gateways(load_scenario("peers_cost"), "vuora", "vuora --thread-count=1", "tls", "srt"),
     "peers_cost_500": define_gateways(load_scenario("peers_cost", session_count=500), "vuora", "tls"),

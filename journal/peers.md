@@ -16,7 +16,8 @@ show that the rig works, and rank nothing that is close.
 | SRT, capped at 22 Mbps | 35 / over 1% missing | 11% | 239 |
 
 A cap just under the share removes the queue and makes TLS nearly as fair as the product. It needs the number of storming
-sessions in advance, and it slows every large frame when there is no storm. The benchmark runs both forms.
+sessions in advance, and it slows every large frame when there is no storm. The benchmark runs both forms. SRT still filled
+the link at 22 Mbps, so the benchmark caps it at 20. With no storm, its light p50 and p99 were 27 and 48 ms.
 
 At 100 designer sessions, the product forwarded 2.4 payload Gbps per core and TLS 2.6, side by side. SRT reached 0.6 and
 delivered half of the load. So the product was not twice as cheap as TLS at this size.

@@ -29,6 +29,7 @@ class SrtTransport final : public PeerTransport {
     check_srt_call(srt_startup(), "start libsrt");
     srt_setloglevel(LOG_CRIT);  // It logs each packet that meets a full buffer.
     epoll_ = check_srt_call(srt_epoll_create(), "create SRT epoll");
+    srt_epoll_set(epoll_, SRT_EPOLL_ENABLE_EMPTY);  // Closed sockets leave it at the end of a run.
   }
   ~SrtTransport() override { srt_cleanup(); }
 
