@@ -20,6 +20,7 @@ void FrameSequencer::start_epoch(FrameIndex first_index) {
   // A restarted desktop may reuse indexes, so no frame of an earlier epoch is a reference.
   decoded_.reset();
   last_decoded_index_.reset();
+  has_shown_keyframe_ = false;
   last_undecodable_index_.reset();
 }
 
@@ -55,7 +56,7 @@ void FrameSequencer::handle_timeout(Timestamp now) {
 
 ClientStatus FrameSequencer::get_status() const {
   return {.next_frame_index = has_position_ ? std::optional(next_index_) : std::nullopt,
-          .last_decoded_index = last_decoded_index_,
+          .last_decoded_index = has_shown_keyframe_ ? last_decoded_index_ : std::nullopt,
           .last_undecodable_index = last_undecodable_index_};
 }
 
@@ -92,6 +93,7 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
     outcome.age = now - frame.descriptor.capture_time;
     if (outcome.age >= kMaxShownAge) outcome.loss_reason = LossReason::late;
     last_decoded_index_ = next_index_;
+    has_shown_keyframe_ = has_shown_keyframe_ || (outcome.is_keyframe && !outcome.loss_reason);
   } else {
     outcome.loss_reason = LossReason::reference_lost;
     last_undecodable_index_ = next_index_;

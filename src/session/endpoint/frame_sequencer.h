@@ -64,6 +64,7 @@ class FrameSequencer {
   Timestamp resume_time_ = kNever;
   std::bitset<2 * kMaxReferenceDistance> decoded_;  // Indexed modulo its size.
   std::optional<FrameIndex> last_decoded_index_;
+  bool has_shown_keyframe_ = false;  // In this epoch. Until then the status names no decoded frame.
   std::optional<FrameIndex> last_undecodable_index_;
 };
 

@@ -44,6 +44,7 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
   std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
   if (!descriptor || descriptor->index < next_frame_index_ || descriptor->index > Decoder::kMaxMagnitude) return false;
   next_frame_index_ = descriptor->index + 1;
+  if (descriptor->is_keyframe()) newest_keyframe_index_ = descriptor->index;
   ++context_.counters.received_frame_count;
   symptoms_.has_frames = true;
   descriptor->capture_time = std::min(descriptor->capture_time, now);
@@ -106,7 +107,7 @@ void VideoFlow::advance_flow(Timestamp now) {
   symptoms_.has_queueing = symptoms_.has_queueing || queue_delay > kLimitingQueueDelay;
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
   encoder_.update_rate_target(desktop_.get_weight(), queue_delay);
-  if (queue_.needs_recovery() && now >= encoder_.get_grant_time()) {
+  if (needs_grant() && now >= encoder_.get_grant_time()) {
     if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
   }
   if (now >= notices_.get_send_time()) notices_.send_notices(now);
@@ -127,7 +128,7 @@ void VideoFlow::abandon_oversized_keyframe(Timestamp now) {
 
 Timestamp VideoFlow::get_next_timeout() const {
   return std::min({queue_.get_next_deadline(), notices_.get_send_time(), cursor_.get_send_time(),
-                   queue_.needs_recovery() ? encoder_.get_grant_time() : kNever});
+                   needs_grant() ? encoder_.get_grant_time() : kNever});
 }
 
 std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp now) {
@@ -194,6 +195,12 @@ void VideoFlow::send_desktop_notices() {
 void VideoFlow::set_backlogged_weight(std::uint32_t weight) {
   if (weight == backlogged_weight_) return;
   context_.core.get_uplink().add_backlogged_weight(std::int64_t{weight} - std::exchange(backlogged_weight_, weight));
+}
+
+bool VideoFlow::needs_grant() const {
+  // An epoch resumes at a keyframe that is shown. One that arrived late was only decoded.
+  const ClientStatus& client = connection_.get_client_status();
+  return queue_.needs_recovery() || (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
 }
 
 WireBytes VideoFlow::get_started_size() const {

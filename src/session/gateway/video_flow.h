@@ -64,6 +64,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void report_losses(Timestamp now);
   void set_backlogged_weight(std::uint32_t weight);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
+  [[nodiscard]] bool needs_grant() const;
   [[nodiscard]] WireBytes get_started_size() const;
   [[nodiscard]] Duration get_send_budget() const;
   [[nodiscard]] Bottleneck find_bottleneck(Timestamp now) const;
@@ -73,6 +74,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   ClientConnection& connection_;
   FrameIndex next_frame_index_;
   FrameIndex current_frame_index_;
+  FrameIndex newest_keyframe_index_ = 0;
   std::size_t current_frame_size_ = 0;
   Timestamp keyframe_verdict_time_ = kNever;
   Timestamp current_enqueue_time_;

@@ -52,6 +52,15 @@ TEST_F(FrameSequencerTest, DecodesLateFrameSoThatItsDependentIsShown) {
   EXPECT_THAT(outcomes_, ElementsAre("late", "shown"));
 }
 
+TEST_F(FrameSequencerTest, ReportsNoDecodedFrameUntilKeyframeIsShown) {
+  add_frame(0, 0, 250ms);
+  add_frame(1, 1);
+  EXPECT_EQ(sequencer_.get_status().last_decoded_index, std::nullopt);
+
+  add_frame(2, 0);
+  EXPECT_EQ(sequencer_.get_status().last_decoded_index, 2);
+}
+
 TEST_F(FrameSequencerTest, CountsTimeBehindMissingFrameTowardsDeadline) {
   add_frame(1, 1, 200ms);
   now_ += 60ms;
