@@ -18,12 +18,13 @@ constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
 constexpr Duration kMinStallDuration = 1500us;
 constexpr WireBytes kMinBatchSize{2'400};
 constexpr Duration kMaxAggregationDuration = 5ms;
-/// A longer train is measured in parts.
+/// A longer train is measured in parts, which grow with the jitter.
 constexpr Duration kMaxTrainSpan = 20ms;
 /// A train of this span moves the estimate by itself, because jitter and aggregation hardly affect it.
 constexpr Duration kLongTrainSpan = 120ms;
 /// Offsets what the train's last burst and random loss take from that rate.
 constexpr double kLongTrainGain = 1.05;
+constexpr Duration kMaxJitter = 5ms;
 constexpr Duration kHighJitter = 400us;
 constexpr int kJitterWindowCount = 32;
 /// Limits how far one stall raises the mean jitter.
@@ -66,15 +67,17 @@ void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay
   for (const DeliverySample& sample : report.samples) {
     if (train_ && train_->first.train_id != sample.train_id) finish_train(base, now);
     update_jitter(sample);
-    if (extend_train(train_, sample) >= kMaxTrainSpan) finish_train(base, now);
+    const Duration max_span = kMaxTrainSpan + 8 * (is_measured_ ? jitter_ : kMaxJitter / 2);
+    if (extend_train(train_, sample) >= max_span) finish_train(base, now);
     extend_long_train(sample, base);
   }
   if (report.ends_train) finish_train(base, now);
 }
 
 Duration CapacityEstimator::extend_train(std::optional<Train>& train, const DeliverySample& sample) {
-  if (!train || train->first.train_id != sample.train_id)
+  if (!train || train->first.train_id != sample.train_id) {
     train = Train{.first = sample, .last_arrival_time = sample.arrival_time};
+  }
   train->longest_gap = std::max(train->longest_gap, sample.arrival_time - train->last_arrival_time);
   train->size += sample.size;
   train->largest_sample_size = std::max(train->largest_sample_size, sample.size);
@@ -97,7 +100,7 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
       std::clamp(compute_delay(sample), previous_delay - limit, previous_delay + limit) - previous_delay;
   jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kJitterWindowCount);
   // Two uniformly distributed delays differ by two thirds of their mean.
-  jitter_ = std::min(jitter_ + (std::chrono::abs(change) * 3 / 2 - jitter_) / jitter_sample_count_, kMaxTrainSpan / 4);
+  jitter_ = std::min(jitter_ + (std::chrono::abs(change) * 3 / 2 - jitter_) / jitter_sample_count_, kMaxJitter);
 }
 
 void CapacityEstimator::extend_long_train(const DeliverySample& sample, const BaseDelay& base) {
@@ -105,48 +108,57 @@ void CapacityEstimator::extend_long_train(const DeliverySample& sample, const Ba
   long_train_id_ = sample.train_id;
   const Measurement measurement = measure_train(*long_train_, base);
   const Duration gap_allowance = 2 * long_train_->longest_gap;
-  if (gap_allowance < measurement.span / 2)
+  if (gap_allowance < measurement.span / 2) {
     set_capacity(std::min(capacity_, long_train_->size / (measurement.span - gap_allowance)));
+  }
   set_capacity(std::max(capacity_, measurement.proven_rate * kLongTrainGain));
   long_train_.reset();
 }
 
 CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) const {
-  Measurement measurement{.size = train.size, .span = train.last_arrival_time - train.first.arrival_time};
-  const WireBytes dispersed_size = train.size - train.first.size;
+  const Duration span = train.last_arrival_time - train.first.arrival_time;
   const Duration margin = kTimingTolerance + jitter_ / 3;
-  if (measurement.span > 0ns) measurement.min_dispersion = dispersed_size / (measurement.span + margin);
-  const Duration shortest_span = measurement.span - kTimingTolerance - compute_jitter_stretch(jitter_, capacity_);
-
-  if (shortest_span > 0ns) measurement.max_dispersion = dispersed_size / shortest_span;
-  const Duration transit_time = train.last_arrival_time - train.first.first_send_time - base.delay;
-  const auto compute_transit_rate = [&](Duration base_error) {
-    return (train.size - base.size) / (std::max(transit_time, 0ns) + margin + base_error);
+  const Duration stretch = compute_jitter_stretch(jitter_, capacity_);
+  const auto compute_dispersion = [&](Duration interval) {
+    return interval > 0ns ? (train.size - train.first.size) / interval : kMaxCapacity;
   };
-  measurement.proven_rate =
-      std::max(std::min(compute_transit_rate(0ns), measurement.min_dispersion),
-               std::min(compute_transit_rate(kMaxBaseDelayError + jitter_ / 2), measurement.max_dispersion));
+  const auto compute_transit_rate = [&](Duration base_error) {
+    const Duration delay = std::max(train.last_arrival_time - train.first.first_send_time, base.delay);
+    return (train.size - base.size) / (delay - base.delay + margin + base_error);
+  };
+  const WireRate min_dispersion = span > 0ns ? compute_dispersion(span + margin) : WireRate{};
+  const WireRate confirmed_rate = std::min(compute_transit_rate(0ns), min_dispersion);
+  const WireRate unconfirmed_rate =
+      std::min(compute_transit_rate(kMaxBaseDelayError + jitter_ / 2), compute_dispersion(span - stretch));
+  return {.size = train.size,
+          .span = span,
+          .proven_rate = std::max(confirmed_rate, unconfirmed_rate),
+          .min_dispersion = min_dispersion,
+          .max_dispersion = compute_dispersion(span - stretch - kTimingTolerance)};
+}
+
+bool CapacityEstimator::is_stalled(const Train& train, const Measurement& measurement) {
   const bool has_batch = train.largest_sample_size >= kMinBatchSize;
-  const bool has_dominant_gap = (has_batch || dispersed_size >= kMinTrainSize) &&
-                                train.longest_gap > std::max(kMinStallDuration, measurement.span * 2 / 3);
-  measurement.is_stalled = has_dominant_gap || (has_batch && train.largest_sample_size >
-                                                                 measurement.max_dispersion * kMaxAggregationDuration);
-  return measurement;
+  if (has_batch && train.largest_sample_size > measurement.max_dispersion * kMaxAggregationDuration) return true;
+  const bool has_several_gaps = has_batch || train.size - train.first.size >= kMinTrainSize;
+  return has_several_gaps && train.longest_gap > std::max(kMinStallDuration, measurement.span / 3 * 2);
 }
 
 void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
-  if (!train_) return;
-  const Measurement measurement = measure_train(*train_, base);
-  train_.reset();
-  if (measurement.size < kMinTrainSize) return;
-  has_seen_train_ = has_seen_train_ || measurement.size >= kMinBatchSize;
-  if (measurement.is_stalled) {
-    decrease_ = sustained_decrease_ = {};
+  const std::optional<Train> train = std::exchange(train_, std::nullopt);
+  if (!train || train->size < kMinTrainSize) return;
+  const auto lasts_for = [&](Duration duration) {
+    return train->size >= std::min(capacity_ * duration, kSufficientTrainSize);
+  };
+  if (lasts_for(kMinTrainDuration)) train_time_ = now;
+  const Measurement measurement = measure_train(*train, base);
+  if (is_stalled(*train, measurement)) {
+    sustained_decrease_ = {};
     return;
   }
 
   sustained_decrease_.extend_below(measurement, capacity_);
-  if (measurement.size >= std::min(capacity_ * std::max(kMinTrainDuration, 3 * jitter_), kSufficientTrainSize)) {
+  if (lasts_for(std::max(kMinTrainDuration, 3 * jitter_))) {
     apply_measurement(measurement);
     ++measurement_count_;
     is_measured_ = is_measured_ || (measurement_count_ >= kStartupMeasurementCount && decrease_.count == 0);

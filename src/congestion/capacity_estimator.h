@@ -19,9 +19,9 @@ class CapacityEstimator {
   /// Returns the mean random delay, from the first arrivals of consecutive trains.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
   [[nodiscard]] bool is_measured() const { return is_measured_; }
-  /// Returns whether datagrams have arrived, but never two of one train.
-  [[nodiscard]] bool lacks_trains() const { return last_sample_.size > WireBytes{} && !has_seen_train_; }
   /// Returns when a train that was long enough to measure the link last ended.
+  [[nodiscard]] Timestamp get_train_time() const { return train_time_; }
+  /// The same for such a train that was not stalled.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
   /// Returns how many consecutive such trains have agreed with the estimate.
   [[nodiscard]] std::int64_t get_agreement_count() const { return agreement_count_; }
@@ -44,7 +44,6 @@ class CapacityEstimator {
     WireRate proven_rate;     // From the first send to the last arrival. Delay anywhere can only lower it.
     WireRate min_dispersion;  // The arrival rate over `span`, at either end of the timing tolerance.
     WireRate max_dispersion = kMaxCapacity;
-    bool is_stalled = false;  // Pauses explain `span`, whereas a slow link spaces datagrams evenly.
   };
 
   /// Consecutive measurements on one side of the estimate.
@@ -62,6 +61,8 @@ class CapacityEstimator {
   void update_jitter(const DeliverySample& sample);
   void extend_long_train(const DeliverySample& sample, const BaseDelay& base);
   [[nodiscard]] Measurement measure_train(const Train& train, const BaseDelay& base) const;
+  /// Returns whether pauses explain the train's span. A slow link spaces datagrams evenly.
+  [[nodiscard]] static bool is_stalled(const Train& train, const Measurement& measurement);
   void finish_train(const BaseDelay& base, Timestamp now);
   void apply_measurement(const Measurement& measurement);
   void accept_streak(const Streak& streak);
@@ -78,10 +79,10 @@ class CapacityEstimator {
   Streak dispersion_increase_;
   Streak decrease_;
   Streak sustained_decrease_;  // Counts short trains too.
-  bool has_seen_train_ = false;
   bool is_measured_ = false;
   std::int64_t measurement_count_ = 0;
   std::int64_t agreement_count_ = 0;
+  Timestamp train_time_ = Timestamp::min();
   Timestamp measurement_time_ = Timestamp::min();
 };
 

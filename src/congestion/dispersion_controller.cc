@@ -1,6 +1,7 @@
 #include "congestion/dispersion_controller.h"
 
 #include <cmath>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -18,8 +19,7 @@ constexpr double kMaxRecoveryGain = 2.5;
 constexpr Duration kDelayTolerance = 10ms;
 /// Spans the time in which a loss-based flow refills the queue after it has backed off.
 constexpr Duration kBulkFlowCycle = 15s;
-/// The rest of the link absorbs frames that are larger than the mean.
-constexpr double kMaxUtilization = 0.92;
+
 /// A link whose capacity has been falling is likely to fall again, faster than an encoder can follow.
 constexpr double kHeadroomPerVolatility = 0.5;
 constexpr double kMinUtilization = 0.5;
@@ -34,8 +34,10 @@ constexpr std::int64_t kMaxProbeDoublingCount = 4;
 constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
 constexpr Duration kProbeBudgetDepth = 8s;
 
-/// If this many probes form no train, the uplink is slower than the initial pacing rate, which then falls.
-constexpr int kMaxUnansweredProbeCount = 3;
+/// A slow uplink divides probes into pieces that measure nothing. After this many, the estimate falls in steps until
+/// trains form, because it could otherwise stay above the capacity unnoticed.
+constexpr int kMaxDividedProbeCount = 1;
+constexpr double kDividedProbeFactor = 0.75;
 
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
@@ -55,6 +57,7 @@ void DispersionController::activate_path(WireRate carried_capacity, Timestamp no
 }
 
 void DispersionController::handle_report(const DeliveryReport& report, Timestamp now) {
+  report_time_ = now;
   round_trip_ = report.round_trip;
   delays_.add_samples(report.samples, now);
   delivery_rate_.add_samples(report.samples, now);
@@ -83,12 +86,18 @@ void DispersionController::handle_feedback_timeout(Duration excess_delay) {
 }
 
 void DispersionController::handle_probe_started(Timestamp now) {
-  probe_start_time_ = now;
-  probe_budget_.charge_bytes(compute_probe_size(decision_), now);
-  if (++unanswered_probe_count_ > kMaxUnansweredProbeCount && !decision_.is_measured && estimator_.lacks_trains()) {
-    estimator_.set_capacity(estimator_.get_capacity() / 2);
+  const std::optional<Timestamp> previous_time = std::exchange(probe_start_time_, now);
+  const bool was_divided =
+      previous_time && report_time_ > *previous_time && estimator_.get_train_time() < *previous_time;
+  divided_probe_count_ = was_divided ? divided_probe_count_ + 1 : 0;
+  ++unanswered_probe_count_;
+  const WireRate reduced_capacity = estimator_.get_capacity() * kDividedProbeFactor;
+  if (divided_probe_count_ > kMaxDividedProbeCount && reduced_capacity > delivery_rate_.get_rate() * kPacingGain) {
+    estimator_.set_capacity(reduced_capacity);
     update_rates(delays_.get_queue_growth());
+    unanswered_probe_count_ = 1;
   }
+  probe_budget_.charge_bytes(compute_probe_size(decision_), now);
   decision_.probe_time = compute_probe_time();
 }
 
@@ -96,8 +105,7 @@ void DispersionController::update_rates(Duration queue_growth) {
   const WireRate capacity = estimator_.get_capacity();
 
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
-  const double utilization =
-      std::max(kMaxUtilization - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
+  const double utilization = std::max(1 - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
   decision_.capacity = capacity;
   decision_.pacing_rate = capacity * compute_pacing_gain();
   decision_.sustainable_rate = std::min(capacity * utilization, share_.get_limit()) * drain_factor;

@@ -36,7 +36,9 @@ class DispersionController final : public CongestionController {
   Duration round_trip_{};
   Timestamp standing_queue_time_ = Timestamp::min();
   std::optional<Timestamp> probe_start_time_;
+  Timestamp report_time_ = Timestamp::min();
   int unanswered_probe_count_ = 0;
+  int divided_probe_count_ = 0;  // Consecutive probes after which datagrams arrived, but no train.
   /// Bounds the probes on a link whose measurements never agree.
   TokenBucket probe_budget_;
 };
