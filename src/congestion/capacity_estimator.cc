@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kTimingTolerance = 80us;
 /// A busy uplink may hide this much of the base delay. A rate that dispersion does not confirm allows for it.
 constexpr Duration kMaxBaseDelayError = 300us;
-/// A train measures the link if it takes this long at the estimate, and three times the jitter, or has this size.
+/// A train measures the link if it takes this long at the estimate, and five times the jitter, or has this size.
 constexpr Duration kMinTrainDuration = 1ms;
 constexpr WireBytes kSufficientTrainSize{24'000};
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
@@ -107,9 +107,10 @@ void CapacityEstimator::extend_long_train(const DeliverySample& sample, const Ba
   if (extend_train(long_train_, sample) < kLongTrainSpan) return;
   long_train_id_ = sample.train_id;
   const Measurement measurement = measure_train(*long_train_, base);
-  const Duration gap_allowance = 2 * long_train_->longest_gap;
-  if (gap_allowance < measurement.span / 2) {
-    set_capacity(std::min(capacity_, long_train_->size / (measurement.span - gap_allowance)));
+  const Duration gap_allowance = long_train_->longest_gap;
+  if (gap_allowance < measurement.span / 4) {
+    set_capacity(
+        std::min(capacity_, (long_train_->size - long_train_->first.size) / (measurement.span - gap_allowance)));
   }
   set_capacity(std::max(capacity_, measurement.proven_rate * kLongTrainGain));
   long_train_.reset();
@@ -134,7 +135,7 @@ CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& tra
           .span = span,
           .proven_rate = std::max(confirmed_rate, unconfirmed_rate),
           .min_dispersion = min_dispersion,
-          .max_dispersion = compute_dispersion(span - stretch - kTimingTolerance)};
+          .max_dispersion = compute_dispersion(span - stretch - margin)};
 }
 
 bool CapacityEstimator::is_stalled(const Train& train, const Measurement& measurement) {
@@ -158,7 +159,7 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   }
 
   sustained_decrease_.extend_below(measurement, capacity_);
-  if (lasts_for(std::max(kMinTrainDuration, 3 * jitter_))) {
+  if (lasts_for(std::max(kMinTrainDuration, 5 * jitter_))) {
     apply_measurement(measurement);
     ++measurement_count_;
     is_measured_ = is_measured_ || (measurement_count_ >= kStartupMeasurementCount && decrease_.count == 0);
@@ -179,7 +180,12 @@ void CapacityEstimator::apply_measurement(const Measurement& measurement) {
 
   proven_increase_.extend_above(measurement.proven_rate, capacity_);
   dispersion_increase_.extend_above(measurement.min_dispersion, capacity_);
+  const WireRate previous_rate = decrease_.nearest_rate;
   decrease_.extend_below(measurement, capacity_);
+  // The initial value is only a guess, so the measurement nearest to it deserves no preference.
+  if (!is_measured_ && decrease_.count == kStartupMeasurementCount) {
+    decrease_.nearest_rate = (previous_rate + measurement.min_dispersion) / 2;
+  }
   const int proven_count = jitter_ > kHighJitter ? 2 * kProvenIncreaseCount : kProvenIncreaseCount;
   if (proven_increase_.count >= (is_measured() ? proven_count : 1)) {
     accept_streak(proven_increase_);

@@ -15,6 +15,8 @@ constexpr Duration kBacklogQueueDelay = 25ms;
 /// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
 constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
+/// A lower carried estimate comes from an outage. Measuring again is faster than growing from it.
+constexpr WireRate kMinCarriedCapacity = WireRate::from_mbps(1.5);
 /// Queue delay up to this is jitter or lateness.
 constexpr Duration kDelayTolerance = 10ms;
 /// Spans the time in which a loss-based flow refills the queue after it has backed off.
@@ -31,6 +33,7 @@ constexpr double kMinDrainFactor = 0.25;
 /// then notices a slower link before that link counts as steady.
 constexpr Duration kMinProbeInterval = 120ms;
 constexpr std::int64_t kMaxProbeDoublingCount = 4;
+constexpr Duration kWeakAgreementJitter = 1500us;  // Above this, the factor is 2.
 constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
 constexpr Duration kProbeBudgetDepth = 8s;
 
@@ -48,7 +51,7 @@ double compute_excess_ratio(Duration delay, Duration scale) {
 DispersionController::DispersionController(Timestamp now) : probe_budget_(kMaxProbeRate, kProbeBudgetDepth, now) {}
 
 void DispersionController::activate_path(WireRate carried_capacity, Timestamp now) {
-  if (carried_capacity > WireRate{}) {
+  if (carried_capacity >= kMinCarriedCapacity) {
     estimator_.set_capacity(carried_capacity);
     decision_.is_measured = true;
   }
@@ -123,13 +126,14 @@ double DispersionController::compute_pacing_gain() const {
 
 Timestamp DispersionController::compute_probe_time() const {
   if (!probe_start_time_) return decision_.probe_time;
-  const auto get_interval = [](std::int64_t doubling_count) {
-    return kMinProbeInterval * (1 << std::min(doubling_count, kMaxProbeDoublingCount));
+  const auto get_interval = [](std::int64_t exponent) {
+    return kMinProbeInterval * (1 << std::min(exponent, kMaxProbeDoublingCount));
   };
   if (unanswered_probe_count_ > 0) return *probe_start_time_ + round_trip_ + get_interval(unanswered_probe_count_ - 1);
   if (!estimator_.is_measured()) return estimator_.get_measurement_time();
-  return std::max(estimator_.get_measurement_time() + get_interval(2 * estimator_.get_agreement_count()),
-                  probe_budget_.get_ready_time());
+  const std::int64_t doubling_count =
+      estimator_.get_agreement_count() * (decision_.jitter > kWeakAgreementJitter ? 1 : 2);
+  return std::max(estimator_.get_measurement_time() + get_interval(doubling_count), probe_budget_.get_ready_time());
 }
 
 }  // namespace vuora

@@ -22,9 +22,10 @@ class QueueDelayTracker {
     for (const DeliverySample& sample : samples) {
       const Duration longest_delay = sample.arrival_time - sample.send_time;
       // A datagram that arrives right after others may have waited for their transmission too.
-const WireBytes size_ahead = sample.arrival_time < previous_.arrival_time + kBackToBackGap ? previous_.size : WireBytes{};
-base_.add_sample({longest_delay, std::max(sample.burst_size, sample.size + size_ahead)}, now);
-previous_ = sample;
+      const WireBytes size_ahead =
+          sample.arrival_time < previous_.arrival_time + kBackToBackGap ? previous_.size : WireBytes{};
+      base_.add_sample({longest_delay, std::max(sample.burst_size, sample.size + size_ahead)}, now);
+      previous_ = sample;
       recent_.add_sample(longest_delay, now);
       latest_ = std::min(latest_, sample.arrival_time - sample.return_time);
     }
@@ -40,7 +41,7 @@ previous_ = sample;
 
  private:
   static constexpr Duration kMaxQueueDelay = 5s;
-static constexpr Duration kBackToBackGap = 500us;
+  static constexpr Duration kBackToBackGap = 500us;
 
   [[nodiscard]] Duration get_delay_above(Duration minimum) const {
     return std::clamp(latest_, minimum, minimum + kMaxQueueDelay) - minimum;
@@ -49,7 +50,7 @@ static constexpr Duration kBackToBackGap = 500us;
   WindowedExtremum<BaseDelay> base_{5s};  // Clocks that drift by 100 ppm add at most 1 ms.
   WindowedExtremum<Duration> recent_{1s};
   Duration latest_{};
-DeliverySample previous_;
+  DeliverySample previous_;
 };
 
 }  // namespace vuora

@@ -13,13 +13,13 @@ TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
     path.advance_time(50ms);
     path.sender.activate_path({}, path.now);
     path.advance_time(130ms);
-    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.15);
+    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * (mbps <= 100 ? 0.1 : 0.15));
     EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{60'000});
   }
 }
 
 TEST(RateTest, CorrectsWrongCarriedEstimateOfIdleFlow) {
-  for (const double carried_mbps : {-1.0, 5.0, 500.0, 1e12}) {
+  for (const double carried_mbps : {-1.0, 0.001, 5.0, 500.0, 1e12}) {
     TestPath path({.capacity = WireRate::from_mbps(20)});
     path.advance_time(50ms);
     path.sender.activate_path({WireRate::from_mbps(carried_mbps), 65'535, 4'000'000'000}, path.now);

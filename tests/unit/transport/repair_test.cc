@@ -42,7 +42,8 @@ TEST(RepairTest, RepairsLostTailOfLastFrame) {
     const FrameIndex index = path.send_frame(fragment_count * kFragmentSize);
     path.advance_time(300ms);
 
-    EXPECT_LT(path.frame_delays.at(index), 100ms);
+    // A client that has no fragment of the frame cannot report it, so only the sender's lazy timer finds the loss.
+    EXPECT_LT(path.frame_delays.at(index), fragment_count == 1 ? 100ms : 65ms);
     EXPECT_EQ(path.dropped.datagram_count, 1);
     EXPECT_EQ(path.counters.recovered[DropCause::network_loss], path.dropped);
   }
@@ -66,7 +67,7 @@ TEST(RepairTest, RepairsLostRetransmission) {
   const FrameIndex index = path.send_frame(10 * kFragmentSize);
   path.advance_time(300ms);
 
-  EXPECT_LT(path.frame_delays.at(index), 125ms);
+  EXPECT_LT(path.frame_delays.at(index), 90ms);
   EXPECT_EQ(path.counters.recovered[DropCause::network_loss].datagram_count, 2);
 }
 

@@ -107,7 +107,7 @@ TEST(RouteTest, UsesTunnelOnlyWhileUdpIsBlocked) {
   path.connect_path();
   for (const bool blocks_udp : {true, false, true}) {
     path.conditions.blocks_udp = blocks_udp;
-    path.stream_frames(5'000, 2s);
+    path.stream_frames(5'000, 1500ms);
     EXPECT_EQ(path.receiver.is_tunnelled(), blocks_udp);
     EXPECT_EQ(path.sender.get_status().route.is_tunnelled, blocks_udp);
     EXPECT_TRUE(can_deliver_frame(path));
