@@ -1,0 +1,23 @@
+# Keyframe admission
+
+## Problem
+
+After a failover, 1,000 encoders need 300 MB of keyframes. Sent side by side, all finish after 270 ms and expire. The
+design's model compared 4 grants at a time (17 s), 64 at a time (2.01 s) and pacing by bytes (1.27 s), so the product
+paces by bytes. Simulated, `restart.toml` resumes within 1.19 s of the silent kill and 0.64 s of the other.
+
+## What failed
+
+1. **A fixed pace collapses on a slow host.** With real processes, the first `restart.toml` run never recovered: 486 of
+   1,000 sessions had a picture at 6 s. Keyframes granted at 4.8 Gbps overloaded the relay and clients, expired, and were
+   asked for again. A window on outstanding bytes would not help: it must cover 200 ms at full rate, which is 640 ms at
+   1.5 Gbps. The pace now falls while over a quarter of the flows are delayed outside the gateway. The next run passed,
+   at 1.14 s, but it also had fixes to the tunnel fallback, the estimator, dialling and the rig, and I did not measure
+   this change alone. On 8 cores, shared with the whole rig, that build still collapsed.
+2. **Refusing a keyframe on the estimate.** A keyframe that the estimate called too large was refused, so nothing was
+   sent and a wrong estimate never rose. In one run, 116 sessions on 100 Mbps links lost keyframes that way. A granted
+   keyframe is now always started, and called too large only after three quarters of its time.
+3. **Reserving 300 KB for an unknown encoder.** On a 12 Mbps uplink, that delayed the second session's first grant to
+   1.1 s, for a keyframe of 21 KB. An unknown size now counts as at most the byte budget.
+4. **A late first keyframe.** It was decoded, the deltas after it were shown, and no keyframe ever was (fault search
+   seed 497). The client now names no decoded frame until it has shown a keyframe, and the gateway grants another.

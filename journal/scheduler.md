@@ -1,0 +1,64 @@
+# The order of service
+
+## Problem
+
+A 1 KB frame must not wait for 200 flows with 300 KB each, and those flows must still get equal shares over any second.
+
+## The design's model
+
+An event model chose the starting order: 1,000 flows, 9.5 Gbps, 200 of them flooding, no loss, one seed. It is not the
+product.
+
+| Order | Light p50 / p99, ms | Designer and video p90, ms | Worst 1 s share error |
+| --- | --- | --- | --- |
+| Per-flow pacers into a FIFO | 222 / expired | expired | 1.9% |
+| DRR | 3.3 / 5.1 | expired | 2.3% |
+| DRR, new flows first | 0.12 / 1.03 | 184 | 2.7% |
+| Virtual time += bytes / backlogged flows | 0.44 / 4.4 | 99 | 2.4% |
+| Smallest start, frame finish, 48 KB ahead | 0.10 / 0.96 | 89 | 2.5% |
+| The same, 330 KB ahead | 0.10 / 0.94 | 29 | 13.5% |
+
+A second model added debt, shedding, grants and rate targets.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Worst resume in `restart.toml` | Four grants at a time: 17 s. 64: 2.01 s | Paced by bytes: 1.27 s |
+| A storming user's cursor, p99 | First within its flow: 19 ms | First gateway-wide: 0.9 ms |
+| Share spread in `weighted.toml` | Always 48 KB ahead: 5.9% | Also capped at 20 ms: 4.1% |
+| Debt in `stall.toml` | Forgotten: 1.1% lost. Dumped: 8.3% | Repaid at 1.04 ×: 0.02% |
+
+## In the product
+
+`vuora simulate storm.toml` with each value of `scheduler`, seed 1. Delays include the access link's serialization.
+
+| Scheduler | Agents p50 / p99, ms | Idle p99 | Designers p99 | Video p99 | Share error | Expired | Share error in `weighted.toml` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `fair` | 0.31 / 1.22 | 0.73 | 3.72 | 3.91 | 2.5% | 4 | 6.0% |
+| `drr`, new flows first | 0.74 / 4.90 | 4.04 | 7.35 | 7.03 | 36% | 142 | 13.0% |
+| `fifo` | 227 / never | never | never | never | 160% | 3,526 | 126% |
+
+The model put DRR's light delay level with fair queuing, and the product does not. Every video frame makes its flow
+"new", so a light frame waits behind 20 to 30 KB turns. DRR's share error is not a fair comparison: our DRR gives no
+credit for shedding or for a path-held turn, and was not tuned.
+
+## Departures from the design
+
+- **One heap.** The design's virtual time is the smallest start tag, which needs a second heap. The smallest finish tag
+  less the lookahead is a lower bound of it, errs in favour of light flows, and is one number for shards to share. I
+  did not build the two-heap form.
+- **Credit while shedding.** Promise 3 counts a flow as backlogged whatever is shed, so the gap until its next keyframe
+  must be made up. With 2.5 lookaheads of credit, one real storm run was 10.6% over the share. It is now 2.
+- **A soft gate between shards.** At first a shard stopped when it led by an eighth of a lookahead, so one preempted
+  thread idled the uplink. Three real `full_gateway.toml` runs then reached 84 to 93% of the uplink. Now a leading shard
+  only needs a higher balance, and the next four runs reached 96.0%. They were shorter and on another host, so not all
+  of that gain is proven to be this change's.
+- **A short queue for flows that keep being shed.** Filling the queue to the deadline made such a flow's picture always
+  older than 150 ms.
+
+| Queue limit, simulated `weighted.toml` | Smooth seconds, all sessions | Greedy p50, ms | Shown payload | Share spread |
+| --- | --- | --- | --- | --- |
+| The deadline less 45 ms | 52.6% | 156 | 88.3% | 2.7% |
+| 140 ms less the keyframe's time, from capture | 87.5% | 91 | 88.4% | 5.1% |
+| The same, from arrival (chosen) | 85.8% | about 90 | 88.3% | 3.1% |
+
+Counting from capture was my first guess. After a stall it shed frames that were merely late, and the queue ran empty.
