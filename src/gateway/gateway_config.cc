@@ -54,7 +54,8 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
       {"peer_advertise", bind_string(config.peer.advertised_address), "Address that other gateways connect to"},
 
       {"admin_bind", bind_string(config.admin.bind_address), "HTTP address of the admin API"},
-      {"admin_token_file", bind_path(config.admin.token_file), "File with the bearer token of the admin API"},
+      {"admin_token_file", bind_path(config.admin.token_file),
+       "File with the admin API's bearer token; default: a generated admin.token in the data directory"},
       {"admin_certificate_file", bind_path(config.admin.certificate_file), "PEM certificate chain for HTTPS"},
       {"admin_private_key_file", bind_path(config.admin.private_key_file), "PEM private key for HTTPS"},
       // Lets a remote Prometheus scrape with no admin credentials. Off by default, because it shows load figures to
@@ -154,12 +155,13 @@ GatewayConfig load_gateway_config(const GatewayConfigSources& sources) {
 
 AdminClientConfig apply_admin_defaults(AdminClientConfig client, const std::filesystem::path& config_file) {
   if (!client.url.empty()) return client;
-  const HttpServerConfig server = load_gateway_config({config_file}).admin;
+  const GatewayConfig config = load_gateway_config({config_file});
+  const HttpServerConfig& server = config.admin;
   const auto [host, port] = split_address(server.bind_address);
   const bool is_wildcard = host == "0.0.0.0" || host == "::";
   client.url = (server.certificate_file.empty() ? "http://" : "https://") +
                (is_wildcard ? fmt::format("localhost:{}", port) : server.bind_address);
-  if (client.token_file.empty()) client.token_file = server.token_file;
+  if (client.token_file.empty()) client.token_file = config.get_admin_token_file();
   if (client.ca_file.empty()) client.ca_file = server.certificate_file;
   return client;
 }

@@ -47,6 +47,11 @@ struct GatewayConfig {
   LogFormat log_format = LogFormat::json;
 
   [[nodiscard]] FleetMember get_local_member() const;
+
+  /// Returns `admin.token_file`, or else the file in `data_directory` that the gateway generates.
+  [[nodiscard]] std::filesystem::path get_admin_token_file() const {
+    return admin.token_file.empty() && !data_directory.empty() ? data_directory / "admin.token" : admin.token_file;
+  }
 };
 
 struct SettingHelp {

@@ -7,6 +7,9 @@
 #include "base/overloaded.h"
 #include "io/address.h"
 #include "io/clock.h"
+#include "io/file.h"
+#include "io/random.h"
+#include "protocol/hex.h"
 
 namespace vuora {
 namespace {
@@ -31,6 +34,16 @@ DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const Trac
           .desktop_bind_address = resolve_address(config.desktop.bind_address),
           .client_bind_address = resolve_address(config.client.bind_address),
           .create_tracer = create_tracer};
+}
+
+/// The API issues session tokens, so it needs a bearer token even on loopback.
+HttpServerConfig prepare_admin_config(const GatewayConfig& config) {
+  HttpServerConfig admin = config.admin;
+  admin.token_file = config.get_admin_token_file();
+  if (config.admin.token_file.empty() && !exists(admin.token_file)) {
+    write_file_atomically(admin.token_file, format_hex(generate_random<Secret>()) + "\n");
+  }
+  return admin;
 }
 
 }  // namespace
@@ -106,7 +119,7 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
   HttpRoutes routes = status_service_.create_monitoring_routes(is_loopback_address(config.admin.bind_address));
   routes.merge(status_service_.create_status_routes());
   routes.merge(session_control_.emplace(policy_, *replicator_).create_routes());
-  admin_server_.emplace(config.admin, std::move(routes));
+  admin_server_.emplace(prepare_admin_config(config), std::move(routes));
   if (!config.metrics_bind_address.empty()) {
     metrics_server_.emplace(HttpServerConfig{config.metrics_bind_address},
                             status_service_.create_monitoring_routes(true));

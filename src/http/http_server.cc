@@ -59,14 +59,6 @@ std::pair<std::string, std::string> split_route(const httplib::Request& request)
   return {key, ""};
 }
 
-/// A cross-site request has an Origin header, and a request through DNS rebinding names a foreign host.
-bool is_from_web_page(const httplib::Request& request) {
-  const std::string host = request.get_header_value("Host");
-  const std::string host_name = host.substr(0, host.find(':'));
-  const bool is_ip_address = host.starts_with('[') || host_name.find_first_not_of("0123456789.") == std::string::npos;
-  return request.has_header("Origin") || !(is_ip_address || host_name == "localhost");
-}
-
 HttpResponse create_error_response(int status_code, const char* message) {
   const nlohmann::json body{{"error", message}};
   return {status_code, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"};
@@ -166,14 +158,12 @@ class HttpServer::Listener {
   }
 
   void authorize_request(const httplib::Request& request) const {
-    if (authorization_.empty()) {
-      if (is_from_web_page(request)) throw HttpError(kHttpForbidden, "the Origin or Host header is not local");
-      return;
-    }
     const std::string header = request.get_header_value("Authorization");
-    if (header.size() != authorization_.size() ||
+    if (authorization_.empty() || header.size() != authorization_.size() ||
         CRYPTO_memcmp(header.data(), authorization_.data(), header.size()) != 0) {
-      throw HttpError(kHttpUnauthorized, "the bearer token is missing or wrong");
+      throw HttpError(
+          kHttpUnauthorized,
+          "the bearer token is missing or wrong; it is in admin_token_file, by default admin.token in data_directory");
     }
   }
 

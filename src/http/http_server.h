@@ -30,7 +30,7 @@ struct HttpRoute {
 /// By method and path, such as "POST /v1/sessions/{id}/end". {id} matches a segment that starts with a digit.
 using HttpRoutes = std::map<std::string, HttpRoute>;
 
-/// Serves routes on threads of its own. Without a token, it refuses requests that a web page could have caused.
+/// Serves routes on threads of its own. Without a token, it serves only the public routes.
 class HttpServer {
  public:
   /// Throws if the address cannot be bound or a file is invalid.

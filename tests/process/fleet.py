@@ -95,6 +95,8 @@ class Gateway:
         shutil.rmtree(self.data_directory)
 
     def send_request(self, method, path, body=None, headers=None):
+        token = (self.data_directory / "admin.token").read_text().strip()
+        headers = {"Authorization": f"Bearer {token}", **(headers or {})} if path.startswith("/v1") else headers
         return send_request(self.settings["admin_bind"], method, path, body, headers)
 
     def call_api(self, method, path, **fields):

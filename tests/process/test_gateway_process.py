@@ -26,6 +26,7 @@ def test_notifies_systemd_when_ready_and_when_stopping(fleet):
         assert manager.recv(64) == b"READY=1"
         assert gateway.send_request("GET", "/readyz") == (200, "ready\n")
         assert gateway.send_request("GET", "/healthz") == (200, "ok\n")
+        assert (gateway.data_directory / "admin.token").stat().st_mode & 0o077 == 0
         gateway.stop_process()
         assert manager.recv(64) == b"STOPPING=1"
 
@@ -67,8 +68,8 @@ def test_invalid_requests_name_their_cause(fleet):
         ("/v1/tokens/renew", '{"token": "x"}', {}, 400, "not a session token"),
         ("/v1/sessions/1/weight", '{"weight": 101}', {}, 400, "from 1 to 100"),
         ("/v1/sessions/18446744073709551616/end", None, {}, 400, "the session id must be"),
-        ("/v1/sessions/1/revoke", None, {"Origin": "https://example.com"}, 403, "not local"),
-        ("/v1/sessions/1/revoke", None, {"Host": "example.com"}, 403, "not local"),
+        ("/v1/sessions/1/revoke", None, {"Authorization": "Bearer wrong"}, 401, "bearer token"),
+        ("/v1/tokens", None, {"Authorization": ""}, 401, "bearer token"),
         ("/v1/gateways/9/drain", None, {}, 404, "gateway 9 is not in the fleet"),
         ("/v1/gateways/{id}/drain", None, {}, 404, "no route"),
     ]:
