@@ -6,6 +6,10 @@ endforeach()
 add_executable(security_cost security_cost.cc)
 target_link_libraries(security_cost PRIVATE vuora_io)
 
+add_executable(bad_peer_latency EXCLUDE_FROM_ALL bad_peer_latency.cc)
+target_include_directories(bad_peer_latency PRIVATE ../tests/unit)
+target_link_libraries(bad_peer_latency PRIVATE vuora_gateway vuora_api)
+
 if(VUORA_BUILD_BENCHMARKS)
   add_library(benchmark_support INTERFACE)
   target_include_directories(benchmark_support INTERFACE .)

@@ -25,8 +25,10 @@ class SessionFuzzer {
     if (clean_step_count == kStartStepCount && gateway_.get_status().active_session_count != 1) {
       throw std::logic_error("the session did not start");
     }
-    gateway_.filter_packet = [this](TestPacket& packet) {
-      return get_sender(packet) != bad_party_ || input_.ConsumeIntegral<std::uint8_t>() < 192 || edit_packet(packet);
+    const int edit_threshold = 256 - (4 << input_.ConsumeIntegralInRange(0, 5));
+    gateway_.filter_packet = [this, edit_threshold](TestPacket& packet) {
+      return get_sender(packet) != bad_party_ || input_.ConsumeIntegral<std::uint8_t>() < edit_threshold ||
+             edit_packet(packet);
     };
     for (int step = 0; step < kMaxStepCount && input_.remaining_bytes() > 0; ++step) {
       run_action(input_.ConsumeEnum<Action>(), gateway_.get_time());

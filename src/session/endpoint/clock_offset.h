@@ -15,6 +15,12 @@ class ClockOffset {
     Timestamp gateway_receive_time;
     Timestamp gateway_send_time;
     Timestamp local_receive_time;
+
+    /// The gateway supplies three of the times. add_sample could overflow on a sample that fails this check.
+    [[nodiscard]] bool is_plausible() const {
+      return local_receive_time - local_send_time < 24h &&
+             std::chrono::abs(gateway_send_time - gateway_receive_time) < 24h;
+    }
   };
 
   void add_sample(const Sample& sample);

@@ -33,7 +33,7 @@ void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
 }
 
 bool GatewayLink::handle_echo(const ClockOffset::Sample& sample, Timestamp now) {
-  if (!echoes_.record_echo(sample.local_send_time, now)) return false;
+  if (!sample.is_plausible() || !echoes_.record_echo(sample.local_send_time, now)) return false;
   clock_.add_sample(sample);
   if (is_established()) deadline_ = kNever;
   return true;

@@ -40,6 +40,13 @@ TEST(ClockOffsetTest, KeepsValidAndTightBoundsUnderDrift) {
   }
 }
 
+TEST(ClockOffsetTest, RecognizesForgedTimes) {
+  const Timestamp now{1s};
+  EXPECT_TRUE(create_sample(now, 10s, 10s, kOffset).is_plausible());
+  EXPECT_FALSE((ClockOffset::Sample{now - 600'000h, now, now, now}.is_plausible()));
+  EXPECT_FALSE((ClockOffset::Sample{now, now + 600'000h, now, now}.is_plausible()));
+}
+
 TEST(ClockOffsetTest, RecoversFromSuspendWithOneSample) {
   ClockOffset clock;
   clock.add_sample(create_sample(Timestamp{}, 10ms, 10ms, kOffset));
