@@ -161,9 +161,7 @@ class HttpServer::Listener {
     const std::string header = request.get_header_value("Authorization");
     if (authorization_.empty() || header.size() != authorization_.size() ||
         CRYPTO_memcmp(header.data(), authorization_.data(), header.size()) != 0) {
-      throw HttpError(
-          kHttpUnauthorized,
-          "the bearer token is missing or wrong; it is in admin_token_file, by default admin.token in data_directory");
+      throw HttpError(kHttpUnauthorized, "the bearer token is missing or wrong");
     }
   }
 
