@@ -1,0 +1,62 @@
+# Audit of bad peers, limits, outside assumptions and defaults
+
+A model that wrote none of the audited code read it, then tested what it suspected. The gateway's shard and worker had
+no tests of their own before.
+
+## Faults found
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A gateway whose interface MTU is under 1,500 got `EMSGSIZE` for the MTU probe and retried it every 1 ms, ahead of the capacity probes. A larger size carried from another gateway would have stopped all video. | Reading | MTU discovery takes a refusal as a loss. Tested on the virtual clock only. |
+| On a wildcard bind, the kernel chose the reply's source address, and a connected client drops any other than the one it dialled. | Reading | `IP_PKTINFO`, with the local address of the client's TCP connection. |
+| By default, any local user could issue tokens through the admin API. | Reading | A generated bearer token. The `Origin` and `Host` checks became dead code. |
+| An audio flood raised another session's p99 from 6.25 to 16.25 ms on a 20 Mbit/s uplink: the rate limit's 250 ms depth left at once, ahead of all video. | Test | A session's urgent datagrams leave at 4 Mbit/s. A smaller depth would have dropped the audio that a stall delays. |
+| Nothing limited the records of one stream, and one read could hold 4,000. | Reading | A rate limit that stops reading. Closing would have hit a correct peer after a stall. |
+| Nothing limited a session's reconnections, and each costs a ledger slot and a stored record. | Reading | 32 a second. |
+| A 4 MB handover decoded to about ten times its size before its count was checked. | Reading | Only 16 KB of a record is decoded. |
+| Arithmetic on a null pointer in a prefetch. | Fuzzing | Skipped while the list is empty. |
+| A gateway's forged times could overflow the clock offset. | Reading | Implausible samples are ignored. |
+| A desktop could make the viewer's decoder allocate gigabytes. | Reading | `max_pixels`. It has no test. |
+
+Wrong guesses: I wrote a rate limit for handovers, and removed it because the ledger has one. The session fuzzers first
+passed with 157 edges, because their set-up threw `InputError`, which the parsers may throw. It is now a finding there,
+and `scripts/fuzz` prints the edge count.
+
+## Another session's latency
+
+`session_gateway/bad_peer_test.cc` asserts on the virtual clock that p99 does not double. That clock has no CPU cost, so
+`build/benchmarks/bad_peer_latency` measures one session on loopback beside a bad peer on the same worker. Each cell is
+the p99 of 500 frames of 4 KB, in ms, on an 8-core virtual machine that was not fully idle.
+
+| Bad peer | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| None | 0.44 | 0.68 | 0.62 |
+| 17,000 forged datagrams a second, each of which costs a key derivation | 0.68 | 0.76 | **1.45** |
+| 5,000 stalled handshakes | 0.54 | 0.64 | 0.82 |
+| Flood of cursor records, from a desktop with no client | **1.14** | 0.56 | 0.97 |
+| The same with audio | 0.52 | 0.60 | 0.90 |
+| Flood of requests whose replies are never read | 0.70 | 0.83 | **1.25** |
+
+Three of the 15 doubled, by at most 0.83 ms, and no case did so twice. The median stayed between 0.27 and 0.34 ms.
+
+## Outside assumptions
+
+I read the code against these interfaces' rules from memory, not from their manuals.
+
+| Interface | Checked, with no fault beyond those above |
+| --- | --- |
+| Linux UDP | Partial `sendmmsg`, GSO limits and `EIO`, ICMP errors on a shared socket, truncation, `SO_RXQ_OVFL` wrap, doubled buffer sizes, joining a `SO_REUSEPORT` group |
+| OpenSSL | Fallback from PSK to a certificate, absent ALPN, PSK without key exchange, the error queue, read-ahead, `SIGPIPE` |
+| intel-ipsec-mb | Key alignment, CPU features, the caller's tag comparison |
+| ISA-L | Table size, distinct Cauchy indexes, `gf_invert_matrix` destroying its input |
+| etcd | Compaction, a restored cluster, omitted zero values, a leaderless member, token expiry, split watch lines |
+| libpq | Non-blocking flush, an error after some rows, null for an empty parameter, passwords in errors, `sslmode` |
+| SQLite | Null for an empty blob, the busy handler, a hot journal, `synchronous` |
+| libav | Packet padding, `EAGAIN`, the protocol whitelist, missing timestamps |
+
+## Open
+
+- UDP has no limit per source, so a flood that saturates a worker affects all of its sessions.
+- A peer that opens over 2,048 connections within another's round trip evicts that handshake.
+- No fuzzer covers the admin API's request fields, the messages between gateways, `gateway.toml` or run records. They
+  share their parsers with the fuzzed targets or use a library's.
