@@ -15,6 +15,10 @@ constexpr Duration kBacklogQueueDelay = 25ms;
 /// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
 constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
+/// On a fast link, a light flow's trains are single bursts, which need no gain. Its few measurements correct an
+/// overestimate slowly, so it keeps more margin.
+constexpr WireRate kFastLinkCapacity = WireRate::from_mbps(25);
+constexpr double kLightPacingGain = 1.04;
 /// A lower carried estimate comes from an outage. Measuring again is faster than growing from it.
 constexpr WireRate kMinCarriedCapacity = WireRate::from_mbps(1.5);
 /// Queue delay up to this is jitter or lateness.
@@ -33,7 +37,6 @@ constexpr double kMinDrainFactor = 0.25;
 /// then notices a slower link before that link counts as steady.
 constexpr Duration kMinProbeInterval = 120ms;
 constexpr std::int64_t kMaxProbeDoublingCount = 4;
-constexpr Duration kWeakAgreementJitter = 1500us;  // Above this, the factor is 2.
 constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
 constexpr Duration kProbeBudgetDepth = 8s;
 
@@ -116,7 +119,9 @@ void DispersionController::update_rates(Duration queue_growth) {
 
 double DispersionController::compute_pacing_gain() const {
   const WireRate capacity = estimator_.get_capacity();
-  const double max_gain = delivery_rate_.get_rate() < capacity * kRecoveryUtilization ? kPacingGain : kMaxRecoveryGain;
+  const bool is_light = delivery_rate_.get_rate() < capacity * kRecoveryUtilization;
+  if (is_light && capacity > kFastLinkCapacity) return kLightPacingGain;
+  const double max_gain = is_light ? kPacingGain : kMaxRecoveryGain;
   const double gain = std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, max_gain);
   const bool is_backlogged = estimator_.is_backlogged();
   const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
@@ -131,8 +136,7 @@ Timestamp DispersionController::compute_probe_time() const {
   };
   if (unanswered_probe_count_ > 0) return *probe_start_time_ + round_trip_ + get_interval(unanswered_probe_count_ - 1);
   if (!estimator_.is_measured()) return estimator_.get_measurement_time();
-  const std::int64_t doubling_count =
-      estimator_.get_agreement_count() * (decision_.jitter > kWeakAgreementJitter ? 1 : 2);
+  const std::int64_t doubling_count = 2 * estimator_.get_agreement_count();
   return std::max(estimator_.get_measurement_time() + get_interval(doubling_count), probe_budget_.get_ready_time());
 }
 
