@@ -15,6 +15,7 @@ no tests of their own before.
 | Nothing limited a session's reconnections, and each costs a ledger slot and a stored record. | Reading | 32 a second. |
 | A 4 MB handover decoded to about ten times its size before its count was checked. | Reading | Only 16 KB of a record is decoded. |
 | Arithmetic on a null pointer in a prefetch. | Fuzzing | Skipped while the list is empty. |
+| A stored negative intent gave negative totals, whose sum overflowed. No peer can store one. | Fuzzing | Clamped, as the other counters are. |
 | A gateway's forged times could overflow the clock offset. | Reading | Implausible samples are ignored. |
 | A desktop could make the viewer's decoder allocate gigabytes. | Reading | `max_pixels`. It has no test. |
 

@@ -39,7 +39,7 @@ std::int64_t clamp_counter(std::uint64_t value) {
 Traffic compute_sent_limit(const GatewayCopy& gateway, Traffic sent) {
   if (gateway.record.is_closed) return sent;
   const bool is_current = gateway.origin == RecordOrigin::live || gateway.origin == RecordOrigin::final;
-  return is_current ? sent + gateway.intent : kMaxTraffic;
+  return is_current ? sent + clamp_to_subset(gateway.intent, kMaxTraffic) : kMaxTraffic;
 }
 
 /// Returns the client's `reported` counters if they extend its feedback and are possible, and otherwise the feedback.

@@ -45,6 +45,13 @@ TEST(LedgerTotalsTest, LateAcknowledgmentCorrectsLossAndRecovery) {
   EXPECT_EQ(sum_causes(totals.dropped), Traffic{});
 }
 
+TEST(LedgerTotalsTest, IgnoresNegativeIntent) {
+  LedgerEntry entry = make_entry(make_gateway_record(0, {}), RecordOrigin::final);
+  entry.gateway.value().intent = make_traffic(-1);
+  entry.client = make_client_record(-1, -1);
+  EXPECT_EQ(derive_totals(entry).sent, Traffic{});
+}
+
 TEST(LedgerTotalsTest, CountsAnIntentOnlyAsFarAsTheClientCoveredIt) {
   struct Case {
     std::int64_t covered_count;
