@@ -25,6 +25,6 @@ if(VUORA_BUILD_TESTS)
   add_subdirectory(tests/unit)
 endif()
 
-if(VUORA_SANITIZERS MATCHES "fuzzer")
+if(VUORA_BUILD_TESTS AND NOT VUORA_LIBRARY_ONLY)
   add_subdirectory(tests/fuzz)
 endif()

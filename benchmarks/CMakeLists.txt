@@ -6,7 +6,7 @@ endforeach()
 add_executable(security_cost security_cost.cc)
 target_link_libraries(security_cost PRIVATE vuora_io)
 
-add_executable(bad_peer_latency EXCLUDE_FROM_ALL bad_peer_latency.cc)
+add_executable(bad_peer_latency bad_peer_latency.cc)
 target_include_directories(bad_peer_latency PRIVATE ../tests/unit)
 target_link_libraries(bad_peer_latency PRIVATE vuora_gateway vuora_api)
 
@@ -22,5 +22,5 @@ if(VUORA_BUILD_BENCHMARKS)
   target_link_libraries(peer_benchmark PRIVATE benchmark_support vuora_endpoint CLI11::CLI11 PkgConfig::srt)
 
   add_custom_target(benchmark_programs)
-  add_dependencies(benchmark_programs vuora peer_benchmark ledger_cost ledger_history security_cost)
+  add_dependencies(benchmark_programs vuora peer_benchmark bad_peer_latency ledger_cost ledger_history security_cost)
 endif()
