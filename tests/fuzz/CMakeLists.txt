@@ -1,9 +1,8 @@
-# Every test build compiles the targets. One libFuzzer program holds them all; scripts/fuzz links and runs it.
+# One libFuzzer program holds every target. scripts/fuzz builds it with Clang; other builds list it for clang-tidy.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(fuzz_targets OBJECT EXCLUDE_FROM_ALL ${sources} ../unit/session_gateway/test_gateway.cc)
 target_include_directories(fuzz_targets PRIVATE ../unit)
 target_link_libraries(fuzz_targets PUBLIC vuora_session_gateway vuora_session_endpoint vuora_lab_scenario vuora_clip)
-add_dependencies(unit_tests fuzz_targets)
 
 if(VUORA_SANITIZERS MATCHES "fuzzer")
   add_executable(fuzzer)
