@@ -11,7 +11,7 @@ no tests of their own before.
 | On a wildcard bind, the kernel chose the reply's source address, and a connected client drops any other than the one it dialled. | Reading | `IP_PKTINFO`, with the local address of the client's TCP connection. |
 | By default, any local user could issue tokens through the admin API. | Reading | A generated bearer token. The `Origin` and `Host` checks became dead code. |
 | An audio flood raised another session's p99 from 6.25 to 16.25 ms on a 20 Mbit/s uplink: the rate limit's 250 ms depth left at once, ahead of all video. | Test | A session's urgent datagrams leave at 4 Mbit/s. A smaller depth would have dropped the audio that a stall delays. |
-| Nothing limited the records of one stream, and one read could hold 4,000. | Reading | A rate limit that stops reading. Closing would have hit a correct peer after a stall. |
+| Nothing limited the records of one stream, and one read could hold 4,000. | Reading | A rate limit that stops reading. Closing would have hit a correct peer after a stall. The desktop keeps its cursor and audio under it. |
 | Nothing limited a session's reconnections, and each costs a ledger slot and a stored record. | Reading | 32 a second. |
 | A 4 MB handover decoded to about ten times its size before its count was checked. | Reading | Only 16 KB of a record is decoded. |
 | Arithmetic on a null pointer in a prefetch. | Fuzzing | Skipped while the list is empty. |

@@ -1,6 +1,7 @@
 #include "session/endpoint/desktop_session.h"
 
 #include <cmath>
+#include "base/token_bucket.h"
 
 #include "session/endpoint/frame_sender.h"
 #include "session/endpoint/input_receiver.h"
@@ -37,6 +38,10 @@ LossReason get_interruption_reason(MoveCause cause) {
   }
 }
 
+// Admits 3,000 messages a second, each charged as one byte. An application's flood then stays under the gateway's limit
+// of stream records, past which its frames and heartbeats would wait too.
+TokenBucket create_message_limit() { return {{3'000}, 200ms, Timestamp::min() + 1s}; }
+
 class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink> {
  public:
   DesktopStateMachine(const EndpointConfig& config, EncoderCapabilities encoder, EndpointIo& io,
@@ -54,11 +59,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
   [[nodiscard]] FrameIndex get_next_frame_index() const override { return frames_.get_next_index(); }
 
-  void send_cursor(ByteView payload, Timestamp /*now*/) override {
+  void send_cursor(ByteView payload, Timestamp now) override {
     check_message_size(payload);
     cursor_.assign(payload.begin(), payload.end());
     ++cursor_count_;
-    send_newest_cursor();
+    send_newest_cursor(now);
   }
 
   [[nodiscard]] SessionStatistics get_statistics() const override {
@@ -192,7 +197,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void send_heartbeat(DesktopLink& link, Timestamp now) override { link.send_heartbeat(now); }
 
-  void send_audio_message(const AudioMessage& message, Timestamp /*now*/) override {
+  void send_audio_message(const AudioMessage& message, Timestamp now) override {
+    if (audio_limit_.get_ready_time() > now) return;
+    audio_limit_.charge_bytes({1}, now);
     primary_->send_peer_message(PeerChannel::audio, message);
   }
 
@@ -245,7 +252,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     const Activate activation{
         .epoch = epoch_, .cause = cause, .connection_id = active_connection_id_, .encoder = encoder_, .path = path_};
     frames_.start_epoch(destination, activation, attachment->client.next_frame_index, get_interruption_reason(cause));
-    send_newest_cursor();
+    send_newest_cursor(now);
   }
 
   void end_epoch(MoveCause cause, Timestamp now) {
@@ -260,8 +267,15 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     report_state(SessionState::connecting, get_enum_name(cause), now);
   }
 
-  void send_newest_cursor() {
-    if (primary_ != nullptr && cursor_count_ > 0) primary_->send_message(CursorUpdate{cursor_count_ - 1, cursor_});
+  void send_newest_cursor(Timestamp now) {
+    cursor_retry_time_ = kNever;
+    if (primary_ == nullptr || cursor_count_ == 0) return;
+    if (cursor_limit_.get_ready_time() > now) {
+      cursor_retry_time_ = cursor_limit_.get_ready_time();
+      return;
+    }
+    cursor_limit_.charge_bytes({1}, now);
+    primary_->send_message(CursorUpdate{cursor_count_ - 1, cursor_});
   }
 
   void announce_state(bool is_fleet_full) {
@@ -309,11 +323,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    return std::min(frames_.get_next_timeout(), input_.get_next_timeout());
+    return std::min({frames_.get_next_timeout(), input_.get_next_timeout(), cursor_retry_time_});
   }
 
   void handle_role_timeout(Timestamp now) override {
     frames_.handle_timeout(now);
+    if (now >= cursor_retry_time_) send_newest_cursor(now);
     const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
     if (acknowledgment && primary_ != nullptr) primary_->send_peer_message(PeerChannel::control, *acknowledgment);
   }
@@ -336,6 +351,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   DesktopState state_;
   ByteVector cursor_;
   std::uint64_t cursor_count_ = 0;
+  Timestamp cursor_retry_time_ = kNever;
+  TokenBucket cursor_limit_ = create_message_limit();
+  TokenBucket audio_limit_ = create_message_limit();
   bool is_end_delivered_ = false;
 };
 

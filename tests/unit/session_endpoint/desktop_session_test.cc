@@ -63,6 +63,14 @@ class DesktopSessionTest : public testing::Test {
   std::unique_ptr<DesktopSession> session_;
 };
 
+TEST_F(DesktopSessionTest, CoalescesCursorFloodAndSendsNewestUpdate) {
+  start_session();
+  for (int index = 0; index < 10'000; ++index) session_->send_cursor({}, fleet_.get_time());
+  run_for(5ms);
+  ASSERT_THAT(get_ranked_gateway(0).cursor_indexes, SizeIs(testing::AllOf(testing::Gt(1), testing::Lt(1'000))));
+  EXPECT_EQ(get_ranked_gateway(0).cursor_indexes.back(), 9'999);
+}
+
 TEST_F(DesktopSessionTest, KeepsOnePrimaryAndOneStandby) {
   start_session(200ms);
   EXPECT_EQ(get_ranked_gateway(1).dial_count, 0);

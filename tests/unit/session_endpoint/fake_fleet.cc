@@ -136,7 +136,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
                                   [&](const PeerMessage& message) { record_session_end(gateway, message); },
                                   [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
                                   [&](const Close& close) { close_connections(gateway, close); },
-                                  [](const CursorUpdate& /*update*/) {}};
+                                  [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};
   std::visit(handle_message, decoder.decode_value<DesktopToGateway>().value());
 }
 

@@ -20,6 +20,7 @@ struct FakeGateway {
   std::vector<Activate> activations;
   std::vector<FrameDescriptor> frames;
   std::vector<LossNotice> notices;
+  std::vector<std::uint64_t> cursor_indexes;
   std::vector<GatewayRecord> stored_records;
   std::vector<DetachClient> detachments;
   std::optional<FrameIndex> end_index;
