@@ -5,7 +5,6 @@ namespace {
 
 /// How far traffic may overdraw the uplink pacer. The overdraft gives priority across shards without waking them: an
 /// earlier finish tag may overdraw more, so it does not wait for a balance that backlogged flows keep at zero.
-constexpr Duration kUrgentOverdraft = 1ms;
 constexpr Duration kMaxBulkOverdraft = 500us;
 
 /// How far service may leave finish tag order, in lookaheads. A shard that leads needs a higher balance, so it uses
@@ -97,7 +96,7 @@ VirtualTime FlowScheduler::compute_round_robin_tag(Flow& flow) {
 }
 
 WireBytes FlowScheduler::get_urgent_balance() const {
-  return permit_.balance - batch_size_ + uplink_.get_pacing_rate() * kUrgentOverdraft;
+  return permit_.balance - batch_size_ + uplink_.get_pacing_rate() * SharedUplink::kUrgentOverdraft;
 }
 
 WireBytes FlowScheduler::get_bulk_balance() const {

@@ -20,13 +20,19 @@ constexpr double kMaxGrantFraction = 0.5;
 /// Low enough for any host. It also keeps a few slow access links from delaying a small gateway's grants.
 constexpr WireRate kMinAdaptedGrantRate = WireRate::from_mbps(1'000);
 
+/// Returns the 5 ms burst ceiling, less the urgent overdraft and two turns of at least a datagram for each shard.
+Duration compute_max_burst(WireRate uplink_rate, WireBytes max_turn_size, std::size_t shard_count) {
+  const Duration turn_duration = std::max(max_turn_size, kMinLookahead) / uplink_rate;
+  return 5ms - SharedUplink::kUrgentOverdraft - (2 * static_cast<int>(shard_count) * turn_duration);
+}
+
 }  // namespace
 
 SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now)
     : kind_(config.kind),
       max_turn_size_(config.uplink_rate *
                      std::min(kMaxTurnDuration, kMaxConcurrentTurnDuration / static_cast<int>(shard_count))),
-      pacer_(config, now),
+      pacer_(config, compute_max_burst(config.uplink_rate, max_turn_size_, shard_count), now),
       head_tags_(shard_count, kNoFinishTag),
       report_time_(now),
       grant_update_time_(now),

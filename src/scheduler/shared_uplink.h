@@ -36,6 +36,9 @@ struct SendPermit {
 /// The scheduling state that all shards share, which makes fairness and pacing gateway-wide. Thread-safe.
 class SharedUplink {
  public:
+  /// The most that any traffic overdraws the pacer's balance.
+  static constexpr Duration kUrgentOverdraft = 1ms;
+
   SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now);
 
   /// Publishes a shard's progress. A shard calls it before and after each batch.

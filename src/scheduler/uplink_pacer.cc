@@ -2,15 +2,17 @@
 
 namespace vuora {
 
-UplinkPacer::UplinkPacer(const SchedulerConfig& config, Timestamp now)
+UplinkPacer::UplinkPacer(const SchedulerConfig& config, Duration max_burst, Timestamp now)
     : pacing_rate_(config.uplink_rate * kPacingFraction),
       max_lag_(config.debt_policy == DebtPolicy::forget ? kBucketDepth : kBucketDepth + kMaxDebt),
+      max_extra_depth_(std::max(max_burst - kBucketDepth, 0ns)),
       schedule_time_(now - kBucketDepth),
       repayment_bucket_(pacing_rate_ * kRepaymentFactor,
                         config.debt_policy == DebtPolicy::dump ? max_lag_ : kBucketDepth, now) {}
 
 WireBytes UplinkPacer::get_balance(Timestamp now) const {
-  return std::min(pacing_rate_ * get_lag(now), repayment_bucket_.get_balance(now));
+  const Duration extra_depth = std::clamp(get_lag(now) - kCatchUpDebt, 0ns, max_extra_depth_);
+  return std::min(pacing_rate_ * get_lag(now), repayment_bucket_.get_balance(now) + pacing_rate_ * extra_depth);
 }
 
 void UplinkPacer::charge_bytes(WireBytes size, Timestamp now) {

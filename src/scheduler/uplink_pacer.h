@@ -16,8 +16,13 @@ class UplinkPacer {
   /// Lateness up to this is timer jitter, and is sent at once.
   static constexpr Duration kBucketDepth = 1ms;
   static constexpr Duration kMaxDebt = 50ms;
+  /// A host that often wakes the gateway a few milliseconds late adds debt faster than the headroom repays it, and the
+  /// fair shares then fail. So debt beyond this deepens the bucket. Less debt does not, because the extra depth becomes
+  /// a queue on the uplink.
+  static constexpr Duration kCatchUpDebt = 45ms;
 
-  UplinkPacer(const SchedulerConfig& config, Timestamp now);
+  /// `max_burst` is the part of the burst ceiling that the caller's overdrafts leave for the bucket.
+  UplinkPacer(const SchedulerConfig& config, Duration max_burst, Timestamp now);
 
   /// Returns the bytes that may be sent at `now`, which is negative after an overdraft.
   [[nodiscard]] WireBytes get_balance(Timestamp now) const;
@@ -35,6 +40,7 @@ class UplinkPacer {
 
   WireRate pacing_rate_;
   Duration max_lag_;
+  Duration max_extra_depth_;
   Timestamp schedule_time_;  // When the bytes charged so far are due at the pacing rate.
   TokenBucket repayment_bucket_;
   WireBytes forgiven_debt_;
