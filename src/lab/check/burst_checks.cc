@@ -63,8 +63,10 @@ void check_pacing_rate(const RunRecords& run, const RigHealth& rig, const Sessio
                        const PacingPeriod& period, ClauseResult& result) {
   const GroupRecords& group = run.get_group(session);
   const Interval settled{period.interval.begin - promise::kPacingSettlingTime, period.interval.end};
-  if (settled.begin < session.plan.start_time || !group.link.is_steady(settled) ||
-      has_fault(group.faults, {Action::restart_clients}, settled)) {
+  // Each end keeps the capacity estimate, so only a restart of both leaves the link as unknown as at the start.
+  const bool has_new_ends = has_fault(group.faults, {Action::restart_clients}, settled) &&
+                            has_fault(group.faults, {Action::restart_desktops}, settled);
+  if (settled.begin < session.plan.start_time || !group.link.is_steady(settled) || has_new_ends) {
     ++result.exempt_count;
     return;
   }

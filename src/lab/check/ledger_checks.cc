@@ -261,7 +261,7 @@ class LedgerChecker {
   void check_discards(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     ClauseResult& result = results_[Clause::ledger_discards];
     if (account.unsent_frame_count == 0) return;
-    if (gateways_[gateway].kill_count > 0) {
+    if (!gateways_[gateway].host_losses.get_intervals().empty()) {
       ++result.exempt_count;
       return;
     }

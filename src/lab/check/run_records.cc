@@ -97,7 +97,8 @@ IntervalSet find_stalls(const GatewayRecords& gateway) {
   }
   for (std::size_t index = 1; index < gateway.uplink.size(); ++index) {
     const Interval gap{gateway.uplink[index - 1].time, gateway.uplink[index].time};
-    // A gateway with no sessions also takes no samples, but for longer than any stall.
+    // A gateway with no frames to send sleeps, and takes no samples either.
+    if (gateway.uplink[index - 1].status.offered_rate == WireRate{}) continue;
     if (gap.get_length() < kMinObservedStall || gap.get_length() > promise::kMaxStall) continue;
     Duration silence_begin = gap.begin;
     auto sample = std::ranges::lower_bound(gateway.wire, gap.begin, {}, &WireSample::time);

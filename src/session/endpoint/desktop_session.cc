@@ -3,6 +3,7 @@
 #include <cmath>
 #include "base/token_bucket.h"
 
+#include "congestion/congestion_controller.h"
 #include "session/endpoint/frame_sender.h"
 #include "session/endpoint/input_receiver.h"
 #include "session/endpoint/placement.h"
@@ -153,7 +154,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     } else {
       for (DesktopLink& other : links_) other.detach_client(client_->id);
       client_ = instance;
-      path_ = {};
+      // The new client may be on the same link or on another, so it starts at the lower of the two rates.
+      path_ = {.capacity = path_.capacity < kInitialCapacity ? path_.capacity : WireRate{}};
       copied_capacity_ = {};
       frames_.reset_client_position();
       input_.reset_stream(now);

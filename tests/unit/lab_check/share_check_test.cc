@@ -30,8 +30,9 @@ std::string judge_loads(std::string_view first_group_keys, const std::vector<Loa
 }
 
 /// Two backlogged flows send nothing for `silence` from 3 s on.
-std::string judge_silence(Duration silence, const std::string& events) {
+std::string judge_silence(Duration silence, const std::string& events, const std::vector<UplinkRow>& samples = {}) {
   SyntheticRun run(format_scenario("") + events);
+  for (const UplinkRow& sample : samples) run.add_row(sample);
   for (const std::uint32_t session_id : {0, 1}) {
     run.add_stream({.session_id = session_id, .end = 3s, .offered_mbps = 70, .wire_mbps = 48});
     run.add_stream({.session_id = session_id, .begin = 3s, .end = 3s + silence, .offered_mbps = 70, .wire_mbps = 0});
@@ -95,6 +96,13 @@ TEST(ShareCheckTest, TakesOnlyStallTimeBeyond40MillisecondsOutOfWindow) {
   EXPECT_EQ(judge_silence(300ms, ""), "fair_share");
 }
 
+TEST(ShareCheckTest, TakesGapInSamplesForStallOnlyIfGatewayHadTraffic) {
+  for (const double offered_mbps : {0, 140}) {
+    const UplinkRow last_sample{.time = 3s, .status = {.offered_rate = WireRate::from_mbps(offered_mbps)}};
+    EXPECT_EQ(judge_silence(200ms, "", {last_sample, {.time = 3200ms}}), offered_mbps == 0 ? "fair_share" : "");
+  }
+}
+
 TEST(BurstChecksTest, FailsFlowBurstByOneByte) {
   // 5 ms at 8 Mbps, and one datagram, is 6,538 bytes. The stream's own send at 2 s has 1,000 of them.
   for (const std::uint32_t wire_bytes : {5'538, 5'539}) {
@@ -130,6 +138,8 @@ TEST(BurstChecksTest, LimitsPacingRateOnlyOnceTheLinkIsSteady) {
   EXPECT_EQ(judge_rate("", 125), "");
   EXPECT_EQ(judge_rate("", 125.1F), "pacing_rate");
   EXPECT_EQ(judge_rate(change, 200), "");
+  const std::string restart = "[[events]]\nat_s = 3\naction = 'restart_clients'\ngroup = 'a'\nduration_s = 0.1";
+  EXPECT_NE(judge_rate(restart, 200).find("pacing_rate"), std::string::npos);
 }
 
 }  // namespace

@@ -85,7 +85,7 @@ class SyntheticRun {
       add_row(
           SendRow{session_id, stream.gateway, index, time, time, last_send_time, last_send_time, stream.pacing_mbps});
       add_row(OutcomeRow{session_id, stream.gateway, index, time + kFrameLatency, checksum, true, true});
-      for (Duration send_time = time; send_time <= last_send_time; send_time += kSendInterval) {
+      for (Duration send_time = time; send_size > 0 && send_time <= last_send_time; send_time += kSendInterval) {
         add_delivery({session_id, stream.gateway, send_time, (send_size / 1'500) + 1, send_size});
       }
     }

@@ -246,6 +246,23 @@ TEST_F(DesktopSessionTest, GivesSessionToNewestClientOnly) {
   EXPECT_THAT(observer_.inputs, ElementsAre("reset"));
 }
 
+TEST_F(DesktopSessionTest, NewClientInheritsOnlyCapacityBelowInitialEstimate) {
+  start_session();
+  FakeGateway& gateway = get_ranked_gateway(0);
+  for (const auto& [capacity_mbps, expected_mbps] : {std::pair(4, 4), std::pair(100, 0)}) {
+    gateway.client->path.capacity = WireRate::from_mbps(capacity_mbps);
+    run_for(1s);
+    const auto instance_id = gateway.client->instance_id + 1;
+    gateway.client = {.instance_id = instance_id,
+                      .instance_age = gateway.client->instance_age - 1s,
+                      .checkpoint = {.identity = {.connection_id = 77 + instance_id}}};
+    run_for(600ms);
+
+    EXPECT_EQ(gateway.activations.back().connection_id, 77 + instance_id);
+    EXPECT_EQ(gateway.activations.back().path.capacity, WireRate::from_mbps(expected_mbps));
+  }
+}
+
 TEST_F(DesktopSessionTest, LearnsEpochFrameIndexAndPathFromClientAfterRestart) {
   for (std::size_t rank = 0; rank < kGatewayCount; ++rank) {
     get_ranked_gateway(rank).client->highest_epoch = 6;
