@@ -17,6 +17,8 @@ constexpr std::uint32_t kMaxLazyLossPerMillion = 500;
 constexpr int kLazyWindowDivisor = 16;
 /// On such a path, an overdue report more likely means a late host than a loss.
 constexpr Duration kLazyTailDelay = kMaxLazyFeedbackDelay + 15ms;
+/// A longer queue also drops the tails of bursts when it overflows, but shorter bursts would not prevent that.
+constexpr Duration kMaxShallowQueueDelay = 10ms;
 /// The wait for the kernel's send buffer to drain.
 constexpr Duration kSendRetryDelay = 1ms;
 /// The tail-loss timeout doubles after this many expiries, and then again up to the limit.
@@ -101,7 +103,8 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     hold_time = feedback.report_time - newest.arrival_time;
     const Duration round_trip = arrival_time - newest.send_time - hold_time;
     if (round_trip > 0ns) round_trip_.add_sample(round_trip, now);
-    pacer_.adapt_burst_duration(digest.tail_loss_count, digest.other_loss_count);
+    const bool is_queue_shallow = status_.queue_delay < kMaxShallowQueueDelay;
+    pacer_.adapt_burst_duration(is_queue_shallow ? digest.tail_loss_count : 0, digest.other_loss_count);
     controller_->handle_report({.samples = {digest.samples.data(), digest.samples.size()},
                                 .ends_train = digest.ends_train,
                                 .datagram_count = digest.datagram_count,

@@ -86,6 +86,18 @@ TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
   }
 }
 
+TEST(RateTest, OverflowOfDeepBufferKeepsPacingGain) {
+  for (const double mbps : {8, 12, 16, 24}) {
+    TestPath path({.queue_limit = 50ms});
+    path.connect_path();
+    path.conditions.capacity = WireRate::from_mbps(mbps);
+    path.stream_frames(100'000, 500ms);
+    ASSERT_GT(path.dropped.datagram_count, 0);
+    path.stream_frames(3'000, 2s);
+    EXPECT_GT(path.sender.get_status().pacing_rate.to_mbps(), 1.1 * get_estimate_mbps(path)) << mbps;
+  }
+}
+
 TEST(RateTest, ShrinksBurstsForShallowBuffer) {
   TestPath path({.capacity = WireRate::from_mbps(100), .queue_limit = 2ms});
   path.connect_path();
