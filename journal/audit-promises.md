@@ -45,4 +45,6 @@ The last three limits are no part of the five promises.
 ## The audit's own errors
 
 It first judged a flow as backlogged in a window whose first part had no overload, took a frame's pacing rate for a point sample
-although repairs overlap later frames, and expected `delivered` for datagrams that reached a closed socket.
+although repairs overlap later frames, and expected `delivered` for datagrams that reached a closed socket. It also required
+the first frame shown after a move to be a keyframe, but promise 2 has a late keyframe decoded. It now accepts that, and times the
+resume to a keyframe that is shown.

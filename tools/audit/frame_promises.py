@@ -90,12 +90,17 @@ def check_deadlines(run: Run) -> Iterator[Finding]:
 def check_resumption(run: Run) -> Iterator[Finding]:
     shown = run.shown.assign(previous_gateway=run.shown.groupby("session_id").gateway.shift())
     moves = shown.dropna(subset="previous_gateway").query("gateway != previous_gateway")
-    yield judge("5 resume_keyframe", moves, moves.keyframe == 1)
+    # A late keyframe is decoded, so frames after it may be shown. Only a shown keyframe ends the resume time.
+    decoded = run.frames.query("outcome == 'shown' or reason == 'late'")
+    visit_indexes = decoded.groupby("session_id").gateway.transform(lambda gateways: gateways.diff().ne(0).cumsum())
+    has_keyframe = decoded.groupby(["session_id", visit_indexes]).keyframe.cummax()
+    yield judge("5 resume_keyframe", moves, has_keyframe[moves.index] == 1)
     has_cause = pd.Series(False, index=moves.index)
     for fault in run.list_gateway_faults():
         last_shown = shown[shown.time_ns <= fault["time_ns"]].groupby("session_id")[["gateway", "group"]].last()
         is_departure = (moves.previous_gateway == fault["gateway"]) & (moves.time_ns > fault["time_ns"])
-        resume_ns = moves[is_departure].groupby("session_id").time_ns.min() - fault["time_ns"]
+        keyframes = shown.query(f"keyframe == 1 and gateway != {fault['gateway']} and time_ns > {fault['time_ns']}")
+        resume_ns = keyframes.groupby("session_id").time_ns.min() - fault["time_ns"]
         affected = last_shown.assign(fault_s=fault["at_s"], resume_ns=resume_ns)[last_shown.gateway == fault["gateway"]]
         yield judge("5 resume_time", affected, affected.resume_ns <= RESUME_LIMIT_NS)
         has_cause |= is_departure & (moves.time_ns <= fault["time_ns"] + RESUME_LIMIT_NS)
