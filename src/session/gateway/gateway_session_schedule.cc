@@ -72,6 +72,8 @@ void GatewaySession::list_hot_memory(PrefetchList& list, PrefetchList& feedback_
 
 void GatewaySession::commit_burst(std::size_t accepted_count, Timestamp return_time) {
   connection_->commit_burst(accepted_count, return_time);
+  // A standby's heartbeats are too far apart to copy its record off this host within promise 4's 100 ms.
+  if (!flow_ && desktop_ != nullptr) update_time_ = std::min(update_time_, return_time + kCheckpointInterval);
 }
 
 }  // namespace vuora
