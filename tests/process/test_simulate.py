@@ -1,0 +1,34 @@
+"""Tests of `vuora simulate` and `vuora search` as commands."""
+
+from lab import run_vuora
+
+
+def test_search_removes_passing_runs(tmp_path):
+    result = run_vuora("search", "--output", tmp_path, "--count", "3", "--jobs", "2", check=False)
+    assert (result.returncode, result.stdout) == (0, "0 of 3 seeds failed\n")
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_search_reports_and_keeps_failing_seed(tmp_path):
+    (tmp_path / "seed-1/fault-case/scenario.toml").mkdir(parents=True)
+    result = run_vuora("search", "--output", tmp_path, "--count", "1", check=False)
+    assert result.returncode == 1
+    assert "1 of 1 seeds failed: 1" in result.stdout
+    assert (tmp_path / "seed-1").exists()
+
+
+def test_search_refuses_to_replace_other_files(tmp_path):
+    (tmp_path / "seed-1/notes").mkdir(parents=True)
+    result = run_vuora("search", "--output", tmp_path, "--count", "1", check=False)
+    assert result.returncode == 2
+    assert "not from an earlier search" in result.stderr
+    assert (tmp_path / "seed-1/notes").exists()
+
+
+def test_simulate_repeats_summary_across_processes(tmp_path):
+    run_vuora("search", "--output", tmp_path, "--count", "1", "--keep")
+    scenario_path = tmp_path / "seed-1/fault-case/scenario.toml"
+    for name in ("first", "second"):
+        result = run_vuora("simulate", scenario_path, "--output", tmp_path / name, check=False)
+        assert result.returncode == 0, result.stdout + result.stderr
+    assert (tmp_path / "first/summary.json").read_bytes() == (tmp_path / "second/summary.json").read_bytes()

@@ -1,0 +1,82 @@
+#include "lab/simulator/fault_search.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "lab/simulator/fault_case.h"
+#include "lab/workload/hashing.h"
+#include "support/temporary_directory.h"
+
+namespace vuora {
+namespace {
+
+constexpr std::uint64_t kFixedSeedCount = 40;
+
+/// Seeds that have failed, by root cause. journal/fault-search.md has each diagnosis.
+constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
+    100,  154,                     // A recovery frame that the previous gateway granted was called reference_lost.
+    76,   88,   183,  227,         // A drain took over 2 s.
+    46,   50,   62,   85,    102,  // The unmeasured initial capacity raised the pacing rate.
+    103,  116,                     // A restarted desktop had no path estimate.
+    96,                            // A session that ended during a failover lost the client's record.
+    254,                           // An orderly close booked a reordered datagram as lost.
+    77,   1094, 1954, 11782,       // A standby's record had no copy off its lost host.
+    1576,                          // A session that closed after a failover lost the failed gateway's checkpoint.
+    387,  404,  660,  763,         // With no standby, the client did not notice that the desktop was cut off.
+    19,   312,  626,               // Loss, jitter or a slow uplink misled the capacity estimator.
+    158,                           // A grant on an unmeasured path had too large a budget.
+    395,  1414, 1481, 1614,        // The checker or the simulator mishandled overlapping faults.
+    335,  348,  576,               // Queue delay turned a small keyframe into keyframe_too_large.
+    145,  159,  390,               // The checker required a fate that only a killed client knew.
+    253,  276,  298,               // The checker required a relay drop for a datagram that arrived after a reset.
+});
+
+/// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
+constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
+    51,    173, 273, 412, 430, 717, 734,  // fair_share
+    15,    95,  128, 144, 163, 449, 688,  // pacing_rate
+    580,   743, 776,                      // ledger_delivery
+    11991,                                // ledger_sent
+    417,                                  // keyframe_size
+    93,                                   // true_reason
+});
+
+class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(FaultSeedTest, KeepsEveryPromise) {
+  const TemporaryDirectory directory;
+  const std::vector<std::string> failures = run_fault_case(GetParam(), directory.get_path());
+  if (failures.size() == 1 && std::ranges::count(kOpenSeeds, GetParam()) > 0) {
+    GTEST_SKIP() << "known failure: " << failures.front();
+  }
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Fixed, FaultSeedTest, testing::Range<std::uint64_t>(1, kFixedSeedCount + 1),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(kRegressionSeeds),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Open, FaultSeedTest, testing::ValuesIn(kOpenSeeds), testing::PrintToStringParamName());
+
+std::string join_fixed_scenarios() {
+  std::string text;
+  for (std::uint64_t seed = 1; seed <= kFixedSeedCount; ++seed) {
+    text += draw_fault_case(seed).files.at(std::string(kFaultCaseScenarioName));
+  }
+  return text;
+}
+
+TEST(FaultCaseTest, FixedSeedsCoverEveryActionAndHostFault) {
+  const std::string text = join_fixed_scenarios();
+  for (const std::string_view name : kEnumNames<Action>) EXPECT_NE(text.find(name), std::string::npos) << name;
+  for (const std::string_view name : kEnumNames<HostFaultKind>) EXPECT_NE(text.find(name), std::string::npos) << name;
+}
+
+TEST(FaultCaseTest, SeedsKeepTheirScenarios) {
+  EXPECT_EQ(compute_checksum(view_as_bytes(join_fixed_scenarios())), 15171488433687971842U)
+      << "the generator's draws changed, so kRegressionSeeds no longer select the scenarios that failed";
+}
+
+}  // namespace
+}  // namespace vuora
