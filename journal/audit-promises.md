@@ -22,6 +22,8 @@ The real runs shared 8 cores with builds, at a load average of 30 to 45. A quiet
 - On the overloaded host, `fair_share` still missed by -10 to -11% in 29 of 9,329 windows, against 2,045 of 9,496 before.
 - In one real run, a flow that kept its link's queue full sent 10.4% over the capacity. The probable cause is that its own queue
   becomes the base delay after 5 s.
+- In another, flows of weight 1 got 13 to 18% over their share while a flow of weight 20 left part of its own unused. That flow
+  was shedding and waiting 6 frames for each keyframe. The simulation passes.
 - A late relay reads several tunnelled datagrams with one timestamp, which showed as a 5.4 ms burst.
 - A kill loses the `sends` rows of frames that could still be repaired. The ledger does not depend on them.
 
