@@ -62,3 +62,10 @@ credit for shedding or for a path-held turn, and was not tuned.
 | The same, from arrival (chosen) | 85.8% | about 90 | 88.3% | 3.1% |
 
 Counting from capture was my first guess. After a stall it shed frames that were merely late, and the queue ran empty.
+
+## Open: shares of 4 to 8 Mbps
+
+Seven of the first 1,000 fault search seeds leave a flow 10 to 11% under its share. I guessed that the short queue limit
+shed large frames too early, and applied it only to a queue that was two thirds full. Six of the seven still failed, so
+I reverted it. In seed 173 the wire rates do follow the weights; the other flows' repair traffic, which the checker's
+ideal share does not count as demand, probably explains it. In 273 and 430 the flow has gaps of 50 to 150 ms.
