@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "io/clock.h"
 #include "io/process_settings.h"
 
@@ -14,8 +17,14 @@ namespace {
 constexpr Duration kMinBlockingWait = 500us;
 /// In a VM a wake-up costs as much as sending four bursts, so packets that are due within this time share one.
 constexpr Duration kMinWait = 150us;
-/// Bounds the packet rate between hosts. A datagram's wait counts toward its link's delay.
+/// These two bound a thread's packet rate to other hosts, whatever their number; see journal/many-machines.md.
+/// A datagram's wait counts toward its link's delay.
 constexpr Duration kTrunkFlushInterval = 2ms;
+constexpr int kMaxFlushedTrunkCount = 4;
+/// Most trunks carry only the TCP of standby connections, so TCP waits this long for a datagram to share a batch with.
+constexpr Duration kStreamFlushDelayPerTrunk = 1ms;
+/// Twice this is well under the 150 ms after which an endpoint considers an echo overdue.
+constexpr Duration kMaxStreamFlushDelay = 40ms;
 constexpr std::size_t kTrunkReadSize = 256'000;
 
 }  // namespace
@@ -76,7 +85,8 @@ void RelayShard::route_packet(const PacketHeader& header, ByteView bytes, Timest
   }
   Network::UplinkOutput burst{bytes, send_time};
   if (header.direction == Direction::from_gateway) burst = network_->cross_uplink(header, bytes, send_time);
-  if (!burst.bytes.empty()) trunk->queue_packet({header, burst.finish_time - network_config_.start_time, burst.bytes});
+  if (burst.bytes.empty()) return;
+  trunk->queue_packet({header, burst.finish_time - network_config_.start_time, burst.bytes}, send_time);
 }
 
 void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
@@ -88,7 +98,8 @@ void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
     return;
   }
   if (Trunk* trunk = find_trunk(header)) {
-    trunk->queue_packet({.header = header, .bytes = bytes});
+    const Duration flush_delay = std::min(std::ssize(trunks_) * kStreamFlushDelayPerTrunk, kMaxStreamFlushDelay);
+    trunk->queue_packet({.header = header, .bytes = bytes}, get_monotonic_time() + flush_delay);
   } else {
     stream_proxy_->deliver_packet(header, bytes, get_monotonic_time());
   }
@@ -134,10 +145,17 @@ void RelayShard::deliver_due_packets() {
     network_->deliver_packets(now,
                               [this](const PacketHeader& header, ByteView bytes) { deliver_packet(header, bytes); });
   }
-  if (trunk_flush_time_ <= now) {
-    for (auto& [host_index, trunk] : trunks_) trunk.flush_packets();
-    trunk_flush_time_ = now + kTrunkFlushInterval;
+  if (trunk_flush_time_ <= now) flush_due_trunks(now);
+}
+
+void RelayShard::flush_due_trunks(Timestamp now) {
+  const auto trunks = std::views::values(trunks_);
+  for (int flushed_count = 0; flushed_count < kMaxFlushedTrunkCount; ++flushed_count) {
+    Trunk& trunk = *std::ranges::min_element(trunks, {}, &Trunk::get_flush_time);
+    if (trunk.get_flush_time() > now) break;
+    trunk.flush_packets();
   }
+  trunk_flush_time_ = now + kTrunkFlushInterval;
 }
 
 void RelayShard::wait_for_work() {

@@ -31,6 +31,7 @@ class RelayShard final : private PacketRouter {
   /// Takes one stream in each cycle, so that a burst of handshakes delays no datagram.
   void add_posted_stream();
   void deliver_due_packets();
+  void flush_due_trunks(Timestamp now);
   void wait_for_work();
   void record_overflow();
 

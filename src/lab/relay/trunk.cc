@@ -1,5 +1,6 @@
 #include "lab/relay/trunk.h"
 
+#include "io/clock.h"
 #include "protocol/codec.h"
 
 namespace vuora {
@@ -16,8 +17,9 @@ constexpr std::size_t kMaxTrunkBacklog = 256'000'000;
 Trunk::Trunk(TlsConnection connection, BufferPool& pool)
     : stream_(std::move(connection.socket), connection.secrets.stream, kMaxBatchSize, pool) {}
 
-void Trunk::queue_packet(const TrunkPacket& packet) {
+void Trunk::queue_packet(const TrunkPacket& packet, Timestamp flush_time) {
   encode_value(packet, batch_);
+  flush_time_ = std::min(flush_time_, flush_time);
   if (batch_.size() >= kFullBatchSize) flush_packets();
 }
 
@@ -25,6 +27,7 @@ void Trunk::flush_packets() {
   if (!batch_.empty()) stream_.queue_message(batch_);
   batch_.clear();
   stream_.flush_output();
+  flush_time_ = stream_.get_unsent_size() > 0 ? get_monotonic_time() : kNever;
   if (stream_.get_unsent_size() > kMaxTrunkBacklog) {
     throw std::runtime_error("the network between the hosts is too slow for this scenario");
   }

@@ -19,7 +19,10 @@ class Trunk {
 
   [[nodiscard]] int get_socket() const { return stream_.get_socket(); }
 
-  void queue_packet(const TrunkPacket& packet);
+  /// Returns the earliest `flush_time` of the unsent packets, or kNever.
+  [[nodiscard]] Timestamp get_flush_time() const { return flush_time_; }
+
+  void queue_packet(const TrunkPacket& packet, Timestamp flush_time);
   /// Throws std::runtime_error if the network cannot carry the load.
   void flush_packets();
   /// Reads once. Returns false once the other relay has stopped.
@@ -28,6 +31,7 @@ class Trunk {
  private:
   RecordStream stream_;
   ByteVector batch_;
+  Timestamp flush_time_ = kNever;
 };
 
 }  // namespace vuora

@@ -47,13 +47,15 @@ GatewayId find_initial_gateway(const Scenario& scenario, const SessionPlan& sess
   return best.second;
 }
 
-/// With more hosts than gateways, host `h` takes a part of the unpinned sessions of gateway `h % gateway_count`.
-std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count) {
+/// The hosts without a gateway take the unpinned sessions: host `h` takes a part of gateway `h % gateway_count`'s.
+std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count,
+                                  std::vector<std::uint32_t>& link_counts) {
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
   const std::uint32_t gateway_host = find_initial_gateway(scenario, session) % host_count;
-  if (scenario.groups[session.group_index].gateway) return gateway_host;
-  const std::uint32_t candidate_count = ((host_count - 1 - gateway_host) / gateway_count) + 1;
-  return gateway_host + (gateway_count * (session.link_index % candidate_count));
+  const std::uint32_t spare_count = (host_count - 1 - gateway_host) / gateway_count;
+  if (spare_count == 0 || scenario.groups[session.group_index].gateway) return gateway_host;
+  // Not by link index, which also selects the relay thread: a host's sessions could then all share one thread.
+  return gateway_host + (gateway_count * (1 + (link_counts[gateway_host]++ % spare_count)));
 }
 
 /// `group_sessions` holds one host's sessions, by group.
@@ -92,10 +94,11 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
     placement.gateway_hosts.push_back(gateway % host_count);
   }
   std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
+  std::vector<std::uint32_t> link_counts(host_count);  // By the initial gateway's host.
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {
-      link_hosts.push_back(choose_session_host(scenario, session, host_count));
+      link_hosts.push_back(choose_session_host(scenario, session, host_count, link_counts));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));
     sessions_by_host[placement.session_hosts.back()][session.group_index].push_back(session.session_id);

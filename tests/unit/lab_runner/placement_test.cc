@@ -40,7 +40,7 @@ groups = [
   {name = "pinned", session_count = 4, trace = "traces/idle.csv", gateway = 0},
   {name = "unpinned", session_count = 4, trace = "traces/idle.csv"},
 ])");
-  EXPECT_THAT(compute_placement(scenario, 2, 8).session_hosts, testing::ElementsAre(0, 0, 0, 0, 0, 1, 0, 1));
+  EXPECT_THAT(compute_placement(scenario, 3, 8).session_hosts, testing::ElementsAre(0, 0, 0, 0, 1, 2, 1, 2));
 }
 
 TEST(HostPlacementTest, SplitsOnlyBusyGroupsAndOnlyWithSpareCores) {
