@@ -1,5 +1,9 @@
 #include "lab/relay/relay.h"
 
+#include <fmt/core.h>
+
+#include <cstdlib>
+
 #include "lab/relay/host_connection.h"
 #include "lab/relay/relay_shard.h"
 #include "lab/relay/shard_steering.h"
@@ -26,6 +30,18 @@ void connect_trunks(const RelayConfig& config, const ClusterKey& key, std::deque
       shard.add_trunk(host_index, connect_host(config.trunk_addresses[host_index], key, index++));
     }
   }
+}
+
+/// An exception in `body` ends the process with its message, which `vuora run` then shows.
+std::jthread start_thread(std::function<void(const std::stop_token&)> body) {
+  return std::jthread([body = std::move(body)](const std::stop_token& stop_token) {
+    try {
+      body(stop_token);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "vuora: {}\n", error.what());
+      std::_Exit(EXIT_FAILURE);
+    }
+  });
 }
 
 }  // namespace
@@ -56,15 +72,15 @@ Relay::~Relay() = default;
 void Relay::start_threads(Timestamp start_time) {
   const std::shared_ptr<UplinkQueues> uplinks = create_uplink_queues(state_->scenario.cluster);
   for (RelayShard& shard : state_->shards) {
-    state_->threads.emplace_back(
-        [=, &shard](const std::stop_token& stop_token) { shard.run_loop(stop_token, start_time, uplinks); });
+    state_->threads.push_back(start_thread(
+        [=, &shard](const std::stop_token& stop_token) { shard.run_loop(stop_token, start_time, uplinks); }));
   }
-  state_->threads.emplace_back([&dispatcher = state_->dispatcher](const std::stop_token& stop_token) {
+  state_->threads.push_back(start_thread([&dispatcher = state_->dispatcher](const std::stop_token& stop_token) {
     while (!stop_token.stop_requested()) {
       dispatcher.wait_for_events(kStopPollInterval);
       dispatcher.dispatch_events();
     }
-  });
+  }));
 }
 
 }  // namespace vuora

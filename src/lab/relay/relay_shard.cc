@@ -21,10 +21,9 @@ constexpr Duration kMinWait = 150us;
 /// A datagram's wait counts toward its link's delay.
 constexpr Duration kTrunkFlushInterval = 2ms;
 constexpr int kMaxFlushedTrunkCount = 4;
-/// Most trunks carry only the TCP of standby connections, so TCP waits this long for a datagram to share a batch with.
-constexpr Duration kStreamFlushDelayPerTrunk = 1ms;
-/// Twice this is well under the 150 ms after which an endpoint considers an echo overdue.
-constexpr Duration kMaxStreamFlushDelay = 40ms;
+/// Most trunks carry only the heartbeats of standby connections. These wait longer, so that frames go first.
+constexpr std::size_t kMaxHeartbeatSize = 400;
+constexpr Duration kHeartbeatDelayPerTrunk = 400us;
 constexpr std::size_t kTrunkReadSize = 256'000;
 
 }  // namespace
@@ -86,7 +85,8 @@ void RelayShard::route_packet(const PacketHeader& header, ByteView bytes, Timest
   Network::UplinkOutput burst{bytes, send_time};
   if (header.direction == Direction::from_gateway) burst = network_->cross_uplink(header, bytes, send_time);
   if (burst.bytes.empty()) return;
-  trunk->queue_packet({header, burst.finish_time - network_config_.start_time, burst.bytes}, send_time);
+  trunk->queue_packet({header, burst.finish_time - network_config_.start_time, burst.bytes},
+                      send_time + get_flush_delay(burst.bytes));
 }
 
 void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
@@ -98,8 +98,7 @@ void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
     return;
   }
   if (Trunk* trunk = find_trunk(header)) {
-    const Duration flush_delay = std::min(std::ssize(trunks_) * kStreamFlushDelayPerTrunk, kMaxStreamFlushDelay);
-    trunk->queue_packet({.header = header, .bytes = bytes}, get_monotonic_time() + flush_delay);
+    trunk->queue_packet({.header = header, .bytes = bytes}, get_monotonic_time() + get_flush_delay(bytes));
   } else {
     stream_proxy_->deliver_packet(header, bytes, get_monotonic_time());
   }
@@ -122,6 +121,10 @@ Trunk* RelayShard::find_trunk(const PacketHeader& header) {
                                        ? config_.gateways[header.gateway].host_index
                                        : config_.session_hosts[header.session_id];
   return host_index == config_.host_index ? nullptr : &trunks_.at(host_index);
+}
+
+Duration RelayShard::get_flush_delay(ByteView bytes) const {
+  return bytes.size() > kMaxHeartbeatSize ? 0ns : std::ssize(trunks_) * kHeartbeatDelayPerTrunk;
 }
 
 void RelayShard::add_posted_stream() {

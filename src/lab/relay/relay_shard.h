@@ -28,6 +28,8 @@ class RelayShard final : private PacketRouter {
   void handle_trunk_packet(const TrunkPacket& packet);
   /// Returns null if the packet's destination is on this host.
   Trunk* find_trunk(const PacketHeader& header);
+  /// Returns how long `bytes` may wait in a trunk for other packets to share a batch with.
+  [[nodiscard]] Duration get_flush_delay(ByteView bytes) const;
   /// Takes one stream in each cycle, so that a burst of handshakes delays no datagram.
   void add_posted_stream();
   void deliver_due_packets();

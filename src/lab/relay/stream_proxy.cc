@@ -92,12 +92,11 @@ void StreamProxy::handle_events(End& end, std::uint32_t events) {
 void StreamProxy::read_socket(End& end) {
   const bool is_to_client = end.header.peer_role == Role::client && end.header.direction == Direction::from_gateway;
   UdpReceiver& receiver = is_to_client ? tunnel_receiver_ : bulk_receiver_;
-  for (const ReceivedSegments& read : receiver.receive_batch(end.socket.get())) {
-    if (read.bytes.empty()) {
-      end.is_read_closed = true;
-      send_packet(end, PacketKind::stream_close, {}, get_monotonic_time());
-      return;
-    }
+  const std::span<const ReceivedSegments> reads = receiver.receive_batch(end.socket.get());
+  // A socket that was shut down while it connected fails every read with ENOTCONN.
+  end.is_read_closed = reads.empty() ? errno != EAGAIN : reads.back().bytes.empty();
+  for (const ReceivedSegments& read : reads) {
+    if (read.bytes.empty()) break;
     if (is_to_client) {
       end.scanner.scan_bytes(read.bytes, [&](std::size_t size) {
         network_.record_tunnelled_datagram(end.header, size, read.arrival_time);
@@ -106,6 +105,7 @@ void StreamProxy::read_socket(End& end) {
     // Bytes that waited for the handshake or the window enter the network only now.
     send_packet(end, PacketKind::stream_data, read.bytes, get_monotonic_time());
   }
+  if (end.is_read_closed) send_packet(end, PacketKind::stream_close, {}, get_monotonic_time());
 }
 
 void StreamProxy::write_socket(End& end, ByteView bytes) {
