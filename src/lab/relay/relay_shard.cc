@@ -4,7 +4,6 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "io/clock.h"
 #include "io/process_settings.h"
@@ -17,13 +16,13 @@ namespace {
 constexpr Duration kMinBlockingWait = 500us;
 /// In a VM a wake-up costs as much as sending four bursts, so packets that are due within this time share one.
 constexpr Duration kMinWait = 150us;
-/// These two bound a thread's packet rate to other hosts, whatever their number; see journal/many-machines.md.
-/// A datagram's wait counts toward its link's delay.
+/// Bounds the packet rate between hosts. A datagram's wait counts toward its link's delay.
 constexpr Duration kTrunkFlushInterval = 2ms;
-constexpr int kMaxFlushedTrunkCount = 4;
-/// Most trunks carry only the heartbeats of standby connections. These wait longer, so that frames go first.
+/// Most trunks carry only the heartbeats of standby connections. These wait longer, or the packet rate would grow with
+/// the number of hosts; see journal/many-machines.md.
 constexpr std::size_t kMaxHeartbeatSize = 400;
 constexpr Duration kHeartbeatDelayPerTrunk = 400us;
+constexpr Duration kMaxHeartbeatDelay = 10ms;
 constexpr std::size_t kTrunkReadSize = 256'000;
 
 }  // namespace
@@ -124,7 +123,8 @@ Trunk* RelayShard::find_trunk(const PacketHeader& header) {
 }
 
 Duration RelayShard::get_flush_delay(ByteView bytes) const {
-  return bytes.size() > kMaxHeartbeatSize ? 0ns : std::ssize(trunks_) * kHeartbeatDelayPerTrunk;
+  return bytes.size() > kMaxHeartbeatSize ? 0ns
+                                          : std::min(std::ssize(trunks_) * kHeartbeatDelayPerTrunk, kMaxHeartbeatDelay);
 }
 
 void RelayShard::add_posted_stream() {
@@ -152,11 +152,8 @@ void RelayShard::deliver_due_packets() {
 }
 
 void RelayShard::flush_due_trunks(Timestamp now) {
-  const auto trunks = std::views::values(trunks_);
-  for (int flushed_count = 0; flushed_count < kMaxFlushedTrunkCount; ++flushed_count) {
-    Trunk& trunk = *std::ranges::min_element(trunks, {}, &Trunk::get_flush_time);
-    if (trunk.get_flush_time() > now) break;
-    trunk.flush_packets();
+  for (auto& [host_index, trunk] : trunks_) {
+    if (trunk.get_flush_time() <= now) trunk.flush_packets();
   }
   trunk_flush_time_ = now + kTrunkFlushInterval;
 }

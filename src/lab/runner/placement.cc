@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "session/endpoint/gateway_ranking.h"
 
@@ -13,6 +14,10 @@ constexpr Duration kCpuTimePerEvent = 40us;  // For a frame, a cursor update, an
 constexpr double kCoresPerGbps = 0.2;
 /// A busier thread queues work, which adds to the measured frame delay.
 constexpr double kTargetCoresPerThread = 0.35;
+/// The heartbeats, echoes and checkpoints of a session that has a standby.
+constexpr double kFailoverEventHz = 50;
+/// With fewer, dividing a gateway's sessions by their standby would give uneven parts.
+constexpr std::uint32_t kMinStandbyCountPerHost = 4;
 
 PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
   PayloadBytes total_size;
@@ -33,29 +38,35 @@ double estimate_session_load(const Scenario& scenario, std::size_t group_index) 
   if (group.adaptive) rate = std::min(rate, group.max_rate);
   const double frame_hz =
       group.trace ? static_cast<double>(group.trace->frames.size()) / to_seconds(group.trace->period) : 60;
-  const double event_hz = frame_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
+  const double failover_hz = scenario.cluster.gateway_count > 1 ? kFailoverEventHz : 0;
+  const double event_hz = frame_hz + failover_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
   return (event_hz * to_seconds(kCpuTimePerEvent)) +
          (kCoresPerGbps * (rate + forced_size / scenario.duration).to_mbps() / 1'000);
 }
 
-GatewayId find_initial_gateway(const Scenario& scenario, const SessionPlan& session) {
-  if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway;
-  std::pair<std::uint64_t, GatewayId> best;
-  for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
-    best = std::max(best, {compute_rendezvous_score(session.session_id, gateway), gateway});
-  }
-  return best.second;
+/// Returns the gateways in the order in which a session chooses its primary and its standby.
+std::vector<GatewayId> rank_session_gateways(SessionId session_id, std::uint32_t gateway_count) {
+  std::vector<GatewayId> gateways(gateway_count);
+  std::iota(gateways.begin(), gateways.end(), 0);
+  std::ranges::sort(gateways, std::greater{},
+                    [&](GatewayId gateway) { return compute_rendezvous_score(session_id, gateway); });
+  return gateways;
 }
 
 /// The hosts without a gateway take the unpinned sessions: host `h` takes a part of gateway `h % gateway_count`'s.
 std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count,
                                   std::vector<std::uint32_t>& link_counts) {
+  if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway % host_count;
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
-  const std::uint32_t gateway_host = find_initial_gateway(scenario, session) % host_count;
+  const std::vector<GatewayId> gateways = rank_session_gateways(session.session_id, gateway_count);
+  const std::uint32_t gateway_host = gateways.front() % host_count;
   const std::uint32_t spare_count = (host_count - 1 - gateway_host) / gateway_count;
-  if (spare_count == 0 || scenario.groups[session.group_index].gateway) return gateway_host;
-  // Not by link index, which also selects the relay thread: a host's sessions could then all share one thread.
-  return gateway_host + (gateway_count * (1 + (link_counts[gateway_host]++ % spare_count)));
+  if (spare_count == 0) return gateway_host;
+  // Parts by standby leave most trunks unused. Parts by link index would give all of a host's sessions one relay
+  // thread.
+  const bool has_many_standbys = gateway_count > kMinStandbyCountPerHost * spare_count;
+  const std::uint32_t part_index = (has_many_standbys ? gateways[1] : link_counts[gateway_host]++) % spare_count;
+  return gateway_host + (gateway_count * (1 + part_index));
 }
 
 /// `group_sessions` holds one host's sessions, by group.
