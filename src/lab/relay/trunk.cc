@@ -1,6 +1,7 @@
 #include "lab/relay/trunk.h"
 
 #include "io/clock.h"
+#include "io/tcp_socket.h"
 #include "protocol/codec.h"
 
 namespace vuora {
@@ -15,7 +16,9 @@ constexpr std::size_t kMaxTrunkBacklog = 256'000'000;
 }  // namespace
 
 Trunk::Trunk(TlsConnection connection, BufferPool& pool)
-    : stream_(std::move(connection.socket), connection.secrets.stream, kMaxBatchSize, pool) {}
+    : stream_(std::move(connection.socket), connection.secrets.stream, kMaxBatchSize, pool) {
+  select_unpaced_congestion_control(get_socket());
+}
 
 void Trunk::queue_packet(const TrunkPacket& packet, Timestamp flush_time) {
   encode_value(packet, batch_);
