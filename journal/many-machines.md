@@ -5,7 +5,7 @@ cores busy. Three questions remain.
 
 1. **The fleet.** Do the five promises hold for 30,000 sessions on 40 gateways, with a storm and two kills, and is the
    cost per session that of one gateway? An 8-core host collapses under 1,000 light sessions with their gateway and rig,
-   so the smallest cluster with slack is 120 such hosts: 250 sessions on each.
+   so the smallest cluster with slack is 120 such hosts.
 2. **A real power loss.** SIGKILL leaves the page cache and the shared memory intact, so no test on one machine shows
    that the ledger's log is synced. Does it open, and how much does it lack?
 3. **A real partition.** The relay's partitions keep the kernel's TCP connections healthy. Does failover take the same
@@ -30,3 +30,94 @@ The emulated power loss dropped unsynced writes but spared the shared memory, wh
 | The other gateway's, from the endpoints' handover | 82,877 | may lack its tail |
 
 The disk alone lacked about 0.5 s, so the 100 ms bound rests on the handover, which here lacked nothing.
+
+## The fleet
+
+**The target is missed.** `fleet.toml` ran twice at full size with no clause broken, but `check` declared both runs
+invalid, because some relays ran late. No run with several gateways on separate hosts passed.
+
+The hosts were VMs of 8 cores that lost up to 32% of their time to other VMs. Their network is a tunnel that takes about
+one core of each host, and speeds differ by up to a factor of 2 between hosts. Each row below is one run.
+
+### Full size
+
+30,000 sessions, 40 gateways on 40 hosts, and the desktops and clients on 80 more. All traffic crossed the network, except
+between the 20 storm sessions and their gateway. Run 2 had the same build and scenario, with the gateways moved to hosts
+that had lost little time in run 1.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Clock error, at most | 2.4 ms | 2.8 ms |
+| Relays over 20 ms late for over 10% of the run, of 120 | 16 | 9 |
+| Worst lateness of the rig | 767 ms | 569 ms |
+| Promises that hold; the others are inconclusive | 2, 4 | 2, 4, 5 |
+| Inconclusive cases of `true_reason` | 2,830 of 226,386 | 333 of 86,849 |
+| Inconclusive cases of `pacing_rate` | 3,901 of 3.8 million | 5,723 of 3.9 million |
+| Inconclusive cases of `resume_time` and `session_start` | 12 and 4 | 0 |
+| Silent kill: sessions, median and worst resume | 823, 1.23 s, 4.34 s | 804, 1.22 s, 1.80 s |
+| Ordinary kill | 736, 0.70 s, 2.03 s | 727, 0.70 s, 1.96 s |
+| Largest error of a 1 s share | 6.3% | 7.6% |
+| Idle sessions: median and p90 frame delay, frames within 100 ms | 6.0 ms, 16.9 ms, 94.3% | 5.4 ms, 12.2 ms, 97.3% |
+| Smooth seconds | 44% | 46% |
+
+In run 2 the late relays belong to six gateways, with a lateness that stays near 200 ms. That suggests a limit on those
+hosts' outgoing traffic, which was not confirmed. The low count of smooth seconds probably comes from the 5 fps trace:
+attempt 6, at 10 fps, had 99%.
+
+**The scenario was lightened to fit these hosts.** 29,000 sessions play 5 or 10 fps in place of 60, with a fifth of the
+bytes. Requested keyframes are 30 KB and the uplink is 700 Mbps. Links are 15 ms longer, to hide the time between hosts.
+So these runs say nothing about 30,000 sessions at 60 fps.
+
+### Cost per session
+
+After run 2, each gateway's three hosts ran one gateway with 750 sessions of the same mix, with no storm or kill. The 37
+gateways without a storm or kill used a mean of 29.8 s of CPU in the fleet, and 25.2 s alone: **18% more** (2% to 29% by
+host). The fleet's figure includes 750 standbys each, and about 40 moved sessions for the last 6 s. It is only an
+indication: the fleet run is invalid, and only 22 of the 40 single runs passed. Of the others, 10 were invalid, 7 broke
+`pacing_rate` (below), and one, whose relay was late for 75% of the run, broke `one_outcome`.
+
+### Smaller attempts
+
+"Standbys" means that only standby connections and moved sessions crossed the network.
+
+| | Gateways, hosts | Crossed the network | Change | Clock error | Result |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3, 9 | 2/3 of the sessions, and standbys | 1,550 sessions | not kept | The storm overflowed a trunk, and the relay died. |
+| 2 | 5, 15 | The same, without the storm | 750 sessions a gateway from here on | not kept | 0% smooth; rig 2.8 s late |
+| 3 | 4, 8 | Half, and standbys | Lighter mix, no kills | not kept | Collapse at 7 s; rig 8.3 s late. On 4 hosts: no result, cause unknown. |
+| 4 | 4, 8 | The same | None; CPU by thread | 2.3 ms | Collapse at 4 s, with no relay thread over 75% |
+| 5 | 4, 12 | All but the storm | 3 gateway threads | 1.1 ms | 77% smooth; `fair_share`, `pacing_rate` and `session_start` broken |
+| 6 | 4, 4 | Standbys | 10 and 15 fps | 1.0 ms | Valid, 99% smooth; `pacing_rate` broken |
+| 7 | 16, 16 | Standbys | Two kills | no result | A relay did not exit. |
+| 8 | 16, 16 | Standbys | 5 and 10 fps, half the bytes | 1.9 ms | Invalid, rig 7.1 s late; `one_outcome` broken |
+| 9 | 5, 15 | All but the storm | One kill, 3 relay threads | 2.4 ms | Invalid: 8 late relays |
+| 10 | 5, 15 | The same | No BBR on trunks | 2.4 ms | Invalid: 2 late relays; worst resume 1.57 s |
+| 11 | 16, 16 | Standbys | The same build, two kills | 2.4 ms | Invalid: 16 late relays; `queue_time` broken (first case 254 ms) |
+
+Attempts 8 to 11 had a trial version of the estimator change below, and the full runs did not. Five runs of one gateway on
+three hosts beside attempt 9 gave three passes, one invalid run and one broken `pacing_rate`.
+
+- **Wrong guess: one saturated relay thread.** In attempt 4 the relay threads were even. Steering did correlate with
+  placement at three hosts a gateway, and placement no longer uses the link index.
+- **One gateway thread.** The default thread count follows the uplink's rate, and is 1 at 1 Gbps. With 770 sessions at
+  60 fps on one host, that thread was at 99% and 4% of seconds were smooth. Three threads gave 58%, with the host 79%
+  busy and promises 2, 3 and 5 broken. Lower frame rates then gave 97%. The default still ignores the session count.
+- **Heartbeats.** From 15 to 10 fps the load hardly fell: a host sent about 120 TCP segments a second for each session.
+  The runner's estimate ignored them and chose 2 relay threads in attempt 8. It now counts them.
+- **BBR.** The accepting side of a trunk kept the system's default, which paces. Compare attempts 9 and 10.
+- **Trunk packet rate.** Attempts 5 to 8 flushed at most 4 trunks in a round, which multiplies the lateness of a slow
+  round. Now small packets wait up to 10 ms, and sessions are divided by standby, which halves the trunks in use. Neither
+  was measured by itself.
+- **The relay that did not exit** probably polled a socket whose every read failed. A failed read now closes the stream.
+  The hang was not reproduced, and did not recur.
+
+### A fault in the capacity estimator
+
+`pacing_rate` broke in 9 of 45 runs of one gateway on three hosts, with first cases of 1.26 to 1.56 times the link. Logged
+trains show why. A new path's base delay rests on one or two samples. If a host delayed those by a millisecond, the first
+train proves too high a rate, and a light flow's later trains are too noisy to lower it.
+
+The trial change measures that train again whenever the base delay falls, for 4 s. On the same hosts, 2 of 5 runs broke the
+clause without it, and 0 of 10 with it (two of those were invalid). It underestimated in one seed of
+`OverloadedHostDoesNotLookLikeSlowLink`, and in five when it also used the later jitter. Limiting the revision to 0.65 of
+the estimate passes that test; that version has not run on separate hosts.
