@@ -26,7 +26,7 @@ class PathReceiver {
   PathReceiver(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Observer& observer,
                Timestamp now);
 
-  /// Returns false if the datagram is malformed, forged or a duplicate.
+  /// Returns false if the datagram is malformed, forged, stale or a duplicate.
   bool handle_datagram(const DatagramArrival& arrival, Timestamp now);
 
   /// Returns when the caller must next call send_feedback; kNever if there is nothing to report.

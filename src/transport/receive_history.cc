@@ -6,9 +6,12 @@
 namespace vuora {
 namespace {
 
-/// A gap accepts late datagrams for the first duration. It is reported for the second, and at least
-/// kMinLossReportCount times, so that the gateway learns its final extent even if reports are lost.
-constexpr Duration kGapFillTimeout = 400ms;
+/// A datagram that fills an older gap counts as received, but its payload is stale.
+constexpr Duration kMaxPayloadLateness = 400ms;
+/// After an outage, the TCP tunnel delivers datagrams seconds late, so this many gaps are kept after their last report.
+constexpr std::size_t kMaxRetiredGapCount = 128;
+/// A gap is reported for this long, and at least kMinLossReportCount times, so that the gateway learns its extent even
+/// if reports are lost.
 constexpr Duration kGapRetention = 600ms;
 constexpr int kMinLossReportCount = 4;
 /// The first report of a loss is repeated after this delay, because the return path loses datagrams too.
@@ -29,13 +32,10 @@ std::uint32_t saturate_to_uint32(std::int64_t value) {
 bool ReceiveHistory::record_datagram(const ReceivedDatagram& datagram) {
   const std::int64_t sequence = datagram.sent_before.datagram_count;
   const Traffic traffic{1, datagram.wire_size};
-  if (sequence < counters_.covered.datagram_count) {
-    if (!fill_gap(datagram)) return false;
-  } else {
-    if (sequence > counters_.covered.datagram_count) open_gap(datagram);
-    counters_.covered = datagram.sent_before + traffic;
-    record_arrival({sequence, datagram.arrival_time});
-  }
+  if (sequence < counters_.covered.datagram_count) return fill_gap(datagram);
+  if (sequence > counters_.covered.datagram_count) open_gap(datagram);
+  counters_.covered = datagram.sent_before + traffic;
+  record_arrival({sequence, datagram.arrival_time});
   counters_.received += traffic;
   return true;
 }
@@ -52,19 +52,23 @@ void ReceiveHistory::open_gap(const ReceivedDatagram& datagram) {
 
 bool ReceiveHistory::fill_gap(const ReceivedDatagram& datagram) {
   const std::int64_t sequence = datagram.sent_before.datagram_count;
-  auto gap = std::ranges::upper_bound(gaps_, sequence, {}, &Gap::end_sequence);
-  if (gap == gaps_.end() || sequence < gap->first_sequence) return false;
+  const bool is_retired = sequence < first_described_sequence_;
+  std::vector<Gap>& gaps = is_retired ? retired_gaps_ : gaps_;
+  auto gap = std::ranges::upper_bound(gaps, sequence, {}, &Gap::end_sequence);
+  if (gap == gaps.end() || sequence < gap->first_sequence) return false;
   const Duration lateness = datagram.arrival_time - gap->detection_time;
-  if (lateness > kGapFillTimeout) return false;
 
-  reordering_window_ = std::clamp<Duration>(lateness * 5 / 4 + 1ms, reordering_window_, kMaxReorderingWindow);
+  counters_.received += {1, datagram.wire_size};
   if (gap->is_overflow) counters_.overflowed -= {1, datagram.wire_size};
   Gap lower_part = *gap;
   lower_part.end_sequence = sequence;
   gap->first_sequence = sequence + 1;
-  if (gap->first_sequence == gap->end_sequence) gap = gaps_.erase(gap);
-  if (lower_part.first_sequence < sequence) gaps_.insert(gap, lower_part);
+  if (gap->first_sequence == gap->end_sequence) gap = gaps.erase(gap);
+  if (lower_part.first_sequence < sequence) gaps.insert(gap, lower_part);
   retire_gaps(datagram.arrival_time);
+
+  if (is_retired || lateness > kMaxPayloadLateness) return false;
+  reordering_window_ = std::clamp<Duration>(lateness * 5 / 4 + 1ms, reordering_window_, kMaxReorderingWindow);
   return true;
 }
 
@@ -74,8 +78,10 @@ void ReceiveHistory::retire_gaps(Timestamp now) {
   };
   while (gaps_.size() > Feedback::kMaxGapCount || (!gaps_.empty() && is_settled(gaps_.front()))) {
     first_described_sequence_ = gaps_.front().end_sequence;
+    retired_gaps_.push_back(gaps_.front());
     gaps_.erase(gaps_.begin());
   }
+  while (retired_gaps_.size() > kMaxRetiredGapCount) retired_gaps_.erase(retired_gaps_.begin());
 }
 
 void ReceiveHistory::record_arrival(Arrival arrival) {

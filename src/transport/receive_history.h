@@ -17,7 +17,7 @@ struct ReceivedDatagram {
 /// The client's record of sequence numbers: counters, gaps and arrival times. It tells loss from reordering.
 class ReceiveHistory {
  public:
-  /// Returns false for a duplicate, and for a datagram so late that its loss is final.
+  /// Returns false for a duplicate, and for a datagram with a stale payload, which still counts as received.
   [[nodiscard]] bool record_datagram(const ReceivedDatagram& datagram);
 
   /// Returns when a loss or a full arrival list needs a report; kNever if neither does.
@@ -52,7 +52,8 @@ class ReceiveHistory {
   std::int64_t first_described_sequence_ = 0;
   Duration reordering_window_{};
   Timestamp report_time_ = kNever;
-  std::vector<Gap> gaps_;  // In sequence order.
+  std::vector<Gap> gaps_;          // In sequence order.
+  std::vector<Gap> retired_gaps_;  // The newest gaps before `first_described_sequence_`, in sequence order.
   boost::container::static_vector<Arrival, Feedback::kMaxArrivalCount> arrivals_;
 };
 
