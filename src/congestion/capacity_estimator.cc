@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kTimingTolerance = 80us;
 /// A busy uplink may hide this much of the base delay. A rate that dispersion does not confirm allows for it.
 constexpr Duration kMaxBaseDelayError = 300us;
+/// Such a rate also needs a train of this duration at the estimate, because a busy flow's own queue can hide more.
+constexpr Duration kMinUnconfirmedDuration = 2500us;
 /// A train measures the link if it takes this long at the estimate, and five times the jitter, or has this size.
 constexpr Duration kMinTrainDuration = 1ms;
 constexpr WireBytes kSufficientTrainSize{24'000};
@@ -131,9 +133,10 @@ CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& tra
   const WireRate confirmed_rate = std::min(compute_transit_rate(0ns), min_dispersion);
   const WireRate unconfirmed_rate =
       std::min(compute_transit_rate(kMaxBaseDelayError + jitter_ / 2), compute_dispersion(span - stretch));
+  const bool outlasts_base_error = train.size >= std::min(capacity_ * kMinUnconfirmedDuration, kSufficientTrainSize);
   return {.size = train.size,
           .span = span,
-          .proven_rate = std::max(confirmed_rate, unconfirmed_rate),
+          .proven_rate = outlasts_base_error ? std::max(confirmed_rate, unconfirmed_rate) : confirmed_rate,
           .min_dispersion = min_dispersion,
           .max_dispersion = compute_dispersion(span - stretch - margin)};
 }

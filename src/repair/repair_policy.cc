@@ -20,6 +20,8 @@ constexpr double kLightFlowUtilization = 0.25;
 /// Parity per data fragment for other flows, while a retransmission can meet the deadline and when it cannot.
 constexpr double kParityBudget = 0.05;
 constexpr double kLastRoundParityBudget = 0.25;
+/// Beyond this, one retransmission makes the picture over 150 ms old, so the larger budget applies too.
+constexpr Duration kLongRoundTrip = 100ms;
 constexpr double kMaxParityCredit = 16;
 /// A loss-based flow fills the queue until it overflows. With a longer round trip than this, a retransmission
 /// would freeze the picture, so parity is sized in advance for the loss rate during an overflow.
@@ -92,7 +94,8 @@ std::size_t RepairPolicy::allocate_adaptive_parity(const FragmentLayout& layout,
   const WireRate frame_rate{recent_frame_bytes_ / to_seconds(kRateWindow)};
   if (frame_rate < std::min(kLightFlowRate, conditions.available_rate * kLightFlowUtilization)) return required_count;
 
-  const double budget = expects_overflow || is_last_round(conditions) ? kLastRoundParityBudget : kParityBudget;
+  const bool is_repair_slow = expects_overflow || is_last_round(conditions) || conditions.round_trip > kLongRoundTrip;
+  const double budget = is_repair_slow ? kLastRoundParityBudget : kParityBudget;
   parity_credit_ = std::min(parity_credit_, kMaxParityCredit) + (budget * static_cast<double>(layout.get_data_count()));
   const std::size_t parity_count = std::min(required_count, static_cast<std::size_t>(parity_credit_));
   parity_credit_ -= static_cast<double>(parity_count);
