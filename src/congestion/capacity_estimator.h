@@ -12,6 +12,8 @@ class CapacityEstimator {
  public:
   void set_capacity(WireRate capacity) { capacity_ = std::clamp(capacity, kMinCapacity, kMaxCapacity); }
   void add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now);
+  /// Call while delay is above its recent minimum. A host that is catching up delivers trains faster than the link.
+  void discard_unproven_increase() { dispersion_increase_ = {}; }
 
   [[nodiscard]] WireRate get_capacity() const { return capacity_; }
   /// Returns whether the current train is long, so that the pacer and not the encoder sets the flow's rate.

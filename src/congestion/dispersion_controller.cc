@@ -67,6 +67,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   round_trip_ = report.round_trip;
   delays_.add_samples(report.samples, now);
   delivery_rate_.add_samples(report.samples, now);
+  if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
   estimator_.add_report(report, delays_.get_base_delay(), now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();

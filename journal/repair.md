@@ -1,0 +1,38 @@
+# Repair
+
+## Problem
+
+A retransmission costs a round trip, for its frame and for the frames behind it. Parity costs bytes on every frame. Light
+flows need a p99 under one round trip at 2% loss, and designers may spend 10% on repair.
+
+## Options
+
+`benchmarks/compare_transport.py repair`: three sessions per group, 120 s, simulated, one seed. Each cell is adaptive
+parity / retransmission alone / fixed 20% parity. Overhead is a share of the wire bytes, and includes headers.
+
+| Group | smooth_percent | shown_mbps | p90_ms | p99_ms | within_100ms_percent | overhead_percent |
+| --- | --- | --- | --- | --- | --- | --- |
+| clean_designers | 100.0 / 100.0 / 100.0 | 14.2 / 14.2 / 14.2 | 4.1 / 4.1 / 4.4 | 5.0 / 5.0 / 5.5 | 100.0 / 100.0 / 100.0 | 7.7 / 7.7 / 24.3 |
+| agents_2_percent | 100.0 / 99.7 / 100.0 | 0.7 / 0.7 / 0.7 | 1.1 / 7.1 / 0.9 | 3.7 / 57.3 / 3.8 | 100.0 / 100.0 / 100.0 | 55.3 / 23.8 / 51.1 |
+| designers_1_percent | 100.0 / 100.0 / 100.0 | 14.2 / 14.2 / 14.2 | 4.5 / 32.6 / 4.4 | 32.9 / 47.9 / 5.5 | 100.0 / 100.0 / 100.0 | 12.3 / 8.7 / 24.3 |
+| designers_bursts | 99.7 / 100.0 / 100.0 | 14.2 / 14.2 / 14.2 | 5.2 / 16.2 / 4.4 | 37.9 / 47.9 / 32.4 | 100.0 / 100.0 / 100.0 | 12.7 / 8.6 / 24.4 |
+| distant_video_1_percent | 99.1 / 0.0 / 99.7 | 10.1 / 9.8 / 10.1 | 2.2 / 141.9 / 2.2 | 2.7 / inf / 2.8 | 100.0 / 60.3 / 100.0 | 21.4 / 8.7 / 24.4 |
+
+Adaptive parity is the default. It costs nothing on a clean link, and takes a light flow's p99 from 57 to 4 ms for about
+0.7 Mbps. Fixed parity is better for designers under independent loss (5.5 against 33 ms), but triples the overhead on
+clean links, and gains little against bursts of loss.
+
+## Changes and wrong guesses
+
+| Change | Before | After |
+| --- | --- | --- |
+| The 25% budget above a 100 ms round trip. Meeting the deadline is not enough: the picture must stay under 150 ms old. | `distant_video` 6.6% smooth seconds | 99.1%, for 9 points of overhead |
+| Parity in advance beside a download, whose loss of 0.1% comes in bursts at the longest queue | `download` 6.8% unsmooth seconds | 2.7%, for 10 points of overhead; measured with a change to the share rule |
+| Report light flows on clean paths after 55 ms instead of 25 ms | A report for every 2 frames | One for every 4. A last frame that is lost whole is repaired in under 100 ms, where it was under 65 ms. |
+
+- The client, not the gateway, waits out reordering. It knows the exact lateness, and the gateway needs no timer.
+- Fragments have equal size, and the last overlaps its predecessor. Data and parity then share one segmented send, and the
+  sender keeps one record per burst.
+- A NAT rebinding resends what is in flight as soon as the new address is validated. By calculation, waiting for the loss
+  report would take a freeze at a 40 ms round trip from about 127 ms to 167 ms.
+- Nothing can be repaired once the path MTU has fallen below a frame's fragment size. That frame is lost.
