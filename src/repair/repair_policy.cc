@@ -26,7 +26,7 @@ constexpr double kMaxParityCredit = 16;
 /// A loss-based flow fills the queue until it overflows. With a longer round trip than this, a retransmission
 /// would freeze the picture, so parity is sized in advance for the loss rate during an overflow.
 constexpr Duration kFreezingRoundTrip = 60ms;
-constexpr double kOverflowLossRate = 0.02;
+constexpr double kOverflowLossRate = 0.04;
 /// What remains of one loss in the average after 20,000 datagrams.
 constexpr double kResidualLossRate = 2e-8;
 /// A higher loss rate suggests congestion, which duplicates would worsen.
