@@ -273,7 +273,10 @@ Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, Mu
   if (!plan || now < retry_time_) return {};
 
   const Route& route = plan->kind == BurstKind::challenge ? validator_.get_candidate_route() : status_.route;
-  const std::uint32_t train_id = written_burst_.train_id + (pacer_.is_full(now) ? 1 : 0);
+  // During a route change, only challenges arrive. A train that included them would measure the outage, not the link.
+  const bool is_route_changing =
+      is_active_ && (plan->kind == BurstKind::challenge || written_burst_.kind == BurstKind::challenge);
+  const std::uint32_t train_id = written_burst_.train_id + (is_route_changing || pacer_.is_full(now) ? 1 : 0);
   written_burst_ = *plan;
   written_burst_.first_sequence = counters_.sent.datagram_count;
   written_burst_.send_time = now;
