@@ -131,6 +131,11 @@ std::optional<LossReason> PathReceiver::explain_partial_frame(FrameIndex index) 
   return history_.explain_range(sequences->first, sequences->last);
 }
 
+Timestamp PathReceiver::get_reordering_deadline(FrameIndex index) const {
+  const std::optional<SequenceRange> sequences = reassembler_.find_partial_frame(index);
+  return sequences ? history_.get_reordering_deadline(sequences->first, sequences->last) : Timestamp::min();
+}
+
 void PathReceiver::release_frames_before(FrameIndex index) { reassembler_.release_frames_before(index); }
 
 }  // namespace vuora

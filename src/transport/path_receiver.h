@@ -37,6 +37,8 @@ class PathReceiver {
   /// If part of frame `index` has arrived, returns why the rest has not: `network_loss`, `client_socket_overflow`, or
   /// `late` if no sequence gap explains it.
   [[nodiscard]] std::optional<LossReason> explain_partial_frame(FrameIndex index) const;
+  /// Returns until when a reordered fragment of frame `index` may still arrive.
+  [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const;
   /// Frees the partial frames before `index`, and ignores their later fragments.
   void release_frames_before(FrameIndex index);
 

@@ -130,11 +130,22 @@ Feedback ReceiveHistory::build_feedback(Timestamp now) {
   return feedback;
 }
 
-LossReason ReceiveHistory::explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const {
+const ReceiveHistory::Gap* ReceiveHistory::find_newest_gap(std::int64_t first_sequence,
+                                                           std::int64_t last_sequence) const {
   const auto gap = std::find_if(gaps_.rbegin(), gaps_.rend(), [&](const Gap& candidate) {
     return candidate.first_sequence <= last_sequence + 1 && candidate.end_sequence >= first_sequence;
   });
-  if (gap == gaps_.rend()) return LossReason::late;
+  return gap == gaps_.rend() ? nullptr : &*gap;
+}
+
+Timestamp ReceiveHistory::get_reordering_deadline(std::int64_t first_sequence, std::int64_t last_sequence) const {
+  const Gap* gap = find_newest_gap(first_sequence, last_sequence);
+  return gap == nullptr ? Timestamp::min() : gap->detection_time + reordering_window_;
+}
+
+LossReason ReceiveHistory::explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const {
+  const Gap* gap = find_newest_gap(first_sequence, last_sequence);
+  if (gap == nullptr) return LossReason::late;
   return gap->is_overflow ? LossReason::client_socket_overflow : LossReason::network_loss;
 }
 

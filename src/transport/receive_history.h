@@ -26,6 +26,8 @@ class ReceiveHistory {
 
   /// Returns the cause of the newest gap that touches the given inclusive range, or `late` if there is none.
   [[nodiscard]] LossReason explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const;
+  /// Returns until when reordering may explain that gap; Timestamp::min() if there is none.
+  [[nodiscard]] Timestamp get_reordering_deadline(std::int64_t first_sequence, std::int64_t last_sequence) const;
   [[nodiscard]] const ReceiveCounters& get_counters() const { return counters_; }
 
  private:
@@ -42,6 +44,7 @@ class ReceiveHistory {
     Timestamp time;
   };
 
+  [[nodiscard]] const Gap* find_newest_gap(std::int64_t first_sequence, std::int64_t last_sequence) const;
   void open_gap(const ReceivedDatagram& datagram);
   [[nodiscard]] bool fill_gap(const ReceivedDatagram& datagram);
   void retire_gaps(Timestamp now);

@@ -37,6 +37,9 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const;
+  [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const {
+    return receiver_->get_reordering_deadline(index);
+  }
   void release_frames_before(FrameIndex index);
 
   [[nodiscard]] Timestamp get_feedback_time() const;

@@ -168,6 +168,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
                                : end_.value_or(SessionEnd{}).interruption_reason;
   }
 
+  [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const override {
+    return primary_ != nullptr ? primary_->get_reordering_deadline(index) : Timestamp::min();
+  }
+
   [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->reaches_peer(); }
 
   void send_status(ClientLink& link, Timestamp now) {

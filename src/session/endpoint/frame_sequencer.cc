@@ -62,10 +62,11 @@ ClientStatus FrameSequencer::get_status() const {
 
 void FrameSequencer::emit_outcomes(Timestamp now) {
   if (!has_position_) return;
+  resume_time_ = kNever;
   std::size_t outcome_count = 0;
   while (outcome_count < kMaxOutcomesPerCall && emit_next_outcome(now)) ++outcome_count;
   notices_.erase_before(next_index_);
-  resume_time_ = outcome_count == kMaxOutcomesPerCall ? now : kNever;
+  if (outcome_count == kMaxOutcomesPerCall) resume_time_ = now;
 }
 
 bool FrameSequencer::emit_next_outcome(Timestamp now) {
@@ -76,7 +77,14 @@ bool FrameSequencer::emit_next_outcome(Timestamp now) {
     return true;
   }
   std::optional<LossReason> reason = notices_.find_reason(next_index_);
-  if (!reason && next_index_ >= settled_end_index_ && frames_.size() <= kMaxWaitingFrameCount) return false;
+  const bool can_wait = next_index_ >= settled_end_index_ && frames_.size() <= kMaxWaitingFrameCount;
+  if (can_wait && !reason) return false;
+  if (can_wait && reason == LossReason::late) {
+    if (const Timestamp deadline = observer_.get_reordering_deadline(next_index_); now < deadline) {
+      resume_time_ = deadline;
+      return false;
+    }
+  }
   // A `late` notice says only that the frame was sent and not acknowledged by its deadline.
   if (!reason || reason == LossReason::late) {
     reason = observer_.explain_missing_frame(next_index_, now);

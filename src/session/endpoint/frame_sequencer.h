@@ -26,6 +26,8 @@ class FrameSequencer {
     virtual void handle_outcome(FrameOutcome outcome, Timestamp now) = 0;
     /// Returns why frame `index`, which no one is known to have discarded, is not complete.
     [[nodiscard]] virtual LossReason explain_missing_frame(FrameIndex index, Timestamp now) const = 0;
+    /// Returns until when a reordered fragment of frame `index` may still arrive.
+    [[nodiscard]] virtual Timestamp get_reordering_deadline(FrameIndex index) const = 0;
   };
 
   /// Without `next_index`, outcomes begin at the first frame of the first epoch.

@@ -31,6 +31,8 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     145,  159,  390,               // The checker required a fate that only a killed client knew.
     253,  276,  298,               // The checker required a relay drop for a datagram that arrived after a reset.
     580,  743,  776,               // A datagram that arrived over 400 ms late stayed network_loss.
+    93,                            // A frame with a reordered fragment at its deadline was network_loss.
+    417,                           // A train that spanned a NAT rebinding lowered the capacity estimate.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
@@ -38,8 +40,6 @@ constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
     51, 173, 273, 412, 430, 717, 734,  // fair_share
     15, 95, 128, 144, 163, 449, 688,   // pacing_rate
     11991,                             // ledger_sent
-    417,                               // keyframe_size
-    93,                                // true_reason
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};

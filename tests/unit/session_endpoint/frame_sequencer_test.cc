@@ -23,6 +23,7 @@ class FrameSequencerTest : public testing::Test, public FrameSequencer::Observer
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex /*index*/, Timestamp /*now*/) const override {
     return LossReason::network_loss;
   }
+  [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex /*index*/) const override { return reordering_deadline_; }
 
   void add_frame(FrameIndex index, std::uint32_t reference_distance, Duration age = 10ms) {
     PooledBuffer storage = pool_.copy_bytes(view_as_bytes("frame"));
@@ -33,6 +34,7 @@ class FrameSequencerTest : public testing::Test, public FrameSequencer::Observer
   BufferPool pool_;
   FrameSequencer sequencer_{std::nullopt, *this};
   Timestamp now_{1s};
+  Timestamp reordering_deadline_;
   std::vector<std::string_view> outcomes_;
 };
 
@@ -43,6 +45,18 @@ TEST_F(FrameSequencerTest, ShowsReorderedAndDuplicatedFramesOnceInOrder) {
   for (const FrameIndex index : indexes) add_frame(index / 2, index / 2 == 0 ? 0 : 1);
 
   EXPECT_EQ(outcomes_, std::vector<std::string_view>(100, "shown"));
+}
+
+TEST_F(FrameSequencerTest, DefersLateNoticeUntilReorderingDeadline) {
+  reordering_deadline_ = now_ + 5ms;
+  sequencer_.add_notice({0, 2, LossReason::late}, now_);
+  add_frame(0, 0, 250ms);
+  EXPECT_EQ(outcomes_.size(), 1U);
+  EXPECT_EQ(sequencer_.get_next_timeout(), reordering_deadline_);
+
+  sequencer_.handle_timeout(reordering_deadline_);
+  EXPECT_EQ(outcomes_, (std::vector<std::string_view>{"late", "network_loss"}));
+  EXPECT_EQ(sequencer_.get_next_timeout(), kNever);
 }
 
 TEST_F(FrameSequencerTest, DecodesLateFrameSoThatItsDependentIsShown) {
