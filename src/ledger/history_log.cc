@@ -1,6 +1,12 @@
 #include "ledger/history_log.h"
 
 namespace vuora {
+namespace {
+
+/// About 3 MB: the closed records and handovers of a full gateway whose connections all close before one upload.
+constexpr std::size_t kMaxCachedEntryCount = 4'096;
+
+}  // namespace
 
 void append_to_segment(LogStorage& storage, SegmentFile& segment, ByteView bytes) {
   try {
@@ -35,7 +41,29 @@ void HistoryLog::append_batches(const std::vector<EntryBatch>& batches, WallTime
   }
   append_bytes(*segment, bytes);
   active_segment_ = segment;
+  cache_batches(segment->id, batches);
   if (needs_upload) has_upload_request_ = true;
+}
+
+void HistoryLog::cache_batches(SegmentId id, const std::vector<EntryBatch>& batches) {
+  const std::scoped_lock lock(mutex_);
+  for (const EntryBatch& batch : batches) {
+    if (batch.kind == BatchKind::minute) continue;  // A later entry of the connection includes its counts.
+    cached_batches_.push_back({id, batch.entries});
+    cached_entry_count_ += batch.entries->size();
+  }
+  for (; cached_entry_count_ > kMaxCachedEntryCount; cached_batches_.pop_front()) {
+    cached_entry_count_ -= cached_batches_.front().entries->size();
+  }
+}
+
+std::vector<SharedEntries> HistoryLog::get_cached_batches(SegmentId id) const {
+  std::vector<SharedEntries> batches;
+  const std::scoped_lock lock(mutex_);
+  for (const CachedBatch& batch : cached_batches_) {
+    if (batch.segment_id == id) batches.push_back(batch.entries);
+  }
+  return batches;
 }
 
 SegmentFile HistoryLog::write_segment(const std::vector<LedgerEntry>& entries, WallTime time) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 #include <random>
 
@@ -27,6 +28,8 @@ class HistoryLog {
   [[nodiscard]] bool seal_segment(const SegmentFile& segment);
 
   [[nodiscard]] std::map<SegmentId, SegmentFile> get_segments() const;
+  /// Returns the closed records and handovers of segment `id` that are still cached in memory.
+  [[nodiscard]] std::vector<SharedEntries> get_cached_batches(SegmentId id) const;
   /// Returns a random id within the second before `time`, which makes a collision with a lost segment negligible.
   [[nodiscard]] SegmentId create_segment_id(WallTime time);
   /// Returns whether a closed record or a handover was appended since the last call.
@@ -36,6 +39,12 @@ class HistoryLog {
   void collect_health(LedgerHealth& health) const;
 
  private:
+  struct CachedBatch {
+    SegmentId segment_id;
+    SharedEntries entries;
+  };
+
+  void cache_batches(SegmentId id, const std::vector<EntryBatch>& batches);
   void append_bytes(SegmentFile& segment, ByteView bytes);
 
   LogStorage& storage_;
@@ -47,6 +56,8 @@ class HistoryLog {
 
   mutable std::mutex mutex_;
   std::map<SegmentId, SegmentFile> segments_;
+  std::deque<CachedBatch> cached_batches_;
+  std::size_t cached_entry_count_ = 0;
   EnumArray<SegmentDamage, std::uint64_t> damage_counts_;
   std::mt19937_64 random_;
 };

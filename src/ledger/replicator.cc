@@ -100,7 +100,14 @@ void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
     entries.push_back(std::move(entry));
     if (entries.size() == kMaxEntriesPerBatch) commit_entries(end_offset);
   };
-  record_damage(segment.id, scan_segment(storage_, segment, watermark.size, add_entry));
+  const SegmentDamage damage = scan_segment(storage_, segment, watermark.size, add_entry);
+  record_damage(segment.id, damage);
+  if (damage != SegmentDamage::none) {
+    // A frame that was damaged before its first upload has no other copy than the cache's.
+    for (const SharedEntries& batch : history_.get_cached_batches(segment.id)) {
+      for (LedgerEntry entry : *batch) add_entry(entry, watermark.size);
+    }
+  }
   commit_entries(segment.size);
 }
 

@@ -15,24 +15,25 @@ constexpr std::uint64_t kFixedSeedCount = 40;
 
 /// Seeds that have failed, by root cause. journal/fault-search.md has each diagnosis.
 constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
-    100,  154,                     // A recovery frame that the previous gateway granted was called reference_lost.
-    76,   88,   183,  227,         // A drain took over 2 s.
-    46,   50,   62,   85,    102,  // The unmeasured initial capacity raised the pacing rate.
-    103,  116,                     // A restarted desktop had no path estimate.
-    96,                            // A session that ended during a failover lost the client's record.
-    254,                           // An orderly close booked a reordered datagram as lost.
-    77,   1094, 1954, 11782,       // A standby's record had no copy off its lost host.
-    1576,                          // A session that closed after a failover lost the failed gateway's checkpoint.
-    387,  404,  660,  763,         // With no standby, the client did not notice that the desktop was cut off.
-    19,   312,  626,               // Loss, jitter or a slow uplink misled the capacity estimator.
-    158,                           // A grant on an unmeasured path had too large a budget.
-    395,  1414, 1481, 1614,        // The checker or the simulator mishandled overlapping faults.
-    335,  348,  576,               // Queue delay turned a small keyframe into keyframe_too_large.
-    145,  159,  390,               // The checker required a fate that only a killed client knew.
-    253,  276,  298,               // The checker required a relay drop for a datagram that arrived after a reset.
-    580,  743,  776,               // A datagram that arrived over 400 ms late stayed network_loss.
-    93,                            // A frame with a reordered fragment at its deadline was network_loss.
-    417,                           // A train that spanned a NAT rebinding lowered the capacity estimate.
+    100,    154,                       // A recovery frame that the previous gateway granted was called reference_lost.
+    76,     88,     183,  227,         // A drain took over 2 s.
+    46,     50,     62,   85,    102,  // The unmeasured initial capacity raised the pacing rate.
+    103,    116,                       // A restarted desktop had no path estimate.
+    96,                                // A session that ended during a failover lost the client's record.
+    254,                               // An orderly close booked a reordered datagram as lost.
+    77,     1094,   1954, 11782,       // A standby's record had no copy off its lost host.
+    1576,                              // A session that closed after a failover lost the failed gateway's checkpoint.
+    387,    404,    660,  763,         // With no standby, the client did not notice that the desktop was cut off.
+    19,     312,    626,               // Loss, jitter or a slow uplink misled the capacity estimator.
+    158,                               // A grant on an unmeasured path had too large a budget.
+    395,    1414,   1481, 1614,        // The checker or the simulator mishandled overlapping faults.
+    335,    348,    576,               // Queue delay turned a small keyframe into keyframe_too_large.
+    145,    159,    390,               // The checker required a fate that only a killed client knew.
+    253,    276,    298,               // The checker required a relay drop for a datagram that arrived after a reset.
+    580,    743,    776,               // A datagram that arrived over 400 ms late stayed network_loss.
+    93,                                // A frame with a reordered fragment at its deadline was network_loss.
+    417,                               // A train that spanned a NAT rebinding lowered the capacity estimate.
+    111834, 111851,                    // A closed record was corrupted in the log before its upload.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
