@@ -21,6 +21,8 @@ constexpr WireRate kFastLinkCapacity = WireRate::from_mbps(25);
 constexpr double kLightPacingGain = 1.04;
 /// A lower carried estimate comes from an outage. Measuring again is faster than growing from it.
 constexpr WireRate kMinCarriedCapacity = WireRate::from_mbps(1.5);
+/// That measurement starts from the slowest promised link, because kInitialCapacity could break the pacing limit.
+constexpr WireRate kCapacityAfterOutage = WireRate::from_mbps(4);
 /// Queue delay up to this is jitter or lateness.
 constexpr Duration kDelayTolerance = 10ms;
 /// Spans the time in which a loss-based flow refills the queue after it has backed off.
@@ -54,9 +56,9 @@ double compute_excess_ratio(Duration delay, Duration scale) {
 DispersionController::DispersionController(Timestamp now) : probe_budget_(kMaxProbeRate, kProbeBudgetDepth, now) {}
 
 void DispersionController::activate_path(WireRate carried_capacity, Timestamp now) {
-  if (carried_capacity >= kMinCarriedCapacity) {
-    estimator_.set_capacity(carried_capacity);
-    decision_.is_measured = true;
+  if (carried_capacity > WireRate{}) {
+    decision_.is_measured = carried_capacity >= kMinCarriedCapacity;
+    estimator_.set_capacity(decision_.is_measured ? carried_capacity : kCapacityAfterOutage);
   }
   decision_.probe_time = now;
   update_rates(delays_.get_queue_growth());
