@@ -41,6 +41,7 @@ Fixes were made against these same seeds, so new seeds may fail more often.
 | 1414 | Wrong verdict | The simulator ended overlapping restarts with the first one, unlike its own `events` table. |
 | 580, 743, 776 | 2 to 18 small datagrams too many as `network_loss` | The client refused datagrams that arrived over 400 ms late, after a partition. It now counts them and ignores their payload. |
 | 93 | One frame `network_loss` with no drop | The `late` notice overtook a reordered fragment. The outcome now waits for the reordering window. |
+| 11991 | Four standby datagrams missing after a wipe | The client queued a silent standby's record only after it had closed every other link. |
 | 417 | A keyframe that fits was `keyframe_too_large` | A train that spanned a NAT rebinding cut the estimate from 4.4 to 1.6 Mbps. A path challenge now ends the train. |
 
 Seeds 934, 1461, 1475 and 1794 reported a wrong loss reason, and passed after changes to the loss notices. Those changes
@@ -52,4 +53,3 @@ also shifted the timing, so the seeds do not prove a fix.
 | --- | --- | --- |
 | 51, 173, 273, 412, 430, 717, 734 | A share over 10% too low; 10.2 to 11.2% in the first failing window | Non-adaptive encoders that overload a share of 4 to 8 Mbps. The root cause is not established. |
 | 15, 95, 128, 144, 163, 449, 688 | Pacing at 1.3 to 1.9 times the link | Five have an uplink of at most 28 Mbps, where a turn is one datagram and trains rarely form. 163 and 449 are not diagnosed. |
-| 11991 | Four standby datagrams missing after a wipe | Probably a standby that only the client had dialled, whose record it did not hand over at the close |

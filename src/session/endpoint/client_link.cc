@@ -104,6 +104,10 @@ ClientRecord& ClientLink::update_record(Timestamp now) {
   return record_;
 }
 
+bool ClientLink::poll_overdue_handover() {
+  return get_connection_id() != 0 && get_echoes().is_overdue() && !std::exchange(is_record_handed_over_, true);
+}
+
 void ClientLink::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
   delivery_.frame_bodies.push_back(std::move(body));
 }

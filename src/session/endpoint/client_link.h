@@ -54,6 +54,8 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] bool is_record_due(Timestamp now) const;
   /// Starts a new version of the record, with the current datagram counters.
   ClientRecord& update_record(Timestamp now);
+  /// Returns true at most once, when an established or closing link has an overdue echo.
+  [[nodiscard]] bool poll_overdue_handover();
   /// Writes the record to the stream.
   void send_stream_record() { send_record(ClientToGateway{record_}); }
 
@@ -70,6 +72,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   ClientRecord record_;
   std::optional<Timestamp> record_time_;
   bool is_desktop_attached_ = false;
+  bool is_record_handed_over_ = false;
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;

@@ -240,7 +240,15 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void update_links(Timestamp now) override { search_.choose_gateways(has_working_primary(), now); }
 
+  /// A silent standby's final record follows its close timeout, when no other link is open to store it.
+  void hand_over_overdue_standbys(Timestamp now) {
+    for (ClientLink& link : links_) {
+      if (&link != primary_ && link.poll_overdue_handover()) handovers_.add_record(link.update_record(now));
+    }
+  }
+
   bool settle_session(CloseReason reason, Timestamp now) override {
+    hand_over_overdue_standbys(now);
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);
       if (primary_->is_established() && now >= end_deadline_) primary_->set_finished();

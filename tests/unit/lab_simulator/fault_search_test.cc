@@ -33,6 +33,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     580,    743,    776,               // A datagram that arrived over 400 ms late stayed network_loss.
     93,                                // A frame with a reordered fragment at its deadline was network_loss.
     417,                               // A train that spanned a NAT rebinding lowered the capacity estimate.
+    11991,                             // A silent standby's record was not handed over at the close.
     111834, 111851,                    // A closed record was corrupted in the log before its upload.
 });
 
@@ -40,7 +41,6 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
 constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
     51, 173, 273, 412, 430, 717, 734,  // fair_share
     15, 95, 128, 144, 163, 449, 688,   // pacing_rate
-    11991,                             // ledger_sent
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
