@@ -33,6 +33,11 @@ constexpr int kJitterWindowCount = 32;
 constexpr Duration kJitterStep = 1ms;
 /// Limits the effect of a wrong base delay.
 constexpr double kMaxIncreaseFactor = 5;
+/// A new path's base delay rests on a few samples, which a late host may all have delayed. For this long, an
+/// increase is withdrawn as far as a later base delay no longer proves it.
+constexpr Duration kRevisionDuration = 4s;
+/// A late train proves little, and real hosts have overestimated by at most 1.73 times (journal/many-machines.md).
+constexpr double kMinRevisionFactor = 0.65;
 constexpr double kAgreementTolerance = 0.08;
 
 /// Streak lengths that move the estimate. Jitter and aggregation compress a train in about one case out of four, and
@@ -74,6 +79,14 @@ void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay
     extend_long_train(sample, base);
   }
   if (report.ends_train) finish_train(base, now);
+  revise_proof(base, now);
+}
+
+void CapacityEstimator::revise_proof(const BaseDelay& base, Timestamp now) {
+  if (!proof_ || now > revision_end_time_) return;
+  revision_end_time_ = std::min(revision_end_time_, now + kRevisionDuration);
+  const WireRate proven_rate = measure_train(proof_->train, base, proof_->jitter).proven_rate;
+  set_capacity(std::min(capacity_, std::max(proven_rate, proof_->min_capacity)));
 }
 
 Duration CapacityEstimator::extend_train(std::optional<Train>& train, const DeliverySample& sample) {
@@ -108,7 +121,7 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
 void CapacityEstimator::extend_long_train(const DeliverySample& sample, const BaseDelay& base) {
   if (extend_train(long_train_, sample) < kLongTrainSpan) return;
   long_train_id_ = sample.train_id;
-  const Measurement measurement = measure_train(*long_train_, base);
+  const Measurement measurement = measure_train(*long_train_, base, jitter_);
   const Duration gap_allowance = long_train_->longest_gap;
   if (gap_allowance < measurement.span / 4) {
     set_capacity(
@@ -116,12 +129,14 @@ void CapacityEstimator::extend_long_train(const DeliverySample& sample, const Ba
   }
   set_capacity(std::max(capacity_, measurement.proven_rate * kLongTrainGain));
   long_train_.reset();
+  proof_.reset();
 }
 
-CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base) const {
+CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base,
+                                                                Duration jitter) const {
   const Duration span = train.last_arrival_time - train.first.arrival_time;
-  const Duration margin = kTimingTolerance + jitter_ / 3;
-  const Duration stretch = compute_jitter_stretch(jitter_, capacity_);
+  const Duration margin = kTimingTolerance + jitter / 3;
+  const Duration stretch = compute_jitter_stretch(jitter, capacity_);
   const auto compute_dispersion = [&](Duration interval) {
     return interval > 0ns ? (train.size - train.first.size) / interval : kMaxCapacity;
   };
@@ -132,7 +147,7 @@ CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& tra
   const WireRate min_dispersion = span > 0ns ? compute_dispersion(span + margin) : WireRate{};
   const WireRate confirmed_rate = std::min(compute_transit_rate(0ns), min_dispersion);
   const WireRate unconfirmed_rate =
-      std::min(compute_transit_rate(kMaxBaseDelayError + jitter_ / 2), compute_dispersion(span - stretch));
+      std::min(compute_transit_rate(kMaxBaseDelayError + jitter / 2), compute_dispersion(span - stretch));
   const bool outlasts_base_error = train.size >= std::min(capacity_ * kMinUnconfirmedDuration, kSufficientTrainSize);
   return {.size = train.size,
           .span = span,
@@ -155,7 +170,7 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
     return train->size >= std::min(capacity_ * duration, kSufficientTrainSize);
   };
   if (lasts_for(kMinTrainDuration)) train_time_ = now;
-  const Measurement measurement = measure_train(*train, base);
+  const Measurement measurement = measure_train(*train, base, jitter_);
   if (is_stalled(*train, measurement)) {
     sustained_decrease_ = {};
     return;
@@ -163,7 +178,7 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
 
   sustained_decrease_.extend_below(measurement, capacity_);
   if (lasts_for(std::max(kMinTrainDuration, 5 * jitter_))) {
-    apply_measurement(measurement);
+    apply_measurement(*train, measurement);
     ++measurement_count_;
     is_measured_ = is_measured_ || (measurement_count_ >= kStartupMeasurementCount && decrease_.count == 0);
     measurement_time_ = now;
@@ -173,7 +188,7 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   }
 }
 
-void CapacityEstimator::apply_measurement(const Measurement& measurement) {
+void CapacityEstimator::apply_measurement(const Train& train, const Measurement& measurement) {
   const bool agrees =
       std::max(measurement.proven_rate, measurement.min_dispersion) < capacity_ * (1 + kAgreementTolerance) &&
       measurement.max_dispersion >= capacity_;
@@ -191,8 +206,11 @@ void CapacityEstimator::apply_measurement(const Measurement& measurement) {
   }
   const int proven_count = jitter_ > kHighJitter ? 2 * kProvenIncreaseCount : kProvenIncreaseCount;
   if (proven_increase_.count >= (is_measured() ? proven_count : 1)) {
+    const WireRate earlier_capacity = proof_ ? std::min(proof_->min_capacity, capacity_) : capacity_;
     accept_streak(proven_increase_);
+    proof_ = {train, jitter_, std::max(earlier_capacity, capacity_ * kMinRevisionFactor)};
   } else if (dispersion_increase_.count >= kDispersionIncreaseCount) {
+    proof_.reset();
     accept_streak(dispersion_increase_);
   } else if (decrease_.count >= (is_measured() ? kDecreaseCount : kStartupMeasurementCount)) {
     accept_streak(decrease_);

@@ -58,20 +58,30 @@ class CapacityEstimator {
     void extend_below(const Measurement& measurement, WireRate estimate);
   };
 
+  /// The train behind the latest increase.
+  struct Proof {
+    Train train;
+    Duration jitter{};
+    WireRate min_capacity;
+  };
+
   /// Returns the span of the extended train.
   static Duration extend_train(std::optional<Train>& train, const DeliverySample& sample);
   void update_jitter(const DeliverySample& sample);
   void extend_long_train(const DeliverySample& sample, const BaseDelay& base);
-  [[nodiscard]] Measurement measure_train(const Train& train, const BaseDelay& base) const;
+  [[nodiscard]] Measurement measure_train(const Train& train, const BaseDelay& base, Duration jitter) const;
   /// Returns whether pauses explain the train's span. A slow link spaces datagrams evenly.
   [[nodiscard]] static bool is_stalled(const Train& train, const Measurement& measurement);
   void finish_train(const BaseDelay& base, Timestamp now);
-  void apply_measurement(const Measurement& measurement);
+  void apply_measurement(const Train& train, const Measurement& measurement);
+  void revise_proof(const BaseDelay& base, Timestamp now);
   void accept_streak(const Streak& streak);
 
   WireRate capacity_ = kInitialCapacity;
   std::optional<Train> train_;
   std::optional<Train> long_train_;
+  std::optional<Proof> proof_;
+  Timestamp revision_end_time_ = kNever;
   Duration jitter_{};
   int jitter_sample_count_ = 0;
   DeliverySample last_sample_;
