@@ -16,6 +16,7 @@ namespace {
 
 /// About half of what one thread can carry, which keeps its queueing delay small.
 constexpr WireRate kRatePerShard = WireRate::from_mbps(1'500);
+constexpr double kSessionsPerShard = 250;
 
 /// Makes the kernel deliver each datagram to the socket of GatewayCore::get_shard_index.
 void attach_steering_program(int socket, std::size_t shard_count) {
@@ -53,9 +54,11 @@ std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, std
 
 }  // namespace
 
-std::size_t choose_shard_count(WireRate uplink_rate) {
+std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count) {
   const std::size_t max_count = std::clamp<std::size_t>(count_available_cores() / 2, 1, kMaxShardCount);
-  return std::min(static_cast<std::size_t>(std::ceil(uplink_rate / kRatePerShard)), max_count);
+  const double needed_count =
+      std::max(uplink_rate / kRatePerShard, static_cast<double>(session_count) / kSessionsPerShard);
+  return std::min(static_cast<std::size_t>(std::ceil(needed_count)), max_count);
 }
 
 DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, LedgerSink& ledger)

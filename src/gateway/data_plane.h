@@ -19,8 +19,8 @@ struct DataPlaneConfig {
   std::function<std::unique_ptr<GatewayTracer>(std::size_t shard_index)> create_tracer;
 };
 
-/// Returns the number of worker threads that suits `uplink_rate` on this machine.
-[[nodiscard]] std::size_t choose_shard_count(WireRate uplink_rate);
+/// Returns the number of worker threads that suits `uplink_rate` and `session_count` on this machine.
+[[nodiscard]] std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count);
 
 /// The gateway's sockets, handshake threads and worker threads. Every method is thread-safe.
 class DataPlane {

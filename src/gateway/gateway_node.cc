@@ -29,7 +29,7 @@ LedgerServiceConfig create_ledger_config(const GatewayConfig& config) {
 
 DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const TracerFactory& create_tracer) {
   GatewayCoreConfig core = config.core;
-  if (core.shard_count == 0) core.shard_count = choose_shard_count(core.scheduler.uplink_rate);
+  if (core.shard_count == 0) core.shard_count = choose_shard_count(core.scheduler.uplink_rate, core.max_sessions);
   return {.core = core,
           .desktop_bind_address = resolve_address(config.desktop.bind_address),
           .client_bind_address = resolve_address(config.client.bind_address),

@@ -120,7 +120,10 @@ void VideoFlow::abandon_oversized_keyframe(Timestamp now) {
   const PathStatus& status = path.get_status();
   const Duration transit_time =
       (status.min_round_trip / 2) + path.compute_frame_traffic(current_frame_size_).wire_bytes / status.drain_rate;
-  if (!path.can_start_frame() && transit_time > kFrameDeadline) {
+  // An estimate can be low by half while many sessions start on one link, so a closer verdict needs two keyframes.
+  const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
+  const bool was_oversized = std::exchange(was_keyframe_oversized_, is_oversized);
+  if (is_oversized && (was_oversized || transit_time > 2 * kFrameDeadline)) {
     path.abandon_frame(current_frame_index_, LossReason::keyframe_too_large, DiscardCause::keyframe_too_large, now);
   }
   keyframe_verdict_time_ = kNever;

@@ -81,6 +81,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   Duration ingest_delay_{};  // Of the newest frame, from capture.
   Duration min_ingest_delay_ = kFrameDeadline;
   std::uint32_t backlogged_weight_ = 0;
+  bool was_keyframe_oversized_ = false;
   Symptoms symptoms_;
   Bottleneck bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.
