@@ -43,6 +43,10 @@ Fixes were made against these same seeds, so new seeds may fail more often.
 | 93 | One frame `network_loss` with no drop | The `late` notice overtook a reordered fragment. The outcome now waits for the reordering window. |
 | 11991 | Four standby datagrams missing after a wipe | The client queued a silent standby's record only after it had closed every other link. |
 | 417 | A keyframe that fits was `keyframe_too_large` | A train that spanned a NAT rebinding cut the estimate from 4.4 to 1.6 Mbps. A path challenge now ends the train. |
+| 111834, 111851 | A whole connection missing from the ledger | Its closed record was corrupted in the log before its upload. The upload now falls back to a cache in memory. |
+| 110954 | 10 frames without an outcome | The client restarted just as the desktop closed after a move. The desktop now keeps looking for it while interrupted frames are unconfirmed. `SessionEnd` itself is still not acknowledged. |
+| 114026 | 8 frames without an outcome | The desktop was killed, and the closing client ignored the `late` notices on the gateway's stream. |
+| 113577 | One frame `late` at an age of 175 ms | Only a gap adjacent to the frame's received fragments counted as a loss. |
 
 Seeds 934, 1461, 1475 and 1794 reported a wrong loss reason, and passed after changes to the loss notices. Those changes
 also shifted the timing, so the seeds do not prove a fix.
@@ -51,5 +55,7 @@ also shifted the timing, so the seeds do not prove a fix.
 
 | Seeds | Failure | What is known |
 | --- | --- | --- |
+| 110698, 115454 | 35 and 37 datagrams missing from a `may_lack_tail` row | A partitioned gateway lost its disk. In 110698 the desktop, which held the checkpoint, was killed too. In 115454 they are probably control datagrams, which the replication window does not stop. |
+| 112594 | 11 frames without an outcome | The frames never reached a gateway, and the desktop was killed and stayed down past the session's end. |
 | 51, 173, 273, 412, 430, 717, 734 | A share over 10% too low; 10.2 to 11.2% in the first failing window | Non-adaptive encoders that overload a share of 4 to 8 Mbps. The root cause is not established. |
 | 15, 95, 128, 144, 163, 449, 688 | Pacing at 1.3 to 1.9 times the link | Five have an uplink of at most 28 Mbps, where a turn is one datagram and trains rarely form. 163 and 449 are not diagnosed. |

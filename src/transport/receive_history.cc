@@ -22,6 +22,9 @@ constexpr Duration kMaxReorderingWindow = 30ms;
 constexpr int kReorderingDecayDivisor = 64;
 /// Of arrivals that lie closer together, only the first and the last are reported.
 constexpr Duration kArrivalResolution = 500us;
+/// Up to this many control, cursor and audio datagrams may separate a lost fragment from the received ones of its
+/// frame.
+constexpr std::int64_t kMaxInterleavedCount = 8;
 
 std::uint32_t saturate_to_uint32(std::int64_t value) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(value, 0, std::numeric_limits<std::uint32_t>::max()));
@@ -145,6 +148,9 @@ Timestamp ReceiveHistory::get_reordering_deadline(std::int64_t first_sequence, s
 
 LossReason ReceiveHistory::explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const {
   const Gap* gap = find_newest_gap(first_sequence, last_sequence);
+  if (gap == nullptr) {
+    gap = find_newest_gap(first_sequence - kMaxInterleavedCount, last_sequence + kMaxInterleavedCount);
+  }
   if (gap == nullptr) return LossReason::late;
   return gap->is_overflow ? LossReason::client_socket_overflow : LossReason::network_loss;
 }

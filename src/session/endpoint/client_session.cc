@@ -68,7 +68,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     if (const auto* peer_message = std::get_if<PeerMessage>(&message)) handle_peer_message(link, *peer_message, now);
     // The stream may overtake the datagrams of a frame that is merely unacknowledged.
     const auto* notice = std::get_if<LossNotice>(&message);
-    if (notice != nullptr && notice->reason != LossReason::late) handle_notice(link, *notice, now);
+    if (notice == nullptr) return;
+    if (notice->reason != LossReason::late) handle_notice(link, *notice, now);
+    if (&link == primary_) noticed_end_index_ = std::max(noticed_end_index_, notice->get_end_index());
   }
 
   void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
@@ -93,6 +95,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     }
     primary_ = &link;
     epoch_ = echo.epoch;
+    noticed_end_index_ = 0;
     sequencer_.start_epoch(echo.first_frame_index);
     send_heartbeat(link, now);
     input_.restart_transmission(link.get_clock().get_min_round_trip());
@@ -254,7 +257,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
       if (primary_->is_established() && now >= end_deadline_) primary_->set_finished();
       return false;
     }
-    if (end_) sequencer_.settle_frames(end_->end_index, now);
+    sequencer_.settle_frames(end_ ? end_->end_index : noticed_end_index_, now);
     input_.abandon_events(now);
     return true;
   }
@@ -286,6 +289,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   std::optional<std::uint64_t> cursor_index_;
   ByteVector cursor_;
   std::optional<SessionEnd> end_;
+  FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
   Timestamp end_deadline_ = kNever;
 };
 

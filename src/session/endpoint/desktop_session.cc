@@ -211,7 +211,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     const bool was_primary = move_cause_ == MoveCause::client_disconnected &&
                              link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
     if (&link != primary_ && !was_primary) return;
-    is_end_delivered_ = is_closing() && link.has_received_close();
+    is_end_delivered_ = is_closing() && link.has_received_close() && !frames_.has_interrupted_frames();
     end_epoch(MoveCause::connection_closed, now);
   }
 

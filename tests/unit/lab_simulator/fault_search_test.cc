@@ -35,12 +35,17 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     417,                               // A train that spanned a NAT rebinding lowered the capacity estimate.
     11991,                             // A silent standby's record was not handed over at the close.
     111834, 111851,                    // A closed record was corrupted in the log before its upload.
+    110954,  // A desktop closed before the client had confirmed the frames that a move interrupted.
+    114026,  // Without SessionEnd, a closing client ignored the gateway's last notices.
+    113577,  // A lost fragment that was not adjacent to the received ones made its frame late.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
 constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
     51, 173, 273, 412, 430, 717, 734,  // fair_share
     15, 95, 128, 144, 163, 449, 688,   // pacing_rate
+    110698, 115454,                    // ledger_sent
+    112594,                            // one_outcome
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
