@@ -61,3 +61,20 @@ I read the code against these interfaces' rules from memory, not from their manu
 - A peer that opens over 2,048 connections within another's round trip evicts that handshake.
 - No fuzzer covers the admin API's request fields, the messages between gateways, `gateway.toml` or run records. They
   share their parsers with the fuzzed targets or use a library's.
+
+## Ten minutes of fuzzing, and the soak
+
+All 11 targets ran for 600 s each under ASan and UBSan without a finding, on a build from before the last estimator and
+ledger fixes. The three session targets are slow, and saw only 64,000 to 92,000 inputs. The parsers saw 0.7 to 62 million.
+
+`benchmarks/soak.py` ran `soak.toml` for 30 minutes, on a build from before the rate limits above, and all five promises
+held. It is small: 26 sessions, 178 endpoint restarts and 90 gateway faults. The gateway that never restarted:
+
+| Time, s | Resident, MB | Descriptors | Data directory, MB |
+| --- | --- | --- | --- |
+| 59 | 35.9 | 37 | 7.2 |
+| 1,121 | 43.5 | 45 | 9.1 |
+| 1,770 | 43.6 | 40 | 10.1 |
+
+The directory grows by the ledger's history, 90 KB a minute, which only its 30-day retention bounds. Reading and checking
+that run took about two minutes on a busy machine, which I did not profile.

@@ -65,3 +65,21 @@ Simulated on `access_links.toml` at seed 1, unless the row says otherwise.
 Those two runs shared 8 cores with builds. One was invalid, the other broke the pacing limit, and both missed most delay
 targets (`lossy_agents` p99 152 and 67 ms). `download` is the closest simulated target: between 0.7% and 6.1% unsmooth
 seconds across seeds and late revisions, against 5%.
+
+## A start-up that learns nothing
+
+In 3 of 40 real two-second runs of `weighted.toml`, a weight-6 flow on a 500 Mbps link ended its probes still at the
+30 Mbps guess, rose by 12% a step, and missed its first second's share by about a third.
+
+| Change | Failed runs | Note |
+| --- | --- | --- |
+| None | 3 of 40 | |
+| Keep probing after an inconclusive train | 3 of 48 | It also broke a unit test. |
+| Double the pacing rate once the flow is backlogged | 9 of 72 | Smaller misses, but it engages too late. Two of the hosts were busy. |
+| Pace at three times the guess for 1.5 s if the probes did not move it | 0 of 70 | Chosen. |
+
+At first the chosen rule also applied after a client's restart, when the 1.25 × limit is already in force. That raised
+`pacing_rate` failures from 48 to 143 in 10,000 seeds, so it now applies only in a session's first epoch.
+
+Withdrawing an unproven increase (journal/many-machines.md) cut the frames over the pacing limit, with 1,000 idle
+sessions on 8 cores, from 15,364 and 4,456 to 0 and 711 in two alternating pairs.

@@ -32,3 +32,8 @@ delivered half of the load. So the product was not twice as cheap as TLS at this
 - **The peers' source skipped a frame at the first backpressure.** It now waits up to 250 ms.
 - **A small bucket is not neutral.** At 4 KB, `tbf` segments every burst, and the product's payload fell from 205 to
   164 Mbps. The bucket now holds one GSO packet.
+
+## On a quiet machine
+
+docs/benchmarks.md has three alternating runs on a quiet 32-core VM. They confirm the miss on cost: the TLS proxy makes
+one read and one write for each frame, with no feedback, checkpoint or ledger, and loopback carries its TCP in 64 KB pieces.

@@ -23,3 +23,8 @@ The gateway keeps `sendmmsg`. It already makes one system call per batch, and io
 
 Zero-copy cost 0.2 to 0.4 core more, but **loopback cannot show its gain**: the kernel copies such pages before it delivers
 them locally. The most that a real network card could save is the copy's part of the 0.4 core that the kernel takes.
+
+## On a quiet machine
+
+One run on a 32-core EPYC VM with no steal time, in cores per 10 Gbps: ingest 1.16, seal only 0.57, `sendmmsg` 1.09,
+io_uring 1.06, and 1.22 for either zero-copy form. io_uring's 3% is too little to pay for a second send path.

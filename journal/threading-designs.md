@@ -15,3 +15,8 @@ One run of 5 s each, on an 8-core VM that other builds shared, at a load average
 On that machine, preemption probably sets the tails and the share errors, and one run cannot separate the designs. It shows
 no gain from the exact order. The gateway keeps shards: a central scheduler would also need each flow's pacer and feedback
 state from the thread that owns the session, which this experiment does not charge for.
+
+## On a quiet machine
+
+One run on a 32-core EPYC VM with no steal time. Both designs took 1.8 cores for 9.6 Gbps, with share errors of 7.5% and
+7.3%. Light p99 was 0.53 ms with shards and 1.06 ms with the central scheduler, so shards stay.

@@ -54,6 +54,7 @@ class CongestionController {
 
   /// Starts probing. `carried_capacity` is another gateway's estimate, or 0.
   virtual void activate_path(WireRate carried_capacity, Timestamp now) = 0;
+  virtual void allow_slow_start(Timestamp /*now*/) {}
   virtual void handle_report(const DeliveryReport& report, Timestamp now) = 0;
   /// The oldest datagram in flight has been unreported for `excess_delay` longer than an empty queue explains.
   virtual void handle_feedback_timeout(Duration excess_delay) = 0;

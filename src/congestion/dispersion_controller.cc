@@ -15,6 +15,10 @@ constexpr Duration kBacklogQueueDelay = 25ms;
 /// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
 constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
+/// Start-up probes that meet a late host leave a fast link at the initial guess. The flow then paces well above it,
+/// so that its first frames measure the link. This ends well before the pacing limit applies.
+constexpr double kSlowStartGain = 3;
+constexpr Duration kSlowStartDuration = 1500ms;
 /// On a fast link, a light flow's trains are single bursts, which need no gain. Its few measurements correct an
 /// overestimate slowly, so it keeps more margin.
 constexpr WireRate kFastLinkCapacity = WireRate::from_mbps(25);
@@ -64,6 +68,8 @@ void DispersionController::activate_path(WireRate carried_capacity, Timestamp no
   update_rates(delays_.get_queue_growth());
 }
 
+void DispersionController::allow_slow_start(Timestamp now) { slow_start_end_time_ = now + kSlowStartDuration; }
+
 void DispersionController::handle_report(const DeliveryReport& report, Timestamp now) {
   report_time_ = now;
   round_trip_ = report.round_trip;
@@ -72,6 +78,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
   estimator_.add_report(report, delays_.get_base_delay(), now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
+  is_guess_unrefuted_ = is_guess_unrefuted_ || (decision_.is_measured && estimator_.get_capacity() == kInitialCapacity);
   decision_.queue_delay = delays_.get_queue_delay();
   if (delays_.get_standing_delay() > kDelayTolerance) standing_queue_time_ = now;
   decision_.has_standing_queue = now < standing_queue_time_ + kBulkFlowCycle;
@@ -91,6 +98,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
 }
 
 void DispersionController::handle_feedback_timeout(Duration excess_delay) {
+  if (excess_delay > kDrainDuration) slow_start_end_time_ = Timestamp::min();
   update_rates(std::max(delays_.get_queue_growth(), excess_delay - delays_.get_standing_delay()));
 }
 
@@ -123,10 +131,12 @@ void DispersionController::update_rates(Duration queue_growth) {
 double DispersionController::compute_pacing_gain() const {
   const WireRate capacity = estimator_.get_capacity();
   const bool is_light = delivery_rate_.get_rate() < capacity * kRecoveryUtilization;
-  if (is_light && capacity > kFastLinkCapacity) return kLightPacingGain;
+  const bool is_slow_start = is_guess_unrefuted_ && report_time_ < slow_start_end_time_ && capacity >= kInitialCapacity;
+  if (is_light && capacity > kFastLinkCapacity && !is_slow_start) return kLightPacingGain;
   const double max_gain = is_light ? kPacingGain : kMaxRecoveryGain;
-  const double gain = std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, max_gain);
   const bool is_backlogged = estimator_.is_backlogged();
+  const double gain =
+      is_slow_start ? kSlowStartGain : std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, max_gain);
   const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
   return std::lerp(gain, is_backlogged ? 1 : kPacingGain,
                    compute_excess_ratio(queue_delay, kBacklogQueueDelay - kDelayTolerance));

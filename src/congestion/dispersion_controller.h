@@ -15,6 +15,7 @@ class DispersionController final : public CongestionController {
   explicit DispersionController(Timestamp now);
 
   void activate_path(WireRate carried_capacity, Timestamp now) override;
+  void allow_slow_start(Timestamp now) override;
   void handle_report(const DeliveryReport& report, Timestamp now) override;
   void handle_feedback_timeout(Duration excess_delay) override;
   void handle_probe_started(Timestamp now) override;
@@ -37,6 +38,8 @@ class DispersionController final : public CongestionController {
   Timestamp standing_queue_time_ = Timestamp::min();
   std::optional<Timestamp> probe_start_time_;
   Timestamp report_time_ = Timestamp::min();
+  Timestamp slow_start_end_time_ = Timestamp::min();
+  bool is_guess_unrefuted_ = false;  // The start-up ended with the estimate still at kInitialCapacity.
   int unanswered_probe_count_ = 0;
   int divided_probe_count_ = 0;  // Consecutive probes after which datagrams arrived, but no train.
   /// Bounds the probes on a link whose measurements never agree.

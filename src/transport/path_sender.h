@@ -45,6 +45,8 @@ class PathSender final : private SentHistory::Listener {
 
   /// Starts capacity and MTU probing from `carried`, which is untrusted. A standby sends only urgent traffic.
   void activate_path(const PathEstimate& carried, Timestamp now);
+  /// Declares that the session has just started, so the pacing rate may briefly exceed the link's capacity.
+  void allow_slow_start(Timestamp now) { controller_->allow_slow_start(now); }
 
   /// Processes the feedback in a datagram, and returns its encoded messages, which may be empty.
   /// Returns nothing if it is malformed, forged or replayed, or acknowledges a number that was never sent.

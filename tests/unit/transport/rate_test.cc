@@ -86,6 +86,22 @@ TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
   }
 }
 
+TEST(RateTest, SlowStartLeavesInitialGuessAfterLateProbes) {
+  TestPath path({.capacity = WireRate::from_mbps(500)});
+  // Each probe train arrives at once, but too late to prove any capacity.
+  path.conditions.get_extra_delay = [](const WireDatagram& datagram) {
+    return datagram.bytes.size() < 1'000 ? 0ns : 6ms - (datagram.due_time - datagram.send_time) % 1ms;
+  };
+  path.connect_path();
+  path.sender.allow_slow_start(path.now);
+  path.stream_frames(300, 500ms);
+  EXPECT_NEAR(get_estimate_mbps(path), 30, 0.1);
+  EXPECT_GT(path.sender.get_status().pacing_rate.to_mbps(), 80);
+
+  path.stream_frames(300, 1500ms);
+  EXPECT_LT(path.sender.get_status().pacing_rate.to_mbps(), 1.25 * get_estimate_mbps(path));
+}
+
 TEST(RateTest, OverflowOfDeepBufferKeepsPacingGain) {
   for (const double mbps : {8, 12, 16, 24}) {
     TestPath path({.queue_limit = 50ms});
