@@ -50,3 +50,18 @@ It first judged a flow as backlogged in a window whose first part had no overloa
 although repairs overlap later frames, and expected `delivered` for datagrams that reached a closed socket. It also required
 the first frame shown after a move to be a keyframe, but promise 2 has a late keyframe decoded. It now accepts that, and times the
 resume to a keyframe that is shown.
+
+## Repeated after the last change
+
+On a 32-core VM, all four scenarios passed, simulated and real, with no violation in 2.6 million cases. The real
+`uneven_shares` failure did not recur there, and was not diagnosed.
+
+The fault search on the same build failed 162 of 10,000 new seeds (docs/simulator.md). They are not yet tests. Those
+with a wrong count, reason or outcome:
+
+| Clause | Seeds |
+| --- | --- |
+| `ledger_sent` | 201065 201568 201591 202108 204088 205184 205339 205388 205920 207987 |
+| `ledger_delivery` | 204576 206011 206977 207987 208507 209653 209701 |
+| `true_reason` | 205487 209653 |
+| `one_outcome` | 206141 |

@@ -80,6 +80,7 @@ In 3 of 40 real two-second runs of `weighted.toml`, a weight-6 flow on a 500 Mbp
 
 At first the chosen rule also applied after a client's restart, when the 1.25 × limit is already in force. That raised
 `pacing_rate` failures from 48 to 143 in 10,000 seeds, so it now applies only in a session's first epoch.
+That leaves 74 on the same seeds. The 48 were on other seeds, so the rule may still cause some of them.
 
 Withdrawing an unproven increase (journal/many-machines.md) cut the frames over the pacing limit, with 1,000 idle
 sessions on 8 cores, from 15,364 and 4,456 to 0 and 711 in two alternating pairs.
