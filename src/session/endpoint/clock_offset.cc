@@ -12,12 +12,15 @@ constexpr int kMaxAveragedSampleCount = 64;
 // Loss-based flows keep a queue over 70% full, so its mean is 15% above its minimum. Half of that minimum is under
 // three times the mean excess. The rest allows for several flows, which vary the queue less.
 constexpr int kStandingQueueFactor = 6;
+// Always subtracted, because drift alone can look like a standing queue. The client's 1 ms deadline margin covers it.
+constexpr Duration kAssumedUpstreamDelay = 500us;
 
 }  // namespace
 
 Timestamp ClockOffset::estimate_gateway_time(Timestamp local_time) const {
   const Duration one_way_delay = min_round_trip_ / 2;
-  const Duration uncertainty = std::clamp(kStandingQueueFactor * queue_asymmetry_, Duration{}, one_way_delay);
+  const Duration max_uncertainty = std::max(one_way_delay - kAssumedUpstreamDelay, Duration{});
+  const Duration uncertainty = std::clamp(kStandingQueueFactor * queue_asymmetry_, Duration{}, max_uncertainty);
   return local_time + upper_bound_ - one_way_delay + uncertainty;
 }
 

@@ -28,7 +28,7 @@ class ClockOffset {
   /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + lower_bound_; }
   /// Returns the latest possible reading of the gateway's clock at `local_time`, less the likely upstream delay.
-  /// That delay is half the minimum round trip, and shrinks to zero when a standing downstream queue may inflate it.
+  /// That delay is half the minimum round trip, and shrinks to 0.5 ms when a standing downstream queue may inflate it.
   [[nodiscard]] Timestamp estimate_gateway_time(Timestamp local_time) const;
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
 
