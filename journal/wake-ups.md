@@ -35,3 +35,9 @@ Without moderation in the desktops and clients, an earlier build fell from 80% t
 Delay ranks above CPU time, so one worker should hardly wait, and many workers should not multiply the cost. The interval
 is 55 µs times the number of workers. Endpoints moderate only from 4,000 events a second, which one user's device never
 reaches.
+
+## With audio
+
+Audio in every session nearly doubles the events of `storm.toml`. In two alternating 7 s runs on a noisy 8-core VM, a
+second worker cut the audio p99 from 4.9 and 5.4 ms to 3.7 and 2.7 ms. Without audio it raised the light p99 from 2.8 and
+2.1 ms to 4.4 and 3.0 ms, so the default is unchanged.
