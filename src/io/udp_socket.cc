@@ -180,6 +180,13 @@ void UdpSender::send_batch(int socket, std::span<OutgoingSegments> batch) {
   while (!batch.empty()) {
     build_messages(batch);
     batch = send_messages(socket, batch);
+    if (batch.empty()) return;
+    // An invalid destination also gives EINVAL, so GSO stays off only if the same datagrams are accepted without it.
+    is_gso_enabled_ = false;
+    build_messages(batch.first(1));
+    send_messages(socket, batch.first(1));
+    is_gso_enabled_ = batch.front().accepted_count == 0;
+    batch = batch.subspan(1);
   }
 }
 
@@ -225,8 +232,7 @@ std::span<OutgoingSegments> UdpSender::send_messages(int socket, std::span<Outgo
     }
     OutgoingSegments* const failed_segments = slots_[index].owner;
     if (errno == EAGAIN || errno == ENOBUFS) break;
-    if (errno == EIO && slots_[index].buffer.iov_len > failed_segments->segment_size) {
-      is_gso_enabled_ = false;
+    if ((errno == EIO || errno == EINVAL) && slots_[index].buffer.iov_len > failed_segments->segment_size) {
       return batch.subspan(failed_segments - batch.data());
     }
     const std::size_t drained_count = drain_error_queue(socket);

@@ -116,7 +116,7 @@ class UdpSender {
   };
 
   void build_messages(std::span<OutgoingSegments> batch);
-  /// Returns the part of `batch` to send again without GSO.
+  /// Returns the rest of `batch` from the first element whose segmentation may have been refused.
   std::span<OutgoingSegments> send_messages(int socket, std::span<OutgoingSegments> batch);
 
   SendCall send_call_;

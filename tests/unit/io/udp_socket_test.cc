@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include "io/address.h"
+#include "io/socket_option.h"
 
 namespace vuora {
 namespace {
@@ -68,6 +69,22 @@ TEST_F(UdpSocketTest, SendsEachDatagramOnceWhenGsoStartsToFailAndBufferFills) {
   });
   EXPECT_THAT(send_batch(sender), ElementsAre(3, 3, 2));
   EXPECT_THAT(receive_numbers(), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
+}
+
+TEST_F(UdpSocketTest, FallsBackWhenTheKernelRefusesGsoWithEinval) {
+  set_socket_option(sender_.get(), SOL_SOCKET, SO_NO_CHECK, 1);
+  EXPECT_THAT(send_batch(UdpSender()), ElementsAre(3, 3, 3));
+  EXPECT_THAT(receive_numbers(), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8));
+}
+
+TEST_F(UdpSocketTest, InvalidDestinationDoesNotDisableGso) {
+  batch_[0].destination.port = 0;
+  unsigned last_message_count = 0;
+  send_batch(UdpSender([&](int socket, mmsghdr* messages, unsigned count, int flags) {
+    last_message_count = count;
+    return ::sendmmsg(socket, messages, count, flags);
+  }));
+  EXPECT_EQ(last_message_count, 2U);
 }
 
 TEST_F(UdpSocketTest, IcmpErrorOfOnePeerDoesNotAffectOthers) {
