@@ -58,9 +58,13 @@ bool ClipReader::read_filtered_packet() {
   while (true) {
     av_packet_unref(packet_.get());
     const int filter_result = av_bsf_receive_packet(filter_.get(), packet_.get());
+    if (filter_result == AVERROR_EOF) return false;
     if (filter_result != AVERROR(EAGAIN)) return check_av_call<InputError>(filter_result, error_prefix_) == 0;
     const int read_result = av_read_frame(format_.get(), packet_.get());
-    if (read_result == AVERROR_EOF) return false;
+    if (read_result == AVERROR_EOF) {
+      check_av_call(av_bsf_send_packet(filter_.get(), nullptr), error_prefix_);  // Releases any buffered packet.
+      continue;
+    }
     check_av_call<InputError>(read_result, error_prefix_);
     if (packet_->stream_index == stream_->index && packet_->size > 0) {
       check_av_call<InputError>(av_bsf_send_packet(filter_.get(), packet_.get()), error_prefix_);

@@ -6,6 +6,8 @@
 
 namespace vuora {
 
+constexpr const char* kDecodingError = "cannot decode the stream as H.264";
+
 VideoDecoder::VideoDecoder()
     : codec_(check_allocation(avcodec_alloc_context3(avcodec_find_decoder(AV_CODEC_ID_H264)))) {
   codec_->thread_type = FF_THREAD_SLICE;  // Frame threads would add a frame of delay each.
@@ -18,11 +20,13 @@ AvPointer<AVFrame> VideoDecoder::decode_picture(ByteView access_unit) {
   av_packet_unref(packet_.get());
   check_av_call(av_new_packet(packet_.get(), static_cast<int>(access_unit.size())), "cannot allocate a packet");
   std::ranges::copy(access_unit, packet_->data);
-  check_av_call<InputError>(avcodec_send_packet(codec_.get(), packet_.get()), "cannot decode the stream as H.264");
+  check_av_call<InputError>(avcodec_send_packet(codec_.get(), packet_.get()), kDecodingError);
   AvPointer<AVFrame> newest_picture;
   while (true) {
     AvPointer<AVFrame> picture(check_allocation(av_frame_alloc()));
-    if (avcodec_receive_frame(codec_.get(), picture.get()) < 0) return newest_picture;
+    const int result = avcodec_receive_frame(codec_.get(), picture.get());
+    if (result == AVERROR(EAGAIN)) return newest_picture;
+    check_av_call<InputError>(result, kDecodingError);
     newest_picture = std::move(picture);
   }
 }

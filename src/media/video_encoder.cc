@@ -22,6 +22,7 @@ VideoEncoder::VideoEncoder(int width, int height, int frame_rate) {
   frame_->width = codec_->width = width & ~1;
   frame_->height = codec_->height = height & ~1;
   frame_->format = codec_->pix_fmt = AV_PIX_FMT_YUV420P;
+  codec_->colorspace = AVCOL_SPC_SMPTE170M;  // libswscale's default matrix. Without the tag, a player has to guess.
   frame_->pts = 0;
   codec_->time_base = {1, frame_rate};
   codec_->framerate = {frame_rate, 1};

@@ -50,5 +50,9 @@ TEST_F(VideoEncoderTest, AnswersGrantWithIndependentKeyframeWithinBudget) {
   }
 }
 
+TEST_F(VideoEncoderTest, StreamStatesItsColorMatrix) {
+  EXPECT_EQ(VideoDecoder().decode_picture(encode_noise(8'000'000, 20'000).payload)->colorspace, AVCOL_SPC_SMPTE170M);
+}
+
 }  // namespace
 }  // namespace vuora
