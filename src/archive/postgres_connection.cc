@@ -4,6 +4,7 @@
 #include <libpq-fe.h>
 #include <poll.h>
 
+#include <boost/algorithm/string/trim_all.hpp>
 #include <boost/endian/buffers.hpp>
 #include <boost/endian/conversion.hpp>
 
@@ -76,16 +77,22 @@ class PostgresConnection final : public SqlConnection {
  public:
   PostgresConnection(const std::string& uri, SqlOptions options) : options_(std::move(options)) {
     // The URI overrides the settings before it.
-    const std::array<const char*, 5> keywords{"sslmode", "connect_timeout", "application_name", "dbname", nullptr};
-    const std::array<const char*, 5> values{choose_default_ssl_mode(uri), "3", "vuora", uri.c_str(), nullptr};
+    const auto keywords = std::to_array<const char*>(
+        {"sslmode", "target_session_attrs", "connect_timeout", "application_name", "dbname", nullptr});
+    // Of several hosts, libpq would take the first that answers, even a read-only standby.
+    const auto values =
+        std::to_array<const char*>({choose_default_ssl_mode(uri), options_.is_writer ? "read-write" : nullptr, "3",
+                                    "vuora", uri.c_str(), nullptr});
     connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 1));
     check_call(PQstatus(connection_.get()) == CONNECTION_OK && PQsetnonblocking(connection_.get(), 1) == 0);
+    PQsetErrorVerbosity(connection_.get(), PQERRORS_TERSE);  // The details can quote a row.
     PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
   }
 
   [[nodiscard]] const SqlDialect& get_dialect() const override {
     static constexpr SqlDialect kDialect{
-        .begin_write = "BEGIN",
+        // At a stricter default level, one of two gateways that update the same row would fail.
+        .begin_write = "BEGIN ISOLATION LEVEL READ COMMITTED",
         .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('ledger_schema'))",
         .find_schema =
             "SELECT 1 FROM pg_tables WHERE tablename = 'ledger_schema' AND schemaname = ANY (current_schemas(false))",
@@ -151,8 +158,8 @@ class PostgresConnection final : public SqlConnection {
 
   void check_call(bool has_succeeded) const {
     if (has_succeeded) return;
-    const std::string_view message = PQerrorMessage(connection_.get());
-    throw ArchiveError(fmt::format("archive: {}", message.substr(0, message.find('\n'))));
+    // A failed connection has a line for each host and attempt, and the last one may hold the cause.
+    throw ArchiveError("archive: " + boost::trim_fill_copy(std::string(PQerrorMessage(connection_.get())), " "));
   }
 
   SqlOptions options_;
@@ -176,8 +183,13 @@ void validate_postgres_uri(const std::string& uri) {
 
 std::unique_ptr<SqlConnection> open_postgres_connection(const std::string& uri, const SqlOptions& options) {
   auto connection = std::make_unique<PostgresConnection>(uri, options);
+  if (!options.is_writer) return connection;
   // A gateway that dies silently within a transaction would otherwise keep the row locks that its successor needs.
-  if (options.is_writer) connection->execute_statement("SET idle_in_transaction_session_timeout = '15s'", {}, {});
+  connection->execute_statement("SET idle_in_transaction_session_timeout = '15s'", {}, {});
+  // With `off`, a server crash loses commits that it has confirmed.
+  connection->execute_statement(
+      "SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off'", {},
+      {});
   return connection;
 }
 

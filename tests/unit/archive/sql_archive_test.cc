@@ -167,6 +167,32 @@ TEST_P(SqlArchiveTest, BlockedWriteEndsAtTheTimeoutOrOnCancellationAndCommitsNot
   EXPECT_TRUE(connect_writer().read_watermarks(1).empty());
 }
 
+TEST(PostgresConnectionTest, WriterDoesNotDependOnTheServersDefaults) {
+  const TestPostgres postgres;
+  const auto administrator = open_sql_connection(postgres.get_uri(), {});
+  const auto set_default = [&](const std::string& setting) {
+    administrator->execute_statement("ALTER ROLE vuora SET " + setting, {}, {});
+  };
+  set_default("synchronous_commit = off");
+  set_default("default_transaction_isolation = serializable");
+  const auto connect_writer = [&] { return open_sql_connection(postgres.get_uri(), {.is_writer = true}); };
+  const auto writer = connect_writer();
+  writer->execute_statement(std::string(writer->get_dialect().begin_write), {}, {});
+  std::string settings;
+  writer->execute_statement(
+      "SELECT (current_setting('synchronous_commit') || ', ' || current_setting('transaction_isolation'))::BYTEA", {},
+      [&](const SqlRow& row) { settings = view_as_text(row.get_bytes(0)); });
+  EXPECT_EQ(settings, "local, read committed");
+
+  set_default("default_transaction_read_only = on");
+  EXPECT_THAT(connect_writer, ThrowsMessage<ArchiveError>(HasSubstr("session is read-only")));
+}
+
+TEST(PostgresConnectionTest, ReportsTheFailureOfEveryHost) {
+  EXPECT_THAT([] { return open_sql_connection("postgresql:///db?host=/nonexistent/a,/nonexistent/b", {}); },
+              ThrowsMessage<ArchiveError>(AllOf(HasSubstr("/nonexistent/b"), Not(HasSubstr("\n")))));
+}
+
 TEST(ArchiveLocationTest, RefusesAPasswordWithoutQuotingIt) {
   for (const char* location :
        {"postgresql://vuora:hunter2@localhost/db", "postgres://localhost/db?password=hunter2",
