@@ -36,7 +36,8 @@ MemberChanges parse_entries(const EtcdEntries& entries) {
   return changes;
 }
 
-std::vector<FleetMember> add_cached_members(std::vector<FleetMember> members, const std::filesystem::path& cache_file) {
+std::vector<FleetMember> read_cached_members(const std::filesystem::path& cache_file) {
+  std::vector<FleetMember> members;
   if (!exists(cache_file)) return members;
   try {
     for (const auto& entry : nlohmann::ordered_json::parse(read_file(cache_file))) {
@@ -55,11 +56,11 @@ std::runtime_error create_duplicate_id_error(GatewayId gateway_id) {
 }  // namespace
 
 EtcdDirectory::EtcdDirectory(const EtcdConfig& config, const FleetMember& local_member,
-                             const std::vector<FleetMember>& seeds, std::filesystem::path cache_file)
+                             const std::vector<FleetMember>& static_members, std::filesystem::path cache_file)
     : local_member_(local_member),
       cache_file_(std::move(cache_file)),
       client_(config),
-      view_(local_member, add_cached_members(seeds, cache_file_)) {
+      view_(local_member, read_cached_members(cache_file_), static_members) {
   MemberChanges listing;
   try_endpoints([&] { listing = parse_entries(client_.list_entries()); });
   const GatewayId local_id = local_member.addresses.gateway_id;

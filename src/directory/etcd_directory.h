@@ -15,8 +15,8 @@ class EtcdDirectory {
  public:
   /// Reads the cache and tries each endpoint once. An outage of etcd is no error.
   /// Throws InputError if `config` is invalid, and std::runtime_error if another gateway has the local id.
-  EtcdDirectory(const EtcdConfig& config, const FleetMember& local_member, const std::vector<FleetMember>& seeds,
-                std::filesystem::path cache_file);
+  EtcdDirectory(const EtcdConfig& config, const FleetMember& local_member,
+                const std::vector<FleetMember>& static_members, std::filesystem::path cache_file);
   /// Removes the registration.
   ~EtcdDirectory();
 

@@ -4,9 +4,13 @@
 
 namespace vuora {
 
-MembershipView::MembershipView(FleetMember local_member, const std::vector<FleetMember>& seeds)
+MembershipView::MembershipView(FleetMember local_member, const std::vector<FleetMember>& cached_members,
+                               const std::vector<FleetMember>& static_members)
     : local_member_(std::move(local_member)) {
-  for (const FleetMember& seed : seeds) entries_[seed.addresses.gateway_id] = {seed};
+  for (const FleetMember& member : static_members) {
+    entries_[member.addresses.gateway_id] = {.member = member, .is_static = true};
+  }
+  for (const FleetMember& member : cached_members) entries_[member.addresses.gateway_id].member = member;
   entries_[local_member_.addresses.gateway_id] = {local_member_, true};
   // A gateway that knows only itself must not replace the list that its sessions already have.
   has_changed_ = entries_.size() > 1;
@@ -37,7 +41,8 @@ void MembershipView::apply_changes(const MemberChanges& changes, Timestamp now) 
 
 std::optional<std::vector<FleetMember>> MembershipView::poll_members(Timestamp now) {
   if (now >= grace_end_time_) {
-    has_changed_ |= std::erase_if(entries_, [](const auto& item) { return !item.second.is_registered; }) > 0;
+    const auto is_absent = [](const auto& item) { return !item.second.is_registered && !item.second.is_static; };
+    has_changed_ |= std::erase_if(entries_, is_absent) > 0;
   }
   if (!std::exchange(has_changed_, false)) return std::nullopt;
   std::vector<FleetMember> members;

@@ -17,8 +17,9 @@ class MembershipView {
   /// registers again within about two seconds.
   static constexpr Duration kRegistrationGracePeriod = 10s;
 
-  /// `seeds` come from the cache and the static list.
-  MembershipView(FleetMember local_member, const std::vector<FleetMember>& seeds);
+  /// One of `static_members` need not register, so that a fleet can change to etcd one gateway at a time.
+  MembershipView(FleetMember local_member, const std::vector<FleetMember>& cached_members,
+                 const std::vector<FleetMember>& static_members = {});
 
   /// Applies a complete listing, which starts a new watch.
   void apply_listing(const MemberChanges& listing, Timestamp now);
@@ -32,6 +33,7 @@ class MembershipView {
   struct Entry {
     FleetMember member;
     bool is_registered = false;
+    bool is_static = false;  // In the static list, and never seen in the directory.
   };
 
   FleetMember local_member_;

@@ -64,11 +64,20 @@ TEST_F(MembershipViewTest, RemovesOnlyGatewaysThatDoNotRegisterAgain) {
   EXPECT_THAT(poll_ids_after(1ms), ElementsAre(0, 2));
 }
 
-TEST_F(MembershipViewTest, PublishesSeedsButNotTheLocalGatewayAlone) {
+TEST_F(MembershipViewTest, PublishesCachedMembersButNotTheLocalGatewayAlone) {
   view = MembershipView(create_member(0), {});
   EXPECT_THAT(poll_ids_after(1h), IsEmpty());
   view = MembershipView(create_member(0), {create_member(5), create_member(0, "stale")});
   EXPECT_THAT(view.poll_members(now).value(), ElementsAre(create_member(0), create_member(5)));
+}
+
+TEST_F(MembershipViewTest, KeepsAStaticMemberUntilItHasRegisteredAndLeft) {
+  view = MembershipView(create_member(0), {create_member(1), create_member(2)}, {create_member(1)});
+  view.apply_listing(create_listing({0}), now);
+  EXPECT_THAT(poll_ids_after(1h), ElementsAre(0, 1));
+  view.apply_changes(create_listing({1}), now);
+  view.apply_listing(create_listing({0}), now);
+  EXPECT_THAT(poll_ids_after(1h), ElementsAre(0));
 }
 
 }  // namespace
