@@ -31,12 +31,7 @@ void print_tokens(Json tokens, const TokenOutput& output) {
 }  // namespace
 
 void append_cluster_key(const std::filesystem::path& key_file) {
-  std::vector<ClusterKey> keys;
-  if (exists(key_file)) keys = read_key_file(key_file);
-  const std::uint32_t key_id = keys.empty() ? 1 : std::ranges::max(keys, {}, &ClusterKey::key_id).key_id + 1;
-  keys.push_back(generate_cluster_key(key_id));
-  write_key_file(key_file, keys);
-  fmt::print("added key {} to {}\n", key_id, key_file.string());
+  fmt::print("added key {} to {}\n", append_generated_key(key_file), key_file.string());
 }
 
 void issue_tokens_offline(const std::filesystem::path& key_file, const TokenRequest& request,

@@ -3,12 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <fstream>
 #include <sstream>
 #include <utility>
 
 #include "base/byte_order_mark.h"
 #include "base/error.h"
 #include "io/file.h"
+#include "io/file_descriptor.h"
 #include "io/random.h"
 #include "protocol/hex.h"
 
@@ -24,6 +26,10 @@ std::optional<ClusterKey> parse_key(std::istream& fields) {
   ClusterKey key{.key_id = static_cast<std::uint32_t>(key_id)};
   std::ranges::copy(*secret, key.secret.begin());
   return key;
+}
+
+std::string format_key_line(const ClusterKey& key) {
+  return fmt::format("{} {}\n", key.key_id, format_hex(key.secret));
 }
 
 }  // namespace
@@ -53,8 +59,21 @@ std::vector<ClusterKey> read_key_file(const std::filesystem::path& path) {
 
 void write_key_file(const std::filesystem::path& path, const std::vector<ClusterKey>& keys) {
   std::string content = "# Vuora cluster keys: id and secret. Anyone who reads this file can issue tokens.\n";
-  for (const ClusterKey& key : keys) content += fmt::format("{} {}\n", key.key_id, format_hex(key.secret));
+  for (const ClusterKey& key : keys) content += format_key_line(key);
   write_file_atomically(path, content);
+}
+
+std::uint32_t append_generated_key(const std::filesystem::path& path) {
+  if (!exists(path)) {
+    write_key_file(path, {generate_cluster_key(1)});
+    return 1;
+  }
+  const std::uint32_t key_id = std::ranges::max(read_key_file(path), {}, &ClusterKey::key_id).key_id + 1;
+  const char* separator = read_file(path).ends_with('\n') ? "" : "\n";
+  std::ofstream file(path, std::ios::app);
+  file << separator << format_key_line(generate_cluster_key(key_id));
+  check_system_call(file.flush() ? 0 : -1, "cannot write " + path.string());
+  return key_id;
 }
 
 }  // namespace vuora

@@ -16,4 +16,7 @@ namespace vuora {
 /// Replaces the file atomically, with mode 0600.
 void write_key_file(const std::filesystem::path& path, const std::vector<ClusterKey>& keys);
 
+/// Adds a new key, and returns its id. An existing file keeps its comments, owner and mode.
+std::uint32_t append_generated_key(const std::filesystem::path& path);
+
 }  // namespace vuora

@@ -33,6 +33,15 @@ TEST_F(KeyFileTest, WritesKeysThatOnlyOwnerCanRead) {
               testing::ElementsAre(testing::FieldsAre(9, keys[0].secret), testing::FieldsAre(2, keys[1].secret)));
 }
 
+TEST_F(KeyFileTest, AppendingKeepsCommentsAndMode) {
+  write_file_atomically(path_, "7 " + secret_text_ + " # no final newline");
+  std::filesystem::permissions(path_, std::filesystem::perms{0640});
+  EXPECT_EQ(append_generated_key(path_), 8U);
+  EXPECT_EQ(read_key_file(path_).size(), 2U);
+  EXPECT_THAT(read_file(path_), HasSubstr("# no final newline"));
+  EXPECT_EQ(std::filesystem::status(path_).permissions(), std::filesystem::perms{0640});
+}
+
 TEST_F(KeyFileTest, ReadsByteOrderMarkCrlfTabsAndComments) {
   EXPECT_EQ(read_keys("\xEF\xBB\xBF 1\t" + secret_text_ + " # old\r\n\r\n2 " + secret_text_).size(), 2);
 }
