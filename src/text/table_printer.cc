@@ -14,6 +14,13 @@ namespace {
 
 /// Amortizes the cost of a stream write over about a thousand rows.
 constexpr std::size_t kFlushSize = 65'536;
+/// format_cell escapes it, so no cell contains it.
+constexpr char kCellTerminator = '\t';
+
+void append_integer(std::string& output, std::integral auto number) {
+  const fmt::format_int digits(number);
+  output.append(digits.data(), digits.size());
+}
 
 void append_csv_text(std::string& output, std::string text) {
   // Spreadsheets skip leading white space before they look for a formula.
@@ -28,11 +35,18 @@ void append_csv_text(std::string& output, std::string text) {
   csv_write(&output[offset], output.size() - offset, text.data(), text.size());
 }
 
+void append_json_value(std::string& output, const nlohmann::json& value) {
+  output += value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
 std::string escape_control_characters(const std::string& text) {
   std::string escaped;
   for (const char character : text) {
-    const auto code = static_cast<unsigned char>(character);
-    escaped += std::iscntrl(code) != 0 ? fmt::format("\\x{:02x}", code) : std::string(1, character);
+    if (const auto code = static_cast<unsigned char>(character); std::iscntrl(code) != 0) {
+      escaped += fmt::format("\\x{:02x}", code);
+    } else {
+      escaped += character;
+    }
   }
   return escaped;
 }
@@ -48,15 +62,20 @@ std::string format_cell(const Cell& cell) {
                     cell.value);
 }
 
-TablePrinter::TablePrinter(std::ostream& output, TableFormat format, std::vector<std::string> column_names)
-    : output_(output), format_(format), column_names_(std::move(column_names)), is_text_column_(column_names_.size()) {
-  if (format_ == TableFormat::table) aligned_rows_.push_back(column_names_);
-  if (format_ == TableFormat::csv) append_csv_row(std::vector<Cell>(column_names_.begin(), column_names_.end()));
+TablePrinter::TablePrinter(std::ostream& output, TableFormat format, const std::vector<std::string>& column_names)
+    : output_(output), format_(format), columns_(column_names.size()) {
+  const std::vector<Cell> header(column_names.begin(), column_names.end());
+  if (format_ == TableFormat::table) store_aligned_row(header);
+  if (format_ == TableFormat::csv) append_csv_row(header);
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    append_json_value(columns_[index].json_name, column_names[index]);
+    columns_[index].has_text = false;
+  }
 }
 
 void TablePrinter::add_row(std::span<const Cell> cells) {
-  if (cells.size() != column_names_.size()) {
-    throw std::invalid_argument(fmt::format("a row has {} cells for {} columns", cells.size(), column_names_.size()));
+  if (cells.size() != columns_.size()) {
+    throw std::invalid_argument(fmt::format("a row has {} cells for {} columns", cells.size(), columns_.size()));
   }
   if (format_ == TableFormat::table) store_aligned_row(cells);
   if (format_ == TableFormat::csv) append_csv_row(cells);
@@ -74,10 +93,7 @@ void TablePrinter::finish_table() {
 void TablePrinter::append_csv_row(std::span<const Cell> cells) {
   for (const Cell& cell : cells) {
     std::visit(Overloaded{[](std::monostate) {}, [&](bool flag) { buffer_ += flag ? '1' : '0'; },
-                          [&](std::integral auto number) {
-                            const fmt::format_int digits(number);
-                            buffer_.append(digits.data(), digits.size());
-                          },
+                          [&](std::integral auto number) { append_integer(buffer_, number); },
                           [&](double number) { fmt::format_to(std::back_inserter(buffer_), "{}", number); },
                           [&](const std::string& text) { append_csv_text(buffer_, text); }},
                cell.value);
@@ -86,37 +102,46 @@ void TablePrinter::append_csv_row(std::span<const Cell> cells) {
 }
 
 void TablePrinter::append_json_row(std::span<const Cell> cells) {
-  nlohmann::ordered_json object;
-  for (std::size_t column = 0; column < cells.size(); ++column) {
-    auto& member = object[column_names_[column]];
-    std::visit(Overloaded{[](std::monostate) {}, [&](const auto& value) { member = value; }}, cells[column].value);
-    if (member == std::numeric_limits<double>::infinity()) member = "inf";  // JSON has no such number.
+  buffer_ += row_count_ == 0 ? "[\n{" : ",\n{";
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    if (index > 0) buffer_ += ',';
+    buffer_.append(columns_[index].json_name) += ':';
+    std::visit(
+        Overloaded{[&](std::monostate) { buffer_ += "null"; }, [&](bool flag) { append_json_value(buffer_, flag); },
+                   [&](std::integral auto number) { append_integer(buffer_, number); },
+                   [&](double number) {
+                     const bool is_infinite = number == std::numeric_limits<double>::infinity();
+                     append_json_value(buffer_, is_infinite ? nlohmann::json("inf") : nlohmann::json(number));
+                   },
+                   [&](const std::string& text) { append_json_value(buffer_, text); }},
+        cells[index].value);
   }
-  buffer_ += row_count_ == 0 ? "[\n" : ",\n";
-  buffer_ += object.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
+  buffer_ += '}';
 }
 
 void TablePrinter::store_aligned_row(std::span<const Cell> cells) {
-  std::vector<std::string>& row = aligned_rows_.emplace_back();
-  for (const Cell& cell : cells) {
-    if (std::holds_alternative<std::string>(cell.value)) is_text_column_[row.size()] = true;
-    row.push_back(format_cell(cell));
+  for (std::size_t index = 0; index < cells.size(); ++index) {
+    const std::string text = format_cell(cells[index]);
+    Column& column = columns_[index];
+    column.width = std::max(column.width, text.size());
+    column.has_text |= std::holds_alternative<std::string>(cells[index].value);
+    aligned_cells_.append(text) += kCellTerminator;
   }
 }
 
 void TablePrinter::append_aligned_rows() {
-  std::vector<std::size_t> widths(column_names_.size());
-  for (const auto& row : aligned_rows_) {
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      widths[column] = std::max(widths[column], row[column].size());
+  for (std::string_view cells = aligned_cells_; !cells.empty();) {
+    for (const Column& column : columns_) {
+      const std::string_view text = cells.substr(0, cells.find(kCellTerminator));
+      cells.remove_prefix(text.size() + 1);
+      if (column.has_text) {
+        fmt::format_to(std::back_inserter(buffer_), "{:<{}}  ", text, column.width);  // Pads by display width.
+      } else {
+        buffer_.append(column.width - text.size(), ' ').append(text).append("  ");
+      }
     }
-  }
-  for (const auto& row : aligned_rows_) {
-    std::string line;
-    for (std::size_t column = 0; column < row.size(); ++column) {
-      line += fmt::format(fmt::runtime(is_text_column_[column] ? "{:<{}}  " : "{:>{}}  "), row[column], widths[column]);
-    }
-    buffer_ += line.substr(0, line.find_last_not_of(' ') + 1) + '\n';
+    buffer_.erase(buffer_.find_last_not_of(' ') + 1) += '\n';
+    if (buffer_.size() >= kFlushSize) flush_buffer();
   }
 }
 

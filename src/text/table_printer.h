@@ -39,7 +39,7 @@ struct Cell {
 class TablePrinter {
  public:
   /// `output` must outlive the printer.
-  TablePrinter(std::ostream& output, TableFormat format, std::vector<std::string> column_names);
+  TablePrinter(std::ostream& output, TableFormat format, const std::vector<std::string>& column_names);
 
   /// `cells` has one element per column.
   void add_row(std::span<const Cell> cells);
@@ -49,6 +49,12 @@ class TablePrinter {
   void finish_table();
 
  private:
+  struct Column {
+    std::string json_name;
+    std::size_t width = 0;
+    bool has_text = false;  // Text is aligned left, and numbers right.
+  };
+
   void append_csv_row(std::span<const Cell> cells);
   void append_json_row(std::span<const Cell> cells);
   void store_aligned_row(std::span<const Cell> cells);
@@ -57,11 +63,10 @@ class TablePrinter {
 
   std::ostream& output_;
   TableFormat format_;
-  std::vector<std::string> column_names_;
+  std::vector<Column> columns_;
   std::string buffer_;
   std::size_t row_count_ = 0;
-  std::vector<std::vector<std::string>> aligned_rows_;
-  std::vector<bool> is_text_column_;
+  std::string aligned_cells_;  // The `table` format's cells in row order, each with a terminator.
 };
 
 }  // namespace vuora
