@@ -16,7 +16,7 @@ constexpr Duration kResponseTimeout = 60s;
 }  // namespace
 
 AdminClient::AdminClient(const AdminClientConfig& config)
-    : client_(config.url, {.ca_file = config.ca_file}, kConnectTimeout, kResponseTimeout) {
+    : client_(config.url, config.tls, kConnectTimeout, kResponseTimeout) {
   validate_url(config.url, true);
   if (!config.token_file.empty()) token_ = read_secret_file(config.token_file);
 }

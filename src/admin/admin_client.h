@@ -7,8 +7,8 @@ namespace vuora {
 
 struct AdminClientConfig {
   std::string url;
-  std::filesystem::path token_file;  // Optional, as is `ca_file`.
-  std::filesystem::path ca_file;
+  std::filesystem::path token_file;  // Optional.
+  TlsClientFiles tls;
 };
 
 /// A client of one gateway's admin API.

@@ -9,7 +9,6 @@
 #include "archive/ledger_query.h"
 #include "archive/shared_memory.h"
 #include "archive/sql_archive.h"
-#include "base/error.h"
 #include "io/clock.h"
 #include "io/process_settings.h"
 #include "io/random.h"
@@ -27,14 +26,6 @@ constexpr Duration kExpiryBatchInterval = 1s;
 constexpr Duration kHealthLogInterval = 5s;
 
 LedgerTime read_clocks() { return {get_monotonic_time(), get_wall_time()}; }
-
-LedgerServiceConfig validate_config(const LedgerServiceConfig& config) {
-  validate_archive_location(config.archive);
-  if (config.archive_retention && *config.archive_retention < config.log_retention) {
-    throw InputError("the archive's retention must not be shorter than the log's, or it could not rebuild the log");
-  }
-  return config;
-}
 
 /// Starts a thread that calls `run_step`, and then again at the time that it returned.
 std::jthread start_periodic_thread(const std::string& name, std::function<Timestamp(LedgerTime)> run_step) {
@@ -68,8 +59,8 @@ LedgerQuery create_session_query(const std::filesystem::path& data_directory, Se
 }  // namespace
 
 struct LedgerService::Components {
-  explicit Components(const LedgerServiceConfig& service_config)
-      : config(validate_config(service_config)),
+  explicit Components(LedgerServiceConfig service_config)
+      : config(std::move(service_config)),
         memory(SharedMemory::open_for_writing(get_ledger_directory(config.data_directory),
                                               compute_slot_region_size(config.slot_count))),
         storage(get_ledger_directory(config.data_directory)),

@@ -10,10 +10,14 @@ bool is_postgres_uri(std::string_view location) {
   return location.starts_with("postgresql://") || location.starts_with("postgres://");
 }
 
+bool is_sqlite_path(const std::string& location) {
+  return !location.empty() && location.find("://") == std::string::npos && !is_postgres_connection_string(location);
+}
+
 void validate_archive_location(const std::string& location) {
   if (is_postgres_uri(location)) {
     validate_postgres_uri(location);
-  } else if (location.empty() || location.find("://") != std::string::npos || is_postgres_connection_string(location)) {
+  } else if (!is_sqlite_path(location)) {
     throw InputError("archive must be the path of an SQLite file, or a URI that starts with postgresql://");
   }
 }

@@ -53,6 +53,8 @@ struct SqlOptions {
 };
 
 [[nodiscard]] bool is_postgres_uri(std::string_view location);
+/// Returns false for any URI, and for libpq's `keyword=value` form.
+[[nodiscard]] bool is_sqlite_path(const std::string& location);
 /// Throws InputError, without quoting `location`, if it is malformed or holds a password.
 void validate_archive_location(const std::string& location);
 /// `location` is an SQLite path or a PostgreSQL URI. Throws ArchiveError if the connection fails.

@@ -18,7 +18,7 @@ struct AdminOptions {
         ->envname("VUORA_ADMIN_URL");
     add_path_option(command, "--admin-token-file", client.token_file, "File with the bearer token")
         ->envname("VUORA_ADMIN_TOKEN_FILE");
-    add_path_option(command, "--admin-ca-file", client.ca_file, "PEM certificate authority for HTTPS")
+    add_path_option(command, "--admin-ca-file", client.tls.ca_file, "PEM certificate authority for HTTPS")
         ->envname("VUORA_ADMIN_CA_FILE");
     add_format_option(command, format);
   }

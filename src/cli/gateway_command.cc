@@ -1,6 +1,5 @@
 #include "cli/common_options.h"
 #include "gateway/gateway_process.h"
-#include "io/key_file.h"
 #include "lab/records/table_tracer.h"
 
 namespace vuora {
@@ -16,7 +15,7 @@ int run_gateway_command(const GatewayOptions& options) {
   const GatewayConfig config = load_gateway_config(options.sources);
   if (options.should_only_validate) {
     validate_gateway_config(config);
-    std::ignore = read_key_file(config.key_file);
+    validate_gateway_files(config);
     std::cout << "the configuration is valid\n";
     return 0;
   }

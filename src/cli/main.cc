@@ -36,7 +36,9 @@ int run_command_line(int argument_count, char** arguments) {
   } catch (const CLI::ParseError& error) {
     return application.exit(error) == 0 ? 0 : kExitBadInput;
   }
-  return actions.at(application.get_subcommands().front())();
+  const int exit_code = actions.at(application.get_subcommands().front())();
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) throw std::runtime_error("cannot write to standard output");
+  return exit_code;
 }
 
 }  // namespace

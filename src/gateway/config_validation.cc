@@ -1,9 +1,12 @@
 #include <fmt/core.h>
 
+#include "archive/sql_connection.h"
 #include "base/error.h"
+#include "directory/etcd_client.h"
 #include "gateway/gateway_config.h"
 #include "http/http_client.h"
 #include "io/address.h"
+#include "io/key_file.h"
 
 namespace vuora {
 namespace {
@@ -83,12 +86,25 @@ void validate_gateway_config(const GatewayConfig& config) {
   require_condition(!config.key_file.empty(), "key_file is required; create one with `vuora key generate FILE`");
   require_condition(!config.data_directory.empty(), "data_directory is required");
   require_condition(!config.archive.empty(), "archive is required: an SQLite file or a postgresql:// URI");
+  validate_archive_location(config.archive);
+  require_condition(config.archive_retention_days == 0 || config.archive_retention_days >= config.log_retention_days,
+                    fmt::format("archive_retention_days must be 0, or at least log_retention_days ({}), because a "
+                                "lost log is rebuilt from the archive; got {}",
+                                config.log_retention_days, config.archive_retention_days));
   validate_listener("desktop", config.desktop);
   validate_listener("client", config.client);
   validate_listener("peer", config.peer);
   validate_fleet(config);
   validate_admin(config.admin);
   validate_etcd(config.etcd);
+  if (config.metrics_bind_address.empty()) return;
+  validate_setting("metrics_bind", [&] { std::ignore = resolve_address(config.metrics_bind_address); });
+}
+
+void validate_gateway_files(const GatewayConfig& config) {
+  std::ignore = read_key_file(config.key_file);
+  validate_server_files(config.admin);
+  const EtcdClient etcd_client(config.etcd);  // Reads its files, and does not connect.
 }
 
 }  // namespace vuora

@@ -70,7 +70,7 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
       {"etcd_user", bind_string(config.etcd.user), "etcd user name"},
       {"etcd_password_file", bind_path(config.etcd.password_file), "File with the password of the etcd user"},
 
-      {"archive", bind_path_or_uri(config.archive), "SQLite file or postgresql:// URI of the ledger archive"},
+      {"archive", bind_archive_location(config.archive), "SQLite file or postgresql:// URI of the ledger archive"},
       {"log_retention_days", bind_number(config.log_retention_days, 1, 36'500), "Retention of the local ledger log"},
       {"archive_retention_days", bind_number(config.archive_retention_days, 0, 36'500),
        "Retention of the archive; 0 deletes nothing"},
@@ -162,7 +162,7 @@ AdminClientConfig apply_admin_defaults(AdminClientConfig client, const std::file
   client.url = (server.certificate_file.empty() ? "http://" : "https://") +
                (is_wildcard ? fmt::format("localhost:{}", port) : server.bind_address);
   if (client.token_file.empty()) client.token_file = config.get_admin_token_file();
-  if (client.ca_file.empty()) client.ca_file = server.certificate_file;
+  client.tls.pinned_certificate_file = server.certificate_file;
   return client;
 }
 

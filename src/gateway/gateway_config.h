@@ -75,6 +75,9 @@ struct GatewayConfigSources {
 /// Throws InputError if a required setting is missing, or if settings conflict or would expose a secret.
 void validate_gateway_config(const GatewayConfig& config);
 
+/// Throws InputError if a key, token, password or certificate file is unreadable or invalid.
+void validate_gateway_files(const GatewayConfig& config);
+
 /// If `client.url` is empty, fills the empty members from the local gateway's configuration.
 [[nodiscard]] AdminClientConfig apply_admin_defaults(AdminClientConfig client,
                                                      const std::filesystem::path& config_file);

@@ -18,6 +18,8 @@ constexpr timespec kDrainPollInterval{.tv_nsec = Duration{50ms}.count()};
 /// Changes of the directory within this time reach the sessions as one list.
 constexpr timespec kDirectoryPollInterval{.tv_nsec = Duration{200ms}.count()};
 constexpr Duration kPeerCheckInterval = 1s;
+/// How long systemd is asked to wait after the drain, whatever the unit's TimeoutStopSec.
+constexpr Duration kLedgerFlushTimeout = 30s;
 
 /// Sends `state` as sd_notify(3) does, if systemd started the process.
 void notify_service_manager(std::string_view state) {
@@ -90,7 +92,9 @@ void run_gateway_process(const GatewayConfigSources& sources, const TracerFactor
     if (signal_number == SIGHUP) reload_config(node, sources);
   }
   notify_service_manager("STOPPING=1");
-  const char* reason = drain_sessions(node, from_seconds(config.drain_timeout_s));
+  const Duration drain_timeout = from_seconds(config.drain_timeout_s);
+  notify_service_manager(fmt::format("EXTEND_TIMEOUT_USEC={}", (drain_timeout + kLedgerFlushTimeout) / 1us));
+  const char* reason = drain_sessions(node, drain_timeout);
   spdlog::info("stopping with {} active sessions: {}", node.get_active_session_count(), reason);
 }
 

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "archive/sql_connection.h"
+
 namespace vuora {
 
 SettingBinding bind_string(std::string& variable) {
@@ -33,11 +35,11 @@ SettingBinding bind_path(std::filesystem::path& variable) {
           }};
 }
 
-SettingBinding bind_path_or_uri(std::string& variable) {
+SettingBinding bind_archive_location(std::string& variable) {
   SettingBinding binding = bind_string(variable);
   binding.read_key = [&variable](TomlTable& table, std::string_view key) {
     const std::optional<std::string> text = table.read_string(key);
-    if (text) variable = text->find("://") == std::string::npos ? table.read_path(key)->string() : *text;
+    if (text) variable = is_sqlite_path(*text) ? table.read_path(key)->string() : *text;
   };
   return binding;
 }

@@ -22,7 +22,7 @@ struct SettingBinding {
 /// As text, the elements are separated by commas.
 [[nodiscard]] SettingBinding bind_strings(std::vector<std::string>& variable);
 [[nodiscard]] SettingBinding bind_path(std::filesystem::path& variable);
-[[nodiscard]] SettingBinding bind_path_or_uri(std::string& variable);
+[[nodiscard]] SettingBinding bind_archive_location(std::string& variable);
 
 template <typename Number>
 [[nodiscard]] SettingBinding bind_number(Number& variable, std::type_identity_t<Number> minimum,

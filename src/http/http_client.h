@@ -8,7 +8,7 @@
 #include "http/http_types.h"
 
 namespace httplib {
-class Client;
+class ClientImpl;
 }
 
 namespace vuora {
@@ -18,6 +18,8 @@ struct TlsClientFiles {
   std::filesystem::path ca_file;  // Replaces the system's certificate authorities.
   std::filesystem::path certificate_file;
   std::filesystem::path private_key_file;
+  /// Without `ca_file`, the server must present this file's first certificate, whatever names it has.
+  std::filesystem::path pinned_certificate_file;
 };
 
 struct HttpCall {
@@ -51,7 +53,7 @@ class HttpClient {
 
  private:
   std::string url_;
-  std::unique_ptr<httplib::Client> client_;
+  std::unique_ptr<httplib::ClientImpl> client_;
 };
 
 }  // namespace vuora

@@ -41,11 +41,23 @@ class ConnectionThreads final : public httplib::TaskQueue {
 std::unique_ptr<httplib::Server> create_server(const HttpServerConfig& config) {
   if (config.certificate_file.empty()) return std::make_unique<httplib::Server>();
   auto server = std::make_unique<httplib::SSLServer>(config.certificate_file.c_str(), config.private_key_file.c_str());
-  if (!server->is_valid()) {
+  // Loading does not detect a key of another algorithm than the certificate's.
+  if (!server->is_valid() || SSL_CTX_check_private_key(server->ssl_context()) != 1) {
     throw InputError(fmt::format("cannot load the PEM certificate {} with the private key {}",
                                  config.certificate_file.string(), config.private_key_file.string()));
   }
   return server;
+}
+
+/// Returns the expected Authorization header, which is empty without a `token_file`.
+std::string read_authorization(const std::filesystem::path& token_file) {
+  if (token_file.empty()) return "";
+  const std::string token = read_secret_file(token_file);
+  if (token.size() < kMinTokenSize) {
+    throw InputError(
+        fmt::format("the token in {} must have at least {} characters", token_file.string(), kMinTokenSize));
+  }
+  return "Bearer " + token;
 }
 
 /// Returns the key of the request's route, and the value of {id}.
@@ -88,8 +100,9 @@ bool write_response(httplib::Response& output, const std::function<std::optional
 class HttpServer::Listener {
  public:
   Listener(const HttpServerConfig& config, HttpRoutes routes)
-      : routes_(std::move(routes)), server_(create_server(config)) {
-    if (!config.token_file.empty()) read_token(config.token_file);
+      : routes_(std::move(routes)),
+        authorization_(read_authorization(config.token_file)),
+        server_(create_server(config)) {
     configure_server();
     bind_socket(config.bind_address);
     thread_ = std::async(std::launch::async, [this] {
@@ -107,14 +120,6 @@ class HttpServer::Listener {
   }
 
  private:
-  void read_token(const std::filesystem::path& path) {
-    const std::string token = read_secret_file(path);
-    if (token.size() < kMinTokenSize) {
-      throw InputError(fmt::format("the token in {} must have at least {} characters", path.string(), kMinTokenSize));
-    }
-    authorization_ = "Bearer " + token;
-  }
-
   void configure_server() {
     server_->new_task_queue = [] { return new ConnectionThreads; };
     server_->set_keep_alive_max_count(1).set_keep_alive_timeout(kSocketTimeout.count());
@@ -177,6 +182,11 @@ class HttpServer::Listener {
   int socket_ = -1;
   std::future<void> thread_;
 };
+
+void validate_server_files(const HttpServerConfig& config) {
+  read_authorization(config.token_file);
+  create_server(config);
+}
 
 HttpServer::HttpServer(const HttpServerConfig& config, HttpRoutes routes)
     : listener_(std::make_unique<Listener>(config, std::move(routes))) {}

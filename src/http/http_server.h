@@ -15,6 +15,9 @@ struct HttpServerConfig {
   std::filesystem::path private_key_file;
 };
 
+/// Throws InputError if a file that `config` names is unreadable or invalid.
+void validate_server_files(const HttpServerConfig& config);
+
 struct HttpRequest {
   std::string path_parameter;  // The path segment that matched {id}.
   std::map<std::string, std::string> query;

@@ -90,9 +90,12 @@ def test_membership_changes_arrive_while_one_etcd_member_is_silent(etcd, fleet):
 @pytest.mark.sanitizer
 def test_tls_client_certificate_and_password(fleet, tmp_path):
     server_certificate, server_key = create_certificate(tmp_path, "server")
-    client_certificate, client_key = create_certificate(tmp_path, "client")
+    root = create_certificate(tmp_path, "root")
+    intermediate = create_certificate(tmp_path, "intermediate", root)
+    client_certificate, client_key = create_certificate(tmp_path, "client", intermediate)
+    client_certificate.write_text(client_certificate.read_text() + intermediate[0].read_text())
     # etcd's JSON gateway is a client of etcd too, with the server's certificate.
-    (tmp_path / "trusted.crt").write_text(server_certificate.read_text() + client_certificate.read_text())
+    (tmp_path / "trusted.crt").write_text(server_certificate.read_text() + root[0].read_text())
     (tmp_path / "password").write_text("test-password\n")
     (tmp_path / "wrong-password").write_text("wrong-password\n")
     url = "https://" + allocate_address()

@@ -8,7 +8,7 @@ import socket
 import pytest
 
 from fleet import allocate_address, create_certificate, send_request
-from lab import run_vuora, wait_until
+from lab import VUORA_BINARY, run_program, run_vuora, wait_until
 
 pytestmark = pytest.mark.sanitizer
 
@@ -29,6 +29,7 @@ def test_notifies_systemd_when_ready_and_when_stopping(fleet):
         assert (gateway.data_directory / "admin.token").stat().st_mode & 0o077 == 0
         gateway.stop_process()
         assert manager.recv(64) == b"STOPPING=1"
+        assert manager.recv(64) == b"EXTEND_TIMEOUT_USEC=60000000"
 
 
 def test_sighup_reloads_the_list_and_keeps_it_when_the_file_is_invalid(fleet):
@@ -99,3 +100,38 @@ def test_admin_token_and_https_protect_the_api_but_not_the_metrics_port(fleet, t
         assert (result.returncode, result.stderr) == (2, "vuora: the bearer token is missing or wrong\n")
     assert send_request(gateway.settings["metrics_bind"], "GET", "/metrics")[0] == 200
     assert send_request(gateway.settings["metrics_bind"], "GET", "/v1/keys")[0] == 404
+
+
+def test_local_commands_accept_only_the_configured_certificate_whatever_its_issuer_and_name(fleet, tmp_path):
+    authority = create_certificate(tmp_path, "authority")
+    certificate, private_key = create_certificate(tmp_path, "admin", authority, "DNS:gateway.example.com")
+    (gateway,) = fleet.start_gateways(1, admin_certificate_file=certificate, admin_private_key_file=private_key)
+    assert gateway.run_command("status")["reachable_gateways"] == 1
+
+    command = ["status", "--config", gateway.config_file]
+    assert "does not name this host" in run_vuora(*command, "--admin-ca-file", authority[0], check=False).stderr
+    other_certificate, _ = create_certificate(tmp_path, "other", authority)
+    certificate.write_text(other_certificate.read_text() + authority[0].read_text())
+    assert "the TLS handshake failed" in run_vuora(*command, check=False).stderr
+
+
+def test_status_reaches_a_hexadecimal_ipv6_address_and_reports_a_failed_output(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    url = "http://" + gateway.settings["admin_bind"].replace("127.0.0.1", "[::ffff:7f00:1]")
+    command = ["status", "--admin-url", url, "--admin-token-file", gateway.data_directory / "admin.token"]
+    assert "reachable_gateways" in run_vuora(*command).stdout
+    result = run_program("sh", "-c", '"$@" --format json >/dev/full', "-", VUORA_BINARY, *command, check=False)
+    assert (result.returncode, result.stderr) == (3, "vuora: cannot write to standard output\n")
+
+
+def test_validate_reads_every_file_that_a_start_would(fleet, tmp_path):
+    (tmp_path / "invalid").write_text("short\n")
+    etcd = {"etcd_endpoints": ["https://" + allocate_address()]}
+    for settings, expected_text in [
+        ({"admin_token_file": "invalid"}, "at least 16 characters"),
+        ({"admin_certificate_file": "invalid", "admin_private_key_file": "invalid"}, "cannot load the PEM certificate"),
+        (etcd | {"etcd_ca_file": "invalid"}, "cannot load a PEM certificate authority"),
+        (etcd | {"etcd_user": "vuora", "etcd_password_file": "missing"}, "missing: No such file"),
+    ]:
+        result = run_vuora("gateway", "--validate", "--config", fleet.add_gateway(**settings).config_file, check=False)
+        assert result.returncode == 2 and expected_text in result.stderr, result.stderr

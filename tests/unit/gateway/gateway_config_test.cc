@@ -60,6 +60,8 @@ TEST_F(GatewayConfigTest, NamesTheSourceAndRangeOfAnInvalidValue) {
     EXPECT_THAT(get_error("", {{"--uplink-mbps", text}}), HasSubstr("--uplink-mbps must be a number from 1 to"));
   }
   EXPECT_THAT(get_error("", {{"--scheduler", "x"}}), HasSubstr("--scheduler must be one of fair, fifo"));
+  EXPECT_THAT(get_error("archive_retention_days = 7"), HasSubstr("at least log_retention_days (30)"));
+  EXPECT_THAT(get_error("metrics_bind = '7404'"), HasSubstr("metrics_bind: address"));
   EXPECT_THAT(get_error("", {{"--key-file", ""}}), HasSubstr("key_file is required"));
 }
 
@@ -71,6 +73,10 @@ TEST_F(GatewayConfigTest, RefusesToExposeASecret) {
               HasSubstr("cleartext"));
   EXPECT_THAT(get_error("etcd_endpoints = ['https://user:secret@192.0.2.1:1']"),
               AllOf(HasSubstr("must have the form"), Not(HasSubstr("secret"))));
+  for (const std::string location : {"postgresql://user:secret@host/name", "host=db password=secret"}) {
+    EXPECT_THAT(get_error("", {{"--archive", load_text("archive = '" + location + "'").archive}}),
+                AllOf(HasSubstr("archive"), Not(HasSubstr("secret"))));
+  }
 }
 
 TEST_F(GatewayConfigTest, RefusesAFleetThatCouldNotConnect) {
