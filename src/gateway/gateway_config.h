@@ -7,6 +7,7 @@
 #include "directory/fleet_member.h"
 #include "http/http_server.h"
 #include "session/gateway/gateway_core_config.h"
+#include "session/gateway/gateway_limits.h"
 
 namespace vuora {
 
@@ -42,7 +43,7 @@ struct GatewayConfig {
   int log_retention_days = 30;
   int archive_retention_days = 0;
 
-  double drain_timeout_s = 30;
+  double drain_timeout_s = to_seconds(kDefaultDrainTimeout);
   LogLevel log_level = LogLevel::info;
   LogFormat log_format = LogFormat::json;
 

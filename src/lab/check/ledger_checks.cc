@@ -6,14 +6,13 @@
 #include <map>
 
 #include "lab/check/promise_limits.h"
+#include "session/gateway/gateway_limits.h"
 
 namespace vuora {
 namespace {
 
 /// The kernel's limits for one segmented datagram, which is one message of a send call.
 constexpr Traffic kMaxSendMessage{64, {65'535 + (64 * 86)}};
-/// The most messages that a gateway thread passes to one sendmmsg call.
-constexpr std::int64_t kMaxMessagesPerSendCall = 48;
 /// From the sending of a datagram until the client's report of it is safe at the gateway.
 constexpr Duration kMaxReportDelay = 250ms;
 
@@ -231,7 +230,7 @@ class LedgerChecker {
   void check_crash_doubt(GatewayId gateway) {
     const GatewayState& state = gateways_[gateway];
     if (state.kill_count == 0) return;
-    const std::int64_t limit = state.kill_count * state.thread_count * kMaxMessagesPerSendCall;
+    const std::int64_t limit = state.kill_count * state.thread_count * std::int64_t{kMaxBatchBurstCount};
     results_[Clause::ledger_sent].judge_case(state.in_doubt_session_count <= limit, [&] {
       return fmt::format(
           "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "lab/workload/hashing.h"
+#include "session/gateway/gateway_limits.h"
 
 namespace vuora {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 /// Independent of the machine, so that a seed repeats everywhere. Two shards exercise the state that shards share.
 constexpr std::size_t kDefaultShardCount = 2;
 constexpr std::size_t kUdpBufferSize = 4'000'000;
-/// The default of the gateway's `drain_timeout_s`.
-constexpr Duration kDrainTimeout = 30s;
 /// The limit that GatewayShard::close_sessions promises.
 constexpr Duration kCloseTimeout = 1s;
 constexpr Duration kShutdownPollInterval = 20ms;
@@ -59,7 +58,7 @@ void SimulatedGateway::kill_process() {
 void SimulatedGateway::drain_process() {
   if (!is_running() || phase_ != Phase::serving) return;
   core_->start_drain();
-  enter_phase(Phase::draining, kDrainTimeout);
+  enter_phase(Phase::draining, kDefaultDrainTimeout);
 }
 
 void SimulatedGateway::stop_process() {

@@ -1,6 +1,7 @@
 #include "session/gateway/gateway_shard.h"
 
 #include "protocol/datagram_prefix.h"
+#include "session/gateway/gateway_limits.h"
 #include "session/gateway/gateway_session.h"
 
 namespace vuora {
@@ -8,7 +9,6 @@ namespace {
 
 /// A batch stays in the L2 cache between sealing and the kernel's copy.
 constexpr std::size_t kBatchBufferSize = 3 * kMaxBurstSize;
-constexpr std::size_t kMaxBatchBurstCount = 48;
 constexpr Duration kDemandInterval = 50ms;
 constexpr Duration kPrefetchListLifetime = 500ms;
 constexpr Duration kTraceInterval = 10ms;
