@@ -32,9 +32,4 @@ bool PartitionSchedule::is_blocked(const PacketHeader& header, Timestamp time) c
   });
 }
 
-bool PartitionSchedule::affects_desktops(GatewayId gateway) const {
-  return std::ranges::any_of(partitions_.at(gateway),
-                             [](const Partition& partition) { return partition.side != PartitionSide::clients; });
-}
-
 }  // namespace vuora

@@ -11,8 +11,6 @@ class PartitionSchedule {
   PartitionSchedule(const Scenario& scenario, Timestamp start_time);
 
   [[nodiscard]] bool is_blocked(const PacketHeader& header, Timestamp time) const;
-  /// Returns whether the gateway's desktop connections must cross the network model.
-  [[nodiscard]] bool affects_desktops(GatewayId gateway) const;
 
  private:
   struct Partition {

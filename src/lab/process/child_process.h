@@ -41,6 +41,7 @@ class ChildProcess {
   ChildProcess& operator=(const ChildProcess&) = delete;
   ~ChildProcess();
 
+  [[nodiscard]] pid_t get_process_id() const { return process_id_; }
   void send_signal(int signal_number) const;
   /// Reaps the process if it has exited. Never blocks.
   const std::optional<ProcessExit>& poll_exit();

@@ -2,8 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 #include "io/address.h"
-#include "lab/link/partition_schedule.h"
+#include "lab/process/socket_blackhole.h"
 
 namespace vuora {
 namespace {
@@ -22,6 +24,17 @@ struct HostAddresses {
 std::string format_advertised_address(const RunOptions& options, const SocketAddress& address) {
   if (options.hosts.empty()) return format_address(address);
   return fmt::format("{}:{}", options.hosts[options.host_index], address.port);
+}
+
+/// Returns the gateways with a fault that only the relay can apply to their desktops.
+std::set<GatewayId> find_relayed_gateways(const Scenario& scenario) {
+  const bool has_blackhole = SocketBlackhole::is_supported();
+  std::set<GatewayId> gateways;
+  for (const Event& event : scenario.events) {
+    const bool is_partition = event.action == Action::partition && event.side != PartitionSide::clients;
+    if (is_partition || (event.silent && !has_blackhole)) gateways.insert(event.gateway.value());
+  }
+  return gateways;
 }
 
 GatewayRoute allocate_route(std::uint32_t host_index, bool is_local, bool relays_desktops, IpVersion ip_version,
@@ -50,12 +63,12 @@ AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, 
   const SocketAddress trunk_bind_address = get_shared_bind_address(options, ports.allocate_address().port);
   HostAddresses local{.trunk_address = format_advertised_address(options, trunk_bind_address)};
 
-  const PartitionSchedule partitions(scenario, {});
+  const std::set<GatewayId> relayed_gateways = find_relayed_gateways(scenario);
   for (GatewayId gateway = 0; gateway < gateway_count; ++gateway) {
     const std::uint32_t host_index = placement.gateway_hosts[gateway];
     const bool is_local = host_index == options.host_index;
     const GatewayRoute& route = relay.gateways.emplace_back(allocate_route(
-        host_index, is_local, !is_local || partitions.affects_desktops(gateway), scenario.cluster.ip_version, ports));
+        host_index, is_local, !is_local || relayed_gateways.contains(gateway), scenario.cluster.ip_version, ports));
     if (!is_local) continue;
     ControlAddresses& control = plan.control_addresses[gateway];
     control = {ports.allocate_address(), get_shared_bind_address(options, ports.allocate_address().port)};

@@ -114,13 +114,19 @@ void ProcessFaultInjector::restart_nodes(const Event& event, const EventRow& row
 
 void ProcessFaultInjector::stop_gateway(const Event& event, EventRow row) {
   if (event.silent) row.time = event.time;  // The relay cut the gateway off at exactly this time.
-  nodes_.stop_node(find_targets(event).front(), event.action == Action::kill_gateway ? SIGKILL : SIGTERM);
+  const NodeId node = find_targets(event).front();
+  const PortRoute& desktop_port = plan_.relay.gateways[node.index].ports[Role::desktop];
+  if (event.silent && !desktop_port.relay_address && nodes_.is_running(node)) {
+    blackholes_.try_emplace(node.index, nodes_.get_process_id(node), desktop_port.gateway_address.port);
+  }
+  nodes_.stop_node(node, event.action == Action::kill_gateway ? SIGKILL : SIGTERM);
   run_after_exit(event, [this, row] { record_event_end(row); });
 }
 
 void ProcessFaultInjector::start_gateway(const Event& event, EventRow row) {
   const NodeId node = find_targets(event).front();
   row.time = get_scenario_time();
+  blackholes_.erase(node.index);
   if (event.wipe) {
     release_shared_memory(get_node_path(run_directory_, node));
     std::filesystem::remove_all(get_node_path(run_directory_, node));

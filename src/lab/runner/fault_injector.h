@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/process/socket_blackhole.h"
 #include "lab/runner/node_set.h"
 
 namespace vuora {
@@ -48,6 +49,7 @@ class ProcessFaultInjector {
   TableWriter<EventRow> event_table_;
   std::multimap<Duration, Step> steps_;
   std::vector<ExitStep> exit_steps_;
+  std::map<GatewayId, SocketBlackhole> blackholes_;  // The desktop ports of silently killed gateways.
   /// By action and group. If restarts overlap, the last one to end starts the processes.
   std::map<std::pair<Action, std::optional<std::size_t>>, int> pending_restart_counts_;
 };

@@ -25,6 +25,8 @@ class NodeSet {
   /// Reaps exited nodes. Throws std::runtime_error for one that failed, and for a server that exited unexpectedly.
   void reap_nodes();
   [[nodiscard]] bool is_running(NodeId id) const;
+  /// The node must be running.
+  [[nodiscard]] pid_t get_process_id(NodeId id) const { return nodes_.at(id).process->get_process_id(); }
   [[nodiscard]] std::vector<NodeId> get_running_nodes(ProcessRole role) const;
 
  private:

@@ -1,10 +1,17 @@
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
+#include <poll.h>
 
 #include <set>
 
+#include "io/address.h"
+#include "io/clock.h"
+#include "io/socket_option.h"
+#include "io/tcp_socket.h"
 #include "io/udp_socket.h"
 #include "lab/process/child_process.h"
 #include "lab/process/port_allocator.h"
+#include "lab/process/socket_blackhole.h"
 #include "support/temporary_directory.h"
 
 namespace vuora {
@@ -33,6 +40,29 @@ TEST(ChildProcessTest, ReportsMissingProgram) {
 TEST(ChildProcessTest, KillsProcessThatIsNotReadyInTime) {
   const auto run_program = [] { wait_for_program({"sleep", "1000"}, 10ms); };
   EXPECT_THAT(run_program, ThrowsMessage<std::runtime_error>(HasSubstr("did not respond in time")));
+}
+
+TEST(SocketBlackholeTest, PeerLearnsOfKillOnlyWhenBlackholeEnds) {
+  if (!SocketBlackhole::is_supported()) GTEST_SKIP() << "this system forbids pidfd_getfd";
+  const FileDescriptor listener = open_tcp_listener(resolve_address("127.0.0.1:0"));
+  const SocketAddress address = get_local_address(listener.get());
+  const FileDescriptor peer = start_tcp_connect(address);
+  ASSERT_TRUE(wait_for_socket(listener.get(), POLLIN, get_monotonic_time() + 10s));
+  const TemporaryDirectory directory;
+  std::optional<SocketBlackhole> blackhole;
+  {
+    const FileDescriptor connection(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
+    const ChildProcess child({.arguments = {"sleep", "1000"},
+                              .log_path = directory.get_path() / "child.log",
+                              .inherited_descriptor = connection.get()});
+    blackhole.emplace(child.get_process_id(), address.port);
+  }
+  ASSERT_EQ(::send(peer.get(), "x", 1, MSG_NOSIGNAL), 1);
+  EXPECT_FALSE(wait_for_socket(peer.get(), POLLIN, get_monotonic_time() + 100ms));
+  EXPECT_EQ(get_socket_option<tcp_info>(peer.get(), IPPROTO_TCP, TCP_INFO).tcpi_unacked, 1);
+
+  blackhole.reset();
+  EXPECT_TRUE(wait_for_socket(peer.get(), POLLIN, get_monotonic_time() + 10s));
 }
 
 TEST(PortAllocatorTest, ConcurrentAllocatorsShareNoPort) {
