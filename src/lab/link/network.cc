@@ -1,6 +1,7 @@
 #include "lab/link/network.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/buffer_pool.h"
@@ -88,7 +89,7 @@ class ScenarioNetwork final : public Network {
     const std::size_t datagram_count = count_segments(burst.bytes.size(), segment_size);
     WireBytes remaining_size = compute_wire_size(burst.bytes.size(), ip_version, datagram_count);
     AccessLink& link = get_link(header);
-    Chunk chunk;
+    DatagramRun run;
     for (std::size_t index = 0; index < datagram_count; ++index) {
       const ByteView datagram = get_segment(burst.bytes, segment_size, index);
       const WireBytes size = compute_wire_size(datagram.size(), ip_version);
@@ -104,9 +105,9 @@ class ScenarioNetwork final : public Network {
         record_drop(header, datagram.size(), *result.drop_cause, arrival_time);
         continue;
       }
-      queue_datagram(header, datagram, result, chunk);
+      queue_datagram(header, datagram, result, run);
     }
-    flush_chunk(header, chunk);
+    flush_run(header, run);
   }
 
   [[nodiscard]] bool is_stream_full(const PacketHeader& header) const override {
@@ -121,12 +122,20 @@ class ScenarioNetwork final : public Network {
   void deliver_packets(Timestamp now, const PacketHandler& handle_packet) override {
     while (get_next_due_time() <= now) {
       std::ranges::pop_heap(queue_, std::greater{});
-      const std::size_t slot_index = queue_.back().slot_index;
-      queue_.pop_back();
-      const Packet packet = std::move(slots_[slot_index]);
-      free_slots_.push_back(slot_index);
-      if (packet.header.kind != PacketKind::datagrams) release_stream_window(packet);
-      handle_packet(packet.header, packet.buffer.get_bytes());
+      Packet& packet = slots_[queue_.back().slot_index];
+      const PacketHeader header = packet.header;
+      const MutableByteView bytes = packet.take_due_bytes(now);
+      PooledBuffer finished_buffer;
+      if (packet.chunks.empty()) {
+        finished_buffer = std::move(packet.buffer);
+        free_slots_.push_back(queue_.back().slot_index);
+        queue_.pop_back();
+      } else {
+        queue_.back().due_time = packet.chunks.front().due_time;
+        std::ranges::push_heap(queue_, std::greater{});
+      }
+      if (header.kind != PacketKind::datagrams) release_stream_window(header, bytes.size());
+      handle_packet(header, bytes);
     }
   }
 
@@ -141,9 +150,27 @@ class ScenarioNetwork final : public Network {
   }
 
  private:
+  /// Adjacent bytes of a packet that are delivered together.
+  struct Chunk {
+    std::size_t size = 0;
+    Timestamp due_time;
+  };
+  using Chunks = boost::container::small_vector<Chunk, 4>;
+
   struct Packet {
     PacketHeader header;
     PooledBuffer buffer;
+    Chunks chunks;  // Those not yet delivered.
+    std::size_t delivered_size = 0;
+
+    /// A late caller gets several chunks at once, so its cost per byte falls as its load rises.
+    MutableByteView take_due_bytes(Timestamp now) {
+      const std::size_t offset = delivered_size;
+      auto chunk = chunks.begin();
+      for (; chunk != chunks.end() && chunk->due_time <= now; ++chunk) delivered_size += chunk->size;
+      chunks.erase(chunks.begin(), chunk);
+      return buffer.get_bytes().subspan(offset, delivered_size - offset);
+    }
   };
 
   struct QueueEntry {
@@ -154,11 +181,11 @@ class ScenarioNetwork final : public Network {
     auto operator<=>(const QueueEntry&) const = default;
   };
 
-  /// Adjacent datagrams of one burst that are delivered together.
-  struct Chunk {
+  /// Adjacent datagrams of one burst that arrive in order.
+  struct DatagramRun {
     ByteView bytes;
-    Timestamp first_due_time;
-    Timestamp last_due_time;
+    Chunks chunks;
+    Timestamp chunk_start_time;  // When the first datagram of the last chunk is due.
   };
 
   /// One direction of a TCP connection that has packets in the queue.
@@ -197,39 +224,34 @@ class ScenarioNetwork final : public Network {
     return *link;
   }
 
-  void queue_packet(const PacketHeader& header, ByteView bytes, Timestamp due_time) {
+  void queue_packet(const PacketHeader& header, ByteView bytes, const Chunks& chunks) {
     if (free_slots_.empty()) {
       free_slots_.push_back(slots_.size());
       slots_.emplace_back();
     }
     const std::size_t slot_index = free_slots_.back();
     free_slots_.pop_back();
-    slots_[slot_index] = {header, bytes.empty() ? PooledBuffer{} : pool_.copy_bytes(bytes)};
-    queue_.push_back({due_time, next_sequence_++, slot_index});
+    slots_[slot_index] = {header, bytes.empty() ? PooledBuffer{} : pool_.copy_bytes(bytes), chunks};
+    queue_.push_back({chunks.front().due_time, next_sequence_++, slot_index});
     std::ranges::push_heap(queue_, std::greater{});
   }
 
   void queue_datagram(const PacketHeader& header, ByteView datagram, const AccessLink::DatagramResult& result,
-                      Chunk& chunk) {
-    if (result.is_reordered) {
-      queue_packet(header, datagram, result.due_time);
-    } else if (chunk.bytes.data() + chunk.bytes.size() == datagram.data() &&
-               result.due_time - chunk.first_due_time <= config_.max_chunk_duration) {
-      chunk.bytes = {chunk.bytes.data(), chunk.bytes.size() + datagram.size()};
-      chunk.last_due_time = result.due_time;
-    } else {
-      flush_chunk(header, chunk);
-      chunk = {datagram, result.due_time, result.due_time};
+                      DatagramRun& run) {
+    if (result.is_reordered || run.bytes.data() + run.bytes.size() != datagram.data()) flush_run(header, run);
+    if (run.chunks.empty() || result.due_time - run.chunk_start_time > config_.max_chunk_duration) {
+      run.chunks.emplace_back();
+      run.chunk_start_time = result.due_time;
     }
-    if (result.is_duplicated) {
-      flush_chunk(header, chunk);
-      queue_packet(header, datagram, result.due_time);
-    }
+    run.chunks.back() = {run.chunks.back().size + datagram.size(), result.due_time};
+    run.bytes = {datagram.data() - run.bytes.size(), run.bytes.size() + datagram.size()};
+    if (result.is_reordered || result.is_duplicated) flush_run(header, run);
+    if (result.is_duplicated) queue_packet(header, datagram, {{datagram.size(), result.due_time}});
   }
 
-  void flush_chunk(const PacketHeader& header, Chunk& chunk) {
-    if (!chunk.bytes.empty()) queue_packet(header, chunk.bytes, chunk.last_due_time);
-    chunk = {};
+  void flush_run(const PacketHeader& header, DatagramRun& run) {
+    if (!run.bytes.empty()) queue_packet(header, run.bytes, run.chunks);
+    run = {};
   }
 
   void send_stream_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) {
@@ -244,7 +266,7 @@ class ScenarioNetwork final : public Network {
     ++stream.packet_count;
     stream.queued_size += bytes.size();
     stream.last_due_time = std::max(stream.last_due_time, due_time);
-    queue_packet(header, bytes, stream.last_due_time);
+    queue_packet(header, bytes, {{bytes.size(), stream.last_due_time}});
   }
 
   /// Returns the window at which a loss-based sender would fill its part of the link's queue.
@@ -285,10 +307,10 @@ class ScenarioNetwork final : public Network {
     return kNever;
   }
 
-  void release_stream_window(const Packet& packet) {
-    auto& streams = streams_[packet.header.direction];
-    const auto stream = streams.find(packet.header.flow_id);
-    stream->second.queued_size -= packet.buffer.get_bytes().size();
+  void release_stream_window(const PacketHeader& header, std::size_t size) {
+    auto& streams = streams_[header.direction];
+    const auto stream = streams.find(header.flow_id);
+    stream->second.queued_size -= size;
     if (--stream->second.packet_count == 0) streams.erase(stream);
   }
 

@@ -49,7 +49,7 @@ class Network {
 
   /// Returns when the next packet is due, or kNever.
   [[nodiscard]] virtual Timestamp get_next_due_time() const = 0;
-  /// Delivers the packets that are due at `now`, in time order.
+  /// Delivers the packets that are due at `now`, in time order. The due chunks of one burst are joined.
   virtual void deliver_packets(Timestamp now, const PacketHandler& handle_packet) = 0;
 
   /// Records in `wire` one datagram that a gateway sent inside a stream.

@@ -31,8 +31,7 @@ Timestamp UplinkQueue::admit_stream_bytes(WireBytes size, Timestamp arrival_time
 }
 
 std::deque<UplinkQueue::Interval>::iterator UplinkQueue::find_idle_interval(Timestamp time) {
-  const auto has_ended = [time](const Interval& interval) { return interval.end_time <= time; };
-  return std::find_if(idle_intervals_.rbegin(), idle_intervals_.rend(), has_ended).base();
+  return std::ranges::upper_bound(idle_intervals_, time, {}, &Interval::end_time);
 }
 
 Timestamp UplinkQueue::reserve_link_time(Duration duration, Timestamp arrival_time) {

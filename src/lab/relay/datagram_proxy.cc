@@ -16,12 +16,24 @@ constexpr int kReceiveBufferBytes = 32'000'000;
 constexpr Duration kBufferedDuration = 200ms;
 /// Reached only without CAP_NET_ADMIN, where net.core.rmem_max may allow as little as 208 KiB for each socket.
 constexpr std::size_t kMaxNatSocketCount = 256;
+constexpr std::size_t kGroBatchSize = 32;
+constexpr std::size_t kDatagramBatchSize = 256;
+/// A socket serves hundreds of sessions, so it must get more of a round than a TCP connection does.
+constexpr std::size_t kMaxBatchCountPerRead = 16;
+/// The limits of one UDP_SEGMENT send.
+constexpr std::size_t kMaxJoinedSize = 65'507;
+constexpr std::size_t kMaxJoinedCount = 64;
 
 }  // namespace
 
 DatagramProxy::DatagramProxy(const Scenario& scenario, const RelayConfig& config, EventDispatcher& dispatcher,
                              PacketRouter& router)
-    : scenario_(scenario), config_(config), router_(router), next_socket_indexes_(config.gateways.size()) {
+    : scenario_(scenario),
+      config_(config),
+      router_(router),
+      batch_size_(config.enable_gro ? kGroBatchSize : kDatagramBatchSize),
+      receiver_(config.enable_gro ? UdpReceiver(batch_size_) : UdpReceiver(batch_size_, kMaxDatagramSize)),
+      next_socket_indexes_(config.gateways.size()) {
   const UdpSocketOptions options{.receive_buffer_bytes = kReceiveBufferBytes, .reuse_port = config.thread_count > 1};
   for (GatewayId gateway = 0; gateway < config.gateways.size(); ++gateway) {
     const GatewayRoute& route = config.gateways[gateway];
@@ -69,42 +81,74 @@ void DatagramProxy::open_nat_sockets(EventDispatcher& dispatcher) {
   }
 }
 
-std::span<const ReceivedSegments> DatagramProxy::receive_batch(const FileDescriptor& socket) {
-  const std::span<const ReceivedSegments> batch = receiver_.receive_batch(socket.get());
-  has_backlog_ = has_backlog_ || batch.size() == kBatchSize;
-  return batch;
+void DatagramProxy::read_socket(const FileDescriptor& socket, const auto& handle_arrival) {
+  for (std::size_t index = 0; index < kMaxBatchCountPerRead; ++index) {
+    const std::span<const ReceivedSegments> batch = receiver_.receive_batch(socket.get());
+    std::ranges::for_each(batch, handle_arrival);
+    if (batch.size() < batch_size_) return;
+  }
+  has_backlog_ = true;
 }
 
 void DatagramProxy::read_client_socket(GatewayId gateway) {
-  for (const ReceivedSegments& arrival : receive_batch(client_sockets_[gateway])) {
+  read_socket(client_sockets_[gateway], [&](const ReceivedSegments& arrival) {
     const std::optional<SessionId> session_id = find_session(arrival.bytes);
-    if (!session_id) continue;
+    if (!session_id) return;
     const PacketHeader header{.direction = Direction::to_gateway,
                               .gateway = gateway,
                               .session_id = *session_id,
                               .flow_id = arrival.source.port,
                               .segment_size = static_cast<std::uint32_t>(arrival.segment_size)};
     router_.route_packet(header, arrival.bytes, arrival.arrival_time);
-  }
+  });
 }
 
 void DatagramProxy::read_nat_socket(std::size_t socket_index) {
-  for (const ReceivedSegments& arrival : receive_batch(nat_sockets_[socket_index])) {
-    // On loopback, one read is at most one send call's burst, so all its datagrams belong to one session.
-    const std::optional<SessionId> session_id = find_session(arrival.bytes);
-    const auto gateway = gateways_by_port_.find(arrival.source.port);
-    if (!session_id || gateway == gateways_by_port_.end()) continue;
-    const Mappings& mappings = mappings_[{*session_id, gateway->second}];
-    const auto match = std::ranges::find(mappings, socket_index, &Mapping::socket_index);
-    // Without a mapping the burst is still counted. The kernel then refuses its port 0, which counts as a drop.
-    const Mapping mapping = match == mappings.end() ? Mapping{} : *match;
-    const PacketHeader header{.gateway = gateway->second,
-                              .session_id = *session_id,
-                              .flow_id = mapping.client_port,
-                              .segment_size = static_cast<std::uint32_t>(arrival.segment_size),
-                              .rebind_count = mapping.rebind_count};
-    router_.route_packet(header, arrival.bytes, arrival.arrival_time);
+  read_socket(nat_sockets_[socket_index], [&](const ReceivedSegments& arrival) {
+    if (config_.enable_gro) {
+      route_gateway_burst(socket_index, arrival);
+    } else {
+      join_datagram(socket_index, arrival);
+    }
+  });
+  route_joined_burst(socket_index);
+}
+
+void DatagramProxy::join_datagram(std::size_t socket_index, const ReceivedSegments& datagram) {
+  const std::size_t segment_size = joined_burst_.segment_size;
+  const bool continues_burst =
+      !joined_bytes_.empty() && datagram.arrival_time == joined_burst_.arrival_time &&
+      datagram.source == joined_burst_.source && read_session_id(datagram.bytes) == read_session_id(joined_bytes_) &&
+      joined_bytes_.size() % segment_size == 0 && datagram.bytes.size() <= segment_size &&
+      joined_bytes_.size() + datagram.bytes.size() <= std::min(kMaxJoinedSize, kMaxJoinedCount * segment_size);
+  if (!continues_burst) {
+    route_joined_burst(socket_index);
+    joined_burst_ = datagram;
   }
+  joined_bytes_.insert(joined_bytes_.end(), datagram.bytes.begin(), datagram.bytes.end());
+}
+
+void DatagramProxy::route_joined_burst(std::size_t socket_index) {
+  joined_burst_.bytes = joined_bytes_;
+  if (!joined_bytes_.empty()) route_gateway_burst(socket_index, joined_burst_);
+  joined_bytes_.clear();
+}
+
+void DatagramProxy::route_gateway_burst(std::size_t socket_index, const ReceivedSegments& burst) {
+  // On loopback, one read is at most one send call's burst, so all its datagrams belong to one session.
+  const std::optional<SessionId> session_id = find_session(burst.bytes);
+  const auto gateway = gateways_by_port_.find(burst.source.port);
+  if (!session_id || gateway == gateways_by_port_.end()) return;
+  const Mappings& mappings = mappings_[{*session_id, gateway->second}];
+  const auto match = std::ranges::find(mappings, socket_index, &Mapping::socket_index);
+  // Without a mapping the burst is still counted. The kernel then refuses its port 0, which counts as a drop.
+  const Mapping mapping = match == mappings.end() ? Mapping{} : *match;
+  const PacketHeader header{.gateway = gateway->second,
+                            .session_id = *session_id,
+                            .flow_id = mapping.client_port,
+                            .segment_size = static_cast<std::uint32_t>(burst.segment_size),
+                            .rebind_count = mapping.rebind_count};
+  router_.route_packet(header, burst.bytes, burst.arrival_time);
 }
 
 std::optional<SessionId> DatagramProxy::find_session(ByteView datagram) const {

@@ -21,14 +21,13 @@ class DatagramProxy {
   /// Sends a burst to its client or gateway, and returns the bytes that the kernel refused.
   ByteView deliver_datagrams(const PacketHeader& header, ByteView bytes);
 
-  /// Returns whether a read since the last call filled its batch, so that more datagrams may be waiting.
+  /// Returns whether a socket was left with unread datagrams since the last call.
   bool take_backlog_flag() { return std::exchange(has_backlog_, false); }
   /// Returns how many arrivals the sockets have dropped because their buffers were full.
   [[nodiscard]] std::uint32_t get_overflow_count(Direction direction) const;
 
  private:
   static constexpr std::size_t kMaxMappingCount = 4;
-  static constexpr std::size_t kBatchSize = 32;
 
   struct Mapping {
     std::uint64_t client_port = 0;
@@ -39,16 +38,23 @@ class DatagramProxy {
   using Mappings = boost::container::static_vector<Mapping, kMaxMappingCount>;
 
   void open_nat_sockets(EventDispatcher& dispatcher);
-  std::span<const ReceivedSegments> receive_batch(const FileDescriptor& socket);
+  void read_socket(const FileDescriptor& socket, const auto& handle_arrival);
   void read_client_socket(GatewayId gateway);
   void read_nat_socket(std::size_t socket_index);
+  /// Without GRO, the kernel splits a burst into datagrams that share its timestamp. This joins them again.
+  void join_datagram(std::size_t socket_index, const ReceivedSegments& datagram);
+  void route_joined_burst(std::size_t socket_index);
+  void route_gateway_burst(std::size_t socket_index, const ReceivedSegments& burst);
   [[nodiscard]] std::optional<SessionId> find_session(ByteView datagram) const;
   std::size_t find_or_add_mapping(const PacketHeader& header);
 
   const Scenario& scenario_;
   const RelayConfig& config_;
   PacketRouter& router_;
-  UdpReceiver receiver_{kBatchSize};
+  std::size_t batch_size_;
+  UdpReceiver receiver_;
+  ReceivedSegments joined_burst_;
+  ByteVector joined_bytes_;
   bool has_backlog_ = false;
   UdpSender sender_;
   std::vector<FileDescriptor> client_sockets_;  // By gateway.

@@ -5,6 +5,8 @@
 #include <array>
 #include <span>
 
+#include "io/clock.h"
+
 namespace vuora {
 namespace {
 
@@ -31,12 +33,14 @@ void EventDispatcher::wait_for_events(Duration timeout) const {
 
 std::size_t EventDispatcher::dispatch_events() {
   std::array<epoll_event, kMaxEventCount> buffer{};
+  const Timestamp poll_time = get_monotonic_time();
   const std::span<const epoll_event> events = epoll_.read_events(buffer, 0s);
   for (const epoll_event& event : events) {
     const Watch watch = watches_[event.data.fd];  // A copy, because the handler may change any watch.
     if (watch.events != 0) watch.handler(event.events);
   }
   has_more_events_ = events.size() == buffer.size();
+  if (!has_more_events_) last_poll_time_ = poll_time;
   return events.size();
 }
 

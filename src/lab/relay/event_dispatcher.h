@@ -21,6 +21,8 @@ class EventDispatcher {
   std::size_t dispatch_events();
   /// Returns whether the last dispatch_events reached its limit of descriptors.
   [[nodiscard]] bool has_more_events() const { return has_more_events_; }
+  /// Returns a time at which every descriptor that was ready has since been handled by an earlier dispatch_events.
+  [[nodiscard]] Timestamp get_last_poll_time() const { return last_poll_time_; }
 
  private:
   struct Watch {
@@ -30,6 +32,7 @@ class EventDispatcher {
 
   Epoll epoll_;
   bool has_more_events_ = false;
+  Timestamp last_poll_time_;
   std::vector<Watch> watches_;  // By descriptor.
 };
 

@@ -148,6 +148,7 @@ void RelayShard::deliver_due_packets() {
     network_->deliver_packets(now,
                               [this](const PacketHeader& header, ByteView bytes) { deliver_packet(header, bytes); });
   }
+  stream_proxy_->flush_writes();
   if (trunk_flush_time_ <= now) flush_due_trunks(now);
 }
 
@@ -159,7 +160,9 @@ void RelayShard::flush_due_trunks(Timestamp now) {
 }
 
 void RelayShard::wait_for_work() {
-  const Duration timeout = std::min(network_->get_next_due_time(), trunk_flush_time_) - get_monotonic_time();
+  const Duration timeout =
+      std::min({network_->get_next_due_time(), trunk_flush_time_, stream_proxy_->get_poll_deadline()}) -
+      get_monotonic_time();
   if (timeout >= kMinBlockingWait) {
     dispatcher_.wait_for_events(timeout);
   } else if (timeout > 0ns) {

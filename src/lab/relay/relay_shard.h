@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <stop_token>
 
 #include "lab/records/table_writer.h"

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "lab/relay/stream_proxy.h"
 
 namespace vuora {

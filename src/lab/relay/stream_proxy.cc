@@ -11,6 +11,9 @@ namespace {
 constexpr int kStreamBufferBytes = 200'000;
 /// Back-pressure does not cross hosts. A connection whose reader is this far behind a remote sender is closed.
 constexpr std::size_t kMaxUnsentSize = 16'000'000;
+constexpr Duration kTunnelPollInterval = 250us;
+/// Longer than the interval of a standby's echoes.
+constexpr Duration kTunnelIdleTimeout = 1s;
 
 Direction reverse_direction(Direction direction) {
   return direction == Direction::to_gateway ? Direction::from_gateway : Direction::to_gateway;
@@ -39,10 +42,26 @@ void StreamProxy::deliver_packet(const PacketHeader& header, ByteView bytes, Tim
   }
   End* end = find_end(header.flow_id, reverse_direction(header.direction));
   if (end == nullptr) return;
-  end->is_open = true;
   end->is_write_closed = header.kind == PacketKind::stream_close;
-  write_socket(*end, bytes);
-  update_end(*end);
+  if (end->unsent_bytes.empty()) unflushed_ends_.emplace_back(header.flow_id, end->header.direction);
+  end->unsent_bytes.insert(end->unsent_bytes.end(), bytes.begin(), bytes.end());
+  end->is_open = true;
+  if (end->unsent_bytes.size() > kMaxUnsentSize) ::shutdown(end->socket.get(), SHUT_RDWR);
+}
+
+void StreamProxy::flush_writes() {
+  for (const auto& [flow_id, direction] : unflushed_ends_) {
+    End* end = find_end(flow_id, direction);
+    if (end == nullptr) continue;
+    write_socket(*end);
+    update_end(*end);
+  }
+  unflushed_ends_.clear();
+}
+
+Timestamp StreamProxy::get_poll_deadline() const {
+  const Timestamp poll_time = dispatcher_.get_last_poll_time();
+  return poll_time - last_tunnel_time_ < kTunnelIdleTimeout ? poll_time + kTunnelPollInterval : kNever;
 }
 
 void StreamProxy::resume_sender(const PacketHeader& header) {
@@ -81,10 +100,7 @@ void StreamProxy::handle_events(End& end, std::uint32_t events) {
     send_packet(end, PacketKind::stream_close, {}, get_monotonic_time());
     end.is_read_closed = end.is_write_closed = true;
   }
-  if (!end.unsent_bytes.empty()) {
-    write_socket(end, {});
-    resume_sender({.direction = reverse_direction(end.header.direction), .flow_id = end.header.flow_id});
-  }
+  if (end.is_write_blocked) write_socket(end);
   if (events != EPOLLOUT && can_read(end)) read_socket(end);
   update_end(end);
 }
@@ -95,32 +111,36 @@ void StreamProxy::read_socket(End& end) {
   const std::span<const ReceivedSegments> reads = receiver.receive_batch(end.socket.get());
   // A socket that was shut down while it connected fails every read with ENOTCONN.
   end.is_read_closed = reads.empty() ? errno != EAGAIN : reads.back().bytes.empty();
+  if (is_to_client) {
+    const bool was_drained = std::exchange(end.is_drained, reads.size() < kTunnelReadCount);
+    end.scanner.scan_reads(reads, was_drained ? dispatcher_.get_last_poll_time() : Timestamp{},
+                           [&](std::size_t size, Timestamp arrival_time) {
+                             last_tunnel_time_ = arrival_time;
+                             network_.record_tunnelled_datagram(end.header, size, arrival_time);
+                           });
+  }
   for (const ReceivedSegments& read : reads) {
     if (read.bytes.empty()) break;
-    if (is_to_client) {
-      end.scanner.scan_bytes(read.bytes, [&](std::size_t size) {
-        network_.record_tunnelled_datagram(end.header, size, read.arrival_time);
-      });
-    }
     // Bytes that waited for the handshake or the window enter the network only now.
     send_packet(end, PacketKind::stream_data, read.bytes, get_monotonic_time());
   }
   if (end.is_read_closed) send_packet(end, PacketKind::stream_close, {}, get_monotonic_time());
 }
 
-void StreamProxy::write_socket(End& end, ByteView bytes) {
+void StreamProxy::write_socket(End& end) {
   ByteVector& queue = end.unsent_bytes;
   queue.erase(queue.begin(), queue.begin() + write_bytes(end.socket.get(), queue));
-  if (queue.empty()) bytes = bytes.subspan(write_bytes(end.socket.get(), bytes));
-  queue.insert(queue.end(), bytes.begin(), bytes.end());
-  if (queue.size() > kMaxUnsentSize) ::shutdown(end.socket.get(), SHUT_RDWR);
   if (end.is_write_closed && queue.empty()) ::shutdown(end.socket.get(), SHUT_WR);
+  const bool was_blocked = std::exchange(end.is_write_blocked, !queue.empty());
+  if (was_blocked && queue.empty()) {
+    resume_sender({.direction = reverse_direction(end.header.direction), .flow_id = end.header.flow_id});
+  }
 }
 
 bool StreamProxy::can_read(const End& end) {
   if (!end.is_open || end.is_read_closed || network_.is_stream_full(end.header)) return false;
   const End* receiver = find_end(end.header.flow_id, reverse_direction(end.header.direction));
-  return receiver == nullptr || receiver->unsent_bytes.empty();
+  return receiver == nullptr || !receiver->is_write_blocked;
 }
 
 void StreamProxy::update_end(End& end) {
@@ -132,7 +152,8 @@ void StreamProxy::update_end(End& end) {
   std::uint32_t events = 0;
   if (!end.is_open) events |= EPOLLRDHUP;
   if (can_read(end)) events |= EPOLLIN;
-  if (!end.unsent_bytes.empty()) events |= EPOLLOUT;
+  end.is_drained = end.is_drained && (events & EPOLLIN) != 0;
+  if (end.is_write_blocked) events |= EPOLLOUT;
   dispatcher_.watch_descriptor(end.socket.get(), events,
                                [this, &end](std::uint32_t ready) { handle_events(end, ready); });
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered_map.hpp>
 
 #include "io/udp_socket.h"
 #include "lab/link/network.h"
@@ -27,16 +27,27 @@ class StreamProxy {
 
   void add_stream(IncomingStream stream, Timestamp now);
   void deliver_packet(const PacketHeader& header, ByteView bytes, Timestamp now);
+  /// Writes what deliver_packet has queued, with one system call for each socket.
+  void flush_writes();
   /// Lets the sender of a packet continue, once the packet has left the network model.
   void resume_sender(const PacketHeader& header);
+  /// Returns when the sockets must next be polled, which bounds the error of a tunnelled datagram's time.
+  [[nodiscard]] Timestamp get_poll_deadline() const;
 
  private:
+  using EndKey = std::pair<std::uint64_t, Direction>;
+
+  /// Enough to empty a socket.
+  static constexpr std::size_t kTunnelReadCount = 288;
+
   struct End {
     FileDescriptor socket;
     PacketHeader header;   // Of the packets read from the socket.
     bool is_open = false;  // Whether the modelled TCP handshake is complete.
     bool is_read_closed = false;
     bool is_write_closed = false;
+    bool is_write_blocked = false;
+    bool is_drained = false;  // Whether the last read emptied the socket, and it has been watched since.
     ByteVector unsent_bytes;
     TunnelScanner scanner;
   };
@@ -47,7 +58,7 @@ class StreamProxy {
   void send_packet(const End& end, PacketKind kind, ByteView bytes, Timestamp send_time);
   void handle_events(End& end, std::uint32_t events);
   void read_socket(End& end);
-  static void write_socket(End& end, ByteView bytes);
+  void write_socket(End& end);
   [[nodiscard]] bool can_read(const End& end);
   /// Updates the events that `end` waits for, or destroys it if both its directions are closed.
   void update_end(End& end);
@@ -57,8 +68,10 @@ class StreamProxy {
   Network& network_;
   PacketRouter& router_;
   UdpReceiver bulk_receiver_{4};
-  UdpReceiver tunnel_receiver_{32, 1'500};  // Short reads give each tunnelled datagram its own kernel timestamp.
-  std::map<std::pair<std::uint64_t, Direction>, End> ends_;
+  UdpReceiver tunnel_receiver_{kTunnelReadCount, 1'500};  // Short reads separate the kernel's timestamps.
+  boost::unordered_map<EndKey, End> ends_;
+  std::vector<EndKey> unflushed_ends_;
+  Timestamp last_tunnel_time_;
 };
 
 }  // namespace vuora

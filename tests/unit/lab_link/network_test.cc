@@ -96,6 +96,16 @@ TEST_F(NetworkTest, DeliversChunkWhenItsLastDatagramIsDue) {
   EXPECT_THAT(deliver_all(), match_times_ms({11.2, 12.4, 12.8}));
 }
 
+TEST_F(NetworkTest, JoinsOnlyDueChunksForLateCaller) {
+  load_settings("capacity_mbps = 8");
+  send_burst(0ms, 5);
+  std::vector<std::size_t> sizes;
+  get_network().deliver_packets(kStartTime + 13'500us,
+                                [&](const PacketHeader&, ByteView bytes) { sizes.push_back(bytes.size()); });
+  EXPECT_THAT(sizes, ElementsAre(3 * kDatagramSize));
+  EXPECT_THAT(deliver_all(), match_times_ms({14, 15}));
+}
+
 TEST_F(NetworkTest, SharesUplinkQueueBetweenLinks) {
   load_settings("capacity_mbps = 8000", "cluster = {uplink_mbps = 16, uplink_queue_ms = 1.2}");
   send_burst(0ms, 2);

@@ -74,16 +74,32 @@ TEST(TunnelScannerTest, FindsDatagramsAtAnyReadSize) {
   }
 }
 
+TEST(TunnelScannerTest, SpreadsOnlyDatagramsThatShareTimestamp) {
+  ByteVector record(kRecordHeaderSize + 100);
+  RecordWriter::write_datagram(ByteVector(100), record);
+  std::vector<ReceivedSegments> reads;
+  for (const Duration time : {14ms, 14ms, 15ms, 21ms, 21ms, 21ms}) {
+    reads.push_back({.bytes = record, .arrival_time = Timestamp{time}});
+  }
+  std::vector<Duration> times;
+  TunnelScanner().scan_reads(reads, Timestamp{10ms},
+                             [&](std::size_t /*size*/, Timestamp time) { times.push_back(time.time_since_epoch()); });
+  EXPECT_THAT(times, testing::ElementsAre(12ms, 14ms, 15ms, 17ms, 19ms, 21ms));
+}
+
 class DatagramProxyTest : public testing::Test, public PacketRouter {
  protected:
-  void route_packet(const PacketHeader& header, ByteView /*bytes*/, Timestamp /*send_time*/) override {
+  explicit DatagramProxyTest(bool enable_gro = true) : config_(create_config(enable_gro)) {}
+
+  void route_packet(const PacketHeader& header, ByteView bytes, Timestamp /*send_time*/) override {
     headers_.push_back(header);
+    sizes_.push_back(bytes.size());
   }
 
-  [[nodiscard]] RelayConfig create_config() const {
+  [[nodiscard]] RelayConfig create_config(bool enable_gro) const {
     GatewayRoute route;
     route.ports[Role::client] = {get_local_address(gateway_.get()), resolve_address("127.0.0.1:0")};
-    return {.gateways = {route}};
+    return {.enable_gro = enable_gro, .gateways = {route}};
   }
 
   /// Returns the source address that the gateway sees for a client's socket.
@@ -101,11 +117,32 @@ class DatagramProxyTest : public testing::Test, public PacketRouter {
 
   Scenario scenario_ = parse_scenario(kScenarioText);
   FileDescriptor gateway_ = open_loopback_socket();
-  RelayConfig config_ = create_config();
+  RelayConfig config_;
   EventDispatcher dispatcher_;
   DatagramProxy proxy_{scenario_, config_, dispatcher_, *this};
   std::vector<PacketHeader> headers_;
+  std::vector<std::size_t> sizes_;
 };
+
+struct DatagramProxyWithoutGroTest : DatagramProxyTest {
+  DatagramProxyWithoutGroTest() : DatagramProxyTest(false) {}
+};
+
+TEST_F(DatagramProxyWithoutGroTest, JoinsOnlyDatagramsOfOneSendCall) {
+  const SocketAddress address = find_public_address(5'000, 0);
+  const auto relay_bursts = [&] {
+    sizes_.clear();
+    for (const std::size_t size : {3'000, 2'000, 4'500}) {
+      const ByteVector bytes(size);
+      OutgoingSegments burst{bytes, 1'000, address};
+      UdpSender().send_batch(gateway_.get(), {&burst, 1});
+    }
+    read_all_sockets();
+  };
+  // Linux starts to stamp packets on arrival a moment after the system's first socket asks for it.
+  for (int attempt = 0; attempt < 100 && sizes_.size() != 3; ++attempt) relay_bursts();
+  EXPECT_THAT(sizes_, testing::ElementsAre(3'000, 2'000, 4'500));
+}
 
 TEST_F(DatagramProxyTest, GivesEachClientSocketAndRebindingItsOwnPort) {
   const SocketAddress first = find_public_address(5'000, 0);
