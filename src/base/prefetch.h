@@ -12,6 +12,8 @@ inline void prefetch_bytes(const void* address, std::size_t size) {
   const auto* const bytes = static_cast<const char*>(address);
   for (std::size_t offset = 0; offset < size; offset += kCacheLineSize) __builtin_prefetch(bytes + offset);
   if (size > 0) __builtin_prefetch(bytes + size - 1);
+  // GCC deletes every call of a function whose only effect is a prefetch.
+  asm volatile("");
 }
 
 /// The memory that handling one event touches. A session's state leaves the cache between two of its frames, and
@@ -33,7 +35,7 @@ class PrefetchList {
   }
 
  private:
-  static constexpr std::size_t kMaxRangeSize = 2'048;
+  static constexpr std::size_t kMaxRangeSize = 2'304;
 
   struct Range {
     const void* address;

@@ -40,17 +40,12 @@ StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
   set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentLowWatermark);
 }
 
-void StreamSocket::prefetch_key() const {
-  PrefetchList key_memory;
-  records_.list_hot_memory(key_memory);
-  key_memory.prefetch_ranges();
-}
-
 MutableByteView StreamSocket::limit_read_buffer(MutableByteView buffer, Timestamp now) const {
   return now < flood_end_time_ ? buffer.first(kFloodReadSize) : buffer;
 }
 
 StreamSocket::ReadResult StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
+  records_.list_hot_memory(key_memory_ = {});
   const std::size_t size = records_.get_last_read_size();
   expected_read_size_ = is_full ? size : ((expected_read_size_ * 7) + size) / 8;
   input_limit_.charge_bytes({static_cast<std::int64_t>(size + (record_count * kChargePerRecord))}, now);

@@ -13,7 +13,7 @@ class StreamSocket {
  public:
   StreamSocket(AcceptedConnection connection, BufferPool& pool);
 
-  void prefetch_key() const;
+  void prefetch_key() const { key_memory_.prefetch_ranges(); }
   struct ReadResult {
     std::size_t cost = 0;  // The size read, with a minimum for each record.
     bool may_have_input = false;
@@ -64,6 +64,7 @@ class StreamSocket {
   bool is_finishing_ = false;
   std::size_t expected_read_size_ = 0;
   SocketAddress peer_address_;
+  PrefetchList key_memory_;
 };
 
 }  // namespace vuora

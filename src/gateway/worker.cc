@@ -150,6 +150,7 @@ void Worker::open_stream(AcceptedConnection connection) {
 void Worker::read_datagrams() {
   for (std::size_t batch_index = 0; batch_index < kMaxUdpBatchesPerCycle; ++batch_index) {
     const std::span<const ReceivedSegments> batch = udp_receiver_.receive_batch(udp_socket_.get());
+    for (const ReceivedSegments& datagram : batch) shard_.prepare_datagram_input(datagram.bytes);
     const Timestamp now = get_monotonic_time();
     for (const ReceivedSegments& datagram : batch) {
       rejection_counts_[Rejection::receive_socket_overflow] +=

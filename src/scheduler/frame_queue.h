@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/prefetch.h"
 #include "scheduler/reference_tracker.h"
 
 namespace vuora {
@@ -47,6 +48,11 @@ class FrameQueue {
   [[nodiscard]] bool is_decodable(FrameIndex index) const { return references_.is_decodable(index); }
   /// Returns whether the newest frame is undecodable, so that the encoder must stop predicting from it.
   [[nodiscard]] bool needs_recovery() const { return !is_decodable(references_.get_end_index() - 1); }
+
+  void list_hot_memory(PrefetchList& list) const {
+    list.add_range(entries_.data(), sizeof(Entry));
+    references_.list_hot_memory(list);
+  }
 
  private:
   struct Entry {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/prefetch.h"
 #include "protocol/frame.h"
 
 namespace vuora {
@@ -41,6 +42,11 @@ class ReferenceTracker {
       set_distance(later_index, kUndecodable);
       handle_dependent(later_index);
     }
+  }
+
+  void list_hot_memory(PrefetchList& list) const {
+    constexpr std::size_t kUpcomingFrameCount = 32;
+    list.add_range(&distances_[end_index_ % distances_.size()], kUpcomingFrameCount * sizeof(distances_[0]));
   }
 
  private:

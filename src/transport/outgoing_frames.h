@@ -2,6 +2,7 @@
 
 #include <boost/circular_buffer.hpp>
 
+#include "base/prefetch.h"
 #include "repair/repair_policy.h"
 #include "transport/outgoing_frame.h"
 #include "transport/path_status.h"
@@ -38,6 +39,11 @@ class OutgoingFrames {
   void repeat_last_fragment(const SentBurst& burst);
   /// Call after each change of the path's pacing rate.
   void record_pacing_rate() { peak_pacing_rate_ = std::max(peak_pacing_rate_, path_.pacing_rate); }
+
+  void list_hot_memory(PrefetchList& list) const {
+    // The second segment of a circular buffer starts where its storage does.
+    list.add_range(frames_.array_two().first, frames_.capacity() * sizeof(OutgoingFrame));
+  }
 
   /// Forgets the pacing rates so far.
   void reset_peak_pacing_rate() { peak_pacing_rate_ = path_.pacing_rate; }

@@ -63,8 +63,8 @@ OutgoingBurst GatewaySession::write_burst(bool is_urgent, MutableByteView output
 
 void GatewaySession::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
   list.add_object(*this);
-  if (desktop_ != nullptr) list.add_object(desktop_->stream);
-  if (flow_) list.add_range(flow_.get(), sizeof(VideoFlow) - sizeof(ReferenceTracker) + sizeof(FrameIndex));
+  if (desktop_ != nullptr) list.add_object(*desktop_);
+  if (flow_) flow_->list_hot_memory(list);
   if (client_ == nullptr) return;
   list.add_object(client_->stream);
   connection_->list_hot_memory(list, feedback_list);

@@ -49,6 +49,7 @@ FlowId GatewayShard::find_or_create_session(SessionId session_id, Timestamp now)
   if (!is_new) return position->second;
   if (free_flow_ids_.empty()) {
     slots_.emplace_back();
+    wake_times_.emplace_back();
   } else {
     position->second = free_flow_ids_.back();
     free_flow_ids_.pop_back();
@@ -100,15 +101,25 @@ void GatewayShard::handle_stream_closed(StreamId stream_id, Timestamp now) {
   if (position != context_.stream_flow_ids.end()) modify_session(position->second).handle_stream_closed(stream_id, now);
 }
 
-void GatewayShard::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
-  const std::optional<SessionId> session_id = read_session_id(arrival.bytes);
+std::optional<FlowId> GatewayShard::find_flow_id(ByteView datagram) const {
+  const std::optional<SessionId> session_id = read_session_id(datagram);
   const auto position = session_id ? session_flow_ids_.find(*session_id) : session_flow_ids_.end();
-  if (position == session_flow_ids_.end()) {
-    context_.count_rejection(session_id ? Rejection::unknown_session : Rejection::invalid_datagram);
-    return;
+  return position == session_flow_ids_.end() ? std::nullopt : std::optional(position->second);
+}
+
+void GatewayShard::prepare_datagram_input(ByteView datagram) {
+  if (const std::optional<FlowId> flow_id = find_flow_id(datagram)) {
+    slots_[*flow_id].feedback_memory.prefetch_ranges();
+    modify_session(*flow_id);
   }
-  slots_[position->second].feedback_memory.prefetch_ranges();
-  modify_session(position->second).handle_datagram(arrival, now);
+}
+
+void GatewayShard::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
+  if (const std::optional<FlowId> flow_id = find_flow_id(arrival.bytes)) {
+    modify_session(*flow_id).handle_datagram(arrival, now);
+  } else {
+    context_.count_rejection(read_session_id(arrival.bytes) ? Rejection::unknown_session : Rejection::invalid_datagram);
+  }
 }
 
 Timestamp GatewayShard::run_cycle(Timestamp now) {
@@ -133,7 +144,14 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
 }
 
 void GatewayShard::fire_timers(Timestamp now) {
-  while (!timers_.empty() && timers_.top().key <= now) modify_session(timers_.pop());
+  while (!timers_.empty() && timers_.top().key <= now) {
+    const FlowId flow_id = timers_.pop();
+    if (wake_times_[flow_id] <= now) {
+      modify_session(flow_id);
+    } else {
+      timers_.lower_key(flow_id, wake_times_[flow_id]);
+    }
+  }
 }
 
 void GatewayShard::refresh_changed_sessions(Timestamp now) {
@@ -153,6 +171,7 @@ void GatewayShard::refresh_changed_sessions(Timestamp now) {
         slot.session->list_hot_memory(slot.hot_memory = {}, slot.feedback_memory = {});
       }
       scheduler_.update_flow(flow_id, schedule.flow);
+      wake_times_[flow_id] = schedule.wake_time;
       timers_.lower_key(flow_id, std::max(schedule.wake_time, now + kMinTimerDelay));
     }
   }

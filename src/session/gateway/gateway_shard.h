@@ -25,6 +25,8 @@ class GatewayShard {
   void prepare_stream_input(StreamId stream_id);
   void handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now);
   void handle_stream_closed(StreamId stream_id, Timestamp now);
+  /// Optional. Does the same for a datagram, which lets the misses of a batch overlap.
+  void prepare_datagram_input(ByteView datagram);
   void handle_datagram(const DatagramArrival& arrival, Timestamp now);
 
   /// Fires timers and sends what is due. Returns when to call it again, which may be at once. An early call is
@@ -50,6 +52,7 @@ class GatewayShard {
   };
 
   [[nodiscard]] FlowId find_or_create_session(SessionId session_id, Timestamp now);
+  [[nodiscard]] std::optional<FlowId> find_flow_id(ByteView datagram) const;
   /// Returns the session, and schedules its state to be read again before the next batch.
   GatewaySession& modify_session(FlowId flow_id);
   void refresh_changed_sessions(Timestamp now);
@@ -65,7 +68,8 @@ class GatewayShard {
   std::vector<FlowId> free_flow_ids_;
   std::vector<FlowId> changed_flow_ids_;
   boost::unordered_flat_map<SessionId, FlowId> session_flow_ids_;
-  IndexedQueue<Timestamp> timers_;
+  IndexedQueue<Timestamp> timers_;                               // A key can be earlier than the session's wake time.
+  std::vector<Timestamp> wake_times_;                            // By FlowId.
   boost::unordered_flat_map<SessionId, int> connection_counts_;  // Opened in the second before the reset time.
   Timestamp connection_count_reset_time_;
   ByteVector batch_buffer_;

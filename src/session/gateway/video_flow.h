@@ -47,6 +47,10 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] WireBytes get_queued_size() const { return queue_.get_size(); }
   [[nodiscard]] Timestamp get_current_enqueue_time() const { return current_enqueue_time_; }
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
+  void list_hot_memory(PrefetchList& list) const {
+    list.add_range(this, sizeof(*this) - sizeof(ReferenceTracker) + sizeof(FrameIndex));
+    queue_.list_hot_memory(list);
+  }
 
  private:
   /// What happened since the last update_bottleneck.
