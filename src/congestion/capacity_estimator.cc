@@ -5,8 +5,6 @@
 namespace vuora {
 namespace {
 
-/// The assumed error of an interval between two timestamps.
-constexpr Duration kTimingTolerance = 80us;
 /// A busy uplink may hide this much of the base delay. A rate that dispersion does not confirm allows for it.
 constexpr Duration kMaxBaseDelayError = 300us;
 /// Such a rate also needs a train of this duration at the estimate, because a busy flow's own queue can hide more.
@@ -15,6 +13,8 @@ constexpr Duration kMinUnconfirmedDuration = 2500us;
 constexpr Duration kMinTrainDuration = 1ms;
 constexpr WireBytes kSufficientTrainSize{24'000};
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
+/// If nothing larger arrived, the path dropped the train's fragments for their size, which says nothing of its rate.
+constexpr WireBytes kMaxMessageSize{600};
 /// A host has stalled a train if one gap of at least this length takes most of its span, or if datagrams arrive
 /// together that would take the link longer than Wi-Fi aggregates.
 constexpr Duration kMinStallDuration = 1500us;
@@ -29,6 +29,7 @@ constexpr double kLongTrainGain = 1.05;
 constexpr Duration kMaxJitter = 5ms;
 constexpr Duration kHighJitter = 400us;
 constexpr int kJitterWindowCount = 32;
+constexpr WireBytes kMaxSizeDifference{100};  // 0.2 ms on the slowest promised link.
 /// Limits how far one stall raises the mean jitter.
 constexpr Duration kJitterStep = 1ms;
 /// Limits the effect of a wrong base delay.
@@ -73,10 +74,11 @@ void CapacityEstimator::Streak::extend_below(const Measurement& measurement, Wir
 void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now) {
   for (const DeliverySample& sample : report.samples) {
     if (train_ && train_->first.train_id != sample.train_id) finish_train(base, now);
+    const Duration idle_duration = compute_idle_duration(sample, base);
     update_jitter(sample);
     const Duration max_span = kMaxTrainSpan + 8 * (is_measured_ ? jitter_ : kMaxJitter / 2);
-    if (extend_train(train_, sample) >= max_span) finish_train(base, now);
-    extend_long_train(sample, base);
+    if (extend_train(train_, sample, idle_duration) >= max_span) finish_train(base, now);
+    extend_long_train(sample, idle_duration, base);
   }
   if (report.ends_train) finish_train(base, now);
   revise_proof(base, now);
@@ -89,15 +91,27 @@ void CapacityEstimator::revise_proof(const BaseDelay& base, Timestamp now) {
   set_capacity(std::min(capacity_, std::max(proven_rate, proof_->min_capacity)));
 }
 
-Duration CapacityEstimator::extend_train(std::optional<Train>& train, const DeliverySample& sample) {
+Duration CapacityEstimator::compute_idle_duration(const DeliverySample& sample, const BaseDelay& base) const {
+  const Timestamp entry_time = sample.first_send_time + base.delay - base.size / capacity_;
+  return std::max(entry_time - last_sample_.arrival_time, 0ns);
+}
+
+Duration CapacityEstimator::extend_train(std::optional<Train>& train, const DeliverySample& sample,
+                                         Duration idle_duration) {
   if (!train || train->first.train_id != sample.train_id) {
     train = Train{.first = sample, .last_arrival_time = sample.arrival_time};
+  } else {
+    train->idle_duration += idle_duration;
+    train->longest_gap = std::max(train->longest_gap, sample.arrival_time - train->last_arrival_time - idle_duration);
   }
-  train->longest_gap = std::max(train->longest_gap, sample.arrival_time - train->last_arrival_time);
   train->size += sample.size;
   train->largest_sample_size = std::max(train->largest_sample_size, sample.size);
   train->last_arrival_time = sample.arrival_time;
   return sample.arrival_time - train->first.arrival_time;
+}
+
+Duration CapacityEstimator::get_max_jitter() const {
+  return jitter_ + kMaxJitter / 2 / (std::int64_t{1} << (jitter_sample_count_ * 2 / 3));
 }
 
 void CapacityEstimator::update_jitter(const DeliverySample& sample) {
@@ -105,7 +119,10 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
   const bool follows_pause = sample.arrival_time - previous.arrival_time > 2 * (sample.size / capacity_);
   if (sample.train_id == previous.train_id || !follows_pause) return;
   const std::optional<DeliverySample> previous_start = std::exchange(last_train_start_, sample);
-  if (!previous_start || !is_measured_) return;
+  if (!previous_start) return;
+  // Without a capacity, only equal transmission times cancel out.
+  if (!is_measured_ && std::abs((sample.burst_size - previous_start->burst_size).count) > kMaxSizeDifference.count)
+    return;
   const auto compute_delay = [&](const DeliverySample& start) {
     return start.arrival_time - start.return_time - start.burst_size / capacity_;
   };
@@ -118,14 +135,14 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
   jitter_ = std::min(jitter_ + (std::chrono::abs(change) * 3 / 2 - jitter_) / jitter_sample_count_, kMaxJitter);
 }
 
-void CapacityEstimator::extend_long_train(const DeliverySample& sample, const BaseDelay& base) {
-  if (extend_train(long_train_, sample) < kLongTrainSpan) return;
+void CapacityEstimator::extend_long_train(const DeliverySample& sample, Duration idle_duration, const BaseDelay& base) {
+  if (extend_train(long_train_, sample, idle_duration) < kLongTrainSpan) return;
   long_train_id_ = sample.train_id;
   const Measurement measurement = measure_train(*long_train_, base, jitter_);
   const Duration gap_allowance = long_train_->longest_gap;
-  if (gap_allowance < measurement.span / 4) {
-    set_capacity(
-        std::min(capacity_, (long_train_->size - long_train_->first.size) / (measurement.span - gap_allowance)));
+  const Duration busy_duration = measurement.span - long_train_->idle_duration;
+  if (gap_allowance < busy_duration / 4 && long_train_->largest_sample_size > kMaxMessageSize) {
+    set_capacity(std::min(capacity_, (long_train_->size - long_train_->first.size) / (busy_duration - gap_allowance)));
   }
   set_capacity(std::max(capacity_, measurement.proven_rate * kLongTrainGain));
   long_train_.reset();
@@ -135,7 +152,7 @@ void CapacityEstimator::extend_long_train(const DeliverySample& sample, const Ba
 CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& train, const BaseDelay& base,
                                                                 Duration jitter) const {
   const Duration span = train.last_arrival_time - train.first.arrival_time;
-  const Duration margin = kTimingTolerance + jitter / 3;
+  const Duration margin = compute_timing_margin(jitter);
   const Duration stretch = compute_jitter_stretch(jitter, capacity_);
   const auto compute_dispersion = [&](Duration interval) {
     return interval > 0ns ? (train.size - train.first.size) / interval : kMaxCapacity;
@@ -153,7 +170,7 @@ CapacityEstimator::Measurement CapacityEstimator::measure_train(const Train& tra
           .span = span,
           .proven_rate = outlasts_base_error ? std::max(confirmed_rate, unconfirmed_rate) : confirmed_rate,
           .min_dispersion = min_dispersion,
-          .max_dispersion = compute_dispersion(span - stretch - margin)};
+          .max_dispersion = compute_dispersion(span - train.idle_duration - stretch - margin)};
 }
 
 bool CapacityEstimator::is_stalled(const Train& train, const Measurement& measurement) {
@@ -165,11 +182,10 @@ bool CapacityEstimator::is_stalled(const Train& train, const Measurement& measur
 
 void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   const std::optional<Train> train = std::exchange(train_, std::nullopt);
-  if (!train || train->size < kMinTrainSize) return;
+  if (!train || train->size < kMinTrainSize || train->largest_sample_size <= kMaxMessageSize) return;
   const auto lasts_for = [&](Duration duration) {
     return train->size >= std::min(capacity_ * duration, kSufficientTrainSize);
   };
-  if (lasts_for(kMinTrainDuration)) train_time_ = now;
   const Measurement measurement = measure_train(*train, base, jitter_);
   if (is_stalled(*train, measurement)) {
     sustained_decrease_ = {};

@@ -11,6 +11,12 @@ namespace vuora {
 class CapacityEstimator {
  public:
   void set_capacity(WireRate capacity) { capacity_ = std::clamp(capacity, kMinCapacity, kMaxCapacity); }
+  /// Takes a rate that the link has provably carried.
+  void raise_capacity(WireRate capacity) {
+    set_capacity(capacity);
+    proof_.reset();
+    proven_increase_ = dispersion_increase_ = {};
+  }
   void add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now);
   /// Call while delay is above its recent minimum. A host that is catching up delivers trains faster than the link.
   void discard_unproven_increase() { dispersion_increase_ = {}; }
@@ -20,10 +26,11 @@ class CapacityEstimator {
   [[nodiscard]] bool is_backlogged() const { return long_train_id_ == last_sample_.train_id; }
   /// Returns the mean random delay, from the first arrivals of consecutive trains.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
+  /// Returns that mean plus an allowance, which shrinks with the number of its samples.
+  [[nodiscard]] Duration get_max_jitter() const;
+  [[nodiscard]] bool is_jitter_measured() const { return jitter_sample_count_ >= kMinJitterSampleCount; }
   [[nodiscard]] bool is_measured() const { return is_measured_; }
-  /// Returns when a train that was long enough to measure the link last ended.
-  [[nodiscard]] Timestamp get_train_time() const { return train_time_; }
-  /// The same for such a train that was not stalled.
+  /// Returns when a train that was long enough to measure the link last ended, unless it was stalled.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
   /// Returns how many consecutive such trains have agreed with the estimate.
   [[nodiscard]] std::int64_t get_agreement_count() const { return agreement_count_; }
@@ -31,12 +38,15 @@ class CapacityEstimator {
  private:
   /// Shorter streaks move the estimate until this many measurements are in.
   static constexpr int kStartupMeasurementCount = 2;
+  /// The mean of this many samples is within about a fifth of the true jitter.
+  static constexpr int kMinJitterSampleCount = 16;
 
   struct Train {
     DeliverySample first;
     WireBytes size;
     Timestamp last_arrival_time;
-    Duration longest_gap{};  // Between two arrivals.
+    Duration longest_gap{};    // Between two arrivals.
+    Duration idle_duration{};  // In which the link had nothing of the train to transmit.
     WireBytes largest_sample_size;
   };
 
@@ -66,9 +76,11 @@ class CapacityEstimator {
   };
 
   /// Returns the span of the extended train.
-  static Duration extend_train(std::optional<Train>& train, const DeliverySample& sample);
+  static Duration extend_train(std::optional<Train>& train, const DeliverySample& sample, Duration idle_duration);
+  /// Returns for how long the link had transmitted the previous sample before `sample` reached it.
+  [[nodiscard]] Duration compute_idle_duration(const DeliverySample& sample, const BaseDelay& base) const;
   void update_jitter(const DeliverySample& sample);
-  void extend_long_train(const DeliverySample& sample, const BaseDelay& base);
+  void extend_long_train(const DeliverySample& sample, Duration idle_duration, const BaseDelay& base);
   [[nodiscard]] Measurement measure_train(const Train& train, const BaseDelay& base, Duration jitter) const;
   /// Returns whether pauses explain the train's span. A slow link spaces datagrams evenly.
   [[nodiscard]] static bool is_stalled(const Train& train, const Measurement& measurement);
@@ -94,7 +106,6 @@ class CapacityEstimator {
   bool is_measured_ = false;
   std::int64_t measurement_count_ = 0;
   std::int64_t agreement_count_ = 0;
-  Timestamp train_time_ = Timestamp::min();
   Timestamp measurement_time_ = Timestamp::min();
 };
 

@@ -15,7 +15,15 @@ WireBytes compute_probe_size(const RateDecision& decision) {
   constexpr Duration kProbeDuration = 4ms;
   constexpr WireBytes kMinProbeSize{4'800};
   constexpr WireBytes kMaxProbeSize{28'800};
-  return std::clamp(decision.capacity * std::max(kProbeDuration, 8 * decision.jitter), kMinProbeSize, kMaxProbeSize);
+  // The timing margin takes a tenth from the rate of kMaxProbeSize at 300 Mbps, so the first estimate uses more.
+  constexpr WireBytes kMaxStartupProbeSize{39'600};
+  // Jitter of several milliseconds would hide half of this rate from kMaxProbeSize.
+  constexpr WireRate kJitterProbeRate = WireRate::from_mbps(24);
+  constexpr WireBytes kMaxJitterProbeSize{57'600};
+  const Duration duration = std::max(kProbeDuration, 8 * decision.jitter);
+  const WireBytes max_size = std::clamp(
+      kJitterProbeRate * duration, decision.is_measured ? kMaxProbeSize : kMaxStartupProbeSize, kMaxJitterProbeSize);
+  return std::clamp(decision.capacity * duration, kMinProbeSize, max_size);
 }
 
 }  // namespace vuora

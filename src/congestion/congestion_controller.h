@@ -5,6 +5,7 @@
 
 #include "base/enum.h"
 #include "base/units.h"
+#include "protocol/messages.h"
 
 namespace vuora {
 
@@ -14,6 +15,13 @@ VUORA_ENUM(EstimatorKind, dispersion, delay_gradient);
 inline constexpr WireRate kMinCapacity = WireRate::from_mbps(0.4);
 inline constexpr WireRate kMaxCapacity = WireRate::from_mbps(10'000);
 inline constexpr WireRate kInitialCapacity = WireRate::from_mbps(30);
+
+/// Returns the limit of a session's first seconds, in which promise 3 permits any pacing rate.
+[[nodiscard]] inline PacingLimit create_startup_limit(Timestamp session_start_time) {
+  return {kMaxCapacity, session_start_time + kPacingLimitLifetime};
+}
+
+[[nodiscard]] inline bool is_startup_limit(const PacingLimit& limit) { return limit.rate >= kMaxCapacity; }
 
 /// Consecutive datagrams of one train, with the arrival time of the last. A train is a series of bursts between which
 /// the pacer's bucket never filled, so it left at the pacing rate or faster.
@@ -44,7 +52,9 @@ struct RateDecision {
   bool is_measured = false;
   bool has_standing_queue = false;
   Duration jitter{};
-  Timestamp probe_time = kNever;  // When to send a train of padding, unless frames measure the link first.
+  Timestamp probe_time = kNever;   // When to send a train of padding, unless frames measure the link first.
+  Timestamp expiry_time = kNever;  // From then on, `pacing_rate` needs a call of handle_expiry before it is used.
+  PacingLimit carried_limit;       // For the next gateway.
 };
 
 /// Turns feedback into an estimate of the access link and the rates that follow from it.
@@ -52,9 +62,9 @@ class CongestionController {
  public:
   virtual ~CongestionController() = default;
 
-  /// Starts probing. `carried_capacity` is another gateway's estimate, or 0.
-  virtual void activate_path(WireRate carried_capacity, Timestamp now) = 0;
-  virtual void allow_slow_start(Timestamp /*now*/) {}
+  /// Starts probing. `carried` comes from the desktop.
+  virtual void activate_path(const PathEstimate& carried, Timestamp now) = 0;
+  virtual void handle_expiry(Timestamp /*now*/) {}
   virtual void handle_report(const DeliveryReport& report, Timestamp now) = 0;
   /// The oldest datagram in flight has been unreported for `excess_delay` longer than an empty queue explains.
   virtual void handle_feedback_timeout(Duration excess_delay) = 0;

@@ -21,11 +21,11 @@ constexpr double kGradientPacingGain = 1.2;
 
 }  // namespace
 
-void DelayGradientController::activate_path(WireRate carried_capacity, Timestamp now) {
+void DelayGradientController::activate_path(const PathEstimate& carried, Timestamp now) {
   decision_.probe_time = now;
-  if (carried_capacity <= WireRate{}) return;
-  probe_estimator_.set_capacity(carried_capacity);
-  set_rate(carried_capacity * kOveruseDecreaseFactor);
+  if (carried.capacity <= WireRate{}) return;
+  probe_estimator_.set_capacity(carried.capacity);
+  set_rate(carried.capacity * kOveruseDecreaseFactor);
   decision_.is_measured = true;
 }
 

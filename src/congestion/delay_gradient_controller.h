@@ -10,7 +10,7 @@ namespace vuora {
 /// loss is heavy, and otherwise raises it slowly. As in GCC, probe trains set the initial rate and may raise it later.
 class DelayGradientController final : public CongestionController {
  public:
-  void activate_path(WireRate carried_capacity, Timestamp now) override;
+  void activate_path(const PathEstimate& carried, Timestamp now) override;
   void handle_report(const DeliveryReport& report, Timestamp now) override;
   void handle_feedback_timeout(Duration excess_delay) override;
   void handle_probe_started(Timestamp now) override;

@@ -1,7 +1,6 @@
 #include "congestion/dispersion_controller.h"
 
 #include <cmath>
-#include <utility>
 
 namespace vuora {
 namespace {
@@ -15,8 +14,13 @@ constexpr Duration kBacklogQueueDelay = 25ms;
 /// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
 constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
+/// A flow that has just delivered this much more than its estimate takes all the gain that the pacing limit permits,
+/// for a round trip and kGrowthDuration.
+constexpr double kMinGrowthFactor = 1.03;
+constexpr double kGrowthGain = 1.22;
+constexpr Duration kGrowthDuration = 80ms;
 /// Start-up probes that meet a late host leave a fast link at the initial guess. The flow then paces well above it,
-/// so that its first frames measure the link. This ends well before the pacing limit applies.
+/// so that its first frames measure the link.
 constexpr double kSlowStartGain = 3;
 constexpr Duration kSlowStartDuration = 1500ms;
 /// On a fast link, a light flow's trains are single bursts, which need no gain. Its few measurements correct an
@@ -46,10 +50,12 @@ constexpr std::int64_t kMaxProbeDoublingCount = 4;
 constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
 constexpr Duration kProbeBudgetDepth = 8s;
 
-/// A slow uplink divides probes into pieces that measure nothing. After this many, the estimate falls in steps until
-/// trains form, because it could otherwise stay above the capacity unnoticed.
-constexpr int kMaxDividedProbeCount = 1;
-constexpr double kDividedProbeFactor = 0.75;
+/// The pacing limit is renewed this long before it would fall under kRenewedFraction of the pacing rate. That leaves
+/// time to repeat a lost probe, and comes after the regular probe has been answered.
+constexpr Duration kRenewalLeadTime = 650ms;
+constexpr double kRenewedFraction = 0.8;
+/// While the pacing limit is under the estimate, each probe that raises it by this factor is followed by another.
+constexpr double kMinRampFactor = 1.1;
 
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
@@ -59,16 +65,41 @@ double compute_excess_ratio(Duration delay, Duration scale) {
 
 DispersionController::DispersionController(Timestamp now) : probe_budget_(kMaxProbeRate, kProbeBudgetDepth, now) {}
 
-void DispersionController::activate_path(WireRate carried_capacity, Timestamp now) {
-  if (carried_capacity > WireRate{}) {
-    decision_.is_measured = carried_capacity >= kMinCarriedCapacity;
-    estimator_.set_capacity(decision_.is_measured ? carried_capacity : kCapacityAfterOutage);
+void DispersionController::activate_path(const PathEstimate& carried, Timestamp now) {
+  const PacingLimit& limit = carried.pacing_limit;
+  limiter_.add_limit({limit.rate, std::min(limit.expiry_time, now + kPacingLimitLifetime)});
+  limiter_.expire_limits(now);
+  if (carried.capacity > WireRate{}) {
+    const bool follows_outage = carried.capacity < kMinCarriedCapacity;
+    decision_.is_measured = !follows_outage && limiter_.get_limit().rate >= carried.capacity * kRenewedFraction;
+    estimator_.set_capacity(follows_outage ? kCapacityAfterOutage : carried.capacity);
   }
   decision_.probe_time = now;
+  slow_start_end_time_ = now + kSlowStartDuration;
+  handle_expiry(now);
+}
+
+void DispersionController::handle_expiry(Timestamp now) {
+  limiter_.expire_limits(now);
   update_rates(delays_.get_queue_growth());
 }
 
-void DispersionController::allow_slow_start(Timestamp now) { slow_start_end_time_ = now + kSlowStartDuration; }
+void DispersionController::apply_bounds(std::span<const DeliverySample> samples, Timestamp now) {
+  WireRate min_capacity;
+  for (const DeliverySample& sample : samples) {
+    const auto bounds = capacity_bound_.add_sample(sample, delays_.get_base_delay(), estimator_.get_max_jitter());
+    limiter_.add_capacity_bound(bounds.tight, sample.send_time);
+    min_capacity = std::max(min_capacity, bounds.conservative);
+  }
+  // Soon after a decrease, an interval may still include the earlier capacity.
+  const bool is_current = now > decrease_time_ + DeliveryRateBound::kMaxIntervalDuration;
+  if (min_capacity > estimator_.get_capacity() && is_current && estimator_.is_jitter_measured()) {
+    if (min_capacity > estimator_.get_capacity() * kMinGrowthFactor)
+      growth_end_time_ = now + round_trip_ + kGrowthDuration;
+    estimator_.raise_capacity(min_capacity);
+  }
+  limiter_.expire_limits(now);
+}
 
 void DispersionController::handle_report(const DeliveryReport& report, Timestamp now) {
   report_time_ = now;
@@ -76,7 +107,10 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   delays_.add_samples(report.samples, now);
   delivery_rate_.add_samples(report.samples, now);
   if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
+  const WireRate previous_capacity = estimator_.get_capacity();
   estimator_.add_report(report, delays_.get_base_delay(), now);
+  if (estimator_.get_capacity() < previous_capacity) decrease_time_ = now;
+  apply_bounds(report.samples, now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   is_guess_unrefuted_ = is_guess_unrefuted_ || (decision_.is_measured && estimator_.get_capacity() == kInitialCapacity);
   decision_.queue_delay = delays_.get_queue_delay();
@@ -103,40 +137,37 @@ void DispersionController::handle_feedback_timeout(Duration excess_delay) {
 }
 
 void DispersionController::handle_probe_started(Timestamp now) {
-  const std::optional<Timestamp> previous_time = std::exchange(probe_start_time_, now);
-  const bool was_divided =
-      previous_time && report_time_ > *previous_time && estimator_.get_train_time() < *previous_time;
-  divided_probe_count_ = was_divided ? divided_probe_count_ + 1 : 0;
+  probe_start_time_ = now;
+  capacity_at_probe_ = decision_.capacity;
   ++unanswered_probe_count_;
-  const WireRate reduced_capacity = estimator_.get_capacity() * kDividedProbeFactor;
-  if (divided_probe_count_ > kMaxDividedProbeCount && reduced_capacity > delivery_rate_.get_rate() * kPacingGain) {
-    estimator_.set_capacity(reduced_capacity);
-    update_rates(delays_.get_queue_growth());
-    unanswered_probe_count_ = 1;
-  }
-  probe_budget_.charge_bytes(compute_probe_size(decision_), now);
+  if (now >= probe_budget_.get_ready_time()) probe_budget_.charge_bytes(compute_probe_size(decision_), now);
   decision_.probe_time = compute_probe_time();
 }
 
 void DispersionController::update_rates(Duration queue_growth) {
-  const WireRate capacity = estimator_.get_capacity();
-
+  const WireRate max_rate = limiter_.get_limit().rate;
+  const WireRate capacity = std::min(estimator_.get_capacity(), max_rate);
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
   const double utilization = std::max(1 - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
   decision_.capacity = capacity;
-  decision_.pacing_rate = capacity * compute_pacing_gain();
+  decision_.pacing_rate = std::min(estimator_.get_capacity() * compute_pacing_gain(), max_rate);
+  decision_.expiry_time = limiter_.find_last_limit(decision_.pacing_rate).expiry_time;
+  const PacingLimit renewed_limit = find_renewed_limit();
+  decision_.carried_limit = renewed_limit.expiry_time == kNever ? PacingLimit{} : renewed_limit;
   decision_.sustainable_rate = std::min(capacity * utilization, share_.get_limit()) * drain_factor;
 }
 
 double DispersionController::compute_pacing_gain() const {
   const WireRate capacity = estimator_.get_capacity();
   const bool is_light = delivery_rate_.get_rate() < capacity * kRecoveryUtilization;
-  const bool is_slow_start = is_guess_unrefuted_ && report_time_ < slow_start_end_time_ && capacity >= kInitialCapacity;
+  const bool is_slow_start = is_guess_unrefuted_ && report_time_ < slow_start_end_time_ &&
+                             capacity >= kInitialCapacity && is_startup_limit(limiter_.get_limit());
   if (is_light && capacity > kFastLinkCapacity && !is_slow_start) return kLightPacingGain;
   const double max_gain = is_light ? kPacingGain : kMaxRecoveryGain;
   const bool is_backlogged = estimator_.is_backlogged();
+  const double min_gain = !is_light && report_time_ < growth_end_time_ ? kGrowthGain : kPacingGain;
   const double gain =
-      is_slow_start ? kSlowStartGain : std::clamp(peak_capacity_.get_value() / capacity, kPacingGain, max_gain);
+      is_slow_start ? kSlowStartGain : std::clamp(peak_capacity_.get_value() / capacity, min_gain, max_gain);
   const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
   return std::lerp(gain, is_backlogged ? 1 : kPacingGain,
                    compute_excess_ratio(queue_delay, kBacklogQueueDelay - kDelayTolerance));
@@ -147,10 +178,20 @@ Timestamp DispersionController::compute_probe_time() const {
   const auto get_interval = [](std::int64_t exponent) {
     return kMinProbeInterval * (1 << std::min(exponent, kMaxProbeDoublingCount));
   };
-  if (unanswered_probe_count_ > 0) return *probe_start_time_ + round_trip_ + get_interval(unanswered_probe_count_ - 1);
+  const bool is_limited = decision_.capacity < estimator_.get_capacity() || !decision_.is_measured;
+  if (is_limited && decision_.capacity > capacity_at_probe_ * kMinRampFactor) return report_time_;
+  const Timestamp answer_time = *probe_start_time_ + round_trip_;
+  const Timestamp renewal_time =
+      std::max(find_renewed_limit().expiry_time - kRenewalLeadTime, answer_time + kMinProbeInterval);
+  if (unanswered_probe_count_ > 0)
+    return std::min(answer_time + get_interval(unanswered_probe_count_ - 1), renewal_time);
   if (!estimator_.is_measured()) return estimator_.get_measurement_time();
-  const std::int64_t doubling_count = 2 * estimator_.get_agreement_count();
-  return std::max(estimator_.get_measurement_time() + get_interval(doubling_count), probe_budget_.get_ready_time());
+  const Timestamp regular_time = estimator_.get_measurement_time() + get_interval(2 * estimator_.get_agreement_count());
+  return std::min(std::max(regular_time, probe_budget_.get_ready_time()), renewal_time);
+}
+
+PacingLimit DispersionController::find_renewed_limit() const {
+  return limiter_.find_last_limit(decision_.pacing_rate * kRenewedFraction);
 }
 
 }  // namespace vuora

@@ -2,6 +2,8 @@
 
 #include "base/token_bucket.h"
 #include "congestion/capacity_estimator.h"
+#include "congestion/delivery_rate_bound.h"
+#include "congestion/pacing_limiter.h"
 #include "congestion/rate_meter.h"
 #include "congestion/share_limiter.h"
 #include "congestion/volatility_meter.h"
@@ -14,21 +16,26 @@ class DispersionController final : public CongestionController {
  public:
   explicit DispersionController(Timestamp now);
 
-  void activate_path(WireRate carried_capacity, Timestamp now) override;
-  void allow_slow_start(Timestamp now) override;
+  void activate_path(const PathEstimate& carried, Timestamp now) override;
+  void handle_expiry(Timestamp now) override;
   void handle_report(const DeliveryReport& report, Timestamp now) override;
   void handle_feedback_timeout(Duration excess_delay) override;
   void handle_probe_started(Timestamp now) override;
   [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
 
  private:
+  void apply_bounds(std::span<const DeliverySample> samples, Timestamp now);
   void update_rates(Duration queue_growth);
   [[nodiscard]] double compute_pacing_gain() const;
   [[nodiscard]] Timestamp compute_probe_time() const;
+  /// Returns the longest-lived limit that permits most of the current pacing rate.
+  [[nodiscard]] PacingLimit find_renewed_limit() const;
 
   RateDecision decision_;
   QueueDelayTracker delays_;
   CapacityEstimator estimator_;
+  DeliveryRateBound capacity_bound_;
+  PacingLimiter limiter_;
   RateMeter delivery_rate_{200ms};
   ShareLimiter share_;
   /// Forgets an old capacity well within the 3 s after which a link counts as steady.
@@ -38,10 +45,12 @@ class DispersionController final : public CongestionController {
   Timestamp standing_queue_time_ = Timestamp::min();
   std::optional<Timestamp> probe_start_time_;
   Timestamp report_time_ = Timestamp::min();
+  Timestamp decrease_time_ = Timestamp::min();
+  Timestamp growth_end_time_ = Timestamp::min();
   Timestamp slow_start_end_time_ = Timestamp::min();
   bool is_guess_unrefuted_ = false;  // The start-up ended with the estimate still at kInitialCapacity.
   int unanswered_probe_count_ = 0;
-  int divided_probe_count_ = 0;  // Consecutive probes after which datagrams arrived, but no train.
+  WireRate capacity_at_probe_;
   /// Bounds the probes on a link whose measurements never agree.
   TokenBucket probe_budget_;
 };

@@ -13,6 +13,9 @@ struct BaseDelay {
   auto operator<=>(const BaseDelay&) const = default;
 };
 
+/// Returns the assumed error of an interval between two timestamps, on a path with a mean random delay of `jitter`.
+[[nodiscard]] inline Duration compute_timing_margin(Duration jitter) { return 80us + jitter / 3; }
+
 /// Derives the access link's queue delay from one-way delays. It takes the lowest delay of each report, which a late
 /// process or a frame's own transmission does not raise.
 class QueueDelayTracker {

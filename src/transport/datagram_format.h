@@ -13,18 +13,23 @@ namespace vuora {
 
 enum class DatagramType : std::uint8_t {
   // Gateway to client.
-  fragment = 0x01,       // Frame data or parity.
-  messages = 0x02,       // Encoded messages.
-  probe = 0x03,          // Padding, possibly empty, that asks for prompt feedback.
-  challenge = 0x04,      // A PathChallenge.
-  lazy_fragment = 0x05,  // A fragment whose report may wait longer.
+  fragment = 0x01,         // Frame data or parity.
+  messages = 0x02,         // Encoded messages.
+  probe = 0x03,            // Padding, possibly empty, that asks for prompt feedback.
+  challenge = 0x04,        // A PathChallenge.
+  lazy_fragment = 0x05,    // A fragment whose report may wait longer, unless the frames pause.
+  spaced_fragment = 0x06,  // The same at a frame rate so low that only a pause within a frame is reported early.
   // Client to gateway.
   feedback = 0x11,         // A Feedback, then encoded messages.
   client_messages = 0x12,  // Encoded messages, possibly none.
 };
 
+[[nodiscard]] constexpr bool is_lazy_type(DatagramType type) {
+  return type == DatagramType::lazy_fragment || type == DatagramType::spaced_fragment;
+}
+
 [[nodiscard]] constexpr bool is_fragment_type(DatagramType type) {
-  return type == DatagramType::fragment || type == DatagramType::lazy_fragment;
+  return type == DatagramType::fragment || is_lazy_type(type);
 }
 
 using PathChallenge = std::array<std::uint8_t, 8>;

@@ -33,13 +33,15 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
 
   switch (header.get_type()) {
     case DatagramType::fragment:
-    case DatagramType::lazy_fragment: {
+    case DatagramType::lazy_fragment:
+    case DatagramType::spaced_fragment: {
       const Duration delay = header.get_type() == DatagramType::fragment ? kMaxFeedbackDelay : kMaxLazyFeedbackDelay;
       feedback_time_ = std::min(feedback_time_, arrival.arrival_time + delay);
       const auto fragment_header = load_header<FragmentHeader>(arrival.bytes.subspan(sizeof(GatewayHeader)));
       std::optional<PooledBuffer> body = reassembler_.add_fragment(fragment_header, *payload, *sequence);
-      const bool is_partial = reassembler_.find_partial_frame(fragment_header.frame_number).has_value();
-      partial_frame_feedback_time_ = is_partial ? arrival.arrival_time + kMaxFeedbackDelay : kNever;
+      const bool reports_pause = header.get_type() == DatagramType::lazy_fragment ||
+                                 reassembler_.find_partial_frame(fragment_header.frame_number).has_value();
+      pause_feedback_time_ = reports_pause ? arrival.arrival_time + kMaxFeedbackDelay : kNever;
       if (body) observer_.handle_frame_body(std::move(*body), now);
       return true;
     }
@@ -92,7 +94,7 @@ std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& h
 }
 
 Timestamp PathReceiver::get_feedback_time() const {
-  return std::min({feedback_time_, probe_feedback_time_, partial_frame_feedback_time_, history_.get_report_time()});
+  return std::min({feedback_time_, probe_feedback_time_, pause_feedback_time_, history_.get_report_time()});
 }
 
 void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
@@ -104,7 +106,7 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
 
   if (tunnel_selector_.record_report(now)) send_sealed(DatagramType::client_messages, {}, !is_tunnelled());
   feedback_time_ = tunnel_selector_.is_undecided() ? now + kContactRetryInterval : kNever;
-  probe_feedback_time_ = partial_frame_feedback_time_ = kNever;
+  probe_feedback_time_ = pause_feedback_time_ = kNever;
 
   feedback_payload_.clear();
   encode_value(feedback, feedback_payload_);

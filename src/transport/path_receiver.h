@@ -62,7 +62,7 @@ class PathReceiver {
   std::uint32_t socket_drop_count_ = 0;
   Timestamp feedback_time_;
   Timestamp probe_feedback_time_ = kNever;
-  Timestamp partial_frame_feedback_time_ = kNever;
+  Timestamp pause_feedback_time_ = kNever;
   std::optional<PathChallenge> challenge_;
   int remaining_response_count_ = 0;
   TunnelSelector tunnel_selector_;

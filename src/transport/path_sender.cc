@@ -16,7 +16,9 @@ constexpr WireBytes kMinInFlightLimit{12'000};
 constexpr std::uint32_t kMaxLazyLossPerMillion = 500;
 constexpr int kLazyWindowDivisor = 16;
 /// On such a path, an overdue report more likely means a late host than a loss.
-constexpr Duration kLazyTailDelay = kMaxLazyFeedbackDelay + 15ms;
+constexpr Duration kLateHostAllowance = 15ms;
+/// The client would report the pause after each frame of a longer interval, given some jitter.
+constexpr Duration kMinSpacedFrameInterval = kMaxFeedbackDelay - 3ms;
 /// A longer queue also drops the tails of bursts when it overflows, but shorter bursts would not prevent that.
 constexpr Duration kMaxShallowQueueDelay = 10ms;
 /// The wait for the kernel's send buffer to drain.
@@ -26,12 +28,6 @@ constexpr int kPromptTailTimeoutCount = 2;
 constexpr int kMaxTailBackoffShift = 3;
 
 constexpr std::array<std::uint8_t, kMaxDatagramSize> kPadding{};
-
-DatagramType get_datagram_type(const SentBurst& burst) {
-  if (burst.has_fragments()) return burst.is_lazy ? DatagramType::lazy_fragment : DatagramType::fragment;
-  if (burst.kind == BurstKind::messages) return DatagramType::messages;
-  return burst.kind == BurstKind::challenge ? DatagramType::challenge : DatagramType::probe;
-}
 
 SentBurst plan_control_datagram(BurstKind kind, std::size_t payload_size) {
   return {.datagram_size = static_cast<std::uint16_t>(kControlOverhead + payload_size), .kind = kind};
@@ -54,7 +50,7 @@ PathSender::PathSender(const TransportConfig& config, SessionId session_id, cons
 
 void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   is_active_ = true;
-  controller_->activate_path(carried.capacity, now);
+  controller_->activate_path(carried, now);
   mtu_.start_search(carried.max_datagram_size, status_.route.address.ip_version);
   frames_.get_repair_policy().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
@@ -160,7 +156,8 @@ void PathSender::update_status() {
   status_.is_measured = decision.is_measured;
   status_.estimate = {.capacity = decision.is_measured ? decision.capacity : WireRate{},
                       .max_datagram_size = datagram_size,
-                      .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_rate() * 1e6)};
+                      .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_rate() * 1e6),
+                      .pacing_limit = decision.carried_limit};
   status_.pacing_rate = pacer_.get_rate();
   status_.drain_rate = decision.capacity;
   status_.sustainable_rate = decision.sustainable_rate;
@@ -173,6 +170,7 @@ void PathSender::update_status() {
   status_.has_standing_queue = decision.has_standing_queue;
   in_flight_limit_ = std::max(decision.capacity * (status_.min_round_trip + kInFlightAllowance), kMinInFlightLimit);
   probe_time_ = decision.probe_time;
+  pacing_expiry_time_ = decision.expiry_time;
   frames_.record_pacing_rate();
 }
 
@@ -182,7 +180,13 @@ bool PathSender::queue_message(ByteView message) { return messages_.push_message
 
 bool PathSender::can_start_frame() const { return !frames_.has_unsent_fragments(); }
 
-void PathSender::start_frame(Frame frame, Timestamp now) { frames_.start_frame(std::move(frame), now); }
+void PathSender::start_frame(Frame frame, Timestamp now) {
+  const bool is_spaced =
+      now > frame_start_time_ + kMinSpacedFrameInterval && now < frame_start_time_ + kMaxLazyFeedbackDelay;
+  lazy_type_ = is_spaced ? DatagramType::spaced_fragment : DatagramType::lazy_fragment;
+  frame_start_time_ = now;
+  frames_.start_frame(std::move(frame), now);
+}
 
 void PathSender::abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now) {
   frames_.abandon_frame(index, reason, cause, now);
@@ -261,6 +265,16 @@ std::optional<SentBurst> PathSender::plan_probe_burst() const {
                    .ip_version = ip_version};
 }
 
+DatagramType PathSender::select_datagram_type(BurstKind kind) const {
+  if (kind == BurstKind::messages) return DatagramType::messages;
+  if (kind == BurstKind::challenge) return DatagramType::challenge;
+  if (kind == BurstKind::repairs) return DatagramType::fragment;
+  if (kind != BurstKind::fragments) return DatagramType::probe;
+  const bool is_lazy = status_.estimate.loss_per_million < kMaxLazyLossPerMillion &&
+                       history_.get_in_flight_size() < in_flight_limit_ / kLazyWindowDivisor;
+  return is_lazy ? lazy_type_ : DatagramType::fragment;
+}
+
 ByteView PathSender::get_control_payload(const SentBurst& burst) const {
   if (burst.kind == BurstKind::messages) return messages_.get_first_payload();
   if (burst.kind == BurstKind::challenge) return validator_.get_challenge();
@@ -269,6 +283,10 @@ ByteView PathSender::get_control_payload(const SentBurst& burst) const {
 
 Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output, Timestamp now) {
   expire_frames(now);
+  if (is_active_ && now >= pacing_expiry_time_) {
+    controller_->handle_expiry(now);
+    update_status();
+  }
   const std::optional<SentBurst> plan =
       traffic_class == TrafficClass::urgent ? plan_urgent_burst(now) : plan_bulk_burst(max_size, now);
   if (!plan || now < retry_time_) return {};
@@ -282,9 +300,7 @@ Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, Mu
   written_burst_.first_sequence = counters_.sent.datagram_count;
   written_burst_.send_time = now;
   written_burst_.train_id = train_id;
-  written_burst_.is_lazy = plan->kind == BurstKind::fragments &&
-                           status_.estimate.loss_per_million < kMaxLazyLossPerMillion &&
-                           history_.get_in_flight_size() < in_flight_limit_ / kLazyWindowDivisor;
+  written_burst_.type = select_datagram_type(plan->kind);
   written_burst_.ip_version = route.address.ip_version;
   seal_burst(written_burst_, output);
   return {.bytes = output.first(std::size_t{plan->datagram_count} * plan->datagram_size),
@@ -296,19 +312,18 @@ Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, Mu
 void PathSender::seal_burst(const SentBurst& burst, MutableByteView output) {
   const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
   const OutgoingFrame* frame = burst.has_fragments() ? &frames_.get_frame(burst.frame_serial) : nullptr;
-  const DatagramType type = get_datagram_type(burst);
   Traffic sent_before = counters_.sent;
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
     const MutableByteView datagram = output.subspan(offset * burst.datagram_size);
     if (frame == nullptr) {
-      codec_.seal_datagram(type, burst.ip_version, sent_before, nullptr, get_control_payload(burst), datagram);
+      codec_.seal_datagram(burst.type, burst.ip_version, sent_before, nullptr, get_control_payload(burst), datagram);
       continue;
     }
     const std::size_t index = burst.first_fragment_index + offset;
     const FragmentHeader header = frame->get_header(index);
     const ByteView payload = frame->get_payload(index);
     if (offset + 2 < burst.datagram_count) prefetch_bytes(payload.data() + payload.size(), payload.size());
-    codec_.seal_datagram(type, burst.ip_version, sent_before, &header, payload, datagram);
+    codec_.seal_datagram(burst.type, burst.ip_version, sent_before, &header, payload, datagram);
   }
 }
 
@@ -335,6 +350,11 @@ void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time)
   history_.record_burst(written_burst_);
   consume_content(written_burst_);
   if (tail_timeout_ == kNever && written_burst_.elicits_feedback()) arm_tail_timer(0ms, return_time);
+  if (written_burst_.has_fragments()) pause_timeout_ = kNever;
+  if (written_burst_.type == DatagramType::lazy_fragment) {
+    pause_timeout_ = return_time + round_trip_.get_smoothed() + compute_report_slack(accepted.wire_bytes) +
+                     kMaxFeedbackDelay + kLateHostAllowance;
+  }
 }
 
 void PathSender::consume_content(const SentBurst& burst) {
@@ -366,12 +386,12 @@ void PathSender::consume_content(const SentBurst& burst) {
 // Timers.
 
 Timestamp PathSender::get_next_timeout() const {
-  return std::min({frames_.get_earliest_deadline(), tail_timeout_, probe_time_});
+  return std::min({frames_.get_earliest_deadline(), tail_timeout_, pause_timeout_, probe_time_});
 }
 
 void PathSender::handle_timeout(Timestamp now) {
   expire_frames(now);
-  if (now >= tail_timeout_) handle_tail_timeout(now);
+  if (now >= std::min(tail_timeout_, pause_timeout_)) handle_tail_timeout(now);
   if (now >= probe_time_) start_probe(now);
 }
 
@@ -386,19 +406,24 @@ void PathSender::start_probe(Timestamp now) {
   update_status();
 }
 
+Duration PathSender::compute_report_slack(WireBytes size) const {
+  return round_trip_.get_upper_bound() - round_trip_.get_smoothed() + size / status_.drain_rate;
+}
+
 void PathSender::arm_tail_timer(Duration client_idle_time, Timestamp now) {
   const std::span<const SentBurst> bursts = history_.get_unreported_bursts();
   const auto oldest = std::ranges::find_if(bursts, &SentBurst::elicits_feedback);
   if (oldest == bursts.end()) {
-    tail_timeout_ = kNever;
+    tail_timeout_ = pause_timeout_ = kNever;
     return;
   }
-  const Duration transmission_time = compute_wire_size(oldest->datagram_size, oldest->ip_version) / status_.drain_rate;
-  const Duration slack = round_trip_.get_upper_bound() - round_trip_.get_smoothed() + transmission_time;
+  const Duration slack = compute_report_slack(compute_wire_size(oldest->datagram_size, oldest->ip_version));
   // The datagram arrives after its own trip, or after the last one reported if it is queued behind that one. A report
   // from after that time which lacks it shows its loss.
   const Timestamp due_time = std::max(oldest->return_time + round_trip_.get_smoothed(), now - client_idle_time) + slack;
-  tail_timeout_ = due_time <= now ? now : due_time + (oldest->is_lazy ? kLazyTailDelay : kMaxFeedbackDelay);
+  tail_timeout_ = due_time <= now ? now
+                                  : due_time + (is_lazy_type(oldest->type) ? kMaxLazyFeedbackDelay + kLateHostAllowance
+                                                                           : kMaxFeedbackDelay);
 }
 
 void PathSender::handle_tail_timeout(Timestamp now) {
@@ -413,6 +438,7 @@ void PathSender::handle_tail_timeout(Timestamp now) {
   const auto newest = std::find_if(bursts.rbegin(), bursts.rend(), std::mem_fn(&SentBurst::has_fragments));
   if (newest != bursts.rend()) frames_.repeat_last_fragment(*newest);
   is_ping_pending_ = true;
+  pause_timeout_ = kNever;
   const int backoff_shift = std::clamp(++tail_timeout_count_ - kPromptTailTimeoutCount, 0, kMaxTailBackoffShift);
   tail_timeout_ = now + status_.retransmission_timeout * (1 << backoff_shift);
 }

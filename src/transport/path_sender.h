@@ -45,8 +45,6 @@ class PathSender final : private SentHistory::Listener {
 
   /// Starts capacity and MTU probing from `carried`, which is untrusted. A standby sends only urgent traffic.
   void activate_path(const PathEstimate& carried, Timestamp now);
-  /// Declares that the session has just started, so the pacing rate may briefly exceed the link's capacity.
-  void allow_slow_start(Timestamp now) { controller_->allow_slow_start(now); }
 
   /// Processes the feedback in a datagram, and returns its encoded messages, which may be empty.
   /// Returns nothing if it is malformed, forged or replayed, or acknowledges a number that was never sent.
@@ -100,12 +98,16 @@ class PathSender final : private SentHistory::Listener {
   void handle_tail_timeout(Timestamp now);
   /// `client_idle_time` is how long the client had received nothing when it sent the report that arrived at `now`.
   void arm_tail_timer(Duration client_idle_time, Timestamp now);
+  /// Returns how much longer than the smoothed round trip a report of `size` bytes may take, without the client's
+  /// delay.
+  [[nodiscard]] Duration compute_report_slack(WireBytes size) const;
   void update_status();
 
   [[nodiscard]] WireBytes get_window_room() const;
   [[nodiscard]] std::optional<SentBurst> plan_urgent_burst(Timestamp now) const;
   [[nodiscard]] std::optional<SentBurst> plan_bulk_burst(WireBytes max_size, Timestamp now) const;
   [[nodiscard]] std::optional<SentBurst> plan_probe_burst() const;
+  [[nodiscard]] DatagramType select_datagram_type(BurstKind kind) const;
   [[nodiscard]] ByteView get_control_payload(const SentBurst& burst) const;
   void seal_burst(const SentBurst& burst, MutableByteView output);
   void consume_content(const SentBurst& burst);
@@ -116,13 +118,17 @@ class PathSender final : private SentHistory::Listener {
   WireBytes in_flight_limit_;
   std::uint16_t pending_probe_count_ = 0;
   Timestamp probe_time_ = kNever;
+  Timestamp pacing_expiry_time_ = kNever;
+  Timestamp frame_start_time_ = Timestamp::min();
   Timestamp retry_time_ = Timestamp::min();  // After the kernel refused datagrams.
   Timestamp tail_timeout_ = kNever;
+  Timestamp pause_timeout_ = kNever;       // When the report of a pause after the newest fragment is overdue.
   int tail_timeout_count_ = 0;             // Since feedback last covered new datagrams.
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   bool is_active_ = false;
   bool is_ping_pending_ = false;
-  SentBurst written_burst_;  // Between write_burst and commit_burst.
+  DatagramType lazy_type_ = DatagramType::lazy_fragment;  // For the newest frame.
+  SentBurst written_burst_;                               // Between write_burst and commit_burst.
   GatewayDatagramCodec codec_;
   SentHistory history_;
   MessageQueue messages_;

@@ -22,7 +22,7 @@ struct SentBurst {
   std::uint16_t datagram_size = 0;
   BurstKind kind = BurstKind::ping;
   IpVersion ip_version = IpVersion::v4;
-  bool is_lazy = false;
+  DatagramType type = DatagramType::probe;
 
   [[nodiscard]] bool has_fragments() const { return kind == BurstKind::fragments || kind == BurstKind::repairs; }
   [[nodiscard]] bool elicits_feedback() const { return kind != BurstKind::messages && kind != BurstKind::challenge; }

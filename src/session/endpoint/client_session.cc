@@ -149,6 +149,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     Decoder decoder(body.get_bytes());
     std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
     if (&link != primary_ || !descriptor) return;
+    last_frame_time_ = now;
     const Duration age = link.get_clock().estimate_gateway_time(now) - descriptor->capture_time;
     descriptor->capture_time = now - std::max(age, Duration{});
     sequencer_.add_frame({*descriptor, std::move(body), decoder.get_remaining_bytes()}, now);
@@ -190,12 +191,13 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
       if (link.is_established() && link.get_echoes().is_silent()) link.send_stream_record();
     }
     // A silent link carries the report too, because it may be cut only towards the client.
-    if (!has_working_primary()) queue_failure_report(link);
+    if (!has_working_primary()) queue_failure_report(link, now);
     send_status(link, now);
   }
 
-  void queue_failure_report(ClientLink& carrier) {
-    FailureReport report{lost_connection_ids_, path_};
+  void queue_failure_report(ClientLink& carrier, Timestamp now) {
+    FailureReport report{lost_connection_ids_, path_,
+                         last_frame_time_ ? now - *last_frame_time_ : kPacingLimitLifetime};
     for (const ClientLink& link : links_) {
       if (link.has_failed()) report.connection_ids.push_back(link.get_connection_id());
     }
@@ -284,6 +286,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   InputSender input_;
   DesktopSearch search_;
   PathEstimate path_;
+  std::optional<Timestamp> last_frame_time_;
   GatewayId last_gateway_id_ = 0;
   std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
   std::optional<std::uint64_t> cursor_index_;

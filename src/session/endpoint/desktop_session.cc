@@ -128,6 +128,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     }
     report_state(SessionState::active, get_enum_name(move_cause_), now);
     if (client.path.capacity > WireRate{}) update_path(client.path, now);
+    pacing_limit_ = client.path.pacing_limit;
+    pacing_limit_.expiry_time -= primary_->get_clock().get_earliest_gateway_time(now) - now;
     if (client.next_frame_index) frames_.acknowledge_outcomes(*client.next_frame_index);
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
     if (rate_target > PayloadRate{} && std::exchange(rate_target_, rate_target) != rate_target) {
@@ -138,7 +140,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   /// The client keeps a copy of the estimate, which survives a restart of the desktop.
   void update_path(const PathEstimate& path, Timestamp now) {
     path_ = path;
-    if (now < path_copy_time_ || std::abs((copied_capacity_ / path.capacity) - 1) < kPathCopyThreshold) return;
+    const bool is_copy_current = std::abs((copied_capacity_ / path.capacity) - 1) < kPathCopyThreshold &&
+                                 is_startup_limit(path.pacing_limit) == is_copy_from_startup_;
+    if (now < path_copy_time_ || is_copy_current) return;
+    is_copy_from_startup_ = is_startup_limit(path.pacing_limit);
     copied_capacity_ = path.capacity;
     path_copy_time_ = now + kMinPathCopyInterval;
     primary_->send_peer_message(PeerChannel::reliable, path);
@@ -182,7 +187,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void handle_failure_report(const FailureReport& report, Timestamp now) {
     for (DesktopLink& link : links_) link.handle_failure_report(report, now);
-    if (epoch_ == 0) path_ = report.path;
+    if (epoch_ == 0) {
+      path_ = report.path;
+      pacing_limit_ = {path_.capacity, now - report.path_age + kPacingLimitLifetime};
+      if (is_startup_limit(path_.pacing_limit)) pacing_limit_ = {};  // Nothing had proved the capacity yet.
+    }
     path_wait_deadline_ = now;
   }
 
@@ -251,6 +260,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
     active_connection_id_ = attachment->get_connection_id();
     links_.get_ranking().set_preferred_gateway(std::nullopt);
+    if (epoch_ == 1) pacing_limit_ = create_startup_limit(client_->start_time);
+    path_.pacing_limit = pacing_limit_;
+    path_.pacing_limit.expiry_time += destination.get_clock().get_earliest_gateway_time(now) - now;
     const Activate activation{
         .epoch = epoch_, .cause = cause, .connection_id = active_connection_id_, .encoder = encoder_, .path = path_};
     frames_.start_epoch(destination, activation, attachment->client.next_frame_index, get_interruption_reason(cause));
@@ -346,7 +358,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   std::optional<ClientInstance> client_;
   Epoch highest_client_epoch_ = 0;
   PathEstimate path_;
+  PacingLimit pacing_limit_;
   WireRate copied_capacity_;
+  bool is_copy_from_startup_ = false;
   Timestamp path_copy_time_ = Timestamp::min();
   std::optional<Timestamp> path_wait_deadline_;
   PayloadRate rate_target_;

@@ -47,7 +47,8 @@ struct AudioMessage {
 /// Connections that the client has lost or that no longer echo. Repeated while the client has no working primary.
 struct FailureReport {
   std::vector<ConnectionId> connection_ids;
-  PathEstimate path;  // The last one that a desktop sent, which a restarted desktop needs.
+  PathEstimate path;    // The last one that a desktop sent, which a restarted desktop needs.
+  Duration path_age{};  // Since the last frame arrived, until when the desktop kept `path` current.
 };
 
 /// The losses that the client has not acknowledged when the desktop closes. SessionEnd follows the last list.

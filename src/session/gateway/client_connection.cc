@@ -30,7 +30,6 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
   record_.activation_cause = request.cause;
   publish_record();
   path_.activate_path(request.path, now);
-  if (request.epoch == 1) path_.allow_slow_start(now);
   send_echo(now);
 }
 

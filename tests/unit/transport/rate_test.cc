@@ -11,9 +11,9 @@ TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
   for (const double mbps : {2, 4, 30, 100, 300}) {
     TestPath path({.capacity = WireRate::from_mbps(mbps)});
     path.advance_time(50ms);
-    path.sender.activate_path({}, path.now);
+    path.activate_path();
     path.advance_time(130ms);
-    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * (mbps <= 100 ? 0.1 : 0.15));
+    EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.1);
     EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{60'000});
   }
 }
@@ -22,7 +22,7 @@ TEST(RateTest, CorrectsWrongCarriedEstimateOfIdleFlow) {
   for (const double carried_mbps : {-1.0, 0.001, 5.0, 500.0, 1e12}) {
     TestPath path({.capacity = WireRate::from_mbps(20)});
     path.advance_time(50ms);
-    path.sender.activate_path({WireRate::from_mbps(carried_mbps), 65'535, 4'000'000'000}, path.now);
+    path.activate_path({WireRate::from_mbps(carried_mbps), 65'535, 4'000'000'000});
     path.advance_time(2s);
     EXPECT_NEAR(get_estimate_mbps(path), 20, 2) << carried_mbps;
     EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, kMaxDatagramSize);
@@ -88,15 +88,14 @@ TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
 
 TEST(RateTest, SlowStartLeavesInitialGuessAfterLateProbes) {
   TestPath path({.capacity = WireRate::from_mbps(500)});
-  // Each probe train arrives at once, but too late to prove any capacity.
+  // Each probe train arrives at once, but too late to prove much capacity.
   path.conditions.get_extra_delay = [](const WireDatagram& datagram) {
     return datagram.bytes.size() < 1'000 ? 0ns : 6ms - (datagram.due_time - datagram.send_time) % 1ms;
   };
   path.connect_path();
-  path.sender.allow_slow_start(path.now);
   path.stream_frames(300, 500ms);
-  EXPECT_NEAR(get_estimate_mbps(path), 30, 0.1);
-  EXPECT_GT(path.sender.get_status().pacing_rate.to_mbps(), 80);
+  EXPECT_GE(get_estimate_mbps(path), 29.9);
+  EXPECT_NEAR(path.sender.get_status().pacing_rate.to_mbps(), 3 * get_estimate_mbps(path), 1);
 
   path.stream_frames(300, 1500ms);
   EXPECT_LT(path.sender.get_status().pacing_rate.to_mbps(), 1.25 * get_estimate_mbps(path));
@@ -197,6 +196,7 @@ TEST_P(RandomLinkTest, LightFlowPacesNearCapacity) {
         << "estimate " << transfer.capacity_estimate.to_mbps() << " of " << path.conditions.capacity.to_mbps()
         << " Mbps, jitter " << to_milliseconds(path.conditions.jitter) << " ms, at "
         << to_seconds(transfer.enqueue_time - path.sent_datagrams.front().send_time) << " s";
+    ASSERT_GE(transfer.pacing_rate / path.conditions.capacity, path.conditions.jitter < 1ms ? 0.85 : 0.5);
     // Jitter hides some capacity from short trains. That may cost a frame about as much as the jitter does.
     constexpr WireBytes kFrameSize{20'000};
     ASSERT_LE(kFrameSize / transfer.pacing_rate,

@@ -42,8 +42,7 @@ TEST(RepairTest, RepairsLostTailOfLastFrame) {
     const FrameIndex index = path.send_frame(fragment_count * kFragmentSize);
     path.advance_time(300ms);
 
-    // A client that has no fragment of the frame cannot report it, so only the sender's lazy timer finds the loss.
-    EXPECT_LT(path.frame_delays.at(index), fragment_count == 1 ? 100ms : 65ms);
+    EXPECT_LT(path.frame_delays.at(index), 65ms);
     EXPECT_EQ(path.dropped.datagram_count, 1);
     EXPECT_EQ(path.counters.recovered[DropCause::network_loss], path.dropped);
   }
@@ -57,7 +56,7 @@ TEST(RepairTest, RepairsLastFrameLostWhole) {
   };
   const FrameIndex index = path.send_frame(10 * kFragmentSize);
   path.advance_time(300ms);
-  EXPECT_LT(path.frame_delays.at(index), 125ms);
+  EXPECT_LT(path.frame_delays.at(index), 90ms);
 }
 
 TEST(RepairTest, RepairsLostRetransmission) {

@@ -20,10 +20,15 @@ TestPath::TestPath(PathConditions initial_conditions, const TransportConfig& con
       receiver(kSessionId, kClientSecrets, pool, *this, now + kClientClockOffset),
       random_(seed) {}
 
+void TestPath::activate_path(PathEstimate carried) {
+  carried.pacing_limit = create_startup_limit(now);
+  sender.activate_path(carried, now);
+}
+
 void TestPath::connect_path() {
   for (int attempt = 0; attempt < 300 && !sender.get_status().is_validated; ++attempt) advance_time(10ms);
   ASSERT_TRUE(sender.get_status().is_validated);
-  sender.activate_path({}, now);
+  activate_path();
   advance_time(500ms);
 }
 

@@ -49,6 +49,8 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
  public:
   explicit TestPath(PathConditions initial_conditions = {}, const TransportConfig& config = {}, std::uint64_t seed = 1);
 
+  /// Activates the path of a session that starts now.
+  void activate_path(PathEstimate carried = {});
   /// Validates and activates the path, and runs until its first probes are done.
   void connect_path();
   /// Queues a frame with a body of `size` random bytes, at least 8, and returns its index.
