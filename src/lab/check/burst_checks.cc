@@ -40,6 +40,12 @@ struct PacingPeriod {
   bool operator<(const PacingPeriod& other) const { return rate < other.rate; }
 };
 
+bool has_attachment_end(const SessionRecords& session, Interval interval) {
+  const auto get_end = [](const Attachment& attachment) { return attachment.interval.end; };
+  const auto next = std::ranges::lower_bound(session.attachments, interval.begin, {}, get_end);
+  return next != session.attachments.end() && interval.contains(get_end(*next));
+}
+
 /// A frame's `pacing_mbps` is the highest rate from the previous frame's last send to its own.
 std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const SessionRecords& session,
                                                  GatewayId gateway) {
@@ -51,8 +57,7 @@ std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const Se
     const bool is_new_connection =
         has_fault(run.gateways[gateway].faults, {Action::kill_gateway, Action::partition}, interval) ||
         has_fault(run.get_group(session).faults, {Action::restart_clients, Action::restart_desktops}, interval) ||
-        std::ranges::any_of(session.attachments,
-                            [&](const Attachment& item) { return interval.contains(item.interval.end); });
+        has_attachment_end(session, interval);
     if (is_new_connection) interval.begin = send.first_send_time;
     periods.push_back({interval, WireRate::from_mbps(send.pacing_mbps)});
   }

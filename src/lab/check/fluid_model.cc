@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <limits>
+#include <map>
 
 namespace vuora {
 namespace {
@@ -65,20 +66,14 @@ double compute_offered_bytes(const CapturedRow& frame) {
   return frame.size_bytes + (datagram_count * kMinDatagramOverhead);
 }
 
-FluidModel::FluidModel(const RunRecords& run) : run_(run), flows_by_gateway_(run.gateways.size()) {
-  std::vector<std::vector<std::size_t>> flows_by_link(run.sessions.size());
-  for (const SessionRecords& session : run.sessions) add_session_flows(session, flows_by_link[session.plan.link_index]);
-  const std::vector<bool> is_shared = find_groups_with_shared_links(run.scenario);
-  std::ranges::copy_if(flows_by_link, std::back_inserter(flows_by_shared_link_), [&](const auto& flow_indexes) {
-    return !flow_indexes.empty() && is_shared[flows_[flow_indexes.front()].session->plan.group_index];
-  });
+FluidModel::FluidModel(const RunRecords& run)
+    : run_(run), has_shared_links_(find_groups_with_shared_links(run.scenario)) {
+  for (const SessionRecords& session : run.sessions) add_session_flows(session);
   history_.fill(std::vector<FlowTotals>(flows_.size()));
 }
 
-void FluidModel::add_session_flows(const SessionRecords& session, std::vector<std::size_t>& link_flows) {
+void FluidModel::add_session_flows(const SessionRecords& session) {
   for (const Attachment& attachment : session.attachments) {
-    flows_by_gateway_[attachment.gateway].push_back(flows_.size());
-    link_flows.push_back(flows_.size());
     flows_.push_back(
         {.session = &session,
          .attachment = attachment,
@@ -89,13 +84,32 @@ void FluidModel::add_session_flows(const SessionRecords& session, std::vector<st
   }
 }
 
+/// A flow stays active after its end until its totals are the same throughout the history.
+void FluidModel::select_active_flows(Duration now) {
+  constexpr Duration kHistoryLength = kFluidStep * std::int64_t{kHistorySize};
+  active_flows_.clear();
+  flows_by_gateway_.assign(run_.gateways.size(), {});
+  std::map<std::size_t, std::vector<std::size_t>> flows_by_link;
+  for (std::size_t index = 0; index < flows_.size(); ++index) {
+    const FluidFlow& flow = flows_[index];
+    if (!flow.attachment.interval.intersects({now - (2 * kHistoryLength), now + kHistoryLength})) continue;
+    active_flows_.push_back(index);
+    flows_by_gateway_[flow.attachment.gateway].push_back(index);
+    if (has_shared_links_[flow.session->plan.group_index])
+      flows_by_link[flow.session->plan.link_index].push_back(index);
+  }
+  flows_by_shared_link_.clear();
+  for (auto& [link_index, flow_indexes] : flows_by_link) flows_by_shared_link_.push_back(std::move(flow_indexes));
+}
+
 void FluidModel::run_step() {
   const Interval step{step_count_ * kFluidStep, (step_count_ + 1) * kFluidStep};
-  history_[get_history_index(step_count_ + 1)] = history_[get_history_index(step_count_)];
-  ++step_count_;
+  if (get_history_index(step_count_) == 0) select_active_flows(step.begin);
+  const std::vector<FlowTotals>& previous_totals = history_[get_history_index(step_count_++)];
   std::vector<double> link_capacities;
   for (const GroupRecords& group : run_.groups) link_capacities.push_back(group.link.compute_capacity(step));
-  for (std::size_t index = 0; index < flows_.size(); ++index) {
+  for (const std::size_t index : active_flows_) {
+    get_current_totals(index) = previous_totals[index];
     read_records(index, step);
     flows_[index].link_allowance = link_capacities[flows_[index].session->plan.group_index];
   }

@@ -56,7 +56,9 @@ class FluidModel {
   void run_step();
 
   [[nodiscard]] const std::vector<FluidFlow>& get_flows() const { return flows_; }
-  /// Both return indexes into get_flows(). A link is shared if it has several sessions or ever has cross traffic.
+  /// These return indexes into get_flows(). They omit flows that ended long before the history or start long after it.
+  /// A link is shared if it has several sessions or ever has cross traffic.
+  [[nodiscard]] const std::vector<std::size_t>& get_active_flows() const { return active_flows_; }
   [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_gateway() const { return flows_by_gateway_; }
   [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_shared_link() const {
     return flows_by_shared_link_;
@@ -78,13 +80,16 @@ class FluidModel {
     return history_[get_history_index(step_count_)][flow_index];
   }
 
-  void add_session_flows(const SessionRecords& session, std::vector<std::size_t>& link_flows);
+  void add_session_flows(const SessionRecords& session);
+  void select_active_flows(Duration now);
   void read_records(std::size_t flow_index, Interval step);
   void divide_shared_link(std::span<const std::size_t> flow_indexes, Interval step);
   void serve_gateway(std::span<const std::size_t> flow_indexes);
 
   const RunRecords& run_;
+  std::vector<bool> has_shared_links_;  // By group.
   std::vector<FluidFlow> flows_;
+  std::vector<std::size_t> active_flows_;
   std::vector<std::vector<std::size_t>> flows_by_gateway_;
   std::vector<std::vector<std::size_t>> flows_by_shared_link_;
   std::array<std::vector<FlowTotals>, kHistorySize> history_;  // Cumulative, at the start of each step.

@@ -75,8 +75,7 @@ bool has_gateway_fault(const LostFrame& loss) {
     return true;
   }
   // A gateway that fails just after a session moved to it records no frame, but it has sent the session datagrams.
-  return !has_reached_gateway(loss) &&
-         std::ranges::any_of(loss.session.wire, [&](const WireRow& row) { return is_faulty(row.gateway); });
+  return !has_reached_gateway(loss) && std::ranges::any_of(loss.session.wire_gateways, is_faulty);
 }
 
 bool has_moved(const LostFrame& loss) {

@@ -73,6 +73,14 @@ void add_applied_event(RunRecords& run, const EventRow& row) {
   }
 }
 
+void compute_search_bounds(std::vector<Fault>& faults) {
+  Interval bounds{kEndOfTime, -kEndOfTime};
+  for (Fault& fault : faults) fault.search_bounds.end = bounds.end = std::max(bounds.end, fault.interval.end);
+  for (auto fault = faults.rbegin(); fault != faults.rend(); ++fault) {
+    fault->search_bounds.begin = bounds.begin = std::min(bounds.begin, fault->interval.begin);
+  }
+}
+
 /// Overlapping pauses count as one.
 void mark_short_pauses(std::vector<Fault>& faults) {
   std::vector<Interval> intervals;
@@ -133,9 +141,12 @@ std::vector<Attachment> find_attachments(const SessionRecords& session) {
 }  // namespace
 
 bool has_fault(std::span<const Fault> faults, std::initializer_list<Action> actions, Interval interval) {
-  return std::ranges::any_of(faults, [&](const Fault& fault) {
-    return fault.interval.intersects(interval) && std::ranges::count(actions, fault.event->action) > 0;
-  });
+  auto fault =
+      std::ranges::partition_point(faults, [&](const Fault& item) { return item.search_bounds.end < interval.begin; });
+  for (; fault != faults.end() && fault->search_bounds.begin <= interval.end; ++fault) {
+    if (fault->interval.intersects(interval) && std::ranges::count(actions, fault->event->action) > 0) return true;
+  }
+  return false;
 }
 
 const CapturedRow* SessionRecords::find_frame(std::int64_t frame_index) const {
@@ -203,12 +214,15 @@ RunRecords::RunRecords(const fs::path& run_directory)
   std::vector<EventRow> events = read_valid_table<EventRow>(run_directory, scenario);
   sort_rows(events, &EventRow::event_index);
   for (const EventRow& row : events) add_applied_event(*this, row);
+  for (GroupRecords& group : groups) compute_search_bounds(group.faults);
   for (GatewayRecords& gateway : gateways) {
+    compute_search_bounds(gateway.faults);
     mark_short_pauses(gateway.faults);
     gateway.stalls = find_stalls(gateway);
   }
   for (SessionRecords& session : sessions) {
     session.attachments = find_attachments(session);
+    for (const WireRow& row : session.wire) session.wire_gateways.insert(row.gateway);
     // A clip plays once, so its capture can end before the planned time.
     if (!scenario.groups[session.plan.group_index].video.empty() && !session.captured.empty()) {
       session.plan.stop_time = std::min(session.plan.stop_time, session.captured.back().capture_time + 1ns);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "lab/check/link_history.h"
 #include "lab/records/rows.h"
 #include "lab/records/run_directory.h"
@@ -12,6 +14,8 @@ struct Fault {
   Interval interval;
   bool is_disk_lost = false;     // The gateway's next start was on an empty disk.
   bool permits_failover = true;  // False for a pause that is only a stall.
+  /// The earliest begin from this fault on, and the latest end up to it. Both ascend in a list, for binary search.
+  Interval search_bounds{-kEndOfTime, kEndOfTime};
 };
 
 /// Returns whether one of `faults` has one of `actions` and intersects `interval`.
@@ -35,6 +39,7 @@ struct SessionRecords {
   std::vector<MessageRow> messages;   // Each end's in the order written.
   std::vector<LedgerRow> ledger;
   std::vector<Attachment> attachments;
+  std::set<GatewayId> wire_gateways;  // Those in `wire`.
 
   /// Returns null if the frame was never captured.
   [[nodiscard]] const CapturedRow* find_frame(std::int64_t frame_index) const;

@@ -41,7 +41,7 @@ class ShareChecker {
   /// A flow is backlogged in a step if the model has a queue for it, and its encoder offers more than the model serves
   /// in the next 250 ms. So a queue left by one large frame does not count.
   void update_backlogs(std::int64_t step) {
-    for (std::size_t index = 0; index < backlogged_step_counts_.size(); ++index) {
+    for (const std::size_t index : model_.get_active_flows()) {
       const FlowTotals ahead = model_.get_totals(index, step, step + kStepsPerDeadline);
       const bool has_queue = model_.get_totals(index, step, step + 1).queued_step_count > 0;
       backlogged_step_counts_[index] =
