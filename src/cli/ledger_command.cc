@@ -63,6 +63,7 @@ CommandAction define_options(CLI::App& command) {
   return [options, &query] {
     if (query.sources.archive.empty() && query.sources.data_directories.empty()) {
       const GatewayConfig config = load_gateway_config({options->config_file});
+      validate_archive_coverage(config, query.filter.gateway_id);
       query.sources.archive = config.archive;
       if (has_ledger_directory(config.data_directory)) query.sources.data_directories = {config.data_directory};
     }

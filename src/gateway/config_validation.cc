@@ -38,6 +38,8 @@ void validate_listener(const std::string& name, const ListenerConfig& listener) 
   validate_advertised_address(name + "_advertise", listener.get_advertised_address());
 }
 
+bool is_in_fleet(const GatewayConfig& config) { return config.gateways.size() > 1 || !config.etcd.endpoints.empty(); }
+
 void validate_fleet(const GatewayConfig& config) {
   for (const FleetMember& member : config.gateways) {
     const std::string suffix = fmt::format(" of gateway {}", member.addresses.gateway_id);
@@ -51,8 +53,7 @@ void validate_fleet(const GatewayConfig& config) {
                                   config.core.gateway_id, local.addresses.desktop_address,
                                   local.addresses.client_address, local.peer_address));
   }
-  const bool is_in_fleet = config.gateways.size() > 1 || !config.etcd.endpoints.empty();
-  require_condition(!is_in_fleet || is_loopback_address(config.desktop.bind_address) ||
+  require_condition(!is_in_fleet(config) || is_loopback_address(config.desktop.bind_address) ||
                         !is_loopback_address(config.peer.bind_address),
                     fmt::format("peer_bind must not be a loopback address while desktop_bind is {}: gateways on "
                                 "other hosts could not deliver revocations",
@@ -105,6 +106,14 @@ void validate_gateway_files(const GatewayConfig& config) {
   std::ignore = read_key_file(config.key_file);
   validate_server_files(config.admin);
   const EtcdClient etcd_client(config.etcd);  // Reads its files, and does not connect.
+}
+
+void validate_archive_coverage(const GatewayConfig& config, std::optional<GatewayId> gateway_id) {
+  require_condition(is_postgres_uri(config.archive) || gateway_id == config.core.gateway_id || !is_in_fleet(config) ||
+                        is_loopback_address(config.peer.bind_address),
+                    fmt::format("the SQLite archive lacks the records of the fleet's other hosts: pass --gateway {} "
+                                "for this gateway's, or set archive to a PostgreSQL database that the fleet shares",
+                                config.core.gateway_id));
 }
 
 }  // namespace vuora
