@@ -20,6 +20,12 @@ struct LedgerFilter {
   }
 };
 
+/// The connections whose id has the remainder `index` when divided by `count`, which is a power of two.
+struct ConnectionPartition {
+  std::size_t index = 0;
+  std::size_t count = 1;
+};
+
 using HistoryVisitor = std::function<void(ConnectionHistory&)>;
 
 }  // namespace vuora

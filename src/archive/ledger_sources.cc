@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <future>
+
 #include "archive/file_storage.h"
 #include "archive/shared_memory.h"
 #include "archive/sql_archive.h"
@@ -82,6 +84,24 @@ LedgerContents read_data_directories(const LedgerSources& sources, const LedgerF
   return std::move(collector.get_contents());
 }
 
+std::optional<SqlArchive> open_archive(const LedgerSources& sources) {
+  if (sources.archive.empty()) return std::nullopt;
+  return SqlArchive(sources.archive, {.timeout = sources.archive_timeout});
+}
+
+/// `log_contents` holds the same partition.
+void visit_partition(std::optional<SqlArchive> archive, LedgerContents& log_contents, const LedgerFilter& filter,
+                     ConnectionPartition partition, const HistoryVisitor& visit_history) {
+  const auto visit_with_log_entries = [&](ConnectionHistory& history) {
+    if (const auto log_history = log_contents.extract(history.get_key())) {
+      for (const auto& [minute, entry] : log_history.mapped().get_entries()) history.add_entry(entry);
+    }
+    visit_history(history);
+  };
+  if (archive) archive->visit_histories(filter, visit_with_log_entries, partition);
+  for (auto& [key, history] : log_contents) visit_history(history);
+}
+
 }  // namespace
 
 bool has_ledger_directory(const std::filesystem::path& data_directory) {
@@ -101,19 +121,28 @@ void validate_ledger_sources(const LedgerSources& sources) {
 }
 
 void visit_ledger(const LedgerSources& sources, const LedgerFilter& filter, const HistoryVisitor& visit_history) {
-  std::optional<SqlArchive> archive;
-  if (!sources.archive.empty()) archive.emplace(sources.archive, SqlOptions{.timeout = sources.archive_timeout});
-  LedgerContents log_contents = read_data_directories(sources, filter, find_skipped_segments(sources, archive));
-  for (const LedgerEntry& entry : sources.peer_entries) log_contents[entry.get_key()].add_entry(entry);
-  if (archive) {
-    archive->visit_histories(filter, [&](ConnectionHistory& history) {
-      if (const auto log_history = log_contents.extract(history.get_key())) {
-        for (const auto& [minute, entry] : log_history.mapped().get_entries()) history.add_entry(entry);
-      }
-      visit_history(history);
-    });
+  visit_ledger_in_parallel(sources, filter, {&visit_history, 1});
+}
+
+void visit_ledger_in_parallel(const LedgerSources& sources, const LedgerFilter& filter,
+                              std::span<const HistoryVisitor> visitors) {
+  std::optional<SqlArchive> archive = open_archive(sources);
+  const std::size_t count = visitors.size();
+  std::vector<LedgerContents> log_partitions(count);
+  for (auto& [key, history] : read_data_directories(sources, filter, find_skipped_segments(sources, archive))) {
+    log_partitions[key.second % count][key] = std::move(history);
   }
-  for (auto& [key, history] : log_contents) visit_history(history);
+  for (const LedgerEntry& entry : sources.peer_entries) {
+    log_partitions[entry.get_key().second % count][entry.get_key()].add_entry(entry);
+  }
+  std::vector<std::future<void>> results;
+  for (std::size_t index = 1; index < count; ++index) {
+    results.push_back(std::async(std::launch::async, [&, index] {
+      visit_partition(open_archive(sources), log_partitions[index], filter, {index, count}, visitors[index]);
+    }));
+  }
+  visit_partition(std::move(archive), log_partitions[0], filter, {0, count}, visitors[0]);
+  for (std::future<void>& result : results) result.get();
 }
 
 LedgerContents read_stopped_ledgers(LedgerSources sources) {

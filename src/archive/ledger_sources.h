@@ -25,6 +25,10 @@ void validate_ledger_sources(const LedgerSources& sources);
 /// Visits each matching connection once, merged over all sources. Gateways may be running.
 /// Throws ArchiveError or StorageError if a source is unreadable.
 void visit_ledger(const LedgerSources& sources, const LedgerFilter& filter, const HistoryVisitor& visit_history);
+/// Divides the connections among `visitors`, whose count is a power of two. Each has a thread and an archive
+/// connection.
+void visit_ledger_in_parallel(const LedgerSources& sources, const LedgerFilter& filter,
+                              std::span<const HistoryVisitor> visitors);
 
 /// Reads every connection after the gateways have stopped. Skips an SQLite file or a directory that no gateway created.
 [[nodiscard]] LedgerContents read_stopped_ledgers(LedgerSources sources);

@@ -96,6 +96,7 @@ class PostgresConnection final : public SqlConnection {
         .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('ledger_schema'))",
         .find_schema =
             "SELECT 1 FROM pg_tables WHERE tablename = 'ledger_schema' AND schemaname = ANY (current_schemas(false))",
+        .match_connections = "{}",
         .table_options = "",
         .least = "LEAST",
         .greatest = "GREATEST"};

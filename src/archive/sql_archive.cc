@@ -141,19 +141,24 @@ std::vector<LedgerEntry> SqlArchive::read_uploaded_entries(GatewayId uploader_id
   return entries;
 }
 
-void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history) {
+void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
+                                 ConnectionPartition partition) {
   if (!has_schema_) return;
-  std::string sql = "SELECT last_minute, gateway_record, client_record, account, first_minute FROM ledger_connections";
+  std::string conditions = "TRUE";
   SqlValues parameters;
   const auto add_condition = [&](std::string_view condition, const auto& value) {
-    sql += fmt::format(" {} {}", parameters.empty() ? "WHERE" : "AND", condition);
+    conditions.append(" AND ").append(condition);
     parameters.push_back(encode_column(value));
   };
+  if (partition.count > 1) add_condition(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
   if (filter.session_id) add_condition("session_id = ?", *filter.session_id);
   if (filter.account) add_condition("account = ?", *filter.account);
   if (filter.gateway_id) add_condition("gateway_id = ?", *filter.gateway_id);
   if (filter.minutes.start != Minute::min()) add_condition("last_minute >= ?", filter.minutes.start);
   if (filter.minutes.end != Minute::max()) add_condition("first_minute < ?", filter.minutes.end);
+  const std::string sql =
+      "SELECT last_minute, gateway_record, client_record, account, first_minute FROM ledger_connections WHERE " +
+      fmt::format(fmt::runtime(connection_->get_dialect().match_connections), conditions);
 
   std::vector<ConnectionHistory> partial_histories;
   execute_sql(sql, parameters, [&](const SqlRow& row) {

@@ -18,8 +18,9 @@ class SqlArchive final : public Archive {
 
   /// Visits every gateway's watermarks.
   void visit_watermarks(const std::function<void(SegmentId id, std::size_t size)>& visit_watermark);
-  /// Visits each connection that matches `filter` once.
-  void visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history);
+  /// Visits each connection of `partition` that matches `filter` once.
+  void visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
+                       ConnectionPartition partition = {});
 
   /// Deletes a bounded number of the connections whose last entry is before `end`. Returns false if there were none.
   bool delete_connections(GatewayId uploader_id, Minute end);

@@ -26,8 +26,9 @@ using SqlRowVisitor = std::function<void(const SqlRow&)>;
 /// The SQL that differs between the databases.
 struct SqlDialect {
   std::string_view begin_write;
-  std::string_view lock_schema;  // Serializes schema creation within a write transaction.
-  std::string_view find_schema;  // Returns a row if the table ledger_schema exists.
+  std::string_view lock_schema;        // Serializes schema creation within a write transaction.
+  std::string_view find_schema;        // Returns a row if the table ledger_schema exists.
+  std::string_view match_connections;  // A condition on ledger_connections that is equivalent to the one in `{}`.
   std::string_view table_options;
   std::string_view least;
   std::string_view greatest;

@@ -46,12 +46,16 @@ class SqliteConnection final : public SqlConnection {
   }
 
   [[nodiscard]] const SqlDialect& get_dialect() const override {
-    static constexpr SqlDialect kDialect{.begin_write = "BEGIN IMMEDIATE",
-                                         .lock_schema = "SELECT 1",
-                                         .find_schema = "SELECT 1 FROM sqlite_schema WHERE name = 'ledger_schema'",
-                                         .table_options = "WITHOUT ROWID",
-                                         .least = "MIN",
-                                         .greatest = "MAX"};
+    static constexpr SqlDialect kDialect{
+        .begin_write = "BEGIN IMMEDIATE",
+        .lock_schema = "SELECT 1",
+        .find_schema = "SELECT 1 FROM sqlite_schema WHERE name = 'ledger_schema'",
+        // Reads the rows in key order. In an index's order, a month takes five times as long.
+        .match_connections =
+            "(session_id, connection_id) IN (SELECT session_id, connection_id FROM ledger_connections WHERE {})",
+        .table_options = "WITHOUT ROWID",
+        .least = "MIN",
+        .greatest = "MAX"};
     return kDialect;
   }
 

@@ -116,6 +116,19 @@ TEST_P(SqlArchiveTest, FiltersByAccountSessionAndGateway) {
       InputError);
 }
 
+TEST_P(SqlArchiveTest, ParallelVisitorsSeeEachConnectionOnce) {
+  std::vector<LedgerEntry> entries;
+  for (std::int64_t id = -10; id < 10; ++id) {  // SQL stores the upper half of the ids as negative numbers.
+    const ConnectionIdentity identity{static_cast<ConnectionId>(id), 7, 1, 1};
+    entries.push_back(make_entry(make_gateway_record(10, make_counters(10, 10), identity), RecordOrigin::final));
+  }
+  connect_writer().write_batch(1, {entries.begin(), entries.end() - 3}, {});
+  std::atomic<std::size_t> visit_count = 0;
+  const std::vector<HistoryVisitor> visitors(4, [&](const ConnectionHistory&) { ++visit_count; });
+  visit_ledger_in_parallel({.archive = location_, .peer_entries = std::span(entries).subspan(3)}, {}, visitors);
+  EXPECT_EQ(visit_count, entries.size());
+}
+
 TEST_P(SqlArchiveTest, TimeRangeEqualsTheSumOfItsMinutes) {
   write_connection(kIdentity, "acme");
   const LedgerGroups all_minutes = run_ledger_query({.sources = {location_}, .group_by = {GroupColumn::minute}});
