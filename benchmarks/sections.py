@@ -91,6 +91,7 @@ COMMAND_SECTIONS = {
     "estimators": "benchmarks/compare_transport.py estimator data/traces/synthetic_wifi.csv",
     "repair": "benchmarks/compare_transport.py repair",
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
+    "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
     "security_cost": "for run in $(seq $RUN_COUNT); do build/benchmarks/security_cost; done",
     "ledger_cost": 'for run in $(seq $RUN_COUNT); do build/benchmarks/ledger_cost "$DIRECTORY/$run" 1000 10; done',
 }
