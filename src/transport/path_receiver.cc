@@ -134,8 +134,10 @@ std::optional<LossReason> PathReceiver::explain_partial_frame(FrameIndex index) 
 }
 
 Timestamp PathReceiver::get_reordering_deadline(FrameIndex index) const {
-  const std::optional<SequenceRange> sequences = reassembler_.find_partial_frame(index);
-  return sequences ? history_.get_reordering_deadline(sequences->first, sequences->last) : Timestamp::min();
+  // A frame of which nothing has arrived may be in any gap.
+  const SequenceRange sequences =
+      reassembler_.find_partial_frame(index).value_or(SequenceRange{0, history_.get_counters().covered.datagram_count});
+  return history_.get_reordering_deadline(sequences.first, sequences.last);
 }
 
 void PathReceiver::release_frames_before(FrameIndex index) { reassembler_.release_frames_before(index); }

@@ -22,9 +22,8 @@ constexpr Duration kMaxReorderingWindow = 30ms;
 constexpr int kReorderingDecayDivisor = 64;
 /// Of arrivals that lie closer together, only the first and the last are reported.
 constexpr Duration kArrivalResolution = 500us;
-/// Up to this many control, cursor and audio datagrams may separate a lost fragment from the received ones of its
-/// frame.
-constexpr std::int64_t kMaxInterleavedCount = 8;
+/// A path may reorder by this much before the reordering window has learned it.
+constexpr Duration kUnlearnedReordering = 10ms;
 
 std::uint32_t saturate_to_uint32(std::int64_t value) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(value, 0, std::numeric_limits<std::uint32_t>::max()));
@@ -35,20 +34,37 @@ std::uint32_t saturate_to_uint32(std::int64_t value) {
 bool ReceiveHistory::record_datagram(const ReceivedDatagram& datagram) {
   const std::int64_t sequence = datagram.sent_before.datagram_count;
   const Traffic traffic{1, datagram.wire_size};
+  if (datagram.follows_overflow) record_overflow(datagram.arrival_time);
   if (sequence < counters_.covered.datagram_count) return fill_gap(datagram);
   if (sequence > counters_.covered.datagram_count) open_gap(datagram);
   counters_.covered = datagram.sent_before + traffic;
+  last_arrival_time_ = datagram.arrival_time;
   record_arrival({sequence, datagram.arrival_time});
   counters_.received += traffic;
   return true;
 }
 
+/// With reordering, an overflow also causes gaps just before and just after its own.
+void ReceiveHistory::record_overflow(Timestamp now) {
+  const Duration margin = std::max(reordering_window_, kUnlearnedReordering);
+  for (Gap& gap : gaps_) {
+    if (!gap.is_overflow && gap.detection_time + margin >= last_arrival_time_) mark_overflowed(gap);
+  }
+  overflow_end_time_ = now + margin;
+}
+
+void ReceiveHistory::mark_overflowed(Gap& gap) {
+  gap.is_overflow = true;
+  counters_.overflowed += {gap.end_sequence - gap.first_sequence, gap.end_offset - gap.first_offset};
+}
+
 void ReceiveHistory::open_gap(const ReceivedDatagram& datagram) {
   gaps_.push_back({.first_sequence = counters_.covered.datagram_count,
                    .end_sequence = datagram.sent_before.datagram_count,
-                   .detection_time = datagram.arrival_time,
-                   .is_overflow = datagram.follows_overflow});
-  if (datagram.follows_overflow) counters_.overflowed += datagram.sent_before - counters_.covered;
+                   .first_offset = counters_.covered.wire_bytes,
+                   .end_offset = datagram.sent_before.wire_bytes,
+                   .detection_time = datagram.arrival_time});
+  if (last_arrival_time_ < overflow_end_time_) mark_overflowed(gaps_.back());
   report_time_ = std::min(report_time_, datagram.arrival_time + reordering_window_);
   retire_gaps(datagram.arrival_time);
 }
@@ -65,7 +81,9 @@ bool ReceiveHistory::fill_gap(const ReceivedDatagram& datagram) {
   if (gap->is_overflow) counters_.overflowed -= {1, datagram.wire_size};
   Gap lower_part = *gap;
   lower_part.end_sequence = sequence;
+  lower_part.end_offset = datagram.sent_before.wire_bytes;
   gap->first_sequence = sequence + 1;
+  gap->first_offset = lower_part.end_offset + datagram.wire_size;
   if (gap->first_sequence == gap->end_sequence) gap = gaps.erase(gap);
   if (lower_part.first_sequence < sequence) gaps.insert(gap, lower_part);
   retire_gaps(datagram.arrival_time);
@@ -138,19 +156,17 @@ const ReceiveHistory::Gap* ReceiveHistory::find_newest_gap(std::int64_t first_se
   const auto gap = std::find_if(gaps_.rbegin(), gaps_.rend(), [&](const Gap& candidate) {
     return candidate.first_sequence <= last_sequence + 1 && candidate.end_sequence >= first_sequence;
   });
-  return gap == gaps_.rend() ? nullptr : &*gap;
+  if (gap != gaps_.rend()) return &*gap;
+  return gaps_.empty() ? nullptr : &gaps_.back();
 }
 
 Timestamp ReceiveHistory::get_reordering_deadline(std::int64_t first_sequence, std::int64_t last_sequence) const {
   const Gap* gap = find_newest_gap(first_sequence, last_sequence);
-  return gap == nullptr ? Timestamp::min() : gap->detection_time + reordering_window_;
+  return gap == nullptr ? Timestamp::min() : gap->detection_time + std::max(reordering_window_, kUnlearnedReordering);
 }
 
 LossReason ReceiveHistory::explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const {
   const Gap* gap = find_newest_gap(first_sequence, last_sequence);
-  if (gap == nullptr) {
-    gap = find_newest_gap(first_sequence - kMaxInterleavedCount, last_sequence + kMaxInterleavedCount);
-  }
   if (gap == nullptr) return LossReason::late;
   return gap->is_overflow ? LossReason::client_socket_overflow : LossReason::network_loss;
 }

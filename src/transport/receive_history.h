@@ -24,7 +24,8 @@ class ReceiveHistory {
   [[nodiscard]] Timestamp get_report_time() const { return report_time_; }
   [[nodiscard]] Feedback build_feedback(Timestamp now);
 
-  /// Returns the cause of the newest gap that touches the given inclusive range, or `late` if there is none.
+  /// Returns the cause of the newest gap that touches the given inclusive range, or else of the newest gap of all,
+  /// because repairs and other frames may separate a frame's fragments. Returns `late` if there is no gap.
   [[nodiscard]] LossReason explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const;
   /// Returns until when reordering may explain that gap; Timestamp::min() if there is none.
   [[nodiscard]] Timestamp get_reordering_deadline(std::int64_t first_sequence, std::int64_t last_sequence) const;
@@ -34,6 +35,8 @@ class ReceiveHistory {
   struct Gap {
     std::int64_t first_sequence = 0;
     std::int64_t end_sequence = 0;
+    WireBytes first_offset;
+    WireBytes end_offset;
     Timestamp detection_time;
     bool is_overflow = false;
     int loss_report_count = 0;
@@ -45,6 +48,8 @@ class ReceiveHistory {
   };
 
   [[nodiscard]] const Gap* find_newest_gap(std::int64_t first_sequence, std::int64_t last_sequence) const;
+  void record_overflow(Timestamp now);
+  void mark_overflowed(Gap& gap);
   void open_gap(const ReceivedDatagram& datagram);
   [[nodiscard]] bool fill_gap(const ReceivedDatagram& datagram);
   void retire_gaps(Timestamp now);
@@ -55,6 +60,8 @@ class ReceiveHistory {
   std::int64_t first_described_sequence_ = 0;
   Duration reordering_window_{};
   Timestamp report_time_ = kNever;
+  Timestamp last_arrival_time_ = Timestamp::min();  // Of the highest sequence number.
+  Timestamp overflow_end_time_ = Timestamp::min();
   std::vector<Gap> gaps_;          // In sequence order.
   std::vector<Gap> retired_gaps_;  // The newest gaps before `first_described_sequence_`, in sequence order.
   boost::container::static_vector<Arrival, Feedback::kMaxArrivalCount> arrivals_;

@@ -80,8 +80,9 @@ bool FrameSequencer::emit_next_outcome(Timestamp now) {
   const bool can_wait = next_index_ >= settled_end_index_ && frames_.size() <= kMaxWaitingFrameCount;
   if (can_wait && !reason) return false;
   if (can_wait && reason == LossReason::late) {
-    if (const Timestamp deadline = observer_.get_reordering_deadline(next_index_); now < deadline) {
-      resume_time_ = deadline;
+    if (!reordering_deadline_) reordering_deadline_ = observer_.get_reordering_deadline(next_index_);
+    if (now < *reordering_deadline_) {
+      resume_time_ = *reordering_deadline_;
       return false;
     }
   }
@@ -112,6 +113,7 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
 void FrameSequencer::emit_outcome(const FrameOutcome& outcome, Timestamp now) {
   decoded_[next_index_ % decoded_.size()] = last_decoded_index_ == next_index_;
   ++next_index_;
+  reordering_deadline_.reset();
   observer_.handle_outcome(outcome, now);
 }
 

@@ -64,6 +64,7 @@ class FrameSequencer {
   boost::container::flat_map<FrameIndex, ReceivedFrame> frames_;
   LossMap notices_;
   Timestamp resume_time_ = kNever;
+  std::optional<Timestamp> reordering_deadline_;    // Of `next_index_`. Later gaps do not extend it.
   std::bitset<2 * kMaxReferenceDistance> decoded_;  // Indexed modulo its size.
   std::optional<FrameIndex> last_decoded_index_;
   bool has_shown_keyframe_ = false;  // In this epoch. Until then the status names no decoded frame.
