@@ -9,8 +9,8 @@ constexpr Duration kSegmentIdLead = 3min;
 
 }  // namespace
 
-void DiskBypass::upload_backlog(Duration min_age, LedgerTime now) {
-  errors_.run_attempt([&] {
+bool DiskBypass::upload_backlog(Duration min_age, LedgerTime now) {
+  return errors_.run_attempt([&] {
     const std::vector<EntryBatch> batches = backlog_.get_unsaved_batches();
     if (batches.empty() || now.monotonic - batches.front().enqueue_time < min_age) return;
     const std::shared_ptr<Archive> archive = connect_archive_();

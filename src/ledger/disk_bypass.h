@@ -16,7 +16,8 @@ class DiskBypass {
       : gateway_id_(gateway_id), backlog_(backlog), history_(history), connect_archive_(std::move(connect_archive)) {}
 
   /// Uploads the unsaved entries if the oldest has waited for `min_age`.
-  void upload_backlog(Duration min_age, LedgerTime now);
+  /// Returns false if the upload failed.
+  bool upload_backlog(Duration min_age, LedgerTime now);
   /// Thread-safe.
   void collect_health(LedgerHealth& health) const { errors_.add_to_status(health.archive); }
 

@@ -14,6 +14,7 @@ constexpr Duration kArchivePollInterval = 500ms;
 constexpr Duration kDiskRetryInterval = 1s;
 /// Longer than a sync on a busy, healthy disk.
 constexpr Duration kBypassAge = 2s;
+constexpr Duration kBypassPollInterval = 200ms;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ struct Ledger::Components {
   LogWriter writer;
   DiskBypass bypass;
   Replicator replicator;
+  std::atomic<bool> has_disk_failed = false;
 };
 
 std::size_t compute_slot_region_size(std::size_t slot_count) { return SlotTable::compute_region_size(slot_count); }
@@ -50,10 +52,13 @@ Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {
       components_->collector.collect_records(now, false);
       return now.monotonic + kLogPollInterval;
     case LedgerTask::write_log:
-      return now.monotonic + (components_->writer.write_pending(now) ? kLogPollInterval : kDiskRetryInterval);
+      components_->has_disk_failed = !components_->writer.write_pending(now);
+      return now.monotonic + (components_->has_disk_failed ? kDiskRetryInterval : kLogPollInterval);
     case LedgerTask::bypass:
-      components_->bypass.upload_backlog(kBypassAge, now);
-      return now.monotonic + kBypassAge;
+      // After a failed write, the archive is the only storage, and endpoints are waiting for their receipts.
+      return now.monotonic + (components_->bypass.upload_backlog(components_->has_disk_failed ? 0s : kBypassAge, now)
+                                  ? kBypassPollInterval
+                                  : kBypassAge);
     case LedgerTask::replicate:
       return std::min(components_->replicator.run_due_round(now), now.monotonic + kArchivePollInterval);
   }
