@@ -56,7 +56,6 @@ void EndpointDriver::update_timer() {
 }
 
 void EndpointDriver::handle_link_failure(LinkId link_id, LinkError error) {
-  close_link(link_id);
   endpoint_->handle_link_failed(link_id, error, get_monotonic_time());
   update_timer();
 }

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "protocol/ledger_records.h"
+#include "protocol/signed_checkpoint.h"
 
 namespace vuora {
 
@@ -21,6 +21,10 @@ struct Hello {
   Duration instance_age{};
   std::uint64_t membership_digest = 0;  // Of the last Membership received. The gateway omits an identical list.
 };
+
+/// Asks for Hello again, while another instance holds the role. A Hello that the network delayed may be from an
+/// instance that has since exited, and looks younger than it is.
+struct HelloRequest {};
 
 /// The answer to Hello.
 struct Welcome {
@@ -47,13 +51,14 @@ struct TokenRenewal {
   std::string token;
 };
 
-/// Records of this session for the gateway to store. Gateway records are accepted only from a desktop.
+/// Records of this session for the gateway to store. `gateway_records` are accepted only from a desktop.
 struct LedgerHandover {
   static constexpr std::size_t kMaxRecordCount = 16;
 
   std::uint64_t handover_id = 0;
   std::vector<GatewayRecord> gateway_records;
   std::vector<ClientRecord> client_records;
+  std::vector<SignedCheckpoint> signed_checkpoints;
 };
 
 /// The records of the handover are on the gateway's disk.
@@ -62,9 +67,9 @@ struct LedgerReceipt {
 };
 
 /// Starts an orderly close, and is the gateway's answer to an endpoint's Close.
-/// To a desktop, it follows the final checkpoint, and the gateway then closes the stream.
-/// To a client, it follows the last datagram. The client waits briefly until it has covered `sent`, writes its final
-/// ClientRecord to the stream and closes it.
+/// It follows the final checkpoint and the last datagram. A client waits briefly until it has covered `sent`, and
+/// writes its final ClientRecord to the stream. The gateway still accepts handovers, until the endpoint closes the
+/// stream.
 struct Close {
   CloseReason reason = CloseReason::session_closed;
   Traffic sent;
@@ -194,7 +199,7 @@ struct MoveRequest {
 using DesktopToGateway = std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat,
                                       FrameHeader, CursorUpdate, LossNotice, Activate, DetachClient>;
 using GatewayToDesktop = std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate,
-                                      FinalCheckpoint, KeyframeGrant, LossNotice, MoveRequest>;
+                                      FinalCheckpoint, KeyframeGrant, LossNotice, MoveRequest, HelloRequest>;
 
 // Client and gateway.
 
@@ -223,9 +228,16 @@ struct ClientEcho {
 
 inline constexpr Duration kEchoInterval = 100ms;
 
-using ClientToGateway = std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord>;
+/// The client holds a SignedCheckpoint that counts this many datagrams as sent.
+struct CheckpointReceipt {
+  std::int64_t sent_count = 0;
+};
+
+using ClientToGateway =
+    std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord, CheckpointReceipt>;
 /// Loss notices use the stream only before Close, for the frames that the client has not acknowledged.
-using GatewayToClient = std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice>;
+using GatewayToClient =
+    std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest, SignedCheckpoint>;
 using ClientDatagramMessage = std::variant<ClientStatus, PeerMessage, ClientRecord>;
 using GatewayDatagramMessage = std::variant<ClientEcho, PeerMessage, CursorUpdate, LossNotice>;
 

@@ -40,7 +40,6 @@ void SimulatedEndpoint::handle_packet(const ReceivedPacket& packet) {
       break;
     case PacketKind::stream_close: {
       const LinkError error = link->is_connected ? LinkError::connection_closed : LinkError::unreachable;
-      remove_link(link_id);
       endpoint_->handle_link_failed(link_id, error, now);
       break;
     }

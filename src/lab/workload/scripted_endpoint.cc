@@ -42,13 +42,14 @@ Timestamp ScriptedEndpoint::get_next_timeout() const {
 }
 
 void ScriptedEndpoint::handle_timeout(Timestamp now) {
-  if (now >= close_time_) close_session(now);
   if (is_closed() || now < join_time_) return;
   const Timestamp protocol_time = advance_clock(now);
   if (session_ == nullptr) {
     session_ = &create_session(script_.create_endpoint_config(now), protocol_time);
     session_->handle_timeout(protocol_time);
   }
+  // A desktop that restarts after its close time still has to report its last frames.
+  if (now >= close_time_) close_session(now);
   if (!is_closing_) run_due_ticks(protocol_time);
   if (session_->get_next_timeout() <= protocol_time) session_->handle_timeout(protocol_time);
 }

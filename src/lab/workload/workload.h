@@ -9,12 +9,10 @@ namespace vuora {
 
 /// After capture stops, the desktop stays open for the frame deadline plus a long round trip.
 inline constexpr Duration kDesktopCloseDelay = 2 * kFrameDeadline;
-/// The limit that Endpoint::close_session promises.
-inline constexpr Duration kMaxEndpointCloseDuration = 2s;
 /// A client whose session the desktop has not ended by then closes by itself.
-inline constexpr Duration kClientCloseDelay = kDesktopCloseDelay + kMaxEndpointCloseDuration;
+inline constexpr Duration kClientCloseDelay = kDesktopCloseDelay + kMaxCloseDuration;
 /// Both endpoints of a session are closed this long after its stop time.
-inline constexpr Duration kWorkloadCloseTimeout = kClientCloseDelay + kMaxEndpointCloseDuration;
+inline constexpr Duration kWorkloadCloseTimeout = kClientCloseDelay + kMaxCloseDuration;
 
 struct WorkloadConfig {
   Role role = Role::desktop;

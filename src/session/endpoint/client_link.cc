@@ -46,6 +46,12 @@ void ClientLink::finish_if_drained(Timestamp now) {
   if (receiver_->get_counters().received == final_sent_) set_finished();
 }
 
+void ClientLink::handle_stream_failure(Timestamp now) {
+  const bool may_receive = is_established() || get_phase() == LinkPhase::closing;
+  mark_stream_failed();
+  if (may_receive) set_closing(now + kReorderTimeout);
+}
+
 bool ClientLink::is_drained() const {
   return final_sent_ && receiver_ && receiver_->get_counters().covered.datagram_count >= final_sent_->datagram_count;
 }
@@ -104,8 +110,14 @@ ClientRecord& ClientLink::update_record(Timestamp now) {
   return record_;
 }
 
-bool ClientLink::poll_overdue_handover() {
-  return get_connection_id() != 0 && get_echoes().is_overdue() && !std::exchange(is_record_handed_over_, true);
+void ClientLink::handle_checkpoint(const SignedCheckpoint& checkpoint) {
+  checkpoint_ = checkpoint;
+  if (checkpoint.record.is_closed) return;
+  send_record(ClientToGateway{CheckpointReceipt{checkpoint.record.transport.sent.datagram_count}});
+}
+
+void ClientLink::send_reliable_message(const ClientToDesktop& message) {
+  send_common_message(PeerMessage{PeerChannel::reliable, peer_encoder_.encode_message(message)});
 }
 
 void ClientLink::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
@@ -117,7 +129,7 @@ void ClientLink::handle_messages(ByteView encoded_messages, Timestamp /*arrival_
 }
 
 void ClientLink::send_datagram(ByteView datagram, bool is_tunnelled) {
-  get_parameters().io.send_datagram(get_parameters().id, datagram, is_tunnelled);
+  if (has_stream()) get_parameters().io.send_datagram(get_parameters().id, datagram, is_tunnelled);
 }
 
 }  // namespace vuora

@@ -26,6 +26,8 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   /// The link stays open until it has covered `close.sent`, or briefly if the last datagrams were lost.
   void handle_close(const Close& close, Timestamp now);
   void finish_if_drained(Timestamp now);
+  /// The link stays open briefly, because the stream's reset may have overtaken datagrams.
+  void handle_stream_failure(Timestamp now);
 
   [[nodiscard]] ConnectionId get_connection_id() const { return get_welcomed_connection_id(); }
   [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }
@@ -54,8 +56,10 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] bool is_record_due(Timestamp now) const;
   /// Starts a new version of the record, with the current datagram counters.
   ClientRecord& update_record(Timestamp now);
-  /// Returns true at most once, when an established or closing link has an overdue echo.
-  [[nodiscard]] bool poll_overdue_handover();
+  /// Keeps and acknowledges a copy of the gateway's record.
+  void handle_checkpoint(const SignedCheckpoint& checkpoint);
+  [[nodiscard]] std::optional<SignedCheckpoint> take_checkpoint() { return std::exchange(checkpoint_, std::nullopt); }
+  void send_reliable_message(const ClientToDesktop& message);
   /// Writes the record to the stream.
   void send_stream_record() { send_record(ClientToGateway{record_}); }
 
@@ -72,10 +76,10 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   ClientRecord record_;
   std::optional<Timestamp> record_time_;
   bool is_desktop_attached_ = false;
-  bool is_record_handed_over_ = false;
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;
+  std::optional<SignedCheckpoint> checkpoint_;
 };
 
 }  // namespace vuora

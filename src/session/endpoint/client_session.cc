@@ -33,7 +33,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) override {
     ClientLink* link = find_link(link_id);
-    if (link == nullptr) return;
+    if (link == nullptr || link->get_phase() == LinkPhase::lingering) return;
     ClientLink::Delivery& delivery = link->receive_datagram(arrival, now);
     for (Decoder decoder(delivery.encoded_messages); !decoder.get_remaining_bytes().empty();) {
       const auto message = decoder.decode_value<GatewayDatagramMessage>();
@@ -66,6 +66,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
  private:
   void handle_role_message(ClientLink& link, const GatewayToClient& message, Timestamp now) override {
     if (const auto* peer_message = std::get_if<PeerMessage>(&message)) handle_peer_message(link, *peer_message, now);
+    if (const auto* checkpoint = std::get_if<SignedCheckpoint>(&message)) link.handle_checkpoint(*checkpoint);
     // The stream may overtake the datagrams of a frame that is merely unacknowledged.
     const auto* notice = std::get_if<LossNotice>(&message);
     if (notice == nullptr) return;
@@ -230,8 +231,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void retire_link(ClientLink& link, Timestamp now) override {
     if (link.get_connection_id() == 0) return;
-    if (end_ && (&link == primary_ || primary_ == nullptr)) sequencer_.settle_frames(end_->end_index, now);
-    handovers_.add_record(update_record(link, now));
+    if (end_ && (&link == primary_ || primary_ == nullptr)) {
+      sequencer_.settle_frames(end_->end_index, now);
+      announce_end();
+    }
+    hand_over_records(link, now);
     link.send_stream_record();
     if (lost_connection_ids_.size() == kMaxLostConnectionCount) {
       lost_connection_ids_.erase(lost_connection_ids_.begin());
@@ -245,21 +249,33 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void update_links(Timestamp now) override { search_.choose_gateways(has_working_primary(), now); }
 
-  /// A silent standby's final record follows its close timeout, when no other link is open to store it.
-  void hand_over_overdue_standbys(Timestamp now) {
+  void hand_over_records(ClientLink& link, Timestamp now) {
+    handovers_.add_record(update_record(link, now));
+    if (const std::optional<SignedCheckpoint> checkpoint = link.take_checkpoint()) handovers_.add_record(*checkpoint);
+  }
+
+  /// An echo is often overdue on a lossy link, so a client whose desktop has the checkpoints waits for silence.
+  void back_up_records(ClientLink& link, Timestamp now) override {
+    const bool is_urgent = is_closing() || !has_working_primary() || link.get_echoes().is_silent();
+    if (is_urgent && link.poll_overdue_echo()) hand_over_records(link, now);
+  }
+
+  void announce_end() {
+    if (std::exchange(is_end_announced_, true)) return;
     for (ClientLink& link : links_) {
-      if (&link != primary_ && link.poll_overdue_handover()) handovers_.add_record(link.update_record(now));
+      if (link.get_connection_id() != 0) link.send_reliable_message(ClientEnd{get_instance_id()});
     }
   }
 
   bool settle_session(CloseReason reason, Timestamp now) override {
-    hand_over_overdue_standbys(now);
+    if (!end_) announce_end();
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);
       if (primary_->is_established() && now >= end_deadline_) primary_->set_finished();
       return false;
     }
     sequencer_.settle_frames(end_ ? end_->end_index : noticed_end_index_, now);
+    announce_end();
     input_.abandon_events(now);
     return true;
   }
@@ -294,6 +310,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   std::optional<SessionEnd> end_;
   FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
   Timestamp end_deadline_ = kNever;
+  bool is_end_announced_ = false;
 };
 
 }  // namespace

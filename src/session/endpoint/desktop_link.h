@@ -20,6 +20,7 @@ class DesktopLink final : public GatewayLink {
     std::optional<Timestamp> failure_report_time;  // When the client last reported the connection as failed.
     std::uint64_t announced_state_version = 0;
     bool is_end_announced = false;
+    std::optional<std::uint64_t> handed_over_version;  // Of the checkpoint.
 
     [[nodiscard]] ConnectionId get_connection_id() const { return client.checkpoint.identity.connection_id; }
   };
@@ -28,7 +29,8 @@ class DesktopLink final : public GatewayLink {
 
   /// Stores the update. Returns the last checkpoint of a client connection that the gateway no longer has.
   std::optional<GatewayRecord> handle_update(const SessionUpdate& update);
-  void handle_close(const Close& /*close*/, Timestamp /*now*/);
+  void handle_close(const Close& /*close*/, Timestamp /*now*/) { set_finished(); }
+  void handle_stream_failure(Timestamp /*now*/) { mark_stream_failed(); }
   void handle_failure_report(const FailureReport& report, Timestamp now);
 
   [[nodiscard]] std::optional<Attachment>& get_attachment() { return attachment_; }
@@ -42,7 +44,6 @@ class DesktopLink final : public GatewayLink {
   [[nodiscard]] bool is_ready(Timestamp now) const;
   /// Returns whether the client should connect to this gateway.
   [[nodiscard]] bool is_candidate() const;
-  [[nodiscard]] bool has_received_close() const { return has_received_close_; }
 
   /// When the link was dialled, or last lacked nothing but a running client. Unset for a retry until then.
   [[nodiscard]] std::optional<Timestamp> get_usable_time() const { return usable_time_; }
@@ -71,7 +72,6 @@ class DesktopLink final : public GatewayLink {
   Availability availability_ = Availability::available;
   std::optional<Timestamp> usable_time_;
   bool has_standby_ = false;
-  bool has_received_close_ = false;
   Encoder peer_encoder_;
 };
 

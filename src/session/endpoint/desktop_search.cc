@@ -40,6 +40,7 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
     return link.is_responsive() || (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
   };
   links_.require_ranked_links(compute_search_width(now - *search_start_time_), nullptr, is_viable, now);
+  if (has_been_active_ && links_.find_link(&ClientLink::reaches_peer) == nullptr) links_.repeat_slow_dials(now);
 }
 
 std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {

@@ -80,6 +80,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   struct ClientInstance {
     std::uint64_t id = 0;
     Timestamp start_time;
+    bool has_ended = false;
   };
 
   struct PendingMove {
@@ -181,7 +182,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (!message || !link.is_established()) return;
     std::visit(Overloaded{[&](const AudioMessage& audio) { handle_audio(link, audio, now); },
                           [&](const InputBatch& batch) { input_.handle_batch(batch, now); },
-                          [&](const FailureReport& report) { handle_failure_report(report, now); }},
+                          [&](const FailureReport& report) { handle_failure_report(report, now); },
+                          [&](const ClientEnd& end) {
+                            if (client_ && client_->id == end.instance_id) client_->has_ended = true;
+                          }},
                *message);
   }
 
@@ -198,6 +202,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   void handle_keyframe_grant(const DesktopLink& link, const KeyframeGrant& grant, Timestamp now) {
     if (&link != primary_ || is_closing()) return;
     frames_.handle_keyframe_grant();
+    placement_.handle_keyframe_grant(now);
     observer_.handle_keyframe_grant(grant, now);
   }
 
@@ -215,13 +220,23 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
 
   void retire_link(DesktopLink& link, Timestamp now) override {
-    if (const auto& attachment = link.get_attachment()) handovers_.add_record(attachment->client.checkpoint);
+    hand_over_checkpoint(link);
     // A gateway that stops closes the client's connection just before the desktop's.
     const bool was_primary = move_cause_ == MoveCause::client_disconnected &&
                              link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
     if (&link != primary_ && !was_primary) return;
-    is_end_delivered_ = is_closing() && link.has_received_close() && !frames_.has_interrupted_frames();
     end_epoch(MoveCause::connection_closed, now);
+  }
+
+  void back_up_records(DesktopLink& link, Timestamp /*now*/) override {
+    if (link.poll_overdue_echo()) hand_over_checkpoint(link);
+  }
+
+  void hand_over_checkpoint(DesktopLink& link) {
+    std::optional<DesktopLink::Attachment>& attachment = link.get_attachment();
+    if (!attachment) return;
+    const GatewayRecord& record = attachment->client.checkpoint;
+    if (std::exchange(attachment->handed_over_version, record.version) != record.version) handovers_.add_record(record);
   }
 
   void update_links(Timestamp now) override {
@@ -265,6 +280,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     path_.pacing_limit.expiry_time += destination.get_clock().get_earliest_gateway_time(now) - now;
     const Activate activation{
         .epoch = epoch_, .cause = cause, .connection_id = active_connection_id_, .encoder = encoder_, .path = path_};
+    destination.send_heartbeat(now);  // Its acknowledgment opens the replication window for the activation's echo.
     frames_.start_epoch(destination, activation, attachment->client.next_frame_index, get_interruption_reason(cause));
     send_newest_cursor(now);
   }
@@ -305,35 +321,22 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     for (DesktopLink& link : links_) link.announce_state(state_);
   }
 
-  /// The standbys close last, when no gateway is left to store a second copy of their records.
-  void send_standby_checkpoints() {
-    LedgerHandover handover;
-    for (DesktopLink& link : links_) {
-      const auto& attachment = link.get_attachment();
-      if (&link != primary_ && attachment) handover.gateway_records.push_back(attachment->client.checkpoint);
-    }
-    if (!handover.gateway_records.empty()) primary_->send_message(handover);
-  }
-
-  /// The end is announced through every gateway, because the primary may have just failed.
+  /// The end is announced through every gateway, because the primary may have just failed. The search for the
+  /// client continues until it has confirmed every outcome.
   bool settle_session(CloseReason reason, Timestamp now) override {
     frames_.flush_frames(now);
     frames_.end_epoch();
-    const bool is_session_end = reason == CloseReason::session_closed;
-    if (is_session_end) {
+    if (reason == CloseReason::session_closed) {
       const SessionEnd end{frames_.get_next_index(),
                            primary_ != nullptr ? LossReason::connection_lost : get_interruption_reason(move_cause_)};
       for (DesktopLink& link : links_) link.announce_end(frames_.get_losses(), end);
+      if (frames_.has_unacknowledged_frames() && !(client_ && client_->has_ended)) {
+        announce_state(placement_.choose_gateways(primary_, find_move_cause(now), now).is_fleet_full);
+        return false;
+      }
     }
-    if (primary_ != nullptr) {
-      send_standby_checkpoints();
-      primary_->start_close(reason, now);
-      return false;
-    }
-    is_end_delivered_ = is_end_delivered_ || links_.find_link(&DesktopLink::reaches_peer) != nullptr;
-    if (!is_session_end || is_end_delivered_ || !frames_.has_unacknowledged_frames()) return true;
-    announce_state(placement_.choose_gateways(nullptr, MoveCause::connection_closed, now).is_fleet_full);
-    return false;
+    if (primary_ != nullptr) primary_->start_close(reason, now);
+    return primary_ == nullptr;
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
@@ -370,7 +373,6 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   Timestamp cursor_retry_time_ = kNever;
   TokenBucket cursor_limit_ = create_message_limit();
   TokenBucket audio_limit_ = create_message_limit();
-  bool is_end_delivered_ = false;
 };
 
 }  // namespace

@@ -30,6 +30,9 @@ class EndpointIo {
 
 VUORA_ENUM(LinkError, unreachable, authentication_failed, version_mismatch, connection_closed);
 
+/// Only a desktop whose client has yet to confirm its last frames takes more than about 2 s.
+inline constexpr Duration kMaxCloseDuration = 10s;
+
 /// A desktop or a client, as its driver sees it. Sans-I/O and not thread-safe.
 /// The driver reads get_next_timeout again after every call. An early handle_timeout is harmless.
 class Endpoint {
@@ -37,7 +40,7 @@ class Endpoint {
   virtual ~Endpoint() = default;
 
   virtual void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) = 0;
-  /// The link is gone, whether or not it had opened.
+  /// The link's stream is gone, whether or not it had opened. Its datagrams are delivered until close_link.
   virtual void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) = 0;
   virtual void handle_stream_message(LinkId link_id, ByteView message, Timestamp now) = 0;
   virtual void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) = 0;
@@ -45,7 +48,8 @@ class Endpoint {
   [[nodiscard]] virtual Timestamp get_next_timeout() const = 0;
   virtual void handle_timeout(Timestamp now) = 0;
 
-  /// Starts an orderly close, which settles frame outcomes and ledger records. is_closed is true within 2 s.
+  /// Starts an orderly close, which settles frame outcomes and ledger records. is_closed is true within
+  /// kMaxCloseDuration.
   virtual void close_session(Timestamp now) = 0;
   [[nodiscard]] virtual bool is_closed() const = 0;
 };

@@ -34,8 +34,6 @@ class FrameSender {
   /// Forgets the position of the previous client.
   void reset_client_position() { client_next_index_.reset(); }
   [[nodiscard]] bool has_unacknowledged_frames() const { return client_next_index_.value_or(0) < next_index_; }
-  /// Returns whether the client has yet to confirm the outcome of a frame that was sent in an earlier epoch.
-  [[nodiscard]] bool has_interrupted_frames() const { return client_next_index_.value_or(0) <= interrupted_index_; }
   [[nodiscard]] const LossMap& get_losses() const { return losses_; }
 
   [[nodiscard]] Timestamp get_next_timeout() const { return queue_.empty() ? kNever : poll_time_; }

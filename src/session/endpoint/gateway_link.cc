@@ -9,6 +9,8 @@ constexpr Duration kSetupTimeout = 6s;
 constexpr Duration kRetrySetupTimeout = 3s;
 // Covers the gateway's last frames, which leave within kFrameDeadline, and a stall or a long round trip.
 constexpr Duration kCloseTimeout = 700ms;
+// A gateway accepts handovers for this long after its Close.
+constexpr Duration kLingerTimeout = 900ms;
 // A gateway closes a connection after 10 s of silence, and a partition may swallow that close.
 constexpr Duration kAbandonTimeout = 12s;
 
@@ -35,6 +37,7 @@ void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
 bool GatewayLink::handle_echo(const ClockOffset::Sample& sample, Timestamp now) {
   if (!sample.is_plausible() || !echoes_.record_echo(sample.local_send_time, now)) return false;
   clock_.add_sample(sample);
+  is_overdue_polled_ = false;
   if (is_established()) deadline_ = kNever;
   return true;
 }
@@ -51,13 +54,16 @@ void GatewayLink::set_closing(Timestamp deadline) {
   phase_ = LinkPhase::closing;
 }
 
-void GatewayLink::handle_stream_failure() {
+void GatewayLink::mark_stream_failed() {
   has_stream_ = false;
   set_finished();
 }
 
-void GatewayLink::close_stream() {
-  if (std::exchange(has_stream_, false)) parameters_.io.close_link(parameters_.id);
+bool GatewayLink::start_linger(Timestamp now) {
+  if (!has_stream_ || !has_received_close_) return false;
+  phase_ = LinkPhase::lingering;
+  deadline_ = now + kLingerTimeout;
+  return true;
 }
 
 }  // namespace vuora

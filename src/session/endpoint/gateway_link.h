@@ -7,6 +7,7 @@
 #include "session/endpoint/echo_monitor.h"
 #include "session/endpoint/endpoint.h"
 #include "session/endpoint/gateway_ranking.h"
+#include "session/endpoint/handover_queue.h"
 
 namespace vuora {
 
@@ -14,8 +15,9 @@ namespace vuora {
 using EndpointToGateway = boost::mp11::mp_take_c<DesktopToGateway, 5>;
 static_assert(std::same_as<EndpointToGateway, boost::mp11::mp_take_c<ClientToGateway, 5>>);
 
-/// A link is `established` from the gateway's Welcome. A `finished` link is about to be removed.
-enum class LinkPhase : std::uint8_t { dialling, established, closing, finished };
+/// A link is `established` from the gateway's Welcome. A `lingering` one has closed its connection, and only carries
+/// a closing session's handovers. A `finished` link is about to be removed.
+enum class LinkPhase : std::uint8_t { dialling, established, closing, lingering, finished };
 
 struct LinkParameters {
   EndpointIo& io;
@@ -49,6 +51,9 @@ class GatewayLink {
   void mark_needed(Timestamp now) { needed_time_ = now; }
   [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
 
+  /// The handshake has completed.
+  void mark_opened() { has_opened_ = true; }
+  [[nodiscard]] bool has_opened() const { return has_opened_; }
   void handle_welcome(const Welcome& welcome, Timestamp now);
   /// Returns whether the echo is newer than every earlier one.
   bool handle_echo(const ClockOffset::Sample& sample, Timestamp now);
@@ -57,9 +62,18 @@ class GatewayLink {
   /// The link finishes at `deadline` at the latest.
   void set_closing(Timestamp deadline);
   void set_finished() { phase_ = LinkPhase::finished; }
-  /// The driver has reported the stream's failure, so the link must make no further I/O call.
-  void handle_stream_failure();
-  void close_stream();
+  /// The driver has reported the stream's failure, so the link must send nothing more.
+  void mark_stream_failed();
+  void mark_close_received() { has_received_close_ = true; }
+  /// Returns true on the first call.
+  [[nodiscard]] bool mark_retired() { return !std::exchange(is_retired_, true); }
+  /// Keeps the stream of a finished link if the gateway closed the connection in order, and returns whether it did.
+  [[nodiscard]] bool start_linger(Timestamp now);
+  void close_sockets() { parameters_.io.close_link(parameters_.id); }
+
+  /// Returns true once each time that an echo becomes overdue.
+  [[nodiscard]] bool poll_overdue_echo() { return echoes_.is_overdue() && !std::exchange(is_overdue_polled_, true); }
+  [[nodiscard]] HandoverQueue::Cursor& get_handover_cursor() { return handover_cursor_; }
 
   void send_common_message(const EndpointToGateway& message) { send_record(message); }
 
@@ -71,12 +85,18 @@ class GatewayLink {
     if (has_stream_) parameters_.io.send_stream_message(parameters_.id, encoder_.encode_message(message), payload);
   }
 
+  [[nodiscard]] bool has_stream() const { return has_stream_; }
   [[nodiscard]] ConnectionId get_welcomed_connection_id() const { return connection_id_; }
 
  private:
   LinkParameters parameters_;
   LinkPhase phase_ = LinkPhase::dialling;
+  bool has_opened_ = false;
   bool has_stream_ = true;
+  bool has_received_close_ = false;
+  bool is_retired_ = false;
+  bool is_overdue_polled_ = false;
+  HandoverQueue::Cursor handover_cursor_;
   ConnectionId connection_id_ = 0;
   Timestamp deadline_;
   Timestamp needed_time_;

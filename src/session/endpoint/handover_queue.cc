@@ -6,41 +6,48 @@ namespace vuora {
 namespace {
 
 constexpr std::size_t kMaxQueuedRecordCount = 256;
-// Covers a round trip and a disk sync, and leaves time for a second gateway while the session closes.
+// Covers a round trip and a disk sync.
 constexpr Duration kReceiptTimeout = 600ms;
-
-GatewayId get_gateway_id(const HandoverQueue::Record& record) {
-  return std::visit([](const auto& alternative) { return alternative.identity.gateway_id; }, record);
-}
+// A record waits this long for a second gateway. The first one has normally uploaded it within seconds.
+constexpr Duration kSecondCopyTimeout = 60s;
 
 }  // namespace
 
 void HandoverQueue::add_record(const Record& record) {
-  if (records_.size() < kMaxQueuedRecordCount) records_.push_back(record);
+  if (entries_.size() == kMaxQueuedRecordCount) entries_.pop_front();
+  entries_.push_back({.serial = ++last_serial_, .record = record});
 }
 
-GatewayId HandoverQueue::get_origin_gateway() const { return get_gateway_id(records_.front()); }
-
-LedgerHandover HandoverQueue::start_handover(Timestamp now) {
-  const std::size_t max_count = unconfirmed_count_ > 0 ? unconfirmed_count_ : LedgerHandover::kMaxRecordCount;
-  LedgerHandover handover{.handover_id = handover_id_};
-  unconfirmed_count_ = 0;
-  for (const Record& record : records_) {
-    if (unconfirmed_count_ == max_count || get_gateway_id(record) != get_origin_gateway()) break;
-    std::visit(Overloaded{[&](const GatewayRecord& value) { handover.gateway_records.push_back(value); },
-                          [&](const ClientRecord& value) { handover.client_records.push_back(value); }},
-               record);
-    ++unconfirmed_count_;
+std::optional<LedgerHandover> HandoverQueue::poll_handover(GatewayId gateway_id, Cursor& cursor, Timestamp now) {
+  if (is_confirmed(cursor)) return std::nullopt;
+  std::erase_if(entries_, [&](const Entry& entry) { return now >= entry.expiry_time; });
+  LedgerHandover handover;
+  std::size_t record_count = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.first_holder == gateway_id) continue;
+    if (record_count++ == LedgerHandover::kMaxRecordCount) break;
+    std::visit(Overloaded{[&](const GatewayRecord& record) { handover.gateway_records.push_back(record); },
+                          [&](const ClientRecord& record) { handover.client_records.push_back(record); },
+                          [&](const SignedCheckpoint& record) { handover.signed_checkpoints.push_back(record); }},
+               entry.record);
+    handover.handover_id = entry.serial;
   }
-  retry_time_ = now + kReceiptTimeout;
+  if (record_count == 0) cursor.confirmed_serial = last_serial_;
+  if (record_count == 0 || (handover.handover_id <= cursor.sent_serial && now < cursor.retry_time)) return std::nullopt;
+  cursor.sent_serial = handover.handover_id;
+  cursor.retry_time = now + kReceiptTimeout;
   return handover;
 }
 
-void HandoverQueue::handle_receipt(const LedgerReceipt& receipt) {
-  if (receipt.handover_id != handover_id_) return;
-  for (; unconfirmed_count_ > 0; --unconfirmed_count_) records_.pop_front();
-  ++handover_id_;
-  retry_time_ = Timestamp::min();
+void HandoverQueue::handle_receipt(GatewayId gateway_id, const LedgerReceipt& receipt, Timestamp now) {
+  for (Entry& entry : entries_) {
+    if (entry.serial > receipt.handover_id || entry.first_holder) continue;
+    entry.first_holder = gateway_id;
+    entry.expiry_time = now + kSecondCopyTimeout;
+  }
+  std::erase_if(entries_, [&](const Entry& entry) {
+    return entry.serial <= receipt.handover_id && entry.first_holder != gateway_id;
+  });
 }
 
 }  // namespace vuora

@@ -6,27 +6,38 @@
 
 namespace vuora {
 
-/// Holds the last ledger records of past connections until a gateway confirms that they are on its disk.
+/// Holds the last ledger records of past connections until two gateways have confirmed that they are on disk.
 class HandoverQueue {
  public:
-  using Record = std::variant<GatewayRecord, ClientRecord>;
+  using Record = std::variant<GatewayRecord, ClientRecord, SignedCheckpoint>;
 
-  /// A full queue ignores the record. The connection's own gateway has written the first copy.
+  /// The progress of one link. A handover's id is the serial number of its last record.
+  struct Cursor {
+    std::uint64_t sent_serial = 0;
+    std::uint64_t confirmed_serial = 0;
+    Timestamp retry_time = Timestamp::min();
+  };
+
+  /// A full queue drops its oldest record.
   void add_record(const Record& record);
-  [[nodiscard]] bool is_empty() const { return records_.empty(); }
-  [[nodiscard]] bool is_due(Timestamp now) const { return !is_empty() && now >= retry_time_; }
-  /// Returns the gateway whose connections the next handover describes. The queue must not be empty.
-  [[nodiscard]] GatewayId get_origin_gateway() const;
 
-  /// Returns the message to send. It is due again, unchanged, until its receipt arrives.
-  [[nodiscard]] LedgerHandover start_handover(Timestamp now);
-  void handle_receipt(const LedgerReceipt& receipt);
+  /// Returns the message to send to `gateway_id`, if one is due. It is repeated until its receipt arrives.
+  [[nodiscard]] std::optional<LedgerHandover> poll_handover(GatewayId gateway_id, Cursor& cursor, Timestamp now);
+  void handle_receipt(GatewayId gateway_id, const LedgerReceipt& receipt, Timestamp now);
+  /// Returns whether the last poll_handover with `cursor` found no record that its gateway has yet to confirm.
+  [[nodiscard]] bool is_confirmed(const Cursor& cursor) const { return cursor.confirmed_serial == last_serial_; }
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
  private:
-  std::deque<Record> records_;
-  std::uint64_t handover_id_ = 1;
-  std::size_t unconfirmed_count_ = 0;  // The leading records that handover `handover_id_` holds.
-  Timestamp retry_time_ = Timestamp::min();
+  struct Entry {
+    std::uint64_t serial = 0;
+    Record record;
+    std::optional<GatewayId> first_holder;
+    Timestamp expiry_time = kNever;
+  };
+
+  std::deque<Entry> entries_;
+  std::uint64_t last_serial_ = 0;
 };
 
 }  // namespace vuora

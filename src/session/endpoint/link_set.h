@@ -15,7 +15,7 @@ inline constexpr Duration kUrgentReadyTimeout = 500ms;
 /// A new session dials one gateway, and a second only after this long. This halves the handshakes of a shift start.
 inline constexpr Duration kFirstDialTimeout = 1200ms;
 
-/// One endpoint's links, at most one for each gateway. It dials them in the order of the ranking.
+/// One endpoint's links, at most one open link for each gateway. It dials them in the order of the ranking.
 template <std::derived_from<GatewayLink> Link>
 class LinkSet {
  public:
@@ -66,6 +66,29 @@ class LinkSet {
     }
   }
 
+  /// Repeats each slow dial in parallel, because TCP repeats a lost SYN only after 1 s, and again after 3 s. The first
+  /// dial continues, so a gateway that is merely busy loses no work.
+  void repeat_slow_dials(Timestamp now) {
+    for (std::size_t index = 0; index < links_.size() && links_.size() < kMaxRepeatingLinkCount; ++index) {
+      const LinkParameters& slow = links_[index]->get_parameters();
+      const auto is_recent_or_open = [&](const Link& link) {
+        return link.get_parameters().target.is_same_gateway(slow.target) &&
+               (link.has_opened() || link.is_closing() || now - link.get_parameters().dial_time < kDialRepeatInterval);
+      };
+      if (find_link(is_recent_or_open) == nullptr) dial_link(slow.target, slow.is_retry, now);
+    }
+  }
+
+  /// Cancels the other dials to the gateway of `opened`, where a second Hello would replace the first connection.
+  void cancel_parallel_dials(Link& opened) {
+    opened.mark_opened();
+    for (Link& link : *this) {
+      if (&link != &opened && link.get_parameters().target.is_same_gateway(opened.get_parameters().target)) {
+        link.set_finished();
+      }
+    }
+  }
+
   /// Cancels every back-off and every stalled dial, because a gateway may have returned since it was last dialled.
   void restart_search(Timestamp now) {
     ranking_.cancel_backoff();
@@ -88,7 +111,8 @@ class LinkSet {
       } else if (link.is_established() && link.get_echoes().has_failed()) {
         record_failure(link);
         link.start_close(CloseReason::standby_released, now);
-      } else if (!link.is_closing() && now - link.get_needed_time() >= kReleaseDelay) {
+      } else if (!link.is_closing() &&
+                 now - find_gateway(link.get_parameters().target)->get_needed_time() >= kReleaseDelay) {
         ranking_.clear_failures(link.get_parameters().target, now + kReleasedBackoff);
         link.start_close(CloseReason::standby_released, now);
       }
@@ -106,17 +130,26 @@ class LinkSet {
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
   static constexpr Duration kReleasedBackoff = 10s;
+  // The two round trips of a handshake on a long path.
+  static constexpr Duration kDialRepeatInterval = 300ms;
+  // A search with this many links has enough alternatives without repeating a dial.
+  static constexpr std::size_t kMaxRepeatingLinkCount = 8;
+
+  /// Returns the oldest link to `target`, which stands for its parallel dials.
+  [[nodiscard]] Link* find_gateway(const DialTarget& target) const {
+    return find_link([&](const Link& link) { return link.get_parameters().target.is_same_gateway(target); });
+  }
 
   Link* find_or_dial_link(const GatewayRanking::Entry& entry, Timestamp now) {
-    const auto has_target = [&](const Link& link) {
-      return link.get_parameters().target.is_same_gateway(entry.target);
-    };
-    if (Link* link = find_link(has_target)) return link;
+    if (Link* link = find_gateway(entry.target)) return link;
     if (now < entry.retry_time || links_.size() >= kMaxLinkCount) return nullptr;
     if (!entry.target.gateway_id && find_link(&Link::is_established) != nullptr) return nullptr;
-    io_.open_link(++last_link_id_, entry.target.address, token_);
-    links_.push_back(
-        std::make_unique<Link>(LinkParameters{io_, last_link_id_, entry.target, entry.failure_count > 0, now}));
+    return dial_link(entry.target, entry.failure_count > 0, now);
+  }
+
+  Link* dial_link(const DialTarget& target, bool is_retry, Timestamp now) {
+    io_.open_link(++last_link_id_, target.address, token_);
+    links_.push_back(std::make_unique<Link>(LinkParameters{io_, last_link_id_, target, is_retry, now}));
     return links_.back().get();
   }
 

@@ -65,8 +65,13 @@ struct SessionEnd {
   LossReason interruption_reason = LossReason::connection_lost;
 };
 
+/// The client has closed the session, or has settled every frame before SessionEnd. It reports no more outcomes.
+struct ClientEnd {
+  std::uint64_t instance_id = 0;
+};
+
 using DesktopToClient =
     std::variant<AudioMessage, DesktopState, InputAcknowledgment, LossList, SessionEnd, PathEstimate>;
-using ClientToDesktop = std::variant<AudioMessage, InputBatch, FailureReport>;
+using ClientToDesktop = std::variant<AudioMessage, InputBatch, FailureReport, ClientEnd>;
 
 }  // namespace vuora

@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kRestartWaitTimeout = 300ms;
 // After this long, a client that has not appeared may be unable to reach the top-ranked gateways.
 constexpr Duration kPeerStartTimeout = 4s;
-// The next standby is dialled this long after an activation, so that its handshakes do not compete with keyframes.
+// The next standby is dialled at most this long after an activation, when a busy gateway has sent its keyframes.
 constexpr Duration kMinStandbyDelay = 300ms;
 constexpr Duration kStandbyDelaySpread = 500ms;
 constexpr std::size_t kInitialSearchWidth = 2;
@@ -41,6 +41,7 @@ Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::
   if (standby != nullptr && (top_link == nullptr || !top_link->is_ready(now))) standby->mark_needed(now);
 
   if (move_cause && standby != nullptr) {
+    activation_time_ = now;
     standby_dial_time_ = now + standby_delay_;
     return {.destination = choose_destination(*move_cause, top_link, *standby, now), .has_standby = true};
   }
@@ -49,6 +50,10 @@ Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::
   const bool is_fleet_full = top_link == nullptr && links_.find_link(&DesktopLink::is_responsive) != nullptr &&
                              links_.find_link(has_room) == nullptr;
   return {.has_standby = standby != nullptr, .is_fleet_full = is_fleet_full && primary == nullptr};
+}
+
+void Placement::handle_keyframe_grant(Timestamp now) {
+  standby_dial_time_ = std::min(standby_dial_time_, now + (now - activation_time_));
 }
 
 DesktopLink* Placement::find_standby(const DesktopLink* primary, Timestamp now) const {

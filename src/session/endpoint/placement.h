@@ -20,6 +20,8 @@ class Placement {
   /// Dials and marks the links that the session needs. `move_cause` is set while it needs another primary.
   [[nodiscard]] Decision choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
                                          Timestamp now);
+  /// The wait for the first grant shows how many keyframes the standby's handshakes would compete with.
+  void handle_keyframe_grant(Timestamp now);
 
  private:
   /// Returns a ready link other than `primary`, on an available gateway if there is one.
@@ -34,6 +36,7 @@ class Placement {
 
   LinkSet<DesktopLink>& links_;
   Duration standby_delay_;
+  Timestamp activation_time_;
   Timestamp standby_dial_time_ = Timestamp::min();
   std::optional<Timestamp> search_start_time_;  // Since when a move has been needed without a standby.
   std::optional<Timestamp> wait_start_time_;    // Since when a move has waited for a better gateway than the standby.

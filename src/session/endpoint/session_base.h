@@ -23,8 +23,10 @@ template <typename Interface, typename Link>
 class SessionBase : public Interface {
  public:
   void handle_link_opened(LinkId link_id, const ChannelSecrets& /*datagram_secrets*/, Timestamp now) override {
-    if (Link* link = find_link(link_id))
-      link->send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
+    Link* link = find_link(link_id);
+    if (link == nullptr) return;
+    links_.cancel_parallel_dials(*link);
+    send_hello(*link, now);
   }
 
   void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) final {
@@ -32,7 +34,7 @@ class SessionBase : public Interface {
     if (link == nullptr) return;
     if (!link->is_closing()) links_.record_failure(*link);
     const bool was_dialling = link->get_phase() == LinkPhase::dialling;
-    link->handle_stream_failure();
+    link->handle_stream_failure(now);
     if (was_dialling && links_.find_link(&Link::is_established) == nullptr) {
       const bool is_refusal = error == LinkError::authentication_failed || error == LinkError::version_mismatch;
       report_state(is_refusal ? SessionState::refused : SessionState::connecting, get_enum_name(error), now);
@@ -44,10 +46,14 @@ class SessionBase : public Interface {
     Link* link = find_link(link_id);
     if (link == nullptr) return;
     if (const auto message = Decoder(bytes).decode_value<typename Link::Incoming>()) {
-      std::visit(Overloaded{[&](const Welcome& welcome) { handle_welcome(*link, welcome, now); },
+      if (link->get_phase() == LinkPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message)) return;
+      std::visit(Overloaded{[&](const HelloRequest& /*request*/) { send_hello(*link, now); },
+                            [&](const Welcome& welcome) { handle_welcome(*link, welcome, now); },
                             [&](const Close& close) { handle_close(*link, close, now); },
                             [&](const Membership& membership) { handle_membership(membership); },
-                            [&](const LedgerReceipt& receipt) { handovers_.handle_receipt(receipt); },
+                            [&](const LedgerReceipt& receipt) {
+                              handovers_.handle_receipt(link->get_gateway_id(), receipt, now);
+                            },
                             [&](const auto& /*other*/) { handle_role_message(*link, *message, now); }},
                  *message);
     } else {
@@ -117,6 +123,8 @@ class SessionBase : public Interface {
   virtual void send_audio_message(const AudioMessage& message, Timestamp now) = 0;
   /// Called before a finished link is removed. It must reset `primary_` if that is `link`.
   virtual void retire_link(Link& link, Timestamp now) = 0;
+  /// Queues the records of a link whose gateway may have failed, so that they do not depend on this process alone.
+  virtual void back_up_records(Link& link, Timestamp now) = 0;
   /// Applies the role's policy to the links, and marks those that it needs.
   virtual void update_links(Timestamp now) = 0;
   /// Replaces update_links once the session is closing. Returns whether the frame outcomes are settled.
@@ -180,8 +188,12 @@ class SessionBase : public Interface {
   // The resolution of dial, release and close timers, which need no timer of their own.
   static constexpr Duration kUpdateInterval = 100ms;
   static constexpr Duration kUrgentUpdateInterval = 25ms;
-  // With the links' own close timeout, this ends a session within 2 s.
-  static constexpr Duration kSettleTimeout = 1200ms;
+  // The rest is for the links' own close and linger timeouts.
+  static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
+
+  void send_hello(Link& link, Timestamp now) {
+    link.send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
+  }
 
   void handle_welcome(Link& link, const Welcome& welcome, Timestamp now) {
     const std::optional<GatewayId> expected_id = link.get_parameters().target.gateway_id;
@@ -209,6 +221,7 @@ class SessionBase : public Interface {
 
   void handle_close(Link& link, const Close& close, Timestamp now) {
     const bool is_answer = link.is_closing();
+    link.mark_close_received();
     link.handle_close(close, now);
     if (is_answer) return;
     links_.record_failure(link);
@@ -235,7 +248,7 @@ class SessionBase : public Interface {
   }
 
   [[nodiscard]] Timestamp get_heartbeat_time(const Link& link) const {
-    if (link.get_phase() == LinkPhase::dialling || link.get_phase() == LinkPhase::finished) return kNever;
+    if (link.get_phase() == LinkPhase::dialling || link.get_phase() > LinkPhase::closing) return kNever;
     const Duration interval = &link == primary_ ? kPrimaryHeartbeatInterval : kStandbyHeartbeatInterval;
     const bool is_probing = is_any_echo_overdue_ || !link.get_echoes().has_echoed();
     return link.get_echoes().get_last_heartbeat_time() + (is_probing ? kProbeHeartbeatInterval : interval);
@@ -249,11 +262,13 @@ class SessionBase : public Interface {
       update_links(now);
       links_.release_standbys(primary_, now);
     }
-    send_handover(now);
+    send_handovers(now);
+    if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
     is_any_echo_overdue_ = links_.find_link([](const Link& link) {
       return link.is_established() && link.get_echoes().has_echoed() && link.get_echoes().is_overdue();
     }) != nullptr;
-    update_time_ = now + (primary_ == nullptr || is_closing() ? kUrgentUpdateInterval : kUpdateInterval);
+    const bool is_urgent = primary_ == nullptr || primary_->is_closing() || is_closing();
+    update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
   }
 
   void remove_finished_links(Timestamp now) {
@@ -261,33 +276,45 @@ class SessionBase : public Interface {
       if (link.get_phase() != LinkPhase::finished && !link.has_expired(now)) continue;
       if (!link.is_closing()) links_.record_failure(link);
       link.set_finished();
-      retire_link(link, now);
-      link.close_stream();
+      if (link.mark_retired()) {
+        retire_link(link, now);
+        if (is_closing() && link.start_linger(now)) continue;
+      }
+      link.close_sockets();
     }
     links_.erase_finished_links();
   }
 
-  /// The standbys stay open until they have stored the primary's records.
   void continue_close(CloseReason reason, Timestamp now) {
     if (now < settle_deadline_) {
-      const bool is_settled = settle_session(reason, now);
-      if (!is_settled || (!handovers_.is_empty() && links_.find_link(&Link::is_responsive) != nullptr)) return;
+      if (!settle_session(reason, now)) return;
       settle_deadline_ = now;
     }
     // Releasing a standby leaves the other end connected to it, for the handover of its own records.
     for (Link& link : links_) link.start_close(&link == primary_ ? reason : CloseReason::standby_released, now);
     remove_finished_links(now);
-    if (links_.is_empty()) report_state(SessionState::closed, get_enum_name(reason), now);
   }
 
-  void send_handover(Timestamp now) {
-    if (!handovers_.is_due(now)) return;
-    const auto is_other_gateway = [&](const Link& link) {
-      return link.is_responsive() && link.get_gateway_id() != handovers_.get_origin_gateway();
-    };
-    Link* link = links_.find_link(is_other_gateway);
-    if (link == nullptr) link = links_.find_link(&Link::is_responsive);
-    if (link != nullptr) link->send_common_message(handovers_.start_handover(now));
+  /// The streams stay open until every connection's final records are stored, because each needs two gateways.
+  void finish_close(CloseReason reason, Timestamp now) {
+    for (Link& link : links_) {
+      if (link.get_phase() != LinkPhase::lingering || !handovers_.is_confirmed(link.get_handover_cursor())) return;
+    }
+    for (Link& link : links_) link.set_finished();
+    remove_finished_links(now);
+    report_state(SessionState::closed, get_enum_name(reason), now);
+  }
+
+  void send_handovers(Timestamp now) {
+    for (Link& link : links_) {
+      if (link.is_established() || link.get_phase() == LinkPhase::closing) back_up_records(link, now);
+    }
+    for (Link& link : links_) {
+      if (!link.is_responsive() && link.get_phase() != LinkPhase::lingering) continue;
+      if (const auto handover = handovers_.poll_handover(link.get_gateway_id(), link.get_handover_cursor(), now)) {
+        link.send_common_message(*handover);
+      }
+    }
   }
 
   EndpointObserver& observer_;

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kActivationEchoInterval = 20ms;
 /// A desktop that is silent for this long is looking for another gateway, so its client must look too.
 constexpr Duration kDesktopSilenceTimeout = 550ms;
+/// A working desktop acknowledges a datagram sooner: within a checkpoint interval and a standby's heartbeat interval.
+constexpr Duration kDesktopReplicationTimeout = 300ms;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
 void ClientConnection::set_desktop_attached(bool is_attached, Timestamp now) {
   desktop_contact_time_ = is_attached ? std::optional(now) : std::nullopt;
   if (has_status_) echo_time_ = now;
+  if (!is_attached) client_checkpoint_time_ = now;
 }
 
 void ClientConnection::close_record() {
@@ -78,7 +81,11 @@ void ClientConnection::record_discard(DiscardCause cause, Traffic traffic) {
 void ClientConnection::commit_burst(std::size_t accepted_count, Timestamp return_time) {
   path_.commit_burst(accepted_count, return_time);
   publish_record();
-  if (accepted_count > 0) replication_window_.record_send(record_.transport.sent.datagram_count, return_time);
+  if (accepted_count == 0) return;
+  replication_window_.record_send(record_.transport.sent.datagram_count, return_time);
+  if (!desktop_contact_time_ || !is_attached()) {
+    client_checkpoint_time_ = std::min(client_checkpoint_time_, return_time + kCheckpointInterval);
+  }
 }
 
 AttachedClient ClientConnection::create_checkpoint(Timestamp now) {
@@ -89,6 +96,16 @@ AttachedClient ClientConnection::create_checkpoint(Timestamp now) {
           .next_frame_index = status_.next_frame_index,
           .path = path_.get_status().estimate,
           .checkpoint = record_};
+}
+
+bool ClientConnection::poll_client_checkpoint(Timestamp now) {
+  if (now < client_checkpoint_time_ && replication_window_.get_unreplicated_age(now) < kDesktopReplicationTimeout) {
+    return false;
+  }
+  client_checkpoint_time_ = kNever;
+  const std::int64_t sent_count = record_.transport.sent.datagram_count;
+  return sent_count > record_.transport.confirmed.covered.datagram_count &&
+         sent_count > std::exchange(client_checkpoint_count_, sent_count);
 }
 
 void ClientConnection::handle_timeout(Timestamp now) {
@@ -108,6 +125,11 @@ void ClientConnection::publish_record() {
 }
 
 void ClientConnection::send_echo(Timestamp now) {
+  is_echo_held_ = !replication_window_.is_open(now);
+  if (is_echo_held_) {
+    echo_time_ = now;
+    return;
+  }
   const bool is_activating = status_.highest_epoch < record_.identity.epoch && get_silence(now) < 1s;
   echo_time_ = is_activating ? now + kActivationEchoInterval : kNever;
   if (!is_attached()) return;

@@ -32,8 +32,12 @@ class ClientConnection final : private PathSender::Observer {
 
   /// Returns the state for the desktop, and remembers its record as a checkpoint to be acknowledged.
   [[nodiscard]] AttachedClient create_checkpoint(Timestamp now);
+  /// Returns whether the client must be given the record now, because no desktop keeps a copy of it.
+  [[nodiscard]] bool poll_client_checkpoint(Timestamp now);
 
-  [[nodiscard]] Timestamp get_next_timeout() const { return std::min(echo_time_, path_.get_next_timeout()); }
+  [[nodiscard]] Timestamp get_next_timeout() const {
+    return std::min({is_echo_held_ ? kNever : echo_time_, client_checkpoint_time_, path_.get_next_timeout()});
+  }
   void handle_timeout(Timestamp now);
 
   /// Returns whether the client's address is validated and it has sent a ClientStatus.
@@ -64,6 +68,9 @@ class ClientConnection final : private PathSender::Observer {
   Timestamp status_arrival_time_;
   FrameIndex first_frame_index_ = 0;
   bool has_status_ = false;
+  bool is_echo_held_ = false;  // By the replication window.
+  Timestamp client_checkpoint_time_ = kNever;
+  std::int64_t client_checkpoint_count_ = 0;  // The datagrams that the client's last checkpoint counts.
   std::optional<Timestamp> desktop_contact_time_;
   ClientStatus status_;
   GatewayRecord record_;

@@ -47,7 +47,8 @@ class GatewaySession {
     PeerStream stream;
     ChannelSecrets secrets;
     PeerState state = PeerState::awaiting_hello;
-    Timestamp close_time = kNever;  // When a draining desktop, or a client that owes its final record, is closed.
+    bool accepts_handovers = false;  // While closing, if an endpoint asked for the close.
+    Timestamp close_time = kNever;   // When a draining desktop, or a peer that owes its final records, is closed.
     std::unique_ptr<ClientConnection> connection;
   };
 
@@ -59,6 +60,8 @@ class GatewaySession {
   [[nodiscard]] bool handle_common_message(Peer& peer, const Variant& message, std::size_t size, Timestamp now);
 
   void attach_peer(Peer& peer, const Hello& hello, Timestamp now);
+  /// Closes one of two peers in the same role, or asks `peer` to repeat its Hello. Returns whether `peer` may attach.
+  [[nodiscard]] bool replace_peer(Peer& current, Peer& peer, Timestamp now);
   [[nodiscard]] bool open_connection(Peer& peer, Timestamp now);
   void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   void activate_flow(const Activate& request, Timestamp now);

@@ -31,7 +31,10 @@ void GatewaySession::handle_stream_message(StreamId stream_id, PooledBuffer mess
 
 template <typename Variant>
 bool GatewaySession::handle_common_message(Peer& peer, const Variant& message, std::size_t size, Timestamp now) {
-  if (peer.state == PeerState::closing) return true;
+  if (peer.state == PeerState::closing &&
+      !(peer.accepts_handovers && std::holds_alternative<LedgerHandover>(message))) {
+    return true;
+  }
   if (std::holds_alternative<Hello>(message) != (peer.state == PeerState::awaiting_hello)) return false;
   if (const auto* peer_message = std::get_if<PeerMessage>(&message)) return forward_message(peer, *peer_message, now);
   maintenance_time_ = now;
@@ -92,6 +95,10 @@ bool GatewaySession::handle_desktop_message(Peer& peer, PooledBuffer record, Tim
 bool GatewaySession::handle_client_message(Peer& peer, ByteView record, Timestamp now) {
   const std::optional<ClientToGateway> message = Decoder(record).decode_value<ClientToGateway>();
   if (!message) return false;
+  if (const auto* receipt = std::get_if<CheckpointReceipt>(&*message); receipt != nullptr && peer.connection) {
+    peer.connection->get_replication_window().acknowledge_count(receipt->sent_count);
+    return true;
+  }
   const auto* client_record = std::get_if<ClientRecord>(&*message);
   if (client_record == nullptr || !peer.connection) return handle_common_message(peer, *message, record.size(), now);
   peer.connection->handle_client_record(*client_record);
@@ -159,7 +166,7 @@ bool GatewaySession::forward_message(Peer& sender, const PeerMessage& message, T
     if (is_admitted) (&sender == desktop_ ? client_ : desktop_)->stream.send_common_message(message);
     return is_admitted || message.channel != PeerChannel::reliable;
   }
-  // Control messages carry the failover, so they count as heartbeats.
+  // A control message waits for the replication window. Audio would be stale by then.
   if (is_admitted && (message.channel == PeerChannel::control || connection_->get_replication_window().is_open(now))) {
     connection_->send_message(message);
   } else {

@@ -6,13 +6,17 @@ namespace vuora {
 namespace {
 
 constexpr Duration kPeriodicCheckInterval = 1s;
-/// How long a closed client may take to send its final record.
+/// How long a closed peer may take to send its final records.
 constexpr Duration kFinalRecordTimeout = 900ms;
 constexpr Duration kQueueDrainPollInterval = 10ms;
 
 /// Urgent datagrams pass every session's video, so a burst of them is spread out. The message limits sum to less.
 constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
 constexpr Duration kUrgentLimitDepth = 4ms;
+
+bool is_orderly_close(CloseReason reason) {
+  return reason == CloseReason::session_closed || reason == CloseReason::standby_released;
+}
 
 LossReason get_loss_reason(CloseReason reason, Role closing_role) {
   switch (reason) {
@@ -68,14 +72,8 @@ void GatewaySession::handle_stream_closed(StreamId stream_id, Timestamp now) {
 void GatewaySession::attach_peer(Peer& peer, const Hello& hello, Timestamp now) {
   peer.stream.handle_hello(hello, now);
   const bool is_desktop = peer.stream.get_claims().role == Role::desktop;
-  if (Peer* const current = is_desktop ? desktop_ : client_) {
-    const bool is_same_instance = current->stream.get_instance_id() == hello.instance_id;
-    if (!is_same_instance && current->stream.get_instance_start_time() > peer.stream.get_instance_start_time()) {
-      close_peer(peer, CloseReason::replaced, now);
-      return;
-    }
-    close_peer(*current, is_same_instance ? CloseReason::peer_detached : CloseReason::replaced, now);
-  }
+  Peer* const current = is_desktop ? desktop_ : client_;
+  if (current != nullptr && !replace_peer(*current, peer, now)) return;
   if (!is_desktop && !open_connection(peer, now)) return;
   (is_desktop ? desktop_ : client_) = &peer;
   peer.state = PeerState::attached;
@@ -85,6 +83,25 @@ void GatewaySession::attach_peer(Peer& peer, const Hello& hello, Timestamp now) 
   peer.stream.send_membership();
   if (connection_ != nullptr) connection_->set_desktop_attached(desktop_ != nullptr, now);
   if (is_desktop) send_session_update(now);
+}
+
+bool GatewaySession::replace_peer(Peer& current, Peer& peer, Timestamp now) {
+  // `replaced` is final, so only an instance that has proven to be running can cause it.
+  CloseReason reason = CloseReason::peer_detached;
+  if (current.stream.get_instance_id() != peer.stream.get_instance_id()) {
+    if (!peer.stream.has_answered()) {
+      peer.stream.send_common_message(HelloRequest{});
+      return false;
+    }
+    if (current.stream.get_instance_start_time() <= peer.stream.get_instance_start_time()) {
+      reason = CloseReason::replaced;
+    } else if (current.stream.has_answered()) {
+      close_peer(peer, CloseReason::replaced, now);
+      return false;
+    }
+  }
+  close_peer(current, reason, now);
+  return true;
 }
 
 bool GatewaySession::open_connection(Peer& peer, Timestamp now) {
@@ -111,13 +128,15 @@ void GatewaySession::close_session(CloseReason reason, Timestamp now) {
 void GatewaySession::close_peer(Peer& peer, CloseReason reason, Timestamp now) {
   maintenance_time_ = now;
   if (std::exchange(peer.state, PeerState::closing) == PeerState::closing) return;
+  peer.accepts_handovers = (&peer == client_ || &peer == desktop_) && is_orderly_close(reason);
   if (&peer == client_) {
     detach_client(reason, Role::client, now);
     return;
   }
   if (&peer == desktop_) detach_desktop(reason, now);
   peer.stream.send_common_message(Close{.reason = reason});
-  peer.stream.close_stream();
+  peer.close_time = now + kFinalRecordTimeout;
+  if (!peer.accepts_handovers) peer.stream.close_stream();
 }
 
 void GatewaySession::detach_desktop(CloseReason reason, Timestamp now) {
@@ -125,6 +144,7 @@ void GatewaySession::detach_desktop(CloseReason reason, Timestamp now) {
                             reason == CloseReason::session_revoked;
   if (client_ != nullptr && (flow_ || ends_session)) {
     client_->state = PeerState::closing;
+    client_->accepts_handovers = is_orderly_close(reason);
     detach_client(ends_session || reason == CloseReason::session_moved ? reason : CloseReason::peer_detached,
                   Role::desktop, now);
   }
@@ -145,6 +165,7 @@ void GatewaySession::detach_client(CloseReason reason, Role closing_role, Timest
   }
   connection_->close_record();
   const GatewayRecord& record = connection_->get_gateway_record();
+  client_->stream.send_checkpoint(record);
   client_->stream.send_common_message(Close{.reason = reason, .sent = record.transport.sent});
   client_->close_time = now + kFinalRecordTimeout;
   client_ = nullptr;

@@ -11,7 +11,10 @@ constexpr Duration kTunnelPollInterval = 1ms;
 
 SessionSchedule GatewaySession::advance_session(Timestamp now) {
   if (now >= maintenance_time_) maintain_peers(now);
-  if (connection_ != nullptr) connection_->handle_timeout(now);
+  if (connection_ != nullptr) {
+    connection_->handle_timeout(now);
+    if (connection_->poll_client_checkpoint(now)) client_->stream.send_checkpoint(connection_->get_gateway_record());
+  }
   if (flow_) flow_->advance_flow(now);
   if (now >= update_time_ || (flow_ && flow_->get_encoder().has_urgent_rate_target())) send_session_update(now);
   return compute_schedule(now);
@@ -25,7 +28,8 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
 
   const PathDemand demand = connection_->get_path().get_demand(context_.core.get_uplink().get_max_turn_size());
   wake_at(connection_->get_next_timeout());
-  const Timestamp urgent_time = std::max(demand.urgent_time, urgent_limit_.get_ready_time());
+  const bool is_window_open = connection_->get_replication_window().is_open(now);
+  const Timestamp urgent_time = is_window_open ? std::max(demand.urgent_time, urgent_limit_.get_ready_time()) : kNever;
   schedule.flow.has_urgent_traffic = urgent_time <= now;
   if (!schedule.flow.has_urgent_traffic) wake_at(urgent_time);
   if (!flow_) return schedule;
@@ -34,7 +38,7 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
   schedule.flow.weight = desktop_->stream.get_weight();
   if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
     schedule.flow.activity = flow_->is_shedding(now) ? FlowActivity::shedding : FlowActivity::idle;
-  } else if (!connection_->is_epoch_confirmed() || !connection_->get_replication_window().is_open(now)) {
+  } else if (!connection_->is_epoch_confirmed() || !is_window_open) {
     schedule.flow.activity = FlowActivity::path_held;  // Until a message from one of the ends arrives.
   } else if (demand.bulk_time > now) {
     schedule.flow.activity = FlowActivity::path_held;
@@ -53,7 +57,7 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
 }
 
 OutgoingBurst GatewaySession::write_burst(bool is_urgent, MutableByteView output, Timestamp now) {
-  if (connection_ == nullptr || (!is_urgent && !connection_->get_replication_window().is_open(now))) return {};
+  if (connection_ == nullptr || !connection_->get_replication_window().is_open(now)) return {};
   const Burst burst = connection_->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
                                                           context_.core.get_uplink().get_max_turn_size(), output, now);
   if (!burst.bytes.empty()) connection_->write_intent(burst.traffic);

@@ -37,7 +37,8 @@ void PeerStream::close_stream() {
 
 void PeerStream::handle_hello(const Hello& hello, Timestamp now) {
   instance_id_ = hello.instance_id;
-  instance_start_time_ = now - std::max(hello.instance_age, 0ns);
+  has_hello_ = true;
+  instance_start_time_ = std::min(instance_start_time_, now - std::max(hello.instance_age, 0ns));
   membership_digest_ = hello.membership_digest;
 }
 
@@ -54,21 +55,35 @@ void PeerStream::handle_renewal(const TokenRenewal& renewal) {
   claims_ = token->claims;
 }
 
+void PeerStream::send_checkpoint(const GatewayRecord& record) {
+  if (const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims_.key_id)) {
+    send_message(GatewayToClient{sign_checkpoint(*key, record)});
+  }
+}
+
 void PeerStream::handle_handover(const LedgerHandover& handover, Timestamp now) {
+  std::vector<GatewayRecord> gateway_records = handover.gateway_records;
+  bool is_authentic = (claims_.role == Role::desktop || gateway_records.empty()) &&
+                      handover.signed_checkpoints.size() <= LedgerHandover::kMaxRecordCount;
+  for (const SignedCheckpoint& checkpoint : handover.signed_checkpoints) {
+    const std::optional<ClusterKey> key = context_.core.get_policy().find_key(checkpoint.key_id);
+    if (!key) continue;  // A rotation has removed it, which must not block the other records.
+    is_authentic = is_authentic && verify_checkpoint(*key, checkpoint);
+    gateway_records.push_back(checkpoint.record);
+  }
   const auto are_valid = [&](const auto& records) {
     return records.size() <= LedgerHandover::kMaxRecordCount && std::ranges::all_of(records, [&](const auto& record) {
              return record.identity.session_id == claims_.session_id;
            });
   };
-  if (!are_valid(handover.gateway_records) || !are_valid(handover.client_records) ||
-      (claims_.role == Role::client && !handover.gateway_records.empty())) {
+  if (!is_authentic || !are_valid(gateway_records) || !are_valid(handover.client_records)) {
     context_.count_rejection(Rejection::invalid_stream_message);
     return;
   }
   // Without a receipt, the endpoint keeps the records and repeats the handover.
   if (pending_receipts_.size() == kMaxPendingReceiptCount) return;
   const std::optional<std::uint64_t> ticket =
-      context_.core.get_ledger().store_handover(handover.gateway_records, handover.client_records, claims_.account);
+      context_.core.get_ledger().store_handover(gateway_records, handover.client_records, claims_.account);
   if (!ticket) return;
   pending_receipts_.emplace_back(*ticket, LedgerReceipt{handover.handover_id});
   poll_receipt(now);

@@ -29,6 +29,8 @@ class PeerStream {
   void handle_hello(const Hello& hello, Timestamp now);
   void handle_renewal(const TokenRenewal& renewal);
   void handle_handover(const LedgerHandover& handover, Timestamp now);
+  /// Gives a client a signed copy of `record`.
+  void send_checkpoint(const GatewayRecord& record);
   /// Sends the fleet list if the peer's copy is outdated.
   void send_membership();
   /// Sends the receipt of a handover that has become durable.
@@ -37,7 +39,13 @@ class PeerStream {
 
   /// Charges a message of `size` bytes to the rate limit of `channel`. Returns false, and counts it, if it is over.
   [[nodiscard]] bool admit_message(PeerChannel channel, std::size_t size, Timestamp now);
-  void record_activity(Timestamp now) { activity_time_ = now; }
+  /// Call it before handling each message.
+  void record_activity(Timestamp now) {
+    activity_time_ = now;
+    has_answered_ = has_hello_;
+  }
+  /// Returns whether the peer was running after its first Hello arrived: until the gateway replies, it sends no more.
+  [[nodiscard]] bool has_answered() const { return has_answered_; }
   /// Applies the access policy and the idle timeout, and returns why the connection must close.
   [[nodiscard]] std::optional<CloseReason> check_access(Timestamp now);
 
@@ -59,9 +67,11 @@ class PeerStream {
   Timestamp receipt_poll_time_ = kNever;
   std::uint32_t weight_ = 1;
   bool is_open_ = true;
+  bool has_hello_ = false;
+  bool has_answered_ = false;
   TokenClaims claims_;
   std::uint64_t instance_id_ = 0;
-  Timestamp instance_start_time_;
+  Timestamp instance_start_time_ = kNever;
   std::uint64_t membership_digest_ = 0;
   std::vector<std::pair<std::uint64_t, LedgerReceipt>> pending_receipts_;  // With their ledger tickets.
   std::vector<TokenBucket> message_limits_;                                // By PeerChannel.

@@ -31,7 +31,8 @@ void LossNoticeSender::add_notice(const LossNotice& notice, Timestamp send_time)
 void LossNoticeSender::send_notices(Timestamp now) {
   if (get_send_time() == kNever) return;
   const std::span<const LossNotice> notices = get_unacknowledged_notices();
-  for (const LossNotice& notice : notices.first(std::min(notices.size(), kMaxNoticesPerSend))) {
+  const std::size_t max_count = connection_.get_replication_window().is_open(now) ? kMaxNoticesPerSend : 0;
+  for (const LossNotice& notice : notices.first(std::min(notices.size(), max_count))) {
     connection_.send_message(notice);
   }
   const Duration interval = std::min(connection_.get_path().get_status().retransmission_timeout, kMaxNoticeInterval);

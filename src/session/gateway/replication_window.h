@@ -7,7 +7,7 @@
 namespace vuora {
 
 /// Bounds the traffic that only this host has a record of. The count of a sent datagram is replicated once the
-/// client's feedback covers it, or the desktop acknowledges a checkpoint that includes it.
+/// client's feedback covers it, or either end acknowledges a checkpoint that includes it.
 class ReplicationWindow {
  public:
   /// Promise 4 allows 100 ms. The rest is for a send call that starts just inside the window.
@@ -37,10 +37,12 @@ class ReplicationWindow {
     while (!sends_.empty() && sends_.front().sent_count <= sent_count) sends_.erase(sends_.begin());
   }
 
-  /// Returns whether the connection may send more than heartbeats.
-  [[nodiscard]] bool is_open(Timestamp now) const {
-    return sends_.empty() || now - sends_.front().start_time <= kMaxUnreplicatedAge;
+  [[nodiscard]] Duration get_unreplicated_age(Timestamp now) const {
+    return sends_.empty() ? Duration{} : now - sends_.front().start_time;
   }
+
+  /// Returns whether the connection may send a datagram of any kind.
+  [[nodiscard]] bool is_open(Timestamp now) const { return get_unreplicated_age(now) <= kMaxUnreplicatedAge; }
 
  private:
   static constexpr Duration kSendResolution = 5ms;

@@ -21,9 +21,13 @@ void close_connections(FakeGateway& gateway, const Close& close) {
   gateway.outbox.emplace_back(close);
 }
 
-void record_session_end(FakeGateway& gateway, const PeerMessage& peer_message) {
+void answer_session_end(FakeGateway& gateway, const PeerMessage& peer_message) {
   const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>().value();
-  if (const auto* end = std::get_if<SessionEnd>(&message)) gateway.end_index = end->end_index;
+  const auto* end = std::get_if<SessionEnd>(&message);
+  if (end == nullptr) return;
+  gateway.end_index = end->end_index;
+  const ClientToDesktop answer = ClientEnd{gateway.client.value().instance_id};
+  gateway.outbox.emplace_back(PeerMessage{PeerChannel::reliable, gateway.encoder.encode_message(answer)});
 }
 
 }  // namespace
@@ -89,7 +93,6 @@ void FakeFleet::run_gateway(GatewayId gateway_id, DesktopSession& session) {
   const LinkId link_id = gateway.link_id;
   if (link_id == 0 || gateway.is_paused) return;
   if (gateway.link_error) {
-    close_link(link_id);
     session.handle_link_failed(link_id, *gateway.link_error, now_);
     return;
   }
@@ -133,7 +136,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
                                     gateway.client.reset();
                                   },
                                   [&](const LossNotice& notice) { gateway.notices.push_back(notice); },
-                                  [&](const PeerMessage& message) { record_session_end(gateway, message); },
+                                  [&](const PeerMessage& message) { answer_session_end(gateway, message); },
                                   [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
                                   [&](const Close& close) { close_connections(gateway, close); },
                                   [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};

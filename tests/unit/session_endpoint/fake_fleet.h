@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "protocol/codec.h"
 #include "protocol/frame.h"
 #include "session/endpoint/desktop_session.h"
 #include "session/endpoint/peer_messages.h"
@@ -15,6 +16,7 @@ struct FakeGateway {
   Availability availability = Availability::available;
   std::optional<AttachedClient> client;  // `instance_age` is the age at time 0.
   std::deque<GatewayToDesktop> outbox;
+  Encoder encoder;  // Owns the payload of a PeerMessage in `outbox`.
 
   int dial_count = 0;
   std::vector<Activate> activations;
