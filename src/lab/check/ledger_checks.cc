@@ -16,6 +16,14 @@ constexpr Traffic kMaxSendMessage{64, {65'535 + (64 * 86)}};
 /// From the sending of a datagram until the client's report of it is safe at the gateway.
 constexpr Duration kMaxReportDelay = 250ms;
 
+/// From a cut on the clients' side until the desktop has handed its checkpoint to another gateway.
+constexpr Duration kMaxFailoverDelay = 1s;
+
+bool is_cut_towards_clients(const Event& event) {
+  return event.action == Action::partition && event.side != PartitionSide::desktops &&
+         event.direction != PartitionDirection::in;
+}
+
 bool is_within(Traffic traffic, Traffic limit) {
   return traffic.datagram_count <= limit.datagram_count && traffic.wire_bytes <= limit.wire_bytes;
 }
@@ -57,10 +65,11 @@ struct RecordedTotals {
 struct FlowAccount {
   IntervalSet reading_periods;
   IntervalSet unreported_periods;
+  IntervalSet unreplicated_periods;
   RecordedTotals ledger;
   Traffic wire;
   Traffic relay_drops;
-  Traffic before_host_loss;  // In the last 100 ms before each kill that also lost the disk.
+  Traffic before_host_loss;  // The last 100 ms of traffic before each kill that also lost the disk.
   Traffic unconfirmable;     // What the client may not have read, or not have reported.
   Traffic held_at_kill;
   std::int64_t unsent_frame_count = 0;
@@ -175,6 +184,34 @@ class LedgerChecker {
     return IntervalSet(std::move(periods));
   }
 
+  /// Returns the flow's last 100 ms of traffic in each cut towards its client that lasted until `gateway` lost its
+  /// disk, or after which the flow did not resume there. If the desktop was killed before it could fail over, no
+  /// survivor has a record of what was sent in the cut until then.
+  [[nodiscard]] IntervalSet find_unreplicated_periods(const SessionRecords& session, GatewayId gateway) const {
+    std::vector<Interval> periods;
+    const std::vector<Fault>& faults = run_.gateways[gateway].faults;
+    for (const Fault& cut : faults) {
+      if (!is_cut_towards_clients(*cut.event)) continue;
+      const auto kill = std::ranges::find_if(
+          faults, [&](const Fault& fault) { return fault.is_disk_lost && fault.interval.begin > cut.interval.begin; });
+      if (kill == faults.end()) continue;
+      const Interval unheard{cut.interval.begin, std::min(cut.interval.end, kill->interval.begin)};
+      if (find_reading_periods(session, gateway).compute_overlap({unheard.end, kill->interval.begin}) > 0s) continue;
+      Interval tail;
+      for (const WireRow& row : select_rows(session.wire, unheard, &WireRow::time)) {
+        if (row.gateway == gateway) tail = {std::max(row.time - promise::kMaxHostLossDoubt, unheard.begin), row.time};
+      }
+      periods.push_back(tail);
+      if (cut.event->side != PartitionSide::clients) continue;
+      const Interval failover{unheard.begin, unheard.begin + kMaxFailoverDelay};
+      for (const Fault& restart : run_.get_group(session).faults) {
+        if (restart.event->action != Action::restart_desktops || !failover.contains(restart.interval.begin)) continue;
+        periods.push_back({unheard.begin, std::min(unheard.end, restart.interval.begin)});
+      }
+    }
+    return IntervalSet(std::move(periods));
+  }
+
   /// Returns whether a reordering link may still have held `row`, behind a reported gap, when a kill ended the
   /// connection.
   [[nodiscard]] bool may_be_held_at_kill(const SessionRecords& session, const WireRow& row) const {
@@ -190,11 +227,14 @@ class LedgerChecker {
     for (const WireRow& row : session.wire) {
       if (!accounts.contains(row.gateway)) {
         accounts[row.gateway] = {find_reading_periods(session, row.gateway),
-                                 find_unreported_periods(session, row.gateway)};
+                                 find_unreported_periods(session, row.gateway),
+                                 find_unreplicated_periods(session, row.gateway)};
       }
       FlowAccount& account = accounts[row.gateway];
       account.wire += get_traffic(row);
-      if (gateways_[row.gateway].host_losses.contains(row.time)) account.before_host_loss += get_traffic(row);
+      if (gateways_[row.gateway].host_losses.contains(row.time) || account.unreplicated_periods.contains(row.time)) {
+        account.before_host_loss += get_traffic(row);
+      }
       if (account.reading_periods.contains(row.time) && !account.unreported_periods.contains(row.time)) continue;
       account.unconfirmable += get_traffic(row);
       if (may_be_held_at_kill(session, row)) account.held_at_kill += get_traffic(row);
