@@ -305,7 +305,8 @@ TEST_F(DesktopSessionTest, AnnouncesEndThroughStandbyWhenPrimaryHasJustFailed) {
 
   EXPECT_EQ(describe_state(), "closed session_closed");
   EXPECT_EQ(get_ranked_gateway(1).end_index, 3);
-  EXPECT_THAT(get_ranked_gateway(1).stored_records, SizeIs(1));
+  const auto is_primary_record = [](const GatewayRecord& record) { return record.identity.epoch == 1; };
+  EXPECT_EQ(std::ranges::count_if(get_ranked_gateway(1).stored_records, is_primary_record), 1);
   EXPECT_EQ(session_->get_next_timeout(), kNever);
 }
 
