@@ -6,6 +6,7 @@
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/error.h"
+#include "base/byte_order_mark.h"
 #include "protocol/codec.h"
 #include "protocol/hex.h"
 
@@ -87,7 +88,7 @@ std::string format_token(const Token& token) {
 }
 
 std::optional<Token> parse_token(std::string_view text) {
-  const std::string trimmed_text = boost::algorithm::trim_copy(std::string(text));
+  const std::string trimmed_text = boost::algorithm::trim_copy(std::string(skip_byte_order_mark(text)));
   if (!trimmed_text.starts_with(kTokenPrefix)) return std::nullopt;
   const std::optional<ByteVector> bytes = parse_hex(trimmed_text.substr(kTokenPrefix.size()));
   if (!bytes || bytes->size() < sizeof(Secret)) return std::nullopt;

@@ -19,7 +19,7 @@ TokenClaims create_claims() {
 
 TEST(TokenTest, ParsesItsTextWithSurroundingWhiteSpace) {
   const Token token = issue_token(kKey, create_claims());
-  const Token parsed = parse_token(" " + format_token(token) + "\r\n").value_or(Token{});
+  const Token parsed = parse_token("\xEF\xBB\xBF " + format_token(token) + "\r\n").value_or(Token{});
   EXPECT_EQ(parsed.claims, token.claims);
   EXPECT_EQ(parsed.claims.key_id, kKey.key_id);
   EXPECT_TRUE(verify_token(kKey, parsed));
