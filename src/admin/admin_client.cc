@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "io/file.h"
 
 namespace vuora {
 namespace {
@@ -12,6 +13,15 @@ namespace {
 constexpr Duration kConnectTimeout = 5s;
 /// Covers a request to 1,000 silent gateways and an unreachable archive.
 constexpr Duration kResponseTimeout = 60s;
+
+/// Unlike format_json, it replaces no byte, because two account names could then become one.
+std::string format_request_body(const Json& body) {
+  try {
+    return body.dump();
+  } catch (const Json::type_error&) {
+    throw InputError("the account name and the token must be UTF-8 text");
+  }
+}
 
 }  // namespace
 
@@ -24,7 +34,7 @@ AdminClient::AdminClient(const AdminClientConfig& config)
 Json AdminClient::send_get(const std::string& path) { return send_call({"GET", path}); }
 
 Json AdminClient::send_post(const std::string& path, const Json& body) {
-  return send_call({"POST", path, format_json(body)});
+  return send_call({"POST", path, format_request_body(body)});
 }
 
 Json AdminClient::send_call(HttpCall call) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "io/file.h"
 #include "io/random.h"
 
 namespace vuora {
@@ -54,7 +55,7 @@ EtcdEntries parse_listing(const std::string& prefix, const json& response) {
 
 EtcdEntries parse_watch_response(const std::string& prefix, std::string_view line) {
   const json result = json::parse(line).value("result", json());
-  if (result.is_null() || result.value("canceled", false)) {
+  if (result.is_null() || result.value("canceled", false) || result.contains("compact_revision")) {
     // Besides compaction, the usual cause of a cancellation is an expired authentication token.
     throw HttpError(result.is_null() ? kHttpUnavailable : kHttpUnauthorized,
                     fmt::format("etcd ended the watch: {:.300}", line));

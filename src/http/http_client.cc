@@ -78,12 +78,6 @@ std::unique_ptr<httplib::ClientImpl> create_tls_client(const HostAndPort& addres
 
 }  // namespace
 
-bool is_loopback_address(std::string_view host_and_port) {
-  const SocketAddress address = resolve_address(host_and_port);
-  return address.ip_version == IpVersion::v4 ? address.ip[0] == IN_LOOPBACKNET
-                                             : std::ranges::equal(address.ip, in6addr_loopback.s6_addr);
-}
-
 void validate_url(std::string_view url, bool carries_secrets) {
   const std::string_view address = get_url_address(url);
   std::ignore = split_address(address);

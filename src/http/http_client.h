@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
@@ -30,9 +31,6 @@ struct HttpCall {
   /// Optional. Receives the body as it arrives, in place of HttpResponse::body. It may throw to end the call.
   std::function<void(std::string_view data)> receive_data;
 };
-
-/// Returns whether `host_and_port` resolves to a loopback address. Throws InputError if it does not resolve.
-[[nodiscard]] bool is_loopback_address(std::string_view host_and_port);
 
 /// Throws InputError unless `url` is http://host:port or https://host:port, or if a secret would cross the network
 /// in cleartext.

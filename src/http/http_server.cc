@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "io/address.h"
+#include "io/file.h"
 #include "io/process_settings.h"
 #include "io/socket_option.h"
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <filesystem>
 #include <stdexcept>
 #include <string>
 
@@ -26,9 +25,5 @@ struct HttpError : std::runtime_error {
 
   int status_code;
 };
-
-/// Returns the token or password in a file, without surrounding white space.
-/// Throws InputError unless the file holds exactly one line.
-[[nodiscard]] std::string read_secret_file(const std::filesystem::path& path);
 
 }  // namespace vuora

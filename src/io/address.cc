@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <netdb.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstring>
 
@@ -57,6 +58,12 @@ SocketAddress resolve_address(std::string_view text) {
   const int status = look_up_host(split_address(text), 0, result);
   if (status != 0) throw InputError(fmt::format("cannot resolve address \"{}\": {}", text, ::gai_strerror(status)));
   return result;
+}
+
+bool is_loopback_address(std::string_view host_and_port) {
+  const SocketAddress address = resolve_address(host_and_port);
+  return address.ip_version == IpVersion::v4 ? address.ip[0] == IN_LOOPBACKNET
+                                             : std::ranges::equal(address.ip, in6addr_loopback.s6_addr);
 }
 
 std::string format_address(const SocketAddress& address) {

@@ -20,6 +20,8 @@ struct HostAndPort {
 [[nodiscard]] std::optional<SocketAddress> parse_numeric_address(const HostAndPort& address);
 /// Resolves `host:port` or `[ipv6]:port`, which may block on DNS. Throws InputError.
 [[nodiscard]] SocketAddress resolve_address(std::string_view text);
+/// Returns whether `host_and_port` resolves to a loopback address. Throws InputError if it does not resolve.
+[[nodiscard]] bool is_loopback_address(std::string_view host_and_port);
 [[nodiscard]] std::string format_address(const SocketAddress& address);
 
 /// Converts an IPv4-mapped IPv6 address to IPv4.

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 
 #include <array>
+#include <boost/algorithm/string/trim.hpp>
 
+#include "base/byte_order_mark.h"
 #include "base/error.h"
 #include "io/file_descriptor.h"
 
@@ -22,6 +24,15 @@ std::string read_file(const std::filesystem::path& path) {
   } catch (const std::system_error& error) {
     throw InputError(error.what());
   }
+}
+
+std::string read_secret_file(const std::filesystem::path& path) {
+  std::string secret(skip_byte_order_mark(read_file(path)));
+  boost::algorithm::trim(secret);
+  if (secret.empty() || secret.find_first_of("\r\n") != std::string::npos) {
+    throw InputError(path.string() + " must hold exactly one non-empty line");
+  }
+  return secret;
 }
 
 void write_file_atomically(const std::filesystem::path& path, std::string_view content) {

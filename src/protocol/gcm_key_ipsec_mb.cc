@@ -9,6 +9,8 @@
 #include <intel-ipsec-mb.h>
 #include <openssl/crypto.h>
 
+#include <stdexcept>
+
 namespace vuora {
 namespace {
 
@@ -20,6 +22,7 @@ const IMB_MGR* get_function_table() {
     IMB_MGR* manager = alloc_mb_mgr(0);
     if (manager == nullptr) throw std::bad_alloc();
     init_mb_mgr_auto(manager, nullptr);
+    if (const int error = imb_get_errno(manager)) throw std::runtime_error(imb_get_strerror(error));
     return manager;
   }();
   return table;
