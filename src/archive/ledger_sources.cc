@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "archive/archive_schema.h"
 #include "archive/file_storage.h"
 #include "archive/shared_memory.h"
 #include "archive/sql_archive.h"
@@ -113,6 +114,9 @@ void validate_ledger_sources(const LedgerSources& sources) {
     throw InputError("no ledger to read: give --archive, --data-directory, or a --config file that sets archive");
   }
   if (is_missing_archive(sources.archive)) throw InputError(fmt::format("archive {}: no such file", sources.archive));
+  if (sources.data_directories.empty() && !has_archive_schema(*open_sql_connection(sources.archive, {}))) {
+    throw InputError("the archive has no ledger tables: it is another database, or no gateway has connected to it yet");
+  }
   for (const std::filesystem::path& directory : sources.data_directories) {
     if (has_ledger_directory(directory)) continue;
     throw InputError(

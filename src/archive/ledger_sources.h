@@ -19,7 +19,7 @@ struct LedgerSources {
 
 [[nodiscard]] bool has_ledger_directory(const std::filesystem::path& data_directory);
 
-/// Throws InputError if there is no source, or if one does not exist.
+/// Throws InputError if there is no source, if one does not exist, or if the only one is a database without a ledger.
 void validate_ledger_sources(const LedgerSources& sources);
 
 /// Visits each matching connection once, merged over all sources. Gateways may be running.

@@ -34,6 +34,9 @@ int run_command_line(int argument_count, char** arguments) {
   try {
     application.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
+    if (application.get_subcommands().empty() && application.remaining_size() > 0) {
+      throw InputError(application.remaining().front() + " is not a subcommand; --help lists them");
+    }
     return application.exit(error) == 0 ? 0 : kExitBadInput;
   }
   const int exit_code = actions.at(application.get_subcommands().front())();

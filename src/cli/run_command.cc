@@ -7,7 +7,7 @@ namespace {
 CommandAction define_run_options(CLI::App& command) {
   const auto options = std::make_shared<RunOptions>();
   command.add_option("scenario", options->scenario_path, "Scenario file")->required();
-  command.add_option("--output", options->output_directory, "Directory for the records and logs")->required();
+  command.add_option("-o,--output", options->output_directory, "Directory for the records and logs")->required();
   command.add_flag("!--no-relay-gro", options->enable_relay_gro,
                    "Make the kernel segment the gateways' bursts, as for a network card with no UDP segmentation");
   CLI::Option* key_file =

@@ -76,6 +76,12 @@ def test_invalid_requests_name_their_cause(fleet):
     ]:
         status_code, text = gateway.send_request("POST", path, body, headers)
         assert status_code == expected_code and expected_text in text, (path, text)
+    latin1_account = os.fsdecode("été".encode("latin-1"))
+    result = run_vuora(
+        "token", "--config", gateway.config_file, "--session=1", "--account", latin1_account, check=False
+    )
+    assert result.returncode == 2 and "must be UTF-8" in result.stderr
+    assert "stauts is not a subcommand" in run_vuora("stauts", "--gateway", 0, check=False).stderr
     status = gateway.get_status()
     assert (status["policy_entries"], status["state"]) == (0, "available")
 

@@ -174,7 +174,7 @@ def test_version_1_fixture_keeps_its_meaning(tmp_path):
 
 def test_postgres_requires_verified_tls_except_on_the_standard_loopback_names(postgres, monkeypatch, tmp_path):
     uri = postgres.urls[0].replace("sslmode=disable&", "")
-    assert query_ledger("--archive", uri) == []
+    assert "no ledger tables" in run_vuora("ledger", "--archive", uri, check=False).stderr
     monkeypatch.setenv("PGHOST", "127.0.0.1")
     uri = uri.replace("127.0.0.1", "")
     assert "SSL was required" in run_vuora("ledger", "--archive", uri, check=False).stderr
@@ -184,7 +184,8 @@ def test_postgres_requires_verified_tls_except_on_the_standard_loopback_names(po
     postgres.apply_action("stop")
     postgres.apply_action("start")
     assert "certificate" in run_vuora("ledger", "--archive", uri, check=False).stderr
-    assert query_ledger("--archive", f"{uri}&sslrootcert={data_directory}/server.crt") == []
+    uri += f"&sslrootcert={data_directory}/server.crt"
+    assert "no ledger tables" in run_vuora("ledger", "--archive", uri, check=False).stderr
 
 
 def test_closed_records_survive_a_wiped_gateway_and_then_a_wiped_archive(run_scenario):

@@ -202,8 +202,10 @@ TEST(PostgresConnectionTest, WriterDoesNotDependOnTheServersDefaults) {
 }
 
 TEST(PostgresConnectionTest, ReportsTheFailureOfEveryHost) {
-  EXPECT_THAT([] { return open_sql_connection("postgresql:///db?host=/nonexistent/a,/nonexistent/b", {}); },
-              ThrowsMessage<ArchiveError>(AllOf(HasSubstr("/nonexistent/b"), Not(HasSubstr("\n")))));
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path();
+  EXPECT_THAT([&] { return open_sql_connection("postgresql:///db?host=" + path + "/first," + path + "/second", {}); },
+              ThrowsMessage<ArchiveError>(AllOf(HasSubstr("/second"), Not(HasSubstr("\n")))));
 }
 
 TEST(ArchiveLocationTest, RefusesAPasswordWithoutQuotingIt) {
