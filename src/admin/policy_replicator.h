@@ -3,7 +3,7 @@
 #include "admin/fleet.h"
 #include "admin/peer_channel.h"
 #include "directory/operation_health.h"
-#include "directory/periodic_task.h"
+#include "io/periodic_task.h"
 
 namespace vuora {
 

@@ -2,15 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
-#include <thread>
-
 #include "archive/file_storage.h"
 #include "archive/ledger_query.h"
 #include "archive/shared_memory.h"
 #include "archive/sql_archive.h"
 #include "io/clock.h"
-#include "io/process_settings.h"
+#include "io/periodic_task.h"
 #include "io/random.h"
 #include "ledger/ledger.h"
 
@@ -28,15 +25,11 @@ constexpr Duration kHealthLogInterval = 5s;
 LedgerTime read_clocks() { return {get_monotonic_time(), get_wall_time()}; }
 
 /// Starts a thread that calls `run_step`, and then again at the time that it returned.
-std::jthread start_periodic_thread(const std::string& name, std::function<Timestamp(LedgerTime)> run_step) {
-  return std::jthread([name, run_step = std::move(run_step)](const std::stop_token& stop_token) {
-    set_thread_name(("ledger-" + name).c_str());
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any stop_condition;
-    while (!stop_token.stop_requested()) {
-      stop_condition.wait_until(lock, stop_token, run_step(read_clocks()), [] { return false; });
-    }
+std::unique_ptr<PeriodicTask> start_periodic_thread(const std::string& name,
+                                                    std::function<Timestamp(LedgerTime)> run_step) {
+  return std::make_unique<PeriodicTask>("ledger-" + name, [run_step = std::move(run_step)] {
+    const Timestamp next_time = run_step(read_clocks());
+    return next_time - get_monotonic_time();
   });
 }
 
@@ -102,9 +95,9 @@ struct LedgerService::Components {
   std::atomic<Timestamp> stop_deadline = kNever;
   Ledger ledger;
   LedgerHealth logged_health;
-  std::map<LedgerTask, std::jthread> task_threads;
-  std::jthread health_thread;
-  std::jthread expiry_thread;
+  std::map<LedgerTask, std::unique_ptr<PeriodicTask>> task_threads;
+  std::unique_ptr<PeriodicTask> health_thread;
+  std::unique_ptr<PeriodicTask> expiry_thread;
 };
 
 LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(std::make_unique<Components>(config)) {

@@ -5,7 +5,7 @@
 #include "directory/etcd_client.h"
 #include "directory/membership_view.h"
 #include "directory/operation_health.h"
-#include "directory/periodic_task.h"
+#include "io/periodic_task.h"
 
 namespace vuora {
 

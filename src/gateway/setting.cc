@@ -5,14 +5,21 @@
 #include "archive/sql_connection.h"
 
 namespace vuora {
+namespace {
+
+auto create_text_setter(auto& variable) {
+  return [&variable](const std::string& text) {
+    variable = text;
+    return true;
+  };
+}
+
+}  // namespace
 
 SettingBinding bind_string(std::string& variable) {
   return {variable, "text",
           [&variable](TomlTable& table, std::string_view key) { variable = table.read_string(key).value_or(variable); },
-          [&variable](const std::string& text) {
-            variable = text;
-            return true;
-          }};
+          create_text_setter(variable)};
 }
 
 SettingBinding bind_strings(std::vector<std::string>& variable) {
@@ -29,10 +36,7 @@ SettingBinding bind_strings(std::vector<std::string>& variable) {
 SettingBinding bind_path(std::filesystem::path& variable) {
   return {variable, "a path",
           [&variable](TomlTable& table, std::string_view key) { variable = table.read_path(key).value_or(variable); },
-          [&variable](const std::string& text) {
-            variable = text;
-            return true;
-          }};
+          create_text_setter(variable)};
 }
 
 SettingBinding bind_archive_location(std::string& variable) {

@@ -1,16 +1,17 @@
-#include "directory/periodic_task.h"
+#include "io/periodic_task.h"
 
 #include "io/process_settings.h"
 
 namespace vuora {
 
-PeriodicTask::PeriodicTask(const char* thread_name, std::function<Duration()> run_iteration,
+PeriodicTask::PeriodicTask(std::string thread_name, std::function<Duration()> run_iteration,
                            std::function<void()> cancel_iteration)
     : cancel_iteration_(std::move(cancel_iteration)),
-      thread_(std::async(std::launch::async, [this, thread_name, run_iteration = std::move(run_iteration)] {
-        set_thread_name(thread_name);
-        for (Duration delay{}; wait_for_next_iteration(delay);) delay = run_iteration();
-      })) {}
+      thread_(std::async(std::launch::async,
+                         [this, name = std::move(thread_name), run = std::move(run_iteration)]() noexcept {
+                           set_thread_name(name.c_str());
+                           for (Duration delay{}; wait_for_next_iteration(delay);) delay = run();
+                         })) {}
 
 PeriodicTask::~PeriodicTask() {
   {

@@ -11,9 +11,9 @@ namespace vuora {
 /// Calls a function repeatedly on a thread of its own.
 class PeriodicTask {
  public:
-  /// `run_iteration` returns the delay until its next call, and must not throw.
+  /// `run_iteration` returns the delay until its next call, and ends the process if it throws.
   /// The destructor calls the optional `cancel_iteration` repeatedly until the thread has ended.
-  PeriodicTask(const char* thread_name, std::function<Duration()> run_iteration,
+  PeriodicTask(std::string thread_name, std::function<Duration()> run_iteration,
                std::function<void()> cancel_iteration = {});
   ~PeriodicTask();
 
