@@ -120,10 +120,9 @@ class SchedulerLoop {
 
   void update_flow(SessionId session_id) {
     const std::deque<OfferedFrame>& queue = queues_[session_id];
-    scheduler_.update_flow(session_id,
-                           {.activity = queue.empty() ? FlowActivity::idle : FlowActivity::ready,
-                            .weight = get_session_group(scenario_, session_id).weight,
-                            .remaining_frame_size = compute_sealed_wire_size(queue.empty() ? 0 : queue.front().size)});
+    scheduler_.update_flow(session_id, {.activity = queue.empty() ? FlowActivity::idle : FlowActivity::ready,
+                                        .weight = get_session_group(scenario_, session_id).weight,
+                                        .backlog = compute_sealed_wire_size(queue.empty() ? 0 : queue.front().size)});
   }
 
   const Scenario& scenario_;

@@ -178,6 +178,9 @@ struct SessionUpdate {
   Epoch answered_epoch = 0;  // Of the last Activate. It was refused unless the checkpoint has this epoch.
   PayloadRate rate_target;   // 0 on a standby.
   std::optional<AttachedClient> client;
+  /// Unless 0, the desktop grants keyframes of this budget itself while the next update is overdue. A stall expires an
+  /// overloaded flow's queue, and the gateway then finds a keyframe waiting in place of having to ask for one.
+  PayloadBytes stall_budget;
 };
 
 /// The closed record of a client connection. The desktop hands it to another gateway, which makes a second copy.

@@ -12,11 +12,9 @@ inline constexpr VirtualTime kNoFinishTag = std::numeric_limits<VirtualTime>::in
 
 /// The gateway-wide position of fair queuing.
 struct FairQueuingClock {
-  VirtualTime frontier = 0;   // The finish tag of a backlogged flow that is exactly on its share. It never decreases.
-  VirtualTime lookahead = 0;  // How far a flow may run ahead of its share to finish a frame.
-
-  /// Returns the start tag of a flow that becomes backlogged now. No queued flow starts before it, credit aside.
-  [[nodiscard]] VirtualTime get_time() const { return frontier - lookahead; }
+  VirtualTime time = 0;         // The start tag of a backlogged flow that is exactly on its share. It never decreases.
+  VirtualTime lookahead = 0;    // How far a flow may run ahead of its share to empty its queue.
+  VirtualTime credit_unit = 0;  // The lookahead, but less at once when many flows get a large frame together.
 };
 
 }  // namespace vuora

@@ -1,11 +1,17 @@
 #include "scheduler/flow_scheduler.h"
 
+#include <utility>
+
 namespace vuora {
 namespace {
 
 /// How far traffic may overdraw the uplink pacer. The overdraft gives priority across shards without waking them: an
 /// earlier finish tag may overdraw more, so it does not wait for a balance that backlogged flows keep at zero.
 constexpr Duration kMaxBulkOverdraft = 500us;
+
+/// How far the tag of the smallest frame precedes that of a backlog, in lookaheads. A full turn can put a flow more
+/// than one lookahead ahead, and its next small frame must still overtake the backlogs.
+constexpr double kMaxTagAdvance = 2;
 
 /// How far service may leave finish tag order, in lookaheads. A shard that leads needs a higher balance, so it uses
 /// only link time that the others leave. A briefly preempted shard thus idles no link, and catches up afterwards.
@@ -15,19 +21,18 @@ constexpr double kMaxShardLead = 1;
 /// How often a shard that is ahead of another one looks again.
 constexpr Duration kPeerPollInterval = 100us;
 
-/// Returns how much unused service a flow keeps, in lookaheads.
+/// Returns how much unused service a flow keeps, in credit units.
 double get_max_credit(FlowActivity activity) {
   switch (activity) {
     case FlowActivity::idle:
-      return 0;
     case FlowActivity::path_held:
-      return 0.5;  // Covers the gap between two paced bursts, and no lasting limit of the path.
+      return 1;  // A light flow's frame of up to two lookaheads then leaves at the rate of its path.
     case FlowActivity::shedding:
       return 2;  // Covers an encoder's answer to a grant, within the tolerance of a one-second share.
     case FlowActivity::ready:
       break;
   }
-  return 8;
+  return 4;
 }
 
 }  // namespace
@@ -49,6 +54,7 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
   if (state.has_urgent_traffic) urgent_queue_.lower_key(flow_id, 0);
   if (state.activity != FlowActivity::ready) {
     flow.max_credit = std::min(flow.max_credit, get_max_credit(state.activity));
+    flow.was_idle = flow.was_idle || state.activity == FlowActivity::idle;
     bulk_queue_.erase(flow_id);
     return;
   }
@@ -72,20 +78,21 @@ void FlowScheduler::remove_flow(FlowId flow_id) {
   if (flow_id < flows_.size()) flows_[flow_id] = {};
 }
 
+/// The tag is offset by one lookahead, so that a change of the lookahead does not reorder the backlogged flows.
 VirtualTime FlowScheduler::compute_finish_tag(Flow& flow, const FlowState& state) const {
   // Credit orders a flow among the backlogged ones, but is scaled down so that it does not overtake small frames.
   constexpr double kCreditScale = 1.0 / 64;
   const FairQueuingClock& clock = permit_.clock;
-  flow.start_tag = std::max(flow.start_tag, clock.get_time() - (flow.max_credit * clock.lookahead));
-  const VirtualTime credit = std::max(clock.get_time() - flow.start_tag, 0.0);
-  const VirtualTime frame_length = static_cast<double>(state.remaining_frame_size.count) / flow.weight;
-  return flow.start_tag + (credit * (1 - kCreditScale)) + std::min(frame_length, clock.lookahead);
+  flow.start_tag = std::max(flow.start_tag, clock.time - (flow.max_credit * clock.credit_unit));
+  const VirtualTime credit = std::max(clock.time - flow.start_tag, 0.0);
+  const VirtualTime backlog = static_cast<double>(state.backlog.count) / flow.weight;
+  return flow.start_tag + (credit * (1 - kCreditScale)) - (kMaxTagAdvance * std::max(clock.lookahead - backlog, 0.0));
 }
 
 /// Here `start_tag` is the part of its quantum that the flow has used.
 VirtualTime FlowScheduler::compute_round_robin_tag(Flow& flow) {
   const auto quantum = static_cast<VirtualTime>(uplink_.get_max_turn_size().count);
-  if (flow.max_credit == get_max_credit(FlowActivity::idle)) {
+  if (std::exchange(flow.was_idle, false)) {
     flow.start_tag = 0;
     flow.round_robin_tag = 0;
   } else if (flow.start_tag >= quantum) {
@@ -101,14 +108,16 @@ WireBytes FlowScheduler::get_urgent_balance() const {
 
 WireBytes FlowScheduler::get_bulk_balance() const {
   const FairQueuingClock& clock = permit_.clock;
-  const double priority = std::clamp((clock.frontier - bulk_queue_.top().key) / clock.lookahead, 0.0, 1.0) -
-                          get_head_lead(permit_.peer_tag);
+  const double advance =
+      std::clamp((clock.time - bulk_queue_.top().key) / (kMaxTagAdvance * clock.lookahead), 0.0, 1.0);
+  // An overdraft is a queue on the uplink, which a smaller frame cannot overtake. The square keeps it for small frames.
+  const double priority = (advance * advance) - get_head_lead(permit_.peer_tag);
   return permit_.balance - batch_size_ + uplink_.get_pacing_rate() * priority * kMaxBulkOverdraft;
 }
 
 double FlowScheduler::get_head_lead(VirtualTime tag) const {
   if (uplink_.get_kind() != SchedulerKind::fair) return 0;
-  return std::max(bulk_queue_.top().key - std::max(tag, permit_.clock.frontier), 0.0) / permit_.clock.lookahead;
+  return std::max(bulk_queue_.top().key - std::max(tag, permit_.clock.time), 0.0) / permit_.clock.lookahead;
 }
 
 bool FlowScheduler::is_head_in_order() const {

@@ -19,7 +19,7 @@ struct FlowState {
   FlowActivity activity = FlowActivity::idle;
   bool has_urgent_traffic = false;
   std::uint32_t weight = 1;
-  WireBytes remaining_frame_size;
+  WireBytes backlog;       // Repairs, the rest of the current frame and the queued frames.
   Timestamp enqueue_time;  // Of the current frame.
 };
 
@@ -53,8 +53,9 @@ class FlowScheduler {
  private:
   struct Flow {
     VirtualTime start_tag = 0;
-    double max_credit = 0;  // How far `start_tag` may trail virtual time, in lookaheads.
+    double max_credit = 0;  // How far `start_tag` may trail virtual time, in credit units.
     std::uint32_t weight = 1;
+    bool was_idle = true;
     VirtualTime round_robin_tag = 0;
   };
 

@@ -15,6 +15,7 @@ constexpr std::size_t kMaxFrameCount = 256;
 void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast) {
   const FrameDescriptor descriptor = frame.descriptor;
   Entry entry{std::move(frame), size};
+  expire_frames(forecast.now);  // After a stall, frames arrive before any timer fires.
   references_.add_frame(descriptor);
   std::optional<LossReason> refusal;
   if (!references_.is_decodable(descriptor.index)) {
@@ -34,27 +35,55 @@ void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const 
   entries_.push_back(std::move(entry));
 }
 
-std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const ServiceForecast& forecast) const {
-  const Timestamp finish_time = forecast.now + (forecast.started_size + size_ + entry.size) / forecast.rate;
-  Timestamp latest_finish_time = entry.frame.send_deadline;
-  if (forecast.is_overloaded && !is_empty()) {
-    latest_finish_time =
-        std::min(latest_finish_time - kStallMargin, forecast.now + forecast.queue_delay_limit.value_or(kFrameDeadline));
+Timestamp FrameQueue::predict_start_time(const ServiceForecast& forecast) const {
+  return std::max(std::min(forecast.now + forecast.started_size / forecast.rate, started_deadline_), forecast.now);
+}
+
+std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const ServiceForecast& forecast) {
+  const Timestamp deadline = entry.frame.send_deadline;
+  const Duration transmission_time = entry.size / forecast.rate;
+  const Timestamp start_time = predict_start_time(forecast) + size_ / forecast.rate;
+  const Timestamp finish_time = start_time + transmission_time;
+  // An overloaded flow is owed its share. If the frames ahead do not last until the encoder answers, it tries this one.
+  const bool is_mandatory = forecast.is_overloaded && start_time < std::min(forecast.answer_time, deadline);
+  if ((finish_time > deadline && !is_mandatory) || entries_.size() >= kMaxFrameCount) return LossReason::shed;
+
+  // The margin also covers one more frame of this size, so that the request precedes the first frame that is shed.
+  Timestamp latest_finish_time = deadline - std::max(kStallMargin, transmission_time);
+  if (forecast.queue_delay_limit && !is_empty()) {
+    latest_finish_time = std::min(latest_finish_time, forecast.now + *forecast.queue_delay_limit);
   }
-  if (finish_time > latest_finish_time || entries_.size() >= kMaxFrameCount) return LossReason::shed;
+  if (!forecast.is_overloaded || finish_time <= latest_finish_time) {
+    first_excess_index_.reset();
+  } else if (!first_excess_index_) {
+    first_excess_index_ = entry.frame.descriptor.index;
+  }
   return std::nullopt;
 }
 
 std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, bool is_granted,
                                                            const ServiceForecast& forecast) {
   const Frame& frame = entry.frame;
+  const Duration transmission_time = entry.size / forecast.rate;
+  if (frame.descriptor.is_keyframe() && forecast.started_size > WireBytes{} &&
+      forecast.now + forecast.started_size / forecast.rate > started_deadline_ &&
+      forecast.now + transmission_time <= frame.send_deadline) {
+    // The started frame would expire, and the queue with it.
+    first_excess_index_.reset();
+    discard_frames(LossReason::superseded, forecast.now);
+    observer_.abandon_started_frame(started_index_, LossReason::superseded, forecast.now);
+    return std::nullopt;
+  }
   // An overloaded flow is owed its share, and a granted frame is the flow's only way to recover. Both are sent even
   // when the forecast is against them, unless the flow has other frames to spend its share on.
   const bool is_mandatory = (is_granted || forecast.is_overloaded) && is_empty();
-  const Timestamp earliest_finish_time = forecast.now + (forecast.started_size + entry.size) / forecast.rate;
-  // In a storm, the newest keyframe takes the place of the queue, and pop_frame judges it when its turn comes.
+  const Timestamp earliest_finish_time = predict_start_time(forecast) + transmission_time;
+  // In a storm, the newest keyframe takes the place of the queue.
   const bool replaces_queue = forecast.is_overloaded && entry.size * 2 > size_;
   if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_queue) return LossReason::shed;
+  if (const auto index = std::exchange(first_excess_index_, {})) {
+    discard_frames(LossReason::superseded, forecast.now, *index);
+  }
   if (earliest_finish_time + size_ / forecast.rate > frame.descriptor.capture_time + kSmoothPictureAge ||
       entries_.size() >= kMaxFrameCount) {
     discard_frames(LossReason::superseded, forecast.now);
@@ -62,19 +91,13 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
   return std::nullopt;
 }
 
-std::optional<Frame> FrameQueue::pop_frame(const ServiceForecast& forecast) {
-  expire_frames(forecast.now);
-  while (!is_empty()) {
-    const Duration transmission_time = entries_.front().size / forecast.rate;
-    Frame frame = remove_entry(entries_.begin());
-    // Waiting for a newer keyframe helps only if one of this size can finish when it starts on time.
-    const bool is_stale_keyframe = frame.descriptor.is_keyframe() &&
-                                   forecast.now + transmission_time > frame.send_deadline &&
-                                   frame.enqueue_time + transmission_time <= frame.send_deadline;
-    if (!is_stale_keyframe) return frame;
-    discard_frame(frame, LossReason::shed, forecast.now);
-  }
-  return std::nullopt;
+std::optional<Frame> FrameQueue::pop_frame(Timestamp now) {
+  expire_frames(now);
+  if (is_empty()) return std::nullopt;
+  Frame frame = remove_entry(entries_.begin());
+  started_index_ = frame.descriptor.index;
+  started_deadline_ = frame.send_deadline;
+  return frame;
 }
 
 void FrameQueue::invalidate_frame(FrameIndex index, Timestamp now) {
@@ -82,7 +105,7 @@ void FrameQueue::invalidate_frame(FrameIndex index, Timestamp now) {
     const auto position =
         std::ranges::find(entries_, dependent_index, [](const Entry& entry) { return entry.frame.descriptor.index; });
     if (position == entries_.end()) {
-      observer_.handle_started_frame_orphaned(dependent_index, now);
+      observer_.abandon_started_frame(dependent_index, LossReason::reference_lost, now);
     } else {
       observer_.handle_frame_discarded(remove_entry(position), LossReason::reference_lost, now);
     }
@@ -93,9 +116,11 @@ void FrameQueue::expire_frames(Timestamp now) {
   while (get_next_deadline() <= now) discard_frame(remove_entry(entries_.begin()), LossReason::deadline_expired, now);
 }
 
-void FrameQueue::discard_frames(LossReason reason, Timestamp now) {
+void FrameQueue::discard_frames(LossReason reason, Timestamp now, FrameIndex first_index) {
   // From the tail, so that every frame gets `reason` and none is discarded as a dependent.
-  while (!is_empty()) discard_frame(remove_entry(entries_.end() - 1), reason, now);
+  while (!is_empty() && entries_.back().frame.descriptor.index >= first_index) {
+    discard_frame(remove_entry(entries_.end() - 1), reason, now);
+  }
 }
 
 Frame FrameQueue::remove_entry(std::vector<Entry>::iterator position) {

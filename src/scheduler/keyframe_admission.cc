@@ -50,7 +50,10 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
     const WireBytes max_size = WireRate{capacity.rate.bytes_per_second * kWireBytesPerPayloadByte} * kFrameDeadline;
     state_ = State::reserved;
     request_time_ = now;
-    ticket_ = uplink_.reserve_grant(std::min(wire_size, max_size), now);
+    // An overloaded flow's keyframe replaces its deltas and slows no other flow, so it need not wait for a ticket.
+    ticket_ = capacity.is_overloaded && last_answer_size_.count > 0
+                  ? GrantTicket{}
+                  : uplink_.reserve_grant(std::min(wire_size, max_size), now);
   }
   poll_time_ = std::min(uplink_.get_grant_time(ticket_, now), now + kMinGrantInterval);
   if (now < poll_time_) return std::nullopt;
@@ -75,11 +78,20 @@ bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyfram
 
 std::optional<Duration> KeyframeAdmission::compute_queue_delay_limit(PayloadRate rate, Timestamp now) const {
   constexpr Duration kForecastError = 10ms;
-  constexpr Duration kQueueReserve = 20ms;
-  if (!last_answer_delay_ || now > grant_time_ + kRetryInterval) return std::nullopt;
+  if (get_recurring_budget(now).count == 0) return std::nullopt;
   const Duration delay_limit = kSmoothPictureAge - kForecastError - last_answer_size_ / rate;
-  if (delay_limit < *last_answer_delay_ + kQueueReserve) return std::nullopt;
+  if (delay_limit < get_answer_delay_bound()) return std::nullopt;
   return delay_limit;
+}
+
+Duration KeyframeAdmission::get_answer_delay_bound() const {
+  constexpr Duration kAssumedAnswerDelay = 150ms;
+  constexpr Duration kAnswerDelayVariation = 20ms;
+  return last_answer_delay_.value_or(kAssumedAnswerDelay) + kAnswerDelayVariation;
+}
+
+PayloadBytes KeyframeAdmission::get_recurring_budget(Timestamp now) const {
+  return last_answer_delay_ && now <= grant_time_ + kRetryInterval ? budget_ : PayloadBytes{};
 }
 
 }  // namespace vuora

@@ -11,6 +11,7 @@ struct RecoveryCapacity {
   PayloadRate rate;
   Duration send_budget{};         // From capture to the send deadline.
   std::size_t session_count = 1;  // Active on the gateway.
+  bool is_overloaded = false;     // The flow uses all of `rate` with or without the recovery frame.
 };
 
 /// Decides when one flow's encoder may produce a recovery frame, and how large. Requests coalesce: a flow has at most
@@ -29,6 +30,10 @@ class KeyframeAdmission {
   /// Returns the queue delay that a flow that keeps being shed must stay under for its picture to stay smooth
   /// through the next recovery. Returns nothing if its queue would then empty before the encoder answers.
   [[nodiscard]] std::optional<Duration> compute_queue_delay_limit(PayloadRate rate, Timestamp now) const;
+  /// Returns how long a queue must last to cover the next request and its answer.
+  [[nodiscard]] Duration get_answer_delay_bound() const;
+  /// Returns the last byte budget of a flow that keeps being shed, and otherwise 0.
+  [[nodiscard]] PayloadBytes get_recurring_budget(Timestamp now) const;
 
  private:
   enum class State : std::uint8_t { idle, reserved, granted };

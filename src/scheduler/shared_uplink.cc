@@ -15,6 +15,8 @@ constexpr WireBytes kMinLookahead{1'600};
 constexpr Duration kMaxTurnDuration = 250us;
 /// Shards can spend the same balance at once, each up to two turns. This keeps their sum within the burst ceiling.
 constexpr Duration kMaxConcurrentTurnDuration = 1250us;
+/// A backlogged flow's one-second share is off by up to one turn, so a turn is at most this long at that share.
+constexpr Duration kMaxTurnDurationAtShare = 25ms;
 
 constexpr double kMaxGrantFraction = 0.5;
 /// Low enough for any host. It also keeps a few slow access links from delaying a small gateway's grants.
@@ -24,6 +26,10 @@ constexpr WireRate kMinAdaptedGrantRate = WireRate::from_mbps(1'000);
 Duration compute_max_burst(WireRate uplink_rate, WireBytes max_turn_size, std::size_t shard_count) {
   const Duration turn_duration = std::max(max_turn_size, kMinLookahead) / uplink_rate;
   return 5ms - SharedUplink::kUrgentOverdraft - (2 * static_cast<int>(shard_count) * turn_duration);
+}
+
+VirtualTime compute_lookahead(WireRate rate) {
+  return static_cast<VirtualTime>(std::clamp(rate * kMaxLookaheadDuration, kMinLookahead, kMaxLookahead).count);
 }
 
 }  // namespace
@@ -42,8 +48,8 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
 }
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
-  const auto lookahead = static_cast<VirtualTime>(
-      std::clamp(get_fair_share(1) * kMaxLookaheadDuration, kMinLookahead, kMaxLookahead).count);
+  const VirtualTime lookahead = compute_lookahead(get_fair_share(1));
+  const VirtualTime credit_unit = compute_lookahead(get_service_rate(1));
   const std::scoped_lock lock(pacer_mutex_);
   report_time_ = std::max(report_time_, now);
   if (is_idle_) pacer_.record_idle(std::min(report.scheduled_time, now));
@@ -57,12 +63,12 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   const VirtualTime smallest_tag = std::min(peer_tag, report.head_tag);
   is_idle_ = smallest_tag == kNoFinishTag;
   if (!is_idle_) {
-    frontier_ = std::max(frontier_, smallest_tag);
+    virtual_time_ = std::max(virtual_time_, smallest_tag);
   } else if (balance.count > 0) {
     // Service that no other flow competed for is not held against a flow.
-    frontier_ = std::max(frontier_, report.served_tag + lookahead);
+    virtual_time_ = std::max(virtual_time_, report.served_tag);
   }
-  return {.balance = balance, .clock = {frontier_, lookahead}, .peer_tag = peer_tag};
+  return {.balance = balance, .clock = {virtual_time_, lookahead, credit_unit}, .peer_tag = peer_tag};
 }
 
 void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, const ShardLoad& load) {
@@ -98,6 +104,10 @@ WireRate SharedUplink::get_service_rate(std::uint32_t weight) const {
   if (kind_ == SchedulerKind::fifo) return get_pacing_rate();
   const auto total_weight = std::max<std::int64_t>(backlogged_weight_.load(std::memory_order_relaxed), weight);
   return std::min(get_fair_share(weight), get_pacing_rate() * weight / static_cast<double>(total_weight));
+}
+
+WireBytes SharedUplink::get_turn_size(std::uint32_t weight) const {
+  return std::min(max_turn_size_, get_fair_share(weight) * kMaxTurnDurationAtShare);
 }
 
 WireBytes SharedUplink::get_flow_debt(std::uint32_t backlogged_weight) const {

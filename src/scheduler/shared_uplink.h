@@ -51,6 +51,8 @@ class SharedUplink {
   [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const;
   /// Returns the rate at which a backlog drains now. It reacts at once when many flows get a large frame together.
   [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const;
+  /// Returns the size limit of one turn of a flow with `weight`.
+  [[nodiscard]] WireBytes get_turn_size(std::uint32_t weight) const;
   /// Returns the part of the debt that is owed to a flow with `backlogged_weight`.
   [[nodiscard]] WireBytes get_flow_debt(std::uint32_t backlogged_weight) const;
 
@@ -84,7 +86,7 @@ class SharedUplink {
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
   UplinkPacer pacer_;
   std::vector<VirtualTime> head_tags_;
-  VirtualTime frontier_ = 0;
+  VirtualTime virtual_time_ = 0;
   bool is_idle_ = true;
   Timestamp report_time_;
   Timestamp grant_update_time_;

@@ -8,6 +8,7 @@
 #include "session/endpoint/input_receiver.h"
 #include "session/endpoint/placement.h"
 #include "session/endpoint/session_base.h"
+#include "session/endpoint/stall_grant_timer.h"
 
 namespace vuora {
 namespace {
@@ -117,6 +118,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     highest_client_epoch_ = std::max(highest_client_epoch_, update.client->highest_epoch);
     if (&link == primary_ && update.answered_epoch == epoch_) {
       handle_primary_update(*update.client, update.rate_target, update_time, now);
+      stall_grants_.record_update(update.stall_budget, now);
     }
   }
 
@@ -340,11 +342,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    return std::min({frames_.get_next_timeout(), input_.get_next_timeout(), cursor_retry_time_});
+    return std::min(
+        {frames_.get_next_timeout(), input_.get_next_timeout(), cursor_retry_time_, stall_grants_.get_next_timeout()});
   }
 
   void handle_role_timeout(Timestamp now) override {
     frames_.handle_timeout(now);
+    const std::optional<KeyframeGrant> grant = stall_grants_.poll_grant(now);
+    if (grant && primary_ != nullptr) handle_keyframe_grant(*primary_, *grant, now);
     if (now >= cursor_retry_time_) send_newest_cursor(now);
     const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
     if (acknowledgment && primary_ != nullptr) primary_->send_peer_message(PeerChannel::control, *acknowledgment);
@@ -353,6 +358,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   DesktopObserver& observer_;
   EncoderCapabilities encoder_;
   FrameSender frames_;
+  StallGrantTimer stall_grants_;
   InputReceiver input_;
   Placement placement_;
   MoveCause move_cause_;  // Of the current epoch, or of the next one while there is no primary.

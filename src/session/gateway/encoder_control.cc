@@ -35,7 +35,11 @@ bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
 }
 
 void EncoderControl::update_offered_rates(Duration interval) {
-  const double gain = to_seconds(interval) / to_seconds(interval + kRateTimeConstant);
+  // The means cover only the time since the first frame, so that a new flow's overload is known at once.
+  const double gain = to_seconds(interval) / to_seconds(interval + measured_duration_);
+  if (measured_duration_ > 0ns || unsolicited_size_.count > 0) {
+    measured_duration_ = std::min(measured_duration_ + interval, kRateTimeConstant);
+  }
   const auto update_mean = [gain](WireRate& mean, WireRate sample) { mean = mean + (sample - mean) * gain; };
   update_mean(unsolicited_rate_, std::exchange(unsolicited_size_, {}) / interval);
   update_mean(granted_rate_, std::exchange(granted_size_, {}) / interval);
@@ -77,7 +81,8 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
   const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
   const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
                                   .send_budget = send_budget,
-                                  .session_count = context_.core.get_active_session_count()};
+                                  .session_count = context_.core.get_active_session_count(),
+                                  .is_overloaded = forecast.is_overloaded};
   const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
   const std::optional<FrameIndex> decoded_index = connection_.get_client_status().last_decoded_index;

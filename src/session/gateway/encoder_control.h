@@ -28,6 +28,7 @@ class EncoderControl {
   [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
                                                         Duration send_budget);
   [[nodiscard]] Timestamp get_grant_time() const;
+  [[nodiscard]] const KeyframeAdmission& get_admission() const { return admission_; }
   [[nodiscard]] std::optional<Duration> compute_queue_delay_limit(WireRate rate, Timestamp now) const {
     return admission_.compute_queue_delay_limit(convert_to_payload_rate(rate), now);
   }
@@ -46,6 +47,7 @@ class EncoderControl {
   EncoderCapabilities capabilities_;
   WireBytes unsolicited_size_;
   WireBytes granted_size_;
+  Duration measured_duration_{};
   WireRate unsolicited_rate_;
   WireRate granted_rate_;
   WireRate target_rate_;

@@ -74,6 +74,7 @@ class GatewaySession {
   void maintain_peers(Timestamp now);
   void run_periodic_checks(Timestamp now);
   [[nodiscard]] SessionSchedule compute_schedule(Timestamp now);
+  [[nodiscard]] WireBytes get_turn_size() const;
 
   ShardContext& context_;
   Peer* desktop_ = nullptr;

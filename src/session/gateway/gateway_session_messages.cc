@@ -190,6 +190,7 @@ void GatewaySession::send_session_update(Timestamp now) {
   if (flow_) {
     flow_->send_desktop_notices();
     update.rate_target = flow_->get_encoder().take_rate_target();
+    update.stall_budget = flow_->get_stall_budget(now);
     // When the client's feedback is too slow to keep the replication window open, checkpoints must do so alone.
     const bool is_feedback_slow =
         connection_->get_path().get_status().smoothed_round_trip > kCheckpointInterval * 3 / 5;

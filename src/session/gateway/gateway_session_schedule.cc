@@ -26,7 +26,7 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
   backlog_ = {};
   if (connection_ == nullptr) return schedule;
 
-  const PathDemand demand = connection_->get_path().get_demand(context_.core.get_uplink().get_max_turn_size());
+  const PathDemand demand = connection_->get_path().get_demand(get_turn_size());
   wake_at(connection_->get_next_timeout());
   const bool is_window_open = connection_->get_replication_window().is_open(now);
   const Timestamp urgent_time = is_window_open ? std::max(demand.urgent_time, urgent_limit_.get_ready_time()) : kNever;
@@ -49,17 +49,21 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
     wake_at(now + kTunnelPollInterval);
   } else {
     schedule.flow.activity = FlowActivity::ready;
-    schedule.flow.remaining_frame_size = demand.bulk_size;
     schedule.flow.enqueue_time = flow_->get_current_enqueue_time();
     backlog_ = demand.bulk_size + flow_->get_queued_size();
+    schedule.flow.backlog = backlog_;
   }
   return schedule;
+}
+
+WireBytes GatewaySession::get_turn_size() const {
+  return context_.core.get_uplink().get_turn_size(flow_ ? desktop_->stream.get_weight() : 1);
 }
 
 OutgoingBurst GatewaySession::write_burst(bool is_urgent, MutableByteView output, Timestamp now) {
   if (connection_ == nullptr || !connection_->get_replication_window().is_open(now)) return {};
   const Burst burst = connection_->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
-                                                          context_.core.get_uplink().get_max_turn_size(), output, now);
+                                                          get_turn_size(), output, now);
   if (!burst.bytes.empty()) connection_->write_intent(burst.traffic);
   if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   return {.burst = burst, .stream_id = client_->stream.get_id()};

@@ -90,7 +90,7 @@ void VideoFlow::advance_flow(Timestamp now) {
   queue_.expire_frames(now);
   report_losses(now);
   if (!queue_.is_empty() && path.can_start_frame()) {
-    if (std::optional<Frame> frame = queue_.pop_frame(get_forecast(now))) {
+    if (std::optional<Frame> frame = queue_.pop_frame(now)) {
       // The client shows a recovery frame only once it knows why the frames before it were lost.
       if (frame->descriptor.reference_distance != 1) notices_.send_notices(now);
       current_frame_index_ = frame->descriptor.index;
@@ -155,8 +155,8 @@ void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Ti
                          .loss_reason = reason});
 }
 
-void VideoFlow::handle_started_frame_orphaned(FrameIndex index, Timestamp now) {
-  connection_.get_path().abandon_frame(index, LossReason::reference_lost, DiscardCause::reference_lost, now);
+void VideoFlow::abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) {
+  connection_.get_path().abandon_frame(index, reason, get_discard_cause(reason), now);
 }
 
 void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
@@ -216,9 +216,14 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
   return {.now = now,
           .started_size = get_started_size(),
           .rate = rate,
-
           .is_overloaded = encoder_.get_unsolicited_rate() > rate,
-          .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now)};
+          .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),
+          .answer_time = now + encoder_.get_admission().get_answer_delay_bound()};
+}
+
+PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
+  const PayloadBytes budget = encoder_.get_admission().get_recurring_budget(now);
+  return budget.count > 0 && get_forecast(now).is_overloaded ? budget : PayloadBytes{};
 }
 
 Duration VideoFlow::get_send_budget() const {

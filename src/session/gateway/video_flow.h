@@ -36,8 +36,11 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
   /// Returns whether the queue is empty because frames were shed, although the encoder offers more than its share.
   [[nodiscard]] bool is_shedding(Timestamp now) const {
-    return queue_.needs_recovery() && get_forecast(now).is_overloaded;
+    return (queue_.needs_recovery() || encoder_.get_admission().get_recurring_budget(now).count > 0) &&
+           get_forecast(now).is_overloaded;
   }
+  /// See SessionUpdate::stall_budget.
+  [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   /// Returns whether the client has reported an outcome for every frame received.
   [[nodiscard]] bool is_settled() const {
     return connection_.get_client_status().next_frame_index >= next_frame_index_;
@@ -61,7 +64,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   };
 
   void handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) override;
-  void handle_started_frame_orphaned(FrameIndex index, Timestamp now) override;
+  void abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) override;
   void handle_frame_released(const FrameTransfer& transfer) override;
 
   void abandon_oversized_keyframe(Timestamp now);

@@ -35,7 +35,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     schedulers_[flow.shard_index].update_flow(flow_id,
                                               {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
                                                .weight = flow.weight,
-                                               .remaining_frame_size = flow.backlog});
+                                               .backlog = flow.backlog});
   }
 
   void run_for(Duration duration) {
