@@ -30,6 +30,11 @@ IntervalSet find_disconnections(const RunRecords& run, const SessionRecords& ses
   return IntervalSet(std::move(intervals));
 }
 
+bool was_started(const FluidFlow& flow, const CapturedRow& frame) {
+  return std::ranges::any_of(flow.session->find_sends(frame.frame_index),
+                             [](const SendRow& send) { return send.first_send_time != kNoTime; });
+}
+
 std::vector<bool> find_groups_with_shared_links(const Scenario& scenario) {
   std::vector<bool> is_shared;
   for (const Group& group : scenario.groups) {
@@ -120,21 +125,27 @@ void FluidModel::run_step() {
 void FluidModel::read_records(std::size_t flow_index, Interval step) {
   FluidFlow& flow = flows_[flow_index];
   FlowTotals& totals = get_current_totals(flow_index);
+  double sent = 0;
   for (auto& rows = flow.remaining_wire; !rows.empty() && rows.front().time < step.end; rows = rows.subspan(1)) {
-    if (rows.front().gateway == flow.attachment.gateway) totals.sent += rows.front().wire_bytes;
+    if (rows.front().gateway == flow.attachment.gateway) sent += rows.front().wire_bytes;
   }
+  totals.sent += sent;
   double offered = 0;
   for (auto& rows = flow.remaining_frames; !rows.empty() && rows.front().capture_time < step.end;
        rows = rows.subspan(1)) {
-    offered += compute_offered_bytes(rows.front());
+    const double frame_bytes = compute_offered_bytes(rows.front());
+    offered += frame_bytes;
+    if (was_started(flow, rows.front())) flow.unsent_frame_bytes += frame_bytes;
   }
+  const double overhead = std::max(sent - flow.unsent_frame_bytes, 0.0);
+  flow.unsent_frame_bytes -= sent - overhead;
   if (flow.disconnections.contains(step.end)) {
     flow.queue = 0;
     return;
   }
   totals.offered += offered;
   const double unexpired = get_totals(flow_index, step_count_ - kStepsPerDeadline, step_count_).offered;
-  flow.queue = std::min(flow.queue + offered, unexpired);
+  flow.queue = std::min(flow.queue + offered, unexpired) + overhead;
 }
 
 /// Each flow of cross traffic counts as one more session with unlimited demand.

@@ -42,12 +42,15 @@ struct FluidFlow {
   IntervalSet disconnections;  // When a fault keeps it from using any share.
   std::span<const CapturedRow> remaining_frames;
   std::span<const WireRow> remaining_wire;
+  /// Of the captured frames that the gateway starts. Wire bytes beyond these are headers, repairs, probes and messages.
+  double unsent_frame_bytes = 0;
   double queue = 0;
   double link_allowance = 0;  // In the current step.
 };
 
-/// An ideal fleet: it serves what the encoders offered as a fluid, by weighted max-min over each gateway's pacing rate
-/// and each link's true capacity, and drops only what has waited 250 ms. It keeps a little over a window of history.
+/// An ideal fleet: it serves what the encoders offered, and its overhead, as a fluid, by weighted max-min over each
+/// gateway's pacing rate and each link's true capacity, and drops only what has waited 250 ms. It keeps a little over a
+/// window of history.
 class FluidModel {
  public:
   explicit FluidModel(const RunRecords& run);

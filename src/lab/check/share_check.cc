@@ -82,7 +82,7 @@ class ShareChecker {
     return is_ceiling ? get_link(index).compute_capacity(window_) : std::numeric_limits<double>::infinity();
   }
 
-  /// The model knows no repairs or messages, so a flow's demand is at least what it really sent.
+  /// A flow's demand is at least what it really sent.
   [[nodiscard]] double compute_demand(std::size_t index, double counted_fraction) const {
     const FlowTotals totals = get_totals(index);
     const double entitlement = is_uplink_limited(index)
@@ -92,14 +92,16 @@ class ShareChecker {
   }
 
   double compute_window_level(GatewayId gateway, double counted_fraction) {
-    auto standby_bytes = static_cast<double>(run_.gateways[gateway].sum_wire_bytes(window_).count);
+    const auto sent_bytes = static_cast<double>(run_.gateways[gateway].sum_wire_bytes(window_).count);
+    double standby_bytes = sent_bytes;
     demands_.clear();
     for (const std::size_t index : model_.get_flows_by_gateway()[gateway]) {
       demands_.push_back({compute_demand(index, counted_fraction), get_flow(index).weight});
       standby_bytes -= get_totals(index).sent;
     }
     const double capacity = run_.get_pacing_rate().bytes_per_second * to_seconds(promise::kShareWindow);
-    return compute_water_level(demands_, (capacity * counted_fraction) - standby_bytes);
+    // Repaid debt is part of the others' demand, so it is part of the capacity too.
+    return compute_water_level(demands_, std::max(capacity * counted_fraction, sent_bytes) - standby_bytes);
   }
 
   void check_gateway(GatewayId gateway) {
