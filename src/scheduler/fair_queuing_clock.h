@@ -15,6 +15,8 @@ struct FairQueuingClock {
   VirtualTime time = 0;         // The start tag of a backlogged flow that is exactly on its share. It never decreases.
   VirtualTime lookahead = 0;    // How far a flow may run ahead of its share to empty its queue.
   VirtualTime credit_unit = 0;  // The lookahead, but less at once when many flows get a large frame together.
+  /// An overloaded flow whose start tag is before this has paid more than its part of the debt.
+  VirtualTime guaranteed_time = 0;
 };
 
 }  // namespace vuora

@@ -84,6 +84,7 @@ VirtualTime FlowScheduler::compute_finish_tag(Flow& flow, const FlowState& state
   constexpr double kCreditScale = 1.0 / 64;
   const FairQueuingClock& clock = permit_.clock;
   flow.start_tag = std::max(flow.start_tag, clock.time - (flow.max_credit * clock.credit_unit));
+  if (state.exceeds_share && flow.start_tag < clock.guaranteed_time) return clock.time - clock.lookahead;
   const VirtualTime credit = std::max(clock.time - flow.start_tag, 0.0);
   const VirtualTime backlog = static_cast<double>(state.backlog.count) / flow.weight;
   return flow.start_tag + (credit * (1 - kCreditScale)) - (kMaxTagAdvance * std::max(clock.lookahead - backlog, 0.0));

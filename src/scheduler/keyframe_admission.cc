@@ -14,6 +14,8 @@ constexpr Duration kMaxStagger = 500ms;
 /// The interval of grants that go unanswered, or whose keyframe is not expected to fit.
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMinGrantInterval = 50ms;
+/// At a longer interval of unsolicited keyframes, a grant is answered well before the next one.
+constexpr Duration kMaxStormInterval = 150ms;
 constexpr double kWireBytesPerPayloadByte = 1.08;
 
 }  // namespace
@@ -67,13 +69,22 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
 bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyframe, Timestamp now) {
   // A pending reservation stays, so that an encoder that sends unsolicited keyframes cannot pile reservations up.
   if (state_ == State::reserved && now >= uplink_.get_grant_time(ticket_, now)) state_ = State::idle;
-  if (state_ != State::granted) return false;
+  if (state_ != State::granted) {
+    if (is_keyframe) record_unsolicited_keyframe(now);
+    return false;
+  }
   state_ = State::idle;
   poll_time_ = grant_time_ + kMinGrantInterval;
   obeys_budgets_ = declares_budget_support_ && size <= budget_ * 2;
   if (is_keyframe) last_keyframe_size_ = size;
   if (std::exchange(last_answer_size_, size).count > 0) last_answer_delay_ = now - request_time_;
   return true;
+}
+
+/// An encoder in a keyframe storm needs no grant. Its keyframes would also count as answers, and hide its overload.
+void KeyframeAdmission::record_unsolicited_keyframe(Timestamp now) {
+  const Timestamp previous_time = std::exchange(unsolicited_keyframe_time_, now);
+  if (now < previous_time + kMaxStormInterval) poll_time_ = std::max(poll_time_, now + (now - previous_time) * 3 / 2);
 }
 
 std::optional<Duration> KeyframeAdmission::compute_queue_delay_limit(PayloadRate rate, Timestamp now) const {

@@ -39,6 +39,7 @@ class KeyframeAdmission {
   enum class State : std::uint8_t { idle, reserved, granted };
 
   [[nodiscard]] PayloadBytes compute_budget(const RecoveryCapacity& capacity) const;
+  void record_unsolicited_keyframe(Timestamp now);
 
   SharedUplink& uplink_;
   bool declares_budget_support_;
@@ -51,6 +52,7 @@ class KeyframeAdmission {
   GrantTicket ticket_;
   PayloadBytes budget_;
   Timestamp grant_time_ = Timestamp::min();
+  Timestamp unsolicited_keyframe_time_ = Timestamp::min();
   Timestamp poll_time_ = Timestamp::min();
 };
 

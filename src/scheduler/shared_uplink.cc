@@ -18,6 +18,13 @@ constexpr Duration kMaxConcurrentTurnDuration = 1250us;
 /// A backlogged flow's one-second share is off by up to one turn, so a turn is at most this long at that share.
 constexpr Duration kMaxTurnDurationAtShare = 25ms;
 
+/// A smaller debt fits the tolerance of the one-second shares, whichever flows bear it.
+constexpr Duration kMinSplitDebt = 12ms;
+/// The time at its share that a flow lends beyond its part of the debt, so that light flows catch up at once.
+constexpr Duration kGuaranteeSlack = 15ms;
+/// The max-min share counts no control traffic, so it is slightly high.
+constexpr double kGuaranteedFraction = 0.97;
+
 constexpr double kMaxGrantFraction = 0.5;
 /// Low enough for any host. It also keeps a few slow access links from delaying a small gateway's grants.
 constexpr WireRate kMinAdaptedGrantRate = WireRate::from_mbps(1'000);
@@ -68,7 +75,21 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
     // Service that no other flow competed for is not held against a flow.
     virtual_time_ = std::max(virtual_time_, report.served_tag);
   }
-  return {.balance = balance, .clock = {virtual_time_, lookahead, credit_unit}, .peer_tag = peer_tag};
+  return {.balance = balance,
+          .clock = {virtual_time_, lookahead, credit_unit, advance_guaranteed_time(report.sent)},
+          .peer_tag = peer_tag};
+}
+
+/// After a stall, the flows under their share would clear their backlogs first, and the flows over it would bear the
+/// whole debt: 10% of their second if they use 40% of the uplink. So these keep their part of all that is sent.
+VirtualTime SharedUplink::advance_guaranteed_time(WireBytes sent) {
+  const WireRate share = get_fair_share(1);
+  if (is_idle_ || pacer_.get_debt(report_time_) < get_pacing_rate() * kMinSplitDebt) {
+    guaranteed_time_ = virtual_time_ - static_cast<double>((share * kGuaranteeSlack).count);
+    return -kNoFinishTag;
+  }
+  guaranteed_time_ += static_cast<double>(sent.count) * kGuaranteedFraction * (share / get_pacing_rate());
+  return guaranteed_time_;
 }
 
 void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, const ShardLoad& load) {

@@ -73,6 +73,7 @@ class SharedUplink {
     ShardLoad load;
   };
 
+  [[nodiscard]] VirtualTime advance_guaranteed_time(WireBytes sent);
   void adapt_grant_rate(bool is_congested);
   void advance_grants(Timestamp now);
 
@@ -87,6 +88,7 @@ class SharedUplink {
   UplinkPacer pacer_;
   std::vector<VirtualTime> head_tags_;
   VirtualTime virtual_time_ = 0;
+  VirtualTime guaranteed_time_ = 0;
   bool is_idle_ = true;
   Timestamp report_time_;
   Timestamp grant_update_time_;

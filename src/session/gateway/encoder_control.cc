@@ -13,6 +13,8 @@ constexpr Duration kMeasurementTimeout = 500ms;
 constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
 /// An encoder above this fraction of its target may be limited by it.
 constexpr double kTargetLimitedFraction = 0.8;
+/// A backlog counts as demand over this time. A shorter one would move a stall's debt to the overloaded flows.
+constexpr Duration kBacklogDrainDuration = 4s;
 constexpr double kUrgentTargetFraction = 0.75;
 
 }  // namespace
@@ -52,7 +54,7 @@ bool EncoderControl::is_target_limited() const {
 
 WireRate EncoderControl::compute_demand(WireBytes backlog) const {
   const WireRate path_rate = connection_.get_path().get_status().drain_rate;
-  return is_target_limited() ? path_rate : std::min(path_rate, get_offered_rate() + backlog / Duration{1s});
+  return is_target_limited() ? path_rate : std::min(path_rate, get_offered_rate() + backlog / kBacklogDrainDuration);
 }
 
 void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {
