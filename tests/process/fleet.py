@@ -3,16 +3,28 @@
 import contextlib
 import http.client
 import json
+import os
 import random
 import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 from lab import VUORA_BINARY, run_program, run_vuora, wait_until
 
-# These lie below the ephemeral range, so no outgoing connection takes a port between its selection and its use.
-CANDIDATE_PORTS = iter(random.sample(range(10_000, 20_000), 10_000))
+
+def list_candidate_ports():
+    """Returns ports that no outgoing connection and no other pytest-xdist worker takes before they are used."""
+    first_port, last_port = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    worker_index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    # `vuora run` and `vuora service` allocate upward from 10240.
+    ports = [port for port in range(12_000 + worker_index, 65_536, worker_count) if not first_port <= port <= last_port]
+    return random.sample(ports, len(ports))
+
+
+CANDIDATE_PORTS = iter(list_candidate_ports())
 
 
 def allocate_address():

@@ -8,8 +8,8 @@
 
 namespace vuora {
 
-/// Reserves ports for other processes to bind, and to bind again after a restart. It claims a block of ports below the
-/// ephemeral range by listening on the block's first port, so concurrent allocators never return the same port.
+/// Reserves ports for other processes to bind, and to bind again after a restart. It claims a block of ports outside
+/// the ephemeral range by listening on the block's first port, so concurrent allocators never return the same port.
 class PortAllocator {
  public:
   /// Returns a loopback address whose port is free for TCP and UDP. Throws std::runtime_error if none is left.
