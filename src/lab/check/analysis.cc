@@ -19,6 +19,9 @@ constexpr std::array kRigDependentClauses{Clause::true_reason,   Clause::show_de
                                           Clause::flow_burst,    Clause::pacing_rate,     Clause::gateway_burst,
                                           Clause::ledger_sent,   Clause::ledger_delivery, Clause::resume_time,
                                           Clause::keyframe_size, Clause::failover_cause,  Clause::session_start};
+/// The clauses that fail long after their cause, when sessions leave a gateway that only seemed to have failed.
+constexpr std::array kAftereffectClauses{Clause::true_reason, Clause::resume_time, Clause::keyframe_size,
+                                         Clause::failover_cause, Clause::session_start};
 
 void mark_inconclusive(ClauseResults& results, std::span<const Clause> clauses) {
   for (const Clause clause : clauses) {
@@ -35,6 +38,9 @@ void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& a
   std::vector<std::string>& failures = analysis.failures;
   for (const std::string& overload : rig.get_overloads()) failures.push_back("invalid run: " + overload);
   if (!rig.get_overloads().empty()) mark_inconclusive(analysis.clauses, kRigDependentClauses);
+  if (rig.is_chronically_slow() || get_verdict(analysis.clauses[Clause::failover_cause]) == Verdict::inconclusive) {
+    mark_inconclusive(analysis.clauses, kAftereffectClauses);
+  }
   if (!run.status.is_finished) {
     failures.emplace_back("invalid run: it did not finish, so its records are incomplete");
     mark_inconclusive(analysis.clauses, kEnumValues<Clause>);

@@ -139,6 +139,13 @@ void export_rig_delays(const ExportContext& context) {
   });
 }
 
+void export_host_load(const ExportContext& context) {
+  context.visit_rows<HostLoadRow>([&](const HostLoadRow& row) {
+    context.printer.add_row(
+        {row.host_index, to_cell(row.start_time), to_cell(row.end_time), row.idle_percent, row.steal_percent});
+  });
+}
+
 struct ExportDefinition {
   std::string_view name;
   void (*export_rows)(const ExportContext&);
@@ -166,6 +173,7 @@ constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"uplink", export_uplink,
      "gateway,time_ns,pacing_mbps,share_per_weight_mbps,offered_mbps,debt_bytes,forgiven_bytes,sent_bytes"},
     {"rig_delays", export_rig_delays, "role,index,time_ns,lateness_ns,overflow_count"},
+    {"host_load", export_host_load, "host,start_ns,end_ns,idle_percent,steal_percent"},
 });
 
 }  // namespace

@@ -48,6 +48,16 @@ class SessionFrameChecker {
                                 [&] { return describe_frame(frame_index, fmt::format(problem, arguments...)); });
   }
 
+  /// Judges `elapsed_time`, which a frame spent in `interval` up to its exit from a gateway, against the deadline.
+  template <typename... Argument>
+  void judge_gateway_time(Clause clause, Interval interval, Duration elapsed_time, std::int64_t frame_index,
+                          fmt::format_string<const Argument&...> problem, const Argument&... arguments) {
+    const Duration excess = elapsed_time - promise::kFrameDeadline;
+    results_[clause].judge_timed_case(
+        excess <= 0s, [&] { return rig_.explains_gateway_failure(interval, excess); },
+        [&] { return describe_frame(frame_index, fmt::format(problem, arguments...)); });
+  }
+
   [[nodiscard]] std::string describe_frame(std::int64_t frame_index, std::string_view problem) const {
     return fmt::format("{}: frame {} {}", run_.describe_session(session_), frame_index, problem);
   }
@@ -118,8 +128,13 @@ class SessionFrameChecker {
     results_[Clause::one_outcome].exempt_count += std::ssize(std::span(states_).subspan(judged_count));
     for (const CapturedRow& frame : std::span(session_.captured).first(judged_count)) {
       const int count = get_state(frame).outcome_count;
-      judge_frame(Clause::one_outcome, count == 1, frame.frame_index, "(captured at {:.3f} s) has {} outcomes",
-                  to_seconds(frame.capture_time), count);
+      // An overloaded rig can cut a session off at its end, as a partition does.
+      results_[Clause::one_outcome].judge_timed_case(
+          count == 1, [&] { return count == 0 && rig_.is_chronically_slow(); },
+          [&] {
+            return describe_frame(frame.frame_index, fmt::format("(captured at {:.3f} s) has {} outcomes",
+                                                                 to_seconds(frame.capture_time), count));
+          });
     }
   }
 
@@ -131,15 +146,15 @@ class SessionFrameChecker {
     }
     if (send.last_send_time != kNoTime) {
       const Duration age = send.last_send_time - frame->capture_time;
-      judge_frame(Clause::send_deadline, age <= promise::kFrameDeadline, send.frame_index,
-                  "had a datagram leave gateway {} at {:.3f} s, {:.2f} ms after its capture", send.gateway,
-                  to_seconds(send.last_send_time), to_milliseconds(age));
+      judge_gateway_time(Clause::send_deadline, {frame->capture_time, send.last_send_time}, age, send.frame_index,
+                         "had a datagram leave gateway {} at {:.3f} s, {:.2f} ms after its capture", send.gateway,
+                         to_seconds(send.last_send_time), to_milliseconds(age));
     }
     // A stopped process cannot discard a frame. It must do so when it runs again.
     const Interval queued{send.enqueue_time, send.dequeue_time};
     const Duration wait = queued.get_length() - run_.gateways[send.gateway].stalls.compute_overlap(queued);
-    judge_frame(Clause::queue_time, wait <= promise::kFrameDeadline, send.frame_index,
-                "stayed in the queue of gateway {} for {:.2f} ms", send.gateway, to_milliseconds(wait));
+    judge_gateway_time(Clause::queue_time, queued, wait, send.frame_index,
+                       "stayed in the queue of gateway {} for {:.2f} ms", send.gateway, to_milliseconds(wait));
   }
 
   const RunRecords& run_;

@@ -11,6 +11,23 @@ namespace {
 constexpr Duration kNormalLateness = 20ms;
 /// A process that is more than kNormalLateness behind for this much of the run limits the results.
 constexpr double kMaxOverloadFraction = 0.10;
+/// Beyond either of these, threads queue for a core for milliseconds at a time; see journal/test-rig.md.
+constexpr double kMinIdlePercent = 15;
+constexpr double kMaxStealPercent = 15;
+
+std::vector<Interval> collect_cpu_shortages(const RunRecords& run) {
+  std::vector<Interval> shortages;
+  for (const HostLoadRow& row : run.host_loads) {
+    if (row.idle_percent < kMinIdlePercent || row.steal_percent > kMaxStealPercent) {
+      shortages.push_back({row.start_time, row.end_time});
+    }
+  }
+  return shortages;
+}
+
+double compute_run_fraction(const RunRecords& run, const IntervalSet& intervals) {
+  return to_seconds(intervals.compute_overlap({0s, run.scenario.duration})) / to_seconds(run.scenario.duration);
+}
 
 IntervalSet collect_client_pauses(const RunRecords& run) {
   std::vector<Interval> pauses;
@@ -24,10 +41,12 @@ IntervalSet collect_client_pauses(const RunRecords& run) {
 
 }  // namespace
 
-RigHealth::RigHealth(const RunRecords& run) {
+RigHealth::RigHealth(const RunRecords& run)
+    : cpu_shortages_(collect_cpu_shortages(run)),
+      has_long_shortage_(compute_run_fraction(run, cpu_shortages_) > kMaxOverloadFraction) {
   const IntervalSet client_pauses = collect_client_pauses(run);
   std::int64_t overflow_count = 0;
-  std::vector<Interval> delays;
+  std::vector<Interval> delays = collect_cpu_shortages(run);
   std::map<std::pair<ProcessRole, std::uint32_t>, std::vector<Interval>> overloads_by_process;
   for (const RigDelayRow& row : run.rig_delays) {
     overflow_count += row.overflow_count;
@@ -45,8 +64,7 @@ RigHealth::RigHealth(const RunRecords& run) {
         fmt::format("the relay's socket overflowed {} times, so the wire table is incomplete", overflow_count));
   }
   for (const auto& [process, intervals] : overloads_by_process) {
-    const Duration overload_time = IntervalSet(intervals).compute_overlap({0s, run.scenario.duration});
-    const double fraction = to_seconds(overload_time) / to_seconds(run.scenario.duration);
+    const double fraction = compute_run_fraction(run, IntervalSet(intervals));
     if (fraction <= kMaxOverloadFraction) continue;
     overloads_.push_back(fmt::format("{} {} ran over {:g} ms late for {:.0f}% of the run", get_enum_name(process.first),
                                      process.second, to_milliseconds(kNormalLateness), 100 * fraction));
@@ -55,6 +73,10 @@ RigHealth::RigHealth(const RunRecords& run) {
 
 bool RigHealth::explains_failure(Interval interval, Duration excess) const {
   return delays_.compute_overlap(interval) >= std::max(excess, kNormalLateness);
+}
+
+bool RigHealth::explains_gateway_failure(Interval interval, Duration excess) const {
+  return cpu_shortages_.compute_overlap(interval) >= std::max(excess, kNormalLateness);
 }
 
 }  // namespace vuora

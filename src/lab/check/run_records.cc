@@ -198,7 +198,8 @@ RunRecords::RunRecords(const fs::path& run_directory)
       scenario(load_run_scenario(run_directory)),
       gateways(scenario.cluster.gateway_count),
       processes(read_valid_table<ProcessRow>(run_directory, scenario)),
-      rig_delays(read_valid_table<RigDelayRow>(run_directory, scenario)) {
+      rig_delays(read_valid_table<RigDelayRow>(run_directory, scenario)),
+      host_loads(read_valid_table<HostLoadRow>(run_directory, scenario)) {
   for (const SessionPlan& plan : scenario.sessions) sessions.push_back({.plan = plan});
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) groups.push_back({LinkHistory(scenario, index)});
   run_in_parallel({

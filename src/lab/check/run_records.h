@@ -96,6 +96,7 @@ struct RunRecords {
   std::vector<GroupRecords> groups;
   std::vector<ProcessRow> processes;
   std::vector<RigDelayRow> rig_delays;
+  std::vector<HostLoadRow> host_loads;
 };
 
 }  // namespace vuora

@@ -141,4 +141,14 @@ struct RigDelayRow {
   std::uint32_t overflow_count = 0;
 };
 
+/// How busy the cores of one host of a real run were.
+struct HostLoadRow {
+  static constexpr std::string_view kTableName = "host_load";
+  std::uint32_t host_index = 0;
+  Duration start_time{};
+  Duration end_time{};
+  double idle_percent = 0;
+  double steal_percent = 0;  // Of the time in which the cores had work: what the hypervisor gave to others.
+};
+
 }  // namespace vuora

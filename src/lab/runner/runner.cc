@@ -17,6 +17,7 @@
 #include "lab/runner/fault_injector.h"
 #include "lab/runner/file_transfer.h"
 #include "lab/runner/gateway_files.h"
+#include "lab/runner/host_load_monitor.h"
 #include "lab/runner/lab_nodes.h"
 #include "lab/runner/run_results.h"
 #include "lab/runner/service_supervisor.h"
@@ -145,12 +146,14 @@ class Run {
   void apply_events(Timestamp start_time) {
     publish_start_time(directory_, start_time);
     ProcessFaultInjector injector(scenario_, plan_.run, nodes_, directory_, start_time);
+    HostLoadMonitor load_monitor(directory_, options_.host_index, get_monotonic_time() - start_time);
     const bool is_terminal = ::isatty(STDERR_FILENO) == 1;
     Duration progress_time{};
     while (true) {
       check_processes();
       const Timestamp next_step_time = injector.apply_due_steps();
       const Timestamp now = get_monotonic_time();
+      load_monitor.sample_load(now - start_time);
       if (next_step_time == kNever && now >= start_time + scenario_.duration) break;
       if (now >= start_time + progress_time) {
         fmt::print(stderr, "Running: {:g} of {:g} s{}", to_seconds(progress_time), to_seconds(scenario_.duration),

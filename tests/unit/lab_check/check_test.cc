@@ -72,6 +72,38 @@ TEST_F(CheckTest, AttributesFailureToRigOnlyIfItsDelayCoincides) {
   EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 
+TEST_F(CheckTest, AttributesLateSendToHostOnlyWhileItLacksCpuTime) {
+  run_.get_rows<SendRow>().back().dequeue_time = 6300ms;
+  run_.add_row(HostLoadRow{.start_time = 1s, .end_time = 2s, .idle_percent = 0});
+  run_.add_row(HostLoadRow{.start_time = 6s, .end_time = 7s, .idle_percent = 50});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back().steal_percent = 30;
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+  run_.get_rows<HostLoadRow>().back() = {.start_time = 6s, .end_time = 7s, .idle_percent = 5};
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
+TEST_F(CheckTest, AttributesMissingButNotRepeatedOutcomeToOverloadedRig) {
+  run_.get_rows<OutcomeRow>().pop_back();
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.add_row(RigDelayRow{.time = 3s, .lateness = 1s});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+  OutcomeRow repeated = run_.get_rows<OutcomeRow>().back();
+  repeated.is_shown = repeated.is_decoded = false;
+  run_.add_row(repeated);
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+}
+
+TEST_F(CheckTest, AttributesFalseLossReasonOnlyToLongCpuShortage) {
+  OutcomeRow& outcome = run_.get_rows<OutcomeRow>().back();
+  outcome.is_shown = outcome.is_decoded = false;
+  outcome.reason = LossReason::no_gateway;
+  run_.add_row(HostLoadRow{.start_time = 1s, .end_time = 1250ms, .idle_percent = 0});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back().end_time = 3s;
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
 TEST_F(CheckTest, MarksRelayOverflowInvalid) {
   run_.get_rows<WireRow>().pop_back();
   run_.add_row(RigDelayRow{.overflow_count = 1});

@@ -126,7 +126,7 @@ class SyntheticRun {
 
   TemporaryDirectory directory_;
   Tables<CapturedRow, OutcomeRow, SendRow, WireRow, RelayDropRow, MessageRow, UplinkRow, LedgerRow, EventRow,
-         ProcessRow, RigDelayRow>
+         ProcessRow, RigDelayRow, HostLoadRow>
       tables_;
   std::map<std::uint32_t, std::int64_t> next_frame_indexes_;
 };
