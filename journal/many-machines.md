@@ -121,3 +121,9 @@ The trial change measures that train again whenever the base delay falls, for 4 
 clause without it, and 0 of 10 with it (two of those were invalid). It underestimated in one seed of
 `OverloadedHostDoesNotLookLikeSlowLink`, and in five when it also used the later jitter. Limiting the revision to 0.65 of
 the estimate passes that test; that version has not run on separate hosts.
+
+## The fleet at 60 fps
+
+Question, written before the runs: with the cheaper rig, do the five promises hold for 30,000 sessions at their real
+60 fps on 40 hosts of 8 cores, each with one gateway and its sessions? Eight hosts come first, to show whether one host
+carries its 750 sessions beside the trunks, and whether the network carries a gateway whose sessions are all remote.

@@ -24,8 +24,13 @@ constexpr Duration kPauseThreshold = 20ms;
 /// Limits how long input delays the timers after a pause. It is under the interval of a heartbeat.
 constexpr Duration kMaxCatchUpDuration = 50ms;
 constexpr std::size_t kStreamReadSize = 262'144;
-/// Only a loop with dozens of sessions reaches this rate.
-constexpr ModerationSettings kEndpointModeration{.full_events_per_second = 8'000, .max_interval = 200us};
+/// Only a loop with dozens of sessions has events this often.
+constexpr Duration kDefaultWakeInterval = 200us;
+
+WakeModerator create_moderator(Duration wake_interval) {
+  constexpr double kMinEventsPerWake = 1.6;  // With fewer, the sleep costs more than the wake-ups that it saves.
+  return WakeModerator({kMinEventsPerWake / to_seconds(wake_interval), wake_interval});
+}
 
 }  // namespace
 
@@ -115,7 +120,7 @@ class EndpointLoop::State {
   LinkEnvironment environment_{.context = context_, .pool = pool_, .stream_scratch = stream_scratch_};
   asio::steady_timer wake_timer_{context_};
   Timestamp wake_time_ = kNever;
-  WakeModerator moderator_{kEndpointModeration};
+  WakeModerator moderator_ = create_moderator(kDefaultWakeInterval);
   std::optional<asio::signal_set> signals_;
   EndpointTimerQueue timers_;
   std::deque<EndpointDriver> drivers_;
@@ -140,6 +145,8 @@ void EndpointLoop::set_lateness_handler(Duration threshold, LatenessHandler hand
   state_->lateness_threshold_ = threshold;
   state_->handle_lateness_ = std::move(handle_lateness);
 }
+
+void EndpointLoop::set_wake_interval(Duration interval) { state_->moderator_ = create_moderator(interval); }
 
 void EndpointLoop::close_on_signals() {
   state_->signals_.emplace(state_->context_, SIGINT, SIGTERM).async_wait([this](error_code error, int /*signal*/) {

@@ -33,6 +33,8 @@ class EndpointLoop {
 
   /// Reports each timer that fires over `threshold` late. The reported intervals end at `now` and never overlap.
   void set_lateness_handler(Duration threshold, LatenessHandler handle_lateness);
+  /// Makes a loop with several events in each `interval` wake only once in it.
+  void set_wake_interval(Duration interval);
   /// Makes SIGINT and SIGTERM call close_endpoints.
   void close_on_signals();
 

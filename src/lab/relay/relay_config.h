@@ -24,7 +24,9 @@ struct GatewayRoute {
 /// One host's view of a run. Each host runs one relay, and a session's desktop and client share a host.
 struct RelayConfig {
   std::uint32_t host_index = 0;
-  std::uint32_t thread_count = 1;  // The same on every host.
+  std::uint32_t thread_count = 1;
+  /// A busy relay, desktop or client thread wakes at most once in this time.
+  Duration wake_interval{};
   bool enable_gro = true;
   std::vector<GatewayRoute> gateways;
   std::vector<std::uint32_t> session_hosts;

@@ -7,6 +7,7 @@
 
 #include "io/clock.h"
 #include "io/process_settings.h"
+#include "protocol/codec.h"
 
 namespace vuora {
 namespace {
@@ -14,38 +15,31 @@ namespace {
 /// A shorter wait ignores the sockets, so that under load no gateway pays for waking the relay. A late read delays
 /// nothing, because the model counts from the kernel's receive timestamp.
 constexpr Duration kMinBlockingWait = 500us;
-/// In a VM a wake-up costs as much as sending four bursts, so packets that are due within this time share one.
-constexpr Duration kMinWait = 150us;
-/// Bounds the packet rate between hosts. A datagram's wait counts toward its link's delay.
-constexpr Duration kTrunkFlushInterval = 2ms;
-/// Most trunks carry only the heartbeats of standby connections. These wait longer, or the packet rate would grow with
-/// the number of hosts; see journal/many-machines.md.
-constexpr std::size_t kMaxHeartbeatSize = 400;
-constexpr Duration kHeartbeatDelayPerTrunk = 400us;
-constexpr Duration kMaxHeartbeatDelay = 10ms;
-constexpr std::size_t kTrunkReadSize = 256'000;
+constexpr std::size_t kMaxPostedPacketsSize = 256'000'000;
 
 }  // namespace
 
-RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, std::size_t shard_index,
+RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, TrunkHub& trunks, std::size_t shard_index,
                        const std::filesystem::path& run_directory)
     : scenario_(scenario),
       config_(config),
+      trunks_(trunks),
       network_config_{run_directory, fmt::format("relay-{}-{}", config.host_index, shard_index)},
       delay_table_(run_directory, network_config_.part_name),
       datagram_proxy_(scenario, config, dispatcher_, *this),
+      packet_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       wake_event_(check_system_call(::eventfd(0, EFD_SEMAPHORE | EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
   dispatcher_.watch_descriptor(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { add_posted_stream(); });
+  dispatcher_.watch_descriptor(packet_event_.get(), EPOLLIN | EPOLLET,
+                               [this](std::uint32_t) { handle_posted_packets(); });
 }
 
-void RelayShard::add_trunk(std::uint32_t host_index, TlsConnection connection) {
-  trunk_scratch_.resize(kTrunkReadSize);
-  trunk_flush_time_ = {};
-  Trunk& trunk = trunks_.try_emplace(host_index, std::move(connection), trunk_pool_).first->second;
-  dispatcher_.watch_descriptor(trunk.get_socket(), EPOLLIN, [this, &trunk](std::uint32_t) {
-    const auto handle_packet = [this](const TrunkPacket& packet) { handle_trunk_packet(packet); };
-    if (!trunk.receive_packets(trunk_scratch_, handle_packet)) dispatcher_.watch_descriptor(trunk.get_socket(), 0);
-  });
+void RelayShard::post_packet(const TrunkPacket& packet) {
+  const std::scoped_lock lock(posted_packets_mutex_);
+  if (posted_packets_.size() > kMaxPostedPacketsSize)
+    throw std::runtime_error("this host is too slow for this scenario");
+  if (posted_packets_.empty()) ::eventfd_write(packet_event_.get(), 1);
+  encode_value(packet, posted_packets_);
 }
 
 void RelayShard::post_stream(IncomingStream stream) {
@@ -76,16 +70,15 @@ void RelayShard::run_loop(const std::stop_token& stop_token, Timestamp start_tim
 
 void RelayShard::route_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) {
   // A datagram crosses the trunk before its access link, whose delay then hides the trunk's.
-  Trunk* trunk = header.kind == PacketKind::datagrams ? find_trunk(header) : nullptr;
-  if (trunk == nullptr) {
+  if (header.kind != PacketKind::datagrams || get_destination_host(header) == config_.host_index) {
     network_->send_packet(header, bytes, send_time);
     return;
   }
   Network::UplinkOutput burst{bytes, send_time};
   if (header.direction == Direction::from_gateway) burst = network_->cross_uplink(header, bytes, send_time);
   if (burst.bytes.empty()) return;
-  trunk->queue_packet({header, burst.finish_time - network_config_.start_time, burst.bytes},
-                      send_time + get_flush_delay(burst.bytes));
+  trunks_.queue_packet(get_destination_host(header),
+                       {header, burst.finish_time - network_config_.start_time, burst.bytes});
 }
 
 void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
@@ -96,35 +89,40 @@ void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
     }
     return;
   }
-  if (Trunk* trunk = find_trunk(header)) {
-    trunk->queue_packet({.header = header, .bytes = bytes}, get_monotonic_time() + get_flush_delay(bytes));
+  if (const std::uint32_t host_index = get_destination_host(header); host_index != config_.host_index) {
+    trunks_.queue_packet(host_index, {header, get_monotonic_time() - network_config_.start_time, bytes});
   } else {
     stream_proxy_->deliver_packet(header, bytes, get_monotonic_time());
   }
   stream_proxy_->resume_sender(header);
 }
 
-void RelayShard::handle_trunk_packet(const TrunkPacket& packet) {
-  const Timestamp time = network_config_.start_time + packet.time;
-  if (packet.header.kind != PacketKind::datagrams) {
-    stream_proxy_->deliver_packet(packet.header, packet.bytes, get_monotonic_time());
-  } else if (packet.header.direction == Direction::from_gateway) {
-    network_->cross_access_link(packet.header, {packet.bytes, time});
-  } else {
-    network_->send_packet(packet.header, packet.bytes, time);
+void RelayShard::handle_posted_packets() {
+  current_packets_.clear();
+  {
+    const std::scoped_lock lock(posted_packets_mutex_);
+    current_packets_.swap(posted_packets_);
   }
+  const Timestamp now = get_monotonic_time();
+  Timestamp oldest_stream_time = now;
+  Decoder decoder(current_packets_);
+  while (const std::optional<TrunkPacket> packet = decoder.decode_value<TrunkPacket>()) {
+    const Timestamp time = network_config_.start_time + packet->time;
+    if (packet->header.kind != PacketKind::datagrams) {
+      oldest_stream_time = std::min(oldest_stream_time, time);
+      stream_proxy_->deliver_packet(packet->header, packet->bytes, now);
+    } else if (packet->header.direction == Direction::from_gateway) {
+      network_->cross_access_link(packet->header, {packet->bytes, time});
+    } else {
+      network_->send_packet(packet->header, packet->bytes, time);
+    }
+  }
+  record_lateness(now - oldest_stream_time - trunks_.get_flush_interval(), now);
 }
 
-Trunk* RelayShard::find_trunk(const PacketHeader& header) {
-  const std::uint32_t host_index = header.direction == Direction::to_gateway
-                                       ? config_.gateways[header.gateway].host_index
-                                       : config_.session_hosts[header.session_id];
-  return host_index == config_.host_index ? nullptr : &trunks_.at(host_index);
-}
-
-Duration RelayShard::get_flush_delay(ByteView bytes) const {
-  return bytes.size() > kMaxHeartbeatSize ? 0ns
-                                          : std::min(std::ssize(trunks_) * kHeartbeatDelayPerTrunk, kMaxHeartbeatDelay);
+std::uint32_t RelayShard::get_destination_host(const PacketHeader& header) const {
+  return header.direction == Direction::to_gateway ? config_.gateways[header.gateway].host_index
+                                                   : config_.session_hosts[header.session_id];
 }
 
 void RelayShard::add_posted_stream() {
@@ -142,31 +140,25 @@ void RelayShard::deliver_due_packets() {
     const Duration lateness = now - network_->get_next_due_time();
     ++delivery_round_count_;
     total_lateness_ += lateness;
-    if (lateness > kMinRigDelay) {
-      delay_table_.append_row({ProcessRole::relay, config_.host_index, now - network_config_.start_time, lateness});
-    }
+    record_lateness(lateness, now);
     network_->deliver_packets(now,
                               [this](const PacketHeader& header, ByteView bytes) { deliver_packet(header, bytes); });
   }
   stream_proxy_->flush_writes();
-  if (trunk_flush_time_ <= now) flush_due_trunks(now);
 }
 
-void RelayShard::flush_due_trunks(Timestamp now) {
-  for (auto& [host_index, trunk] : trunks_) {
-    if (trunk.get_flush_time() <= now) trunk.flush_packets();
-  }
-  trunk_flush_time_ = now + kTrunkFlushInterval;
+void RelayShard::record_lateness(Duration lateness, Timestamp now) {
+  if (lateness <= kMinRigDelay) return;
+  delay_table_.append_row({ProcessRole::relay, config_.host_index, now - network_config_.start_time, lateness});
 }
 
 void RelayShard::wait_for_work() {
   const Duration timeout =
-      std::min({network_->get_next_due_time(), trunk_flush_time_, stream_proxy_->get_poll_deadline()}) -
-      get_monotonic_time();
-  if (timeout >= kMinBlockingWait) {
+      std::min(network_->get_next_due_time(), stream_proxy_->get_poll_deadline()) - get_monotonic_time();
+  if (timeout >= std::max(kMinBlockingWait, config_.wake_interval)) {
     dispatcher_.wait_for_events(timeout);
   } else if (timeout > 0ns) {
-    std::this_thread::sleep_for(std::max(timeout, kMinWait));
+    std::this_thread::sleep_for(std::max(timeout, config_.wake_interval));
   }
 }
 

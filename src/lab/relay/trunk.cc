@@ -1,6 +1,5 @@
 #include "lab/relay/trunk.h"
 
-#include "io/clock.h"
 #include "io/tcp_socket.h"
 #include "protocol/codec.h"
 
@@ -20,17 +19,18 @@ Trunk::Trunk(TlsConnection connection, BufferPool& pool)
   select_unpaced_congestion_control(get_socket());
 }
 
-void Trunk::queue_packet(const TrunkPacket& packet, Timestamp flush_time) {
-  encode_value(packet, batch_);
-  flush_time_ = std::min(flush_time_, flush_time);
-  if (batch_.size() >= kFullBatchSize) flush_packets();
+void Trunk::queue_packet(const TrunkPacket& packet) {
+  const std::scoped_lock lock(batches_mutex_);
+  if (batches_.empty() || batches_.back().size() >= kFullBatchSize) batches_.emplace_back();
+  encode_value(packet, batches_.back());
 }
 
 void Trunk::flush_packets() {
-  if (!batch_.empty()) stream_.queue_message(batch_);
-  batch_.clear();
+  std::unique_lock lock(batches_mutex_);
+  const std::vector<ByteVector> batches = std::exchange(batches_, {});
+  lock.unlock();
+  for (const ByteVector& batch : batches) stream_.queue_message(batch);
   stream_.flush_output();
-  flush_time_ = stream_.get_unsent_size() > 0 ? get_monotonic_time() : kNever;
   if (stream_.get_unsent_size() > kMaxTrunkBacklog) {
     throw std::runtime_error("the network between the hosts is too slow for this scenario");
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "io/record_stream.h"
 #include "io/tls_handshake.h"
 #include "lab/link/packet.h"
@@ -12,17 +14,15 @@ struct TrunkPacket {
   ByteView bytes;
 };
 
-/// Carries packets in batches over one TCP connection, between the relay threads of two hosts.
+/// Carries packets in batches over one TCP connection, between the relays of two hosts.
 class Trunk {
  public:
   Trunk(TlsConnection connection, BufferPool& pool);
 
   [[nodiscard]] int get_socket() const { return stream_.get_socket(); }
 
-  /// Returns the earliest `flush_time` of the unsent packets, or kNever.
-  [[nodiscard]] Timestamp get_flush_time() const { return flush_time_; }
-
-  void queue_packet(const TrunkPacket& packet, Timestamp flush_time);
+  /// The only thread-safe method.
+  void queue_packet(const TrunkPacket& packet);
   /// Throws std::runtime_error if the network cannot carry the load.
   void flush_packets();
   /// Reads once. Returns false once the other relay has stopped.
@@ -30,8 +30,8 @@ class Trunk {
 
  private:
   RecordStream stream_;
-  ByteVector batch_;
-  Timestamp flush_time_ = kNever;
+  std::mutex batches_mutex_;
+  std::vector<ByteVector> batches_;
 };
 
 }  // namespace vuora

@@ -54,6 +54,7 @@ AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, 
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
   AddressPlan plan{.run = {.relay = {.host_index = options.host_index,
                                      .thread_count = placement.relay_thread_count,
+                                     .wake_interval = placement.wake_interval,
                                      .enable_gro = options.enable_relay_gro,
                                      .session_hosts = std::move(placement.session_hosts)},
                            .gateways = std::vector<GatewayAddresses>(gateway_count),

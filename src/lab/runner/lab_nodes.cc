@@ -85,16 +85,17 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
                               .gateways = plan.gateways},
                              loop.get_pool());
   const EndpointProcessPlan& process = plan.endpoint_processes[options.process_index];
-  const LinkOptions link_options{.receive_buffer_bytes = scenario.groups[process.group_index].receive_buffer_bytes,
-                                 .address_overrides = build_address_overrides(plan, options.role)};
+  LinkOptions link_options{.address_overrides = build_address_overrides(plan, options.role)};
   for (const SessionId session_id : process.session_ids) {
     const SessionPlan& session = scenario.sessions[session_id];
+    link_options.receive_buffer_bytes = scenario.groups[session.group_index].receive_buffer_bytes;
     loop.add_endpoint([&](EndpointIo& io, Timestamp now) { return workload->create_endpoint(session, io, now); },
                       link_options);
   }
   loop.set_lateness_handler(kMinRigDelay, [&](Duration lateness, Timestamp now) {
     delay_table.append_row({node.role, node.index, now - start_time, lateness});
   });
+  loop.set_wake_interval(plan.relay.wake_interval);
   loop.close_on_signals();
   loop.run_until_closed();
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 
 #include "session/endpoint/gateway_ranking.h"
@@ -18,6 +19,8 @@ constexpr double kTargetCoresPerThread = 0.35;
 constexpr double kFailoverEventHz = 50;
 /// With fewer, dividing a gateway's sessions by their standby would give uneven parts.
 constexpr std::uint32_t kMinStandbyCountPerHost = 4;
+/// Each relay thread has a UDP socket for each gateway. This leaves most of a usual descriptor limit to the sessions.
+constexpr std::uint32_t kMaxRelaySocketCount = 4'096;
 
 PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
   PayloadBytes total_size;
@@ -44,6 +47,16 @@ double estimate_session_load(const Scenario& scenario, std::size_t group_index) 
          (kCoresPerGbps * (rate + forced_size / scenario.duration).to_mbps() / 1'000);
 }
 
+/// On a host with spare cores, coalescing wake-ups only adds delay. On a full one it saves a quarter of the rig's CPU
+/// time, and threads would wait longer for a core without it; see journal/test-rig.md.
+Duration choose_wake_interval(double utilization) {
+  constexpr Duration kMinWakeInterval = 50us;
+  constexpr Duration kMaxWakeInterval = 600us;
+  constexpr double kLowUtilization = 0.5;
+  const double fraction = std::clamp(utilization - kLowUtilization, 0.0, 1.0);
+  return from_seconds(std::lerp(to_seconds(kMinWakeInterval), to_seconds(kMaxWakeInterval), fraction));
+}
+
 /// Returns the gateways in the order in which a session chooses its primary and its standby.
 std::vector<GatewayId> rank_session_gateways(SessionId session_id, std::uint32_t gateway_count) {
   std::vector<GatewayId> gateways(gateway_count);
@@ -51,6 +64,12 @@ std::vector<GatewayId> rank_session_gateways(SessionId session_id, std::uint32_t
   std::ranges::sort(gateways, std::greater{},
                     [&](GatewayId gateway) { return compute_rendezvous_score(session_id, gateway); });
   return gateways;
+}
+
+bool is_killed(const Scenario& scenario, GatewayId gateway) {
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    return event.action == Action::kill_gateway && event.gateway == gateway;
+  });
 }
 
 /// The hosts without a gateway take the unpinned sessions: host `h` takes a part of gateway `h % gateway_count`'s.
@@ -61,13 +80,31 @@ std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& s
   const std::vector<GatewayId> gateways = rank_session_gateways(session.session_id, gateway_count);
   const std::uint32_t gateway_host = gateways.front() % host_count;
   const std::uint32_t spare_count = (host_count - 1 - gateway_host) / gateway_count;
-  if (spare_count == 0) return gateway_host;
+  if (spare_count == 0) {
+    // The keyframes of a failover would otherwise all cross one host's network interface, twice.
+    const auto survivor = std::ranges::find_if_not(gateways, [&](GatewayId id) { return is_killed(scenario, id); });
+    return survivor == gateways.end() ? gateway_host : *survivor % host_count;
+  }
   // Parts by standby leave most trunks unused. Parts by link index would give all of a host's sessions one relay
   // thread.
   const bool has_many_standbys = gateway_count > kMinStandbyCountPerHost * spare_count;
   const std::uint32_t part_index = (has_many_standbys ? gateways[1] : link_counts[gateway_host]++) % spare_count;
   return gateway_host + (gateway_count * (1 + part_index));
 }
+
+/// Returns whether events signal the group's processes, or its simultaneous frames would delay other groups.
+bool needs_own_processes(const Scenario& scenario, std::size_t group_index) {
+  return scenario.groups[group_index].aligned || std::ranges::any_of(scenario.events, [&](const Event& event) {
+           return event.group_index == group_index && event.action != Action::set_link &&
+                  event.action != Action::rebind;
+         });
+}
+
+/// Sessions that may share processes.
+struct SessionSet {
+  std::vector<SessionId> session_ids;
+  double load = 0;
+};
 
 /// `group_sessions` holds one host's sessions, by group.
 void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
@@ -83,16 +120,26 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
   const double max_thread_count = std::max(std::round(core_count / 3.0), 1.0);
   const double thread_count = std::clamp(std::ceil(total_load / kTargetCoresPerThread), 1.0, max_thread_count);
   const double thread_load = std::max(total_load / thread_count, kTargetCoresPerThread);
-  placement.relay_thread_count = std::max(placement.relay_thread_count, static_cast<std::uint32_t>(thread_count));
+  const std::uint32_t max_relay_thread_count = std::max(kMaxRelaySocketCount / scenario.cluster.gateway_count, 1U);
+  placement.relay_thread_count =
+      std::clamp(static_cast<std::uint32_t>(thread_count), placement.relay_thread_count, max_relay_thread_count);
+  const double utilization = total_load * kEnumSize<ProcessRole> / core_count;
+  placement.wake_interval = std::max(placement.wake_interval, choose_wake_interval(utilization));
 
-  for (std::size_t group_index = 0; group_index < group_sessions.size(); ++group_index) {
-    const std::vector<SessionId>& sessions = group_sessions[group_index];
-    const double needed_count = std::min(std::ceil(group_loads[group_index] / thread_load), thread_count);
-    const std::size_t process_count = std::min(static_cast<std::size_t>(needed_count), sessions.size());
+  std::map<std::optional<std::size_t>, SessionSet> sets;  // By EndpointProcessPlan::group_index.
+  for (std::size_t index = 0; index < group_sessions.size(); ++index) {
+    const bool is_shared = utilization > 1 && !needs_own_processes(scenario, index);
+    SessionSet& set = sets[is_shared ? std::nullopt : std::optional(index)];
+    std::ranges::copy(group_sessions[index], std::back_inserter(set.session_ids));
+    set.load += group_loads[index];
+  }
+  for (const auto& [group_index, set] : sets) {
+    const double needed_count = std::min(std::ceil(set.load / thread_load), thread_count);
+    const std::size_t process_count = std::min(static_cast<std::size_t>(needed_count), set.session_ids.size());
     const std::size_t first_index = placement.endpoint_processes.size();
     placement.endpoint_processes.resize(first_index + process_count, {host_index, group_index});
-    for (std::size_t index = 0; index < sessions.size(); ++index) {
-      placement.endpoint_processes[first_index + (index % process_count)].session_ids.push_back(sessions[index]);
+    for (std::size_t index = 0; index < set.session_ids.size(); ++index) {
+      placement.endpoint_processes[first_index + (index % process_count)].session_ids.push_back(set.session_ids[index]);
     }
   }
 }

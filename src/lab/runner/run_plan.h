@@ -8,10 +8,10 @@
 
 namespace vuora {
 
-/// The sessions of one desktop process, and of the client process with the same index. They are all in one group.
+/// The sessions of one desktop process, and of the client process with the same index.
 struct EndpointProcessPlan {
   std::uint32_t host_index = 0;
-  std::size_t group_index = 0;
+  std::optional<std::size_t> group_index;  // Unset if several groups share the process.
   std::vector<SessionId> session_ids;
 };
 

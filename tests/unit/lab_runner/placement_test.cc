@@ -22,11 +22,11 @@ TEST(HostPlacementTest, KeepsEachSessionWithItsGroupLinkAndGateway) {
   std::vector<int> process_counts(scenario.sessions.size());
   std::map<std::size_t, std::uint32_t> link_hosts;
   for (const EndpointProcessPlan& process : placement.endpoint_processes) {
-    EXPECT_TRUE(process.group_index != 0 || process.host_index == placement.gateway_hosts[4]);
     for (const SessionId session_id : process.session_ids) {
       const SessionPlan& session = scenario.sessions[session_id];
       ++process_counts[session_id];
-      EXPECT_EQ(session.group_index, process.group_index);
+      EXPECT_EQ(session.group_index, process.group_index.value_or(session.group_index));
+      EXPECT_TRUE(session.group_index != 0 || process.host_index == placement.gateway_hosts[4]);
       EXPECT_EQ(link_hosts.emplace(session.link_index, process.host_index).first->second, process.host_index);
     }
   }
@@ -43,13 +43,35 @@ groups = [
   EXPECT_THAT(compute_placement(scenario, 3, 8).session_hosts, testing::ElementsAre(0, 0, 0, 0, 1, 2, 1, 2));
 }
 
+TEST(HostPlacementTest, GivesPausedGroupItsOwnProcessOnFullHost) {
+  const Scenario scenario = parse_scenario(std::string(kScenarioText) + R"(
+events = [{at_s = 1, action = "pause_clients", group = "pinned", duration_s = 1}])");
+  const auto processes = compute_placement(scenario, 1, 2).endpoint_processes;
+  ASSERT_EQ(processes.size(), 2);
+  EXPECT_EQ(processes.back().group_index, 0);
+  EXPECT_EQ(processes.back().session_ids.size(), 10);
+}
+
+TEST(HostPlacementTest, LeavesOnlyPinnedSessionsBesideKilledGateway) {
+  const Scenario scenario = parse_scenario(std::string(kScenarioText) + R"(
+events = [{at_s = 1, action = "kill_gateway", gateway = 4}])");
+  EXPECT_EQ(std::ranges::count(compute_placement(scenario, 6, 8).session_hosts, 4), 10);
+}
+
+TEST(HostPlacementTest, BoundsRelaySocketsOfLargeFleet) {
+  Scenario scenario = parse_scenario(kScenarioText);
+  scenario.cluster.gateway_count = 1'000;
+  EXPECT_EQ(compute_placement(scenario, 1, 32).relay_thread_count, 4);
+}
+
 TEST(HostPlacementTest, SplitsOnlyBusyGroupsAndOnlyWithSpareCores) {
   const Scenario scenario = parse_scenario(kScenarioText);
   const HostPlacement small = compute_placement(scenario, 1, 2);
   EXPECT_EQ(small.relay_thread_count, 1);
-  EXPECT_EQ(small.endpoint_processes.size(), 2);
+  EXPECT_EQ(small.endpoint_processes.size(), 1);
 
   const HostPlacement large = compute_placement(scenario, 1, 32);
+  EXPECT_LT(large.wake_interval, small.wake_interval);
   EXPECT_GT(large.relay_thread_count, 3);
   EXPECT_EQ(std::ranges::count(large.endpoint_processes, 0, &EndpointProcessPlan::group_index), 1);
   EXPECT_GT(std::ranges::count(large.endpoint_processes, 1, &EndpointProcessPlan::group_index), 3);
