@@ -151,7 +151,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--groups", nargs="+", default=GROUPS, choices=GROUPS)
     parser.add_argument("--run-count", type=int, default=3, choices=range(1, 11))
-    parser.add_argument("--baseline", type=Path, help="another build of vuora, which is timed alternately")
+    parser.add_argument("--baseline", type=Path, help="another build of vuora with these commands, timed alternately")
     arguments = parser.parse_args()
     timer = Timer([VUORA_BINARY, *filter(None, [arguments.baseline])], arguments.run_count)
     for name in arguments.groups:
