@@ -6,10 +6,11 @@
 #include <openssl/ssl.h>
 #include <poll.h>
 
+#include <algorithm>
 #include <unordered_map>
 
-#include "gateway/poller.h"
 #include "io/clock.h"
+#include "io/epoll.h"
 #include "io/socket_option.h"
 #include "io/tcp_socket.h"
 #include "peer_transport.h"
@@ -71,7 +72,8 @@ class TlsTransport final : public PeerTransport {
 
   std::span<const std::size_t> wait_for_streams(Timestamp deadline) override {
     ready_indexes_.clear();
-    for (const epoll_event& event : poller_.wait_for_events(deadline)) {
+    const Duration timeout = std::clamp<Duration>(deadline - get_monotonic_time(), 0s, 1h);
+    for (const epoll_event& event : epoll_.read_events(events_, timeout)) {
       ready_indexes_.push_back(stream_indexes_.at(event.data.fd));
     }
     return ready_indexes_;
@@ -119,12 +121,13 @@ class TlsTransport final : public PeerTransport {
       }
       require_socket_event(descriptor, POLLIN);
     }
-    poller_.add_descriptor(descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
+    epoll_.change_interest(EPOLL_CTL_ADD,descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
   }
 
   PeerSettings settings_;
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{SSL_CTX_new(TLS_method()), SSL_CTX_free};
-  Poller poller_{{.full_events_per_second = 1, .max_interval = 0s}};
+  Epoll epoll_;
+  std::array<epoll_event, 1'024> events_{};
   EnumArray<Role, FileDescriptor> listeners_;
   std::vector<Stream> streams_;
   std::unordered_map<int, std::size_t> stream_indexes_;

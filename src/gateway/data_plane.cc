@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "gateway/worker.h"
+#include "gateway/worker_pool.h"
 #include "io/clock.h"
 #include "io/process_settings.h"
 #include "io/socket_option.h"
@@ -63,14 +63,16 @@ std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count) 
 
 DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, LedgerSink& ledger)
     : core_(config.core, policy, ledger, get_monotonic_time()) {
+  std::vector<std::unique_ptr<Worker>> workers;
   for (FileDescriptor& socket : open_shard_sockets(config.client_bind_address, config.core.shard_count)) {
-    const std::size_t shard_index = workers_.size();
-    workers_.push_back(std::make_unique<Worker>(core_, shard_index, std::move(socket),
+    const std::size_t shard_index = workers.size();
+    workers.push_back(std::make_unique<Worker>(core_, shard_index, std::move(socket),
                                                 config.create_tracer ? config.create_tracer(shard_index) : nullptr));
   }
+  pool_ = std::make_unique<WorkerPool>(std::move(workers));
   const auto find_key = [&policy](std::uint32_t key_id) { return policy.find_key(key_id); };
   const auto assign_connection = [this](AcceptedConnection connection) {
-    Worker& worker = *workers_[core_.get_shard_index(connection.claims.session_id)];
+    Worker& worker = *pool_->get_workers()[core_.get_shard_index(connection.claims.session_id)];
     worker.add_connection(std::move(connection));
   };
   acceptors_.push_back(
@@ -79,14 +81,11 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
       std::make_unique<TlsAcceptor>(config.client_bind_address, Role::client, find_key, assign_connection));
 }
 
-DataPlane::~DataPlane() {
-  acceptors_.clear();
-  for (const auto& worker : workers_) worker->request_stop();
-}
+DataPlane::~DataPlane() = default;
 
 GatewayStatus DataPlane::get_status() {
   GatewayStatus status;
-  for (const auto& worker : workers_) worker->collect_status(status);
+  for (const auto& worker : pool_->get_workers()) worker->collect_status(status);
   for (const auto& acceptor : acceptors_) {
     const HandshakeCounters handshakes = acceptor->get_counters();
     status.counters.rejection_counts[Rejection::handshake_failed] += handshakes.failed_count;

@@ -9,17 +9,17 @@
 
 namespace vuora {
 
-class Worker;
+class WorkerPool;
 
 struct DataPlaneConfig {
-  GatewayCoreConfig core;  // One worker thread runs each shard.
+  GatewayCoreConfig core;  // One worker runs each shard.
   SocketAddress desktop_bind_address;
   SocketAddress client_bind_address;  // TCP and UDP.
   /// Optional. Called once for each shard.
   std::function<std::unique_ptr<GatewayTracer>(std::size_t shard_index)> create_tracer;
 };
 
-/// Returns the number of worker threads that suits `uplink_rate` and `session_count` on this machine.
+/// Returns the number of workers that suits `uplink_rate` and `session_count` on this machine.
 [[nodiscard]] std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count);
 
 /// The gateway's sockets, handshake threads and worker threads. Every method is thread-safe.
@@ -36,7 +36,7 @@ class DataPlane {
 
  private:
   GatewayCore core_;
-  std::vector<std::unique_ptr<Worker>> workers_;
+  std::unique_ptr<WorkerPool> pool_;
   std::vector<std::unique_ptr<TlsAcceptor>> acceptors_;
 };
 

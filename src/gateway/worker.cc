@@ -1,18 +1,13 @@
 #include "gateway/worker.h"
 
-#include <sys/eventfd.h>
-
 #include "io/address.h"
 #include "io/clock.h"
-#include "io/process_settings.h"
 #include "io/random.h"
 
 namespace vuora {
 namespace {
 
-/// Busy workers together wake at most once in this interval; see journal/wake-ups.md.
-constexpr Duration kGatewayWakeInterval = 55us;
-constexpr double kBusyEventsPerSecond = 8'000;
+constexpr std::uint32_t kStreamEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
 /// Under CPU overload, sending goes before ingest: a frame that is read and never sent is wasted work.
 constexpr Duration kMaxSendSlice = 400us;
 
@@ -21,10 +16,11 @@ constexpr std::size_t kUdpBufferSize = 2'048;
 /// Enough for the feedback of a long stall, and a bound on a flood.
 constexpr std::size_t kMaxUdpBatchesPerCycle = 128;
 
-constexpr std::size_t kReadBufferSize = 96'000;
+/// Holds a small frame, or enough of a large one to learn its size. It also bounds the records of one read.
+constexpr std::size_t kReadBufferSize = 4'096;
 /// When many keyframes arrive together, a cycle reads this much and then sends, so small frames do not wait for them.
 constexpr std::size_t kMaxIngestSizePerCycle = 192'000;
-/// Streams are read earliest deadline first. The deadline grows with the expected size: 0.25 ms for 1 KB.
+/// Streams are read earliest deadline first. The deadline grows with the record's missing size: 0.25 ms for 1 KB.
 constexpr Duration kReadDelayPerByte = 250ns;
 
 /// Closing a socket with unread input resets the connection, which could destroy its last messages.
@@ -38,18 +34,13 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
     : pool_(kMaxCachedBufferSize),
       tracer_(std::move(tracer)),
       shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
-      poller_({kBusyEventsPerSecond, kGatewayWakeInterval * static_cast<int>(core.get_config().shard_count)}),
       udp_socket_(std::move(udp_socket)),
       is_wildcard_bound_(get_local_address(udp_socket_.get()).ip == SocketAddress{}.ip),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
-      read_buffer_(kReadBufferSize),
-      task_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "create eventfd")) {
-  poller_.add_descriptor(udp_socket_.get(), EPOLLIN);
-  poller_.add_descriptor(task_event_.get(), EPOLLIN);
-  thread_ = std::jthread([this] { run_loop(); });
+      read_buffer_(kReadBufferSize) {
+  deferrable_epoll_.change_interest(EPOLL_CTL_ADD, udp_socket_.get(), EPOLLIN);
+  urgent_epoll_.change_interest(EPOLL_CTL_ADD, task_event_.get_descriptor(), EPOLLIN);
 }
-
-Worker::~Worker() { request_stop(); }
 
 void Worker::add_connection(AcceptedConnection connection) {
   post_task(std::packaged_task<void()>(
@@ -76,49 +67,53 @@ std::future<void> Worker::post_task(std::packaged_task<void()> task) {
   std::future<void> result = task.get_future();
   const std::scoped_lock lock(task_mutex_);
   tasks_.push_back(std::move(task));
-  ::eventfd_write(task_event_.get(), 1);
+  task_event_.signal_event();
   return result;
 }
 
 void Worker::run_tasks() {
-  eventfd_t event_count = 0;
-  ::eventfd_read(task_event_.get(), &event_count);
+  task_event_.clear_events();
   std::unique_lock lock(task_mutex_);
   std::vector<std::packaged_task<void()>> tasks = std::exchange(tasks_, {});
   lock.unlock();
   for (auto& task : tasks) task();
 }
 
-void Worker::run_loop() {
-  set_thread_name("vuora-worker");
-  minimize_timer_slack();
-  while (!is_stopping_ || !shard_.is_empty()) {
-    const std::span<const epoll_event> events = poller_.wait_for_events(wake_time_);
-    const Timestamp event_time = get_monotonic_time();
-    for (const epoll_event& event : events) {
-      if (std::cmp_less(event.data.fd, streams_.size()) && streams_[event.data.fd]) {
-        prefetch_bytes(streams_[event.data.fd].get(), sizeof(Stream));
-      }
-    }
-    for (const epoll_event& event : events) handle_event(event, event_time);
-    while (!paused_streams_.empty() && paused_streams_.top().key <= event_time) {
-      schedule_read(*streams_[paused_streams_.pop()], event_time);
-    }
-    read_streams();
-    Timestamp now = get_monotonic_time();
-    const Timestamp slice_end_time = now + kMaxSendSlice;
-    do {
-      wake_time_ = shard_.run_cycle(now);
-      now = get_monotonic_time();
-    } while (shard_.has_ready_turn() && now < slice_end_time);
-    flush_streams(now);
-    if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
-    if (!readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = Poller::kNoWait;
+std::size_t Worker::run_iteration() {
+  const std::size_t event_count = handle_events(deferrable_epoll_) + handle_events(urgent_epoll_);
+  Timestamp now = get_monotonic_time();
+  if (event_count == 0 && now < wake_time_) return 0;
+  while (!paused_streams_.empty() && paused_streams_.top().key <= now) {
+    schedule_read(*streams_[paused_streams_.pop()], now);
   }
+  read_streams();
+  now = get_monotonic_time();
+  const Timestamp slice_end_time = now + kMaxSendSlice;
+  do {
+    wake_time_ = shard_.run_cycle(now);
+    now = get_monotonic_time();
+  } while (shard_.has_ready_turn() && now < slice_end_time);
+  flush_streams(now);
+  if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
+  if (!readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
+  if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
+  return event_count;
+}
+
+std::size_t Worker::handle_events(Epoll& epoll) {
+  const std::span<const epoll_event> events = epoll.read_events(events_, 0ns);
+  for (const epoll_event& event : events) {
+    if (std::cmp_less(event.data.fd, streams_.size()) && streams_[event.data.fd]) {
+      prefetch_bytes(streams_[event.data.fd].get(), sizeof(Stream));
+    }
+  }
+  const Timestamp now = get_monotonic_time();
+  for (const epoll_event& event : events) handle_event(event, now);
+  return events.size();
 }
 
 void Worker::handle_event(const epoll_event& event, Timestamp now) {
-  if (event.data.fd == task_event_.get()) {
+  if (event.data.fd == task_event_.get_descriptor()) {
     run_tasks();
   } else if (event.data.fd == udp_socket_.get()) {
     if ((event.events & EPOLLERR) != 0) {
@@ -141,7 +136,7 @@ void Worker::open_stream(AcceptedConnection connection) {
   const ChannelSecrets datagram_secrets = connection.secrets.datagram;
   auto stream = std::make_unique<Stream>(Stream{.id = stream_id, .socket = {std::move(connection), pool_}});
   stream->local_address = get_local_address(stream->socket.get_descriptor());
-  poller_.add_descriptor(stream->socket.get_descriptor(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET);
+  get_epoll(*stream).change_interest(EPOLL_CTL_ADD, stream->socket.get_descriptor(), kStreamEvents);
   if (descriptor >= streams_.size()) streams_.resize(descriptor + 1);
   streams_[descriptor] = std::move(stream);
   shard_.handle_stream_opened(stream_id, claims, datagram_secrets, get_monotonic_time());
@@ -163,8 +158,15 @@ void Worker::read_datagrams() {
 }
 
 void Worker::schedule_read(const Stream& stream, Timestamp now) {
-  const auto expected_size = static_cast<std::int64_t>(stream.socket.get_expected_read_size());
-  readable_streams_.lower_key(stream.socket.get_descriptor(), now + (kReadDelayPerByte * expected_size));
+  const auto missing_size = static_cast<std::int64_t>(stream.socket.get_records().get_direct_read_size());
+  readable_streams_.lower_key(stream.socket.get_descriptor(), now + (kReadDelayPerByte * missing_size));
+}
+
+void Worker::update_epoll(Stream& stream) {
+  if (stream.is_deferrable == stream.socket.has_high_rate()) return;
+  get_epoll(stream).change_interest(EPOLL_CTL_DEL, stream.socket.get_descriptor(), 0);
+  stream.is_deferrable = stream.socket.has_high_rate();
+  get_epoll(stream).change_interest(EPOLL_CTL_ADD, stream.socket.get_descriptor(), kStreamEvents);
 }
 
 void Worker::read_streams() {
@@ -180,6 +182,7 @@ void Worker::read_streams() {
     const StreamSocket::ReadResult result = stream.socket.receive_records(
         read_buffer_, now, [&](StreamRecord record) { deliver_record(stream, std::move(record), now); });
     ingest_size += result.cost;
+    update_epoll(stream);
     if (stream.socket.get_read_time() > now) ++rejection_counts_[Rejection::message_rate_limit];
     if (const RecordStream& records = stream.socket.get_records(); records.has_failed()) {
       if (records.has_invalid_record()) ++rejection_counts_[Rejection::invalid_stream_message];

@@ -3,34 +3,48 @@
 #include <deque>
 #include <future>
 #include <mutex>
-#include <thread>
 
 #include "base/prefetch.h"
-#include "gateway/poller.h"
 #include "gateway/stream_socket.h"
+#include "io/epoll.h"
+#include "io/event_counter.h"
 #include "io/udp_socket.h"
 #include "session/gateway/gateway_shard.h"
 
 namespace vuora {
 
-/// One sending thread: it drives a GatewayShard with a UDP socket and the TCP streams of the shard's sessions.
-/// The public methods are for other threads.
+/// Drives a GatewayShard with a UDP socket and the TCP streams of the shard's sessions.
 class Worker final : private GatewayIo {
  public:
+  /// The wake time of a worker that has work left. Any other time may be delayed by moderation.
+  static constexpr Timestamp kNoWait{};
+
+  /// `tracer` may be null.
   Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_socket, std::unique_ptr<GatewayTracer> tracer);
-  /// Waits until every session has closed.
-  ~Worker() override;
+
+  // For one thread at a time.
+
+  /// Reads pending input and sends what is due, without blocking. Returns the number of input events.
+  std::size_t run_iteration();
+  [[nodiscard]] Timestamp get_wake_time() const { return wake_time_; }
+  /// These descriptors are readable while input is pending. Datagrams and high-rate streams are deferrable.
+  [[nodiscard]] int get_urgent_descriptor() const { return urgent_epoll_.get_descriptor(); }
+  [[nodiscard]] int get_deferrable_descriptor() const { return deferrable_epoll_.get_descriptor(); }
+
+  // For other threads.
 
   void add_connection(AcceptedConnection connection);
   void collect_status(GatewayStatus& status);
-  /// Starts closing every session. The thread ends when they have closed.
+  /// Starts closing every session.
   void request_stop();
+  void wait_until_stopped() const { has_stopped_.wait(false); }
 
  private:
   struct Stream {
     StreamId id = 0;  // A serial number in the upper half, and the descriptor in the lower half.
     StreamSocket socket;
     bool has_ended = false;  // The end of the stream is waiting to be read, and raises no further event.
+    bool is_deferrable = false;
     SocketAddress local_address;
   };
 
@@ -41,11 +55,13 @@ class Worker final : private GatewayIo {
 
   std::future<void> post_task(std::packaged_task<void()> task);
   void run_tasks();
-  void run_loop();
+  std::size_t handle_events(Epoll& epoll);
   void handle_event(const epoll_event& event, Timestamp now);
   void open_stream(AcceptedConnection connection);
   void read_datagrams();
   void schedule_read(const Stream& stream, Timestamp now);
+  [[nodiscard]] Epoll& get_epoll(const Stream& stream) { return stream.is_deferrable ? deferrable_epoll_ : urgent_epoll_; }
+  void update_epoll(Stream& stream);
   void read_streams();
   void deliver_record(const Stream& stream, StreamRecord record, Timestamp now);
   void flush_streams(Timestamp now);
@@ -55,7 +71,9 @@ class Worker final : private GatewayIo {
   BufferPool pool_;
   std::unique_ptr<GatewayTracer> tracer_;
   GatewayShard shard_;
-  Poller poller_;
+  Epoll urgent_epoll_;
+  Epoll deferrable_epoll_;
+  std::array<epoll_event, 1'024> events_{};
   Timestamp wake_time_;
   bool is_stopping_ = false;
   EnumArray<Rejection, std::uint64_t> rejection_counts_;
@@ -75,10 +93,10 @@ class Worker final : private GatewayIo {
   std::deque<std::pair<Timestamp, StreamId>> lingering_streams_;
   ByteVector read_buffer_;
 
-  FileDescriptor task_event_;
+  EventCounter task_event_;
   std::mutex task_mutex_;
   std::vector<std::packaged_task<void()>> tasks_;
-  std::jthread thread_;
+  std::atomic_flag has_stopped_;
 };
 
 }  // namespace vuora

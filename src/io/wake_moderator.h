@@ -17,7 +17,9 @@ class WakeModerator {
   explicit WakeModerator(ModerationSettings settings) : settings_(settings) {}
 
   void count_events(std::size_t event_count) { window_event_count_ += event_count; }
-  /// Sleeps until the minimum interval since record_wake has passed. Call it before each blocking wait.
+  /// Adapts the minimum interval to the event rate, and returns when it has passed since record_wake.
+  [[nodiscard]] Timestamp update_wake_time();
+  /// Sleeps until that time. Call it before each blocking wait.
   void delay_wake();
   void record_wake(Timestamp now) { last_wake_time_ = now; }
 

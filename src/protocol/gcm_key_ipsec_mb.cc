@@ -57,16 +57,10 @@ class IpsecMbGcmKey final : public GcmKey {
   }
 
   void process_bytes(ByteView input, std::uint8_t* output) override {
-    // A frame buffer is rarely in cache, and the processor's own prefetcher stops at each page boundary.
-    constexpr std::size_t kChunkSize = 1'536;
-    for (std::size_t offset = 0; offset < input.size(); offset += kChunkSize) {
-      const std::size_t size = std::min(kChunkSize, input.size() - offset);
-      prefetch_bytes(output + offset + size, std::min(kChunkSize, input.size() - offset - size));
-      if (operation_ == AeadOperation::seal) {
-        IMB_AES128_GCM_ENC_UPDATE(table_, &key_, &context_, output + offset, &input[offset], size);
-      } else {
-        IMB_AES128_GCM_DEC_UPDATE(table_, &key_, &context_, output + offset, &input[offset], size);
-      }
+    if (operation_ == AeadOperation::seal) {
+      IMB_AES128_GCM_ENC_UPDATE(table_, &key_, &context_, output, input.data(), input.size());
+    } else {
+      IMB_AES128_GCM_DEC_UPDATE(table_, &key_, &context_, output, input.data(), input.size());
     }
   }
 

@@ -139,19 +139,20 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
     trace_time_ = now + kTraceInterval;
   }
   // An active session's checkpoint timer also keeps the demands current.
-  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, timers_.top().key, trace_time_});
+  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, find_next_timer_time(), trace_time_});
   return scheduled_time_;
 }
 
 void GatewayShard::fire_timers(Timestamp now) {
-  while (!timers_.empty() && timers_.top().key <= now) {
+  while (find_next_timer_time() <= now) modify_session(timers_.pop());
+}
+
+Timestamp GatewayShard::find_next_timer_time() {
+  while (!timers_.empty() && timers_.top().key < wake_times_[timers_.top().id]) {
     const FlowId flow_id = timers_.pop();
-    if (wake_times_[flow_id] <= now) {
-      modify_session(flow_id);
-    } else {
-      timers_.lower_key(flow_id, wake_times_[flow_id]);
-    }
+    timers_.lower_key(flow_id, wake_times_[flow_id]);
   }
+  return timers_.empty() ? kNever : timers_.top().key;
 }
 
 void GatewayShard::refresh_changed_sessions(Timestamp now) {

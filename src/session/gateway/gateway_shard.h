@@ -57,6 +57,8 @@ class GatewayShard {
   GatewaySession& modify_session(FlowId flow_id);
   void refresh_changed_sessions(Timestamp now);
   void fire_timers(Timestamp now);
+  /// Requeues the timers that were postponed until the earliest one is current.
+  [[nodiscard]] Timestamp find_next_timer_time();
   void publish_demands(Timestamp now);
   /// Returns the time after the batch was sent.
   Timestamp send_batch(Timestamp now);

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "base/time.h"
+
+namespace vuora {
+
+/// Chooses how many threads run the workers. Few busy threads cost less CPU time than many that mostly sleep; see
+/// journal/wake-ups.md. Thread-safe.
+class ThreadCountController {
+ public:
+  /// The interval over which a thread measures its utilization.
+  static constexpr Duration kReportInterval = 10ms;
+
+  /// Starts with a thread for each worker.
+  ThreadCountController(std::size_t worker_count, Timestamp now);
+
+  [[nodiscard]] std::size_t get_thread_count() const { return thread_count_.load(std::memory_order_relaxed); }
+  /// `utilization` is the fraction of the last interval that one thread spent running its `worker_count` workers.
+  void report_utilization(double utilization, std::size_t worker_count, Timestamp now);
+
+ private:
+  std::size_t total_worker_count_;
+  std::atomic<std::size_t> thread_count_;
+  std::mutex mutex_;
+  Timestamp increase_time_;
+  Timestamp required_time_;  // When one thread fewer would last have been too few.
+};
+
+}  // namespace vuora

@@ -1,0 +1,55 @@
+#include "gateway/thread_count_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace vuora {
+namespace {
+
+class ThreadCountControllerTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kWorkerCount = 7;
+
+  /// Spreads `core_count` cores of work evenly over the workers for `duration`, and returns the final thread count.
+  std::size_t apply_load(double core_count, Duration duration) {
+    for (const Timestamp end_time = now_ + duration; now_ < end_time;) {
+      now_ += ThreadCountController::kReportInterval;
+      const std::size_t thread_count = controller_.get_thread_count();
+      for (std::size_t index = 0; index < thread_count; ++index) {
+        const std::size_t worker_count = (kWorkerCount - index + thread_count - 1) / thread_count;
+        const double demand = core_count * static_cast<double>(worker_count) / kWorkerCount;
+        controller_.report_utilization(std::min(demand, 1.0), worker_count, now_);
+      }
+    }
+    return controller_.get_thread_count();
+  }
+
+  Timestamp now_;
+  ThreadCountController controller_{kWorkerCount, now_};
+};
+
+TEST_F(ThreadCountControllerTest, UsesTheFewestThreadsThatCarryTheLoad) {
+  EXPECT_EQ(apply_load(4.0, 2s), 7);
+  EXPECT_EQ(apply_load(2.4, 2s), 4);
+  EXPECT_EQ(apply_load(1.2, 2s), 2);
+  EXPECT_EQ(apply_load(0.5, 2s), 1);
+}
+
+TEST_F(ThreadCountControllerTest, ReachesEveryThreadWithin30MillisecondsOfAStorm) {
+  ASSERT_EQ(apply_load(0.1, 2s), 1);
+  EXPECT_EQ(apply_load(5.0, 30ms), 7);
+}
+
+TEST_F(ThreadCountControllerTest, KeepsItsThreadsBetweenRepeatedBursts) {
+  for (int burst_index = 0; burst_index < 20; ++burst_index) {
+    apply_load(7.0, 10ms);
+    EXPECT_EQ(apply_load(0.1, 150ms), 7);
+  }
+}
+
+TEST_F(ThreadCountControllerTest, DoublesOnceWhenSeveralThreadsReportTheSameOverload) {
+  ASSERT_EQ(apply_load(1.2, 2s), 2);
+  EXPECT_EQ(apply_load(2.4, 100ms), 4);
+}
+
+}  // namespace
+}  // namespace vuora
