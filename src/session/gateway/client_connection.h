@@ -39,6 +39,10 @@ class ClientConnection final : private PathSender::Observer {
     return std::min({is_echo_held_ ? kNever : echo_time_, client_checkpoint_time_, path_.get_next_timeout()});
   }
   void handle_timeout(Timestamp now);
+  /// Makes an echo due now if it is due within `slack`.
+  void advance_echo(Duration slack, Timestamp now) {
+    if (echo_time_ <= now + slack) echo_time_ = now;
+  }
 
   /// Returns whether the client's address is validated and it has sent a ClientStatus.
   [[nodiscard]] bool is_attached() const { return has_status_ && path_.get_status().is_validated; }

@@ -64,6 +64,7 @@ class GatewaySession {
   [[nodiscard]] bool replace_peer(Peer& current, Peer& peer, Timestamp now);
   [[nodiscard]] bool open_connection(Peer& peer, Timestamp now);
   void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
+  void coalesce_timers(Duration echo_slack, Timestamp now);
   void activate_flow(const Activate& request, Timestamp now);
   [[nodiscard]] bool forward_message(Peer& sender, const PeerMessage& message, Timestamp now);
   void send_session_update(Timestamp now);

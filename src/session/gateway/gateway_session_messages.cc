@@ -11,6 +11,11 @@ constexpr Duration kMinStandbyUpdateInterval = 5ms;
 /// How long a closing desktop's frames may take to get their outcomes.
 constexpr Duration kQueueDrainTimeout = kFrameDeadline + 50ms;
 
+/// An update or echo that is due this soon goes with the frame that has just arrived, which saves a wake-up.
+constexpr Duration kTimerSlack = 20ms;
+/// An echo that goes with a cursor update also shares its datagram.
+constexpr Duration kCursorEchoSlack = 2 * kTimerSlack;
+
 /// Excludes a frame's body. It holds the largest LedgerHandover, whose decoded lists are ten times their encoding.
 constexpr std::size_t kMaxDecodedSize = 16'384;
 
@@ -70,11 +75,13 @@ bool GatewaySession::handle_desktop_message(Peer& peer, PooledBuffer record, Tim
   // Without a flow, the desktop has not yet learned that its client left. It reports those frames itself.
   std::visit(Overloaded{[&](const FrameHeader& header) {
                           handle_heartbeat(header.heartbeat, now);
+                          coalesce_timers(kTimerSlack, now);
                           is_valid = !flow_ || flow_->handle_frame(std::move(record), body, now);
                         },
                         [&](const CursorUpdate& update) {
                           is_valid = update.payload.size() <= kMaxMessagePayloadSize;
                           if (is_valid && flow_) flow_->handle_cursor(update, now);
+                          coalesce_timers(kCursorEchoSlack, now);
                         },
                         [&](const LossNotice& notice) {
                           if (flow_) flow_->handle_desktop_loss(notice, now);
@@ -140,6 +147,12 @@ void GatewaySession::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timesta
     connection_->record_desktop_heartbeat(now);
   }
   if (!flow_) update_time_ = std::min(update_time_, std::max(now, last_update_time_ + kMinStandbyUpdateInterval));
+}
+
+void GatewaySession::coalesce_timers(Duration echo_slack, Timestamp now) {
+  if (!flow_) return;
+  if (update_time_ <= now + kTimerSlack) update_time_ = now;
+  connection_->advance_echo(echo_slack, now);
 }
 
 void GatewaySession::activate_flow(const Activate& request, Timestamp now) {
