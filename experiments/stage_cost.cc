@@ -10,8 +10,8 @@
 
 #include "cpu_time.h"
 #include "experiment.h"
-#include "gateway/poller.h"
 #include "io/address.h"
+#include "io/epoll.h"
 #include "io/record_stream.h"
 #include "io/socket_option.h"
 #include "io/tcp_socket.h"
@@ -124,7 +124,7 @@ class IngestStage {
       std::ignore = wait_for_socket(listener.get(), POLLIN, kNever);
       const int socket = check_system_call(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK), "accept");
       streams_.try_emplace(socket, FileDescriptor(socket), ChannelSecrets{}, kMaxFrameBodySize, pool_);
-      poller_.add_descriptor(socket, EPOLLIN);
+      epoll_.change_interest(EPOLL_CTL_ADD, socket, EPOLLIN);
     }
   }
 
@@ -135,7 +135,7 @@ class IngestStage {
     for (std::size_t record_count = 0; record_count < frames.size();) {
       for (const OfferedFrame& frame : frames) desktops_[frame.session_id].flush_output();
       stopwatch.measure_call([&] {
-        for (const epoll_event& event : poller_.wait_for_events(Poller::kNoWait)) {
+        for (const epoll_event& event : epoll_.read_events(events_, 0ns)) {
           streams_.at(event.data.fd).receive_records(scratch_, [&](const StreamRecord&) { ++record_count; });
         }
       });
@@ -146,7 +146,8 @@ class IngestStage {
   BufferPool pool_;
   ByteVector payload_ = ByteVector(kMaxFrameBodySize);
   ByteVector scratch_ = ByteVector(256'000);
-  Poller poller_{{.full_events_per_second = 1, .max_interval = 0s}};
+  Epoll epoll_;
+  std::array<epoll_event, 1'024> events_{};
   std::deque<RecordStream> desktops_;
   std::unordered_map<int, RecordStream> streams_;
 };

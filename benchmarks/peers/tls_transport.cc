@@ -121,7 +121,7 @@ class TlsTransport final : public PeerTransport {
       }
       require_socket_event(descriptor, POLLIN);
     }
-    epoll_.change_interest(EPOLL_CTL_ADD,descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
+    epoll_.change_interest(EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLOUT | EPOLLET);
   }
 
   PeerSettings settings_;

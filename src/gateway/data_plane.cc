@@ -67,7 +67,7 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
   for (FileDescriptor& socket : open_shard_sockets(config.client_bind_address, config.core.shard_count)) {
     const std::size_t shard_index = workers.size();
     workers.push_back(std::make_unique<Worker>(core_, shard_index, std::move(socket),
-                                                config.create_tracer ? config.create_tracer(shard_index) : nullptr));
+                                               config.create_tracer ? config.create_tracer(shard_index) : nullptr));
   }
   pool_ = std::make_unique<WorkerPool>(std::move(workers));
   const auto find_key = [&policy](std::uint32_t key_id) { return policy.find_key(key_id); };

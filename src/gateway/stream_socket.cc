@@ -39,8 +39,6 @@ StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
   set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentLowWatermark);
 }
 
-
-
 StreamSocket::ReadResult StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
   records_.list_hot_memory(key_memory_ = {});
   const std::size_t size = records_.get_last_read_size();

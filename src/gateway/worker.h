@@ -60,7 +60,9 @@ class Worker final : private GatewayIo {
   void open_stream(AcceptedConnection connection);
   void read_datagrams();
   void schedule_read(const Stream& stream, Timestamp now);
-  [[nodiscard]] Epoll& get_epoll(const Stream& stream) { return stream.is_deferrable ? deferrable_epoll_ : urgent_epoll_; }
+  [[nodiscard]] Epoll& get_epoll(const Stream& stream) {
+    return stream.is_deferrable ? deferrable_epoll_ : urgent_epoll_;
+  }
   void update_epoll(Stream& stream);
   void read_streams();
   void deliver_record(const Stream& stream, StreamRecord record, Timestamp now);
