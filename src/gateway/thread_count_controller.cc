@@ -7,38 +7,36 @@ namespace vuora {
 namespace {
 
 /// Above this utilization, a thread's workers delay each other, so the thread count doubles.
-constexpr double kMaxUtilization = 0.85;
-/// The count falls if no thread would have exceeded this utilization during the delay.
-constexpr double kTargetUtilization = 0.75;
-constexpr Duration kDecreaseDelay = 200ms;
+constexpr double kMaxUtilization = 0.95;
+/// After a window without such an overload, the count falls as far as this mean utilization permits.
+constexpr double kTargetUtilization = 0.8;
+constexpr Duration kWindowDuration = 200ms;
 
 }  // namespace
 
 ThreadCountController::ThreadCountController(std::size_t worker_count, Timestamp now)
-    : total_worker_count_(worker_count), thread_count_(worker_count), increase_time_(now), required_time_(now) {}
+    : worker_count_(worker_count), thread_count_(worker_count), increase_time_(now), window_start_time_(now) {}
 
-void ThreadCountController::report_utilization(double utilization, std::size_t worker_count, Timestamp now) {
+void ThreadCountController::report_load(Duration busy_duration, Timestamp start_time, Timestamp now) {
   const std::scoped_lock lock(mutex_);
-  const std::size_t thread_count = get_thread_count();
-  if (utilization > kMaxUtilization) {
-    // Reports whose interval began before an increase do not show its effect.
-    if (worker_count > 1 && now - increase_time_ >= kReportInterval) {
-      thread_count_ = std::min(2 * thread_count, total_worker_count_);
+  window_busy_duration_ += busy_duration;
+  if (busy_duration > (now - start_time) * kMaxUtilization) {
+    // An interval that mostly preceded an increase does not show its effect.
+    if (now - increase_time_ >= kReportInterval) {
+      thread_count_ = std::min(2 * get_thread_count(), worker_count_);
       increase_time_ = now;
     }
-    required_time_ = now;
+  } else if (now - window_start_time_ >= kWindowDuration) {
+    const auto worker_count = static_cast<double>(worker_count_);
+    const double worker_load = to_seconds(window_busy_duration_) / to_seconds(now - window_start_time_) / worker_count;
+    const double workers_per_thread = std::clamp(std::floor(kTargetUtilization / worker_load), 1.0, worker_count);
+    thread_count_ =
+        std::min(get_thread_count(), static_cast<std::size_t>(std::ceil(worker_count / workers_per_thread)));
+  } else {
     return;
   }
-  if (thread_count == 1) return;
-  const double max_worker_count =
-      std::ceil(static_cast<double>(total_worker_count_) / static_cast<double>(thread_count - 1));
-  if (utilization * max_worker_count > kTargetUtilization * static_cast<double>(worker_count)) {
-    required_time_ = now;
-  } else if (now - required_time_ >= kDecreaseDelay) {
-    // The fewest threads that run at most as many workers each.
-    thread_count_ = static_cast<std::size_t>(std::ceil(static_cast<double>(total_worker_count_) / max_worker_count));
-    required_time_ = now;
-  }
+  window_start_time_ = now;
+  window_busy_duration_ = {};
 }
 
 }  // namespace vuora

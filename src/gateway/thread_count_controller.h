@@ -18,15 +18,16 @@ class ThreadCountController {
   ThreadCountController(std::size_t worker_count, Timestamp now);
 
   [[nodiscard]] std::size_t get_thread_count() const { return thread_count_.load(std::memory_order_relaxed); }
-  /// `utilization` is the fraction of the last interval that one thread spent running its `worker_count` workers.
-  void report_utilization(double utilization, std::size_t worker_count, Timestamp now);
+  /// Records that one thread has run its workers for `busy_duration` since `start_time`.
+  void report_load(Duration busy_duration, Timestamp start_time, Timestamp now);
 
  private:
-  std::size_t total_worker_count_;
+  std::size_t worker_count_;
   std::atomic<std::size_t> thread_count_;
   std::mutex mutex_;
   Timestamp increase_time_;
-  Timestamp required_time_;  // When one thread fewer would last have been too few.
+  Timestamp window_start_time_;
+  Duration window_busy_duration_{};
 };
 
 }  // namespace vuora

@@ -89,9 +89,7 @@ void WorkerPool::run_thread(std::size_t thread_index) {
     const Timestamp end_time = get_monotonic_time();
     busy_duration += end_time - start_time;
     if (end_time - report_time >= ThreadCountController::kReportInterval && !owned_workers.empty()) {
-      const Duration interval = end_time - std::exchange(report_time, end_time);
-      controller_.report_utilization(to_seconds(std::exchange(busy_duration, {})) / to_seconds(interval),
-                                     owned_workers.size(), end_time);
+      controller_.report_load(std::exchange(busy_duration, {}), std::exchange(report_time, end_time), end_time);
       continue;  // The thread count may have changed.
     }
     if (wake_time == Worker::kNoWait) continue;

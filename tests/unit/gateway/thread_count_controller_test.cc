@@ -12,12 +12,13 @@ class ThreadCountControllerTest : public testing::Test {
   /// Spreads `core_count` cores of work evenly over the workers for `duration`, and returns the final thread count.
   std::size_t apply_load(double core_count, Duration duration) {
     for (const Timestamp end_time = now_ + duration; now_ < end_time;) {
+      const Timestamp start_time = now_;
       now_ += ThreadCountController::kReportInterval;
       const std::size_t thread_count = controller_.get_thread_count();
       for (std::size_t index = 0; index < thread_count; ++index) {
         const std::size_t worker_count = (kWorkerCount - index + thread_count - 1) / thread_count;
         const double demand = core_count * static_cast<double>(worker_count) / kWorkerCount;
-        controller_.report_utilization(std::min(demand, 1.0), worker_count, now_);
+        controller_.report_load(from_seconds(std::min(demand, 1.0) * to_seconds(now_ - start_time)), start_time, now_);
       }
     }
     return controller_.get_thread_count();
