@@ -22,6 +22,9 @@ constexpr std::size_t kReadBufferSize = 4'096;
 constexpr std::size_t kMaxIngestSizePerCycle = 192'000;
 /// Streams are read earliest deadline first. The deadline grows with the record's missing size: 0.25 ms for 1 KB.
 constexpr Duration kReadDelayPerByte = 250ns;
+constexpr Duration kDeferrableReadDelay = 3ms;
+/// After a longer pause, feedback is read before any timer fires.
+constexpr Duration kMaxUnreadFeedbackAge = 1ms;
 
 /// Closing a socket with unread input resets the connection, which could destroy its last messages.
 constexpr Duration kLingerTimeout = 500ms;
@@ -80,13 +83,21 @@ void Worker::run_tasks() {
 }
 
 std::size_t Worker::run_iteration() {
-  const std::size_t event_count = handle_events(deferrable_epoll_) + handle_events(urgent_epoll_);
   Timestamp now = get_monotonic_time();
+  std::size_t event_count = 0;
+  if (now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge) event_count += handle_events(deferrable_epoll_);
+  if (const std::size_t urgent_count = handle_events(urgent_epoll_); urgent_count > 0) {
+    event_count += urgent_count;
+    read_streams(StreamSelection::urgent);
+    static_cast<void>(shard_.run_cycle(get_monotonic_time()));
+  }
+  event_count += handle_events(deferrable_epoll_);
+  now = get_monotonic_time();
   if (event_count == 0 && now < wake_time_) return 0;
   while (!paused_streams_.empty() && paused_streams_.top().key <= now) {
     schedule_read(*streams_[paused_streams_.pop()], now);
   }
-  read_streams();
+  read_streams(StreamSelection::all);
   now = get_monotonic_time();
   const Timestamp slice_end_time = now + kMaxSendSlice;
   do {
@@ -159,7 +170,8 @@ void Worker::read_datagrams() {
 
 void Worker::schedule_read(const Stream& stream, Timestamp now) {
   const auto missing_size = static_cast<std::int64_t>(stream.socket.get_records().get_direct_read_size());
-  readable_streams_.lower_key(stream.socket.get_descriptor(), now + (kReadDelayPerByte * missing_size));
+  const Duration delay = (kReadDelayPerByte * missing_size) + (stream.is_deferrable ? kDeferrableReadDelay : 0ms);
+  readable_streams_.lower_key(stream.socket.get_descriptor(), now + delay);
 }
 
 void Worker::update_epoll(Stream& stream) {
@@ -169,8 +181,9 @@ void Worker::update_epoll(Stream& stream) {
   get_epoll(stream).change_interest(EPOLL_CTL_ADD, stream.socket.get_descriptor(), kStreamEvents);
 }
 
-void Worker::read_streams() {
+void Worker::read_streams(StreamSelection selection) {
   for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !readable_streams_.empty();) {
+    if (selection == StreamSelection::urgent && streams_[readable_streams_.top().id]->is_deferrable) return;
     Stream& stream = *streams_[readable_streams_.pop()];
     const Timestamp now = get_monotonic_time();
     if (stream.socket.get_read_time() > now) {

@@ -40,6 +40,8 @@ class Worker final : private GatewayIo {
   void wait_until_stopped() const { has_stopped_.wait(false); }
 
  private:
+  enum class StreamSelection : std::uint8_t { urgent, all };
+
   struct Stream {
     StreamId id = 0;  // A serial number in the upper half, and the descriptor in the lower half.
     StreamSocket socket;
@@ -64,7 +66,7 @@ class Worker final : private GatewayIo {
     return stream.is_deferrable ? deferrable_epoll_ : urgent_epoll_;
   }
   void update_epoll(Stream& stream);
-  void read_streams();
+  void read_streams(StreamSelection selection);
   void deliver_record(const Stream& stream, StreamRecord record, Timestamp now);
   void flush_streams(Timestamp now);
   void remove_stream(Stream& stream, Timestamp now);
@@ -76,6 +78,7 @@ class Worker final : private GatewayIo {
   Epoll urgent_epoll_;
   Epoll deferrable_epoll_;
   std::array<epoll_event, 1'024> events_{};
+  Timestamp iteration_time_;
   Timestamp wake_time_;
   bool is_stopping_ = false;
   EnumArray<Rejection, std::uint64_t> rejection_counts_;
