@@ -85,7 +85,8 @@ void Worker::run_tasks() {
 std::size_t Worker::run_iteration() {
   Timestamp now = get_monotonic_time();
   std::size_t event_count = 0;
-  if (now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge) event_count += handle_events(deferrable_epoll_);
+  if (now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge)
+    event_count += handle_events(deferrable_epoll_);
   if (const std::size_t urgent_count = handle_events(urgent_epoll_); urgent_count > 0) {
     event_count += urgent_count;
     read_streams(StreamSelection::urgent);
