@@ -37,7 +37,8 @@ PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity)
 std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity& capacity, Timestamp now) {
   if (now < poll_time_) return std::nullopt;
   if (state_ != State::reserved) {
-    const bool would_fit = obeys_budgets_ || last_keyframe_size_ / capacity.rate <= capacity.send_budget;
+    const bool would_fit =
+        obeys_budgets_ || last_keyframe_size_ / capacity.rate <= capacity.send_budget + capacity.link_queue_delay;
     if (!would_fit && now < grant_time_ + kRetryInterval) {
       poll_time_ = std::min(now + kMinGrantInterval, grant_time_ + kRetryInterval);
       return std::nullopt;
@@ -76,7 +77,8 @@ bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyfram
   state_ = State::idle;
   poll_time_ = grant_time_ + kMinGrantInterval;
   obeys_budgets_ = declares_budget_support_ && size <= budget_ * 2;
-  if (is_keyframe) last_keyframe_size_ = size;
+  // An unsolicited keyframe can arrive in place of the answer, so a larger size counts only when it repeats.
+  if (is_keyframe) last_keyframe_size_ = last_answer_size_.count > 0 ? std::min(size, last_answer_size_) : size;
   if (std::exchange(last_answer_size_, size).count > 0) last_answer_delay_ = now - request_time_;
   return true;
 }
@@ -89,7 +91,7 @@ void KeyframeAdmission::record_unsolicited_keyframe(Timestamp now) {
 
 std::optional<Duration> KeyframeAdmission::compute_queue_delay_limit(PayloadRate rate, Timestamp now) const {
   constexpr Duration kForecastError = 10ms;
-  if (get_recurring_budget(now).count == 0) return std::nullopt;
+  if (!is_recurring(now)) return std::nullopt;
   const Duration delay_limit = kSmoothPictureAge - kForecastError - last_answer_size_ / rate;
   if (delay_limit < get_answer_delay_bound()) return std::nullopt;
   return delay_limit;
@@ -101,8 +103,12 @@ Duration KeyframeAdmission::get_answer_delay_bound() const {
   return last_answer_delay_.value_or(kAssumedAnswerDelay) + kAnswerDelayVariation;
 }
 
-PayloadBytes KeyframeAdmission::get_recurring_budget(Timestamp now) const {
-  return last_answer_delay_ && now <= grant_time_ + kRetryInterval ? budget_ : PayloadBytes{};
+bool KeyframeAdmission::is_recurring(Timestamp now) const {
+  return last_answer_delay_ && now <= grant_time_ + kRetryInterval;
+}
+
+bool KeyframeAdmission::can_reduce_keyframe(PayloadBytes size) const {
+  return obeys_budgets_ && size == last_answer_size_ && size > kMinKeyframeBudget * 2;
 }
 
 }  // namespace vuora

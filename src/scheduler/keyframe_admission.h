@@ -10,6 +10,7 @@ namespace vuora {
 struct RecoveryCapacity {
   PayloadRate rate;
   Duration send_budget{};         // From capture to the send deadline.
+  Duration link_queue_delay{};    // What `send_budget` gains once the access link's queue has drained.
   std::size_t session_count = 1;  // Active on the gateway.
   bool is_overloaded = false;     // The flow uses all of `rate` with or without the recovery frame.
 };
@@ -32,8 +33,11 @@ class KeyframeAdmission {
   [[nodiscard]] std::optional<Duration> compute_queue_delay_limit(PayloadRate rate, Timestamp now) const;
   /// Returns how long a queue must last to cover the next request and its answer.
   [[nodiscard]] Duration get_answer_delay_bound() const;
-  /// Returns the last byte budget of a flow that keeps being shed, and otherwise 0.
-  [[nodiscard]] PayloadBytes get_recurring_budget(Timestamp now) const;
+  /// Returns whether the flow has needed a grant lately, other than its first.
+  [[nodiscard]] bool is_recurring(Timestamp now) const;
+  /// Returns whether a keyframe of `size` answered a grant within its budget, and a lower budget would shrink the next.
+  [[nodiscard]] bool can_reduce_keyframe(PayloadBytes size) const;
+  [[nodiscard]] PayloadBytes get_budget() const { return budget_; }
 
  private:
   enum class State : std::uint8_t { idle, reserved, granted };

@@ -83,6 +83,7 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
   const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
   const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
                                   .send_budget = send_budget,
+                                  .link_queue_delay = connection_.get_path().get_status().queue_delay,
                                   .session_count = context_.core.get_active_session_count(),
                                   .is_overloaded = forecast.is_overloaded};
   const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);

@@ -53,7 +53,7 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
     backlog_ = demand.bulk_size + flow_->get_queued_size();
     schedule.flow.exceeds_share =
         flow_->get_encoder().get_offered_rate() > context_.core.get_uplink().get_fair_share(schedule.flow.weight);
-    schedule.flow.backlog = backlog_;
+    schedule.flow.backlog = flow_->limit_backlog_to_path(backlog_);
   }
   return schedule;
 }

@@ -124,7 +124,10 @@ void VideoFlow::abandon_oversized_keyframe(Timestamp now) {
   const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
   const bool was_oversized = std::exchange(was_keyframe_oversized_, is_oversized);
   if (is_oversized && (was_oversized || transit_time > 2 * kFrameDeadline)) {
-    path.abandon_frame(current_frame_index_, LossReason::keyframe_too_large, DiscardCause::keyframe_too_large, now);
+    // A keyframe within its budget is oversized only because the path has slowed. The next budget will fit.
+    const PayloadBytes size{static_cast<std::int64_t>(current_frame_size_)};
+    const bool is_reducible = encoder_.get_admission().can_reduce_keyframe(size);
+    abandon_started_frame(current_frame_index_, is_reducible ? LossReason::shed : LossReason::keyframe_too_large, now);
   }
   keyframe_verdict_time_ = kNever;
 }
@@ -222,8 +225,19 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
 }
 
 PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
-  const PayloadBytes budget = encoder_.get_admission().get_recurring_budget(now);
-  return budget.count > 0 && get_forecast(now).is_overloaded ? budget : PayloadBytes{};
+  const KeyframeAdmission& admission = encoder_.get_admission();
+  if (queue_.is_empty() && !admission.is_recurring(now)) return {};
+  const ServiceForecast forecast = get_forecast(now);
+  const bool is_shed_soon = admission.is_recurring(now) || queue_.get_size() / forecast.rate > kLimitingQueueDelay / 2;
+  return forecast.is_overloaded && is_shed_soon ? admission.get_budget() : PayloadBytes{};
+}
+
+/// A path that is little faster than the share cannot make up for a late turn, so each burst ranks as a frame.
+WireBytes VideoFlow::limit_backlog_to_path(WireBytes backlog) const {
+  constexpr Duration kPathBurstDuration = 4ms;
+  const WireRate path_rate = connection_.get_path().get_status().drain_rate;
+  const bool is_path_slow = path_rate < context_.core.get_uplink().get_fair_share(desktop_.get_weight()) * 2;
+  return is_path_slow ? std::min(backlog, path_rate * kPathBurstDuration) : backlog;
 }
 
 Duration VideoFlow::get_send_budget() const {

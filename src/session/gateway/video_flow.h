@@ -36,9 +36,10 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
   /// Returns whether the queue is empty because frames were shed, although the encoder offers more than its share.
   [[nodiscard]] bool is_shedding(Timestamp now) const {
-    return (queue_.needs_recovery() || encoder_.get_admission().get_recurring_budget(now).count > 0) &&
-           get_forecast(now).is_overloaded;
+    return (queue_.needs_recovery() || encoder_.get_admission().is_recurring(now)) && get_forecast(now).is_overloaded;
   }
+  /// Returns the part of `backlog` by which the scheduler ranks the flow.
+  [[nodiscard]] WireBytes limit_backlog_to_path(WireBytes backlog) const;
   /// See SessionUpdate::stall_budget.
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   /// Returns whether the client has reported an outcome for every frame received.
