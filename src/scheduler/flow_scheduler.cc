@@ -45,6 +45,10 @@ void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) 
   permit_ = uplink_.exchange_report(shard_index_, report, now);
   batch_size_ = {};
   batch_tag_ = kNoFinishTag;
+  const FairQueuingClock& clock = permit_.clock;
+  while (!overloaded_queue_.empty() && overloaded_queue_.top().key < clock.guaranteed_time) {
+    bulk_queue_.lower_key(overloaded_queue_.pop(), clock.time - clock.lookahead);
+  }
 }
 
 void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
@@ -55,12 +59,13 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
   if (state.activity != FlowActivity::ready) {
     flow.max_credit = std::min(flow.max_credit, get_max_credit(state.activity));
     flow.was_idle = flow.was_idle || state.activity == FlowActivity::idle;
-    bulk_queue_.erase(flow_id);
+    dequeue_bulk_flow(flow_id);
     return;
   }
   switch (uplink_.get_kind()) {
     case SchedulerKind::fair:
       bulk_queue_.lower_key(flow_id, compute_finish_tag(flow, state));
+      if (state.exceeds_share) overloaded_queue_.lower_key(flow_id, flow.start_tag);
       break;
     case SchedulerKind::fifo:
       bulk_queue_.lower_key(flow_id, to_seconds(state.enqueue_time.time_since_epoch()));
@@ -74,8 +79,14 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
 
 void FlowScheduler::remove_flow(FlowId flow_id) {
   urgent_queue_.erase(flow_id);
-  bulk_queue_.erase(flow_id);
+  dequeue_bulk_flow(flow_id);
   if (flow_id < flows_.size()) flows_[flow_id] = {};
+}
+
+FlowId FlowScheduler::dequeue_bulk_flow(FlowId flow_id) {
+  bulk_queue_.erase(flow_id);
+  overloaded_queue_.erase(flow_id);
+  return flow_id;
 }
 
 /// The tag is offset by one lookahead, so that a change of the lookahead does not reorder the backlogged flows.
@@ -84,7 +95,6 @@ VirtualTime FlowScheduler::compute_finish_tag(Flow& flow, const FlowState& state
   constexpr double kCreditScale = 1.0 / 64;
   const FairQueuingClock& clock = permit_.clock;
   flow.start_tag = std::max(flow.start_tag, clock.time - (flow.max_credit * clock.credit_unit));
-  if (state.exceeds_share && flow.start_tag < clock.guaranteed_time) return clock.time - clock.lookahead;
   const VirtualTime credit = std::max(clock.time - flow.start_tag, 0.0);
   const VirtualTime backlog = static_cast<double>(state.backlog.count) / flow.weight;
   return flow.start_tag + (credit * (1 - kCreditScale)) - (kMaxTagAdvance * std::max(clock.lookahead - backlog, 0.0));
@@ -129,11 +139,11 @@ std::optional<Turn> FlowScheduler::take_turn() {
   if (batch_size_ > uplink_.get_max_turn_size()) return std::nullopt;
   if (!urgent_queue_.empty()) {
     if (get_urgent_balance().count < 0) return std::nullopt;
-    bulk_queue_.erase(urgent_queue_.top().id);
+    dequeue_bulk_flow(urgent_queue_.top().id);
     return Turn{.flow_id = urgent_queue_.pop(), .is_urgent = true};
   }
   if (bulk_queue_.empty() || get_bulk_balance().count < 0 || !is_head_in_order()) return std::nullopt;
-  return Turn{.flow_id = bulk_queue_.pop()};
+  return Turn{.flow_id = dequeue_bulk_flow(bulk_queue_.top().id)};
 }
 
 void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlogged) {

@@ -60,6 +60,8 @@ class FlowScheduler {
     VirtualTime round_robin_tag = 0;
   };
 
+  /// Returns `flow_id`.
+  FlowId dequeue_bulk_flow(FlowId flow_id);
   [[nodiscard]] VirtualTime compute_finish_tag(Flow& flow, const FlowState& state) const;
   [[nodiscard]] VirtualTime compute_round_robin_tag(Flow& flow);
   [[nodiscard]] WireBytes get_urgent_balance() const;
@@ -73,6 +75,7 @@ class FlowScheduler {
   std::vector<Flow> flows_;
   IndexedQueue<int> urgent_queue_;
   IndexedQueue<VirtualTime> bulk_queue_;
+  IndexedQueue<VirtualTime> overloaded_queue_;  // The flows of `bulk_queue_` that exceed their share, by start tag.
   SendPermit permit_;
   WireBytes batch_size_;
   VirtualTime batch_tag_ = kNoFinishTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.

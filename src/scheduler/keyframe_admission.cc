@@ -16,6 +16,8 @@ constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMinGrantInterval = 50ms;
 /// At a longer interval of unsolicited keyframes, a grant is answered well before the next one.
 constexpr Duration kMaxStormInterval = 150ms;
+/// A frame interval at 60 Hz, and jitter.
+constexpr Duration kFrameTimeVariation = 20ms;
 constexpr double kWireBytesPerPayloadByte = 1.08;
 
 }  // namespace
@@ -35,6 +37,7 @@ PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity)
 }
 
 std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity& capacity, Timestamp now) {
+  poll_time_ = std::max(poll_time_, predict_storm_end(capacity.rate));
   if (now < poll_time_) return std::nullopt;
   if (state_ != State::reserved) {
     const bool would_fit =
@@ -71,22 +74,28 @@ bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyfram
   // A pending reservation stays, so that an encoder that sends unsolicited keyframes cannot pile reservations up.
   if (state_ == State::reserved && now >= uplink_.get_grant_time(ticket_, now)) state_ = State::idle;
   if (state_ != State::granted) {
-    if (is_keyframe) record_unsolicited_keyframe(now);
+    if (is_keyframe) unsolicited_ = {size, now, unsolicited_ ? now - unsolicited_->time : Duration::max()};
     return false;
   }
   state_ = State::idle;
   poll_time_ = grant_time_ + kMinGrantInterval;
   obeys_budgets_ = declares_budget_support_ && size <= budget_ * 2;
-  // An unsolicited keyframe can arrive in place of the answer, so a larger size counts only when it repeats.
-  if (is_keyframe) last_keyframe_size_ = last_answer_size_.count > 0 ? std::min(size, last_answer_size_) : size;
+  // An unsolicited keyframe can arrive in place of the answer, so the smallest recent size counts.
+  if (is_keyframe && (size <= last_keyframe_size_ || now > keyframe_size_time_ + kRetryInterval)) {
+    last_keyframe_size_ = size;
+    keyframe_size_time_ = now;
+  }
   if (std::exchange(last_answer_size_, size).count > 0) last_answer_delay_ = now - request_time_;
   return true;
 }
 
-/// An encoder in a keyframe storm needs no grant. Its keyframes would also count as answers, and hide its overload.
-void KeyframeAdmission::record_unsolicited_keyframe(Timestamp now) {
-  const Timestamp previous_time = std::exchange(unsolicited_keyframe_time_, now);
-  if (now < previous_time + kMaxStormInterval) poll_time_ = std::max(poll_time_, now + (now - previous_time) * 3 / 2);
+/// An encoder whose own keyframes fill its share needs no grant. They would also count as answers, and hide its
+/// overload.
+Timestamp KeyframeAdmission::predict_storm_end(PayloadRate rate) const {
+  if (!unsolicited_ || unsolicited_->interval > std::min(kMaxStormInterval, unsolicited_->size / rate)) {
+    return Timestamp::min();
+  }
+  return unsolicited_->time + unsolicited_->interval + kFrameTimeVariation;
 }
 
 std::optional<Duration> KeyframeAdmission::compute_queue_delay_limit(PayloadRate rate, Timestamp now) const {
@@ -99,8 +108,7 @@ std::optional<Duration> KeyframeAdmission::compute_queue_delay_limit(PayloadRate
 
 Duration KeyframeAdmission::get_answer_delay_bound() const {
   constexpr Duration kAssumedAnswerDelay = 150ms;
-  constexpr Duration kAnswerDelayVariation = 20ms;
-  return last_answer_delay_.value_or(kAssumedAnswerDelay) + kAnswerDelayVariation;
+  return last_answer_delay_.value_or(kAssumedAnswerDelay) + kFrameTimeVariation;
 }
 
 bool KeyframeAdmission::is_recurring(Timestamp now) const {

@@ -42,8 +42,14 @@ class KeyframeAdmission {
  private:
   enum class State : std::uint8_t { idle, reserved, granted };
 
+  struct UnsolicitedKeyframe {
+    PayloadBytes size;
+    Timestamp time;
+    Duration interval{};  // Since the previous one.
+  };
+
   [[nodiscard]] PayloadBytes compute_budget(const RecoveryCapacity& capacity) const;
-  void record_unsolicited_keyframe(Timestamp now);
+  [[nodiscard]] Timestamp predict_storm_end(PayloadRate rate) const;
 
   SharedUplink& uplink_;
   bool declares_budget_support_;
@@ -56,7 +62,8 @@ class KeyframeAdmission {
   GrantTicket ticket_;
   PayloadBytes budget_;
   Timestamp grant_time_ = Timestamp::min();
-  Timestamp unsolicited_keyframe_time_ = Timestamp::min();
+  Timestamp keyframe_size_time_ = Timestamp::min();
+  std::optional<UnsolicitedKeyframe> unsolicited_;  // The newest one.
   Timestamp poll_time_ = Timestamp::min();
 };
 

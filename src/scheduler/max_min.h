@@ -9,6 +9,7 @@ namespace vuora {
 struct FlowDemand {
   WireRate rate;
   std::uint32_t weight = 1;
+  WireRate offered_rate;  // Less than `rate` if the encoder is held back by its rate target.
 };
 
 /// Returns the weighted max-min level: a flow's share is the lesser of its demand and the level times its weight.

@@ -83,7 +83,7 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
 /// After a stall, the flows under their share would clear their backlogs first, and the flows over it would bear the
 /// whole debt: 10% of their second if they use 40% of the uplink. So these keep their part of all that is sent.
 VirtualTime SharedUplink::advance_guaranteed_time(WireBytes sent) {
-  const WireRate share = get_fair_share(1);
+  const WireRate share = offered_share_per_weight_;
   if (is_idle_ || pacer_.get_debt(report_time_) < get_pacing_rate() * kMinSplitDebt) {
     guaranteed_time_ = virtual_time_ - static_cast<double>((share * kGuaranteeSlack).count);
     return -kNoFinishTag;
@@ -104,6 +104,8 @@ void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDema
     total.delayed_flow_count += shard.load.delayed_flow_count;
   }
   share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
+  for (FlowDemand& demand : merged_demands_) demand.rate = demand.offered_rate;
+  offered_share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
   offered_rate_ = total.offered_rate;
   adapt_grant_rate(total.delayed_flow_count * 4 > merged_demands_.size());
 }

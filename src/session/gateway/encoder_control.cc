@@ -52,9 +52,10 @@ bool EncoderControl::is_target_limited() const {
   return capabilities_.obeys_targets && unsolicited_rate_ > mean_target_rate_ * kTargetLimitedFraction;
 }
 
-WireRate EncoderControl::compute_demand(WireBytes backlog) const {
+FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlog) const {
   const WireRate path_rate = connection_.get_path().get_status().drain_rate;
-  return is_target_limited() ? path_rate : std::min(path_rate, get_offered_rate() + backlog / kBacklogDrainDuration);
+  const WireRate offered_rate = std::min(path_rate, get_offered_rate() + backlog / kBacklogDrainDuration);
+  return {.rate = is_target_limited() ? path_rate : offered_rate, .weight = weight, .offered_rate = offered_rate};
 }
 
 void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {

@@ -16,7 +16,7 @@ class EncoderControl {
   /// Folds the frames of the last `interval` into the offered rates.
   void update_offered_rates(Duration interval);
   /// Returns the rate that the flow would use if the uplink did not limit it.
-  [[nodiscard]] WireRate compute_demand(WireBytes backlog) const;
+  [[nodiscard]] FlowDemand compute_demand(std::uint32_t weight, WireBytes backlog) const;
 
   void update_rate_target(std::uint32_t weight, Duration queue_delay);
   /// Returns whether the target has fallen too far since take_rate_target to wait for the next regular update.

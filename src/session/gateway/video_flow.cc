@@ -248,7 +248,7 @@ Duration VideoFlow::get_send_budget() const {
 
 FlowDemand VideoFlow::update_demand(Duration interval) {
   encoder_.update_offered_rates(interval);
-  return {.rate = encoder_.compute_demand(get_started_size() + queue_.get_size()), .weight = desktop_.get_weight()};
+  return encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size());
 }
 
 bool VideoFlow::is_delayed_outside_queue() const {
