@@ -15,30 +15,30 @@ constexpr std::uint64_t kFixedSeedCount = 40;
 
 /// Seeds that have failed, by root cause. journal/fault-search.md has each diagnosis.
 constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
-    100,    154,                  // A recovery frame that the previous gateway granted was called reference_lost.
-    76,     88,     183,    227,  // A drain took over 2 s.
-    46,     50,     62,     85,     102,  // The unmeasured initial capacity raised the pacing rate.
-    103,    116,                          // A restarted desktop had no path estimate.
-    96,                                   // A session that ended during a failover lost the client's record.
-    254,                                  // An orderly close booked a reordered datagram as lost.
-    77,     1094,   1954,   11782,        // A standby's record had no copy off its lost host.
-    1576,                          // A session that closed after a failover lost the failed gateway's checkpoint.
-    387,    404,    660,    763,   // With no standby, the client did not notice that the desktop was cut off.
-    19,     312,    626,           // Loss, jitter or a slow uplink misled the capacity estimator.
-    158,                           // A grant on an unmeasured path had too large a budget.
-    395,    1414,   1481,   1614,  // The checker or the simulator mishandled overlapping faults.
-    335,    348,    576,           // Queue delay turned a small keyframe into keyframe_too_large.
-    145,    159,    390,           // The checker required a fate that only a killed client knew.
-    253,    276,    298,           // The checker required a relay drop for a datagram that arrived after a reset.
-    580,    743,    776,           // A datagram that arrived over 400 ms late stayed network_loss.
-    93,                            // A frame with a reordered fragment at its deadline was network_loss.
-    417,                           // A train that spanned a NAT rebinding lowered the capacity estimate.
-    11991,                         // A silent standby's record was not handed over at the close.
-    111834, 111851,                // A closed record was corrupted in the log before its upload.
-    110954,  // A desktop closed before the client had confirmed the frames that a move interrupted.
-    114026,  // Without SessionEnd, a closing client ignored the gateway's last notices.
-    113577,  // A lost fragment that was not adjacent to the received ones made its frame late.
-    205487,  // The same, for a fragment that was far from the received ones.
+    100, 154,               // A recovery frame that the previous gateway granted was called reference_lost.
+    76, 88, 183, 227,       // A drain took over 2 s.
+    46, 50, 62, 85, 102,    // The unmeasured initial capacity raised the pacing rate.
+    103, 116,               // A restarted desktop had no path estimate.
+    96,                     // A session that ended during a failover lost the client's record.
+    254,                    // An orderly close booked a reordered datagram as lost.
+    77, 1094, 1954, 11782,  // A standby's record had no copy off its lost host.
+    1576,                   // A session that closed after a failover lost the failed gateway's checkpoint.
+    387, 404, 660, 763,     // With no standby, the client did not notice that the desktop was cut off.
+    19, 312, 626,           // Loss, jitter or a slow uplink misled the capacity estimator.
+    158,                    // A grant on an unmeasured path had too large a budget.
+    395, 1414, 1481, 1614,  // The checker or the simulator mishandled overlapping faults.
+    335, 348, 576,          // Queue delay turned a small keyframe into keyframe_too_large.
+    145, 159, 390,          // The checker required a fate that only a killed client knew.
+    253, 276, 298,          // The checker required a relay drop for a datagram that arrived after a reset.
+    580, 743, 776,          // A datagram that arrived over 400 ms late stayed network_loss.
+    93,                     // A frame with a reordered fragment at its deadline was network_loss.
+    417,                    // A train that spanned a NAT rebinding lowered the capacity estimate.
+    11991,                  // A silent standby's record was not handed over at the close.
+    111834, 111851,         // A closed record was corrupted in the log before its upload.
+    110954,                 // A desktop closed before the client had confirmed the frames that a move interrupted.
+    114026,                 // Without SessionEnd, a closing client ignored the gateway's last notices.
+    113577,                 // A lost fragment that was not adjacent to the received ones made its frame late.
+    205487,                 // The same, for a fragment that was far from the received ones.
     206011, 206977, 209653, 209701,  // A socket overflow dropped a reordered datagram.
     208507,                          // A gateway's reset overtook a reordered datagram.
     115454, 201065, 205339,          // An isolated gateway kept sending heartbeats, and then lost its disk.
@@ -47,15 +47,21 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     201568, 202108, 204088, 205184, 205920,  // A closing session did not hand over its last connections' records.
     204576,                                  // The only gateway that had a handed-over record lost its disk.
     207987,                                  // Records stayed in memory for seconds after a disk had failed.
-    112594,          // A desktop that restarted after its close time did not report its last frames.
-    206141,          // The delayed Hello of a killed client replaced its successor.
-    30351,  209106,  // A lost SYN delayed a dial by seconds.
+    112594,                // A desktop that restarted after its close time did not report its last frames.
+    206141,                // The delayed Hello of a killed client replaced its successor.
+    30351, 209106,         // A lost SYN delayed a dial by seconds.
+    51, 430, 734, 200347,  // An overloaded flow had nothing to send while its encoder answered, after a
+                           // stall.
+    200651,                // The same after a large delta was shed from a short queue.
+    302469, 312090,        // A flow on a slow path lost the time that it waited for its turns.
+    302570,                // A forced keyframe was taken for the answer to a grant, which delayed the next grant.
+    313992, 319907,        // A keyframe within its budget was called too large after the path slowed.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
 constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
-    51, 173, 273, 412, 430, 717, 734,  // fair_share
-    15, 95, 128, 144, 163, 449, 688,   // pacing_rate
+    173, 273, 412, 717,               // fair_share
+    15, 95, 128, 144, 163, 449, 688,  // pacing_rate
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
