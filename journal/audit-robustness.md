@@ -42,18 +42,8 @@ Three of the 15 doubled, by at most 0.83 ms, and no case did so twice. The media
 
 ## Outside assumptions
 
-I read the code against these interfaces' rules from memory, not from their manuals.
-
-| Interface | Checked, with no fault beyond those above |
-| --- | --- |
-| Linux UDP | Partial `sendmmsg`, GSO limits and `EIO`, ICMP errors on a shared socket, truncation, `SO_RXQ_OVFL` wrap, doubled buffer sizes, joining a `SO_REUSEPORT` group |
-| OpenSSL | Fallback from PSK to a certificate, absent ALPN, PSK without key exchange, the error queue, read-ahead, `SIGPIPE` |
-| intel-ipsec-mb | Key alignment, CPU features, the caller's tag comparison |
-| ISA-L | Table size, distinct Cauchy indexes, `gf_invert_matrix` destroying its input |
-| etcd | Compaction, a restored cluster, omitted zero values, a leaderless member, token expiry, split watch lines |
-| libpq | Non-blocking flush, an error after some rows, null for an empty parameter, passwords in errors, `sslmode` |
-| SQLite | Null for an empty blob, the busy handler, a hot journal, `synchronous` |
-| libav | Packet padding, `EAGAIN`, the protocol whitelist, missing timestamps |
+This audit checked the libraries' rules from memory, and missed what [outside-assumptions.md](outside-assumptions.md)
+later found in their manuals.
 
 ## Open
 

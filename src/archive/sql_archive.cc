@@ -11,6 +11,8 @@ namespace {
 
 /// Well within both databases' limits on parameters, which are 32,766 and 65,535.
 constexpr std::size_t kMaxRowsPerStatement = 128;
+/// A history with every minute of a shift takes about 400 KB.
+constexpr std::size_t kMaxFullHistoriesPerStatement = 16;
 
 template <typename... Value>
 SqlValues encode_row(const Value&... values) {
@@ -172,8 +174,9 @@ void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisito
     }
   });
   const auto [start, end] = filter.minutes;
+  const std::size_t chunk_size = filter.needs_every_minute ? kMaxFullHistoriesPerStatement : kMaxRowsPerStatement;
   while (!partial_histories.empty()) {
-    const auto chunk = std::span(partial_histories).last(std::min(kMaxRowsPerStatement, partial_histories.size()));
+    const auto chunk = std::span(partial_histories).last(std::min(chunk_size, partial_histories.size()));
     if (filter.needs_every_minute) {
       read_minutes(start, end, chunk);
     } else {

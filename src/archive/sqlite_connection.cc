@@ -111,6 +111,8 @@ class SqliteConnection final : public SqlConnection {
 }  // namespace
 
 std::unique_ptr<SqlConnection> open_sqlite_connection(const std::string& path, const SqlOptions& options) {
+  // With its memory statistics, SQLite takes one mutex for every allocation of every thread.
+  [[maybe_unused]] static const int configuration_result = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
   // An absolute path cannot be one of SQLite's special names, such as :memory:.
   auto connection = std::make_unique<SqliteConnection>(std::filesystem::absolute(path), options);
   // Without EXTRA, a power loss just after a commit can roll it back.
