@@ -17,26 +17,27 @@ constexpr Duration kWindowDuration = 200ms;
 ThreadCountController::ThreadCountController(std::size_t worker_count, Timestamp now)
     : worker_count_(worker_count), thread_count_(worker_count), increase_time_(now), window_start_time_(now) {}
 
-void ThreadCountController::report_load(Duration busy_duration, Timestamp start_time, Timestamp now) {
+bool ThreadCountController::report_load(Duration busy_duration, Timestamp start_time, Timestamp now) {
   const std::scoped_lock lock(mutex_);
+  const std::size_t previous_count = thread_count_;
   window_busy_duration_ += busy_duration;
   if (busy_duration > (now - start_time) * kMaxUtilization) {
     // An interval that mostly preceded an increase does not show its effect.
     if (now - increase_time_ >= kReportInterval) {
-      thread_count_ = std::min(2 * get_thread_count(), worker_count_);
+      thread_count_ = std::min(2 * previous_count, worker_count_);
       increase_time_ = now;
     }
   } else if (now - window_start_time_ >= kWindowDuration) {
     const auto worker_count = static_cast<double>(worker_count_);
     const double worker_load = to_seconds(window_busy_duration_) / to_seconds(now - window_start_time_) / worker_count;
     const double workers_per_thread = std::clamp(std::floor(kTargetUtilization / worker_load), 1.0, worker_count);
-    thread_count_ =
-        std::min(get_thread_count(), static_cast<std::size_t>(std::ceil(worker_count / workers_per_thread)));
+    thread_count_ = std::min(previous_count, static_cast<std::size_t>(std::ceil(worker_count / workers_per_thread)));
   } else {
-    return;
+    return false;
   }
   window_start_time_ = now;
   window_busy_duration_ = {};
+  return thread_count_ != previous_count;
 }
 
 }  // namespace vuora

@@ -17,9 +17,10 @@ class ThreadCountController {
   /// Starts with a thread for each worker.
   ThreadCountController(std::size_t worker_count, Timestamp now);
 
-  [[nodiscard]] std::size_t get_thread_count() const { return thread_count_.load(std::memory_order_relaxed); }
-  /// Records that one thread has run its workers for `busy_duration` since `start_time`.
-  void report_load(Duration busy_duration, Timestamp start_time, Timestamp now);
+  [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
+  /// Records that one thread has run its workers for `busy_duration` since `start_time`. Returns whether the thread
+  /// count has changed.
+  bool report_load(Duration busy_duration, Timestamp start_time, Timestamp now);
 
  private:
   std::size_t worker_count_;

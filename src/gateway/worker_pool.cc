@@ -2,8 +2,6 @@
 
 #include <poll.h>
 
-#include <boost/container/static_vector.hpp>
-
 #include "io/clock.h"
 #include "io/process_settings.h"
 #include "io/wake_moderator.h"
@@ -16,6 +14,8 @@ constexpr Duration kWakeIntervalPerWorker = 55us;
 constexpr double kBusyEventsPerSecond = 8'000;
 /// Deferrable input wakes a thread at most once a millisecond, if two events or more then share the wake-up.
 constexpr ModerationSettings kDeferrableModeration{.full_events_per_second = 2'000, .max_interval = 1ms};
+/// Any thread runs a worker that has not run for this long, because its own thread may be waiting for a core.
+constexpr Duration kTakeoverDelay = kDeferrableModeration.max_interval + 300us;
 
 /// Blocks until `wake_time`, `thread_event` or input for `workers`. Ignores deferrable input until `deferral_end_time`.
 void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event, Timestamp wake_time,
@@ -39,7 +39,7 @@ void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event
 
 WorkerPool::WorkerPool(std::vector<std::unique_ptr<Worker>> workers)
     : workers_(std::move(workers)),
-      owner_indexes_(workers_.size()),
+      run_states_(workers_.size()),
       controller_(workers_.size(), get_monotonic_time()),
       thread_events_(workers_.size()) {
   for (std::size_t index = 0; index < workers_.size(); ++index) {
@@ -51,21 +51,31 @@ WorkerPool::~WorkerPool() {
   for (const auto& worker : workers_) worker->request_stop();
   for (const auto& worker : workers_) worker->wait_until_stopped();
   is_stopping_ = true;
+  wake_threads();
+}
+
+void WorkerPool::wake_threads() {
   for (EventCounter& event : thread_events_) event.signal_event();
 }
 
-void WorkerPool::update_ownership(std::size_t thread_index, std::vector<Worker*>& owned_workers) {
-  const std::size_t thread_count = controller_.get_thread_count();
-  owned_workers.clear();
+WorkerPool::Round WorkerPool::run_workers(std::size_t thread_index, Timestamp now) {
+  Round round;
   for (std::size_t index = 0; index < workers_.size(); ++index) {
-    if (owner_indexes_[index] != thread_index) continue;
-    if (index % thread_count == thread_index) {
-      owned_workers.push_back(workers_[index].get());
+    RunState& state = run_states_[index];
+    const bool is_overdue = now - state.end_time.load(std::memory_order_relaxed) > kTakeoverDelay;
+    if ((get_owner_index(index) != thread_index && !is_overdue) || state.is_running.test_and_set()) continue;
+    round.event_count += workers_[index]->run_iteration();
+    const Timestamp wake_time = workers_[index]->get_wake_time();
+    state.end_time.store(get_monotonic_time(), std::memory_order_relaxed);
+    state.is_running.clear();
+    if (const std::size_t owner_index = get_owner_index(index); owner_index != thread_index) {
+      thread_events_[owner_index].signal_event();  // Its wake time is outdated, or it has skipped the worker.
     } else {
-      owner_indexes_[index] = index % thread_count;
-      thread_events_[index % thread_count].signal_event();
+      round.owned_workers.push_back(workers_[index].get());
+      round.wake_time = std::min(round.wake_time, wake_time);
     }
   }
+  return round;
 }
 
 void WorkerPool::run_thread(std::size_t thread_index) {
@@ -73,29 +83,24 @@ void WorkerPool::run_thread(std::size_t thread_index) {
   minimize_timer_slack();
   WakeModerator moderator({kBusyEventsPerSecond, kWakeIntervalPerWorker * static_cast<int>(workers_.size())});
   WakeModerator deferrable_moderator(kDeferrableModeration);
-  std::vector<Worker*> owned_workers;
   Timestamp report_time = get_monotonic_time();
   Duration busy_duration{};
   while (!is_stopping_) {
-    update_ownership(thread_index, owned_workers);
     const Timestamp start_time = get_monotonic_time();
-    Timestamp wake_time = kNever;
-    for (Worker* const worker : owned_workers) {
-      const std::size_t event_count = worker->run_iteration();
-      moderator.count_events(event_count);
-      deferrable_moderator.count_events(event_count);
-      wake_time = std::min(wake_time, worker->get_wake_time());
+    const Round round = run_workers(thread_index, start_time);
+    moderator.count_events(round.event_count);
+    deferrable_moderator.count_events(round.event_count);
+    Timestamp now = get_monotonic_time();
+    busy_duration += now - start_time;
+    if (now - report_time >= ThreadCountController::kReportInterval &&
+        controller_.report_load(std::exchange(busy_duration, {}), std::exchange(report_time, now), now)) {
+      wake_threads();
     }
-    const Timestamp end_time = get_monotonic_time();
-    busy_duration += end_time - start_time;
-    if (end_time - report_time >= ThreadCountController::kReportInterval && !owned_workers.empty()) {
-      controller_.report_load(std::exchange(busy_duration, {}), std::exchange(report_time, end_time), end_time);
-      continue;  // The thread count may have changed.
-    }
-    if (wake_time == Worker::kNoWait) continue;
+    if (round.wake_time == Worker::kNoWait) continue;
     moderator.delay_wake();
-    wait_for_input(owned_workers, thread_events_[thread_index], wake_time, deferrable_moderator.update_wake_time());
-    const Timestamp now = get_monotonic_time();
+    wait_for_input({round.owned_workers.data(), round.owned_workers.size()}, thread_events_[thread_index],
+                   round.wake_time, deferrable_moderator.update_wake_time());
+    now = get_monotonic_time();
     moderator.record_wake(now);
     deferrable_moderator.record_wake(now);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <thread>
 
 #include "gateway/thread_count_controller.h"
@@ -17,12 +18,28 @@ class WorkerPool {
   [[nodiscard]] std::span<const std::unique_ptr<Worker>> get_workers() const { return workers_; }
 
  private:
+  struct alignas(64) RunState {
+    std::atomic_flag is_running;
+    std::atomic<Timestamp> end_time;  // Of the worker's last iteration.
+  };
+
+  struct Round {
+    std::size_t event_count = 0;
+    boost::container::static_vector<Worker*, kMaxShardCount> owned_workers;
+    Timestamp wake_time = kNever;  // The earliest of `owned_workers`.
+  };
+
+  /// Returns the index of the thread that waits for the worker's input and timers.
+  [[nodiscard]] std::size_t get_owner_index(std::size_t worker_index) const {
+    return worker_index % controller_.get_thread_count();
+  }
+  void wake_threads();
   void run_thread(std::size_t thread_index);
-  /// Passes on the workers that now belong to other threads, and sets `owned_workers` to those of this thread.
-  void update_ownership(std::size_t thread_index, std::vector<Worker*>& owned_workers);
+  /// Runs one iteration of each worker that the thread owns or that is overdue, unless another thread is running it.
+  [[nodiscard]] Round run_workers(std::size_t thread_index, Timestamp now);
 
   std::vector<std::unique_ptr<Worker>> workers_;
-  std::vector<std::atomic<std::size_t>> owner_indexes_;  // By worker. Only the owning thread changes an element.
+  std::vector<RunState> run_states_;  // By worker.
   ThreadCountController controller_;
   std::atomic<bool> is_stopping_ = false;
   std::vector<EventCounter> thread_events_;
