@@ -32,6 +32,7 @@ def test_gateway_needs_no_media_library_and_libvuora_no_server_library(packages)
 def test_packaged_configuration_and_unit_are_valid(root):
     program = root / "usr/bin/vuora"
     run_program(program, "key", "generate", root / "etc/vuora/cluster.key")
+    (root / "etc/vuora/admin.token").write_text("the postinst script generates this\n")
     run_program(program, "gateway", "--config", root / "etc/vuora/gateway.toml", "--validate")
 
     unit = root / "usr/lib/systemd/system/vuora-gateway.service"
