@@ -15,8 +15,10 @@ struct FairQueuingClock {
   VirtualTime time = 0;         // The start tag of a backlogged flow that is exactly on its share. It never decreases.
   VirtualTime lookahead = 0;    // How far a flow may run ahead of its share to empty its queue.
   VirtualTime credit_unit = 0;  // The lookahead, but less at once when many flows get a large frame together.
-  /// An overloaded flow whose start tag is before this has paid more than its part of the debt.
-  VirtualTime guaranteed_time = 0;
+  VirtualTime guaranteed_time = 0;  // The service of a flow that gets its max-min part of all that is sent.
+  /// After a stall, the flows under their share would clear their backlogs first, and the flows over it would bear the
+  /// whole debt: 10% of their second if they use 40% of the uplink. While this is set, they follow `guaranteed_time`.
+  bool is_debt_split = false;
 };
 
 }  // namespace vuora

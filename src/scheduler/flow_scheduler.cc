@@ -46,7 +46,7 @@ void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) 
   batch_size_ = {};
   batch_tag_ = kNoFinishTag;
   const FairQueuingClock& clock = permit_.clock;
-  while (!overloaded_queue_.empty() && overloaded_queue_.top().key < clock.guaranteed_time) {
+  while (clock.is_debt_split && !overloaded_queue_.empty() && overloaded_queue_.top().key < clock.guaranteed_time) {
     bulk_queue_.lower_key(overloaded_queue_.pop(), clock.time - clock.lookahead);
   }
 }
@@ -65,7 +65,7 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
   switch (uplink_.get_kind()) {
     case SchedulerKind::fair:
       bulk_queue_.lower_key(flow_id, compute_finish_tag(flow, state));
-      if (state.exceeds_share) overloaded_queue_.lower_key(flow_id, flow.start_tag);
+      update_guarantee(flow_id, state.exceeds_share);
       break;
     case SchedulerKind::fifo:
       bulk_queue_.lower_key(flow_id, to_seconds(state.enqueue_time.time_since_epoch()));
@@ -81,6 +81,15 @@ void FlowScheduler::remove_flow(FlowId flow_id) {
   urgent_queue_.erase(flow_id);
   dequeue_bulk_flow(flow_id);
   if (flow_id < flows_.size()) flows_[flow_id] = {};
+}
+
+/// A flow lends one lookahead beyond its part of the debt, so that the light flows catch up at once.
+void FlowScheduler::update_guarantee(FlowId flow_id, bool exceeds_share) {
+  const FairQueuingClock& clock = permit_.clock;
+  VirtualTime& tag = flows_[flow_id].guarantee_tag;
+  tag = exceeds_share && clock.is_debt_split ? std::max(tag, clock.guaranteed_time - clock.lookahead)
+                                             : clock.guaranteed_time + clock.lookahead;
+  if (exceeds_share) overloaded_queue_.lower_key(flow_id, tag);
 }
 
 FlowId FlowScheduler::dequeue_bulk_flow(FlowId flow_id) {
@@ -148,7 +157,9 @@ std::optional<Turn> FlowScheduler::take_turn() {
 
 void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlogged) {
   Flow& flow = flows_[turn.flow_id];
-  flow.start_tag += static_cast<double>(size.count) / flow.weight;
+  const VirtualTime service = static_cast<double>(size.count) / flow.weight;
+  flow.start_tag += service;
+  flow.guarantee_tag += service;
   served_tag_ = std::max(served_tag_, flow.start_tag);
   batch_size_ += size;
   if (is_backlogged) batch_tag_ = std::min(batch_tag_, flow.start_tag + permit_.clock.lookahead);

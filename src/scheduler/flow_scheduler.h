@@ -54,12 +54,14 @@ class FlowScheduler {
  private:
   struct Flow {
     VirtualTime start_tag = 0;
-    double max_credit = 0;  // How far `start_tag` may trail virtual time, in credit units.
+    VirtualTime guarantee_tag = 0;  // Compares with FairQueuingClock::guaranteed_time.
+    double max_credit = 0;          // How far `start_tag` may trail virtual time, in credit units.
     std::uint32_t weight = 1;
     bool was_idle = true;
     VirtualTime round_robin_tag = 0;
   };
 
+  void update_guarantee(FlowId flow_id, bool exceeds_share);
   /// Returns `flow_id`.
   FlowId dequeue_bulk_flow(FlowId flow_id);
   [[nodiscard]] VirtualTime compute_finish_tag(Flow& flow, const FlowState& state) const;
@@ -75,7 +77,7 @@ class FlowScheduler {
   std::vector<Flow> flows_;
   IndexedQueue<int> urgent_queue_;
   IndexedQueue<VirtualTime> bulk_queue_;
-  IndexedQueue<VirtualTime> overloaded_queue_;  // The flows of `bulk_queue_` that exceed their share, by start tag.
+  IndexedQueue<VirtualTime> overloaded_queue_;  // Those of `bulk_queue_` that exceed their share, by guarantee tag.
   SendPermit permit_;
   WireBytes batch_size_;
   VirtualTime batch_tag_ = kNoFinishTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.

@@ -20,8 +20,8 @@ constexpr Duration kMaxTurnDurationAtShare = 25ms;
 
 /// A smaller debt fits the tolerance of the one-second shares, whichever flows bear it.
 constexpr Duration kMinSplitDebt = 12ms;
-/// The time at its share that a flow lends beyond its part of the debt, so that light flows catch up at once.
-constexpr Duration kGuaranteeSlack = 15ms;
+/// A 40 ms stall is repaid by then. A debt that lasts longer keeps growing, and would fill the light flows' queues.
+constexpr Duration kMaxSplitDuration = 1s;
 /// The max-min share counts no control traffic, so it is slightly high.
 constexpr double kGuaranteedFraction = 0.97;
 
@@ -48,6 +48,7 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       pacer_(config, compute_max_burst(config.uplink_rate, max_turn_size_, shard_count), now),
       head_tags_(shard_count, kNoFinishTag),
       report_time_(now),
+      debt_start_time_(now),
       grant_update_time_(now),
       shard_demands_(shard_count) {
   share_per_weight_ = get_pacing_rate();
@@ -62,6 +63,8 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   if (is_idle_) pacer_.record_idle(std::min(report.scheduled_time, now));
   if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
   sent_ += report.sent;
+  guaranteed_time_ += static_cast<double>(report.sent.count) * kGuaranteedFraction *
+                      (offered_share_per_weight_.load() / get_pacing_rate());
   const WireBytes balance = pacer_.get_balance(report_time_);
 
   head_tags_[shard_index] = kNoFinishTag;
@@ -76,20 +79,13 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
     virtual_time_ = std::max(virtual_time_, report.served_tag);
   }
   return {.balance = balance,
-          .clock = {virtual_time_, lookahead, credit_unit, advance_guaranteed_time(report.sent)},
+          .clock = {virtual_time_, lookahead, credit_unit, guaranteed_time_, update_debt_split()},
           .peer_tag = peer_tag};
 }
 
-/// After a stall, the flows under their share would clear their backlogs first, and the flows over it would bear the
-/// whole debt: 10% of their second if they use 40% of the uplink. So these keep their part of all that is sent.
-VirtualTime SharedUplink::advance_guaranteed_time(WireBytes sent) {
-  const WireRate share = offered_share_per_weight_;
-  if (is_idle_ || pacer_.get_debt(report_time_) < get_pacing_rate() * kMinSplitDebt) {
-    guaranteed_time_ = virtual_time_ - static_cast<double>((share * kGuaranteeSlack).count);
-    return -kNoFinishTag;
-  }
-  guaranteed_time_ += static_cast<double>(sent.count) * kGuaranteedFraction * (share / get_pacing_rate());
-  return guaranteed_time_;
+bool SharedUplink::update_debt_split() {
+  if (is_idle_ || pacer_.get_debt(report_time_) < get_pacing_rate() * kMinSplitDebt) debt_start_time_ = report_time_;
+  return report_time_ > debt_start_time_ && report_time_ <= debt_start_time_ + kMaxSplitDuration;
 }
 
 void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, const ShardLoad& load) {

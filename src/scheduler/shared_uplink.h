@@ -73,7 +73,8 @@ class SharedUplink {
     ShardLoad load;
   };
 
-  [[nodiscard]] VirtualTime advance_guaranteed_time(WireBytes sent);
+  /// Returns FairQueuingClock::is_debt_split.
+  [[nodiscard]] bool update_debt_split();
   void adapt_grant_rate(bool is_congested);
   void advance_grants(Timestamp now);
 
@@ -92,6 +93,7 @@ class SharedUplink {
   VirtualTime guaranteed_time_ = 0;
   bool is_idle_ = true;
   Timestamp report_time_;
+  Timestamp debt_start_time_;
   Timestamp grant_update_time_;
   WireBytes reserved_grant_size_;
   WireBytes released_grant_size_;

@@ -235,8 +235,10 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
 /// A path that is little faster than the share cannot make up for a late turn, so each burst ranks as a frame.
 WireBytes VideoFlow::limit_backlog_to_path(WireBytes backlog) const {
   constexpr Duration kPathBurstDuration = 4ms;
+  constexpr double kMaxSlowPathRatio = 1.6;
   const WireRate path_rate = connection_.get_path().get_status().drain_rate;
-  const bool is_path_slow = path_rate < context_.core.get_uplink().get_fair_share(desktop_.get_weight()) * 2;
+  const bool is_path_slow =
+      path_rate < context_.core.get_uplink().get_fair_share(desktop_.get_weight()) * kMaxSlowPathRatio;
   return is_path_slow ? std::min(backlog, path_rate * kPathBurstDuration) : backlog;
 }
 
