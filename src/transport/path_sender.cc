@@ -61,7 +61,7 @@ void PathSender::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list
   constexpr std::size_t kTypicalBurstCount = 8;
   constexpr std::size_t kControllerSize = 512;
   codec_.list_hot_memory(list, feedback_list);
-  frames_.list_hot_memory(list);
+  frames_.list_hot_memory(feedback_list);
   const SentBurst* const bursts = history_.get_unreported_bursts().data();
   if (bursts != nullptr) list.add_range(bursts, kTypicalBurstCount * sizeof(SentBurst));
   feedback_list.add_range(controller_.get(), kControllerSize);
