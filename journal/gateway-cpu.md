@@ -35,21 +35,66 @@ of most gains.
   writes took 21% of its time. Batched with the checkpoint, they take 7%.
 - **Receive livelock.** Each cycle read 192 KB and sent one batch, mostly of cursors, so most frames were read only to
   expire. A cycle now sends for up to 400 µs.
-- **Prefetching** gains about 9%. Apart from the cipher, no function of ours has over 1.3% of the samples.
+- **Prefetching** seemed to gain 9%. That row is noise: see the next section.
 - **`TCP_QUICKACK`** was a wrong guess. Acknowledgments inside `recv` take 10%, but the segment count was 3,354,000 with
   it and 3,352,000 without, so its row is noise. It is removed.
 - **Huge pages** gained nothing that I could measure in two pairs of runs, and both had a worse p99. A first touch takes
   up to 7 ms.
 
+## The prefetches had never run
+
+A later profile showed cache misses on objects that the prefetch list named, and almost no time in the prefetching itself.
+The disassembly had no prefetch instruction there. GCC regards a function that only prefetches as pure, and deletes its
+calls. An empty `asm volatile` keeps them. I had credited a gain to code that did not exist, from one noisy run.
+
+Gateway cores during 3 s of the storm, one run each on one 32-core VM, at 12 to 28% steal. The first row was repeated last.
+
+| Change | `full_gateway` | Light p99, ms | `idle` |
+| --- | --- | --- | --- |
+| Before | 4.60, 4.61 | 7.0, 10.2 | 2.91 |
+| Prefetches kept | 4.30 | 6.2 | |
+| And more ranges, prefetching for a batch of feedback, no visit for a postponed timer | 4.08 | 7.5 | 2.61 |
+| And `MSG_PEEK` | 4.15 | 11.6 | |
+| The same on four workers; `idle` on two | 3.63 | 16.8 | 1.59 |
+| And huge pages | 3.52 | 21.6 | 1.59 |
+| And pinned threads | 3.58 | 22.4 | 1.68 |
+| The same on three workers; `idle` on one | Saturated at 7.5 Gbps | 40.6 | Saturated |
+
+- **`MSG_PEEK`** was meant to remove acknowledgments: Linux sends one from `recv` only if the socket is then empty, so the
+  worker left each small record there until the next. Segments fell by 6 to 9% and CPU time did not. It is not kept.
+- **Decrypting in place** (the kernel copies into the frame's buffer) cut the cipher's share from 9.1 to 5.6%, and the
+  second `recvmsg` raised reading from 19.1 to 22.6%. It stays because the first read now tells a frame's true size, which
+  replaced a size estimate and a special case for floods.
+- **intel-ipsec-mb** clears one global error variable in every call. Four threads sealed 1,400 bytes in 160 to 304 ns each,
+  and four processes in 141 to 184 ns. Decryption now makes one call for each read. A copy of the library for each worker
+  could save at most 2% more.
+- **Checkpoints and echoes that go with a frame** removed 23 timer events for each session-second. Together with the previous
+  two changes, `full_gateway` took 4.83 and 5.04 cores against 4.94 and 4.95, so nothing measurable. They matter at low
+  load, where each timer was a wake-up (journal/wake-ups.md).
+- **The rig** costs the gateway 9%: 37.5 CPU-seconds in 8 s when the rig's threads wake every 50 µs, and 34.6 at 250 µs, in
+  six alternating pairs. The sender pays for waking the receiver.
+
 ## Profile
 
-At six workers, before prefetching, as shares of the gateway's samples: `recv` 21% (copy 5%, acknowledgments 10%),
-`sendmmsg` 18%, decryption 10%, checkpoints to desktops 7%, encryption 6%, `epoll` 3%, and about 23% spread over our own
-code. On loopback, the sender also pays for the receiver's network stack.
+As shares of the gateway's samples in `full_gateway.toml`:
+
+| Part | Before the prefetches ran | After |
+| --- | --- | --- |
+| Reading streams, of which acknowledgments are about half | 19% | 23% |
+| `sendmmsg` | 20% | 21% |
+| AES-GCM | 18% | 12% |
+| Checkpoints to desktops | 5% | 6% |
+| Sleeping and waking | 6% | 7% |
+| `epoll` and `recvmmsg` | 4% | 4% |
+| Our own code | 27% | 25%: prefetching 4%, the timer heap 1.2%, no other function over 0.7% |
+
+The kernel alone takes 2.3 to 2.6 cores, so no change to our own code reaches 1.6 on these machines. It handles 91,000
+reads, about 100,000 sends and 15,000 writes a second, each on sockets that another core touched last, and on loopback
+the sender also runs the receiver's network stack.
 
 ## Not tried
 
-- Running several shards on one thread at low load. At 1.5 Gbps, one worker moves 2.16 Gbps per core and seven 1.39.
-- One ingest connection for many sessions, which the design rules out, and which would remove most of the 91,000 reads a
-  second.
-- Sending a cursor update in the same call as the session's next frame.
+- Ingest over UDP, or one connection for many sessions, which the design rules out. Acknowledgments and `epoll` are about
+  15% of the profile.
+- Holding frames in the desktop while the gateway is backlogged. In the storm, 38% of the ingested bytes are discarded,
+  which I estimate at 7% of the CPU time.

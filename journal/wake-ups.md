@@ -33,7 +33,7 @@ Without moderation in the desktops and clients, an earlier build fell from 80% t
 ## Decision
 
 Delay ranks above CPU time, so one worker should hardly wait, and many workers should not multiply the cost. The interval
-is 55 µs times the number of workers. Endpoints moderate only from 4,000 events a second, which one user's device never
+was 55 µs times the number of workers, and is now 80 (see below). Endpoints moderate only from 4,000 events a second, which one user's device never
 reaches.
 
 ## With audio
@@ -41,3 +41,37 @@ reaches.
 Audio in every session nearly doubles the events of `storm.toml`. In two alternating 7 s runs on a noisy 8-core VM, a
 second worker cut the audio p99 from 4.9 and 5.4 ms to 3.7 and 2.7 ms. Without audio it raised the light p99 from 2.8 and
 2.1 ms to 4.4 and 3.0 ms, so the default is unchanged.
+
+## Sharing threads, and deferring heavy input
+
+At 1.5 Gbps on seven workers, every frame and every report woke a thread, and 22% of the samples were in
+`finish_task_switch`. Two changes went in together: workers share threads by load, and streams over 4 Mbps and datagrams
+wake a thread at most once a millisecond. `peers_cost.toml`, three alternating runs on 32 cores:
+
+| Workers | Before: Gbps per core | p50, ms | After: Gbps per core | p50, ms |
+| --- | --- | --- | --- | --- |
+| Seven | 2.11, 2.27, 2.10 | 0.31 | 3.22, 2.89, 2.62 | 0.79 |
+| One, which shows the deferral alone | 2.63, 2.75, 2.63 | 0.31 | 3.30, 3.63, 2.90 | 0.97 |
+
+I had expected 5 Gbps per core. The rest is per byte, or is the cost of waking the load program's threads, which is 17% of
+our profile and 14% of the TLS peer's.
+
+- **The first controller never lowered the count** for `idle.toml`. It required every 10 ms of every thread to fit, and one
+  in 140 always failed. It now uses the mean of 200 ms.
+- **Deferral first cost light frames 0.07 ms** in `storm.toml` (p99 1.66 to 1.72 ms against 1.55 to 1.71, for 5% less CPU
+  time), because the deferred input was read before them. Light streams are now read and sent first.
+- **Running a late thread's worker** on another thread, with the previous change, lowered `full_gateway.toml`'s light p99
+  from 2.70, 2.76 and 3.04 ms to 2.38, 2.44 and 2.59 ms, for 2% more CPU time. It also replaced a handover protocol with
+  one flag.
+
+The interval and the worker count, in six 8 s runs each of `full_gateway.toml`:
+
+| Interval per worker; workers | Median CPU-seconds | Median light p99, ms | Worst share error |
+| --- | --- | --- | --- |
+| 55 µs; 7 | 38.5 | 2.9 | 8.1% |
+| 110 µs; 7 | 34.8 | 2.8 | 6.8% |
+| 55 µs; 5 | 33.5 | 2.4 | 33% |
+| 110 µs; 5 | 32.5 | 2.7 | 9.0% |
+
+Five workers leave too little room for a wave of keyframes. On the quietest runs, 110 µs added 0.1 to 0.3 ms, so the
+interval is between the two, at 80 µs.

@@ -10,7 +10,7 @@ namespace vuora {
 namespace {
 
 /// A busy thread wakes at most once in this interval times the number of workers; see journal/wake-ups.md.
-constexpr Duration kWakeIntervalPerWorker = 55us;
+constexpr Duration kWakeIntervalPerWorker = 80us;
 constexpr double kBusyEventsPerSecond = 8'000;
 /// Deferrable input wakes a thread at most once a millisecond, if two events or more then share the wake-up.
 constexpr ModerationSettings kDeferrableModeration{.full_events_per_second = 2'000, .max_interval = 1ms};
