@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 
@@ -19,6 +20,9 @@ class Fleet {
   explicit Fleet(FleetMember local_member);
 
   void set_members(std::vector<FleetMember> members);
+  /// The list has come from the configuration or the directory, so a gateway that is alone in it has no peer.
+  void mark_complete() { is_complete_ = true; }
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
 
   [[nodiscard]] GatewayId get_local_id() const { return local_member_.addresses.gateway_id; }
   /// Returns the members in id order.
@@ -36,6 +40,7 @@ class Fleet {
   mutable std::mutex mutex_;
   std::vector<FleetMember> members_;
   WallTime change_time_;
+  std::atomic<bool> is_complete_ = false;
 };
 
 }  // namespace vuora

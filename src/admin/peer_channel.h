@@ -19,6 +19,7 @@ struct PolicyPush {
 /// The peer replies with its digests, and with the entries of each bucket whose digest differs.
 struct PolicyPull {
   PolicyTable::Digests digests{};
+  bool is_synchronized = false;
 };
 
 VUORA_ENUM(GatewayOperation, get_summary, get_details, get_session, start_drain);
@@ -37,6 +38,7 @@ struct PeerReply {
   std::optional<PolicyTable::Digests> digests;
   std::vector<PolicyEntry> entries;
   std::vector<LedgerEntry> ledger_entries;  // For get_session.
+  bool is_synchronized = false;             // For PolicyPull.
 };
 
 /// Blocks for at most a second per step. Throws std::exception if the call fails or the peer reports an error.

@@ -15,13 +15,18 @@ constexpr Duration kFastReconciliationInterval = 200ms;
 constexpr Duration kFastModeDuration = 3s;
 /// After a failed attempt, this many peers are tried at once: with half the fleet down, 99.6% of retries succeed.
 constexpr std::size_t kRetryPeerCount = 8;
+/// A fleet is new if a majority of its members have empty disks. In a large fleet, this many random ones suffice.
+constexpr std::size_t kMaxEmptyPeerQuorum = 8;
 
 }  // namespace
 
 PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet)
     : policy_(policy), fleet_(fleet), reconciliation_time_(get_monotonic_time()) {
   const bool is_reconciled = fleet_.call_any_peer([this](const FleetMember& peer) { reconcile_with_peer(peer); });
-  if (!is_reconciled && fleet_.get_member_count() > 1) {
+  detect_new_fleet();
+  if (!policy_.is_synchronized()) {
+    spdlog::info("the data directory has no policy table, so tokens are refused until other gateways answer");
+  } else if (!is_reconciled && fleet_.get_member_count() > 1) {
     spdlog::info("no other gateway answered, so the policy table from disk applies until one does");
   }
   task_.emplace("vuora-policy", [this] { return run_iteration(); });
@@ -59,7 +64,12 @@ PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
 }
 
 PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
-  return {.digests = policy_.get_digests(), .entries = copy_differing_buckets(pull.digests)};
+  // Without the directory, a wiped gateway knows no peer, but its peers still reconcile with it.
+  if (pull.is_synchronized && pull.digests == policy_.get_digests()) policy_.mark_synchronized();
+  const bool is_synchronized = policy_.is_synchronized();  // Read before the entries that it vouches for.
+  return {.digests = policy_.get_digests(),
+          .entries = copy_differing_buckets(pull.digests),
+          .is_synchronized = is_synchronized};
 }
 
 Duration PolicyReplicator::get_reconciliation_age() const { return get_monotonic_time() - reconciliation_time_.load(); }
@@ -67,23 +77,41 @@ Duration PolicyReplicator::get_reconciliation_age() const { return get_monotonic
 Duration PolicyReplicator::run_iteration() {
   broadcast_entries();
   const Timestamp now = get_monotonic_time();
-  const Duration interval = now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
+  const bool is_catching_up = !policy_.is_synchronized();
+  const Duration interval =
+      is_catching_up || now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
   if (now >= attempt_time_ + interval) {
     attempt_time_ = now;
     policy_.expire_entries();
-    const std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
+    const std::vector<FleetMember> peers =
+        fleet_.sample_peers(has_attempt_failed_ || is_catching_up ? kRetryPeerCount : 1);
     has_attempt_failed_ = call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); }) == 0;
     if (!has_attempt_failed_ || peers.empty()) reconciliation_time_ = now;
+    detect_new_fleet();
     disk_health_.run_operation([this] { policy_.save_table(); });
   }
   return kFastReconciliationInterval;
 }
 
 void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
-  const PeerReply reply = call_peer(peer.peer_address, policy_, PolicyPull{policy_.get_digests()});
+  const bool was_synchronized = policy_.is_synchronized();
+  const PeerReply reply = call_peer(peer.peer_address, policy_, PolicyPull{policy_.get_digests(), was_synchronized});
   merge_entries(reply.entries);
+  if (reply.is_synchronized) {
+    policy_.mark_synchronized();
+  } else {
+    detect_new_fleet(peer.addresses.gateway_id);
+  }
   std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
   if (!entries.empty()) call_peer(peer.peer_address, policy_, PolicyPush{std::move(entries)});
+}
+
+void PolicyReplicator::detect_new_fleet(std::optional<GatewayId> empty_peer_id) {
+  if (policy_.is_synchronized() || !fleet_.is_complete()) return;
+  const std::scoped_lock lock(empty_peer_mutex_);
+  if (empty_peer_id) empty_peer_ids_.insert(*empty_peer_id);
+  if (empty_peer_ids_.size() >= std::min(fleet_.get_member_count() / 2, kMaxEmptyPeerQuorum))
+    policy_.mark_synchronized();
 }
 
 void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {

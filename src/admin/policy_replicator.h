@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include "admin/fleet.h"
 #include "admin/peer_channel.h"
 #include "directory/operation_health.h"
@@ -9,7 +10,8 @@ namespace vuora {
 
 /// Keeps the fleet's policy tables equal, without etcd. The gateway that accepts a change pushes it to every member.
 /// Each gateway also reconciles its table with a random peer every second, which repairs what a push missed.
-/// Thread-safe.
+/// A gateway with an empty disk refuses tokens until it has the table of a synchronized peer, or until so many members
+/// prove to be empty too that the fleet must be new. Thread-safe.
 class PolicyReplicator {
  public:
   /// Blocks until the table is reconciled with a peer, or no peer has answered.
@@ -31,11 +33,15 @@ class PolicyReplicator {
  private:
   Duration run_iteration();
   void reconcile_with_peer(const FleetMember& peer);
+  /// Marks the table as synchronized if the fleet is new. `empty_peer_id` names a peer that has no table either.
+  void detect_new_fleet(std::optional<GatewayId> empty_peer_id = std::nullopt);
   void merge_entries(std::span<const PolicyEntry> entries);
   [[nodiscard]] std::vector<PolicyEntry> copy_differing_buckets(const PolicyTable::Digests& peer_digests) const;
 
   PolicyStore& policy_;
   const Fleet& fleet_;
+  std::mutex empty_peer_mutex_;
+  std::set<GatewayId> empty_peer_ids_;
   std::mutex broadcast_mutex_;
   std::mutex pending_mutex_;
   std::vector<PolicyEntry> pending_entries_;

@@ -11,6 +11,9 @@
 namespace vuora {
 namespace {
 
+/// Exists once the directory has held a synchronized table, which may be empty.
+constexpr std::string_view kMarkerFileName = "synchronized";
+
 struct BucketFile {
   std::uint64_t digest = 0;  // Serves as the checksum.
   std::vector<PolicyEntry> entries;
@@ -24,6 +27,7 @@ PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem:
   create_directories(directory_);
   expire_entries();
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
+  is_synchronized_ = is_marker_saved_ = exists(directory_ / kMarkerFileName);
 }
 
 std::optional<ClusterKey> PolicyStore::find_key(std::uint32_t key_id) const {
@@ -34,6 +38,7 @@ std::optional<ClusterKey> PolicyStore::find_key(std::uint32_t key_id) const {
 }
 
 AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
+  if (!is_synchronized_) return {.refusal = CloseReason::gateway_not_ready};
   const std::shared_lock lock(mutex_);
   return decide_access(claims, key_states_, table_, get_wall_time());
 }
@@ -68,6 +73,7 @@ void PolicyStore::expire_entries() {
 
 void PolicyStore::save_table() {
   const std::scoped_lock lock(save_mutex_);
+  const bool needs_marker = is_synchronized_ && !is_marker_saved_;
   const PolicyTable::Digests digests = get_digests();
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) {
     if (digests[index] == saved_digests_[index]) continue;
@@ -76,6 +82,9 @@ void PolicyStore::save_table() {
     write_file_atomically(get_bucket_path(index), view_as_text(Encoder().encode_message(file)));
     saved_digests_[index] = file.digest;
   }
+  if (!needs_marker) return;
+  write_file_atomically(directory_ / kMarkerFileName, "");
+  is_marker_saved_ = true;
 }
 
 PolicyTable::Digests PolicyStore::get_digests() const {

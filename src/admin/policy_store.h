@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <mutex>
 #include <shared_mutex>
@@ -16,6 +17,11 @@ class PolicyStore final : public AccessPolicy {
 
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override;
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override;
+
+  /// Returns false on an empty disk, until mark_synchronized. Every token is refused until then.
+  [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
+  /// The table now holds the fleet's decisions. The next save_table stores that.
+  void mark_synchronized() { is_synchronized_ = true; }
 
   /// Keeps the current keys if it throws.
   void load_key_file(const std::filesystem::path& key_file);
@@ -45,6 +51,8 @@ class PolicyStore final : public AccessPolicy {
 
   std::mutex save_mutex_;
   PolicyTable::Digests saved_digests_{};
+  bool is_marker_saved_ = false;
+  std::atomic<bool> is_synchronized_ = false;
 };
 
 }  // namespace vuora

@@ -18,6 +18,12 @@ constexpr std::size_t kMaxEntryCount = 2'000'000;
 /// Keeps the random ids of rotated keys apart from the small ids in key files.
 constexpr std::uint32_t kRotatedKeyIdBit = 1U << 30;
 
+/// A gateway that may lack a revocation or a key rotation must sign no token.
+void require_synchronized(const PolicyStore& policy) {
+  if (policy.is_synchronized()) return;
+  throw HttpError(kHttpUnavailable, "this gateway has not received the fleet's policy table yet; use another gateway");
+}
+
 std::int64_t read_lifetime(const RequestFields& fields) {
   return static_cast<std::int64_t>(
       fields.read_integer("lifetime_s", 1, kMaxTokenLifetime.count()).value_or(kDefaultTokenLifetime.count()));
@@ -41,6 +47,7 @@ HttpRoutes SessionControl::create_routes() {
 }
 
 Json SessionControl::issue_tokens(const HttpRequest& request) const {
+  require_synchronized(policy_);
   const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s"});
   fields.require_field("session_id");
   TokenRequest tokens{.session_id = *fields.read_integer("session_id", 0, UINT64_MAX),
@@ -63,6 +70,7 @@ Json SessionControl::issue_tokens(const HttpRequest& request) const {
 }
 
 Json SessionControl::renew_token(const HttpRequest& request) const {
+  require_synchronized(policy_);
   const RequestFields fields(request, {"token", "lifetime_s"});
   fields.require_field("token");
   const std::optional<Token> token = parse_token(*fields.read_string("token"));

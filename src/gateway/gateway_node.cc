@@ -56,6 +56,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
       status_service_(*this, fleet_, policy_, ledger_) {
   if (config.etcd.endpoints.empty()) {
     set_members(config.gateways);
+    fleet_.mark_complete();
   } else {
     directory_.emplace(config.etcd, config.get_local_member(), config.gateways, config.data_directory / "members.json");
     poll_directory();
@@ -69,7 +70,10 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
 }
 
 void GatewayNode::poll_directory() {
-  if (directory_) directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
+  if (!directory_) return;
+  const bool is_connected = directory_->is_connected();
+  directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
+  if (is_connected) fleet_.mark_complete();
 }
 
 void GatewayNode::reload_config(const GatewayConfig& config) {

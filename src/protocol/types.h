@@ -40,7 +40,8 @@ VUORA_ENUM(MoveCause, session_start, connection_closed, gateway_silent, client_r
 
 /// Why a connection was closed or refused.
 VUORA_ENUM(CloseReason, session_closed, session_ended, session_revoked, token_expired, key_retired, replaced,
-           session_moved, standby_released, peer_detached, gateway_stopping, idle_timeout, protocol_error);
+           session_moved, standby_released, peer_detached, gateway_stopping, idle_timeout, protocol_error,
+           gateway_not_ready);
 
 /// Whether a gateway takes another session. `congested` takes one, but a desktop prefers a gateway that is `available`.
 VUORA_ENUM(Availability, available, congested, full, draining);

@@ -95,6 +95,9 @@ class Gateway:
         wait_until(lambda: self.process.poll() is not None or is_listening(self.settings["admin_bind"]))
         assert self.process.poll() is None, self.log_file.read_text()
 
+    def is_serving(self):
+        return self.send_request("GET", "/readyz")[0] == 200
+
     def start_process(self):
         self.spawn_process()
         self.wait_until_ready()
@@ -147,6 +150,7 @@ class Fleet:
             gateway.spawn_process()
         for gateway in gateways:
             gateway.wait_until_ready()
+            wait_until(gateway.is_serving)
         return gateways
 
     def close(self):

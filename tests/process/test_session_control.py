@@ -52,6 +52,44 @@ def test_revocation_survives_restarts_and_wipes(fleet, open_session):
     assert open_session([first], tokens=tokens).wait_for_close() == {"session_revoked"}
 
 
+def test_wiped_gateway_refuses_every_token_until_it_has_caught_up(fleet, open_session):
+    wiped, other = fleet.start_gateways(2)
+    tokens = wiped.run_command("token", "--session", 7)
+    wiped.call_api("POST", "/v1/sessions/7/revoke")
+    for gateway in (wiped, other):
+        gateway.stop_process(signal.SIGKILL)
+    wiped.wipe_data()
+    wiped.start_process()
+    wiped.stop_process()
+    wiped.start_process()
+
+    session = open_session([wiped], tokens=tokens)
+    wait_until(lambda: session.desktop.refusal_cause == session.client.refusal_cause == "gateway_not_ready")
+    assert not wiped.is_serving()
+    assert request_renewal(wiped, tokens[1]["token"])[0] == 503
+    assert wiped.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 503
+
+    other.start_process()
+    assert session.wait_for_close() == {"session_revoked"}
+    assert session.shown_count == 0
+    open_session([wiped], 8).wait_for_frames()
+
+
+def test_gateway_wiped_during_an_etcd_outage_catches_up_from_its_peers(etcd, fleet):
+    wiped, other = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
+    wait_until(lambda: len(other.get_member_ids()) == 2)
+    other.call_api("POST", "/v1/sessions/7/revoke")
+    etcd.apply_action("stop")
+    wiped.stop_process(signal.SIGKILL)
+    wiped.wipe_data()
+    other.process.send_signal(signal.SIGSTOP)
+    wiped.start_process()
+    assert not wiped.is_serving()
+    other.process.send_signal(signal.SIGCONT)
+    wait_until(wiped.is_serving)
+    assert wiped.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
+
+
 @pytest.mark.sanitizer
 def test_isolated_gateway_reports_an_unconfirmed_change_and_spreads_it_later(fleet):
     isolated, paused = fleet.start_gateways(2)

@@ -235,6 +235,8 @@ class SessionBase : public Interface {
       case CloseReason::token_expired:
       case CloseReason::key_retired:
         token_.expedite_renewal(now);
+        [[fallthrough]];
+      case CloseReason::gateway_not_ready:
         if (primary_ == nullptr) report_state(SessionState::refused, get_enum_name(close.reason), now);
         break;
       case CloseReason::session_moved:
