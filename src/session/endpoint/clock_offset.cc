@@ -14,13 +14,17 @@ constexpr int kMaxAveragedSampleCount = 64;
 constexpr int kStandingQueueFactor = 6;
 // Always subtracted, because drift alone can look like a standing queue. The client's 1 ms deadline margin covers it.
 constexpr Duration kAssumedUpstreamDelay = 500us;
+// In a longer round trip, a download's queue changes so slowly that it looks like propagation delay for many seconds.
+constexpr Duration kMaxSymmetricRoundTrip = 60ms;
 
 }  // namespace
 
 Timestamp ClockOffset::estimate_gateway_time(Timestamp local_time) const {
   const Duration one_way_delay = min_round_trip_ / 2;
   const Duration max_uncertainty = std::max(one_way_delay - kAssumedUpstreamDelay, Duration{});
-  const Duration uncertainty = std::clamp(kStandingQueueFactor * queue_asymmetry_, Duration{}, max_uncertainty);
+  const Duration uncertainty = min_round_trip_ > kMaxSymmetricRoundTrip
+                                   ? max_uncertainty
+                                   : std::clamp(kStandingQueueFactor * queue_asymmetry_, Duration{}, max_uncertainty);
   return local_time + upper_bound_ - one_way_delay + uncertainty;
 }
 

@@ -26,6 +26,13 @@ TEST(ClockOffsetTest, DoesNotUnderestimateAgeBehindQueueThatNeverEmpties) {
   EXPECT_LE(clock.estimate_gateway_time(now), now + kOffset + 10ms);
 }
 
+TEST(ClockOffsetTest, DoesNotUnderestimateAgeBehindLongConstantQueue) {
+  ClockOffset clock;
+  clock.add_sample(create_sample(Timestamp{}, 5ms, 200ms, kOffset));
+
+  EXPECT_GE(clock.estimate_gateway_time(Timestamp{}), Timestamp{kOffset});
+}
+
 TEST(ClockOffsetTest, KeepsValidAndTightBoundsUnderDrift) {
   for (const int drift_ppm : {-150, 150}) {
     std::mt19937 generator(1);
