@@ -13,6 +13,12 @@ class TunnelSelector {
   [[nodiscard]] bool is_tunnelled() const { return is_tunnelled_; }
   [[nodiscard]] bool is_undecided() const { return !is_tunnelled_ && (!has_udp_answered_ || fallback_time_ != kNever); }
 
+  /// For a client that already knows that UDP is blocked. UDP is still tried.
+  void select_tunnel() {
+    is_tunnelled_ = true;
+    fallback_time_ = Timestamp::min();
+  }
+
   void record_udp_arrival() {
     *this = {};
     has_udp_answered_ = true;

@@ -36,6 +36,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed() const;
+  void select_tunnel() { receiver_->select_tunnel(); }
   [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const;

@@ -27,6 +27,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) override {
     if (ClientLink* link = find_link(link_id)) {
       link->open_path(get_token().claims.session_id, datagram_secrets, pool_, now);
+      if (is_udp_blocked_) link->select_tunnel();
     }
     SessionBase::handle_link_opened(link_id, datagram_secrets, now);
   }
@@ -34,6 +35,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) override {
     ClientLink* link = find_link(link_id);
     if (link == nullptr || link->get_phase() == LinkPhase::lingering) return;
+    is_udp_blocked_ = arrival.route.is_tunnelled && link->is_tunnelled();
     ClientLink::Delivery& delivery = link->receive_datagram(arrival, now);
     for (Decoder decoder(delivery.encoded_messages); !decoder.get_remaining_bytes().empty();) {
       const auto message = decoder.decode_value<GatewayDatagramMessage>();
@@ -310,6 +312,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   std::optional<SessionEnd> end_;
   FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
   Timestamp end_deadline_ = kNever;
+  bool is_udp_blocked_ = false;  // As the newest datagram shows. It saves a new link the search for its route.
   bool is_end_announced_ = false;
 };
 

@@ -71,11 +71,15 @@ class LinkSet {
   void repeat_slow_dials(Timestamp now) {
     for (std::size_t index = 0; index < links_.size() && links_.size() < kMaxRepeatingLinkCount; ++index) {
       const LinkParameters& slow = links_[index]->get_parameters();
-      const auto is_recent_or_open = [&](const Link& link) {
-        return link.get_parameters().target.is_same_gateway(slow.target) &&
-               (link.has_opened() || link.is_closing() || now - link.get_parameters().dial_time < kDialRepeatInterval);
-      };
-      if (find_link(is_recent_or_open) == nullptr) dial_link(slow.target, slow.is_retry, now);
+      Duration interval = kDialRepeatInterval / 2;
+      bool is_due = true;
+      for (const Link& link : *this) {
+        if (!link.get_parameters().target.is_same_gateway(slow.target)) continue;
+        interval *= 2;
+        is_due =
+            is_due && !link.has_opened() && !link.is_closing() && now - link.get_parameters().dial_time >= interval;
+      }
+      if (is_due) dial_link(slow.target, slow.is_retry, now);
     }
   }
 
@@ -130,7 +134,7 @@ class LinkSet {
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
   static constexpr Duration kReleasedBackoff = 10s;
-  // The two round trips of a handshake on a long path.
+  // The two round trips of a handshake on a long path. It doubles with each repetition.
   static constexpr Duration kDialRepeatInterval = 300ms;
   // A search with this many links has enough alternatives without repeating a dial.
   static constexpr std::size_t kMaxRepeatingLinkCount = 8;

@@ -3,8 +3,8 @@
 namespace vuora {
 namespace {
 
-// How long a restarted end waits for a better-ranked gateway than the first that is ready.
-constexpr Duration kRestartWaitTimeout = 300ms;
+// How long a new or restarted end waits for a better-ranked gateway than the first that is ready.
+constexpr Duration kStartWaitTimeout = 300ms;
 // After this long, a client that has not appeared may be unable to reach the top-ranked gateways.
 constexpr Duration kPeerStartTimeout = 4s;
 // The next standby is dialled at most this long after an activation, when a busy gateway has sent its keyframes.
@@ -14,10 +14,9 @@ constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
 
 Duration get_wait_timeout(MoveCause cause) {
-  if (cause == MoveCause::session_start) return kReadyTimeout;
-  const bool is_restart = cause == MoveCause::client_changed || cause == MoveCause::client_disconnected ||
-                          cause == MoveCause::desktop_restarted;
-  return is_restart ? kRestartWaitTimeout : Duration{};
+  const bool is_start = cause == MoveCause::session_start || cause == MoveCause::client_changed ||
+                        cause == MoveCause::client_disconnected || cause == MoveCause::desktop_restarted;
+  return is_start ? kStartWaitTimeout : Duration{};
 }
 
 bool is_available(const DesktopLink& link) { return link.get_availability() == Availability::available; }
@@ -104,7 +103,10 @@ DesktopLink* Placement::choose_destination(MoveCause cause, DesktopLink* top_lin
                                            Timestamp now) {
   if (cause == MoveCause::overload) return is_available(standby) ? &standby : nullptr;
   if (!wait_start_time_) wait_start_time_ = now;
-  if (top_link == nullptr || now - *wait_start_time_ >= get_wait_timeout(cause)) return &standby;
+  if (top_link == nullptr) return &standby;
+  const bool is_preferred = top_link->get_gateway_id() == links_.get_ranking().get_preferred_gateway();
+  const Duration timeout = is_preferred && cause == MoveCause::session_start ? kReadyTimeout : get_wait_timeout(cause);
+  if (now - *wait_start_time_ >= timeout) return &standby;
   return top_link->is_ready(now) ? top_link : nullptr;
 }
 
