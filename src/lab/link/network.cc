@@ -120,7 +120,7 @@ class ScenarioNetwork final : public Network {
   }
 
   void deliver_packets(Timestamp now, const PacketHandler& handle_packet) override {
-    while (get_next_due_time() <= now) {
+    while (!queue_.empty() && get_next_due_time() <= now) {
       std::ranges::pop_heap(queue_, std::greater{});
       Packet& packet = slots_[queue_.back().slot_index];
       const PacketHeader header = packet.header;

@@ -39,6 +39,7 @@ class Simulation {
     wait_for_endpoints(fleet_.desktops, Role::desktop);
     wait_for_endpoints(fleet_.clients, Role::client);
     stop_gateways();
+    context_.network.drop_undelivered_packets();
     write_table(injector_.get_event_rows());
     write_table(read_ledger());
   }

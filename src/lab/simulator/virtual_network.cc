@@ -76,6 +76,12 @@ void VirtualNetwork::drop_packet(const PacketHeader& header, MutableByteView byt
   links_->record_drop(header, body.size(), RelayDropCause::client_absent, clock_.get_time());
 }
 
+void VirtualNetwork::drop_undelivered_packets() {
+  links_->deliver_packets(kNever, [this](const PacketHeader& header, MutableByteView bytes) {
+    if (header.direction == Direction::from_gateway) drop_packet(header, bytes);
+  });
+}
+
 void VirtualNetwork::consume_stream_bytes(const PacketHeader& header, std::size_t size) {
   auto& sizes = unread_sizes_[header.direction];
   const auto entry = sizes.find(header.flow_id);

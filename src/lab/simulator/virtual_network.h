@@ -42,6 +42,8 @@ class VirtualNetwork {
 
   /// Takes a packet for a closed socket. A tunnelled datagram that its connection never delivered is a relay drop.
   void drop_packet(const PacketHeader& header, MutableByteView bytes);
+  /// Does so for the packets that a lasting partition still holds at the end of the run.
+  void drop_undelivered_packets();
   /// Records that the receiving process has read a delivered packet of `size` bytes.
   void consume_stream_bytes(const PacketHeader& header, std::size_t size);
   /// Returns the bytes written and not yet read that exceed the socket buffers of both ends.

@@ -56,6 +56,11 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     302469, 312090,        // A flow on a slow path lost the time that it waited for its turns.
     302570,                // A forced keyframe was taken for the answer to a grant, which delayed the next grant.
     313992, 319907,        // A keyframe within its budget was called too large after the path slowed.
+    304180, 304295, 311458, 317731, 318261,  // The archive was wiped after a gateway without a disk had uploaded.
+    300364, 301623, 306808, 309164,          // A new session waited 2 s for a gateway that it could not reach.
+    317595,                                  // Each new link of a client without UDP searched for its route again.
+    310713,  // A frame that the gateway judged lost arrived, after its dependents were discarded.
+    315234,  // The simulator recorded no drop for a tunnelled datagram that never arrived.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
