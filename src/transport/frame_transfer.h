@@ -4,7 +4,7 @@
 
 namespace vuora {
 
-/// The send times of a frame, reported once when the gateway releases it.
+/// The send times of a frame.
 struct FrameTransfer {
   FrameDescriptor descriptor;
   Timestamp enqueue_time;
@@ -22,6 +22,9 @@ struct FrameTransfer {
 class FrameTransferObserver {
  public:
   virtual ~FrameTransferObserver() = default;
+  /// Called when the last data fragment of a frame has left, and after each later burst of that frame.
+  virtual void handle_frame_sent(const FrameTransfer& /*transfer*/) {}
+  /// Called once for each frame.
   virtual void handle_frame_released(const FrameTransfer& transfer) = 0;
 };
 

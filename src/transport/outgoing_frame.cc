@@ -100,13 +100,16 @@ std::optional<LossReason> OutgoingFrame::find_loss_reason(LossReason unsent_reas
   return std::nullopt;
 }
 
-FrameTransfer OutgoingFrame::release_frame(Timestamp now) {
+void OutgoingFrame::release_frame() {
   frame_.storage = {};
   frame_.body = {};
   parity_ = {};
   repairs_.clear();
   expected_.reset();
   fragment_count_ = next_index_;
+}
+
+FrameTransfer OutgoingFrame::describe_transfer(Timestamp now) const {
   FrameTransfer transfer{.descriptor = frame_.descriptor,
                          .enqueue_time = frame_.enqueue_time,
                          .dequeue_time = std::min(dequeue_time_, now),

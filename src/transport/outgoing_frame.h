@@ -50,7 +50,8 @@ class OutgoingFrame {
   /// Returns why the client cannot complete the frame with what has been sent, if that is known.
   [[nodiscard]] std::optional<LossReason> find_loss_reason(LossReason unsent_reason) const;
   /// Frees the frame's bytes, and cancels its unsent fragments and repairs.
-  [[nodiscard]] FrameTransfer release_frame(Timestamp now);
+  void release_frame();
+  [[nodiscard]] FrameTransfer describe_transfer(Timestamp now) const;
 
  private:
   Frame frame_;

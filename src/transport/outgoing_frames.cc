@@ -43,7 +43,8 @@ void OutgoingFrames::release_frames(Timestamp max_deadline, LossReason reason, D
 void OutgoingFrames::release_frame(OutgoingFrame& frame, std::optional<LossReason> reason, DiscardCause cause,
                                    Timestamp now) {
   if (reason) counters_.discarded[cause] += compute_traffic(frame, frame.get_unsent_count());
-  FrameTransfer transfer = frame.release_frame(now);
+  frame.release_frame();
+  FrameTransfer transfer = frame.describe_transfer(now);
   if (!transfer.first_send_time) transfer.pacing_rate = peak_pacing_rate_;
   transfer.capacity_estimate = path_.estimate.capacity;
   transfer.loss_reason = reason;
@@ -65,6 +66,11 @@ SentBurst OutgoingFrames::plan_burst() const {
 void OutgoingFrames::record_sent(const SentBurst& burst) {
   OutgoingFrame& frame = get_frame_of(burst);
   frame.record_sent(burst, std::exchange(peak_pacing_rate_, path_.pacing_rate));
+  if (!frame.has_unsent_data()) {
+    FrameTransfer transfer = frame.describe_transfer(burst.return_time);
+    transfer.capacity_estimate = path_.estimate.capacity;
+    observer_.handle_frame_sent(transfer);
+  }
   const Traffic traffic = burst.get_traffic();
   if (burst.kind == BurstKind::repairs) {
     repair_size_ -= traffic.wire_bytes;

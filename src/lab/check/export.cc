@@ -72,12 +72,15 @@ void export_relay_drops(const ExportContext& context) {
 }
 
 void export_sends(const ExportContext& context) {
-  context.visit_rows<SendRow>([&](const SendRow& row) {
-    context.printer.add_row({row.session_id, row.gateway, row.frame_index, to_cell(row.enqueue_time),
-                             to_cell(row.first_send_time), to_cell(row.last_send_time), to_cell(row.dequeue_time),
-                             to_cell(row.pacing_mbps), to_cell(row.estimate_mbps),
-                             row.is_discarded ? Cell(get_enum_name(row.reason)) : Cell()});
-  });
+  for (std::vector<SendRow>& sends : read_session_table<SendRow>(context.run_directory, context.scenario)) {
+    merge_send_rows(sends);
+    for (const SendRow& row : sends) {
+      context.printer.add_row({row.session_id, row.gateway, row.frame_index, to_cell(row.enqueue_time),
+                               to_cell(row.first_send_time), to_cell(row.last_send_time), to_cell(row.dequeue_time),
+                               to_cell(row.pacing_mbps), to_cell(row.estimate_mbps),
+                               row.is_discarded ? Cell(get_enum_name(row.reason)) : Cell()});
+    }
+  }
 }
 
 void export_channels(const ExportContext& context, MessageChannel first, MessageChannel second) {

@@ -157,6 +157,13 @@ const CapturedRow* SessionRecords::find_frame(std::int64_t frame_index) const {
   return frame != captured.end() && frame->frame_index == frame_index ? &*frame : nullptr;
 }
 
+void merge_send_rows(std::vector<SendRow>& sends) {
+  const auto get_key = [](const SendRow& send) { return std::pair(send.frame_index, send.gateway); };
+  std::ranges::stable_sort(sends, {}, get_key);
+  const auto replaced = std::ranges::unique(sends.rbegin(), sends.rend(), {}, get_key);
+  sends.erase(sends.begin(), replaced.begin().base());
+}
+
 std::span<const SendRow> SessionRecords::find_sends(std::int64_t frame_index) const {
   return std::ranges::equal_range(sends, frame_index, {}, &SendRow::frame_index);
 }
@@ -204,7 +211,10 @@ RunRecords::RunRecords(const fs::path& run_directory)
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) groups.push_back({LinkHistory(scenario, index)});
   run_in_parallel({
       [&] { load_session_rows(*this, run_directory, &SessionRecords::captured, &CapturedRow::frame_index); },
-      [&] { load_session_rows(*this, run_directory, &SessionRecords::sends, &SendRow::frame_index); },
+      [&] {
+        load_session_rows(*this, run_directory, &SessionRecords::sends);
+        for (SessionRecords& session : sessions) merge_send_rows(session.sends);
+      },
       [&] { load_session_rows(*this, run_directory, &SessionRecords::outcomes); },
       [&] { load_session_rows(*this, run_directory, &SessionRecords::wire, &WireRow::time); },
       [&] { load_session_rows(*this, run_directory, &SessionRecords::drops, &RelayDropRow::time); },

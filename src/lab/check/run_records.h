@@ -21,6 +21,9 @@ struct Fault {
 /// Returns whether one of `faults` has one of `actions` and intersects `interval`.
 [[nodiscard]] bool has_fault(std::span<const Fault> faults, std::initializer_list<Action> actions, Interval interval);
 
+/// Sorts one session's rows by frame index, and keeps the last row that a gateway wrote for each frame.
+void merge_send_rows(std::vector<SendRow>& sends);
+
 /// Consecutive frames that a session's desktop gave to one gateway. The times are capture times.
 struct Attachment {
   GatewayId gateway = 0;

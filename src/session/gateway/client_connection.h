@@ -58,6 +58,7 @@ class ClientConnection final : private PathSender::Observer {
   void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
 
  private:
+  void handle_frame_sent(const FrameTransfer& transfer) override { frame_observer_->handle_frame_sent(transfer); }
   void handle_frame_released(const FrameTransfer& transfer) override {
     frame_observer_->handle_frame_released(transfer);
   }

@@ -162,11 +162,17 @@ void VideoFlow::abandon_started_frame(FrameIndex index, LossReason reason, Times
   connection_.get_path().abandon_frame(index, reason, get_discard_cause(reason), now);
 }
 
-void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
+void VideoFlow::trace_frame(const FrameTransfer& transfer) {
   if (context_.tracer != nullptr) context_.tracer->record_frame(desktop_.get_claims().session_id, transfer);
+}
+
+void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
+  if (transfer.loss_reason) trace_frame(transfer);
   GatewayCounters& counters = context_.counters;
-  if (transfer.loss_reason) {
-    ++counters.discarded_frame_counts[*transfer.loss_reason];
+  if (transfer.loss_reason) ++counters.discarded_frame_counts[*transfer.loss_reason];
+  // A fragment that the client reported lost may still arrive, reordered or as a duplicate.
+  if (transfer.loss_reason && transfer.loss_reason != LossReason::network_loss &&
+      transfer.loss_reason != LossReason::client_socket_overflow) {
     unreported_losses_.push_back(
         {.first_index = transfer.descriptor.index, .frame_count = 1, .reason = *transfer.loss_reason});
     return;

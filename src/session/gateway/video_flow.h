@@ -66,7 +66,9 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
   void handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) override;
   void abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) override;
+  void handle_frame_sent(const FrameTransfer& transfer) override { trace_frame(transfer); }
   void handle_frame_released(const FrameTransfer& transfer) override;
+  void trace_frame(const FrameTransfer& transfer);
 
   void abandon_oversized_keyframe(Timestamp now);
   void report_losses(Timestamp now);
