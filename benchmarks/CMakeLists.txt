@@ -22,5 +22,6 @@ if(VUORA_BUILD_BENCHMARKS)
   target_link_libraries(peer_benchmark PRIVATE benchmark_support vuora_endpoint CLI11::CLI11 PkgConfig::srt)
 
   add_custom_target(benchmark_programs)
-  add_dependencies(benchmark_programs vuora peer_benchmark bad_peer_latency ledger_cost ledger_history security_cost)
+  add_dependencies(benchmark_programs vuora vuora_api peer_benchmark
+                   bad_peer_latency ledger_cost ledger_history security_cost)
 endif()

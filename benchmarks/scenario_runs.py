@@ -6,7 +6,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -109,11 +109,18 @@ DERIVED_FIGURES: dict[str, Callable[[SampledRun], float]] = {
 }
 
 
-def measure_scenario(scenario: dict[str, Any], figure_names: str, command: str = "run") -> Figures:
-    """Return the figures in the space-separated `figure_names`, and the violation count of each broken clause."""
+def measure_scenario(
+    scenario: dict[str, Any],
+    figure_names: str,
+    command: str = "run",
+    analyses: Sequence[Callable[[SampledRun], Figures]] = (),
+) -> Figures:
+    """Return the space-separated `figure_names`, the figures of `analyses` and each broken clause's violation count."""
     with tempfile.TemporaryDirectory() as directory:
         run = SampledRun(scenario, command, Path(directory))
         figures = {name.split(".")[-1]: run.read_figure(name) for name in ["exit_code", *figure_names.split()]}
+        for analyze_run in analyses:
+            figures |= analyze_run(run)
     if figures["exit_code"]:
         print("check:", *(failure[:160] for failure in run.summary["failures"][:1]), flush=True)
     return figures | {

@@ -15,12 +15,13 @@ from pathlib import Path
 from typing import Any
 
 from access_links import VUORA
+from fault_table import FAULT_CASES
 from peer_runs import measure_gateway
 from scenario_runs import Figures, SampledRun, load_scenario, measure_scenario, parse_figures
 
 Cases = dict[str, Callable[[], Figures]]
 
-HIGHER_IS_BETTER = {"gbps_per_core", "payload_mbps", "wire_mbps", "shown_percent", "moved"}
+HIGHER_IS_BETTER = {"gbps_per_core", "payload_mbps", "wire_mbps", "shown_percent", "moved", "min_load_percent"}
 SHARES = "max_share_error_percent max_share_spread_percent"
 STORM = f"light_p99_ms light_p999_ms {SHARES} gateways.wire_mbps gateways.shown_percent"
 COST = "steady_cores middle_rss_mb final_rss_mb gateways.rss_mb"
@@ -61,6 +62,7 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "weighted": {"fair": define_run("weighted", SHARES)},
     "stall": {"repay": define_run("stall", STALL)},
     "restart": {"two kills": define_run("restart", RESUME)},
+    "faults": FAULT_CASES,
     "full_gateway": {"relay with GRO": define_run("full_gateway", FULL_GATEWAY)},
     "full_gateway_no_gro": {"relay without GRO": define_run("full_gateway", FULL_GATEWAY, "run --no-relay-gro")},
     "idle": {"1,000 sessions": define_run("idle", COST), "no sessions": define_run("no_sessions", COST)},

@@ -150,7 +150,8 @@ class Fleet:
             gateway.spawn_process()
         for gateway in gateways:
             gateway.wait_until_ready()
-            wait_until(gateway.is_serving)
+        if count > 1:
+            wait_until(lambda: all(gateway.is_serving() for gateway in gateways))
         return gateways
 
     def close(self):

@@ -1,5 +1,6 @@
 """Drives the `vuora` program from the process tests."""
 
+import contextlib
 import csv
 import json
 import os
@@ -9,6 +10,16 @@ from pathlib import Path
 
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
 VUORA_BINARY = Path(os.environ.get("VUORA_BUILD_DIRECTORY", PROJECT_ROOT / "build")) / "vuora"
+
+GATEWAY_FAULTS = {
+    "kill": 'action = "kill_gateway"',
+    "silent_kill": 'action = "kill_gateway"\nsilent = true',
+    "pause": 'action = "pause_gateway"\nduration_s = 5',
+} | {
+    f"cut_{side}_{direction}": f'action = "partition"\nside = "{side}"\ndirection = "{direction}"\nduration_s = 5'
+    for side in ("clients", "desktops")
+    for direction in ("in", "out", "both")
+}
 
 
 def run_program(*command, check=True, **options):
@@ -20,6 +31,21 @@ def run_program(*command, check=True, **options):
 
 def run_vuora(*arguments, **options):
     return run_program(VUORA_BINARY, *arguments, **options)
+
+
+def query_ledger(*arguments):
+    return json.loads(run_vuora("ledger", "--format", "json", *arguments).stdout)
+
+
+def query_run_archive(output_directory):
+    """A finished run has stopped its PostgreSQL server, so this restores a copy of the data on a new one."""
+    server_directory = output_directory / "restored"
+    with contextlib.closing(ExternalService("archive", server_directory)) as server:
+        server.apply_action("wipe")
+        backup_paths = [output_directory / "nodes" / name for name in ("postgres", "pgpass")]
+        subprocess.run(["cp", "--archive", *backup_paths, server_directory], check=True)
+        server.apply_action("start")
+        return query_ledger("--archive", server.urls[0])
 
 
 def wait_until(condition, timeout_s=30):

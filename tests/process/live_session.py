@@ -116,6 +116,23 @@ class LiveSession:
         expected_count = self.shown_count + frame_count
         wait_until(lambda: self.shown_count >= expected_count)
 
+    def replace_client(self, gateways):
+        """Starts a second client. Returns the first one's close cause, once the second has shown a frame."""
+        has_shown_frame = threading.Event()
+
+        def handle_frame(context, outcome):
+            self.handle_frame(context, outcome)
+            if outcome[0].loss_reason is None:
+                has_shown_frame.set()
+
+        old_client = self.client
+        config = ClientConfig(handle_frame=FrameHandler(handle_frame))
+        self.client = Endpoint("client", old_client.token, gateways, config)
+        wait_until(lambda: old_client.close_cause)
+        load_library().vuora_destroy_session(old_client.handle)
+        wait_until(has_shown_frame.is_set)
+        return old_client.close_cause
+
     def deliver_input(self, data):
         assert load_library().vuora_send_input(self.client.handle, data, c_size_t(len(data)), None) == 0
         wait_until(lambda: data in self.inputs)

@@ -4,18 +4,7 @@ import json
 
 import pytest
 
-from lab import PROJECT_ROOT, run_vuora, wait_until
-from live_session import ClientConfig, Endpoint, FrameHandler, load_library
-
-GATEWAY_FAULTS = {
-    "kill": 'action = "kill_gateway"',
-    "silent_kill": 'action = "kill_gateway"\nsilent = true',
-    "pause": 'action = "pause_gateway"\nduration_s = 5',
-} | {
-    f"cut_{side}_{direction}": f'action = "partition"\nside = "{side}"\ndirection = "{direction}"\nduration_s = 5'
-    for side in ("clients", "desktops")
-    for direction in ("in", "out", "both")
-}
+from lab import GATEWAY_FAULTS, PROJECT_ROOT, run_vuora
 
 
 def read_scenario(name):
@@ -115,15 +104,9 @@ def test_newest_client_takes_over_and_the_old_one_is_told_why(fleet, open_sessio
     gateways = fleet.start_gateways(3)
     session = open_session(gateways, 1)
     session.wait_for_frames()
-    old_client = session.client
 
-    config = ClientConfig(handle_frame=FrameHandler(session.handle_frame))
-    session.client = Endpoint("client", old_client.token, gateways[-1:], config)
-    wait_until(lambda: old_client.close_cause)
-    load_library().vuora_destroy_session(old_client.handle)
+    assert session.replace_client(gateways[-1:]) == "replaced"
     session.wait_for_frames()
-
-    assert old_client.close_cause == "replaced"
     assert session.desktop.activation_causes == ["session_start", "client_changed"]
 
 

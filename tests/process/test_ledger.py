@@ -1,6 +1,5 @@
 """The ledger with real processes: `vuora ledger`, wiped copies, service outages, and the kernel's own count."""
 
-import contextlib
 import csv
 import json
 import os
@@ -11,7 +10,7 @@ from collections import Counter
 
 import pytest
 
-from lab import PROJECT_ROOT, VUORA_BINARY, ExternalService, ScenarioRun, run_vuora
+from lab import PROJECT_ROOT, VUORA_BINARY, ScenarioRun, query_ledger, query_run_archive, run_vuora
 
 STATES = ("sent", "delivered", "recovered", "dropped", "in_flight", "discarded")
 ETHERNET_OVERHEAD_BYTES = 38
@@ -62,10 +61,6 @@ echo "ssl = on" >> postgresql.conf
 """
 
 
-def query_ledger(*arguments):
-    return json.loads(run_vuora("ledger", "--format", "json", *arguments).stdout)
-
-
 def list_data_directories(run):
     return sorted(path.parent for path in run.output_directory.glob("nodes/gateway-*/ledger"))
 
@@ -84,14 +79,7 @@ def assert_ledger_promise(run):
 
 
 def assert_archive_equals_logs(run):
-    """The run has stopped its PostgreSQL server, so this restores a copy of the data on a new one."""
-    server_directory = run.output_directory.parent / "restored"
-    with contextlib.closing(ExternalService("archive", server_directory)) as server:
-        server.apply_action("wipe")
-        backup_paths = [run.output_directory / "nodes" / name for name in ("postgres", "pgpass")]
-        subprocess.run(["cp", "--archive", *backup_paths, server_directory], check=True)
-        server.apply_action("start")
-        archive_rows = query_ledger("--archive", server.urls[0])
+    archive_rows = query_run_archive(run.output_directory)
     assert archive_rows == query_ledger("--data-directory", *list_data_directories(run))
 
 

@@ -1,0 +1,180 @@
+"""Measures how a loaded fleet of real processes survives each kind of fault. docs/failover.md has the results."""
+
+import contextlib
+import math
+import sys
+import tempfile
+import time
+import tomllib
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial
+from itertools import pairwise
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
+
+from scenario_runs import Figures, SampledRun, load_scenario, measure_scenario
+
+from fleet import Fleet, Gateway
+from lab import GATEWAY_FAULTS, ExternalService, query_ledger, query_run_archive, wait_until
+from live_session import LiveSession
+
+RESUME = "faults.median_resume_ms faults.worst_resume_ms"
+# The groups of scenarios/failover.toml.
+LIGHT_GROUPS = ("agents", "other_agents")
+SLOW_GROUP = "slow"
+FAULT_TIME_S = 4
+
+
+def read_groups(run: SampledRun) -> dict[str, str]:
+    return {row["session_id"]: row["group"] for row in run.export_table("sessions")}
+
+
+def measure_load(run: SampledRun) -> Figures:
+    """Return the wire rate of the least loaded gateway other than the failing one, as a part of its uplink."""
+    return {"min_load_percent": min(run.get_column("gateways", "wire_percent")[1:])}
+
+
+def measure_sessions(run: SampledRun) -> Figures:
+    """Return the worst resume on a slow link, and the longest freeze of a light session that was not on gateway 0."""
+    fault_ns = next(int(row["time_ns"]) for row in run.export_table("events") if row["gateway"] == "0")
+    groups = read_groups(run)
+    shown_frames = defaultdict(list)
+    for row in run.export_table("outcomes"):
+        if row["outcome"] == "shown" and int(row["time_ns"]) > fault_ns - 500e6:
+            shown_frames[row["session_id"]].append(((int(row["time_ns"]) - fault_ns) / 1e6, row["gateway"]))
+    resume_times_ms, gaps_ms = [], []
+    for session_id, frames in shown_frames.items():
+        has_moved = frames[0][1] == "0"
+        if has_moved and groups[session_id] == SLOW_GROUP:
+            resume_times_ms.append(next((time_ms for time_ms, gateway in frames if gateway != "0"), math.inf))
+        elif not has_moved and groups[session_id] in LIGHT_GROUPS:
+            gaps_ms += [later[0] - earlier[0] for earlier, later in pairwise(frames)]
+    return {"slow_link_resume_ms": max(resume_times_ms, default=math.nan), "other_light_gap_ms": max(gaps_ms)}
+
+
+def measure_records(run: SampledRun) -> Figures:
+    """Compare the archive with the gateways' logs, and its closed sessions with the relay's count."""
+    archive_rows = query_run_archive(run.directory)
+    log_rows = query_ledger("--data-directory", *(path.parent for path in run.directory.glob("nodes/*/ledger")))
+    missing_bytes: Counter[int] = Counter()
+    for row in run.read_rows("closed", "wire"):
+        missing_bytes[int(row["session_id"])] += int(row["wire_bytes"])
+    for archive_row in archive_rows:
+        if archive_row["session_id"] in missing_bytes:
+            missing_bytes[archive_row["session_id"]] -= archive_row["sent_bytes"]
+    started_ids = {row["session_id"] for row in run.read_rows("new", "outcomes") if row["outcome"] == "shown"}
+    return {
+        "rows_missing_from_archive": sum(row not in archive_rows for row in log_rows),
+        "closed_record_error_bytes": max(abs(byte_count) for byte_count in missing_bytes.values()),
+        "new_sessions_not_started": len(run.read_rows("new", "sessions")) - len(started_ids),
+    }
+
+
+def measure_moves(run: SampledRun) -> Figures:
+    return {"move_count": len({row["session_id"] for row in run.export_table("ledger") if int(row["epoch"]) > 1})}
+
+
+def define_gateway_fault(event_text: str) -> Callable[[], Figures]:
+    event = tomllib.loads(event_text) | {"at_s": FAULT_TIME_S, "gateway": 0}
+    scenario = load_scenario("failover") | {"events": [event]}
+    return partial(measure_scenario, scenario, RESUME, analyses=(measure_sessions, measure_load))
+
+
+def define_service_fault(*events: dict[str, Any]) -> Callable[[], Figures]:
+    """Group `closed` ends on gateway 0 just before its kill, and group `new` lasts from 5 s to 8 s."""
+    scenario = load_scenario("failover", services="external")
+    scenario |= {"duration_s": 14, "events": list(events)}
+    agents = next(group for group in scenario["groups"] if group["name"] == "agents") | {"session_count": 4}
+    scenario["groups"] += [
+        agents | {"name": "closed", "gateway": 0, "stop_s": FAULT_TIME_S - 1},
+        agents | {"name": "new", "start_s": 5, "stop_s": 8},
+    ]
+    return partial(measure_scenario, scenario, RESUME, analyses=(measure_sessions, measure_records, measure_load))
+
+
+def measure_fleet_load(gateways: list[Gateway], uplink_mbps: int) -> float:
+    """Return the lowest wire rate of a gateway over 2 s, in percent of its uplink."""
+
+    def read_sent_bytes() -> list[int]:
+        return [sum(row["sent_wire_bytes"] for row in gateway.get_status()["sessions"]) for gateway in gateways]
+
+    start_time, initial_bytes = time.monotonic(), read_sent_bytes()
+    time.sleep(2)
+    sent_bytes = min(final - initial for initial, final in zip(initial_bytes, read_sent_bytes(), strict=True))
+    return 100 * sent_bytes * 8 / (time.monotonic() - start_time) / (uplink_mbps * 1e6)
+
+
+def measure_takeover_ms(session: LiveSession, gateways: list[Gateway]) -> float:
+    """Return the time until a second client shows a frame, which is a keyframe, and the first has been told why."""
+    start_time = time.monotonic()
+    if (cause := session.replace_client(gateways)) != "replaced":
+        raise RuntimeError(f"the old client was closed as {cause}, expected replaced")
+    return (time.monotonic() - start_time) * 1e3
+
+
+def measure_revocation_ms(session: LiveSession, session_id: int, gateways: list[Gateway]) -> float:
+    """Return the time until both ends are closed and no gateway, the standby included, has the session."""
+    gateway = gateways[session.desktop.gateway_id - 1]
+    start_time = time.monotonic()
+    gateway.call_api("POST", f"/v1/sessions/{session_id}/revoke")
+    if (causes := session.wait_for_close()) != {"session_revoked"}:
+        raise RuntimeError(f"session {session_id} was closed as {causes}, expected session_revoked")
+    wait_until(lambda: not gateway.call_api("GET", f"/v1/sessions/{session_id}")["gateways"])
+    return (time.monotonic() - start_time) * 1e3
+
+
+def measure_session_control(sample_count: int = 5, uplink_mbps: int = 20) -> Figures:
+    """Time takeovers and revocations through the C API, with etcd down. Each session offers 7.2 Mbps."""
+    with contextlib.ExitStack() as cleanup:
+        directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
+        etcd = cleanup.enter_context(contextlib.closing(ExternalService("directory", directory / "etcd")))
+        fleet = cleanup.enter_context(contextlib.closing(Fleet(directory)))
+        gateways = fleet.start_gateways(4, etcd_endpoints=etcd.urls, uplink_mbps=uplink_mbps, max_sessions=4)
+        wait_until(lambda: all(len(gateway.get_member_ids()) == len(gateways) for gateway in gateways))
+
+        def open_session(session_id: int) -> LiveSession:
+            tokens = gateways[0].call_api("POST", "/v1/tokens", session_id=session_id)
+            session: LiveSession = cleanup.enter_context(contextlib.closing(LiveSession(tokens, gateways, 30_000)))
+            session.wait_for_frames()
+            return session
+
+        for session_id in range(100, 115):
+            open_session(session_id)
+        etcd.apply_action("stop")
+        takeover_times_ms, revocation_times_ms = [], []
+        for session_id in range(sample_count):
+            session = open_session(session_id)
+            takeover_times_ms.append(measure_takeover_ms(session, gateways))
+            session.wait_for_frames(20)
+            revocation_times_ms.append(measure_revocation_ms(session, session_id, gateways))
+        load_percent = measure_fleet_load(gateways, uplink_mbps)
+    return {
+        "takeover_ms": max(takeover_times_ms),
+        "revocation_ms": max(revocation_times_ms),
+        "min_load_percent": load_percent,
+    }
+
+
+KILL = {"at_s": FAULT_TIME_S, "action": "kill_gateway", "gateway": 0, "silent": True}
+FAULT_CASES: dict[str, Callable[[], Figures]] = {
+    **{name: define_gateway_fault(event_text) for name, event_text in GATEWAY_FAULTS.items()},
+    "stalls and client outages": partial(
+        measure_scenario, load_scenario("no_failover"), "", analyses=(measure_moves, measure_load)
+    ),
+    "rolling restart": partial(measure_scenario, load_scenario("rolling_restart"), "oldest_picture_ms"),
+    "services down": define_service_fault(
+        {"at_s": 2, "action": "stop_service", "service": "archive", "duration_s": 8},
+        {"at_s": 2, "action": "stop_service", "service": "directory", "duration_s": 8},
+        KILL,
+        {"at_s": 9, "action": "start_gateway", "gateway": 0},
+    ),
+    "gateway and archive wiped": define_service_fault(
+        KILL,
+        {"at_s": 6, "action": "start_gateway", "gateway": 0, "wipe": True},
+        {"at_s": 10, "action": "stop_service", "service": "archive", "duration_s": 0.5, "wipe": True},
+    ),
+    "session control": measure_session_control,
+}
