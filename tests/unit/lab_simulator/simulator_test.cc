@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "lab/records/table_part.h"
 #include "lab/workload/hashing.h"
@@ -122,6 +123,27 @@ TEST_P(SimulatorActionTest, HasItsEffectAndKeepsPromises) {
 
 INSTANTIATE_TEST_SUITE_P(Actions, SimulatorActionTest, testing::ValuesIn(kActionCases),
                          [](const auto& info) { return std::string(info.param.name); });
+
+TEST(SimulatorTest, KilledGatewayLeavesSendRowOfEveryShownFrame) {
+  const SimulatedRun run(build_scenario(R"({ at_s = 2, action = "kill_gateway", gateway = 0, silent = true })"));
+  std::set<std::pair<SessionId, std::int64_t>> sent_frames;
+  for (const SendRow& row : run.read_rows<SendRow>()) sent_frames.emplace(row.session_id, row.frame_index);
+  ASSERT_GT(sent_frames.size(), 100);
+  for (const OutcomeRow& row : run.read_rows<OutcomeRow>()) {
+    EXPECT_TRUE(!row.is_shown || sent_frames.contains({row.session_id, row.frame_index})) << row.frame_index;
+  }
+}
+
+TEST(SimulatorTest, IsolatedGatewaySendsNothingAfter100Milliseconds) {
+  const SimulatedRun run(build_scenario(
+      R"({ at_s = 2, action = "partition", gateway = 0, side = "all", direction = "out", duration_s = 2 })"));
+  std::map<SessionId, Duration> first_send_times;
+  for (const WireRow& row : run.read_rows<WireRow>()) {
+    if (row.gateway != 0 || row.time < 2s || row.time > 4s) continue;
+    EXPECT_LE(row.time - first_send_times.try_emplace(row.session_id, row.time).first->second, 100ms);
+  }
+  EXPECT_EQ(first_send_times.size(), kSessionCount);
+}
 
 }  // namespace
 }  // namespace vuora

@@ -83,6 +83,26 @@ TEST_F(DesktopSessionTest, KeepsOnePrimaryAndOneStandby) {
   }
 }
 
+TEST_F(DesktopSessionTest, DialsStandbySoonAfterPromptKeyframeGrant) {
+  start_session(20ms);
+  get_ranked_gateway(0).outbox.emplace_back(KeyframeGrant{});
+  run_for(150ms);
+  EXPECT_TRUE(session_->get_statistics().has_standby);
+}
+
+TEST_F(DesktopSessionTest, KeepsAnnouncingEndThroughOverloadedFleet) {
+  start_session();
+  for (std::size_t rank = 0; rank < kGatewayCount; ++rank) get_ranked_gateway(rank).is_paused = true;
+  submit_frames(3);
+  session_->close_session(fleet_.get_time());
+  run_for(5s);
+  get_ranked_gateway(0).is_paused = false;
+  run_for(2s);
+
+  EXPECT_EQ(get_ranked_gateway(0).end_index, 3);
+  EXPECT_EQ(describe_state(), "closed session_closed");
+}
+
 TEST_F(DesktopSessionTest, LearnsFleetFromSeedAddress) {
   config_.gateways.clear();
   config_.seed_addresses = {std::to_string(get_ranked_id(5))};

@@ -184,5 +184,20 @@ TEST_F(BadPeerTest, ClosesDesktopWithoutDecodingOversizedMessage) {
   EXPECT_NE(bad_.desktop_peer.stream_id, stream_id);
 }
 
+TEST_F(BadPeerTest, AcceptsGatewayRecordFromClientOnlyWithValidSignature) {
+  const auto count_rejections = [&](const LedgerHandover& handover) {
+    send_message<ClientToGateway>(bad_.client_peer, handover);
+    gateway_.run_step(kStep);
+    return get_count(Rejection::invalid_stream_message);
+  };
+  SignedCheckpoint checkpoint = sign_checkpoint(FakePolicy::kKey, {.identity = {.session_id = kBadSessionId}});
+  EXPECT_EQ(count_rejections({.signed_checkpoints = {checkpoint}}), 0);
+  EXPECT_EQ(count_rejections({.gateway_records = {checkpoint.record}}), 1);
+  ++checkpoint.record.transport.sent.datagram_count;
+  EXPECT_EQ(count_rejections({.signed_checkpoints = {checkpoint}}), 2);
+  checkpoint = sign_checkpoint(FakePolicy::kKey, {.identity = {.session_id = kBadSessionId + 1}});
+  EXPECT_EQ(count_rejections({.signed_checkpoints = {checkpoint}}), 3);
+}
+
 }  // namespace
 }  // namespace vuora
