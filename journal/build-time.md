@@ -26,3 +26,14 @@ include the unit tests; the two modes were not timed alternately.
 - A killed gateway has no exit code that could show a sanitizer's finding, so reports go to files that `scripts/test`
   checks.
 - A wrong guess: GCC cannot compile the fuzz targets, which need Clang's `FuzzedDataProvider.h`. clang-tidy checks them.
+
+## Running the tests concurrently
+
+CI took 1,413 s on 8 cores, and most cores were idle for most of it. Under TSan, `lab_simulator_test` ran for 417 s on one
+core, and `transport_test` for 101 s. The process tests ran one after the other, and mostly wait.
+
+- Those two suites now run as 16 GoogleTest shards each. One CTest entry per test case was not chosen, because each
+  PostgreSQL case would start its own server.
+- pytest-xdist runs up to four files at once, with two cores for each. All 108 process tests took 117 s that way, in one run
+  on a busy machine.
+- Building one preset while another's tests run was not chosen: it would take the cores that the real-time tests need.

@@ -1,0 +1,38 @@
+# The time that commands take
+
+docs/benchmarks.md has the final figures. These are single runs on the busy 8-core VM, unless they say otherwise.
+
+## `check` on a long run
+
+The worst gap was the 30-minute soak: 109 s of CPU time, against 1.9 s for `full_gateway.toml`, whose records are about as
+large. I guessed that the fluid model was the cause. It had 1% of the profile. 96% went to one line, which scanned a
+session's whole `wire` table and each row's fault list for every lost frame.
+
+| Change | CPU time, s |
+|---|---|
+| A set of each session's gateways, and a binary search of fault lists | 4.0 |
+| Also: the fluid model skips attachments that are long over, and a binary search of attachments | 2.0 |
+
+The two changes of each row were not timed separately. `summary.json` stayed identical, for `full_gateway.toml` too.
+
+## `ledger`
+
+Its profile is flat, so I divided the connections among threads, by the low bits of their random ids. Session ids would
+divide unevenly: in the test data, all of one account's are multiples of four.
+
+| Change | Gain by itself, on SQLite |
+|---|---|
+| 8 threads | The fleet's totals: 4.4 to 1.5 s. One account by minute: 7.9 to 1.9 s. One account's totals became slower, 0.09 to 0.15 s on 32 cores. |
+| `SQLITE_CONFIG_MEMSTATUS` off, which removes a mutex from every allocation | That last query: 0.14 to 0.06 s |
+| Keys from the index first, then rows in key order | One thread's statement for a month: 3.6 to 0.64 s of CPU time |
+| A page cache of 16 MB instead, rejected | The same statement: 4.9 s |
+| 16 histories per statement, not 128, when every minute is read | 449 to 142 MB |
+| JSON written as text, not built as an object for each row | It took 2.4 times as long as CSV, and now 1.1 times (32 cores). |
+
+The cost: on PostgreSQL, 8 connections add up to 0.1 s to a small query.
+
+## `simulate`
+
+I left it. Copies and AES-GCM take 36% of `storm.toml`, and no other function has more than 3%. Skipping the payload would
+be faster, but the simulator would no longer run the product's own datagram code. With 30,000 sessions the profile is as
+flat, with no quadratic part in the first simulated second.
