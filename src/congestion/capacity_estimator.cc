@@ -12,6 +12,11 @@ constexpr Duration kMinUnconfirmedDuration = 2500us;
 /// A train measures the link if it takes this long at the estimate, and five times the jitter, or has this size.
 constexpr Duration kMinTrainDuration = 1ms;
 constexpr WireBytes kSufficientTrainSize{24'000};
+/// Frames of this size bound the capacity well enough that a probe would add little.
+constexpr WireBytes kLargeTrainSize{16'000};
+/// At start-up, a train of four datagrams also measures a link that it kept busy for longer than jitter usually lasts.
+constexpr WireBytes kMinSlowTrainSize{4'800};
+constexpr Duration kMinSlowTrainSpan = 5ms;
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
 /// If nothing larger arrived, the path dropped the train's fragments for their size, which says nothing of its rate.
 constexpr WireBytes kMaxMessageSize{600};
@@ -24,14 +29,19 @@ constexpr Duration kMaxAggregationDuration = 5ms;
 constexpr Duration kMaxTrainSpan = 20ms;
 /// A train of this span moves the estimate by itself, because jitter and aggregation hardly affect it.
 constexpr Duration kLongTrainSpan = 120ms;
+/// The in-flight limit or a stall divides a backlog into trains, so it counts for this long after a long one.
+constexpr Duration kBacklogHoldDuration = 400ms;
 /// Offsets what the train's last burst and random loss take from that rate.
 constexpr double kLongTrainGain = 1.05;
-constexpr Duration kMaxJitter = 5ms;
+constexpr Duration kMaxJitter = 10ms;
+constexpr Duration kUnmeasuredJitter = 2500us;
 constexpr Duration kHighJitter = 400us;
 constexpr int kJitterWindowCount = 32;
 constexpr WireBytes kMaxSizeDifference{100};  // 0.2 ms on the slowest promised link.
-/// Limits how far one stall raises the mean jitter.
-constexpr Duration kJitterStep = 1ms;
+/// A change of delay counts up to a multiple of the jitter plus this. That cuts little from a link's jitter, but most
+/// from a host's stalls, which leave the other trains exact.
+constexpr Duration kInitialJitterStep = 1ms;
+constexpr Duration kJitterStep = 250us;
 /// Limits the effect of a wrong base delay.
 constexpr double kMaxIncreaseFactor = 5;
 /// A new path's base delay rests on a few samples, which a late host may all have delayed. For this long, an
@@ -71,12 +81,20 @@ void CapacityEstimator::Streak::extend_below(const Measurement& measurement, Wir
               : Streak{};
 }
 
+void CapacityEstimator::raise_capacity(WireRate capacity) {
+  set_capacity(capacity);
+  proof_.reset();
+  for (Streak* streak : {&proven_increase_, &dispersion_increase_}) {
+    if (streak->nearest_rate <= capacity_) *streak = {};
+  }
+}
+
 void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now) {
   for (const DeliverySample& sample : report.samples) {
     if (train_ && train_->first.train_id != sample.train_id) finish_train(base, now);
     const Duration idle_duration = compute_idle_duration(sample, base);
     update_jitter(sample);
-    const Duration max_span = kMaxTrainSpan + 8 * (is_measured_ ? jitter_ : kMaxJitter / 2);
+    const Duration max_span = kMaxTrainSpan + 8 * (is_measured_ ? jitter_ : kUnmeasuredJitter);
     if (extend_train(train_, sample, idle_duration) >= max_span) finish_train(base, now);
     extend_long_train(sample, idle_duration, base);
   }
@@ -110,8 +128,12 @@ Duration CapacityEstimator::extend_train(std::optional<Train>& train, const Deli
   return sample.arrival_time - train->first.arrival_time;
 }
 
+bool CapacityEstimator::is_increase_pending() const {
+  return proven_increase_.count > 0 && proven_increase_.nearest_rate > capacity_ * (1 + kAgreementTolerance);
+}
+
 Duration CapacityEstimator::get_max_jitter() const {
-  return jitter_ + kMaxJitter / 2 / (std::int64_t{1} << (jitter_sample_count_ * 2 / 3));
+  return jitter_ + kUnmeasuredJitter / (std::int64_t{1} << (jitter_sample_count_ * 2 / 3));
 }
 
 void CapacityEstimator::update_jitter(const DeliverySample& sample) {
@@ -127,7 +149,7 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
     return start.arrival_time - start.return_time - start.burst_size / capacity_;
   };
   const Duration previous_delay = compute_delay(*previous_start);
-  const Duration limit = 4 * jitter_ + kJitterStep;
+  const Duration limit = is_jitter_measured() ? jitter_ * 5 / 4 + kJitterStep : 4 * jitter_ + kInitialJitterStep;
   const Duration change =
       std::clamp(compute_delay(sample), previous_delay - limit, previous_delay + limit) - previous_delay;
   jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kJitterWindowCount);
@@ -137,7 +159,7 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
 
 void CapacityEstimator::extend_long_train(const DeliverySample& sample, Duration idle_duration, const BaseDelay& base) {
   if (extend_train(long_train_, sample, idle_duration) < kLongTrainSpan) return;
-  long_train_id_ = sample.train_id;
+  backlog_end_time_ = sample.send_time + kBacklogHoldDuration;
   const Measurement measurement = measure_train(*long_train_, base, jitter_);
   const Duration gap_allowance = long_train_->longest_gap;
   const Duration busy_duration = measurement.span - long_train_->idle_duration;
@@ -193,12 +215,16 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   }
 
   sustained_decrease_.extend_below(measurement, capacity_);
-  if (lasts_for(std::max(kMinTrainDuration, 5 * jitter_))) {
+  // A probe under the pacing limit is short at a stale estimate, but long on the link.
+  const bool has_outlasted_estimate =
+      !is_measured_ && train->size >= kMinSlowTrainSize && measurement.span - train->idle_duration >= kMinSlowTrainSpan;
+  if (has_outlasted_estimate || lasts_for(std::max(kMinTrainDuration, 5 * jitter_))) {
     apply_measurement(*train, measurement);
     ++measurement_count_;
     is_measured_ = is_measured_ || (measurement_count_ >= kStartupMeasurementCount && decrease_.count == 0);
     measurement_time_ = now;
   }
+  if (train->size >= kLargeTrainSize) large_train_time_ = now;
   if (sustained_decrease_.count >= kSustainedDecreaseCount && sustained_decrease_.span >= kSustainedDecreaseSpan) {
     accept_streak(sustained_decrease_);
   }
@@ -212,6 +238,7 @@ void CapacityEstimator::apply_measurement(const Train& train, const Measurement&
   const bool is_conclusive = measurement.max_dispersion < capacity_ * 2 || measurement.size >= kSufficientTrainSize;
   agreement_count_ = agrees && is_conclusive ? agreement_count_ + 1 : 0;
 
+  if (train.first.size * 2 < train.size) upper_bound_ = measurement.max_dispersion;
   proven_increase_.extend_above(measurement.proven_rate, capacity_);
   dispersion_increase_.extend_above(measurement.min_dispersion, capacity_);
   const WireRate previous_rate = decrease_.nearest_rate;

@@ -12,27 +12,29 @@ class CapacityEstimator {
  public:
   void set_capacity(WireRate capacity) { capacity_ = std::clamp(capacity, kMinCapacity, kMaxCapacity); }
   /// Takes a rate that the link has provably carried.
-  void raise_capacity(WireRate capacity) {
-    set_capacity(capacity);
-    proof_.reset();
-    proven_increase_ = dispersion_increase_ = {};
-  }
+  void raise_capacity(WireRate capacity);
   void add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now);
   /// Call while delay is above its recent minimum. A host that is catching up delivers trains faster than the link.
   void discard_unproven_increase() { dispersion_increase_ = {}; }
 
   [[nodiscard]] WireRate get_capacity() const { return capacity_; }
-  /// Returns whether the current train is long, so that the pacer and not the encoder sets the flow's rate.
-  [[nodiscard]] bool is_backlogged() const { return long_train_id_ == last_sample_.train_id; }
+  /// Returns whether a recent train was long, so that the pacer and not the encoder sets the flow's rate.
+  [[nodiscard]] bool is_backlogged() const { return last_sample_.send_time < backlog_end_time_; }
   /// Returns the mean random delay, from the first arrivals of consecutive trains.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
   /// Returns that mean plus an allowance, which shrinks with the number of its samples.
   [[nodiscard]] Duration get_max_jitter() const;
   [[nodiscard]] bool is_jitter_measured() const { return jitter_sample_count_ >= kMinJitterSampleCount; }
   [[nodiscard]] bool is_measured() const { return is_measured_; }
+  /// Returns the highest capacity that the latest dispersed train permits.
+  [[nodiscard]] WireRate get_upper_bound() const { return upper_bound_; }
   /// Returns when a train that was long enough to measure the link last ended, unless it was stalled.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
-  /// Returns how many consecutive such trains have agreed with the estimate.
+  /// Returns when a train last ended that bounds the capacity, even if jitter keeps it from measuring the link.
+  [[nodiscard]] Timestamp get_large_train_time() const { return large_train_time_; }
+  /// Returns whether the latest trains proved a higher capacity, but are too few to move the estimate.
+  [[nodiscard]] bool is_increase_pending() const;
+  /// Returns how many consecutive measurements have agreed with the estimate.
   [[nodiscard]] std::int64_t get_agreement_count() const { return agreement_count_; }
 
  private:
@@ -98,14 +100,16 @@ class CapacityEstimator {
   int jitter_sample_count_ = 0;
   DeliverySample last_sample_;
   std::optional<DeliverySample> last_train_start_;
-  std::optional<std::uint32_t> long_train_id_;
+  Timestamp backlog_end_time_ = Timestamp::min();
   Streak proven_increase_;
   Streak dispersion_increase_;
   Streak decrease_;
   Streak sustained_decrease_;  // Counts short trains too.
   bool is_measured_ = false;
+  WireRate upper_bound_ = kMaxCapacity;
   std::int64_t measurement_count_ = 0;
   std::int64_t agreement_count_ = 0;
+  Timestamp large_train_time_ = Timestamp::min();
   Timestamp measurement_time_ = Timestamp::min();
 };
 

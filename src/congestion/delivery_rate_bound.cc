@@ -19,11 +19,14 @@ DeliveryRateBound::Bounds DeliveryRateBound::add_sample(const DeliverySample& sa
   const Timestamp end_time = sample.arrival_time;
   send_starts_.remove_starts_before(end_time - kMaxIntervalDuration);
   arrival_starts_.remove_starts_before(end_time - kMaxIntervalDuration);
+  // Bursts that left apart and arrived together were held after the link, as by a TCP retransmission.
+  const Duration hold_duration = sample.send_time - sample.first_send_time;
   const Duration min_duration = std::max(kMinJitterMultiple * jitter, margin);
-  const Bounds bounds{.tight = std::max(send_starts_.find_max_rate(end_time, delivered_size_, min_duration),
-                                        arrival_starts_.find_max_rate(end_time, delivered_size_, min_duration)),
-                      .conservative = send_starts_.find_max_rate(end_time + kHiddenLateness + jitter,
-                                                                 delivered_size_ - kHiddenQueueSize, min_duration)};
+  const Bounds bounds{
+      .tight = std::max(send_starts_.find_max_rate(end_time, delivered_size_, min_duration),
+                        arrival_starts_.find_max_rate(end_time + hold_duration, delivered_size_, min_duration)),
+      .conservative = send_starts_.find_max_rate(end_time + kHiddenLateness + jitter,
+                                                 delivered_size_ - kHiddenQueueSize, min_duration)};
   // Behind other traffic's queue, an arrival is the later start. Jitter hardly ever exceeds 2.5 times its mean.
   arrival_starts_.add_start(end_time - jitter * 5 / 2 - margin, delivered_size_);
   return bounds;
@@ -37,7 +40,7 @@ void DeliveryRateBound::IntervalStarts::add_start(Timestamp time, WireBytes deli
   while (starts_.size() >= 2 && compute_rate_from(starts_.back()) <= compute_rate_from(starts_[starts_.size() - 2])) {
     starts_.pop_back();
   }
-  if (starts_.size() == kMaxStartCount) starts_.erase(starts_.begin());
+  if (starts_.size() == kMaxStartCount) starts_.erase(starts_.begin() + 1);  // Jitter affects the oldest least.
   starts_.push_back({time, delivered_size});
 }
 

@@ -10,19 +10,29 @@ namespace {
 /// gateway's queue.
 constexpr double kPacingGain = 1.12;
 constexpr Duration kBacklogQueueDelay = 25ms;
+/// A shallow buffer never reaches that delay, so a backlogged flow starts within the 10% of promise 3's fair share.
+constexpr double kBacklogPacingGain = 1.08;
+/// More than an encoder's rate target.
+constexpr double kBacklogUtilization = 0.96;
 /// After a decrease, a flow that uses this part of its link paces at up to this gain, to find the earlier capacity
 /// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
 constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
-/// A flow that has just delivered this much more than its estimate takes all the gain that the pacing limit permits,
-/// for a round trip and kGrowthDuration.
-constexpr double kMinGrowthFactor = 1.03;
-constexpr double kGrowthGain = 1.22;
-constexpr Duration kGrowthDuration = 80ms;
-/// Start-up probes that meet a late host leave a fast link at the initial guess. The flow then paces well above it,
-/// so that its first frames measure the link.
+/// A flow that has just delivered more than its estimate, with less queue delay than this, takes all the gain that the
+/// pacing limit permits, for a round trip and kGrowthDuration.
+constexpr Duration kMaxGrowthQueueDelay = 4ms;
+constexpr double kGrowthGain = 1.2;
+constexpr Duration kGrowthDuration = 150ms;
+/// Start-up probes that meet a late host or a busy uplink underestimate a fast link. Unless a train has bounded the
+/// capacity within kMinSlowStartBound times the estimate, the flow paces well above it, so that its first frames
+/// measure the link.
 constexpr double kSlowStartGain = 3;
+constexpr double kMinSlowStartBound = 1.6;
 constexpr Duration kSlowStartDuration = 1500ms;
+/// A carried limit lasts at least until the first probes are answered, because the first keyframe is sized for it.
+constexpr Duration kMinCarriedLifetime = 300ms;
+/// The initial guess may last until the first frame, so it needs this much of the session's start-up limit.
+constexpr Duration kMaxGuessDuration = 800ms;
 /// On a fast link, a light flow's trains are single bursts, which need no gain. Its few measurements correct an
 /// overestimate slowly, so it keeps more margin.
 constexpr WireRate kFastLinkCapacity = WireRate::from_mbps(25);
@@ -35,10 +45,17 @@ constexpr WireRate kCapacityAfterOutage = WireRate::from_mbps(4);
 constexpr Duration kDelayTolerance = 10ms;
 /// Spans the time in which a loss-based flow refills the queue after it has backed off.
 constexpr Duration kBulkFlowCycle = 15s;
+/// An encoder that may exceed its mean rate by far overflows that queue, so a fast flow's target is this part of the
+/// estimate.
+constexpr double kBulkFlowUtilization = 0.5;
+constexpr WireRate kMinBulkFlowLimit = WireRate::from_mbps(8);
+
+/// Frames collide in a short shared queue, so they leave at only this many times the flow's part of the link.
+constexpr double kShortQueueGain = 1.2;
 
 /// A link whose capacity has been falling is likely to fall again, faster than an encoder can follow.
-constexpr double kHeadroomPerVolatility = 0.5;
-constexpr double kMinUtilization = 0.5;
+constexpr double kHeadroomPerVolatility = 0.65;
+constexpr double kMinUtilization = 0.47;
 /// The sustainable rate is cut to drain the queue within this time, but not below kMinDrainFactor.
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kMinDrainFactor = 0.25;
@@ -49,6 +66,15 @@ constexpr Duration kMinProbeInterval = 120ms;
 constexpr std::int64_t kMaxProbeDoublingCount = 4;
 constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
 constexpr Duration kProbeBudgetDepth = 8s;
+constexpr double kHeadroomUtilization = 0.6;
+/// A link that limits encoders, at under this part of its earlier capacity, is likely to recover. It is probed within
+/// the longer interval, and at the shorter one while each probe shows kMinProbedGrowth.
+constexpr double kRecoveredFraction = 0.75;
+constexpr Duration kMaxRecoveryProbeInterval = 240ms;
+constexpr Duration kMinRecoveryProbeInterval = 20ms;
+constexpr double kMinProbedGrowth = 1.03;
+/// Above what one step of the capacity leaves. A link that changes all the time has no capacity to return to.
+constexpr double kMaxStepVolatility = 0.3;
 
 /// The pacing limit is renewed this long before it would fall under kRenewedFraction of the pacing rate. That leaves
 /// time to repeat a lost probe, and comes after the regular probe has been answered.
@@ -56,6 +82,20 @@ constexpr Duration kRenewalLeadTime = 650ms;
 constexpr double kRenewedFraction = 0.8;
 /// While the pacing limit is under the estimate, each probe that raises it by this factor is followed by another.
 constexpr double kMinRampFactor = 1.1;
+constexpr double kMaxEstimatePerLimit = 1.5;
+
+/// Returns whether a whole burst arrived at once, later than jitter explains. A late host delivers bursts so, and a
+/// slow link does not, so such a burst renews the pacing limit although it proves no rate.
+bool is_held_burst(const DeliverySample& sample, const BaseDelay& base) {
+  constexpr WireBytes kMinHeldSize{8'000};
+  constexpr Duration kMinHoldDuration = 10ms;
+  return std::min(sample.size, sample.burst_size) >= kMinHeldSize &&
+         sample.arrival_time - sample.send_time > base.delay + kMinHoldDuration;
+}
+
+Duration compute_probe_interval(std::int64_t doubling_count) {
+  return kMinProbeInterval * (1 << std::min(doubling_count, kMaxProbeDoublingCount));
+}
 
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
@@ -67,15 +107,20 @@ DispersionController::DispersionController(Timestamp now) : probe_budget_(kMaxPr
 
 void DispersionController::activate_path(const PathEstimate& carried, Timestamp now) {
   const PacingLimit& limit = carried.pacing_limit;
-  limiter_.add_limit({limit.rate, std::min(limit.expiry_time, now + kPacingLimitLifetime)});
+  const bool is_guessing = carried.capacity <= WireRate{};
+  if (limit.expiry_time > now + (is_guessing && is_startup_limit(limit) ? kMaxGuessDuration : 0ms)) {
+    limiter_.add_limit(
+        {limit.rate, std::clamp(limit.expiry_time, now + kMinCarriedLifetime, now + kPacingLimitLifetime)});
+  }
   limiter_.expire_limits(now);
-  if (carried.capacity > WireRate{}) {
+  if (is_guessing) {
+    slow_start_end_time_ = now + kSlowStartDuration;
+  } else {
     const bool follows_outage = carried.capacity < kMinCarriedCapacity;
     decision_.is_measured = !follows_outage && limiter_.get_limit().rate >= carried.capacity * kRenewedFraction;
     estimator_.set_capacity(follows_outage ? kCapacityAfterOutage : carried.capacity);
   }
   decision_.probe_time = now;
-  slow_start_end_time_ = now + kSlowStartDuration;
   handle_expiry(now);
 }
 
@@ -85,16 +130,20 @@ void DispersionController::handle_expiry(Timestamp now) {
 }
 
 void DispersionController::apply_bounds(std::span<const DeliverySample> samples, Timestamp now) {
+  limiter_.expire_limits(now);
   WireRate min_capacity;
   for (const DeliverySample& sample : samples) {
     const auto bounds = capacity_bound_.add_sample(sample, delays_.get_base_delay(), estimator_.get_max_jitter());
     limiter_.add_capacity_bound(bounds.tight, sample.send_time);
+    if (is_held_burst(sample, delays_.get_base_delay()) && decision_.is_measured) {
+      limiter_.add_limit({decision_.capacity, sample.send_time + kPacingLimitLifetime});
+    }
     min_capacity = std::max(min_capacity, bounds.conservative);
   }
   // Soon after a decrease, an interval may still include the earlier capacity.
   const bool is_current = now > decrease_time_ + DeliveryRateBound::kMaxIntervalDuration;
   if (min_capacity > estimator_.get_capacity() && is_current && estimator_.is_jitter_measured()) {
-    if (min_capacity > estimator_.get_capacity() * kMinGrowthFactor)
+    if (delays_.get_queue_delay() < kMaxGrowthQueueDelay + 2 * estimator_.get_jitter())
       growth_end_time_ = now + round_trip_ + kGrowthDuration;
     estimator_.raise_capacity(min_capacity);
   }
@@ -112,17 +161,22 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   if (estimator_.get_capacity() < previous_capacity) decrease_time_ = now;
   apply_bounds(report.samples, now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
-  is_guess_unrefuted_ = is_guess_unrefuted_ || (decision_.is_measured && estimator_.get_capacity() == kInitialCapacity);
   decision_.queue_delay = delays_.get_queue_delay();
   if (delays_.get_standing_delay() > kDelayTolerance) standing_queue_time_ = now;
   decision_.has_standing_queue = now < standing_queue_time_ + kBulkFlowCycle;
   if (estimator_.is_measured()) volatility_.add_sample(estimator_.get_capacity(), now);
   decision_.jitter = estimator_.get_jitter();
-  if (decision_.is_measured) peak_capacity_.add_sample(estimator_.get_capacity(), now);
+  if (decision_.is_measured) {
+    peak_capacity_.add_sample(estimator_.get_capacity(), now);
+    earlier_capacity_.add_sample(estimator_.get_capacity(), now);
+  }
   share_.update_limit({.capacity = estimator_.get_capacity(),
                        .delivery_rate = delivery_rate_.get_rate(),
                        .queue_delay = decision_.queue_delay,
                        .queue_growth = delays_.get_queue_growth(),
+                       .jitter = decision_.jitter,
+                       .datagram_count = report.datagram_count,
+                       .lost_count = report.lost_count,
                        .samples = report.samples,
                        .round_trip = round_trip_},
                       now);
@@ -137,6 +191,13 @@ void DispersionController::handle_feedback_timeout(Duration excess_delay) {
 }
 
 void DispersionController::handle_probe_started(Timestamp now) {
+  // Trains at a limit that has stopped rising are too short to measure a far higher estimate, which they also refute.
+  const bool has_limit_settled = probe_start_time_ != kNever &&
+                                 report_time_ > probe_start_time_ + round_trip_ + kMinProbeInterval / 2 &&
+                                 decision_.capacity <= capacity_at_probe_ * kMinRampFactor;
+  if (has_limit_settled && estimator_.get_capacity() > decision_.capacity * kMaxEstimatePerLimit) {
+    estimator_.set_capacity(decision_.capacity);
+  }
   probe_start_time_ = now;
   capacity_at_probe_ = decision_.capacity;
   ++unanswered_probe_count_;
@@ -145,7 +206,8 @@ void DispersionController::handle_probe_started(Timestamp now) {
 }
 
 void DispersionController::update_rates(Duration queue_growth) {
-  const WireRate max_rate = limiter_.get_limit().rate;
+  WireRate max_rate = limiter_.get_limit().rate;
+  if (share_.is_queue_short(report_time_)) max_rate = std::min(max_rate, share_.get_limit() * kShortQueueGain);
   const WireRate capacity = std::min(estimator_.get_capacity(), max_rate);
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
   const double utilization = std::max(1 - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
@@ -155,17 +217,23 @@ void DispersionController::update_rates(Duration queue_growth) {
   const PacingLimit renewed_limit = find_renewed_limit();
   decision_.carried_limit = renewed_limit.expiry_time == kNever ? PacingLimit{} : renewed_limit;
   decision_.sustainable_rate = std::min(capacity * utilization, share_.get_limit()) * drain_factor;
+  if (decision_.has_standing_queue) {
+    decision_.sustainable_rate =
+        std::min(decision_.sustainable_rate, std::max(capacity * kBulkFlowUtilization, kMinBulkFlowLimit));
+  }
 }
 
 double DispersionController::compute_pacing_gain() const {
   const WireRate capacity = estimator_.get_capacity();
   const bool is_light = delivery_rate_.get_rate() < capacity * kRecoveryUtilization;
-  const bool is_slow_start = is_guess_unrefuted_ && report_time_ < slow_start_end_time_ &&
-                             capacity >= kInitialCapacity && is_startup_limit(limiter_.get_limit());
+  const bool is_slow_start =
+      decision_.is_measured && report_time_ < slow_start_end_time_ && capacity >= kInitialCapacity &&
+      estimator_.get_upper_bound() > capacity * kMinSlowStartBound && is_startup_limit(limiter_.get_limit());
   if (is_light && capacity > kFastLinkCapacity && !is_slow_start) return kLightPacingGain;
   const double max_gain = is_light ? kPacingGain : kMaxRecoveryGain;
-  const bool is_backlogged = estimator_.is_backlogged();
-  const double min_gain = !is_light && report_time_ < growth_end_time_ ? kGrowthGain : kPacingGain;
+  const bool is_backlogged = estimator_.is_backlogged() || delivery_rate_.get_rate() > capacity * kBacklogUtilization;
+  const double steady_gain = is_backlogged ? kBacklogPacingGain : kPacingGain;
+  const double min_gain = !is_light && report_time_ < growth_end_time_ ? kGrowthGain : steady_gain;
   const double gain =
       is_slow_start ? kSlowStartGain : std::clamp(peak_capacity_.get_value() / capacity, min_gain, max_gain);
   const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
@@ -174,20 +242,37 @@ double DispersionController::compute_pacing_gain() const {
 }
 
 Timestamp DispersionController::compute_probe_time() const {
-  if (!probe_start_time_) return decision_.probe_time;
-  const auto get_interval = [](std::int64_t exponent) {
-    return kMinProbeInterval * (1 << std::min(exponent, kMaxProbeDoublingCount));
-  };
+  if (probe_start_time_ == kNever) return decision_.probe_time;
   const bool is_limited = decision_.capacity < estimator_.get_capacity() || !decision_.is_measured;
   if (is_limited && decision_.capacity > capacity_at_probe_ * kMinRampFactor) return report_time_;
-  const Timestamp answer_time = *probe_start_time_ + round_trip_;
+  const Timestamp answer_time = probe_start_time_ + round_trip_;
+  const bool has_grown = report_time_ < growth_end_time_ && decision_.capacity > capacity_at_probe_ * kMinProbedGrowth;
+  if (has_steady_slow_link() && (has_grown || estimator_.is_increase_pending())) {
+    return std::max(answer_time + kMinRecoveryProbeInterval, has_grown ? report_time_ : probe_budget_.get_ready_time());
+  }
   const Timestamp renewal_time =
       std::max(find_renewed_limit().expiry_time - kRenewalLeadTime, answer_time + kMinProbeInterval);
   if (unanswered_probe_count_ > 0)
-    return std::min(answer_time + get_interval(unanswered_probe_count_ - 1), renewal_time);
+    return std::min(answer_time + compute_probe_interval(unanswered_probe_count_ - 1), renewal_time);
   if (!estimator_.is_measured()) return estimator_.get_measurement_time();
-  const Timestamp regular_time = estimator_.get_measurement_time() + get_interval(2 * estimator_.get_agreement_count());
-  return std::min(std::max(regular_time, probe_budget_.get_ready_time()), renewal_time);
+  return std::min(std::max(compute_regular_probe_time(), probe_budget_.get_ready_time()), renewal_time);
+}
+
+bool DispersionController::has_steady_slow_link() const {
+  const WireRate capacity = estimator_.get_capacity();
+  return capacity < kInitialCapacity && !decision_.has_standing_queue && share_.get_limit() > capacity &&
+         volatility_.get_volatility() < kMaxStepVolatility;
+}
+
+Timestamp DispersionController::compute_regular_probe_time() const {
+  // A flow that leaves much of its link unused loses little by an estimate that only its own frames check.
+  const bool has_headroom = delivery_rate_.get_rate() < decision_.capacity * kHeadroomUtilization;
+  const Timestamp evidence_time =
+      std::max(estimator_.get_measurement_time(), has_headroom ? estimator_.get_large_train_time() : Timestamp::min());
+  const Timestamp time = evidence_time + compute_probe_interval(2 * estimator_.get_agreement_count());
+  const bool may_recover =
+      has_steady_slow_link() && decision_.capacity < earlier_capacity_.get_value() * kRecoveredFraction;
+  return may_recover ? std::min(time, probe_start_time_ + round_trip_ + kMaxRecoveryProbeInterval) : time;
 }
 
 PacingLimit DispersionController::find_renewed_limit() const {

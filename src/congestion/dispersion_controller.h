@@ -27,6 +27,9 @@ class DispersionController final : public CongestionController {
   void apply_bounds(std::span<const DeliverySample> samples, Timestamp now);
   void update_rates(Duration queue_growth);
   [[nodiscard]] double compute_pacing_gain() const;
+  /// Returns whether the flow has a slow link to itself whose capacity rarely changes.
+  [[nodiscard]] bool has_steady_slow_link() const;
+  [[nodiscard]] Timestamp compute_regular_probe_time() const;
   [[nodiscard]] Timestamp compute_probe_time() const;
   /// Returns the longest-lived limit that permits most of the current pacing rate.
   [[nodiscard]] PacingLimit find_renewed_limit() const;
@@ -40,15 +43,15 @@ class DispersionController final : public CongestionController {
   ShareLimiter share_;
   /// Forgets an old capacity well within the 3 s after which a link counts as steady.
   WindowedExtremum<WireRate, std::greater<>> peak_capacity_{750ms};
+  WindowedExtremum<WireRate, std::greater<>> earlier_capacity_{20s};
   VolatilityMeter volatility_;
   Duration round_trip_{};
   Timestamp standing_queue_time_ = Timestamp::min();
-  std::optional<Timestamp> probe_start_time_;
+  Timestamp probe_start_time_ = kNever;
   Timestamp report_time_ = Timestamp::min();
   Timestamp decrease_time_ = Timestamp::min();
   Timestamp growth_end_time_ = Timestamp::min();
   Timestamp slow_start_end_time_ = Timestamp::min();
-  bool is_guess_unrefuted_ = false;  // The start-up ended with the estimate still at kInitialCapacity.
   int unanswered_probe_count_ = 0;
   WireRate capacity_at_probe_;
   /// Bounds the probes on a link whose measurements never agree.

@@ -6,9 +6,10 @@ namespace vuora {
 namespace {
 
 /// The rest of the promised 1.25 is for the error of a bound.
-constexpr double kMaxProvenGain = 1.22;
-/// Applies without any bound. It suits the slowest link that promise 5 covers; on a slower one the estimate decides.
-constexpr PacingLimit kDefaultLimit{.rate = WireRate::from_mbps(4) * kMaxProvenGain, .expiry_time = kNever};
+constexpr double kMaxProvenGain = 1.2;
+/// Applies without any bound. A lower rate would delay the recovery from an outage. On a slower link, the estimate
+/// decides.
+constexpr PacingLimit kDefaultLimit{.rate = WireRate::from_mbps(2) * kMaxProvenGain, .expiry_time = kNever};
 
 }  // namespace
 

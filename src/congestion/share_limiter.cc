@@ -6,6 +6,15 @@ namespace {
 /// The link is congested above either delay. The first exceeds the queue that a few coinciding frames build.
 constexpr Duration kMaxQueueGrowth = 15ms;
 constexpr Duration kMaxQueueDelay = 120ms;
+/// A shorter queue is congested if it stays within this range while the flow loses this much. Random loss comes without
+/// a queue, and a loss-based flow causes far less. Both together can look the same, so no slower flow is cut.
+constexpr Duration kMinOverflowDelay = 1ms;
+constexpr Duration kMaxOverflowDelay = 30ms;
+constexpr double kMinOverflowLossRate = 0.03;
+constexpr WireRate kMinOverflowRate = WireRate::from_mbps(3);
+constexpr double kOverflowWindowDatagramCount = 80;
+/// Spans several cycles of increase and decrease.
+constexpr Duration kOverflowMemory = 4s;
 /// Shorter congestion is a keyframe, a Wi-Fi scan or a late process.
 constexpr Duration kMinCongestionDuration = 80ms;
 /// The time in which an encoder follows a new rate target.
@@ -24,7 +33,9 @@ constexpr double kSoleUserShare = 0.7;
 
 void ShareLimiter::update_limit(const LinkObservation& link, Timestamp now) {
   const Duration own_delay = update_own_queue(link);
-  if (link.queue_growth - own_delay > kMaxQueueGrowth || link.queue_delay - own_delay > kMaxQueueDelay) {
+  const bool is_overflowing = detect_overflow(link, own_delay);
+  if (is_overflowing || link.queue_growth - own_delay > kMaxQueueGrowth ||
+      link.queue_delay - own_delay > kMaxQueueDelay) {
     congestion_start_time_ = std::min(congestion_start_time_, now);
     if (now - congestion_start_time_ >= kMinCongestionDuration) decrease_limit(link, now);
   } else {
@@ -32,7 +43,9 @@ void ShareLimiter::update_limit(const LinkObservation& link, Timestamp now) {
     delay_at_decrease_ = {};
     if (limit_ < kMaxCapacity) increase_limit(now);
   }
-  if (limit_ > link.capacity * kSoleUserShare) limit_ = kMaxCapacity;
+  if (is_overflowing) overflow_time_ = now;
+  // Trains through a short shared queue measure little more than the flow's own share.
+  if (limit_ > link.capacity * kSoleUserShare && !is_queue_short(now)) limit_ = kMaxCapacity;
   update_time_ = now;
 }
 
@@ -45,6 +58,18 @@ Duration ShareLimiter::update_own_queue(const LinkObservation& link) {
   // A low capacity estimate must not accumulate a queue that does not exist.
   own_queue_end_time_ -= std::max(delay - link.queue_delay, 0ns);
   return std::min(delay, link.queue_delay);
+}
+
+bool ShareLimiter::is_queue_short(Timestamp now) const { return now < overflow_time_ + kOverflowMemory; }
+
+bool ShareLimiter::detect_overflow(const LinkObservation& link, Duration own_delay) {
+  const auto count = static_cast<double>(link.datagram_count);
+  const double total_count = count + kOverflowWindowDatagramCount;
+  mean_loss_rate_ += (static_cast<double>(link.lost_count) - (mean_loss_rate_ * count)) / total_count;
+  const Duration foreign_delay = link.queue_delay - own_delay - link.jitter;
+  mean_foreign_delay_ += from_seconds(to_seconds(foreign_delay - mean_foreign_delay_) * count / total_count);
+  return mean_loss_rate_ > kMinOverflowLossRate && mean_foreign_delay_ > kMinOverflowDelay &&
+         mean_foreign_delay_ < kMaxOverflowDelay && link.delivery_rate > kMinOverflowRate;
 }
 
 void ShareLimiter::decrease_limit(const LinkObservation& link, Timestamp now) {

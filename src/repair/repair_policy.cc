@@ -26,7 +26,14 @@ constexpr double kMaxParityCredit = 16;
 /// A loss-based flow fills the queue until it overflows. With a longer round trip than this, a retransmission
 /// would freeze the picture, so parity is sized in advance for the loss rate during an overflow.
 constexpr Duration kFreezingRoundTrip = 60ms;
-constexpr double kOverflowLossRate = 0.04;
+constexpr double kOverflowLossRate = 0.1;
+/// Such a path's frames leave at this many times their mean rate, and at twice that after a wait of kDoublingWait.
+constexpr double kSmoothingGain = 1.3;
+constexpr Duration kDoublingWait = 50ms;
+/// A frame that has left this long before its send deadline keeps the picture smooth.
+constexpr Duration kSmoothingReserve = 125ms;
+/// A slower flow adds too little to the queue to be worth delaying.
+constexpr WireRate kMinSmoothingRate = WireRate::from_mbps(5);
 /// What remains of one loss in the average after 20,000 datagrams.
 constexpr double kResidualLossRate = 2e-8;
 /// A higher loss rate suggests congestion, which duplicates would worsen.
@@ -83,10 +90,22 @@ std::size_t RepairPolicy::allocate_parity(const FragmentLayout& layout, const Re
   return parity_count;
 }
 
+bool RepairPolicy::expects_overflow(const RepairConditions& conditions) const {
+  return conditions.has_standing_queue && conditions.round_trip > kFreezingRoundTrip &&
+         get_loss_rate() > kResidualLossRate;
+}
+
+std::optional<WireRate> RepairPolicy::compute_smoothing_rate(WireBytes frame_size, Duration wait_duration,
+                                                             const RepairConditions& conditions) const {
+  const Duration duration = conditions.time_left - kSmoothingReserve;
+  if (!expects_overflow(conditions) || duration <= 0ns) return std::nullopt;
+  const WireRate mean_rate{(recent_frame_bytes_ + recent_repair_bytes_) / to_seconds(kRateWindow)};
+  return std::max({mean_rate * kSmoothingGain, frame_size / duration, kMinSmoothingRate}) *
+         (1 + (to_seconds(wait_duration) / to_seconds(kDoublingWait)));
+}
+
 std::size_t RepairPolicy::allocate_adaptive_parity(const FragmentLayout& layout, const RepairConditions& conditions) {
-  const bool expects_overflow = conditions.has_standing_queue && conditions.round_trip > kFreezingRoundTrip &&
-                                get_loss_rate() > kResidualLossRate;
-  const double loss_rate = std::max(get_loss_rate(), expects_overflow ? kOverflowLossRate : 0);
+  const double loss_rate = std::max(get_loss_rate(), expects_overflow(conditions) ? kOverflowLossRate : 0);
   if (loss_rate < kMinParityLossRate) return 0;
   const double block_failure_rate = kTargetFrameFailureRate / static_cast<double>(layout.get_block_count());
   const std::size_t required_count =
@@ -94,7 +113,8 @@ std::size_t RepairPolicy::allocate_adaptive_parity(const FragmentLayout& layout,
   const WireRate frame_rate{recent_frame_bytes_ / to_seconds(kRateWindow)};
   if (frame_rate < std::min(kLightFlowRate, conditions.available_rate * kLightFlowUtilization)) return required_count;
 
-  const bool is_repair_slow = expects_overflow || is_last_round(conditions) || conditions.round_trip > kLongRoundTrip;
+  const bool is_repair_slow =
+      expects_overflow(conditions) || is_last_round(conditions) || conditions.round_trip > kLongRoundTrip;
   const double budget = is_repair_slow ? kLastRoundParityBudget : kParityBudget;
   parity_credit_ = std::min(parity_credit_, kMaxParityCredit) + (budget * static_cast<double>(layout.get_data_count()));
   const std::size_t parity_count = std::min(required_count, static_cast<std::size_t>(parity_credit_));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/enum.h"
 #include "base/units.h"
 #include "repair/fragment_layout.h"
@@ -30,6 +32,11 @@ class RepairPolicy {
   /// Returns the number of parity fragments for a new frame, and records the frame and its parity.
   [[nodiscard]] std::size_t allocate_parity(const FragmentLayout& layout, const RepairConditions& conditions,
                                             Timestamp now);
+  /// Beside a loss-based flow, any excess over the mean rate overflows the queue. Returns the rate for a new frame of
+  /// `frame_size` bytes, queued for `wait_duration`, that avoids this as far as a smooth picture permits; nothing on
+  /// other paths.
+  [[nodiscard]] std::optional<WireRate> compute_smoothing_rate(WireBytes frame_size, Duration wait_duration,
+                                                               const RepairConditions& conditions) const;
   /// Returns whether to send a retransmission twice. `is_repeated` says that an earlier one was lost.
   [[nodiscard]] bool should_duplicate(bool is_repeated, const RepairConditions& conditions) const;
 
@@ -41,6 +48,7 @@ class RepairPolicy {
   /// The weight of the initial loss rate, which keeps one early loss from reading as a high rate.
   static constexpr double kPriorDatagramCount = 100;
 
+  [[nodiscard]] bool expects_overflow(const RepairConditions& conditions) const;
   [[nodiscard]] std::size_t allocate_adaptive_parity(const FragmentLayout& layout, const RepairConditions& conditions);
 
   RepairMode mode_;

@@ -17,11 +17,13 @@ OutgoingFrames::OutgoingFrames(RepairMode repair_mode, const PathStatus& path, T
 
 void OutgoingFrames::start_frame(Frame frame, Timestamp now) {
   const FragmentLayout layout(frame.body.size(), path_.estimate.max_datagram_size - kFragmentOverhead);
-  const std::size_t parity_count =
-      repair_policy_.allocate_parity(layout, get_repair_conditions(frame.send_deadline, now), now);
+  const Duration wait_duration = now - frame.enqueue_time;
+  const RepairConditions conditions = get_repair_conditions(frame.send_deadline, now);
+  const std::size_t parity_count = repair_policy_.allocate_parity(layout, conditions, now);
   if (frames_.full()) frames_.set_capacity(std::max(2 * frames_.capacity(), kInitialFrameCapacity));
   frames_.push_back(OutgoingFrame(std::move(frame), layout, parity_count, pool_));
   add_to_totals(frames_.back());
+  smoothing_rate_ = repair_policy_.compute_smoothing_rate(unsent_size_, wait_duration, conditions);
 }
 
 void OutgoingFrames::abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now) {

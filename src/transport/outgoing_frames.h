@@ -47,6 +47,10 @@ class OutgoingFrames {
 
   /// Forgets the pacing rates so far.
   void reset_peak_pacing_rate() { peak_pacing_rate_ = path_.pacing_rate; }
+  /// Returns the rate at which the pending fragments should leave, if that is not the pacing rate.
+  [[nodiscard]] std::optional<WireRate> get_smoothing_rate() const {
+    return has_unsent_fragments() && repair_size_ == WireBytes{} ? smoothing_rate_ : std::nullopt;
+  }
 
  private:
   [[nodiscard]] bool is_tracked(const SentBurst& burst) const {
@@ -66,6 +70,7 @@ class OutgoingFrames {
   Timestamp earliest_deadline_ = kNever;
   WireRate peak_pacing_rate_;  // Since a fragment last left.
   std::int64_t first_serial_ = 0;
+  std::optional<WireRate> smoothing_rate_;  // Of the newest frame.
   bool has_new_loss_ = false;
   boost::circular_buffer<OutgoingFrame> frames_;
   const PathStatus& path_;

@@ -1,5 +1,7 @@
 #include "transport/path_receiver.h"
 
+#include <utility>
+
 #include "protocol/codec.h"
 
 namespace vuora {
@@ -11,6 +13,16 @@ constexpr Duration kContactRetryInterval = 80ms;
 constexpr Duration kProbeFeedbackDelay = 4ms;
 /// The number of reports that carry the response to one challenge.
 constexpr int kChallengeResponseCount = 4;
+/// On a lossy path, the last report before a pause of the frames is repeated. If a NAT rebinding caused the pause, that
+/// report carries the new address, and the next heartbeat would come too late to prevent a freeze.
+constexpr Duration kReportRepeatDelay = 20ms;
+
+bool is_lossy(const ReceiveCounters& counters) {
+  constexpr std::int64_t kMaxCleanLossCount = 12;  // MTU probes.
+  constexpr std::int64_t kDatagramsPerLoss = 500;
+  const std::int64_t lost_count = (counters.covered - counters.received).datagram_count;
+  return lost_count > kMaxCleanLossCount + (counters.covered.datagram_count / kDatagramsPerLoss);
+}
 
 }  // namespace
 
@@ -42,6 +54,7 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
       const bool reports_pause = header.get_type() == DatagramType::lazy_fragment ||
                                  reassembler_.find_partial_frame(fragment_header.frame_number).has_value();
       pause_feedback_time_ = reports_pause ? arrival.arrival_time + kMaxFeedbackDelay : kNever;
+      should_repeat_report_ = header.get_type() == DatagramType::fragment && is_lossy(history_.get_counters());
       if (body) observer_.handle_frame_body(std::move(*body), now);
       return true;
     }
@@ -106,7 +119,8 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
 
   if (tunnel_selector_.record_report(now)) send_sealed(DatagramType::client_messages, {}, !is_tunnelled());
   feedback_time_ = tunnel_selector_.is_undecided() ? now + kContactRetryInterval : kNever;
-  probe_feedback_time_ = pause_feedback_time_ = kNever;
+  probe_feedback_time_ = kNever;
+  pause_feedback_time_ = std::exchange(should_repeat_report_, false) ? now + kReportRepeatDelay : kNever;
 
   feedback_payload_.clear();
   encode_value(feedback, feedback_payload_);

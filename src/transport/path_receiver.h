@@ -64,6 +64,7 @@ class PathReceiver {
   Timestamp feedback_time_;
   Timestamp probe_feedback_time_ = kNever;
   Timestamp pause_feedback_time_ = kNever;
+  bool should_repeat_report_ = false;
   std::optional<PathChallenge> challenge_;
   int remaining_response_count_ = 0;
   TunnelSelector tunnel_selector_;

@@ -21,6 +21,11 @@ constexpr Duration kLateHostAllowance = 15ms;
 constexpr Duration kMinSpacedFrameInterval = kMaxFeedbackDelay - 3ms;
 /// A longer queue also drops the tails of bursts when it overflows, but shorter bursts would not prevent that.
 constexpr Duration kMaxShallowQueueDelay = 10ms;
+/// More than a probe datagram takes at 4 Mbps, the least fair share that promise 5 covers.
+constexpr Duration kMaxProbeGap = 3ms;
+/// At a smoothing rate, bursts have this duration, and a wake-up that is late by up to the slack is made up for.
+constexpr Duration kSmoothedBurstDuration = 2ms;
+constexpr Duration kSmoothingSlack = 1ms;
 /// The wait for the kernel's send buffer to drain.
 constexpr Duration kSendRetryDelay = 1ms;
 /// The tail-loss timeout doubles after this many expiries, and then again up to the limit.
@@ -108,6 +113,8 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
                                 .lost_count = digest.lost_count,
                                 .round_trip = round_trip_.get_smoothed()},
                                now);
+    const RateDecision& decision = controller_->get_decision();
+    if (decision.is_measured) peak_capacity_.add_sample(decision.capacity, now);
   }
   update_status();
   if (digest.datagram_count > 0) {
@@ -160,6 +167,7 @@ void PathSender::update_status() {
                       .pacing_limit = decision.carried_limit};
   status_.pacing_rate = pacer_.get_rate();
   status_.drain_rate = decision.capacity;
+  status_.peak_drain_rate = std::max(decision.capacity, peak_capacity_.get_value());
   status_.sustainable_rate = decision.sustainable_rate;
   status_.payload_fraction = static_cast<double>(datagram_size - kFragmentOverhead) /
                              (static_cast<double>(wire_size.count) * (1 + repair.get_repair_ratio()));
@@ -228,6 +236,7 @@ PathDemand PathSender::get_demand(WireBytes max_burst_size) const {
   if (get_window_room() > WireBytes{}) {
     const WireBytes burst_size = std::min({demand.bulk_size, max_burst_size, WireBytes{kMaxBurstSize}});
     demand.bulk_time = std::max(pacer_.get_bulk_time(burst_size), retry_time_);
+    if (frames_.get_smoothing_rate()) demand.bulk_time = std::max(demand.bulk_time, smoothing_time_);
   }
   return demand;
 }
@@ -242,6 +251,7 @@ std::optional<SentBurst> PathSender::plan_urgent_burst(Timestamp now) const {
 }
 
 std::optional<SentBurst> PathSender::plan_bulk_burst(WireBytes max_size, Timestamp now) const {
+  if (const auto rate = frames_.get_smoothing_rate()) max_size = std::min(max_size, *rate * kSmoothedBurstDuration);
   const WireBytes path_limit = std::min(pacer_.get_bulk_balance(now), get_window_room());
   if (!status_.is_validated || path_limit <= WireBytes{}) return std::nullopt;
   std::optional<SentBurst> burst = frames_.get_pending_size() > WireBytes{} ? frames_.plan_burst() : plan_probe_burst();
@@ -295,7 +305,12 @@ Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, Mu
   // During a route change, only challenges arrive. A train that included them would measure the outage, not the link.
   const bool is_route_changing =
       is_active_ && (plan->kind == BurstKind::challenge || written_burst_.kind == BurstKind::challenge);
-  const std::uint32_t train_id = written_burst_.train_id + (is_route_changing || pacer_.is_full(now) ? 1 : 0);
+  // An uplink under the pacing rate spreads a probe, which must still measure a link that is slower than the uplink.
+  const bool continues_probe = plan->kind == BurstKind::capacity_probe &&
+                               now < written_burst_.send_time + kMaxProbeGap &&
+                               written_burst_.kind == BurstKind::capacity_probe;
+  const bool starts_train = is_route_changing || (pacer_.is_full(now) && !continues_probe);
+  const std::uint32_t train_id = written_burst_.train_id + (starts_train ? 1 : 0);
   written_burst_ = *plan;
   written_burst_.first_sequence = counters_.sent.datagram_count;
   written_burst_.send_time = now;
@@ -361,6 +376,10 @@ void PathSender::consume_content(const SentBurst& burst) {
   switch (burst.kind) {
     case BurstKind::fragments:
     case BurstKind::repairs:
+      if (const auto rate = frames_.get_smoothing_rate()) {
+        smoothing_time_ =
+            std::max(smoothing_time_, burst.send_time - kSmoothingSlack) + burst.get_traffic().wire_bytes / *rate;
+      }
       frames_.record_sent(burst);
       break;
     case BurstKind::messages:

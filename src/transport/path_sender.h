@@ -120,7 +120,8 @@ class PathSender final : private SentHistory::Listener {
   Timestamp probe_time_ = kNever;
   Timestamp pacing_expiry_time_ = kNever;
   Timestamp frame_start_time_ = Timestamp::min();
-  Timestamp retry_time_ = Timestamp::min();  // After the kernel refused datagrams.
+  Timestamp smoothing_time_ = Timestamp::min();  // When the smoothing rate permits the next burst.
+  Timestamp retry_time_ = Timestamp::min();      // After the kernel refused datagrams.
   Timestamp tail_timeout_ = kNever;
   Timestamp pause_timeout_ = kNever;       // When the report of a pause after the newest fragment is overdue.
   int tail_timeout_count_ = 0;             // Since feedback last covered new datagrams.
@@ -136,6 +137,7 @@ class PathSender final : private SentHistory::Listener {
   OutgoingFrames frames_;
   PathValidator validator_;
   RoundTripEstimator round_trip_;
+  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{3s};
   std::unique_ptr<CongestionController> controller_;
 };
 

@@ -12,6 +12,7 @@ struct PathStatus {
   PathEstimate estimate;
   WireRate pacing_rate;         // Always positive.
   WireRate drain_rate;          // The expected delivery rate of a backlog. Always positive.
+  WireRate peak_drain_rate;     // Its maximum over the last few seconds.
   WireRate sustainable_rate;    // The most that the session should offer now, after any cut to drain the link's queue.
   double payload_fraction = 1;  // Frame bytes per wire byte, after headers, parity and retransmissions.
   Duration min_round_trip{};

@@ -18,6 +18,8 @@ constexpr Duration kOverloadSearchTimeout = 2s;
 // The client's copy of the capacity estimate is renewed when it errs by this fraction, at most once per interval.
 constexpr double kPathCopyThreshold = 0.05;
 constexpr Duration kMinPathCopyInterval = 500ms;
+// A gateway renews its pacing limit with at least this much lifetime left, so the copy's capacity is proven that long.
+constexpr Duration kCopiedLimitLifetime = 650ms;
 // How long a restarted desktop waits for that copy before it activates a gateway without it.
 constexpr Duration kPathWaitTimeout = 500ms;
 
@@ -49,6 +51,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   DesktopStateMachine(const EndpointConfig& config, EncoderCapabilities encoder, EndpointIo& io,
                       DesktopObserver& observer, Timestamp now)
       : SessionBase(config, io, observer, now),
+        creation_time_(now),
         observer_(observer),
         encoder_(encoder),
         frames_(config.next_frame_index.value_or(0), observer),
@@ -195,7 +198,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     for (DesktopLink& link : links_) link.handle_failure_report(report, now);
     if (epoch_ == 0) {
       path_ = report.path;
-      pacing_limit_ = {path_.capacity, now - report.path_age + kPacingLimitLifetime};
+      pacing_limit_ = {path_.capacity, now - report.path_age + kCopiedLimitLifetime};
       if (is_startup_limit(path_.pacing_limit)) pacing_limit_ = {};  // Nothing had proved the capacity yet.
     }
     path_wait_deadline_ = now;
@@ -277,7 +280,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
     active_connection_id_ = attachment->get_connection_id();
     links_.get_ranking().set_preferred_gateway(std::nullopt);
-    if (epoch_ == 1) pacing_limit_ = create_startup_limit(client_->start_time);
+    // A client that starts soon after the desktop may replace one that never attached.
+    const bool has_waited = client_->start_time > creation_time_ + 2 * kPacingLimitLifetime;
+    if (epoch_ == 1)
+      pacing_limit_ =
+          create_startup_limit(has_waited ? client_->start_time : std::min(creation_time_, client_->start_time));
     path_.pacing_limit = pacing_limit_;
     path_.pacing_limit.expiry_time += destination.get_clock().get_earliest_gateway_time(now) - now;
     const Activate activation{
@@ -355,6 +362,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (acknowledgment && primary_ != nullptr) primary_->send_peer_message(PeerChannel::control, *acknowledgment);
   }
 
+  Timestamp creation_time_;
   DesktopObserver& observer_;
   EncoderCapabilities encoder_;
   FrameSender frames_;

@@ -11,6 +11,8 @@ constexpr WireBytes kMinCountedBacklog{8'000};
 constexpr Duration kSlowResumeDuration = 1400ms;
 /// A notice that holds no later frame back waits this long, so that a run of discards shares one datagram.
 constexpr Duration kNoticeBatchDelay = 70ms;
+/// A fall of the capacity below the slowest promised link is an outage for its first seconds. No size is to blame then.
+constexpr WireRate kMaxFadeRate = WireRate::from_mbps(4);
 constexpr std::size_t kMaxDesktopNoticeCount = 32;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
@@ -118,8 +120,9 @@ void VideoFlow::advance_flow(Timestamp now) {
 void VideoFlow::abandon_oversized_keyframe(Timestamp now) {
   PathSender& path = connection_.get_path();
   const PathStatus& status = path.get_status();
+  const WireRate link_rate = std::max(status.drain_rate, std::min(status.peak_drain_rate, kMaxFadeRate));
   const Duration transit_time =
-      (status.min_round_trip / 2) + path.compute_frame_traffic(current_frame_size_).wire_bytes / status.drain_rate;
+      (status.min_round_trip / 2) + path.compute_frame_traffic(current_frame_size_).wire_bytes / link_rate;
   // An estimate can be low by half while many sessions start on one link, so a closer verdict needs two keyframes.
   const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
   const bool was_oversized = std::exchange(was_keyframe_oversized_, is_oversized);

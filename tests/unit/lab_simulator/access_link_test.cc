@@ -60,6 +60,18 @@ TEST(AccessLinkTest, RecordsLossOfPausedClientAsSocketOverflow) {
   EXPECT_EQ(sum_ledger_rows(run, "network_loss"), Traffic{});
 }
 
+TEST(AccessLinkTest, SessionsShareLinkWithShortQueue) {
+  const SimulatedRun run(R"(
+    duration_s = 10
+    [[groups]]
+    name = 'office'
+    session_count = 4
+    trace = 'traces/video.csv'
+    link = { capacity_mbps = 28, queue_ms = 15, sessions_per_link = 4 })");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  EXPECT_LT(sum_ledger_rows(run, "network_loss").datagram_count, sum_ledger_rows(run, "sent").datagram_count / 20);
+}
+
 class ImpairedLinkTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(ImpairedLinkTest, ShowsNearlyAllOfTenMegabitStream) {

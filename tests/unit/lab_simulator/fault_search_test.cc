@@ -59,14 +59,18 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     304180, 304295, 311458, 317731, 318261,  // The archive was wiped after a gateway without a disk had uploaded.
     300364, 301623, 306808, 309164,          // A new session waited 2 s for a gateway that it could not reach.
     317595,                                  // Each new link of a client without UDP searched for its route again.
-    310713,  // A frame that the gateway judged lost arrived, after its dependents were discarded.
-    315234,  // The simulator recorded no drop for a tunnelled datagram that never arrived.
+    310713,              // A frame that the gateway judged lost arrived, after its dependents were discarded.
+    315234,              // The simulator recorded no drop for a tunnelled datagram that never arrived.
+    15, 95, 128, 144,    // Behind a slow uplink, no train refuted an estimate above the capacity.
+    163, 449, 688, 694,  // The same, or a stale estimate came from the previous gateway.
+    200524,              // An MTU black hole looked like a slow link.
+    205745,              // A slow uplink divided the probes, so the path stayed unmeasured.
+    404539,              // A carried pacing limit expired before the first probe was answered.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
 constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
-    173, 273, 412, 717,               // fair_share
-    15, 95, 128, 144, 163, 449, 688,  // pacing_rate
+    173, 273, 412, 717,  // fair_share
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};

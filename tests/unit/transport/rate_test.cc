@@ -29,6 +29,40 @@ TEST(RateTest, CorrectsWrongCarriedEstimateOfIdleFlow) {
   }
 }
 
+TEST(RateTest, ProvesExpiredCarriedEstimateBeforeUsingIt) {
+  for (const double mbps : {5, 100}) {
+    TestPath path({.capacity = WireRate::from_mbps(mbps)});
+    path.advance_time(2s);
+    path.sender.activate_path({.capacity = WireRate::from_mbps(100)}, path.now);
+    for (int step = 0; step < 300; ++step) {
+      ASSERT_LE(path.sender.get_status().pacing_rate.to_mbps(), 1.25 * mbps);
+      path.advance_time(1ms);
+    }
+    EXPECT_NEAR(get_estimate_mbps(path), mbps, 0.1 * mbps);
+  }
+}
+
+TEST(RateTest, QuietFlowFindsEarlierCapacityAgain) {
+  TestPath path({.capacity = WireRate::from_mbps(40), .jitter = 500us});
+  path.connect_path();
+  path.conditions.capacity = WireRate::from_mbps(8);
+  path.stream_frames(1'000, 8s);
+  ASSERT_LT(get_estimate_mbps(path), 9);
+  path.conditions.capacity = WireRate::from_mbps(40);
+  path.stream_frames(1'000, 700ms);
+  EXPECT_GT(get_estimate_mbps(path), 30);
+}
+
+TEST(RateTest, HostThatStaysLateKeepsPacingRate) {
+  TestPath path({.capacity = WireRate::from_mbps(100)});
+  path.connect_path();
+  path.conditions.get_extra_delay = [](const WireDatagram& datagram) {
+    return 60ms - datagram.due_time.time_since_epoch() % 30ms;
+  };
+  path.stream_frames(3'000, 8s);
+  for (const FrameTransfer& transfer : path.transfers) ASSERT_GT(transfer.pacing_rate.to_mbps(), 80);
+}
+
 TEST(RateTest, SendsLargeFrameQuicklyAfterQuietPeriod) {
   TestPath path;
   path.connect_path();

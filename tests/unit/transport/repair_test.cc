@@ -59,6 +59,22 @@ TEST(RepairTest, RepairsLastFrameLostWhole) {
   EXPECT_LT(path.frame_delays.at(index), 90ms);
 }
 
+TEST(RepairTest, LightFlowSharesReportsAtAnyFrameRate) {
+  for (const int frame_rate : {24, 30, 40, 60, 120}) {
+    TestPath path;
+    path.connect_path();
+    path.advance_time(1s);
+    path.client_datagram_count = 0;
+    for (int index = 0; index < 5 * frame_rate; ++index) {
+      path.send_frame(1'000);
+      path.advance_time(Duration{1s} / frame_rate);
+    }
+    // In each second: 10 heartbeats, one report between two of them, and the report of a probe.
+    EXPECT_LE(path.client_datagram_count, 5 * 21) << frame_rate;
+    EXPECT_EQ(path.counters.retransmitted, Traffic{});
+  }
+}
+
 TEST(RepairTest, RepairsLostRetransmission) {
   TestPath path({}, kWithoutParity);
   path.connect_path();

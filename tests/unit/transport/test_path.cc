@@ -130,6 +130,7 @@ void TestPath::forward_datagram(WireDatagram& datagram) {
 
 void TestPath::send_datagram(ByteView datagram, bool is_tunnelled) {
   EXPECT_LE(datagram.size(), kMinDatagramSize);
+  ++client_datagram_count;
   last_client_datagram.assign(datagram.begin(), datagram.end());
   if (!is_tunnelled && (conditions.blocks_udp || draw_loss())) return;
   const Route route{conditions.client_address, is_tunnelled};

@@ -73,6 +73,7 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   PathReceiver receiver;
   std::vector<WireDatagram> sent_datagrams;
   ByteVector last_client_datagram;
+  int client_datagram_count = 0;
   Traffic dropped;
   std::vector<FrameTransfer> transfers;
   std::map<FrameIndex, Duration> frame_delays;  // Of intact frames, beyond the link's delay.
