@@ -69,6 +69,9 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "shift_start": {"1,000 sessions": define_run("shift_start", "admission_ms")},
     "storm_kill_spare": {"1 spare": define_storm_kill(gateway_count=2)},
     "storm_kill_fleet": {"7 spares": define_storm_kill(gateway_count=8)},
+    "thousand_gateways": {
+        f"{count} gateways": define_run("thousand_gateways", RESUME, gateway_count=count) for count in (40, 1000)
+    },
     # The caps leave room for the light sessions. SRT fills the link at 22 Mbps.
     "peers_storm": define_gateways(
         load_scenario("peers_storm"), "vuora", "tls", "tls --max-session-mbps=22", "srt", "srt --max-session-mbps=20"

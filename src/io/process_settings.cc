@@ -7,9 +7,11 @@
 #include <thread>
 #ifdef __linux__
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #endif
 
 #include <algorithm>
+#include <cstdint>
 
 #include "io/file_descriptor.h"
 
@@ -40,6 +42,23 @@ unsigned count_available_cores() {
 void minimize_timer_slack() {
 #ifdef __linux__
   ::prctl(PR_SET_TIMERSLACK, 1UL);
+#endif
+}
+
+void request_short_time_slice() {
+#ifdef __linux__
+  // The kernel's struct sched_attr, whose header conflicts with <sched.h>.
+  const struct {
+    std::uint32_t size = 48;
+    std::uint32_t policy = SCHED_OTHER;
+    std::uint64_t flags = 0;
+    std::int32_t nice = ::getpriority(PRIO_PROCESS, 0);
+    std::uint32_t priority = 0;
+    std::uint64_t runtime_ns = 200'000;
+    std::uint64_t deadline_ns = 0;
+    std::uint64_t period_ns = 0;
+  } attributes;
+  ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 #endif
 }
 

@@ -41,6 +41,7 @@ bool prepare_child(const ProcessOptions& options, int log, pid_t parent_id) {
   sigemptyset(&no_signals);
   pthread_sigmask(SIG_SETMASK, &no_signals, nullptr);
   ::setpgid(0, 0);  // A signal to the parent's process group must not replace kill_signal.
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + options.nice_increment);
   if (options.inherited_descriptor >= 0) ::fcntl(options.inherited_descriptor, F_SETFD, 0);
   if (const auto& user = options.user) {
     if (::setgroups(0, nullptr) != 0 || ::setgid(user->group_id) != 0 || ::setuid(user->user_id) != 0) return false;

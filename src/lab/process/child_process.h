@@ -24,6 +24,7 @@ struct ProcessOptions {
   int kill_signal = SIGKILL;           // Must end the process promptly.
   std::optional<UserIds> user;
   int inherited_descriptor = -1;
+  int nice_increment = 0;
 };
 
 struct ProcessExit {

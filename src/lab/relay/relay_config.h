@@ -25,8 +25,9 @@ struct GatewayRoute {
 struct RelayConfig {
   std::uint32_t host_index = 0;
   std::uint32_t thread_count = 1;
-  /// A busy relay, desktop or client thread wakes at most once in this time.
+  /// A busy desktop or client thread wakes at most once in this time.
   Duration wake_interval{};
+  bool has_priority = false;  // Over the other nodes, when they compete for cores.
   bool enable_gro = true;
   std::vector<GatewayRoute> gateways;
   std::vector<std::uint32_t> session_hosts;

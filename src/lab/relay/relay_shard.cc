@@ -15,6 +15,10 @@ namespace {
 /// A shorter wait ignores the sockets, so that under load no gateway pays for waking the relay. A late read delays
 /// nothing, because the model counts from the kernel's receive timestamp.
 constexpr Duration kMinBlockingWait = 500us;
+/// Larger pieces of a stream carry frames, whose time between hosts is lateness of the rig.
+constexpr std::size_t kMaxHeartbeatSize = 400;
+/// Capacity estimators see the relay's lateness as jitter, so it wakes more often than the endpoints of a full host.
+constexpr Duration kMaxRelayWakeInterval = 250us;
 constexpr std::size_t kMaxPostedPacketsSize = 256'000'000;
 
 }  // namespace
@@ -52,6 +56,7 @@ void RelayShard::run_loop(const std::stop_token& stop_token, Timestamp start_tim
                           std::shared_ptr<UplinkQueues> uplinks) {
   set_thread_name(network_config_.part_name.c_str());
   minimize_timer_slack();
+  if (config_.has_priority) request_short_time_slice();
   network_config_.start_time = start_time;
   network_config_.uplinks = std::move(uplinks);
   network_ = create_network(scenario_, network_config_);
@@ -92,7 +97,7 @@ void RelayShard::deliver_packet(const PacketHeader& header, ByteView bytes) {
   if (const std::uint32_t host_index = get_destination_host(header); host_index != config_.host_index) {
     trunks_.queue_packet(host_index, {header, get_monotonic_time() - network_config_.start_time, bytes});
   } else {
-    stream_proxy_->deliver_packet(header, bytes, get_monotonic_time());
+    stream_proxy_->deliver_packet(header, bytes);
   }
   stream_proxy_->resume_sender(header);
 }
@@ -109,8 +114,8 @@ void RelayShard::handle_posted_packets() {
   while (const std::optional<TrunkPacket> packet = decoder.decode_value<TrunkPacket>()) {
     const Timestamp time = network_config_.start_time + packet->time;
     if (packet->header.kind != PacketKind::datagrams) {
-      oldest_stream_time = std::min(oldest_stream_time, time);
-      stream_proxy_->deliver_packet(packet->header, packet->bytes, now);
+      if (packet->bytes.size() > kMaxHeartbeatSize) oldest_stream_time = std::min(oldest_stream_time, time);
+      stream_proxy_->deliver_packet(packet->header, packet->bytes);
     } else if (packet->header.direction == Direction::from_gateway) {
       network_->cross_access_link(packet->header, {packet->bytes, time});
     } else {
@@ -145,6 +150,7 @@ void RelayShard::deliver_due_packets() {
                               [this](const PacketHeader& header, ByteView bytes) { deliver_packet(header, bytes); });
   }
   stream_proxy_->flush_writes();
+  stream_proxy_->connect_next_stream(now);
 }
 
 void RelayShard::record_lateness(Duration lateness, Timestamp now) {
@@ -155,10 +161,10 @@ void RelayShard::record_lateness(Duration lateness, Timestamp now) {
 void RelayShard::wait_for_work() {
   const Duration timeout =
       std::min(network_->get_next_due_time(), stream_proxy_->get_poll_deadline()) - get_monotonic_time();
-  if (timeout >= std::max(kMinBlockingWait, config_.wake_interval)) {
+  if (timeout >= kMinBlockingWait) {
     dispatcher_.wait_for_events(timeout);
   } else if (timeout > 0ns) {
-    std::this_thread::sleep_for(std::max(timeout, config_.wake_interval));
+    std::this_thread::sleep_for(std::max(timeout, std::min(config_.wake_interval, kMaxRelayWakeInterval)));
   }
 }
 

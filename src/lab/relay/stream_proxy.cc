@@ -35,13 +35,17 @@ void StreamProxy::add_stream(IncomingStream stream, Timestamp now) {
   update_end(end);
 }
 
-void StreamProxy::deliver_packet(const PacketHeader& header, ByteView bytes, Timestamp now) {
+void StreamProxy::deliver_packet(const PacketHeader& header, ByteView bytes) {
   if (header.kind == PacketKind::stream_open && header.direction == Direction::to_gateway) {
-    connect_gateway(header, now);
+    pending_connections_.push_back(header);
     return;
   }
   End* end = find_end(header.flow_id, reverse_direction(header.direction));
-  if (end == nullptr) return;
+  if (end == nullptr) {
+    // Only a close can follow an unanswered `stream_open`.
+    std::erase_if(pending_connections_, [&](const PacketHeader& entry) { return entry.flow_id == header.flow_id; });
+    return;
+  }
   end->is_write_closed = header.kind == PacketKind::stream_close;
   if (end->unsent_bytes.empty()) unflushed_ends_.emplace_back(header.flow_id, end->header.direction);
   end->unsent_bytes.insert(end->unsent_bytes.end(), bytes.begin(), bytes.end());
@@ -61,6 +65,7 @@ void StreamProxy::flush_writes() {
 
 Timestamp StreamProxy::get_poll_deadline() const {
   const Timestamp poll_time = dispatcher_.get_last_poll_time();
+  if (!pending_connections_.empty()) return poll_time;
   return poll_time - last_tunnel_time_ < kTunnelIdleTimeout ? poll_time + kTunnelPollInterval : kNever;
 }
 
@@ -79,7 +84,10 @@ StreamProxy::End& StreamProxy::add_end(FileDescriptor socket, const PacketHeader
   return ends_[{header.flow_id, header.direction}] = {std::move(socket), header};
 }
 
-void StreamProxy::connect_gateway(PacketHeader header, Timestamp now) {
+void StreamProxy::connect_next_stream(Timestamp now) {
+  if (pending_connections_.empty()) return;
+  PacketHeader header = pending_connections_.front();
+  pending_connections_.pop_front();
   header.direction = Direction::from_gateway;
   // If the gateway refuses the connection, the first read reports the end of the stream.
   End& end =

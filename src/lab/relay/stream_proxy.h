@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered_map.hpp>
+#include <deque>
 
 #include "io/udp_socket.h"
 #include "lab/link/network.h"
@@ -26,12 +27,15 @@ class StreamProxy {
       : config_(config), dispatcher_(dispatcher), network_(network), router_(router) {}
 
   void add_stream(IncomingStream stream, Timestamp now);
-  void deliver_packet(const PacketHeader& header, ByteView bytes, Timestamp now);
+  void deliver_packet(const PacketHeader& header, ByteView bytes);
   /// Writes what deliver_packet has queued, with one system call for each socket.
   void flush_writes();
+  /// Opens at most one connection to a gateway, so that a wave of them delays no datagram.
+  void connect_next_stream(Timestamp now);
   /// Lets the sender of a packet continue, once the packet has left the network model.
   void resume_sender(const PacketHeader& header);
-  /// Returns when the sockets must next be polled, which bounds the error of a tunnelled datagram's time.
+  /// Returns when a connection is to be opened, or the sockets polled to bound the error of a tunnelled datagram's
+  /// time.
   [[nodiscard]] Timestamp get_poll_deadline() const;
 
  private:
@@ -54,7 +58,6 @@ class StreamProxy {
 
   End* find_end(std::uint64_t flow_id, Direction direction);
   End& add_end(FileDescriptor socket, const PacketHeader& header);
-  void connect_gateway(PacketHeader header, Timestamp now);
   void send_packet(const End& end, PacketKind kind, ByteView bytes, Timestamp send_time);
   void handle_events(End& end, std::uint32_t events);
   void read_socket(End& end);
@@ -71,6 +74,7 @@ class StreamProxy {
   UdpReceiver tunnel_receiver_{kTunnelReadCount, 1'500};  // Short reads separate the kernel's timestamps.
   boost::unordered_map<EndKey, End> ends_;
   std::vector<EndKey> unflushed_ends_;
+  std::deque<PacketHeader> pending_connections_;
   Timestamp last_tunnel_time_;
 };
 

@@ -25,6 +25,11 @@ void Trunk::queue_packet(const TrunkPacket& packet) {
   encode_value(packet, batches_.back());
 }
 
+bool Trunk::has_full_batch() {
+  const std::scoped_lock lock(batches_mutex_);
+  return batches_.size() > 1 || stream_.get_unsent_size() > 0;
+}
+
 void Trunk::flush_packets() {
   std::unique_lock lock(batches_mutex_);
   const std::vector<ByteVector> batches = std::exchange(batches_, {});

@@ -23,6 +23,7 @@ class Trunk {
 
   /// The only thread-safe method.
   void queue_packet(const TrunkPacket& packet);
+  [[nodiscard]] bool has_full_batch();
   /// Throws std::runtime_error if the network cannot carry the load.
   void flush_packets();
   /// Reads once. Returns false once the other relay has stopped.

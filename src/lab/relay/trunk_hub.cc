@@ -15,8 +15,9 @@ namespace vuora {
 namespace {
 
 constexpr Duration kTrunkPollInterval = 1ms;
-/// Bounds the packet rate of a host, whatever the number of hosts.
+/// These bound the packet rate of a host, and the delay that a link must hide.
 constexpr Duration kFlushIntervalPerTrunk = 250us;
+constexpr Duration kMaxFlushInterval = 10ms;
 /// One read in each poll carries 8 Gbps.
 constexpr std::size_t kTrunkReadSize = 1'000'000;
 
@@ -37,17 +38,17 @@ void TrunkHub::connect_trunks(const RelayConfig& config, const ClusterKey& key, 
 }
 
 Duration TrunkHub::get_flush_interval() const {
-  return std::max(kTrunkPollInterval, std::ssize(trunks_) * kFlushIntervalPerTrunk);
+  return std::clamp(std::ssize(trunks_) * kFlushIntervalPerTrunk, kTrunkPollInterval, kMaxFlushInterval);
 }
 
 void TrunkHub::run_loop(const std::stop_token& stop_token, Timestamp start_time) {
   set_thread_name("relay-trunks");
   for (Timestamp flush_time = start_time; !stop_token.stop_requested();) {
     const Timestamp now = get_monotonic_time();
-    if (now >= flush_time) {
-      for (auto& [host_index, trunk] : trunks_) trunk.flush_packets();
-      flush_time = now + get_flush_interval() - (now - start_time) % get_flush_interval();
+    for (auto& [host_index, trunk] : trunks_) {
+      if (now >= flush_time || trunk.has_full_batch()) trunk.flush_packets();
     }
+    flush_time = std::max(flush_time, now + get_flush_interval() - (now - start_time) % get_flush_interval());
     dispatcher_.dispatch_events();
     if (!dispatcher_.has_more_events()) std::this_thread::sleep_until(std::min(flush_time, now + kTrunkPollInterval));
   }

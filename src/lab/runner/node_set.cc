@@ -8,6 +8,14 @@ namespace {
 
 bool is_endpoint(NodeId id) { return id.role == ProcessRole::desktop || id.role == ProcessRole::client; }
 
+/// A late relay looks like a slow, lossy link, and the repairs add load. A late desktop only sheds load at its source.
+/// journal/test-rig.md compares other values.
+int get_nice_increment(ProcessRole role) {
+  if (role == ProcessRole::relay) return 0;
+  if (role == ProcessRole::gateway) return 10;
+  return role == ProcessRole::client ? 12 : 15;
+}
+
 }  // namespace
 
 NodeSet::NodeSet(std::filesystem::path run_directory, std::string_view part_name)
@@ -25,6 +33,7 @@ void NodeSet::start_node(NodeId id) {
     options.arguments.push_back("--index=" + std::to_string(id.index));
     options.arguments.push_back("--restart-count=" + std::to_string(node.start_count));
   }
+  if (has_priorities_) options.nice_increment = get_nice_increment(id.role);
   node.process = std::make_unique<ChildProcess>(std::move(options));
   node.stop_signal = 0;
   ++node.start_count;

@@ -13,6 +13,8 @@ class NodeSet {
  public:
   NodeSet(std::filesystem::path run_directory, std::string_view part_name);
 
+  /// Makes the nodes that start from now on compete for cores by role.
+  void enable_priorities() { has_priorities_ = true; }
   /// The node must not be running.
   void start_node(NodeId id);
   void wait_until_ready(NodeId id, const std::function<bool()>& is_ready);
@@ -43,6 +45,7 @@ class NodeSet {
   std::filesystem::path program_;
   TableWriter<ProcessRow> process_table_;
   std::map<NodeId, Node> nodes_;
+  bool has_priorities_ = false;
 };
 
 }  // namespace vuora

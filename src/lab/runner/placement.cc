@@ -19,6 +19,8 @@ constexpr double kTargetCoresPerThread = 0.35;
 constexpr double kFailoverEventHz = 50;
 /// With fewer, dividing a gateway's sessions by their standby would give uneven parts.
 constexpr std::uint32_t kMinStandbyCountPerHost = 4;
+/// Faster sessions stay on their gateway's host: they load the network between hosts more than they load a core.
+constexpr PayloadRate kMaxRemoteSessionRate = PayloadRate::from_mbps(2);
 /// Each relay thread has a UDP socket for each gateway. This leaves most of a usual descriptor limit to the sessions.
 constexpr std::uint32_t kMaxRelaySocketCount = 4'096;
 
@@ -28,10 +30,14 @@ PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
   return total_size / trace.period * size_scale;
 }
 
+PayloadRate compute_initial_rate(const Group& group) {
+  return group.trace ? compute_mean_rate(*group.trace, group.size_scale) : group.max_rate;
+}
+
 /// Returns the cores that one session of the group needs in one role, during its busiest activity.
 double estimate_session_load(const Scenario& scenario, std::size_t group_index) {
   const Group& group = scenario.groups[group_index];
-  PayloadRate rate = group.trace ? compute_mean_rate(*group.trace, group.size_scale) : group.max_rate;
+  PayloadRate rate = compute_initial_rate(group);
   PayloadBytes forced_size;
   for (const Event& event : scenario.events) {
     if (event.group_index != group_index) continue;
@@ -48,13 +54,15 @@ double estimate_session_load(const Scenario& scenario, std::size_t group_index) 
 }
 
 /// On a host with spare cores, coalescing wake-ups only adds delay. On a full one it saves a quarter of the rig's CPU
-/// time, and threads would wait longer for a core without it; see journal/test-rig.md.
-Duration choose_wake_interval(double utilization) {
-  constexpr Duration kMinWakeInterval = 50us;
+/// time, and threads would wait longer for a core without it. Many threads also wait longer, so that they do not
+/// multiply the cost; see journal/test-rig.md.
+Duration choose_wake_interval(double utilization, double thread_count) {
+  constexpr Duration kWakeIntervalPerThread = 30us;
   constexpr Duration kMaxWakeInterval = 600us;
   constexpr double kLowUtilization = 0.5;
   const double fraction = std::clamp(utilization - kLowUtilization, 0.0, 1.0);
-  return from_seconds(std::lerp(to_seconds(kMinWakeInterval), to_seconds(kMaxWakeInterval), fraction));
+  return from_seconds(std::clamp(to_seconds(kWakeIntervalPerThread) * thread_count,
+                                 to_seconds(kMaxWakeInterval) * fraction, to_seconds(kMaxWakeInterval)));
 }
 
 /// Returns the gateways in the order in which a session chooses its primary and its standby.
@@ -72,23 +80,26 @@ bool is_killed(const Scenario& scenario, GatewayId gateway) {
   });
 }
 
-/// The hosts without a gateway take the unpinned sessions: host `h` takes a part of gateway `h % gateway_count`'s.
+/// The hosts without a gateway take the light, unpinned sessions: host `h` takes a part of gateway `h %
+/// gateway_count`'s.
 std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count,
-                                  std::vector<std::uint32_t>& link_counts) {
+                                  bool is_heavy, std::vector<std::uint32_t>& link_counts) {
   if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway % host_count;
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
   const std::vector<GatewayId> gateways = rank_session_gateways(session.session_id, gateway_count);
-  const std::uint32_t gateway_host = gateways.front() % host_count;
+  const GatewayId primary = gateways.front();
+  if (is_heavy) return primary % host_count;
+  // A killed gateway's sessions run near their successors, or all their keyframes would cross one network interface.
+  const auto survivor = std::ranges::find_if_not(gateways, [&](GatewayId id) { return is_killed(scenario, id); });
+  const GatewayId nearby_gateway = survivor == gateways.end() ? primary : *survivor;
+  const std::uint32_t gateway_host = nearby_gateway % host_count;
   const std::uint32_t spare_count = (host_count - 1 - gateway_host) / gateway_count;
-  if (spare_count == 0) {
-    // The keyframes of a failover would otherwise all cross one host's network interface, twice.
-    const auto survivor = std::ranges::find_if_not(gateways, [&](GatewayId id) { return is_killed(scenario, id); });
-    return survivor == gateways.end() ? gateway_host : *survivor % host_count;
-  }
+  if (spare_count == 0) return gateway_host;
   // Parts by standby leave most trunks unused. Parts by link index would give all of a host's sessions one relay
   // thread.
+  const GatewayId other_gateway = primary == nearby_gateway ? gateways[1 % gateway_count] : primary;
   const bool has_many_standbys = gateway_count > kMinStandbyCountPerHost * spare_count;
-  const std::uint32_t part_index = (has_many_standbys ? gateways[1] : link_counts[gateway_host]++) % spare_count;
+  const std::uint32_t part_index = (has_many_standbys ? other_gateway : link_counts[gateway_host]++) % spare_count;
   return gateway_host + (gateway_count * (1 + part_index));
 }
 
@@ -124,7 +135,8 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
   placement.relay_thread_count =
       std::clamp(static_cast<std::uint32_t>(thread_count), placement.relay_thread_count, max_relay_thread_count);
   const double utilization = total_load * kEnumSize<ProcessRole> / core_count;
-  placement.wake_interval = std::max(placement.wake_interval, choose_wake_interval(utilization));
+  placement.wake_interval = std::max(placement.wake_interval, choose_wake_interval(utilization, thread_count));
+  placement.has_full_host = placement.has_full_host || utilization > 1;
 
   std::map<std::optional<std::size_t>, SessionSet> sets;  // By EndpointProcessPlan::group_index.
   for (std::size_t index = 0; index < group_sessions.size(); ++index) {
@@ -151,12 +163,15 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
   for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
     placement.gateway_hosts.push_back(gateway % host_count);
   }
+  std::vector<PayloadRate> group_rates(scenario.groups.size());
+  std::ranges::transform(scenario.groups, group_rates.begin(), compute_initial_rate);
   std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
   std::vector<std::uint32_t> link_counts(host_count);  // By the initial gateway's host.
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {
-      link_hosts.push_back(choose_session_host(scenario, session, host_count, link_counts));
+      const bool is_heavy = group_rates[session.group_index] > kMaxRemoteSessionRate;
+      link_hosts.push_back(choose_session_host(scenario, session, host_count, is_heavy, link_counts));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));
     sessions_by_host[placement.session_hosts.back()][session.group_index].push_back(session.session_id);

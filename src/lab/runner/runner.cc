@@ -93,6 +93,7 @@ class Run {
     }
     plan_ = plan_addresses(scenario_, options_, compute_placement(scenario_, get_host_count(), first.core_count),
                            ports_, hosts_);
+    if (plan_.run.relay.has_priority) nodes_.enable_priorities();
     write_run_plan(directory_, plan_.run);
   }
 

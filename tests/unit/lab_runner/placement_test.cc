@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "support/inline_scenario.h"
 
 namespace vuora {
@@ -52,10 +54,18 @@ events = [{at_s = 1, action = "pause_clients", group = "pinned", duration_s = 1}
   EXPECT_EQ(processes.back().session_ids.size(), 10);
 }
 
-TEST(HostPlacementTest, LeavesOnlyPinnedSessionsBesideKilledGateway) {
-  const Scenario scenario = parse_scenario(std::string(kScenarioText) + R"(
-events = [{at_s = 1, action = "kill_gateway", gateway = 4}])");
-  EXPECT_EQ(std::ranges::count(compute_placement(scenario, 6, 8).session_hosts, 4), 10);
+TEST(HostPlacementTest, LeavesOnlyHeavySessionsBesideKilledGateway) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 10
+cluster.gateway_count = 2
+events = [{at_s = 1, action = "kill_gateway", gateway = 0}]
+groups = [
+  {name = "light", session_count = 20, trace = "traces/idle.csv"},
+  {name = "heavy", session_count = 20, trace = "traces/video.csv"},
+])");
+  const std::vector<std::uint32_t> hosts = compute_placement(scenario, 4, 8).session_hosts;
+  EXPECT_THAT(std::set(hosts.begin(), hosts.begin() + 20), testing::ElementsAre(3));
+  EXPECT_THAT(std::set(hosts.begin() + 20, hosts.end()), testing::ElementsAre(0, 1));
 }
 
 TEST(HostPlacementTest, BoundsRelaySocketsOfLargeFleet) {
