@@ -5,8 +5,8 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
-#include "base/error.h"
 #include "base/byte_order_mark.h"
+#include "base/error.h"
 #include "protocol/codec.h"
 #include "protocol/hex.h"
 
