@@ -127,3 +127,15 @@ the estimate passes that test; that version has not run on separate hosts.
 Question, written before the runs: with the cheaper rig, do the five promises hold for 30,000 sessions at their real
 60 fps on 40 hosts of 8 cores, each with one gateway and its sessions? Eight hosts come first, to show whether one host
 carries its 750 sessions beside the trunks, and whether the network carries a gateway whose sessions are all remote.
+
+| Gateways, hosts | Layout | Result |
+| --- | --- | --- |
+| 8, 8 | Sessions beside their gateway; one trunk for each pair of hosts, 4,000 flushes a second in turn | Invalid: hosts 80 to 94% busy, 1 core of it in the tunnel |
+| 8, 8 and 6, 6 | All hosts flush together every 10 ms; no kill | The tunnel takes 0.2 core. No clause failed, but hosts are up to 86% busy, and relays were late for up to 26% of the run. |
+| 5, 15 | All sessions on other hosts, links 20 ms longer, one kill | Invalid. One gateway's host lost 27% of its time to other VMs. The sessions of the storm's gateway were 200 ms late. |
+
+So 40 hosts are too few. One TCP stream between two hosts reached 1.04 Gbps, which probably explains the lateness of
+200 ms here and in the earlier runs. My guess that TCP's receive window caused it was not reproduced on loopback. Heavy
+sessions, 5% of the sessions with over a third of the bytes, now stay on their gateway's host.
+
+The question for 120 hosts is the same, with that layout.

@@ -43,6 +43,51 @@ each 65% busy. The estimate now charges 40 µs for each frame or message.
 A late relay delivers chunks closer together than the link sent them, which looks like a faster link. Keeping their
 spacing was rejected: on a saturated link each late wake-up would then cost capacity for good.
 
+## Fitting 8 cores and 2 cores
+
+`restart.toml` collapsed on 8 cores, with the relay late for 93% of the run. Its silent kill sent every frame through
+the relay over TCP, which took three quarters of the relay's time. Level-triggered epoll gave a UDP socket, which
+serves hundreds of sessions, the same turn as one TCP connection. UDP starved, and clients fell back to the tunnel.
+
+Figures below are from 8-core cluster VMs, whose speed varied widely from host to host and from run to run. Only
+figures from the same host compare.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| The runner holds and filters a killed gateway's sockets; UDP sockets are drained; a late relay joins due chunks. Not timed separately. | 5 of 6 runs on two hosts passed, at 5.6 to 6.6 cores. Slower hosts stayed invalid. | Yes |
+| Wake interval 600 µs for 200 (relay: 400 for 150), 750 light sessions | Rig: 2.35 for 3.06 cores, and 2.73 for 3.22. Median delay 0.4 to 0.6 ms longer. | On a full host |
+| 1.5 ms, `restart.toml` | Under 1% smooth seconds for 31 to 37%. The capacity estimate halves. | No; the relay's is at most 250 µs |
+| Relay 50 µs for 150, `storm.toml` on 8 cores | Median 0.74 for 0.78 ms, the same p99, 0.08 core more | With few threads |
+| 250 µs for 50, `full_gateway.toml` on 32 cores, six pairs | Light p99 2.4 to 3.0 ms for 2.5 to 3.4, and a quarter less CPU time in the rig | 30 µs for each thread |
+| Shared processes with the longer interval, `storm.toml` on 2 cores | Rig: 0.97 for 1.36 cores | On a full host |
+| Prefetching each endpoint's session state and keys | 2 to 5% in desktops and clients | No: it touched 14 files |
+| Transparent huge pages | None | No |
+| A client process pinned beside its relay thread | 15% in clients; 2 of 6 runs passed | No: unsafe on a shared host |
+| `SCHED_BATCH` for endpoints | No clear effect | No |
+
+My first guess was to give the gateway priority. It helps `storm.toml` on 2 cores, but on 8 it makes the relay late,
+and a late relay looks like a slow link: estimates fall, and keyframes expire and are requested again. A late client
+harms nothing, because it reports the kernel's timestamps. Six hosts ran each variant of `restart.toml` once:
+
+| Nice values of gateway, client and desktop | Passed | Smooth seconds | Worst resume |
+| --- | --- | --- | --- |
+| 0, 0, 0 | 2 | 17 to 72% | never |
+| 5, 8, 10 | 0 | 37 to 64% | 7.6 s |
+| 10, 10, 10, and a 200 µs time slice for the relay | 1 | 40 to 73% | 3.1 s |
+| **10, 12, 15, and that slice** | 4 | 43 to 78% | 3.4 s |
+
+What remains is flat: about 20 µs a frame in each role, over half of it in the kernel. A loopback send costs 7 to 11 µs
+with 1,000 sockets. `stall.toml` uses 7.3 of 8 cores with 28% smooth seconds (0.1% before), so it does not fit.
+
+Without GRO, the relay forwarded each datagram by itself and collapsed at 1.4 Gbps. The segments of one send share a
+kernel timestamp, by which it now joins them again.
+
+## Blaming the host
+
+On 2 cores, `storm.toml` broke `fair_share` with exit code 1 while the cores were 92% busy and no process was 20 ms late.
+A host with 13% steal time did the same. The runner now records idle and steal time. The limits of 15% are a judgment:
+with about 22% idle, 2 of 18 such runs still broke the clause with exit code 1, both without the final nice values.
+
 ## Stalls while sessions start
 
 Starting 1,000 sessions stalled the nodes. One cause: in a process with threads, each doubling of the descriptor table
