@@ -37,3 +37,5 @@ core, and `transport_test` for 101 s. The process tests ran one after the other,
 - pytest-xdist runs up to four files at once, with two cores for each. All 108 process tests took 117 s that way, in one run
   on a busy machine.
 - Building one preset while another's tests run was not chosen: it would take the cores that the real-time tests need.
+- `-O2` for the simulator's libraries under TSan took four seeds from 7.6 to 5.3 s of CPU time (one run each). I did not
+  keep it: part of that gain goes to compilation, and it needs a list of libraries that somebody maintains.
