@@ -5,8 +5,8 @@
 namespace vuora {
 namespace {
 
-// 1 ms covers the drift and error of the clock offset.
-constexpr Duration kMaxShownAge = kFrameDeadline - 1ms;
+// 4 ms covers the error of the clock offset, and the time from the caller's clock reading to the frame's callback.
+constexpr Duration kMaxShownAge = kFrameDeadline - 4ms;
 // Eight times the frames of one deadline at 60 fps.
 constexpr std::size_t kMaxWaitingFrameCount = 128;
 // A long run of lost frames is reported over several calls, so that it cannot block the caller's event loop.

@@ -3,8 +3,10 @@
 namespace vuora {
 namespace {
 
-/// Covers a datagram's last burst on the access link, and the error of the client's clock bound.
-constexpr Duration kDeadlineMargin = 5ms;
+/// Covers a datagram's last burst on the access link, and the client's own margin.
+constexpr Duration kDeadlineMargin = 8ms;
+/// A frame leaves the queue within 250 ms even if its timer fires 20 ms late. Longer lateness is a stall.
+constexpr Duration kMaxSendBudget = kFrameDeadline - 20ms;
 /// A smaller backlog leaves in one turn, so it does not slow the other flows for long enough to count.
 constexpr WireBytes kMinCountedBacklog{8'000};
 /// Promise 5's 2 s, less the time that the ends take to detect a fault.
@@ -254,7 +256,8 @@ WireBytes VideoFlow::limit_backlog_to_path(WireBytes backlog) const {
 Duration VideoFlow::get_send_budget() const {
   const PathStatus& path = connection_.get_path().get_status();
   const Duration one_way_delay = (path.min_round_trip / 2) + path.queue_delay;
-  return kFrameDeadline - kDeadlineMargin - std::clamp(one_way_delay, 0ns, kFrameDeadline * 3 / 4);
+  return std::min(kFrameDeadline - kDeadlineMargin - std::clamp(one_way_delay, 0ns, kFrameDeadline * 3 / 4),
+                  kMaxSendBudget);
 }
 
 FlowDemand VideoFlow::update_demand(Duration interval) {
