@@ -53,7 +53,8 @@ std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const Serv
   if (forecast.queue_delay_limit && !is_empty()) {
     latest_finish_time = std::min(latest_finish_time, forecast.now + *forecast.queue_delay_limit);
   }
-  if (!forecast.is_overloaded || finish_time <= latest_finish_time) {
+  const bool has_standing_queue = forecast.is_overloaded || size_ / forecast.rate > kSmoothPictureAge;
+  if (!has_standing_queue || finish_time <= latest_finish_time) {
     first_excess_index_.reset();
   } else if (!first_excess_index_) {
     first_excess_index_ = entry.frame.descriptor.index;

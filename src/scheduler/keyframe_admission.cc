@@ -11,6 +11,8 @@ constexpr PayloadBytes kTypicalKeyframeSize{300'000};
 constexpr Duration kBudgetDuration = 80ms;
 /// Budgets shrink so that every session of the gateway can be granted within this time.
 constexpr Duration kMaxStagger = 500ms;
+/// A failed gateway's sessions all resume within 100 ms, before `session_count` shows it and perhaps on many gateways.
+constexpr PayloadBytes kMaxResumeBudget{80'000};
 /// The interval of grants that go unanswered, or whose keyframe is not expected to fit.
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMinGrantInterval = 50ms;
@@ -33,7 +35,8 @@ PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity)
   const PayloadBytes session_budget{
       static_cast<std::int64_t>(stagger_size / static_cast<double>(capacity.session_count))};
   const PayloadBytes deadline_budget = capacity.rate * std::min(kBudgetDuration, capacity.send_budget / 2);
-  return std::clamp(std::min(session_budget, deadline_budget), kMinKeyframeBudget, kMaxFrameSize);
+  return std::clamp(std::min(session_budget, deadline_budget), kMinKeyframeBudget,
+                    capacity.is_resuming ? kMaxResumeBudget : kMaxFrameSize);
 }
 
 std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity& capacity, Timestamp now) {

@@ -13,6 +13,7 @@ struct RecoveryCapacity {
   Duration link_queue_delay{};    // What `send_budget` gains once the access link's queue has drained.
   std::size_t session_count = 1;  // Active on the gateway.
   bool is_overloaded = false;     // The flow uses all of `rate` with or without the recovery frame.
+  bool is_resuming = false;       // The session has moved here, and has shown no keyframe since.
 };
 
 /// Decides when one flow's encoder may produce a recovery frame, and how large. Requests coalesce: a flow has at most

@@ -18,6 +18,10 @@ constexpr Duration kMaxConcurrentTurnDuration = 1250us;
 /// A backlogged flow's one-second share is off by up to one turn, so a turn is at most this long at that share.
 constexpr Duration kMaxTurnDurationAtShare = 25ms;
 
+/// After a stall, the queues are empty until the shards have read their sockets. That must not cancel the debt.
+constexpr Duration kMinStallDuration = 10ms;
+constexpr Duration kStallIngestDuration = 10ms;
+
 /// A smaller debt fits the tolerance of the one-second shares, whichever flows bear it.
 constexpr Duration kMinSplitDebt = 12ms;
 /// A 40 ms stall is repaid by then. A debt that lasts longer keeps growing, and would fill the light flows' queues.
@@ -60,7 +64,8 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   const VirtualTime credit_unit = compute_lookahead(get_service_rate(1));
   const std::scoped_lock lock(pacer_mutex_);
   report_time_ = std::max(report_time_, now);
-  if (is_idle_) pacer_.record_idle(std::min(report.scheduled_time, now));
+  if (is_idle_ && now >= ingest_end_time_) pacer_.record_idle(std::min(report.scheduled_time, now));
+  if (report.scheduled_time < now - kMinStallDuration) ingest_end_time_ = now + kStallIngestDuration;
   if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
   sent_ += report.sent;
   guaranteed_time_ += static_cast<double>(report.sent.count) * kGuaranteedFraction *

@@ -94,6 +94,7 @@ class SharedUplink {
   bool is_idle_ = true;
   Timestamp report_time_;
   Timestamp debt_start_time_;
+  Timestamp ingest_end_time_ = Timestamp::min();
   Timestamp grant_update_time_;
   WireBytes reserved_grant_size_;
   WireBytes released_grant_size_;

@@ -24,6 +24,7 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
     : context_(context),
       connection_(connection),
       capabilities_(request.encoder),
+      has_moved_(request.epoch > 1),
       measurement_deadline_(now + kMeasurementTimeout),
       admission_(context.core.get_uplink(), request.encoder.obeys_targets, request.last_keyframe_size) {}
 
@@ -82,14 +83,15 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                                         Duration send_budget) {
   const bool is_rate_assumed = capabilities_.obeys_targets && !connection_.get_path().get_status().is_measured;
   const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
+  const std::optional<FrameIndex> decoded_index = connection_.get_client_status().last_decoded_index;
   const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
                                   .send_budget = send_budget,
                                   .link_queue_delay = connection_.get_path().get_status().queue_delay,
                                   .session_count = context_.core.get_active_session_count(),
-                                  .is_overloaded = forecast.is_overloaded};
+                                  .is_overloaded = forecast.is_overloaded,
+                                  .is_resuming = has_moved_ && !decoded_index};
   const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
-  const std::optional<FrameIndex> decoded_index = connection_.get_client_status().last_decoded_index;
   const bool has_reference =
       capabilities_.supports_reference_recovery && decoded_index && queue.is_decodable(*decoded_index);
   granted_reference_index_ = has_reference ? decoded_index : std::nullopt;

@@ -45,6 +45,7 @@ class EncoderControl {
   ShardContext& context_;
   ClientConnection& connection_;
   EncoderCapabilities capabilities_;
+  bool has_moved_;
   WireBytes unsolicited_size_;
   WireBytes granted_size_;
   Duration measured_duration_{};

@@ -249,7 +249,7 @@ WireBytes VideoFlow::limit_backlog_to_path(WireBytes backlog) const {
   constexpr double kMaxSlowPathRatio = 1.6;
   const WireRate path_rate = connection_.get_path().get_status().drain_rate;
   const bool is_path_slow =
-      path_rate < context_.core.get_uplink().get_fair_share(desktop_.get_weight()) * kMaxSlowPathRatio;
+      path_rate < context_.core.get_uplink().get_service_rate(desktop_.get_weight()) * kMaxSlowPathRatio;
   return is_path_slow ? std::min(backlog, path_rate * kPathBurstDuration) : backlog;
 }
 

@@ -108,6 +108,16 @@ TEST_P(FlowSchedulerTest, UrgentTrafficGoesFirstWhileBalanceIsSpent) {
   EXPECT_TRUE(scheduler.take_turn().value_or(Turn{}).is_urgent);
 }
 
+TEST_P(FlowSchedulerTest, KeepsDebtWhileSocketsAreReadAfterStall) {
+  const Timestamp scheduled_time = now_;
+  now_ += 40ms;
+  schedulers_[0].synchronize_uplink(scheduled_time, now_);
+  run_for(1ms);
+  add_flow(1);
+  run_for(1ms);
+  EXPECT_NEAR(to_milliseconds(uplink_.get_status().debt / uplink_.get_pacing_rate()), 40, 2);
+}
+
 INSTANTIATE_TEST_SUITE_P(ShardCounts, FlowSchedulerTest, testing::Values(1, 2, 4));
 
 }  // namespace

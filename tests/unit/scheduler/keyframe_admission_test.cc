@@ -34,6 +34,19 @@ TEST_F(KeyframeAdmissionTest, BudgetFitsSlowPath) {
   EXPECT_LE(budget / capacity_.rate, capacity_.send_budget / 2);
 }
 
+TEST_F(KeyframeAdmissionTest, ResumingSessionGetsSmallBudgetOnEmptyGateway) {
+  capacity_.session_count = 1;
+  capacity_.is_resuming = true;
+  EXPECT_EQ(KeyframeAdmission(uplink_, true, {}).poll_grant(capacity_, kStartTime), PayloadBytes{80'000});
+}
+
+TEST_F(KeyframeAdmissionTest, WaitsUntilKeyframeStormHasEnded) {
+  capacity_.rate = PayloadRate::from_mbps(20);
+  KeyframeAdmission admission(uplink_, false, {});
+  for (const Duration offset : {0ms, 80ms}) admission.record_recovery_frame({300'000}, true, kStartTime + offset);
+  EXPECT_EQ(wait_for_grant(admission, kStartTime + 90ms), kStartTime + 180ms);
+}
+
 TEST_F(KeyframeAdmissionTest, CoalescesRequestsUntilGrantTimesOut) {
   KeyframeAdmission admission(uplink_, true, {});
   wait_for_grant(admission, kStartTime);
