@@ -63,8 +63,10 @@ Gateway cores during 3 s of the storm, one run each on one 32-core VM, at 12 to 
 - **`MSG_PEEK`** was meant to remove acknowledgments: Linux sends one from `recv` only if the socket is then empty, so the
   worker left each small record there until the next. Segments fell by 6 to 9% and CPU time did not. It is not kept.
 - **Decrypting in place** (the kernel copies into the frame's buffer) cut the cipher's share from 9.1 to 5.6%, and the
-  second `recvmsg` raised reading from 19.1 to 22.6%. It stays because the first read now tells a frame's true size, which
-  replaced a size estimate and a special case for floods.
+  second `recvmsg` raised reading from 19.1 to 22.6%. I kept it because it simplified the read order, having timed
+  only the steady state. With 1,000 sessions starting on one of two gateways, it lost 15,000 to 45,000 frames in the first
+  2.5 s of each of six runs, against at most 73 without it, and resumed in up to 2.6 s after a kill, against 1.1. I suspect
+  page faults inside the kernel's copy, but did not prove it. It is reverted.
 - **intel-ipsec-mb** clears one global error variable in every call. Four threads sealed 1,400 bytes in 160 to 304 ns each,
   and four processes in 141 to 184 ns. Decryption now makes one call for each read. A copy of the library for each worker
   could save at most 2% more.

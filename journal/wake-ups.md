@@ -57,7 +57,8 @@ I had expected 5 Gbps per core. The rest is per byte, or is the cost of waking t
 our profile and 14% of the TLS peer's.
 
 - **The first controller never lowered the count** for `idle.toml`. It required every 10 ms of every thread to fit, and one
-  in 140 always failed. It now uses the mean of 200 ms.
+  in 140 always failed. The mean of all threads over 200 ms fixed that, but review showed that it would
+  keep pairing one flooded worker with another. It now uses the busiest thread's mean.
 - **Deferral first cost light frames 0.07 ms** in `storm.toml` (p99 1.66 to 1.72 ms against 1.55 to 1.71, for 5% less CPU
   time), because the deferred input was read before them. Light streams are now read and sent first.
 - **Running a late thread's worker** on another thread, with the previous change, lowered `full_gateway.toml`'s light p99

@@ -25,6 +25,11 @@ constexpr Duration kInputLimitDepth = 500ms;
 /// Handling a record takes about as long as decrypting this many bytes.
 constexpr std::size_t kMinRecordCost = 512;
 
+/// A read of this many records delays the other sessions, so the stream's reads are small for a while afterwards.
+constexpr std::size_t kFloodRecordCount = 1'000;
+constexpr std::size_t kFloodReadSize = 4'096;
+constexpr Duration kFloodDuration = 10s;
+
 /// A light session stays below this rate even in a window that holds a keyframe.
 constexpr WireRate kMinHighRate = WireRate::from_mbps(4);
 constexpr Duration kRateWindowDuration = 1s;
@@ -39,9 +44,15 @@ StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
   set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentLowWatermark);
 }
 
+MutableByteView StreamSocket::limit_read_buffer(MutableByteView buffer, Timestamp now) const {
+  return now < flood_end_time_ ? buffer.first(kFloodReadSize) : buffer;
+}
+
 StreamSocket::ReadResult StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
   records_.list_hot_memory(key_memory_ = {});
   const std::size_t size = records_.get_last_read_size();
+  expected_read_size_ = is_full ? size : ((expected_read_size_ * 7) + size) / 8;
+  if (record_count >= kFloodRecordCount) flood_end_time_ = now + kFloodDuration;
   input_limit_.charge_bytes({static_cast<std::int64_t>(size + (record_count * kChargePerRecord))}, now);
   rate_window_size_ += {static_cast<std::int64_t>(size)};
   if (now - rate_window_start_time_ >= kRateWindowDuration) {

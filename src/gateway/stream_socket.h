@@ -23,7 +23,7 @@ class StreamSocket {
   template <typename Handler>
   ReadResult receive_records(MutableByteView buffer, Timestamp now, Handler handle_record) {
     std::size_t record_count = 0;
-    const bool is_full = records_.receive_records(buffer, [&](StreamRecord record) {
+    const bool is_full = records_.receive_records(limit_read_buffer(buffer, now), [&](StreamRecord record) {
       ++record_count;
       if (!is_finishing_) handle_record(std::move(record));
     });
@@ -33,6 +33,7 @@ class StreamSocket {
   /// Returns when the input rate limit permits the next read. Until then, TCP holds the sender back.
   [[nodiscard]] Timestamp get_read_time() const { return input_limit_.get_ready_time(); }
 
+  [[nodiscard]] std::size_t get_expected_read_size() const { return expected_read_size_; }
   /// Returns whether the stream's frames are so large that they take milliseconds to cross an access link.
   [[nodiscard]] bool has_high_rate() const { return has_high_rate_; }
 
@@ -55,10 +56,13 @@ class StreamSocket {
   [[nodiscard]] const SocketAddress& get_peer_address() const { return peer_address_; }
 
  private:
+  [[nodiscard]] MutableByteView limit_read_buffer(MutableByteView buffer, Timestamp now) const;
   ReadResult charge_read(std::size_t record_count, bool is_full, Timestamp now);
 
   RecordStream records_;
   TokenBucket input_limit_;
+  Timestamp flood_end_time_;
+  std::size_t expected_read_size_ = 0;
   Timestamp rate_window_start_time_;
   WireBytes rate_window_size_;
   bool has_high_rate_ = false;

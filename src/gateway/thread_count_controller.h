@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <vector>
 
 #include "base/time.h"
 
@@ -20,7 +21,7 @@ class ThreadCountController {
   [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
   /// Records that one thread has run its workers for `busy_duration` since `start_time`. Returns whether the thread
   /// count has changed.
-  bool report_load(Duration busy_duration, Timestamp start_time, Timestamp now);
+  bool report_load(std::size_t thread_index, Duration busy_duration, Timestamp start_time, Timestamp now);
 
  private:
   std::size_t worker_count_;
@@ -28,7 +29,7 @@ class ThreadCountController {
   std::mutex mutex_;
   Timestamp increase_time_;
   Timestamp window_start_time_;
-  Duration window_busy_duration_{};
+  std::vector<Duration> busy_durations_;  // In the window, by thread.
 };
 
 }  // namespace vuora

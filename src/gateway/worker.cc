@@ -16,11 +16,10 @@ constexpr std::size_t kUdpBufferSize = 2'048;
 /// Enough for the feedback of a long stall, and a bound on a flood.
 constexpr std::size_t kMaxUdpBatchesPerCycle = 128;
 
-/// Holds a small frame, or enough of a large one to learn its size. It also bounds the records of one read.
-constexpr std::size_t kReadBufferSize = 4'096;
+constexpr std::size_t kReadBufferSize = 96'000;
 /// When many keyframes arrive together, a cycle reads this much and then sends, so small frames do not wait for them.
 constexpr std::size_t kMaxIngestSizePerCycle = 192'000;
-/// Streams are read earliest deadline first. The deadline grows with the record's missing size: 0.25 ms for 1 KB.
+/// Streams are read earliest deadline first. The deadline grows with the expected size: 0.25 ms for 1 KB.
 constexpr Duration kReadDelayPerByte = 250ns;
 constexpr Duration kDeferrableReadDelay = 3ms;
 /// After a longer pause, feedback is read before any timer fires.
@@ -170,8 +169,8 @@ void Worker::read_datagrams() {
 }
 
 void Worker::schedule_read(const Stream& stream, Timestamp now) {
-  const auto missing_size = static_cast<std::int64_t>(stream.socket.get_records().get_direct_read_size());
-  const Duration delay = (kReadDelayPerByte * missing_size) + (stream.is_deferrable ? kDeferrableReadDelay : 0ms);
+  const auto expected_size = static_cast<std::int64_t>(stream.socket.get_expected_read_size());
+  const Duration delay = (kReadDelayPerByte * expected_size) + (stream.is_deferrable ? kDeferrableReadDelay : 0ms);
   readable_streams_.lower_key(stream.socket.get_descriptor(), now + delay);
 }
 
@@ -266,7 +265,9 @@ Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
 
 void Worker::send_stream_message(StreamId stream_id, ByteView message) {
   find_stream(stream_id)->socket.write_message(message);
-  unflushed_stream_ids_.push_back(stream_id);
+  if (unflushed_stream_ids_.empty() || unflushed_stream_ids_.back() != stream_id) {
+    unflushed_stream_ids_.push_back(stream_id);
+  }
 }
 
 bool Worker::is_stream_writable(StreamId stream_id) { return find_stream(stream_id)->socket.is_writable(); }

@@ -11,10 +11,11 @@ namespace {
 
 /// A busy thread wakes at most once in this interval times the number of workers; see journal/wake-ups.md.
 constexpr Duration kWakeIntervalPerWorker = 80us;
+constexpr Duration kMaxWakeInterval = 600us;
 constexpr double kBusyEventsPerSecond = 8'000;
 /// Deferrable input wakes a thread at most once a millisecond, if two events or more then share the wake-up.
 constexpr ModerationSettings kDeferrableModeration{.full_events_per_second = 2'000, .max_interval = 1ms};
-/// Any thread runs a worker that has not run for this long, because its own thread may be waiting for a core.
+/// Any active thread runs a worker that has not run for this long, because its own thread may be waiting for a core.
 constexpr Duration kTakeoverDelay = kDeferrableModeration.max_interval + 300us;
 
 /// Blocks until `wake_time`, `thread_event` or input for `workers`. Ignores deferrable input until `deferral_end_time`.
@@ -81,7 +82,8 @@ WorkerPool::Round WorkerPool::run_workers(std::size_t thread_index, Timestamp no
 void WorkerPool::run_thread(std::size_t thread_index) {
   set_thread_name("vuora-worker");
   minimize_timer_slack();
-  WakeModerator moderator({kBusyEventsPerSecond, kWakeIntervalPerWorker * static_cast<int>(workers_.size())});
+  WakeModerator moderator(
+      {kBusyEventsPerSecond, std::min(kWakeIntervalPerWorker * static_cast<int>(workers_.size()), kMaxWakeInterval)});
   WakeModerator deferrable_moderator(kDeferrableModeration);
   Timestamp report_time = get_monotonic_time();
   Duration busy_duration{};
@@ -93,7 +95,7 @@ void WorkerPool::run_thread(std::size_t thread_index) {
     Timestamp now = get_monotonic_time();
     busy_duration += now - start_time;
     if (now - report_time >= ThreadCountController::kReportInterval &&
-        controller_.report_load(std::exchange(busy_duration, {}), std::exchange(report_time, now), now)) {
+        controller_.report_load(thread_index, std::exchange(busy_duration, {}), std::exchange(report_time, now), now)) {
       wake_threads();
     }
     if (round.wake_time == Worker::kNoWait) continue;

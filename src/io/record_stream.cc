@@ -7,8 +7,6 @@ namespace {
 
 /// One call takes a whole tunnelled burst.
 constexpr std::size_t kMaxBuffersPerSend = 64;
-/// Bounds the duration of one read, and keeps its bytes in the cache until they are decrypted.
-constexpr std::size_t kMaxDirectReadSize = 96'000;
 
 }  // namespace
 
@@ -70,19 +68,11 @@ void RecordStream::remove_sent_bytes(std::size_t size) {
   output_queue_.erase(output_queue_.begin(), buffer);
 }
 
-std::size_t RecordStream::get_direct_read_size() const {
-  return std::min(reader_.get_unfilled_bytes().size(), kMaxDirectReadSize);
-}
-
-std::array<ByteView, 2> RecordStream::receive_bytes(MutableByteView scratch) {
-  const MutableByteView direct = reader_.get_unfilled_bytes().first(get_direct_read_size());
-  std::array<iovec, 2> buffers{{{direct.data(), direct.size()}, {scratch.data(), scratch.size()}}};
-  msghdr header{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
-  const ssize_t size = ::recvmsg(socket_.get(), &header, MSG_DONTWAIT);
-  if (size == 0 || (size < 0 && errno != EAGAIN)) has_ended_ = true;
-  last_read_size_ = std::max<ssize_t>(size, 0);
-  const std::size_t direct_size = std::min(last_read_size_, direct.size());
-  return {direct.first(direct_size), scratch.first(last_read_size_ - direct_size)};
+ByteView RecordStream::receive_bytes(MutableByteView scratch) {
+  const ssize_t size = ::recv(socket_.get(), scratch.data(), scratch.size(), MSG_DONTWAIT);
+  if (size > 0) return scratch.first(size);
+  if (size == 0 || errno != EAGAIN) has_ended_ = true;
+  return {};
 }
 
 }  // namespace vuora

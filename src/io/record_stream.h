@@ -23,20 +23,16 @@ class RecordStream {
   /// Removes the queued records of which no byte is sent, and returns their number. All must be datagrams.
   std::size_t discard_unsent_datagrams();
 
-  /// Reads once: the rest of a started record straight into its buffer, and further bytes into `scratch`. Calls
-  /// `handle_record(StreamRecord)`, which must not destroy the stream, for each completed record. Returns whether the
-  /// read filled its buffers, in which case more input may be waiting.
+  /// Reads once into `scratch`, and calls `handle_record(StreamRecord)`, which must not destroy the stream, for each
+  /// completed record. Returns whether the read filled `scratch`, in which case more input may be waiting.
   template <typename Handler>
   bool receive_records(MutableByteView scratch, Handler handle_record) {
-    const std::array<ByteView, 2> inputs = receive_bytes(scratch);
-    for (ByteView input : inputs) {
-      while (std::optional<StreamRecord> record = reader_.read_record(input)) handle_record(std::move(*record));
-    }
-    return inputs.back().size() == scratch.size() && !has_failed();
+    ByteView input = receive_bytes(scratch);
+    const bool is_full = input.size() == scratch.size();
+    last_read_size_ = input.size();
+    while (std::optional<StreamRecord> record = reader_.read_record(input)) handle_record(std::move(*record));
+    return is_full && !has_failed();
   }
-
-  /// Returns how much the next read can put straight into a record's buffer.
-  [[nodiscard]] std::size_t get_direct_read_size() const;
 
   [[nodiscard]] std::size_t get_last_read_size() const { return last_read_size_; }
 
@@ -49,7 +45,7 @@ class RecordStream {
  private:
   [[nodiscard]] MutableByteView append_buffer(std::size_t size);
   void remove_sent_bytes(std::size_t size);
-  [[nodiscard]] std::array<ByteView, 2> receive_bytes(MutableByteView scratch);
+  [[nodiscard]] ByteView receive_bytes(MutableByteView scratch);
 
   FileDescriptor socket_;
   BufferPool* pool_;

@@ -76,7 +76,7 @@ bool RecordReader::read_content(ByteView& input) {
   const ByteView bytes = take_bytes(input, unfilled_bytes_.size());
   if (record_.type == RecordType::message) {
     cipher_.process_bytes(bytes, unfilled_bytes_.data());
-  } else if (bytes.data() != unfilled_bytes_.data()) {
+  } else {
     std::copy_n(bytes.data(), bytes.size(), unfilled_bytes_.data());
   }
   unfilled_bytes_ = unfilled_bytes_.subspan(bytes.size());

@@ -50,9 +50,6 @@ class RecordReader {
   /// the stream has failed. Bytes are decrypted straight from `input` into the record's buffer.
   [[nodiscard]] std::optional<StreamRecord> read_record(ByteView& input);
 
-  /// Returns the part of the current record's buffer that awaits input. Input may be placed at its start.
-  [[nodiscard]] MutableByteView get_unfilled_bytes() const { return unfilled_bytes_; }
-
   /// Returns whether a record had an unknown type, exceeded `max_body_size` or was not authentic.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
   void list_hot_memory(PrefetchList& list) const { cipher_.list_hot_memory(list); }

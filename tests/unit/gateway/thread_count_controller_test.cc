@@ -10,15 +10,18 @@ class ThreadCountControllerTest : public testing::Test {
   static constexpr std::size_t kWorkerCount = 7;
 
   /// Spreads `core_count` cores of work evenly over the workers for `duration`, and returns the final thread count.
-  std::size_t apply_load(double core_count, Duration duration) {
+  /// The first worker also gets `first_worker_cores`.
+  std::size_t apply_load(double core_count, Duration duration, double first_worker_cores = 0) {
     for (const Timestamp end_time = now_ + duration; now_ < end_time;) {
       const Timestamp start_time = now_;
       now_ += ThreadCountController::kReportInterval;
       const std::size_t thread_count = controller_.get_thread_count();
       for (std::size_t index = 0; index < thread_count; ++index) {
         const std::size_t worker_count = (kWorkerCount - index + thread_count - 1) / thread_count;
-        const double demand = core_count * static_cast<double>(worker_count) / kWorkerCount;
-        controller_.report_load(from_seconds(std::min(demand, 1.0) * to_seconds(now_ - start_time)), start_time, now_);
+        const double demand =
+            (core_count * static_cast<double>(worker_count) / kWorkerCount) + (index == 0 ? first_worker_cores : 0);
+        controller_.report_load(index, from_seconds(std::min(demand, 1.0) * to_seconds(now_ - start_time)), start_time,
+                                now_);
       }
     }
     return controller_.get_thread_count();
@@ -38,6 +41,10 @@ TEST_F(ThreadCountControllerTest, UsesTheFewestThreadsThatCarryTheLoad) {
 TEST_F(ThreadCountControllerTest, ReachesEveryThreadWithin30MillisecondsOfAStorm) {
   ASSERT_EQ(apply_load(0.1, 2s), 1);
   EXPECT_EQ(apply_load(5.0, 30ms), 7);
+}
+
+TEST_F(ThreadCountControllerTest, LeavesABusyWorkerAloneOnItsThread) {
+  for (int step = 0; step < 100; ++step) ASSERT_EQ(apply_load(0.7, 10ms, 0.8), 7);
 }
 
 TEST_F(ThreadCountControllerTest, KeepsItsThreadsBetweenRepeatedBursts) {
