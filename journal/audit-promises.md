@@ -42,7 +42,8 @@ The real runs shared 8 cores with builds, at a load average of 30 to 45. A quiet
 | The first estimate of a 300 Mbps link is within 15%, not 10%. | **Looser.** It is the cost of smaller probes. |
 | Under jitter, a light flow need not pace at half of the capacity. | **Looser.** The estimator misses that limit. |
 
-The last three limits are no part of the five promises.
+The last three limits are no part of the five promises. All three were later restored, by changes to the product
+(journal/pacing-limit.md, journal/repair.md).
 
 ## The audit's own errors
 

@@ -84,3 +84,21 @@ That leaves 74 on the same seeds. The 48 were on other seeds, so the rule may st
 
 Withdrawing an unproven increase (journal/many-machines.md) cut the frames over the pacing limit, with 1,000 idle
 sessions on 8 cores, from 15,364 and 4,456 to 0 and 711 in two alternating pairs.
+
+## Links outside the scenario, and a noisy host
+
+600 random scenarios with links of 2 to 1,000 Mbps, and three real runs on a host with 18% steal time, showed these. The
+start-up rule above now depends on the latest train's upper bound, and the pacing limit ends it (journal/pacing-limit.md).
+
+| Problem | Change | Before | After |
+| --- | --- | --- | --- |
+| Eight sessions behind a 10 ms queue never saw the 15 ms that meant congestion. | Loss behind a short queue cuts the share. | 14% smooth, 20% loss | 59%, 19% loss |
+| Their frames still collided. | Such flows also pace at 1.2 × their share. | 57%, 18% loss | 93%, 3% loss |
+| A quiet flow found a risen capacity only at its next probe, 1.9 s later. | Probe a fallen link every 240 ms, and each round trip while it grows. | `steps` with 0.5 and 2 ms of jitter: 1.17 and 1.44 s | 0.48 and 1.05 s |
+| Noise hides Wi-Fi's small decreases, so the headroom shrank. | Headroom of 0.65 per unit of volatility, not 0.5. | 2.5% unsmooth at 9.0 Mbps, with 1.5 ms of jitter and stalls | 1.5% at 8.8 Mbps |
+
+- A least utilization of 0.4 gave no more bitrate than the delay gradient (8.38 against 8.42 Mbps), so it is 0.47.
+- Rare host stalls raised the mean jitter to 1.2 ms, although most trains were within 0.5 ms. A change of delay now counts up
+  to 1.25 times the jitter, not 4 times. Its gain was not measured alone.
+- Raising the estimate to a proven rate at first reset the streak of trains that proved more. A flow then crept from 13 to
+  23 Mbps on a 40 Mbps link while each probe showed over 27.

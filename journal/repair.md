@@ -38,3 +38,36 @@ clean links, and gains little against bursts of loss.
 - Nothing can be repaired once the path MTU has fallen below a frame's fragment size. That frame is lost.
 - Sizing the parity beside a download for 4% loss instead of 2% gave 0.68, 4.73, 4.73% unsmooth seconds at seeds 1 to 3,
   against 3.38, 4.05, 5.41%. It was kept, so these three seeds are no longer unseen for that target.
+
+## A lost last frame, without more reports
+
+Lazy reports had taken the repair of a wholly lost last frame from 65 to 100 ms. While frames keep coming, the next one
+reveals a loss, so only a pause needs a prompt report. The client now reports 25 ms after its last fragment, which never
+happens at 60 fps, and the gateway times its newest burst. At 18 to 45 fps that would be one report per frame, so those
+fragments have a type of their own, and keep the 100 ms.
+
+## Beside a download
+
+16 sessions of the `download` group, 40 s, simulated, seed 2. Each row is one change against the first.
+
+| Option | Smooth seconds, % | Shown Mbps | p99, ms |
+| --- | --- | --- | --- |
+| Parity for 4% loss | 93.9 | 10.0 | 79 |
+| Parity for 10% loss, same 25% budget | 93.9 | 9.9 | 78 |
+| Parity for 15% loss, 40% budget | 96.1 | 9.9 | 73 |
+| Bursts of one datagram, parity for 10% | 95.8 | 9.5 | 66 |
+| Rate target at 0.6 of the estimate | 98.0 | 6.2 | 55 |
+| Pacing at 1.15 × the delivery rate (rejected: a quiet flow's 90 KB frame would take 110 ms) | 99.8 | 6.7 | 64 |
+| Frames at 1.25 × their mean rate, or as their deadline needs | 97.3 | 9.5 | 119 |
+| The same, with the target at half the estimate | 99.5 | 7.1 | 110 |
+
+My guess was too little parity. A log of each repair showed frames losing 50 to 70% of their datagrams, just after a large
+frame had filled the queue: the flow's own excess causes the overflow. The last row was chosen, with a rate that rises for a
+frame that has waited (p99 about 70 ms). It costs about 40% of the bitrate. On six other links and traces with a download it
+gained 4 points of smooth seconds on three and about none on the others.
+
+## A freeze at a NAT rebinding
+
+With 2% loss, 3 of 2,400 simulated rebindings froze the picture, for up to 195 ms. If the client's last report is lost, the
+gateway learns the new address only from the heartbeat 100 ms later. Repeating that report once on a lossy path gave 0 of
+2,400, and at most 149 ms.

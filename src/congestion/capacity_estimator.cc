@@ -49,6 +49,8 @@ constexpr double kMaxIncreaseFactor = 5;
 constexpr Duration kRevisionDuration = 4s;
 /// A late train proves little, and real hosts have overestimated by at most 1.73 times (journal/many-machines.md).
 constexpr double kMinRevisionFactor = 0.65;
+/// No error of the base delay lets a train of kMaxTrainSpan prove this much more than the estimate, so one is enough.
+constexpr double kDecisiveFactor = 1.5;
 constexpr double kAgreementTolerance = 0.08;
 
 /// Streak lengths that move the estimate. Jitter and aggregation compress a train in about one case out of four, and
@@ -248,7 +250,9 @@ void CapacityEstimator::apply_measurement(const Train& train, const Measurement&
     decrease_.nearest_rate = (previous_rate + measurement.min_dispersion) / 2;
   }
   const int proven_count = jitter_ > kHighJitter ? 2 * kProvenIncreaseCount : kProvenIncreaseCount;
-  if (proven_increase_.count >= (is_measured() ? proven_count : 1)) {
+  const bool is_decisive =
+      measurement.span >= kMaxTrainSpan + 4 * jitter_ && measurement.proven_rate > capacity_ * kDecisiveFactor;
+  if (proven_increase_.count >= (is_measured() && !is_decisive ? proven_count : 1)) {
     const WireRate earlier_capacity = proof_ ? std::min(proof_->min_capacity, capacity_) : capacity_;
     accept_streak(proven_increase_);
     proof_ = {train, jitter_, std::max(earlier_capacity, capacity_ * kMinRevisionFactor)};

@@ -1,0 +1,34 @@
+# A pacing limit from proven rates
+
+## Problem
+
+`pacing_rate` failed on 74 of the fault search's seeds 200000 to 209999. Most had an uplink under 30 Mbps. The estimate fell only
+when trains refuted it, and a gateway that sends at 12 Mbps cannot refute 30 Mbps on a 15 Mbps link. The same held for a
+carried estimate after the link had changed.
+
+## Options
+
+- **More rules that lower the estimate.** One existed: cut by a quarter after each probe that the uplink divided. It was too slow
+  for the 3 s, and took uplink-limited flows on 500 Mbps links down to 12 Mbps. It is removed.
+- **Reverse the burden of proof** (chosen). Any interval of traffic gives a lower bound of the capacity. The pacing rate is at most
+  1.2 × the highest bound of the last 2.8 s. The clause then breaks only if the bound and the estimate are both wrong.
+- **Replace the estimate with the bound.** Not built. A real host with 18% steal time gave limits of up to 77 Mbps on a 40 Mbps
+  link, from trains that it had compressed, while the estimate stayed at 40.
+
+| Step | Failing seeds | Of 600 wider random scenarios |
+| --- | --- | --- |
+| Before | 74 of 10,000 | not run |
+| The limit, carried to the next gateway with its expiry time | 18 of the same 10,000 | 40 |
+| A divided probe stays one train, no initial guess near the end of the start-up, a floor of 2.4 in place of 4.9 Mbps | 3 of 15,000 new | 8 |
+
+## Wrong guesses
+
+- *An arrival is a valid start of an interval.* Not if a host holds datagrams after the link: a 40 ms hold "proved" 145 Mbps on a
+  50 Mbps link. Such intervals may keep the limit up, which a flow beside a download needs, but only intervals that start at a send
+  raise the estimate.
+- *Unmeasured jitter is 0.* A new path then proved 110 Mbps on a 15 Mbps link. It now starts at 2.5 ms.
+- *A shorter start-up is safer.* With 2 s, an overloaded host's pacing rate fell to 16 Mbps on a 100 Mbps link.
+- *A carried limit may expire at any time.* One expired 50 ms after a move, between the grant of a 300 KB keyframe and the first
+  probe's answer. It now lasts at least 300 ms, which can exceed the 3 s.
+- *A train's arrival rate is an upper bound.* Only while the link is busy. In an MTU black hole, the cursor updates alone gave
+  0.4 Mbps. Idle time is now subtracted.
