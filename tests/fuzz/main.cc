@@ -21,6 +21,10 @@ auto select_target() {
                                                                {"clip", fuzz_clip},
                                                                {"trace", fuzz_trace},
                                                                {"scenario", fuzz_scenario},
+                                                               {"run_table", fuzz_run_table},
+                                                               {"gateway_config", fuzz_gateway_config},
+                                                               {"admin_request", fuzz_admin_request},
+                                                               {"peer_message", fuzz_peer_message},
                                                                {"settings", fuzz_settings}};
   if (const char* name = std::getenv("VUORA_FUZZ_TARGET")) return targets.at(name);
   for (const auto& [name, target] : targets) std::cout << name << '\n';

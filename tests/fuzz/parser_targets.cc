@@ -3,6 +3,7 @@
 #include "clip/access_unit_parser.h"
 #include "io/address.h"
 #include "io/key_file.h"
+#include "lab/records/table_part.h"
 #include "lab/scenario/trace_reader.h"
 #include "ledger/connection_history.h"
 #include "ledger/log_format.h"
@@ -10,26 +11,11 @@
 #include "protocol/client_hello.h"
 #include "protocol/codec.h"
 #include "protocol/stream_record.h"
-#include "support/temporary_directory.h"
+#include "target_support.h"
 #include "targets.h"
 #include "text/calendar_time.h"
-#include "text/text_file.h"
 
 namespace vuora {
-namespace {
-
-void check_property(bool holds, const char* violation) {
-  if (!holds) throw std::logic_error(violation);
-}
-
-std::filesystem::path write_input_file(ByteView input) {
-  static const TemporaryDirectory directory;
-  const std::filesystem::path path = directory.get_path() / "input";
-  write_text_file(path, view_as_text(input));
-  return path;
-}
-
-}  // namespace
 
 void fuzz_stream_records(ByteView input) {
   constexpr std::size_t kMaxBodySize = 200;
@@ -125,6 +111,19 @@ void fuzz_scenario(ByteView input) {
   const std::filesystem::path path = write_input_file(input);
   write_text_file(path.parent_path() / "trace.csv", "timestamp_us,size_bytes,keyframe\n0,9000,1\n16667,500,0\n");
   static_cast<void>(load_scenario(path));
+}
+
+void fuzz_run_table(ByteView input) {
+  constexpr TableLayout kLayout{.name = "table", .row_size = 24};
+  static const TemporaryDirectory run_directory;
+  const std::filesystem::path table_directory = run_directory.get_path() / kTablesDirectoryName / kLayout.name;
+  std::filesystem::create_directories(table_directory);
+  FuzzedDataProvider provider(input.data(), input.size());
+  write_text_file(table_directory / "part.rows", provider.ConsumeRandomLengthString());
+  write_text_file(table_directory / "part.ring", provider.ConsumeRemainingBytesAsString());
+  read_parts(run_directory.get_path(), kLayout, [&](ByteView rows) {
+    check_property(rows.size() % kLayout.row_size == 0, "a batch ends with a partial row");
+  });
 }
 
 void fuzz_settings(ByteView input) {

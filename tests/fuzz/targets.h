@@ -18,6 +18,10 @@ void fuzz_ledger_log(ByteView input);
 void fuzz_clip(ByteView input);
 void fuzz_trace(ByteView input);
 void fuzz_scenario(ByteView input);
+void fuzz_run_table(ByteView input);
+void fuzz_gateway_config(ByteView input);
+void fuzz_admin_request(ByteView input);
+void fuzz_peer_message(ByteView input);
 
 /// Key files, addresses and calendar times.
 void fuzz_settings(ByteView input);

@@ -1,0 +1,48 @@
+#include "admin/access_rules.h"
+#include "admin/peer_channel.h"
+#include "admin/request_fields.h"
+#include "gateway/gateway_config.h"
+#include "protocol/codec.h"
+#include "target_support.h"
+#include "targets.h"
+
+namespace vuora {
+namespace {
+
+void check_policy_entries(const std::vector<PolicyEntry>& entries) {
+  PolicyTable table;
+  PolicyTable reversed_table;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    table.merge_entry(entries[index]);
+    reversed_table.merge_entry(entries[entries.size() - 1 - index]);
+  }
+  check_property(table.get_digests() == reversed_table.get_digests(), "the digests depend on the merge order");
+  const std::vector<KeyState> keys = derive_key_states({ClusterKey{}}, table);
+  for (const PolicyEntry& entry : entries) {
+    static_cast<void>(decide_access({.session_id = entry.subject_id}, keys, table, entry.get_time()));
+  }
+}
+
+}  // namespace
+
+/// Omits validate_gateway_config, which would resolve the input's host names.
+void fuzz_gateway_config(ByteView input) {
+  static_cast<void>(load_gateway_config({.config_file = write_input_file(input)}).get_local_member());
+}
+
+void fuzz_admin_request(ByteView input) {
+  const RequestFields fields({.body = std::string(view_as_text(input))}, {"account", "weight"});
+  static_cast<void>(fields.read_string("account"));
+  const std::uint64_t weight = fields.read_integer("weight", 1, 100).value_or(1);
+  check_property(weight >= 1 && weight <= 100, "read_integer returned a value outside its range");
+  fields.require_field("weight");
+}
+
+void fuzz_peer_message(ByteView input) {
+  if (const auto request = Decoder(input).decode_value<PeerRequest>()) {
+    if (const auto* push = std::get_if<PolicyPush>(&*request)) check_policy_entries(push->entries);
+  }
+  if (const auto reply = Decoder(input).decode_value<PeerReply>()) check_policy_entries(reply->entries);
+}
+
+}  // namespace vuora
