@@ -1,4 +1,6 @@
 // Measures one session's frame latency on loopback while a bad peer loads the same worker thread.
+//
+// Usage: bad_peer_latency [WORKER_COUNT]    (default: 1)
 
 #include <fmt/core.h>
 #include <vuora/vuora.h>
@@ -80,11 +82,13 @@ class MeasuredSession {
 
 SocketAddress find_free_address() { return get_local_address(open_tcp_listener(resolve_address("127.0.0.1:0")).get()); }
 
-void run_benchmark() {
+void run_benchmark(std::size_t worker_count) {
   raise_descriptor_limit();
   const FakePolicy policy;
   FakeLedger ledger;
-  const DataPlaneConfig config{.desktop_bind_address = find_free_address(), .client_bind_address = find_free_address()};
+  const DataPlaneConfig config{.core = {.shard_count = worker_count},
+                               .desktop_bind_address = find_free_address(),
+                               .client_bind_address = find_free_address()};
   DataPlane gateway(config, policy, ledger);
   MeasuredSession session(config);
 
@@ -129,4 +133,4 @@ void run_benchmark() {
 }  // namespace
 }  // namespace vuora
 
-int main() { vuora::run_benchmark(); }
+int main(int argc, char** argv) { vuora::run_benchmark(argc > 1 ? std::stoul(argv[1]) : 1); }

@@ -1,10 +1,12 @@
-"""Runs a long scenario and prints the resources of gateway 0, which must not be restarted, once per interval."""
+"""Runs soak.toml and prints the resources of gateway 0, which must not be restarted, once per interval."""
 
 import argparse
 import subprocess
 import sys
 import tomllib
 from pathlib import Path
+
+from scenario_runs import load_scenario, write_scenario
 
 
 def find_first_gateway(runner_pid: int) -> Path:
@@ -26,20 +28,24 @@ def format_resources(process_directory: Path) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--vuora", default="build/vuora")
-    parser.add_argument("--scenario", default="scenarios/soak.toml")
-    parser.add_argument("--output", default="output/soak")
+    parser.add_argument("--scale", type=int, default=1, help="multiplies the session_count of each group")
+    parser.add_argument("--output", type=Path, default="output/soak")
     parser.add_argument("--interval-s", type=int, default=120)
     options = parser.parse_args()
-    command = [options.vuora, "run", options.scenario, "--output", options.output]
+    scenario = load_scenario("soak")
+    for group in scenario["groups"]:
+        group["session_count"] *= options.scale
+    options.output.mkdir(parents=True, exist_ok=True)
+    command = [options.vuora, "run", write_scenario(scenario, options.output), "--output", options.output]
     print("time_s rss_kb anonymous_kb descriptors disk_bytes", flush=True)
     with subprocess.Popen(command) as runner:
-        elapsed_s = 0
-        while True:
+        # The gateways stop at duration_s, while the runner continues with its check.
+        for elapsed_s in range(options.interval_s, scenario["duration_s"], options.interval_s):
             try:
                 return runner.wait(options.interval_s)
             except subprocess.TimeoutExpired:
-                elapsed_s += options.interval_s
                 print(elapsed_s, format_resources(find_first_gateway(runner.pid)), flush=True)
+        return runner.wait()
 
 
 if __name__ == "__main__":
