@@ -99,7 +99,13 @@ def measure_fleet_load(gateways: list[Gateway], uplink_mbps: int) -> float:
     """Return the lowest wire rate of a gateway over 2 s, in percent of its uplink."""
 
     def read_sent_bytes() -> list[int]:
-        return [sum(row["sent_wire_bytes"] for row in gateway.get_status()["sessions"]) for gateway in gateways]
+        return [
+            sum(
+                gateway.call_api("GET", f"/v1/sessions/{row['session_id']}")["sent_wire_bytes"]
+                for row in gateway.get_status()["sessions"] if row["epoch"]
+            )
+            for gateway in gateways
+        ]
 
     start_time, initial_bytes = time.monotonic(), read_sent_bytes()
     time.sleep(2)

@@ -46,7 +46,19 @@ rotation retires file keys for tokens only, and a leaked key file is handled by 
 - Revocation by "issued before" lets a token from a gateway with a fast clock escape, so a revocation covers the id.
   Only end and weight compare times.
 
-## Known weakness
+## A gateway with an empty disk
 
-A wiped gateway that reaches no peer starts with an empty table, because it cannot tell itself from a fleet's first
-gateway. It accepts revoked tokens until a peer answers.
+A wiped gateway that reached no peer accepted revoked tokens, because it could not tell itself from a fleet's first gateway.
+
+| Option | Verdict |
+| --- | --- |
+| A `--new-fleet` flag | It stays in the service file, and is then present after the wipe. |
+| Wait for every member | One missing machine blocks a new fleet. |
+| Ask the archive whether this gateway has run before | Fails during an archive outage, and blocks a wiped fleet of one for ever. |
+| Wait for a synchronized peer, or for a majority of members that are empty too | Chosen. A marker file records it, because an empty table has no bucket file. |
+
+A wiped gateway also loses its cached member list. While etcd is down it knows no peer, so it accepts the word of a
+synchronized peer that reconciles with it and has equal digests.
+
+Weaknesses: a majority of wiped gateways, or the only gateway that etcd lists, looks like a new fleet. A gateway with an
+intact but old disk serves without a peer, as a gateway that is cut off does, or one survivor of an outage could serve no one.

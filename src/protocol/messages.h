@@ -75,6 +75,11 @@ struct Close {
   Traffic sent;
 };
 
+/// Returns whether a gateway accepts handovers after a Close with `reason`.
+[[nodiscard]] constexpr bool is_orderly_close(CloseReason reason) {
+  return reason == CloseReason::session_closed || reason == CloseReason::standby_released;
+}
+
 // Messages that the gateway forwards between the ends.
 
 /// Newest wins. The gateway repeats the newest update until ClientStatus acknowledges it.

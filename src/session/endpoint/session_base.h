@@ -221,7 +221,7 @@ class SessionBase : public Interface {
 
   void handle_close(Link& link, const Close& close, Timestamp now) {
     const bool is_answer = link.is_closing();
-    link.mark_close_received();
+    if (is_orderly_close(close.reason)) link.mark_close_received();
     link.handle_close(close, now);
     if (is_answer) return;
     links_.record_failure(link);

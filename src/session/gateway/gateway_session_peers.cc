@@ -14,10 +14,6 @@ constexpr Duration kQueueDrainPollInterval = 10ms;
 constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
 constexpr Duration kUrgentLimitDepth = 4ms;
 
-bool is_orderly_close(CloseReason reason) {
-  return reason == CloseReason::session_closed || reason == CloseReason::standby_released;
-}
-
 LossReason get_loss_reason(CloseReason reason, Role closing_role) {
   switch (reason) {
     case CloseReason::session_moved:
