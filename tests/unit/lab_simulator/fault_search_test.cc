@@ -66,11 +66,14 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     200524,              // An MTU black hole looked like a slow link.
     205745,              // A slow uplink divided the probes, so the path stayed unmeasured.
     404539,              // A carried pacing limit expired before the first probe was answered.
+    412,                 // The overloaded flows bore the whole debt of a stall.
+    714,                 // A brief queue in the link delayed the next grant.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
 constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
-    173, 273, 412, 717,  // fair_share
+    173, 717,  // fair_share: two stalls of over 40 ms in one second.
+    273,       // fair_share: the flow waits for its link's queue to drain after a capacity drop.
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
