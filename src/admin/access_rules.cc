@@ -13,7 +13,8 @@ std::vector<KeyState> derive_key_states(const std::vector<ClusterKey>& file_keys
     if (!rotation.secret) continue;
     const ClusterKey key{static_cast<std::uint32_t>(rotation.subject_id), *rotation.secret};
     keys.push_back({key, rotation.get_time(), retirement_time});
-    retirement_time = std::min(retirement_time, rotation.get_time() + std::chrono::seconds{rotation.overlap_s});
+    const std::chrono::seconds overlap{rotation.overlap_s};
+    retirement_time = std::min(retirement_time, std::min(rotation.get_time(), WallTime::max() - overlap) + overlap);
   }
   for (const ClusterKey& key : file_keys) keys.push_back({key, std::nullopt, retirement_time});
   return keys;

@@ -116,6 +116,11 @@ TEST_F(AccessRulesTest, RetiresAKeyAtTheEarliestTimeThatALaterRotationSets) {
   EXPECT_EQ(decide_at(11h, 0s, 25).refusal, std::nullopt);
 }
 
+TEST_F(AccessRulesTest, SaturatesTheRetirementTime) {
+  rotate_key(20, WallTime::max() - kStartTime, 100);
+  EXPECT_EQ(derive_keys().back().retirement_time, WallTime::max());
+}
+
 class PolicyStoreTest : public testing::Test {
  protected:
   PolicyStoreTest() { write_key_file(key_file, {generate_cluster_key(1)}); }
