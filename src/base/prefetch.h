@@ -9,6 +9,7 @@ namespace vuora {
 /// Starts loading `size` bytes into the cache. The memory need not be valid.
 inline void prefetch_bytes(const void* address, std::size_t size) {
   constexpr std::size_t kCacheLineSize = 64;
+  if (address == nullptr) return;
   const auto* const bytes = static_cast<const char*>(address);
   for (std::size_t offset = 0; offset < size; offset += kCacheLineSize) __builtin_prefetch(bytes + offset);
   if (size > 0) __builtin_prefetch(bytes + size - 1);
