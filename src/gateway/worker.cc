@@ -25,6 +25,10 @@ constexpr Duration kDeferrableReadDelay = 3ms;
 /// After a longer pause, feedback is read before any timer fires.
 constexpr Duration kMaxUnreadFeedbackAge = 1ms;
 
+/// A stream's events beyond 500 a second, and beyond a burst of 32, are a flood.
+constexpr Duration kChargePerEvent = 2ms;
+constexpr Duration kMaxEventCharge = 32 * kChargePerEvent;
+
 /// Closing a socket with unread input resets the connection, which could destroy its last messages.
 constexpr Duration kLingerTimeout = 500ms;
 constexpr std::size_t kMaxCachedBufferSize = 64'000'000;
@@ -108,7 +112,7 @@ std::size_t Worker::run_iteration() {
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
   if (!readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
-  return event_count;
+  return event_count - std::exchange(flood_event_count_, 0);
 }
 
 std::size_t Worker::handle_events(Epoll& epoll) {
@@ -133,6 +137,7 @@ void Worker::handle_event(const epoll_event& event, Timestamp now) {
     read_datagrams();
   } else {
     Stream& stream = *streams_[event.data.fd];
+    charge_event(stream, now);
     stream.has_ended = stream.has_ended || (event.events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
     if ((event.events & EPOLLIN) != 0 || stream.has_ended) schedule_read(stream, now);
     if (stream.socket.has_output()) unflushed_stream_ids_.push_back(stream.id);
@@ -154,6 +159,8 @@ void Worker::open_stream(AcceptedConnection connection) {
 }
 
 void Worker::read_datagrams() {
+  const std::uint64_t initial_rejected_count = shard_.count_rejected_datagrams();
+  std::size_t datagram_count = 0;
   for (std::size_t batch_index = 0; batch_index < kMaxUdpBatchesPerCycle; ++batch_index) {
     const std::span<const ReceivedSegments> batch = udp_receiver_.receive_batch(udp_socket_.get());
     for (const ReceivedSegments& datagram : batch) shard_.prepare_datagram_input(datagram.bytes);
@@ -164,7 +171,17 @@ void Worker::read_datagrams() {
       shard_.handle_datagram(
           {.bytes = datagram.bytes, .route = {datagram.source}, .arrival_time = datagram.arrival_time}, now);
     }
-    if (batch.size() < kUdpBatchSize) return;
+    datagram_count += batch.size();
+    if (batch.size() < kUdpBatchSize) break;
+  }
+  if (shard_.count_rejected_datagrams() - initial_rejected_count == datagram_count) ++flood_event_count_;
+}
+
+void Worker::charge_event(Stream& stream, Timestamp now) {
+  if (stream.event_charge_time - now >= kMaxEventCharge) {
+    ++flood_event_count_;
+  } else {
+    stream.event_charge_time = std::max(stream.event_charge_time, now) + kChargePerEvent;
   }
 }
 

@@ -24,7 +24,8 @@ class Worker final : private GatewayIo {
 
   // For one thread at a time.
 
-  /// Reads pending input and sends what is due, without blocking. Returns the number of input events.
+  /// Reads pending input and sends what is due, without blocking. Returns the number of input events that count
+  /// towards moderation. That excludes floods, with which one peer could otherwise delay every session.
   std::size_t run_iteration();
   [[nodiscard]] Timestamp get_wake_time() const { return wake_time_; }
   /// These descriptors are readable while input is pending. Datagrams and high-rate streams are deferrable.
@@ -47,6 +48,7 @@ class Worker final : private GatewayIo {
     StreamSocket socket;
     bool has_ended = false;  // The end of the stream is waiting to be read, and raises no further event.
     bool is_deferrable = false;
+    Timestamp event_charge_time;  // Each counted event advances it.
     SocketAddress local_address;
   };
 
@@ -61,6 +63,7 @@ class Worker final : private GatewayIo {
   void handle_event(const epoll_event& event, Timestamp now);
   void open_stream(AcceptedConnection connection);
   void read_datagrams();
+  void charge_event(Stream& stream, Timestamp now);
   void schedule_read(const Stream& stream, Timestamp now);
   [[nodiscard]] Epoll& get_epoll(const Stream& stream) {
     return stream.is_deferrable ? deferrable_epoll_ : urgent_epoll_;
@@ -78,6 +81,7 @@ class Worker final : private GatewayIo {
   Epoll urgent_epoll_;
   Epoll deferrable_epoll_;
   std::array<epoll_event, 1'024> events_{};
+  std::size_t flood_event_count_ = 0;  // In this iteration.
   Timestamp iteration_time_;
   Timestamp wake_time_;
   bool is_stopping_ = false;

@@ -39,6 +39,10 @@ class GatewayShard {
   void close_sessions(Timestamp now);
   [[nodiscard]] bool is_empty() const;
 
+  [[nodiscard]] std::uint64_t count_rejected_datagrams() const {
+    const auto& counts = context_.counters.rejection_counts;
+    return counts[Rejection::invalid_datagram] + counts[Rejection::unknown_session];
+  }
   /// Adds this shard's sessions and counters to `status`, and sets its gateway-wide fields.
   void collect_status(GatewayStatus& status, Timestamp now) const;
 
