@@ -133,6 +133,7 @@ class PolicyStoreTest : public testing::Test {
 
 TEST_F(PolicyStoreTest, EnforcesAnUnsavedEntryAndSavesItOnceTheDiskWorks) {
   PolicyStore store(key_file, table_directory);
+  store.mark_synchronized();
   store.merge_entries({&entry, 1});
   std::filesystem::remove(table_directory);
   EXPECT_THROW(store.save_table(), std::system_error);
