@@ -102,7 +102,8 @@ def measure_fleet_load(gateways: list[Gateway], uplink_mbps: int) -> float:
         return [
             sum(
                 gateway.call_api("GET", f"/v1/sessions/{row['session_id']}")["sent_wire_bytes"]
-                for row in gateway.get_status()["sessions"] if row["epoch"]
+                for row in gateway.get_status()["sessions"]
+                if row["epoch"]
             )
             for gateway in gateways
         ]
