@@ -68,3 +68,8 @@ held. It is small: 26 sessions, 178 endpoint restarts and 90 gateway faults. The
 
 The directory grows by the ledger's history, 90 KB a minute, which only its 30-day retention bounds. Reading and checking
 that run took about two minutes on a busy machine, which I did not profile.
+
+## Second audit
+
+The question for separate machines: do the soak, the fuzzers, the bad-peer latency and the fault and link tables hold on
+the final code? Each timed run needs an 8-core host to itself, and the soak occupies one for 30 minutes.
