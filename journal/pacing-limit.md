@@ -32,3 +32,5 @@ carried estimate after the link had changed.
   probe's answer. It now lasts at least 300 ms, which can exceed the 3 s.
 - *A train's arrival rate is an upper bound.* Only while the link is busy. In an MTU black hole, the cursor updates alone gave
   0.4 Mbps. Idle time is now subtracted.
+- *A growing estimate may take the limit's whole gain.* An estimate can be 5% high, so a gain of 1.2 broke the clause at 1.26 times
+  in one of three real runs of `access_links.toml`. The gain is now 1.15.

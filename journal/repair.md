@@ -71,3 +71,9 @@ gained 4 points of smooth seconds on three and about none on the others.
 With 2% loss, 3 of 2,400 simulated rebindings froze the picture, for up to 195 ms. If the client's last report is lost, the
 gateway learns the new address only from the heartbeat 100 ms later. Repeating that report once on a lossy path gave 0 of
 2,400, and at most 149 ms.
+
+## Reports lost in bursts
+
+`lossy_designers` missed its 99.9% within 100 ms on 6 of 24 simulated seeds. The return path loses datagrams in bursts too, and a
+loss was reported twice and then only with each regular report. Six reports 6 ms apart, on a path whose recent gaps were bursts,
+took 64 sessions from 99.958 to 99.986%.

@@ -18,10 +18,11 @@ constexpr double kBacklogUtilization = 0.96;
 /// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
 constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
+constexpr double kPeakFraction = 0.9;  // The highest estimate is the likeliest to be too high.
 /// A flow that has just delivered more than its estimate, with less queue delay than this, takes all the gain that the
 /// pacing limit permits, for a round trip and kGrowthDuration.
 constexpr Duration kMaxGrowthQueueDelay = 4ms;
-constexpr double kGrowthGain = 1.2;
+constexpr double kGrowthGain = 1.15;
 constexpr Duration kGrowthDuration = 150ms;
 /// Start-up probes that meet a late host or a busy uplink underestimate a fast link. Unless a train has bounded the
 /// capacity within kMinSlowStartBound times the estimate, the flow paces well above it, so that its first frames
@@ -87,10 +88,10 @@ constexpr double kMaxEstimatePerLimit = 1.5;
 /// Returns whether a whole burst arrived at once, later than jitter explains. A late host delivers bursts so, and a
 /// slow link does not, so such a burst renews the pacing limit although it proves no rate.
 bool is_held_burst(const DeliverySample& sample, const BaseDelay& base) {
-  constexpr WireBytes kMinHeldSize{8'000};
-  constexpr Duration kMinHoldDuration = 10ms;
-  return std::min(sample.size, sample.burst_size) >= kMinHeldSize &&
-         sample.arrival_time - sample.send_time > base.delay + kMinHoldDuration;
+  const WireBytes size = std::min(sample.size, sample.burst_size);
+  const Duration lateness = sample.arrival_time - sample.send_time - base.delay;
+  // Jitter of 15 ms compresses the smaller size on a slow link too, but it does not make it so late.
+  return (size >= WireBytes{20'000} && lateness > 10ms) || (size >= WireBytes{8'000} && lateness > 30ms);
 }
 
 Duration compute_probe_interval(std::int64_t doubling_count) {
@@ -135,7 +136,8 @@ void DispersionController::apply_bounds(std::span<const DeliverySample> samples,
   for (const DeliverySample& sample : samples) {
     const auto bounds = capacity_bound_.add_sample(sample, delays_.get_base_delay(), estimator_.get_max_jitter());
     limiter_.add_capacity_bound(bounds.tight, sample.send_time);
-    if (is_held_burst(sample, delays_.get_base_delay()) && decision_.is_measured) {
+    if (is_held_burst(sample, delays_.get_base_delay()) && decision_.is_measured &&
+        estimator_.get_upper_bound() > decision_.capacity * kRenewedFraction) {
       limiter_.add_limit({decision_.capacity, sample.send_time + kPacingLimitLifetime});
     }
     min_capacity = std::max(min_capacity, bounds.conservative);
@@ -234,8 +236,9 @@ double DispersionController::compute_pacing_gain() const {
   const bool is_backlogged = estimator_.is_backlogged() || delivery_rate_.get_rate() > capacity * kBacklogUtilization;
   const double steady_gain = is_backlogged ? kBacklogPacingGain : kPacingGain;
   const double min_gain = !is_light && report_time_ < growth_end_time_ ? kGrowthGain : steady_gain;
-  const double gain =
-      is_slow_start ? kSlowStartGain : std::clamp(peak_capacity_.get_value() / capacity, min_gain, max_gain);
+  const double gain = is_slow_start
+                          ? kSlowStartGain
+                          : std::clamp(peak_capacity_.get_value() * kPeakFraction / capacity, min_gain, max_gain);
   const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
   return std::lerp(gain, is_backlogged ? 1 : kPacingGain,
                    compute_excess_ratio(queue_delay, kBacklogQueueDelay - kDelayTolerance));

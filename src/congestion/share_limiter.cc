@@ -10,7 +10,7 @@ constexpr Duration kMaxQueueDelay = 120ms;
 /// a queue, and a loss-based flow causes far less. Both together can look the same, so no slower flow is cut.
 constexpr Duration kMinOverflowDelay = 1ms;
 constexpr Duration kMaxOverflowDelay = 30ms;
-constexpr double kMinOverflowLossRate = 0.03;
+constexpr double kMinOverflowLossRate = 0.05;
 constexpr WireRate kMinOverflowRate = WireRate::from_mbps(3);
 constexpr double kOverflowWindowDatagramCount = 80;
 /// Spans several cycles of increase and decrease.
@@ -50,9 +50,11 @@ void ShareLimiter::update_limit(const LinkObservation& link, Timestamp now) {
 }
 
 Duration ShareLimiter::update_own_queue(const LinkObservation& link) {
+  // Datagrams that are lost at random have taken their time on the link too.
+  const WireRate delivery_capacity = link.capacity * (1 - std::min(mean_loss_rate_, kMinOverflowLossRate));
   Duration delay = Duration::max();
   for (const DeliverySample& sample : link.samples) {
-    own_queue_end_time_ = std::max(own_queue_end_time_, sample.send_time) + sample.size / link.capacity;
+    own_queue_end_time_ = std::max(own_queue_end_time_, sample.send_time) + sample.size / delivery_capacity;
     delay = std::min(delay, own_queue_end_time_ - sample.send_time);
   }
   // A low capacity estimate must not accumulate a queue that does not exist.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <span>
 
 namespace vuora {
 namespace {
@@ -16,6 +17,10 @@ constexpr Duration kGapRetention = 600ms;
 constexpr int kMinLossReportCount = 4;
 /// The first report of a loss is repeated after this delay, because the return path loses datagrams too.
 constexpr Duration kLossRepeatDelay = 6ms;
+/// If one of the recent gaps is a burst, the return path probably loses reports in bursts too, so a loss gets more.
+constexpr std::size_t kRecentGapCount = 8;
+constexpr std::int64_t kMinLossBurstLength = 3;
+constexpr int kBurstLossReportCount = 6;
 /// A longer wait would leave too little of the frame deadline for the retransmission.
 constexpr Duration kMaxReorderingWindow = 30ms;
 /// Each confirmed loss shrinks the reordering window by one part in this many.
@@ -122,10 +127,18 @@ GapState ReceiveHistory::report_gap(Gap& gap, Timestamp now) {
       report_time_ = std::min(report_time_, loss_time);
       return GapState::pending;
     }
-    report_time_ = std::min(report_time_, now + kLossRepeatDelay);
     reordering_window_ -= reordering_window_ / kReorderingDecayDivisor;
   }
   ++gap.loss_report_count;
+  const auto is_burst = [](const Gap& other) {
+    return other.end_sequence - other.first_sequence >= kMinLossBurstLength;
+  };
+  const auto recent_gaps = std::span(retired_gaps_).last(std::min(retired_gaps_.size(), kRecentGapCount));
+  if (gap.loss_report_count == 1 ||
+      (gap.loss_report_count < kBurstLossReportCount &&
+       (std::ranges::any_of(gaps_, is_burst) || std::ranges::any_of(recent_gaps, is_burst)))) {
+    report_time_ = std::min(report_time_, now + kLossRepeatDelay);
+  }
   return gap.is_overflow ? GapState::socket_overflow : GapState::network_loss;
 }
 

@@ -198,7 +198,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     for (DesktopLink& link : links_) link.handle_failure_report(report, now);
     if (epoch_ == 0) {
       path_ = report.path;
-      pacing_limit_ = {path_.capacity, now - report.path_age + kCopiedLimitLifetime};
+      pacing_limit_ = {std::min(path_.capacity, path_.pacing_limit.rate), now - report.path_age + kCopiedLimitLifetime};
       if (is_startup_limit(path_.pacing_limit)) pacing_limit_ = {};  // Nothing had proved the capacity yet.
     }
     path_wait_deadline_ = now;
