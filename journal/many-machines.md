@@ -33,7 +33,7 @@ The disk alone lacked about 0.5 s, so the 100 ms bound rests on the handover, wh
 
 ## The fleet
 
-**The target is missed.** `fleet.toml` ran twice at full size with no clause broken, but `check` declared both runs
+These runs used an earlier, lighter `fleet.toml`. **The target is missed.** It ran twice at full size with no clause broken, but `check` declared both runs
 invalid, because some relays ran late. No run with several gateways on separate hosts passed.
 
 The hosts were VMs of 8 cores that lost up to 32% of their time to other VMs. Their network is a tunnel that takes about
@@ -139,3 +139,37 @@ So 40 hosts are too few. One TCP stream between two hosts reached 1.04 Gbps, whi
 sessions, 5% of the sessions with over a third of the bytes, now stay on their gateway's host.
 
 The question for 120 hosts is the same, with that layout.
+
+### Full size at 60 fps
+
+**The target is still missed:** no clause was broken, but both runs were invalid. The 40 fastest of 130 hosts ran the
+gateways. Idle and call-center sessions and all standbys crossed the network. The 1,500 heavy and storm sessions stayed
+on loopback unless they moved. A third of the hosts lost over 10% of their time to other VMs, and the worst 61% and 74%.
+The build had an ingest change in the gateway that was later reverted, because it collapsed under load.
+
+| | `fleet.toml` | Light groups at a fifth of the bytes, with 30 KB keyframes |
+| --- | --- | --- |
+| Clock error, at most | 2.0 ms | 2.2 ms |
+| Late relays, of 120 | 50 | 13 |
+| Promises that hold | 2, 4 | 2, 3, 4, 5 |
+| Inconclusive clauses | Six | `true_reason` |
+| Silent kill: median and worst resume | 0.79 s, never | 0.73 s, 1.67 s |
+| Ordinary kill | 0.29 s, 3.59 s | 0.22 s, 1.86 s |
+| Largest error of a 1 s share | 70% | 8.5% |
+| Smooth seconds | 63% | 93% |
+| From the command to the verdict | 89 s | 88 s |
+
+Most hosts with late relays had a third or more of their cores idle, and fewer bytes helped, so the limit is probably the tunnel on
+hosts that lose time.
+
+After the first run, 39 sets of three hosts each ran one gateway with 750 sessions of the same mix: 24 passed and 15
+were invalid. The 37 gateways without a storm or kill used 34.3 s of CPU in the fleet and 28.4 s alone, **21% more**. The
+fleet's figure includes standbys and moved sessions, and comes from an invalid run.
+
+### 1,000 gateways
+
+The relay had 11 threads with a UDP socket for each gateway. Threads times gateways is now at most 4,096. With 1,000
+background sessions at 60 fps, even 40 gateways kept 19 of 32 cores busy, and the run with 1,000 did not finish in 90 s,
+so the scenario now has 200. An idle gateway takes about 0.7% of a core on a busy host, so 1,000 overload 8 cores: three
+such runs were invalid, and `membership.py` did not converge in 230 s. A failed policy exchange is retried with eight
+peers, which probably deepens such an overload. With 40 gateways on 8 cores, the worst resume was 691 and 690 ms.
