@@ -16,9 +16,6 @@ constexpr Traffic kMaxSendMessage{64, {65'535 + (64 * 86)}};
 /// From the sending of a datagram until the client's report of it is safe at the gateway.
 constexpr Duration kMaxReportDelay = 250ms;
 
-/// From a cut on the clients' side until the desktop has handed its checkpoint to another gateway.
-constexpr Duration kMaxFailoverDelay = 1s;
-
 bool is_cut_towards_clients(const Event& event) {
   return event.action == Action::partition && event.side != PartitionSide::desktops &&
          event.direction != PartitionDirection::in;
@@ -185,8 +182,7 @@ class LedgerChecker {
   }
 
   /// Returns the flow's last 100 ms of traffic in each cut towards its client that lasted until `gateway` lost its
-  /// disk, or after which the flow did not resume there. If the desktop was killed before it could fail over, no
-  /// survivor has a record of what was sent in the cut until then.
+  /// disk, or after which the flow did not resume there.
   [[nodiscard]] IntervalSet find_unreplicated_periods(const SessionRecords& session, GatewayId gateway) const {
     std::vector<Interval> periods;
     const std::vector<Fault>& faults = run_.gateways[gateway].faults;
@@ -202,12 +198,6 @@ class LedgerChecker {
         if (row.gateway == gateway) tail = {std::max(row.time - promise::kMaxHostLossDoubt, unheard.begin), row.time};
       }
       periods.push_back(tail);
-      if (cut.event->side != PartitionSide::clients) continue;
-      const Interval failover{unheard.begin, unheard.begin + kMaxFailoverDelay};
-      for (const Fault& restart : run_.get_group(session).faults) {
-        if (restart.event->action != Action::restart_desktops || !failover.contains(restart.interval.begin)) continue;
-        periods.push_back({unheard.begin, std::min(unheard.end, restart.interval.begin)});
-      }
     }
     return IntervalSet(std::move(periods));
   }

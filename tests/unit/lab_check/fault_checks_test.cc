@@ -109,19 +109,16 @@ TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsAfterHostLoss) {
 
 TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsOfTrafficOfAnIsolatedHost) {
   // The flow's last datagram leaves before 2 s.
-  const auto format_faults = [](const std::string& side, const std::string& other_events = "") {
+  const auto format_faults = [](const std::string& side) {
     return "action = 'pause_gateway'\nduration_s = 0.001\n"
            "[[events]]\nat_s = 1.8\ngateway = 0\naction = 'partition'\nduration_s = 2\nside = '" +
-           side + "'\n[[events]]\nat_s = 2.5\ngateway = 0\n" + std::string(kKillAndWipe) + other_events;
+           side + "'\n[[events]]\nat_s = 2.5\ngateway = 0\n" + std::string(kKillAndWipe);
   };
   EXPECT_EQ(judge_missing_tail(format_faults("all"), 25), "");
   EXPECT_EQ(judge_missing_tail(format_faults("all"), 27), "ledger_sent");
   EXPECT_EQ(judge_missing_tail(format_faults("all"), 25, true), "ledger_sent");
   EXPECT_EQ(judge_missing_tail(format_faults("desktops"), 1), "ledger_sent");
-  const std::string restart = "\n[[events]]\nat_s = 2.1\naction = 'restart_desktops'\ngroup = 'a'\nduration_s = 0.1";
   EXPECT_EQ(judge_missing_tail(format_faults("clients"), 27), "ledger_sent");
-  EXPECT_EQ(judge_missing_tail(format_faults("clients", restart), 50), "");
-  EXPECT_EQ(judge_missing_tail(format_faults("clients", restart), 52), "ledger_sent");
 }
 
 TEST(LedgerDoubtTest, RequiresTheClientsRecordUnlessItWasKilledBeforeTheHandover) {
