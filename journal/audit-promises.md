@@ -25,7 +25,6 @@ The real runs shared 8 cores with builds, at a load average of 30 to 45. A quiet
 - In another, flows of weight 1 got 13 to 18% over their share while a flow of weight 20 left part of its own unused. That flow
   was shedding and waiting 6 frames for each keyframe. The simulation passes.
 - A late relay reads several tunnelled datagrams with one timestamp, which showed as a 5.4 ms burst.
-- A kill loses the `sends` rows of frames that could still be repaired. The ledger does not depend on them.
 
 ## Tests that were narrowed after a failure
 
@@ -57,7 +56,7 @@ resume to a keyframe that is shown.
 On a 32-core VM, all four scenarios passed, simulated and real, with no violation in 2.6 million cases. The real
 `uneven_shares` failure did not recur there, and was not diagnosed.
 
-The fault search on the same build failed 162 of 10,000 new seeds (docs/simulator.md). They are not yet tests. Those
+The fault search on the same build failed 162 of 10,000 new seeds (docs/simulator.md). journal/fault-search.md has their causes. Those
 with a wrong count, reason or outcome:
 
 | Clause | Seeds |

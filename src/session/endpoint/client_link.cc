@@ -29,6 +29,7 @@ ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arriva
   delivery_.frame_bodies.clear();
   if (!receiver_) return delivery_;
   const std::int64_t overflow_count = receiver_->get_counters().overflowed.datagram_count;
+  read_delay_ = std::max(now - arrival.arrival_time, Duration{});
   receiver_->handle_datagram(arrival, now);
   if (receiver_->get_counters().overflowed.datagram_count > overflow_count) overflow_time_ = now;
   return delivery_;

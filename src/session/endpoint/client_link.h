@@ -41,7 +41,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const;
   [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const {
-    return receiver_->get_reordering_deadline(index);
+    return receiver_->get_reordering_deadline(index) + read_delay_;
   }
   void release_frames_before(FrameIndex index);
 
@@ -80,6 +80,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;
+  Duration read_delay_{};  // Of the newest datagram. After a pause, a reordered one may be next in the socket.
   std::optional<SignedCheckpoint> checkpoint_;
 };
 

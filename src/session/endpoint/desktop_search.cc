@@ -48,7 +48,8 @@ std::size_t DesktopSearch::compute_search_width(Duration search_duration) const 
     if (desktop_.is_fleet_full) return 2;
     if (has_been_active_ && search_duration < kActivationTimeout) return 0;
   }
-  if (!has_been_active_ && search_duration < kFirstDialTimeout) return 1;
+  // A new client may be the successor of one that was streaming, so it does not wait long for a dead gateway.
+  if (!has_been_active_ && search_duration < kUrgentReadyTimeout) return 1;
   const std::int64_t exponent = (has_been_active_ ? 2 : 1) + (search_duration / kWideningInterval);
   return std::size_t{1} << std::min(exponent, kMaxWidthExponent);
 }

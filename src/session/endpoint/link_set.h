@@ -12,8 +12,6 @@ namespace vuora {
 inline constexpr Duration kReadyTimeout = 2s;
 /// The same during an interruption, which leaves time for two rounds of dialling.
 inline constexpr Duration kUrgentReadyTimeout = 500ms;
-/// A new session dials one gateway, and a second only after this long. This halves the handshakes of a shift start.
-inline constexpr Duration kFirstDialTimeout = 1200ms;
 
 /// One endpoint's links, at most one open link for each gateway. It dials them in the order of the ranking.
 template <std::derived_from<GatewayLink> Link>

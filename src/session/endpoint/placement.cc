@@ -5,6 +5,8 @@ namespace {
 
 // How long a new or restarted end waits for a better-ranked gateway than the first that is ready.
 constexpr Duration kStartWaitTimeout = 300ms;
+// A new desktop dials one gateway, and a second only after this long, which saves handshakes at a shift start.
+constexpr Duration kFirstDialTimeout = 1200ms;
 // After this long, a client that has not appeared may be unable to reach the top-ranked gateways.
 constexpr Duration kPeerStartTimeout = 4s;
 // The next standby is dialled at most this long after an activation, when a busy gateway has sent its keyframes.

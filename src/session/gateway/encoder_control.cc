@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kRateTimeConstant = 250ms;
 /// The longest that the first grant waits for the path's first capacity measurement.
 constexpr Duration kMeasurementTimeout = 500ms;
+/// The same after a move, where the wait counts towards promise 5's limit.
+constexpr Duration kResumeMeasurementTimeout = 150ms;
 /// Without that measurement, a byte budget must fit the slowest link that promise 5 covers.
 constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
 /// An encoder above this fraction of its target may be limited by it.
@@ -25,7 +27,7 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
       connection_(connection),
       capabilities_(request.encoder),
       has_moved_(request.epoch > 1),
-      measurement_deadline_(now + kMeasurementTimeout),
+      measurement_deadline_(now + (request.epoch == 1 ? kMeasurementTimeout : kResumeMeasurementTimeout)),
       admission_(context.core.get_uplink(), request.encoder.obeys_targets, request.last_keyframe_size) {}
 
 bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {

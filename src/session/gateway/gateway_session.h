@@ -91,6 +91,7 @@ class GatewaySession {
   Timestamp last_update_time_;
   Timestamp periodic_check_time_;
   Epoch answered_epoch_ = 0;
+  bool has_requested_move_ = false;
   SessionId session_id_;
   FlowId flow_id_;
 };

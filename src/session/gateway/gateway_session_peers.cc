@@ -14,9 +14,10 @@ constexpr Duration kQueueDrainPollInterval = 10ms;
 constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
 constexpr Duration kUrgentLimitDepth = 4ms;
 
-LossReason get_loss_reason(CloseReason reason, Role closing_role) {
+LossReason get_loss_reason(CloseReason reason, Role closing_role, bool has_requested_move) {
   switch (reason) {
     case CloseReason::session_moved:
+      return has_requested_move ? LossReason::session_moved : LossReason::gateway_failed;
     case CloseReason::gateway_stopping:
       return LossReason::session_moved;
     case CloseReason::replaced:
@@ -153,7 +154,8 @@ void GatewaySession::detach_desktop(CloseReason reason, Timestamp now) {
 
 void GatewaySession::detach_client(CloseReason reason, Role closing_role, Timestamp now) {
   if (flow_) {
-    for (const LossNotice& notice : flow_->close_flow(get_loss_reason(reason, closing_role), now)) {
+    for (const LossNotice& notice :
+         flow_->close_flow(get_loss_reason(reason, closing_role, has_requested_move_), now)) {
       client_->stream.send_common_message(notice);
     }
     flow_.reset();
@@ -203,8 +205,10 @@ void GatewaySession::run_periodic_checks(Timestamp now) {
   if (context_.core.is_draining()) {
     // The sessions' checks have random phases, which spreads the moves and their keyframes over one interval.
     desktop_->stream.send_message(MoveRequest{MoveCause::drain});
+    has_requested_move_ = true;
   } else if (context_.core.acquire_overload_move(now)) {
     desktop_->stream.send_message(MoveRequest{MoveCause::overload});
+    has_requested_move_ = true;
   }
 }
 
