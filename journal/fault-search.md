@@ -73,6 +73,7 @@ also shifted the timing, so the seeds do not prove a fix.
 | 310713 | The gateway discarded the dependents of a frame whose duplicate repair then arrived. | Only the client declares a sent frame lost. Recovery from that case takes a round trip longer. |
 | 400095, 417298 | A failed gateway called its discards `session_moved`. | Only if it asked for the move. |
 | 112594 | Nothing acknowledged `SessionEnd`, and a desktop that restarted late never sent it. | `ClientEnd`. Real `restart.toml` on 8 and on 4 cores then kept `one_outcome`, in one run each. |
+| 509109 | A connection that was cut between its validation and its first echo was never reported. | It is reported after 1.1 s. |
 | 30351, 209106 | Two lost SYNs cost 3 s. | A parallel dial. Cancelling the first would waste a busy gateway's handshakes. |
 | 300364 and three more; 403673 and two more; 402622; 317595 | Waits that suit a calm start: 2 s for the top-ranked gateway, 1.2 s for a second dial, 500 ms for a measurement, 550 ms for UDP on each link. | 300, 500, 150 and 0 ms. |
 

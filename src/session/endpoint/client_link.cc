@@ -58,6 +58,8 @@ bool ClientLink::is_drained() const {
 }
 
 bool ClientLink::has_failed() const {
+  // A cut between the path's validation and the first echo leaves a connection that looks healthy to the desktop.
+  if (!get_echoes().has_echoed()) return get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout;
   return get_echoes().has_failed() && (!is_tunnelled() || get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout);
 }
 

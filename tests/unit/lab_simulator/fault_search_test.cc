@@ -65,6 +65,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     412962,                  // A paused client judged a frame before it had read the reordered fragment.
     403673, 412680, 420544,  // A restarted client waited 1.2 s for a dead gateway.
     402622,                  // A moved session's grant waited 500 ms for a capacity measurement.
+    509109,                  // The client never reported a connection that was cut before its first echo.
     15, 95, 128, 144,        // Behind a slow uplink, no train refuted an estimate above the capacity.
     163, 449, 688, 694,      // The same, or a stale estimate came from the previous gateway.
     200524,                  // An MTU black hole looked like a slow link.
