@@ -13,6 +13,9 @@ constexpr Duration kMaxBulkOverdraft = 500us;
 /// than one lookahead ahead, and its next small frame must still overtake the backlogs.
 constexpr double kMaxTagAdvance = 2;
 
+/// A frame that will probably expire waits this many credit units, which the flow then spends on its next frame.
+constexpr double kSpeculativeDelay = 1.5;
+
 /// How far service may leave finish tag order, in lookaheads. A shard that leads needs a higher balance, so it uses
 /// only link time that the others leave. A briefly preempted shard thus idles no link, and catches up afterwards.
 constexpr double kMaxBatchLead = 0.125;
@@ -104,6 +107,7 @@ VirtualTime FlowScheduler::compute_finish_tag(Flow& flow, const FlowState& state
   constexpr double kCreditScale = 1.0 / 64;
   const FairQueuingClock& clock = permit_.clock;
   flow.start_tag = std::max(flow.start_tag, clock.time - (flow.max_credit * clock.credit_unit));
+  if (state.is_speculative) return std::max(flow.start_tag + (kSpeculativeDelay * clock.credit_unit), clock.time);
   const VirtualTime credit = std::max(clock.time - flow.start_tag, 0.0);
   const VirtualTime backlog = static_cast<double>(state.backlog.count) / flow.weight;
   return flow.start_tag + (credit * (1 - kCreditScale)) - (kMaxTagAdvance * std::max(clock.lookahead - backlog, 0.0));

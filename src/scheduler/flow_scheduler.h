@@ -18,7 +18,8 @@ enum class FlowActivity : std::uint8_t {
 struct FlowState {
   FlowActivity activity = FlowActivity::idle;
   bool has_urgent_traffic = false;
-  bool exceeds_share = false;  // Its encoder offers more than its max-min share.
+  bool is_speculative = false;  // Its current frame will probably miss its deadline.
+  bool exceeds_share = false;   // Its encoder offers more than its max-min share.
   std::uint32_t weight = 1;
   WireBytes backlog;       // Repairs, the rest of the current frame and the queued frames.
   Timestamp enqueue_time;  // Of the current frame.

@@ -46,6 +46,7 @@ class FrameQueue {
   [[nodiscard]] Timestamp get_next_deadline() const {
     return is_empty() ? kNever : entries_.front().frame.send_deadline;
   }
+  [[nodiscard]] Timestamp get_started_deadline() const { return started_deadline_; }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] WireBytes get_size() const { return size_; }
   [[nodiscard]] bool is_decodable(FrameIndex index) const { return references_.is_decodable(index); }

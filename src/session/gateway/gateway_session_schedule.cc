@@ -51,9 +51,7 @@ SessionSchedule GatewaySession::compute_schedule(Timestamp now) {
     schedule.flow.activity = FlowActivity::ready;
     schedule.flow.enqueue_time = flow_->get_current_enqueue_time();
     backlog_ = demand.bulk_size + flow_->get_queued_size();
-    schedule.flow.exceeds_share =
-        flow_->get_encoder().get_offered_rate() > context_.core.get_uplink().get_fair_share(schedule.flow.weight);
-    schedule.flow.backlog = flow_->limit_backlog_to_path(backlog_);
+    flow_->rank_flow(schedule.flow, demand.bulk_size, now);
   }
   return schedule;
 }

@@ -243,14 +243,27 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
   return forecast.is_overloaded && is_shed_soon ? admission.get_budget() : PayloadBytes{};
 }
 
-/// A path that is little faster than the share cannot make up for a late turn, so each burst ranks as a frame.
-WireBytes VideoFlow::limit_backlog_to_path(WireBytes backlog) const {
+void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
   constexpr Duration kPathBurstDuration = 4ms;
   constexpr double kMaxSlowPathRatio = 1.6;
-  const WireRate path_rate = connection_.get_path().get_status().drain_rate;
-  const bool is_path_slow =
-      path_rate < context_.core.get_uplink().get_service_rate(desktop_.get_weight()) * kMaxSlowPathRatio;
-  return is_path_slow ? std::min(backlog, path_rate * kPathBurstDuration) : backlog;
+  constexpr Duration kLookaheadGain = 10ms;
+  const SharedUplink& uplink = context_.core.get_uplink();
+  const PathStatus& path = connection_.get_path().get_status();
+  const WireRate share = uplink.get_fair_share(state.weight);
+  state.backlog = started_size + queue_.get_size();
+  state.exceeds_share = encoder_.get_offered_rate() > share;
+  if (state.exceeds_share && !connection_.get_path().can_start_frame()) {
+    // A frame near its deadline uses the lookahead. The client's clock bound can add a one-way delay to its age.
+    const Timestamp finish_time = now + started_size / share;
+    const Timestamp deadline = queue_.get_started_deadline();
+    state.is_speculative = finish_time - kLookaheadGain > deadline;
+    if (finish_time + kLookaheadGain + (path.min_round_trip / 2) > deadline) state.backlog = started_size;
+  }
+  // A path that is little faster than the share cannot make up for a late turn, so each burst ranks as a frame.
+  if (path.drain_rate < uplink.get_service_rate(state.weight) * kMaxSlowPathRatio) {
+    state.backlog = std::min(state.backlog, path.drain_rate * kPathBurstDuration);
+    state.is_speculative = false;
+  }
 }
 
 Duration VideoFlow::get_send_budget() const {

@@ -38,8 +38,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] bool is_shedding(Timestamp now) const {
     return (queue_.needs_recovery() || encoder_.get_admission().is_recurring(now)) && get_forecast(now).is_overloaded;
   }
-  /// Returns the part of `backlog` by which the scheduler ranks the flow.
-  [[nodiscard]] WireBytes limit_backlog_to_path(WireBytes backlog) const;
+  /// Sets the fields of `state` by which the scheduler ranks a ready flow. `started_size` is unsent in its path.
+  void rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const;
   /// See SessionUpdate::stall_budget.
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   /// Returns whether the client has reported an outcome for every frame received.

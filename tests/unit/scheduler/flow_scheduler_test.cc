@@ -15,6 +15,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     std::uint32_t weight = 1;
     WireBytes backlog;
     WireBytes sent;
+    bool is_speculative = false;
   };
 
   void SetUp() override {
@@ -34,6 +35,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     const ModelFlow& flow = flows_[flow_id];
     schedulers_[flow.shard_index].update_flow(flow_id,
                                               {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
+                                               .is_speculative = flow.is_speculative,
                                                .weight = flow.weight,
                                                .backlog = flow.backlog});
   }
@@ -116,6 +118,17 @@ TEST_P(FlowSchedulerTest, KeepsDebtWhileSocketsAreReadAfterStall) {
   add_flow(1);
   run_for(1ms);
   EXPECT_NEAR(to_milliseconds(uplink_.get_status().debt / uplink_.get_pacing_rate()), 40, 2);
+}
+
+TEST_P(FlowSchedulerTest, SpeculativeFrameLeavesCreditForTheNextFrame) {
+  for (int index = 0; index < 10; ++index) add_flow(1);
+  flows_[0].is_speculative = true;
+  run_for(50ms);
+  EXPECT_NEAR(flows_[1].sent.count - flows_[0].sent.count, 72'000, 32'000);
+  const WireBytes deficit = flows_[1].sent - flows_[0].sent;
+  flows_[0].is_speculative = false;
+  run_for(50ms);
+  EXPECT_NEAR(flows_[0].sent.count - flows_[1].sent.count, deficit.count, 32'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, FlowSchedulerTest, testing::Values(1, 2, 4));
