@@ -21,3 +21,11 @@ paces by bytes. Simulated, `restart.toml` resumes within 1.19 s of the silent ki
    1.1 s, for a keyframe of 21 KB. An unknown size now counts as at most the byte budget.
 4. **A late first keyframe.** It was decoded, the deltas after it were shown, and no keyframe ever was (fault search
    seed 497). The client now names no decoded frame until it has shown a keyframe, and the gateway grants another.
+5. **Budgets by the sessions that are here.** A spare has few when a failover starts, so it granted 300 KB each: 236 MB on one
+   spare, 300 MB on seven. A moved session's budget is now at most 80 KB. With that and a faster ingest, `full_gateway.toml`'s
+   sessions resumed on one spare in 1.10 s, against 1.29 s. Over seven spares, three real runs took 1.07, 1.45 and 2.02 s, while
+   the rig ran 174, 345 and 476 ms late. The simulator took 0.72 s even with the large budgets.
+6. **Grants to a storming encoder.** Its forced keyframes counted as answers, so it did not count as overloaded, and a large one
+   delayed the next grant by a second. It now gets no grant until one of its own keyframes is overdue.
+7. **Calling our own budget too large.** When a path slowed after the grant, an obedient encoder's keyframe was
+   `keyframe_too_large`, although the next one fitted. It is now `shed`, unless a lower budget cannot shrink it much.

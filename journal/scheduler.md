@@ -63,9 +63,33 @@ credit for shedding or for a path-held turn, and was not tuned.
 
 Counting from capture was my first guess. After a stall it shed frames that were merely late, and the queue ran empty.
 
-## Open: shares of 4 to 8 Mbps
+## Who may use the lookahead
 
-Seven of the first 1,000 fault search seeds leave a flow 10 to 11% under its share. I guessed that the short queue limit
-shed large frames too early, and applied it only to a queue that was two thirds full. Six of the seven still failed, so
-I reverted it. In seed 173 the wire rates do follow the weights; the other flows' repair traffic, which the checker's
-ideal share does not count as demand, probably explains it. In 273 and 430 the flow has gaps of 50 to 150 ms.
+At first every frame could use it, so each backlogged flow swung 48 KB around its share. Now it applies to a flow's whole
+backlog, and an idle flow keeps one lookahead of credit. Simulated, both changes together:
+
+| Figure | Before | After |
+| --- | --- | --- |
+| `storm.toml`: share error | 4.6% | 2.2% |
+| `storm.toml`: light p99 / p99.9 | 1.20 / 18.7 ms | 1.16 / 7.7 ms |
+| `peers_storm.toml`: spread | 2.0% | 0.3% after the first second; up to 2.0% in it |
+
+Two guesses failed. A lookahead that followed the momentary service rate gave a frame's priority to whichever arrived first:
+beside an audio flood, a good session's p99 went from under 8 ms to 11.5 ms. Only the credit follows that rate now. And doubling
+a small frame's advance let 20 KB frames overdraw the pacer fully, which raised light p99 to 1.38 ms. The overdraft now goes by
+the square of the advance.
+
+## The floor of light delay
+
+Mean parts of the delay of `light_agents` frames near their p99, in ms, one run each:
+
+| Run | p99 | Capture to enqueue | Scheduler and path pacer | Access link's serialization | The rest, after the first send |
+| --- | --- | --- | --- | --- | --- |
+| `storm.toml`, simulated | 1.17 | 0 | 0.04 | 0.90 | 0.28 |
+| `storm.toml`, real | 2.45 | 0.56 | 0.12 | 0.48 | 1.37 |
+| `full_gateway.toml`, real | 4.25 | 1.58 | 0.15 | 0.22 | 2.39 |
+
+The simulator's rest is the turn that is already on the uplink. Halving the turn would gain about 0.1 ms and double the send
+calls, so I did not. The real runs add the wake-ups of four processes. At p99.9, serialization alone is 6.4 ms.
+
+[overloaded-flows.md](overloaded-flows.md) has the shares of flows that are shed.
