@@ -94,14 +94,18 @@ class ShareChecker {
   double compute_window_level(GatewayId gateway, double counted_fraction) {
     const auto sent_bytes = static_cast<double>(run_.gateways[gateway].sum_wire_bytes(window_).count);
     double standby_bytes = sent_bytes;
+    double repaid_bytes = 0;
     demands_.clear();
     for (const std::size_t index : model_.get_flows_by_gateway()[gateway]) {
       demands_.push_back({compute_demand(index, counted_fraction), get_flow(index).weight});
-      standby_bytes -= get_totals(index).sent;
+      const FlowTotals totals = get_totals(index);
+      standby_bytes -= totals.sent;
+      if (!is_uplink_limited(index)) repaid_bytes += std::max(totals.sent - totals.served, 0.0);
     }
-    const double capacity = run_.get_pacing_rate().bytes_per_second * to_seconds(promise::kShareWindow);
-    // Repaid debt is part of the others' demand, so it is part of the capacity too.
-    return compute_water_level(demands_, std::max(capacity * counted_fraction, sent_bytes) - standby_bytes);
+    const double capacity =
+        run_.get_pacing_rate().bytes_per_second * to_seconds(promise::kShareWindow) * counted_fraction;
+    // Debt repaid to other flows, above the pacing rate, neither lowers nor raises an uplink-limited flow's share.
+    return compute_water_level(demands_, std::clamp(sent_bytes, capacity, capacity + repaid_bytes) - standby_bytes);
   }
 
   void check_gateway(GatewayId gateway) {

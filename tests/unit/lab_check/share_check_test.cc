@@ -62,6 +62,11 @@ TEST(ShareCheckTest, FailsFlowThatTakesTheShareOfStarvedLightFlow) {
   EXPECT_EQ(judge_loads("", {{30, 6}, {95, 90}}), "fair_share");
 }
 
+TEST(ShareCheckTest, FailsFlowThatTakesTheHeadroomAboveThePacingRate) {
+  EXPECT_EQ(judge_loads("weight = 10", {{70, 80}, {95, 17.4}}), "");
+  EXPECT_EQ(judge_loads("weight = 10", {{70, 80}, {95, 17.9}}), "fair_share");
+}
+
 TEST(ShareCheckTest, CapsShareAtTrueLinkCapacity) {
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 9.2}, {95, 86.8}}), "");
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 8.8}, {95, 87.2}}), "fair_share");
