@@ -123,3 +123,5 @@ def test_returning_gateway_process_disturbs_no_session(run_scenario):
         clause = get_row(run.summary, "clauses", clause=name)
         assert clause["judged"] > 0
         assert clause["violations"] == 0, clause
+    # On a busy host, `check` counts a missing outcome as inconclusive.
+    assert get_row(run.summary, "clauses", clause="one_outcome")["inconclusive"] == 0
