@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import pandas as pd
 
-from records import FRAME_KEY, MILLISECOND, SECOND, Finding, Run, judge
+from records import FRAME_KEY, KILL_DELAY_NS, MILLISECOND, SECOND, Finding, Run, judge
 
 DEADLINE_NS = 250 * MILLISECOND
 RESUME_LIMIT_NS = 2 * SECOND
@@ -28,17 +28,14 @@ def check_outcomes(run: Run) -> Iterator[Finding]:
 
 
 def check_references(run: Run) -> Iterator[Finding]:
-    """A `late` frame may have been decoded, so it is the only lost frame that a shown frame may refer to."""
-    references = run.frames.set_index(FRAME_KEY)[["outcome", "reason", "time_ns"]].add_prefix("reference_")
-    frames = run.frames.join(references, on=["session_id", "reference_index"])
-    is_same_process = pd.Series(True, index=frames.index)
+    decode_times_ns = run.decoded.groupby(FRAME_KEY).time_ns.min().rename("reference_time_ns")
+    frames = run.frames.join(decode_times_ns, on=["session_id", "reference_index"])
+    has_reference = frames.reference_time_ns <= frames.time_ns
     for event in run.list_events("restart_clients"):
         spans_restart = (frames.reference_time_ns < event["end_ns"]) & (frames.time_ns > event["end_ns"])
-        is_same_process &= ~((frames.group == event["group"]) & spans_restart)
-    has_reference = (frames.reference_outcome == "shown") & is_same_process
-    may_have_reference = has_reference | ((frames.reference_reason == "late") & is_same_process)
+        has_reference &= ~((frames.group == event["group"]) & spans_restart)
     is_shown = frames.outcome == "shown"
-    yield judge("1 reference_decoded", frames[is_shown], (may_have_reference | (frames.keyframe == 1))[is_shown])
+    yield judge("1 reference_decoded", frames[is_shown], (has_reference | (frames.keyframe == 1))[is_shown])
     is_blamed = frames.reason == "reference_lost"
     yield judge("1 reason_reference_lost", frames[is_blamed], (~has_reference & (frames.keyframe == 0))[is_blamed])
 
@@ -81,8 +78,9 @@ def check_deadlines(run: Run) -> Iterator[Finding]:
     yield judge("2 show_deadline", run.shown, run.shown.age_ns.between(0, DEADLINE_NS))
     shown = run.shown.merge(sent[[*FRAME_KEY, "gateway", "first_send_ns"]], how="left")
     for kill in run.list_events("kill_gateway"):
-        # A gateway writes a frame's row after its last possible repair, so a kill loses the rows still open.
-        is_open = (kill["time_ns"] - shown.capture_ns).abs() < DEADLINE_NS
+        # A gateway writes a frame's row after the send call, and a kill can fall between the two.
+        is_open = (kill["time_ns"] - shown.capture_ns).between(-KILL_DELAY_NS, DEADLINE_NS)
+        is_open &= shown.time_ns > kill["time_ns"]
         shown = shown[~(is_open & (shown.gateway == kill["gateway"]))]
     yield judge("2 shown_was_sent", shown, shown.first_send_ns <= shown.time_ns)
 
@@ -91,7 +89,7 @@ def check_resumption(run: Run) -> Iterator[Finding]:
     shown = run.shown.assign(previous_gateway=run.shown.groupby("session_id").gateway.shift())
     moves = shown.dropna(subset="previous_gateway").query("gateway != previous_gateway")
     # A late keyframe is decoded, so frames after it may be shown. Only a shown keyframe ends the resume time.
-    decoded = run.frames.query("outcome == 'shown' or reason == 'late'")
+    decoded = run.decoded
     visit_indexes = decoded.groupby("session_id").gateway.transform(lambda gateways: gateways.diff().ne(0).cumsum())
     has_keyframe = decoded.groupby(["session_id", visit_indexes]).keyframe.cummax()
     yield judge("5 resume_keyframe", moves, has_keyframe[moves.index] == 1)

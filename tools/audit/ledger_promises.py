@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 import pandas as pd
 
-from records import COUNTS, MILLISECOND, Finding, Run, judge
+from records import COUNTS, KILL_DELAY_NS, MILLISECOND, Finding, Run, judge
 
 FLOW_KEY = ["session_id", "gateway"]
 # The most that one segmented send holds for one flow.
@@ -27,8 +27,7 @@ def check_against_relay(run: Run) -> Iterator[Finding]:
     is_in_lost_tail = pd.Series(False, index=wire.index)
     for kill in kills:
         if run.list_events("start_gateway", gateway=kill["gateway"], wipe=True):
-            # The runner records a kill just before the process dies.
-            is_recent = (wire.time_ns - kill["time_ns"]).between(-100 * MILLISECOND, 10 * MILLISECOND)
+            is_recent = (wire.time_ns - kill["time_ns"]).between(-100 * MILLISECOND, KILL_DELAY_NS)
             is_in_lost_tail |= (wire.gateway == kill["gateway"]) & is_recent
     sources = {
         "wire": wire,

@@ -13,20 +13,26 @@ import pandas as pd
 
 import frame_promises
 import ledger_promises
+import live_counters
 import rate_promises
 import reported_numbers
 from command_interface import check_interface
+from mutations import check_mutations
 from records import Finding, Run
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
-CHECKS = frame_promises.CHECKS + rate_promises.CHECKS + ledger_promises.CHECKS + reported_numbers.CHECKS
+CHECK_MODULES = (frame_promises, rate_promises, ledger_promises, reported_numbers, live_counters)
+CHECKS = [check for module in CHECK_MODULES for check in module.CHECKS]
 # Real runs share a machine only if each has this many cores.
 CORES_PER_REAL_RUN = 8
 
 
 def audit_scenario(program: Path, output_directory: Path, command: str, scenario_path: Path) -> pd.DataFrame:
     directory = output_directory / f"{command}_{scenario_path.stem}"
-    result = subprocess.run([program, command, scenario_path, "--output", directory], capture_output=True, text=True)
+    arguments = [program, command, scenario_path, "--output", directory]
+    if command == "run" and live_counters.has_idle_end(scenario_path):
+        arguments = live_counters.build_command(program, scenario_path, directory)
+    result = subprocess.run(arguments, capture_output=True, text=True)
     last_paragraph = result.stdout.split("\n\n")[-1] or result.stderr
     findings = [Finding("interface exit_code", 1, int(result.returncode != 0), last_paragraph)]
     if result.returncode != 2:
@@ -63,6 +69,7 @@ def main() -> int:
         directory = options.output or Path(temporary_directory)
         directory.mkdir(parents=True, exist_ok=True)
         interface = [*check_interface(options.program, directory), audit_negative_control(options.program, directory)]
+        interface += check_mutations(options.program, directory / "mutations", CHECKS)
         results = [pd.DataFrame(interface).assign(run="interface")]
         for command in [options.only] if options.only else ["simulate", "run"]:
             job_count = len(os.sched_getaffinity(0)) // (CORES_PER_REAL_RUN if command == "run" else 1)

@@ -11,6 +11,8 @@ import pandas as pd
 
 MILLISECOND = 1_000_000
 SECOND = 1_000_000_000
+# The runner records a kill at most this long before the process dies.
+KILL_DELAY_NS = 10 * MILLISECOND
 FRAME_KEY = ["session_id", "frame_index"]
 COUNTS = ["datagram_count", "wire_bytes"]
 TABLE_COLUMNS = {
@@ -60,13 +62,6 @@ class Run:
         self.tables = {table: export_table(program, directory, table) for table in TABLE_COLUMNS}
         self.sessions = self.tables["sessions"].set_index("session_id")
         self.groups = {group["name"]: group for group in self.scenario["groups"]}
-        self.frames = (
-            self.tables["outcomes"]
-            .merge(self.tables["captured"], on=FRAME_KEY, how="left", suffixes=("", "_captured"))
-            .join(self.sessions.group, on="session_id")
-            .eval("age_ns = time_ns - capture_ns")
-        )
-        self.shown = self.frames.query("outcome == 'shown'")
         self.scheduled_events = sorted(
             (
                 event | {"at_s": event["at_s"] + repeat * event.get("repeat_every_s", 0)}
@@ -75,6 +70,18 @@ class Run:
             ),
             key=lambda event: event["at_s"],
         )
+        self.join_frames()
+
+    def join_frames(self) -> None:
+        self.frames = (
+            self.tables["outcomes"]
+            .merge(self.tables["captured"], on=FRAME_KEY, how="left", suffixes=("", "_captured"))
+            .join(self.sessions.group, on="session_id")
+            .eval("age_ns = time_ns - capture_ns")
+        )
+        self.shown = self.frames.query("outcome == 'shown'")
+        # A late frame was decoded only if it was complete, which its checksum shows.
+        self.decoded = self.frames.query("outcome == 'shown' or (reason == 'late' and checksum == checksum_captured)")
 
     def list_events(self, *actions: str, **keys: Any) -> list[dict[str, Any]]:
         """Returns the scenario's events that match, each with the `time_ns` at which it was applied and `end_ns`."""

@@ -99,13 +99,13 @@ def check_summary(run: Run) -> Iterator[Finding]:
         computed = compute_quantiles(sent.received_ns - sent.sent_ns - link_delay_ns) | {"group": row["group"]}
         yield compare_table("message_delay", [row], pd.DataFrame([computed]).set_index("group"))
 
-    if cpu_s := run.tables["processes"].query("role == 'gateway'").cpu_s.sum():
-        computed_gbps = run.tables["wire"].wire_bytes.sum() * 8e-9 / cpu_s
-        cases = pd.DataFrame({"reported": [summary["figures"]["gbps_per_core"]], "computed": computed_gbps})
-        yield judge("summary gbps_per_core", cases, np.isclose(cases.reported, cases.computed, rtol=1e-4))
+    cpu_s = run.tables["processes"].query("role == 'gateway'").cpu_s.sum()
+    computed_gbps = run.tables["wire"].wire_bytes.sum() * 8e-9 / cpu_s if cpu_s else None
+    cases = pd.DataFrame({"reported": [summary["figures"]["gbps_per_core"]], "computed": [computed_gbps]}, dtype=float)
+    yield judge("summary gbps_per_core", cases, np.isclose(cases.reported, cases.computed, rtol=1e-4, equal_nan=True))
 
 
-def check_report(run: Run) -> Iterator[Finding]:
+def read_report_cells(run: Run) -> pd.DataFrame:
     subprocess.run([run.program, "report", run.directory], check=True, capture_output=True)
     summary = json.loads((run.directory / "summary.json").read_text())
     cells = []
@@ -118,7 +118,13 @@ def check_report(run: Run) -> Iterator[Finding]:
                 for (column, value), cell in zip(row.items(), element, strict=False)
                 if type(value) in (int, float)
             ]
-    cases = pd.DataFrame(cells, columns=["table", "column", "summary", "report"])
+    return pd.DataFrame(cells, columns=["table", "column", "summary", "report"])
+
+
+def check_report(run: Run) -> Iterator[Finding]:
+    if "report" not in run.tables:
+        run.tables["report"] = read_report_cells(run)
+    cases = run.tables["report"]
     yield judge("summary report", cases, (cases.summary - cases.report).abs() < 0.0051)
 
 
