@@ -48,7 +48,7 @@ def build_command(program: Path, scenario_path: Path, directory: Path) -> list[s
 def read_gateway_counters(program: Path, config_path: Path) -> Iterator[dict[str, Any]]:
     config = tomllib.loads(config_path.read_text())
     gateway = config["gateway_id"]
-    command = [program, "status", "--config", config_path, "--gateway", str(gateway), "--format", "json"]
+    command = [str(program), "status", f"--config={config_path}", f"--gateway={gateway}", "--format=json"]
     status = json.loads(subprocess.check_output(command))
     (sent,) = (row for row in status["ledger"] if row["state"] == "sent")
     yield {"source": "status", "gateway": gateway, "shown_frames": status["shown_frames"]} | sent

@@ -29,7 +29,7 @@ CORES_PER_REAL_RUN = 8
 
 def audit_scenario(program: Path, output_directory: Path, command: str, scenario_path: Path) -> pd.DataFrame:
     directory = output_directory / f"{command}_{scenario_path.stem}"
-    arguments = [program, command, scenario_path, "--output", directory]
+    arguments: list[str | Path] = [program, command, scenario_path, "--output", directory]
     if command == "run" and live_counters.has_idle_end(scenario_path):
         arguments = live_counters.build_command(program, scenario_path, directory)
     result = subprocess.run(arguments, capture_output=True, text=True)
