@@ -34,3 +34,8 @@ carried estimate after the link had changed.
   0.4 Mbps. Idle time is now subtracted.
 - *A growing estimate may take the limit's whole gain.* An estimate can be 5% high, so a gain of 1.2 broke the clause at 1.26 times
   in one of three real runs of `access_links.toml`. The gain is now 1.15.
+
+## Result
+
+Seeds 700000 to 724999 had no `pacing_rate` failure. Seed 504736 still has one: after a desktop's restart, a new path's
+base delay is too high under 1 ms of jitter, so the bound and the estimate err together.

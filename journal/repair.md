@@ -77,3 +77,4 @@ gateway learns the new address only from the heartbeat 100 ms later. Repeating t
 `lossy_designers` missed its 99.9% within 100 ms on 6 of 24 simulated seeds. The return path loses datagrams in bursts too, and a
 loss was reported twice and then only with each regular report. Six reports 6 ms apart, on a path whose recent gaps were bursts,
 took 64 sessions from 99.958 to 99.986%.
+Two of the six seeds still miss, each through frames that were lost.

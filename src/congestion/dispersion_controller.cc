@@ -19,8 +19,8 @@ constexpr double kBacklogUtilization = 0.96;
 constexpr double kRecoveryUtilization = 0.2;
 constexpr double kMaxRecoveryGain = 2.5;
 constexpr double kPeakFraction = 0.9;  // The highest estimate is the likeliest to be too high.
-/// A flow that has just delivered more than its estimate, with less queue delay than this, takes all the gain that the
-/// pacing limit permits, for a round trip and kGrowthDuration.
+/// A flow that has just delivered more than its estimate, with less queue delay than this, paces at kGrowthGain
+/// for a round trip and kGrowthDuration.
 constexpr Duration kMaxGrowthQueueDelay = 4ms;
 constexpr double kGrowthGain = 1.15;
 constexpr Duration kGrowthDuration = 150ms;
