@@ -21,6 +21,10 @@ constexpr double kSpeculativeDelay = 1.5;
 constexpr double kMaxBatchLead = 0.125;
 constexpr double kMaxShardLead = 1;
 
+/// How far guaranteed service may put a flow ahead, in lookaheads. The flow sends nothing while backlogged flows make
+/// up that lead, so an unbounded one would freeze it when the debt split ends.
+constexpr double kMaxGuaranteedLead = 2;
+
 /// How often a shard that is ahead of another one looks again.
 constexpr Duration kPeerPollInterval = 100us;
 
@@ -50,7 +54,10 @@ void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) 
   batch_tag_ = kNoFinishTag;
   const FairQueuingClock& clock = permit_.clock;
   while (clock.is_debt_split && !overloaded_queue_.empty() && overloaded_queue_.top().key < clock.guaranteed_time) {
-    bulk_queue_.lower_key(overloaded_queue_.pop(), clock.time - clock.lookahead);
+    const FlowId flow_id = overloaded_queue_.pop();
+    VirtualTime& start_tag = flows_[flow_id].start_tag;
+    start_tag = std::min(start_tag, clock.time + (kMaxGuaranteedLead * clock.lookahead));
+    bulk_queue_.lower_key(flow_id, clock.time - clock.lookahead);
   }
 }
 

@@ -42,6 +42,34 @@ TEST(OverloadTest, SplitsDebtOfStallAmongAllFlows) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+TEST(OverloadTest, KeepsSharesWhenSessionsArriveDuringDebtSplit) {
+  const SimulatedRun run(R"(
+    seed = 76
+    duration_s = 13
+    cluster = { gateway_count = 3, uplink_mbps = 50 }
+    events = [
+      { at_s = 3, action = "kill_gateway", gateway = 0 },
+      { at_s = 4, action = "start_gateway", gateway = 0 },
+      { at_s = 6, action = "pause_gateway", gateway = 1, duration_s = 2.5 },
+      { at_s = 10, action = "partition", gateway = 2, side = "all", direction = "in", duration_s = 2.5 },
+      { at_s = 10, action = "pause_gateway", gateway = 0, duration_s = 0.04 },
+    ]
+    [[groups]]
+    name = "lossy"
+    session_count = 9
+    trace = "traces/office.csv"
+    cursor_hz = 30
+    link = { capacity_mbps = 12, loss_percent = 2, reorder_percent = 1, duplicate_percent = 1 }
+    [[groups]]
+    name = "renderers"
+    session_count = 6
+    trace = "traces/video.csv"
+    size_scale = 2.5
+    adaptive = false
+    keyframe_bytes = 60000)");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 TEST(OverloadTest, FillsLinkThatIsSlightlySlowerThanTheShare) {
   const SimulatedRun run = simulate_storm(200'000, R"([[groups]]
     name = "slow"
