@@ -173,3 +173,6 @@ background sessions at 60 fps, even 40 gateways kept 19 of 32 cores busy, and th
 so the scenario now has 200. An idle gateway takes about 0.7% of a core on a busy host, so 1,000 overload 8 cores: three
 such runs were invalid, and `membership.py` did not converge in 230 s. A failed policy exchange is retried with eight
 peers, which probably deepens such an overload. With 40 gateways on 8 cores, the worst resume was 691 and 690 ms.
+
+On 32 cores, three runs with 1,000 gateways passed, with worst resumes of 719, 701 and 703 ms, against 688 ms in one run
+with 40. The host was half busy, and the rig stalled for up to 142 ms; in the run examined, at each change of membership.
