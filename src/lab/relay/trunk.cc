@@ -1,6 +1,9 @@
 #include "lab/relay/trunk.h"
 
-#include "io/tcp_socket.h"
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include "io/socket_option.h"
 #include "protocol/codec.h"
 
 namespace vuora {
@@ -10,13 +13,20 @@ namespace {
 constexpr std::size_t kFullBatchSize = 48'000;
 /// A full batch plus the largest packet.
 constexpr std::size_t kMaxBatchSize = kFullBatchSize + 70'000;
+/// 60 ms at 1 Gbps.
+constexpr int kTrunkWindowSize = 8'000'000;
 constexpr std::size_t kMaxTrunkBacklog = 256'000'000;
 
 }  // namespace
 
 Trunk::Trunk(TlsConnection connection, BufferPool& pool)
     : stream_(std::move(connection.socket), connection.secrets.stream, kMaxBatchSize, pool) {
-  select_unpaced_congestion_control(get_socket());
+  // A host that stalls for 30 ms needs a window of megabytes at once. BBR paces, and CUBIC ends slow start at the first
+  // rise in delay, so both can leave a backlog.
+  set_socket_option(get_socket(), IPPROTO_TCP, TCP_CONGESTION, "reno");
+  // Raising the low watermark grows the receive buffer for good, and net.core.rmem_max does not limit it.
+  set_socket_option(get_socket(), SOL_SOCKET, SO_RCVLOWAT, kTrunkWindowSize);
+  set_socket_option(get_socket(), SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
 void Trunk::queue_packet(const TrunkPacket& packet) {
