@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "text/quote_text.h"
 
 namespace vuora {
 namespace {
@@ -51,7 +52,8 @@ void print_json_report(std::ostream& output, TableFormat format, const Json& rep
     name_width = std::max(name_width, name.size());
   }
   if (!table_name.empty() && std::ranges::count(table_names, table_name) == 0) {
-    throw InputError(fmt::format("the table must be one of {}, got {:?}", fmt::join(table_names, ", "), table_name));
+    throw InputError(
+        fmt::format("the table must be one of {}, got {}", fmt::join(table_names, ", "), quote_text(table_name)));
   }
   if (!table_name.empty() || format == TableFormat::csv) {
     return print_json_rows(output, format, report.at(table_name.empty() ? table_names.at(0) : table_name));

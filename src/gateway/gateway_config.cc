@@ -6,6 +6,7 @@
 #include "base/error.h"
 #include "gateway/setting.h"
 #include "io/address.h"
+#include "text/quote_text.h"
 
 namespace vuora {
 namespace {
@@ -32,7 +33,7 @@ struct Setting {
 
   void apply_text(const std::string& source_name, const std::string& text) const {
     if (binding.parse_text(text)) return;
-    throw InputError(fmt::format("{} must be {}, got {:?}", source_name, binding.valid_values, text));
+    throw InputError(fmt::format("{} must be {}, got {}", source_name, binding.valid_values, quote_text(text)));
   }
 };
 

@@ -7,6 +7,7 @@
 
 #include "lab/check/messages.h"
 #include "lab/check/session_table.h"
+#include "text/quote_text.h"
 #include "text/table_printer.h"
 
 namespace vuora {
@@ -190,8 +191,8 @@ std::vector<std::string> get_export_table_names() {
 void export_table(const std::filesystem::path& run_directory, std::string_view table_name, std::ostream& output) {
   const auto* definition = std::ranges::find(kExportDefinitions, table_name, &ExportDefinition::name);
   if (definition == kExportDefinitions.end()) {
-    throw InputError(
-        fmt::format("TABLE must be one of {}, got {:?}", fmt::join(get_export_table_names(), ", "), table_name));
+    throw InputError(fmt::format("TABLE must be one of {}, got {}", fmt::join(get_export_table_names(), ", "),
+                                 quote_text(table_name)));
   }
   std::ignore = read_run_status(run_directory);
   const Scenario scenario = load_run_scenario(run_directory);

@@ -6,6 +6,7 @@
 
 #include "base/error.h"
 #include "lab/process/external_service.h"
+#include "text/quote_text.h"
 
 namespace vuora {
 
@@ -20,7 +21,7 @@ void run_service_console(Service kind, const std::filesystem::path& directory, s
   output << fmt::format("{}\n", fmt::join(service->get_urls(), " ")) << std::flush;
   for (std::string action; input >> action;) {
     if (action != "stop" && action != "wipe" && action != "start") {
-      throw InputError(fmt::format("an action must be stop, wipe or start, got {:?}", action));
+      throw InputError(fmt::format("an action must be stop, wipe or start, got {}", quote_text(action)));
     }
     service->stop_service();
     if (action == "wipe") service->wipe_data();

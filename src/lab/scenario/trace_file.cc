@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "base/error.h"
+#include "text/quote_text.h"
 #include "text/text_file.h"
 
 namespace vuora {
@@ -52,7 +53,8 @@ bool TraceFile::match_header(const CsvRecord& record) {
   }
   for (const std::size_t index : indexes) {
     if (std::ranges::count(names, names[index]) > 1) {
-      reject_line(record.line_number, fmt::format("the header has the column {:?} twice", record.fields[index]));
+      reject_line(record.line_number,
+                  fmt::format("the header has the column {} twice", quote_text(record.fields[index])));
     }
   }
   field_indexes_ = indexes;
@@ -116,7 +118,8 @@ double TraceFile::parse_number(const CsvRecord& row, std::size_t column, double 
 }
 
 void TraceFile::reject_field(const CsvRecord& row, std::size_t column, std::string_view problem) const {
-  reject_line(row.line_number, fmt::format("{} {}, got {:?}", column_names_[column], problem, get_field(row, column)));
+  reject_line(row.line_number,
+              fmt::format("{} {}, got {}", column_names_[column], problem, quote_text(get_field(row, column))));
 }
 
 void TraceFile::reject_line(std::size_t line_number, std::string_view problem) const {

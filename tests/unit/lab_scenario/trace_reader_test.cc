@@ -52,6 +52,7 @@ TEST_F(TraceReaderTest, NamesLineAndCauseOfInvalidRow) {
   for (const std::pair<std::string, std::string>& example : std::vector<std::pair<std::string, std::string>>{
            {start + "0,100,0", "trace.csv:4: timestamp_us must be greater than in the previous row"},
            {start + "9,-1,0", ":4: size_bytes must be a number from 0 to 100000000"},
+           {start + "9,caf\xE9,0", "got \"caf\uFFFD\""},
            {start + "9,14.808,0", ":4: size_bytes must be an integer"},
            {start + "9,14,001,0", ":4: the row has 4 fields, but the header has 3"},
            {start + "9,,0", ":4: size_bytes has no value"},
