@@ -90,7 +90,7 @@ Trusting the minimum round trip only while it recurs fixed two of four cases. Ne
 | Seeds | Failure | What is known |
 | --- | --- | --- |
 | 701473, 705400, 716679; 703347, 715754 | 1 to 394 datagrams missing from the ledger | Not traced to the end. The first three lose a disk and an endpoint, as in the next row but one. The others lose a disk just after the session's close. |
-| 708698; 717143 | No resume in 2.5 s; a resume after 2.03 s | The client released its spare links, with their 10 s back-off, while it waited for a dead standby. In 717143, three of four gateways fail within 300 ms. |
+| 708698; 717143 | No resume in 2.5 s; a resume after 2.03 s | The client released its spare links, with their 10 s back-off, while it waited for a dead standby. It now keeps them. In 717143, three of four gateways fail within 300 ms. |
 | 110698, 414187 | 35 and 11 datagrams missing from the ledger | The gateway lost its disk, and every endpoint that had the count was killed within about 100 ms of it. Only storage at the endpoints would cover that. |
 | 51, 173, 273, 412, 430, 717, 734 | A share over 10% too low; 10.2 to 11.2% in the first failing window | Non-adaptive encoders that overload a share of 4 to 8 Mbps. The root cause is not established. |
 | 15, 95, 128, 144, 163, 449, 688 | Pacing at 1.3 to 1.9 times the link | Five have an uplink of at most 28 Mbps, where a turn is one datagram and trains rarely form. 163 and 449 are not diagnosed. |

@@ -39,7 +39,12 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
     const LinkParameters& parameters = link.get_parameters();
     return link.is_responsive() || (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
   };
-  links_.require_ranked_links(compute_search_width(now - *search_start_time_), nullptr, is_viable, now);
+  const std::size_t search_width = compute_search_width(now - *search_start_time_);
+  if (search_width == 0) {
+    // The standby may be dead too, and a released gateway is not dialled again for seconds.
+    for (ClientLink& link : links_) link.mark_needed(now);
+  }
+  links_.require_ranked_links(search_width, nullptr, is_viable, now);
   if (has_been_active_ && links_.find_link(&ClientLink::reaches_peer) == nullptr) links_.repeat_slow_dials(now);
 }
 

@@ -66,6 +66,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     403673, 412680, 420544,  // A restarted client waited 1.2 s for a dead gateway.
     402622,                  // A moved session's grant waited 500 ms for a capacity measurement.
     509109,                  // The client never reported a connection that was cut before its first echo.
+    708698,                  // The client released its spare links while it waited for a dead standby.
     15, 95, 128, 144,        // Behind a slow uplink, no train refuted an estimate above the capacity.
     163, 449, 688, 694,      // The same, or a stale estimate came from the previous gateway.
     200524,                  // An MTU black hole looked like a slow link.
@@ -81,7 +82,7 @@ constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
     273,                             // fair_share: the flow waits for its link's queue to drain after a capacity drop.
     110698, 414187,                  // ledger_sent: a lost host, and a crash of each endpoint that had its count.
     703347, 705400, 715754, 716679,  // ledger_sent: a lost host, close to another crash or to the session's end.
-    708698, 717143,                  // resume_time: the primary and the standby fail together.
+    717143,                          // resume_time: the primary and the standby fail together.
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
