@@ -20,8 +20,8 @@ constexpr std::array kRigDependentClauses{Clause::true_reason,   Clause::show_de
                                           Clause::ledger_sent,   Clause::ledger_delivery, Clause::resume_time,
                                           Clause::keyframe_size, Clause::failover_cause,  Clause::session_start};
 /// The clauses that fail long after their cause, when sessions leave a gateway that only seemed to have failed.
-constexpr std::array kAftereffectClauses{Clause::true_reason,   Clause::ledger_delivery, Clause::resume_time,
-                                         Clause::keyframe_size, Clause::failover_cause,  Clause::session_start};
+constexpr std::array kAftereffectClauses{Clause::true_reason, Clause::resume_time, Clause::keyframe_size,
+                                         Clause::failover_cause, Clause::session_start};
 
 void mark_inconclusive(ClauseResults& results, std::span<const Clause> clauses) {
   for (const Clause clause : clauses) {
