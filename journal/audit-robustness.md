@@ -49,8 +49,7 @@ later found in their manuals.
 
 - UDP has no limit per source, so a flood that saturates a worker affects all of its sessions.
 - A peer that opens over 2,048 connections within another's round trip evicts that handshake.
-- No fuzzer covers the admin API's request fields, the messages between gateways, `gateway.toml` or run records. They
-  share their parsers with the fuzzed targets or use a library's.
+- No fuzzer covers etcd's responses, whose JSON a library parses, or the values in a run table's rows.
 
 ## Ten minutes of fuzzing, and the soak
 
@@ -73,3 +72,29 @@ that run took about two minutes on a busy machine, which I did not profile.
 
 The question for separate machines: do the soak, the fuzzers, the bad-peer latency and the fault and link tables hold on
 the final code? Each timed run needs an 8-core host to itself, and the soak occupies one for 30 minutes.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| Forged datagrams counted as load, which turned on the 1 ms deferral of input for every session. | `bad_peer_latency` | Rejected datagrams, and a stream's events beyond 500 a second, do not count. The other session's median fell from 0.61 to 0.22 ms, in one run each on a busy host. |
+| The thread count fell by the mean load, so a flooded worker would overload its neighbour's thread every 200 ms. | Reading | It follows the busiest thread. |
+| The wake interval grew with the worker count, to 1.28 ms. | Reading | It is at most 0.6 ms. |
+| A peer that never reads cost one failing `sendmsg` for each reply. | Reading | Consecutive replies share one flush. |
+| The prefetch did arithmetic on a null pointer again, because the first fix was in one caller. | Fuzzing | `prefetch_bytes` skips it. |
+| Invalid UTF-8 in a bad trace field or flag aborted the program, in fmt 9's `{:?}`. | Fuzzing | `quote_text`, wherever no parser has validated the text. |
+| A key rotation near the year 2262 overflowed the retirement time. | Reading | The sum saturates. The new fuzzer first missed it, because my seed lacked a length byte and never decoded. |
+
+Still open: an authenticated client's flood of valid datagrams counts as load. A UDP flood that saturates a worker makes
+it read up to 16,384 datagrams for each send slice.
+
+Every run below is of commit 220ca5e, on the loopback of 8-core EPYC VMs, and none was repeated. docs/limits.md,
+docs/failover.md and docs/access-links.md have the tables.
+
+| Runs | Result | Steal time, % |
+| --- | --- | --- |
+| Bad peers, 3 with one worker and 3 with four | One p99 of 30 doubled, from 0.90 to 1.91 ms. With no bad peer it varied from 0.75 to 1.14 ms. | 0.2 to 0.6 |
+| Fault table, 3 | Every row met its target. | 10.6, 4.2, 10.2 |
+| Access links, seeds 1, 861407 and 861408 | Every row met its target. | 2.6, 3.0, 1.9 |
+| `storm.toml`, 3 | Exit 0. Light p99 2.41, 3.34 and 3.61 ms; payload at least 87.5%. | 2.4, 3.8, 4.3 |
+| `weighted.toml`, 3 | Exit 0. Spread 3.24, 4.67 and 4.96%; payload at least 88.1%. | 0.7, 1.3, 0.6 |
+| `restart.toml`, 3 | **Exit 3**, with the cores 73 to 79% busy on average. Worst resume 5.2, 3.1 and 7.1 s. | 0.1, 0.2, 0.5 |
+| `stall.toml`, 3 | **Exit 3**, with the cores 87 to 89% busy. 13,352, 12,860 and 14,088 frames expired. | 0.2, 0.5, 0.5 |
