@@ -1,10 +1,12 @@
 # An independent audit of the promises
 
 `vuora check` was written beside the product, and parts of it were narrowed after failures. `scripts/audit` was written without
-reading it. It uses only the scenario file and the contractual columns of `vuora export`, on four scenarios that use every action
+reading it. It uses only the scenario file and the contractual columns of `vuora export`, on scenarios that use every action
 and every key but `video`, simulated and real. It also recomputes `summary.json`, compares the report with it, and tests the
 defaults, refusals and exit codes. The FIFO scheduler is its negative control. Process tests compare `/metrics`, `status`, the
 archive and the kernel's counters with the ledger.
+
+The sections up to "The second audit" describe the code as it was at the first one.
 
 ## Faults found
 
@@ -65,3 +67,77 @@ with a wrong count, reason or outcome:
 | `ledger_delivery` | 204576 206011 206977 207987 208507 209653 209701 |
 | `true_reason` | 205487 209653 |
 | `one_outcome` | 206141 |
+
+## The second audit
+
+Its auditor, a model, had written neither the product nor the first audit.
+
+### What is promised, and what judges it
+
+| Promise | Checks of `scripts/audit` |
+| --- | --- |
+| One outcome per frame; complete, in order, reference decoded, true reason; input in order | `1 *` |
+| 250 ms from capture, for sending, queueing and showing | `2 *` |
+| Weighted share within 10%; flow and gateway bursts; pacing at most 1.25 × the link | `3 *` |
+| The ledger balances and equals the wire, within one send call or 100 ms after a crash | `4 *` |
+| A keyframe within 2 s of any fault, also with etcd and PostgreSQL down; no move without a cause | `5 *` |
+| `/metrics`, `status` and the kernel count what the relay counts | `counters *` |
+| `summary.json` and the report are true; defaults, refusals and exit codes are as documented | `summary *`, `interface *` |
+
+Not judged here: the benchmark figures, tokens and revocation, limits, media, and the reasons `shed`, `superseded`,
+`deadline_expired` and `keyframe_too_large`, for which only the gateway has evidence. Of the live counters, only `sent` and
+shown frames are compared.
+
+New are two scenarios (`overlapping_faults`, `counted_fleet`), the live counters, and a mutation for each of the 43 checks of a
+run's records. Every check reports its mutation.
+
+### The fault found
+
+After a stall, the debt split served overloaded flows out of tag order and still charged their start tags. Sessions that then
+failed over to that gateway kept the virtual time back, and three flows sent nothing for 450 ms. A real `counted_fleet` run on a
+busy host showed a share error of 81%, which `check` called inconclusive. The simulator repeats it with a 40 ms pause at 10 s:
+48%, and 4.3% with the lead capped at two lookaheads. Twenty smaller scenarios did not reproduce it.
+
+### Verdicts on changed clauses and tests
+
+| Change | Verdict |
+| --- | --- |
+| `fair_share`: repairs, probes and messages join the fluid queue. | Valid: the promise counts wire bytes. |
+| `fair_share`: a window's capacity is at least what the gateway sent. | **Weaker; tightened.** A backlogged flow raised its own ceiling: beside 80 of 96 Mbps of light traffic, 22% over its share would pass. Only debt repaid to other flows now counts. Seeds 1 to 500 give the same result. |
+| `ledger_sent`: a cut-off host's last 100 ms are those of the flow's traffic. | Valid: it is the promise's wording. |
+| `ledger_sent`: up to 1 s is exempt if the desktop is killed too. | **Weaker; removed.** Seed 110698 is an open failure. |
+| A host that lacks CPU time makes timed clauses, reasons and missing outcomes inconclusive. | Valid as an exit code, which is never 0. It also labelled the fault above, so inconclusive is no evidence for the product. One process test could no longer fail on a missing outcome; **restored**. |
+| The same for `ledger_delivery`. | Reverted before this review. |
+| A keyframe that a fade under 4 Mbps stops is `deadline_expired`, or `shed` if it obeyed its budget. | **Departs from promise 5's wording**, which names `keyframe_too_large`. The reasons are true and promise 5 does not cover such links, but `keyframe_size` passes there by a new label, not by a frame shown. |
+| Slow start: pacing is 3 × an estimate of at least 29.9 Mbps, in place of over 80 Mbps. | Valid. The estimate has lost its upper bound, which was a precondition. |
+| A closing desktop's test counts only the primary's record; an empty archive is an error; `sends` rows merge by frame; the send call's limit is the gateway's constant. | Valid. |
+| The three loosened transport limits. | Restored: 65 and 90 ms; 10% at 300 Mbps; half of the capacity under jitter. |
+| The fault search's draws. | Unchanged. Eleven open seeds run in CI as skipped. |
+| The audit's `resume_keyframe` accepts a late keyframe. | Valid, since promise 2 has it decoded and `resume_time` still needs a shown one. It accepted incomplete late frames too; **tightened** to those with the right checksum. |
+
+This auditor changed two of the audit's checks after they failed:
+
+- After a flow's last frame, `flow_burst` assumed the highest recorded rate, but probes still raise the rate then. The bound
+  there is now the promise's 1.25 × the link's capacity. `vuora check` exempts that period.
+- A new check required a gateway's `shown_frames` to be exact. It lacked 52 of 3,806 frames on a gateway whose inbound traffic was
+  cut. The metric counts what clients reported to that process, so frames shown around its faults may now be missing.
+  `vuora ledger` had all 3,806.
+
+### Results
+
+Each real repeat is six scenarios and 3.0 million cases, on loopback on an 8-core VM. Steal is a share of the working time.
+The simulated audit passed on both commits.
+
+| Commit | Steal | Result |
+| --- | --- | --- |
+| 220ca5e | 2%, 9% | Passed. |
+| 220ca5e | 23% | No violation, but `check` gave exit code 3 for one window at -10.0%. |
+| 941ef29 | 5%, 17% | Passed. |
+| 941ef29 | 28% | **Failed** `fair_share` in 2 of 9,680 windows, at -11% and -12%. `check` gave exit code 3. |
+
+Both windows were a flow's first second after a move. One flow started at a pacing rate of 5 Mbps on a 100 Mbps link. The other
+probably repaid a lead from the moment when its gateway was still empty. Promises 1, 2, 4 and 5 held in every repeat. The worst
+resume took 1.87 s, and `sent` in `/metrics`, `status` and nftables equalled the relay's count.
+
+The two new scenarios were also simulated at 30 other seeds each, `counted_fleet` with four 40 ms pauses added. Two of its
+seeds missed `fair_share` in one window, by 10.0%.
