@@ -98,3 +98,6 @@ docs/failover.md and docs/access-links.md have the tables.
 | `weighted.toml`, 3 | Exit 0. Spread 3.24, 4.67 and 4.96%; payload at least 88.1%. | 0.7, 1.3, 0.6 |
 | `restart.toml`, 3 | **Exit 3**, with the cores 73 to 79% busy on average. Worst resume 5.2, 3.1 and 7.1 s. | 0.1, 0.2, 0.5 |
 | `stall.toml`, 3 | **Exit 3**, with the cores 87 to 89% busy. 13,352, 12,860 and 14,088 frames expired. | 0.2, 0.5, 0.5 |
+| 15 fuzzers, 600 s each | 14 passed, with 138,000 to 50 million inputs. **`trace` aborted** within seconds. | 0.9, 2.3 |
+
+With `quote_text` (6390784), `trace` passed 600 s and 1.2 million inputs.
