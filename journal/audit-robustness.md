@@ -101,3 +101,16 @@ docs/failover.md and docs/access-links.md have the tables.
 | 15 fuzzers, 600 s each | 14 passed, with 138,000 to 50 million inputs. **`trace` aborted** within seconds. | 0.9, 2.3 |
 
 With `quote_text` (6390784), `trace` passed 600 s and 1.2 million inputs.
+
+### The soak with 520 sessions fails
+
+`benchmarks/soak.py --scale 20` ran once, at 3.9% steal time, and **exited 1**. docs/limits.md has the figures. None of
+these is fixed:
+
+- `fair_share` first broke at 809.63 s, when session 315 got 14.3% over its share on gateway 0, whose uplink was full.
+- After 140 of the 178 restarts of 80 endpoints at once, the worst resume exceeded 2 s. The longest took 6.9 s.
+- `true_reason` was inconclusive in 174,357 cases, first for `no_gateway` in a session that had one. `resume_time` was
+  in 41 of 4,113. The rig was at most 37 ms late, so it is an unlikely cause.
+
+A lead: from 809 to 811 s, 80 sessions that captured no frame received 73 of gateway 0's 192 Mbps. I suspect capacity
+probes to restarted clients that wait for a keyframe grant, but did not confirm it.
