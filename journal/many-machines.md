@@ -166,6 +166,25 @@ After the first run, 39 sets of three hosts each ran one gateway with 750 sessio
 were invalid. The 37 gateways without a storm or kill used 34.3 s of CPU in the fleet and 28.4 s alone, **21% more**. The
 fleet's figure includes standbys and moved sessions, and comes from an invalid run.
 
+### Two more runs, with the light groups at a fifth of the bytes
+
+In the runs above, single trunks queued for up to 700 ms with no retransmission. Trunks now use Reno and a large receive
+buffer. That was not measured by itself, and did not cure it: a queued trunk showed a round trip of 74 ms, against 3 ms
+when idle, and losses. Both runs had the final gateway, and ran at a nice value of 4 so that the tunnel came first.
+
+| | 160 hosts | The 120 of them that had lost the least time |
+| --- | --- | --- |
+| Hosts that lost over 10% of their time | 79 | 36 |
+| Late relays | 14 | 0 |
+| Inconclusive clauses | `true_reason`, `queue_time`, `fair_share`, `resume_time` | `fair_share`, in 18% of windows |
+| Silent kill: median and worst resume | 0.73 s, 4.42 s | 0.72 s, 1.33 s |
+| Ordinary kill | 0.24 s, 2.76 s | 0.20 s, 1.60 s |
+| Largest error of a 1 s share | 11% | 44% |
+| Smooth seconds | 94% | 98% |
+
+**Open:** the second run's share error began with the storm, on a host that was 27% idle with 3% steal time. `check`
+excuses a failure when any host lacks CPU time, so this one may be the product's.
+
 ### 1,000 gateways
 
 The relay had 11 threads with a UDP socket for each gateway. Threads times gateways is now at most 4,096. With 1,000
@@ -174,5 +193,5 @@ so the scenario now has 200. An idle gateway takes about 0.7% of a core on a bus
 such runs were invalid, and `membership.py` did not converge in 230 s. A failed policy exchange is retried with eight
 peers, which probably deepens such an overload. With 40 gateways on 8 cores, the worst resume was 691 and 690 ms.
 
-On 32 cores, three runs with 1,000 gateways passed, with worst resumes of 719, 701 and 703 ms, against 688 ms in one run
-with 40. The host was half busy, and the rig stalled for up to 142 ms; in the run examined, at each change of membership.
+On 32 cores, three runs with 1,000 gateways passed, with worst resumes of 719, 701 and 703 ms, against 688, 682 and
+687 ms with 40. The host was half busy, and the rig stalled for up to 142 ms; in the run examined, at each change of membership.

@@ -127,3 +127,9 @@ the trip, and a shared office link stays one queue whichever gateways serve it.
 Wall clocks there agree only within tens of milliseconds, so a common start time on the command line was dropped. The
 hosts measure their offsets from host 0 instead. With four parts on loopback, 80 sessions and two gateways killed at
 once, all five promises held, the worst resume was 781 ms, and the clock error bound was 0.04 ms.
+
+## Open
+
+With 1,000 sessions, 8 gateways and a silent kill on 8 saturated cores, most sessions did not resume in the remaining 2 s,
+and two of five runs broke `ledger_delivery` with exit code 1. In another, the ledger had 275 datagrams as `network_loss`
+and the relay had dropped 106. The cause is unknown, so that clause is not excused by a lack of CPU time.
