@@ -114,3 +114,6 @@ these is fixed:
 
 A lead: from 809 to 811 s, 80 sessions that captured no frame received 73 of gateway 0's 192 Mbps. I suspect capacity
 probes to restarted clients that wait for a keyframe grant, but did not confirm it.
+
+The 520-session soak's failure does not appear in a simulation of its first 70 s with 280 sessions, before or after the
+scheduler and probe changes. No gateway is above 61% there, so a reproduction needs the later groups too.

@@ -94,3 +94,6 @@ Trusting the minimum round trip only while it recurs fixed two of four cases. Ne
 | 110698, 414187 | 35 and 11 datagrams missing from the ledger | The gateway lost its disk, and every endpoint that had the count was killed within about 100 ms of it. Only storage at the endpoints would cover that. |
 | 51, 173, 273, 412, 430, 717, 734 | A share over 10% too low; 10.2 to 11.2% in the first failing window | Non-adaptive encoders that overload a share of 4 to 8 Mbps. The root cause is not established. |
 | 15, 95, 128, 144, 163, 449, 688 | Pacing at 1.3 to 1.9 times the link | Five have an uplink of at most 28 Mbps, where a turn is one datagram and trains rarely form. 163 and 449 are not diagnosed. |
+
+With the spare links kept and the debt split bounded, 11 of seeds 900,000 to 903,999 fail, all on `fair_share`: 900314, 900452,
+901366, 901434, 901795, 902200, 902552, 902587, 903180, 903445 and 903461.
