@@ -5,7 +5,7 @@
 
 namespace vuora {
 
-/// Quotes and escapes `text` for an error message. Invalid UTF-8, on which fmt 9's `{:?}` aborts, becomes U+FFFD.
+/// Returns `text` as a JSON string. Invalid UTF-8, on which fmt 9's `{:?}` aborts, becomes U+FFFD.
 [[nodiscard]] std::string quote_text(std::string_view text);
 
 }  // namespace vuora

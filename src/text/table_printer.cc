@@ -8,6 +8,7 @@
 #include <ostream>
 
 #include "base/overloaded.h"
+#include "text/quote_text.h"
 
 namespace vuora {
 namespace {
@@ -33,10 +34,6 @@ void append_csv_text(std::string& output, std::string text) {
   const std::size_t offset = output.size();
   output.resize(offset + csv_write(nullptr, 0, text.data(), text.size()));
   csv_write(&output[offset], output.size() - offset, text.data(), text.size());
-}
-
-void append_json_value(std::string& output, const nlohmann::json& value) {
-  output += value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 std::string escape_control_characters(const std::string& text) {
@@ -68,7 +65,7 @@ TablePrinter::TablePrinter(std::ostream& output, TableFormat format, const std::
   if (format_ == TableFormat::table) store_aligned_row(header);
   if (format_ == TableFormat::csv) append_csv_row(header);
   for (std::size_t index = 0; index < columns_.size(); ++index) {
-    append_json_value(columns_[index].json_name, column_names[index]);
+    columns_[index].json_name = quote_text(column_names[index]);
     columns_[index].has_text = false;
   }
 }
@@ -106,15 +103,15 @@ void TablePrinter::append_json_row(std::span<const Cell> cells) {
   for (std::size_t index = 0; index < cells.size(); ++index) {
     if (index > 0) buffer_ += ',';
     buffer_.append(columns_[index].json_name) += ':';
-    std::visit(
-        Overloaded{[&](std::monostate) { buffer_ += "null"; }, [&](bool flag) { append_json_value(buffer_, flag); },
-                   [&](std::integral auto number) { append_integer(buffer_, number); },
-                   [&](double number) {
-                     const bool is_infinite = number == std::numeric_limits<double>::infinity();
-                     append_json_value(buffer_, is_infinite ? nlohmann::json("inf") : nlohmann::json(number));
-                   },
-                   [&](const std::string& text) { append_json_value(buffer_, text); }},
-        cells[index].value);
+    std::visit(Overloaded{[&](std::monostate) { buffer_ += "null"; },
+                          [&](bool flag) { buffer_ += nlohmann::json(flag).dump(); },
+                          [&](std::integral auto number) { append_integer(buffer_, number); },
+                          [&](double number) {
+                            const bool is_infinite = number == std::numeric_limits<double>::infinity();
+                            buffer_ += is_infinite ? quote_text("inf") : nlohmann::json(number).dump();
+                          },
+                          [&](const std::string& text) { buffer_ += quote_text(text); }},
+               cells[index].value);
   }
   buffer_ += '}';
 }

@@ -20,9 +20,8 @@ constexpr std::size_t kGroBatchSize = 32;
 constexpr std::size_t kDatagramBatchSize = 256;
 /// A socket serves hundreds of sessions, so it must get more of a round than a TCP connection does.
 constexpr std::size_t kMaxBatchCountPerRead = 16;
-/// The limits of one UDP_SEGMENT send.
+/// The size limit of one UDP_SEGMENT send.
 constexpr std::size_t kMaxJoinedSize = 65'507;
-constexpr std::size_t kMaxJoinedCount = 64;
 
 }  // namespace
 
@@ -120,7 +119,7 @@ void DatagramProxy::join_datagram(std::size_t socket_index, const ReceivedSegmen
       !joined_bytes_.empty() && datagram.arrival_time == joined_burst_.arrival_time &&
       datagram.source == joined_burst_.source && read_session_id(datagram.bytes) == read_session_id(joined_bytes_) &&
       joined_bytes_.size() % segment_size == 0 && datagram.bytes.size() <= segment_size &&
-      joined_bytes_.size() + datagram.bytes.size() <= std::min(kMaxJoinedSize, kMaxJoinedCount * segment_size);
+      joined_bytes_.size() + datagram.bytes.size() <= std::min(kMaxJoinedSize, kMaxBurstDatagramCount * segment_size);
   if (!continues_burst) {
     route_joined_burst(socket_index);
     joined_burst_ = datagram;

@@ -31,10 +31,9 @@ RelayShard::RelayShard(const Scenario& scenario, const RelayConfig& config, Trun
       network_config_{run_directory, fmt::format("relay-{}-{}", config.host_index, shard_index)},
       delay_table_(run_directory, network_config_.part_name),
       datagram_proxy_(scenario, config, dispatcher_, *this),
-      packet_event_(check_system_call(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
       wake_event_(check_system_call(::eventfd(0, EFD_SEMAPHORE | EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {
   dispatcher_.watch_descriptor(wake_event_.get(), EPOLLIN, [this](std::uint32_t) { add_posted_stream(); });
-  dispatcher_.watch_descriptor(packet_event_.get(), EPOLLIN | EPOLLET,
+  dispatcher_.watch_descriptor(packet_event_.get_descriptor(), EPOLLIN | EPOLLET,
                                [this](std::uint32_t) { handle_posted_packets(); });
 }
 
@@ -42,7 +41,7 @@ void RelayShard::post_packet(const TrunkPacket& packet) {
   const std::scoped_lock lock(posted_packets_mutex_);
   if (posted_packets_.size() > kMaxPostedPacketsSize)
     throw std::runtime_error("this host is too slow for this scenario");
-  if (posted_packets_.empty()) ::eventfd_write(packet_event_.get(), 1);
+  if (posted_packets_.empty()) packet_event_.signal_event();
   encode_value(packet, posted_packets_);
 }
 

@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "io/event_counter.h"
 #include "lab/records/table_writer.h"
 #include "lab/relay/datagram_proxy.h"
 #include "lab/relay/stream_proxy.h"
@@ -45,7 +46,7 @@ class RelayShard final : private PacketRouter {
   std::unique_ptr<Network> network_;
   std::unique_ptr<StreamProxy> stream_proxy_;
 
-  FileDescriptor packet_event_;
+  EventCounter packet_event_;
   std::mutex posted_packets_mutex_;
   ByteVector posted_packets_;  // Encoded.
   ByteVector current_packets_;
