@@ -121,7 +121,7 @@ void fuzz_run_table(ByteView input) {
   FuzzedDataProvider provider(input.data(), input.size());
   write_text_file(table_directory / "part.rows", provider.ConsumeRandomLengthString());
   write_text_file(table_directory / "part.ring", provider.ConsumeRemainingBytesAsString());
-  read_parts(run_directory.get_path(), kLayout, [&](ByteView rows) {
+  read_parts(run_directory.get_path(), kLayout, std::nullopt, [&](ByteView rows) {
     check_property(rows.size() % kLayout.row_size == 0, "a batch ends with a partial row");
   });
 }

@@ -217,12 +217,14 @@ void PartWriter::run_flush_loop(const std::stop_token& stop_token) {
   }
 }
 
-void read_parts(const fs::path& run_directory, TableLayout layout, const std::function<void(ByteView)>& handle_rows) {
+void read_parts(const fs::path& run_directory, TableLayout layout, std::optional<std::string_view> part_name,
+                const std::function<void(ByteView)>& handle_rows) {
   const fs::path table_directory = run_directory / kTablesDirectoryName / layout.name;
   if (!fs::exists(table_directory)) return;
   std::vector<fs::path> part_paths;
   for (const fs::directory_entry& entry : fs::directory_iterator(table_directory)) {
-    if (entry.path().extension() == ".rows") part_paths.push_back(entry.path());
+    const fs::path& path = entry.path();
+    if (path.extension() == ".rows" && (!part_name || path.stem() == *part_name)) part_paths.push_back(path);
   }
   std::ranges::sort(part_paths);
   for (const fs::path& path : part_paths) PartReader(path, layout.row_size).read_rows(handle_rows);

@@ -8,6 +8,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string_view>
 #include <thread>
 
@@ -57,9 +58,9 @@ class PartWriter {
   std::jthread flush_thread_;
 };
 
-/// Passes every row of a table to `handle_rows`, in batches that are aligned for any row type. Writers may be running.
-/// Throws InputError for a damaged part, or one of another format version.
+/// Passes every row of a table, or of the part named `part_name`, to `handle_rows`, in batches that are aligned for any
+/// row type. Writers may be running. Throws InputError for a damaged part, or one of another format version.
 void read_parts(const std::filesystem::path& run_directory, TableLayout layout,
-                const std::function<void(ByteView)>& handle_rows);
+                std::optional<std::string_view> part_name, const std::function<void(ByteView)>& handle_rows);
 
 }  // namespace vuora

@@ -30,10 +30,12 @@ class TableWriter {
   std::unique_ptr<PartWriter> part_;
 };
 
-/// Calls `handle_row` for every row, in the order of read_table, without holding the table in memory.
+/// Calls `handle_row` for every row, or for those of `part_name`, in the order of read_table, without holding the table
+/// in memory.
 template <typename Row>
-void visit_table(const std::filesystem::path& run_directory, std::invocable<const Row&> auto handle_row) {
-  read_parts(run_directory, {Row::kTableName, sizeof(Row)}, [&](ByteView bytes) {
+void visit_table(const std::filesystem::path& run_directory, std::invocable<const Row&> auto handle_row,
+                 std::optional<std::string_view> part_name = std::nullopt) {
+  read_parts(run_directory, {Row::kTableName, sizeof(Row)}, part_name, [&](ByteView bytes) {
     for (const Row& row : std::span(reinterpret_cast<const Row*>(bytes.data()), bytes.size() / sizeof(Row))) {
       handle_row(row);
     }

@@ -13,11 +13,21 @@ Duration estimate_placement_duration(const Group& group) {
 }
 
 template <typename Row>
-void load_frame_indexes(const std::filesystem::path& run_directory, std::vector<ResumePoint>& points) {
-  for (const Row& row : read_table<Row>(run_directory)) {
-    FrameIndex& next_index = points.at(row.session_id).next_frame_index;
-    next_index = std::max<FrameIndex>(next_index, row.frame_index + 1);
-  }
+void advance_resume_point(ResumePoint& point, const Row& row) {
+  point.next_frame_index = std::max<FrameIndex>(point.next_frame_index, row.frame_index + 1);
+}
+
+void advance_resume_point(ResumePoint& point, const MessageRow& row) {
+  std::int64_t& next_index = point.next_message_indexes[row.channel];
+  next_index = std::max(next_index, row.message_index + 1);
+}
+
+/// Reads only the process's own part, because the time that this takes counts towards its sessions' resume time.
+template <typename Row>
+void replay_part(const WorkloadConfig& config, std::vector<ResumePoint>& points) {
+  visit_table<Row>(
+      config.run_directory, [&](const Row& row) { advance_resume_point(points.at(row.session_id), row); },
+      config.get_part_name());
 }
 
 }  // namespace
@@ -63,14 +73,11 @@ std::vector<ResumePoint> load_resume_points(const Scenario& scenario, const Work
   std::vector<ResumePoint> points(scenario.sessions.size());
   if (config.restart_count == 0) return points;
   if (config.role == Role::desktop) {
-    load_frame_indexes<CapturedRow>(config.run_directory, points);
+    replay_part<CapturedRow>(config, points);
   } else {
-    load_frame_indexes<OutcomeRow>(config.run_directory, points);
+    replay_part<OutcomeRow>(config, points);
   }
-  for (const MessageRow& row : read_table<MessageRow>(config.run_directory)) {
-    std::int64_t& next_index = points.at(row.session_id).next_message_indexes[row.channel];
-    next_index = std::max(next_index, row.message_index + 1);
-  }
+  replay_part<MessageRow>(config, points);
   return points;
 }
 

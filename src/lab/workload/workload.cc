@@ -23,12 +23,8 @@ struct ProcessState {
       : scenario(run_scenario),
         config(std::move(workload_config)),
         resume_points(load_resume_points(scenario, config)),
-        frame_writer(config.run_directory, get_part_name()),
-        message_writer(config.run_directory, get_part_name()) {}
-
-  [[nodiscard]] std::string get_part_name() const {
-    return fmt::format("{}-{}", get_enum_name(config.role), config.process_index);
-  }
+        frame_writer(config.run_directory, config.get_part_name()),
+        message_writer(config.run_directory, config.get_part_name()) {}
 
   [[nodiscard]] SessionScript create_script(const SessionPlan& plan) const {
     return {.scenario = scenario, .config = config, .plan = plan, .resume_point = resume_points.at(plan.session_id)};
@@ -103,6 +99,8 @@ class ClientWorkload final : public Workload {
 };
 
 }  // namespace
+
+std::string WorkloadConfig::get_part_name() const { return fmt::format("{}-{}", get_enum_name(role), process_index); }
 
 std::unique_ptr<Workload> create_workload(const Scenario& scenario, WorkloadConfig config, BufferPool& pool) {
   if (config.role == Role::desktop) return std::make_unique<DesktopWorkload>(scenario, std::move(config));

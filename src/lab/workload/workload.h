@@ -24,6 +24,9 @@ struct WorkloadConfig {
   ClusterKey cluster_key;  // The workload acts as the broker: it issues and renews its own tokens.
   std::vector<GatewayAddresses> gateways;
   double clock_drift_ppm = 0;  // Of the clock used in the protocol. The records keep the driver's clock.
+
+  /// Returns the name of this process's part of each table.
+  [[nodiscard]] std::string get_part_name() const;
 };
 
 /// The scripted users of one desktop or client process. Real nodes and the simulator run the same ones.

@@ -33,6 +33,16 @@ TEST(TableWriterTest, ConcatenatesClosedAndOpenParts) {
   expect_consecutive_rows(directory, 200'010);
 }
 
+TEST(TableWriterTest, VisitsOnlyTheNamedPart) {
+  const TemporaryDirectory directory;
+  write_part(directory, "client-1", 0, 2);
+  write_part(directory, "client-10", 2, 5);
+  std::vector<std::int64_t> indexes;
+  visit_table<CapturedRow>(
+      directory.get_path(), [&](const CapturedRow& row) { indexes.push_back(row.frame_index); }, "client-1");
+  EXPECT_THAT(indexes, testing::ElementsAre(0, 1));
+}
+
 TEST(TableWriterDeathTest, KeepsRowsThroughSigkillAndContinuesAfterThem) {
   const TemporaryDirectory directory;
   write_part(directory, "a", 0, 60'000);
