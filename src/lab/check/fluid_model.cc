@@ -116,9 +116,14 @@ void FluidModel::run_step() {
   for (const std::size_t index : active_flows_) {
     get_current_totals(index) = previous_totals[index];
     read_records(index, step);
-    flows_[index].link_allowance = link_capacities[flows_[index].session->plan.group_index];
+    const std::size_t group_index = flows_[index].session->plan.group_index;
+    flows_[index].link_allowance = link_capacities[group_index];
+    if (!has_shared_links_[group_index]) drain_link_queue({&index, 1}, step);
   }
-  for (const auto& flow_indexes : flows_by_shared_link_) divide_shared_link(flow_indexes, step);
+  for (const auto& flow_indexes : flows_by_shared_link_) {
+    drain_link_queue(flow_indexes, step);
+    divide_shared_link(flow_indexes, step);
+  }
   for (const auto& flow_indexes : flows_by_gateway_) serve_gateway(flow_indexes);
 }
 
@@ -130,6 +135,7 @@ void FluidModel::read_records(std::size_t flow_index, Interval step) {
     if (rows.front().gateway == flow.attachment.gateway) sent += rows.front().wire_bytes;
   }
   totals.sent += sent;
+  flow.link_queue += sent;
   double offered = 0;
   for (auto& rows = flow.remaining_frames; !rows.empty() && rows.front().capture_time < step.end;
        rows = rows.subspan(1)) {
@@ -146,6 +152,22 @@ void FluidModel::read_records(std::size_t flow_index, Interval step) {
   totals.offered += offered;
   const double unexpired = get_totals(flow_index, step_count_ - kStepsPerDeadline, step_count_).offered;
   flow.queue = std::min(flow.queue + offered, unexpired) + overhead;
+}
+
+/// `flow_indexes` are all the flows of one link, and their `link_allowance` is still its whole capacity.
+void FluidModel::drain_link_queue(std::span<const std::size_t> flow_indexes, Interval step) {
+  double queued = 0;
+  for (const std::size_t index : flow_indexes) queued += flows_[index].link_queue;
+  if (queued == 0) return;
+  const FluidFlow& first_flow = flows_[flow_indexes.front()];
+  const LinkSettings& link = run_.get_group(*first_flow.session).link.get_settings(step.begin);
+  const double carried = std::min(queued, first_flow.link_allowance);
+  const double retained = std::min(queued - carried, static_cast<double>(link.queue_size.count));
+  for (const std::size_t index : flow_indexes) {
+    const double fraction = flows_[index].link_queue / queued;
+    get_current_totals(index).carried += carried * fraction;
+    flows_[index].link_queue = retained * fraction;
+  }
 }
 
 /// Each flow of cross traffic counts as one more session with unlimited demand.

@@ -23,14 +23,19 @@ struct WeightedDemand {
 /// A flow's totals, in wire bytes and in steps. The difference of two describes the period between them.
 struct FlowTotals {
   double offered = 0;
-  double served = 0;  // By the model.
-  double sent = 0;    // By the gateway.
+  double served = 0;   // By the model.
+  double sent = 0;     // By the gateway.
+  double carried = 0;  // What an access link of the true capacity and queue size forwards of `sent`.
   std::int32_t queued_step_count = 0;
   std::int32_t link_limited_step_count = 0;
 
   FlowTotals operator-(const FlowTotals& other) const {
-    return {offered - other.offered, served - other.served, sent - other.sent,
-            queued_step_count - other.queued_step_count, link_limited_step_count - other.link_limited_step_count};
+    return {offered - other.offered,
+            served - other.served,
+            sent - other.sent,
+            carried - other.carried,
+            queued_step_count - other.queued_step_count,
+            link_limited_step_count - other.link_limited_step_count};
   }
 };
 
@@ -45,6 +50,7 @@ struct FluidFlow {
   /// Of the captured frames that the gateway starts. Wire bytes beyond these are headers, repairs, probes and messages.
   double unsent_frame_bytes = 0;
   double queue = 0;
+  double link_queue = 0;      // Sent, and neither carried nor dropped yet.
   double link_allowance = 0;  // In the current step.
 };
 
@@ -86,6 +92,7 @@ class FluidModel {
   void add_session_flows(const SessionRecords& session);
   void select_active_flows(Duration now);
   void read_records(std::size_t flow_index, Interval step);
+  void drain_link_queue(std::span<const std::size_t> flow_indexes, Interval step);
   void divide_shared_link(std::span<const std::size_t> flow_indexes, Interval step);
   void serve_gateway(std::span<const std::size_t> flow_indexes);
 

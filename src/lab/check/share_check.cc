@@ -17,6 +17,16 @@ struct ShareRange {
   double maximum = 0;
 };
 
+struct Deviation {
+  double service = 0;
+  double share = 0;
+
+  /// Bytes leave in whole datagrams, so the tolerance of a share under ten datagrams is one datagram.
+  [[nodiscard]] double compute_error() const {
+    return (service - share) / std::max(share, promise::kMaxDatagramWireBytes / promise::kShareTolerance);
+  }
+};
+
 void update_maximum(std::optional<double>& maximum, double value) { maximum = std::max(maximum.value_or(0), value); }
 
 class ShareChecker {
@@ -127,7 +137,7 @@ class ShareChecker {
     // The queue of a shared link, not the gateway, divides that link. check_shared_link judges the sum.
     const LinkSettings& link = get_link(index).get_settings(window_.begin);
     if (is_link_limited(index) && (link.sessions_per_link > 1 || has_cross_traffic(index))) share.minimum = 0;
-    judge_window(totals.sent, share, [&] {
+    judge_window(totals.sent, is_link_limited(index) ? totals.carried : totals.sent, share, [&] {
       return fmt::format("{} on gateway {}, offered {:.2f} Mbps,", run_.describe_session(*flow.session),
                          flow.attachment.gateway, to_mbps(totals.offered));
     });
@@ -146,23 +156,27 @@ class ShareChecker {
       return;
     }
     double sent = 0;
+    double carried = 0;
     ShareRange share{.maximum = compute_link_ceiling(*limited)};
     for (const std::size_t index : flow_indexes) {
       const FlowTotals totals = get_totals(index);
       sent += totals.sent;
+      carried += totals.carried;
       if (totals.served > 0) {
         share.minimum += totals.served * compute_counted_fraction(get_flow(index).attachment.gateway);
       }
     }
-    judge_window(sent, share,
+    judge_window(sent, carried, share,
                  [&] { return "the shared link of " + run_.describe_session(*get_flow(*limited).session); });
   }
 
-  void judge_window(double sent, ShareRange share, const auto& describe_subject) {
-    const double nearest_share = std::max(std::min(sent, share.maximum), share.minimum);
-    // Bytes leave in whole datagrams, so the tolerance of a share under ten datagrams is one datagram.
-    const double error =
-        (sent - nearest_share) / std::max(nearest_share, promise::kMaxDatagramWireBytes / promise::kShareTolerance);
+  /// The maximum applies to `sent` and the minimum to `carried`. Bytes that wait in a limiting link's queue are service
+  /// when they leave it, and bytes that overflow it are none.
+  void judge_window(double sent, double carried, ShareRange share, const auto& describe_subject) {
+    const Deviation surplus{.service = sent, .share = std::min(sent, std::max(share.maximum, share.minimum))};
+    const Deviation deficit{.service = carried, .share = std::max(carried, share.minimum)};
+    const Deviation& deviation = surplus.compute_error() > -deficit.compute_error() ? surplus : deficit;
+    const double error = deviation.compute_error();
     update_maximum(statistics_.max_error, std::abs(error));
     const Duration excess =
         from_seconds((std::abs(error) - promise::kShareTolerance) * to_seconds(promise::kShareWindow));
@@ -171,8 +185,8 @@ class ShareChecker {
         [&] { return rig_.explains_failure({window_.begin - promise::kFrameDeadline, window_.end}, excess); },
         [&] {
           return fmt::format("{} got {:.2f} Mbps in the second from {:.2f} s, {:+.1f}% from its share of {:.2f} Mbps",
-                             describe_subject(), to_mbps(sent), to_seconds(window_.begin), 100 * error,
-                             to_mbps(nearest_share));
+                             describe_subject(), to_mbps(deviation.service), to_seconds(window_.begin), 100 * error,
+                             to_mbps(deviation.share));
         });
   }
 

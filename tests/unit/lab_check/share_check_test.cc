@@ -73,6 +73,27 @@ TEST(ShareCheckTest, CapsShareAtTrueLinkCapacity) {
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 11.2}, {95, 84.8}}), "fair_share");
 }
 
+/// A flow's link falls from 20 to 10 Mbps at 3 s. The flow keeps its rate for 300 ms, and then pauses for `pause`.
+std::string judge_capacity_drop(int queue_ms, Duration pause) {
+  SyntheticRun run(format_scenario("link = { capacity_mbps = 20, queue_ms = " + std::to_string(queue_ms) + " }") +
+                   "[[events]]\nat_s = 3\naction = 'set_link'\ngroup = 'a'\ncapacity_mbps = 10");
+  run.add_stream({.end = 3300ms, .offered_mbps = 30, .wire_mbps = 20, .pacing_mbps = 20});
+  run.add_stream({.begin = 3300ms, .end = 3300ms + pause, .offered_mbps = 30, .wire_mbps = 0, .pacing_mbps = 10});
+  run.add_stream({.begin = 3300ms + pause, .offered_mbps = 30, .wire_mbps = 10, .pacing_mbps = 10});
+  run.add_stream({.session_id = 1});
+  return run.find_broken_clauses();
+}
+
+TEST(ShareCheckTest, AllowsPauseOnlyWhileTheLinkDrainsTheFlowsQueue) {
+  EXPECT_EQ(judge_capacity_drop(500, 380ms), "");
+  EXPECT_EQ(judge_capacity_drop(500, 420ms), "fair_share");
+}
+
+TEST(ShareCheckTest, CountsNoBytesThatOverflowTheLinkQueue) {
+  EXPECT_EQ(judge_capacity_drop(10, 100ms), "");
+  EXPECT_EQ(judge_capacity_drop(10, 140ms), "fair_share");
+}
+
 TEST(ShareCheckTest, JudgesSumOfSharedLink) {
   const std::string link = "link = { capacity_mbps = 20, sessions_per_link = 2 }";
   EXPECT_EQ(judge_loads(link, {{20, 12}, {20, 8}, {1, 2}}), "");

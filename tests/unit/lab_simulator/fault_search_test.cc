@@ -74,12 +74,12 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     404539,                  // A carried pacing limit expired before the first probe was answered.
     412,                     // The overloaded flows bore the whole debt of a stall.
     714,                     // A brief queue in the link delayed the next grant.
+    273, 703619,             // The checker counted a pause in which the link drained the flow's queue.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
 constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
     173, 717,                        // fair_share: two stalls of over 40 ms in one second.
-    273,                             // fair_share: the flow waits for its link's queue to drain after a capacity drop.
     110698, 414187,                  // ledger_sent: a lost host, and a crash of each endpoint that had its count.
     703347, 705400, 715754, 716679,  // ledger_sent: a lost host, close to another crash or to the session's end.
     717143,                          // resume_time: the primary and the standby fail together.
