@@ -17,7 +17,7 @@ constexpr Duration kDrainPollInterval = 250ms;
 
 void print_tokens(Json tokens, const TokenOutput& output) {
   if (!output.directory.empty()) {
-    create_directories(output.directory);
+    create_directories_durably(output.directory);
     for (Json& token : tokens) {
       const std::filesystem::path path = output.directory / (token.at("role").get<std::string>() + ".token");
       write_file_atomically(path, token.at("token").get<std::string>() + "\n");

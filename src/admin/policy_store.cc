@@ -24,7 +24,7 @@ struct BucketFile {
 PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory)
     : directory_(std::move(directory)) {
   load_key_file(key_file);
-  create_directories(directory_);
+  create_directories_durably(directory_);
   expire_entries();
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
   is_synchronized_ = is_marker_saved_ = exists(directory_ / kMarkerFileName);

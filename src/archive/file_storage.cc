@@ -3,12 +3,12 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
-#include "io/file_descriptor.h"
+#include "io/file.h"
 
 namespace vuora {
 namespace {
 
-constexpr mode_t kLogFileMode = 0640;
+constexpr std::filesystem::perms kLogFileMode{0640};
 
 template <typename Operation>
 auto convert_errors(const std::filesystem::path& path, const Operation& operation) {
@@ -54,16 +54,7 @@ ByteVector FileStorage::read_file(const std::string& name, std::size_t offset, s
 
 void FileStorage::append_file(const std::string& name, ByteView bytes) {
   convert_errors(directory_ / name, [&](const std::filesystem::path& path) {
-    const FileDescriptor file(
-        check_system_call(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, kLogFileMode), "open"));
-    const bool is_new = check_system_call(::lseek(file.get(), 0, SEEK_END), "lseek") == 0;
-    while (!bytes.empty()) {
-      bytes = bytes.subspan(check_system_call(::write(file.get(), bytes.data(), bytes.size()), "write"));
-    }
-    check_system_call(::fdatasync(file.get()), "fdatasync");
-    if (!is_new) return;
-    const FileDescriptor directory(check_system_call(::open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "open"));
-    check_system_call(::fsync(directory.get()), "fsync");
+    append_file_durably(path, view_as_text(bytes), kLogFileMode);
   });
 }
 

@@ -2,13 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <array>
 
 #include "base/error.h"
+#include "io/file.h"
 
 namespace vuora {
 namespace {
@@ -87,11 +87,9 @@ SharedMemory::SharedMemory(FileDescriptor file, fs::path file_path, fs::path lin
 }
 
 SharedMemory SharedMemory::open_for_writing(const fs::path& ledger_directory, std::size_t size) {
-  fs::create_directories(ledger_directory);
+  create_directories_durably(ledger_directory);
   // Keeps two gateways that start together from each creating a file.
-  const FileDescriptor directory(
-      check_system_call(::open(ledger_directory.c_str(), O_RDONLY | O_CLOEXEC), ledger_directory.native()));
-  check_system_call(::flock(directory.get(), LOCK_EX), ledger_directory.native());
+  const FileDescriptor directory_lock = lock_path(ledger_directory);
 
   const fs::path link_path = fs::canonical(ledger_directory) / kLinkName;
   const std::optional<fs::path> existing_path = resolve_link(link_path);

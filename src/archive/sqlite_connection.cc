@@ -7,6 +7,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "io/file.h"
 #include "ledger/archive.h"
 
 namespace vuora {
@@ -32,9 +33,10 @@ class SqliteRow final : public SqlRow {
 class SqliteConnection final : public SqlConnection {
  public:
   SqliteConnection(std::string path, SqlOptions options) : path_(std::move(path)), options_(std::move(options)) {
-    std::error_code ignored_error;  // sqlite3_open_v2 reports the failure.
-    if (options_.is_writer) {
-      std::filesystem::create_directories(std::filesystem::path(path_).parent_path(), ignored_error);
+    try {
+      if (options_.is_writer) create_directories_durably(std::filesystem::path(path_).parent_path());
+    } catch (const std::system_error& error) {
+      throw ArchiveError(fmt::format("archive {}: {}", path_, error.code().message()));
     }
     // A reader also asks for write access, to roll back the transaction of a writer that was killed.
     const int flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX | (options_.is_writer ? SQLITE_OPEN_CREATE : 0);

@@ -1,20 +1,39 @@
 #include "io/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
 
 #include "base/byte_order_mark.h"
 #include "base/error.h"
-#include "io/file_descriptor.h"
 
 namespace vuora {
+namespace {
+
+FileDescriptor open_for_reading(const std::filesystem::path& path, std::string_view operation) {
+  return FileDescriptor(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+}
+
+void write_and_sync(const FileDescriptor& file, std::string_view content, std::string_view operation) {
+  while (!content.empty()) {
+    content.remove_prefix(check_system_call(::write(file.get(), content.data(), content.size()), operation));
+  }
+  check_system_call(::fdatasync(file.get()), operation);
+}
+
+void sync_parent_directory(const std::filesystem::path& path, std::string_view operation) {
+  const FileDescriptor directory = open_for_reading(std::filesystem::absolute(path).parent_path(), operation);
+  check_system_call(::fsync(directory.get()), operation);
+}
+
+}  // namespace
 
 std::string read_file(const std::filesystem::path& path) {
   const std::string operation = "cannot read " + path.string();
   try {
-    const FileDescriptor file(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
+    const FileDescriptor file = open_for_reading(path, operation);
     std::string content;
     std::array<char, 65'536> buffer;
     while (const ssize_t size = check_system_call(::read(file.get(), buffer.data(), buffer.size()), operation)) {
@@ -40,18 +59,42 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(check_system_call(::mkostemp(temporary_path.data(), O_CLOEXEC), operation));
   try {
-    while (!content.empty()) {
-      content.remove_prefix(check_system_call(::write(file.get(), content.data(), content.size()), operation));
-    }
-    check_system_call(::fsync(file.get()), operation);
+    write_and_sync(file, content, operation);
     std::filesystem::rename(temporary_path, path);
   } catch (const std::system_error&) {
     ::unlink(temporary_path.c_str());
     throw;
   }
-  const std::filesystem::path directory_path = std::filesystem::absolute(path).parent_path();
-  const FileDescriptor directory(check_system_call(::open(directory_path.c_str(), O_RDONLY | O_CLOEXEC), operation));
-  check_system_call(::fsync(directory.get()), operation);
+  sync_parent_directory(path, operation);
+}
+
+void append_file_durably(const std::filesystem::path& path, std::string_view content, std::filesystem::perms mode) {
+  const std::string operation = "cannot write " + path.string();
+  const FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, static_cast<mode_t>(mode)), operation));
+  const off_t previous_size = check_system_call(::lseek(file.get(), 0, SEEK_END), operation);
+  try {
+    write_and_sync(file, content, operation);
+    if (previous_size == 0) sync_parent_directory(path, operation);
+  } catch (const std::system_error&) {
+    std::ignore = ::ftruncate(file.get(), previous_size);
+    throw;
+  }
+}
+
+void create_directories_durably(const std::filesystem::path& path) {
+  std::filesystem::path directory;
+  for (const std::filesystem::path& component : std::filesystem::absolute(path)) {
+    directory /= component;
+    if (create_directory(directory)) sync_parent_directory(directory, "cannot create " + directory.string());
+  }
+}
+
+FileDescriptor lock_path(const std::filesystem::path& path) {
+  const std::string operation = "cannot lock " + path.string();
+  FileDescriptor file = open_for_reading(path, operation);
+  check_system_call(::flock(file.get(), LOCK_EX), operation);
+  return file;
 }
 
 }  // namespace vuora

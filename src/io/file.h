@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <string>
 
+#include "io/file_descriptor.h"
+
 namespace vuora {
 
 /// Throws InputError, with the path and the cause, if the file cannot be read.
@@ -14,5 +16,15 @@ namespace vuora {
 
 /// Replaces the file, with mode 0600. After a crash or power loss it has either the old or the new content.
 void write_file_atomically(const std::filesystem::path& path, std::string_view content);
+
+/// Appends to the file, which keeps its owner and mode, and returns once `content` is on the disk. A new file gets
+/// `mode`. If the write fails, it truncates the file to its previous size and throws std::system_error.
+void append_file_durably(const std::filesystem::path& path, std::string_view content, std::filesystem::perms mode);
+
+/// Creates the directory and its missing parents, and returns once they would survive a power loss.
+void create_directories_durably(const std::filesystem::path& path);
+
+/// Blocks until it has the exclusive advisory lock on a file or directory, which lasts as long as the result.
+[[nodiscard]] FileDescriptor lock_path(const std::filesystem::path& path);
 
 }  // namespace vuora

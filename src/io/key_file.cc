@@ -3,14 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <fstream>
 #include <sstream>
 #include <utility>
 
 #include "base/byte_order_mark.h"
 #include "base/error.h"
 #include "io/file.h"
-#include "io/file_descriptor.h"
 #include "io/random.h"
 #include "protocol/hex.h"
 
@@ -64,15 +62,16 @@ void write_key_file(const std::filesystem::path& path, const std::vector<Cluster
 }
 
 std::uint32_t append_generated_key(const std::filesystem::path& path) {
+  // Two concurrent calls would otherwise choose the same id, or replace each other's new file.
+  const FileDescriptor lock = lock_path(absolute(path).parent_path());
   if (!exists(path)) {
     write_key_file(path, {generate_cluster_key(1)});
     return 1;
   }
   const std::uint32_t key_id = std::ranges::max(read_key_file(path), {}, &ClusterKey::key_id).key_id + 1;
+  if (key_id == 0) throw InputError(path.string() + ": no key id follows 4294967295");
   const char* separator = read_file(path).ends_with('\n') ? "" : "\n";
-  std::ofstream file(path, std::ios::app);
-  file << separator << format_key_line(generate_cluster_key(key_id));
-  check_system_call(file.flush() ? 0 : -1, "cannot write " + path.string());
+  append_file_durably(path, separator + format_key_line(generate_cluster_key(key_id)), std::filesystem::perms{0600});
   return key_id;
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "base/error.h"
 #include "io/file.h"
 #include "support/temporary_directory.h"
@@ -40,6 +42,14 @@ TEST_F(KeyFileTest, AppendingKeepsCommentsAndMode) {
   EXPECT_EQ(read_key_file(path_).size(), 2U);
   EXPECT_THAT(read_file(path_), HasSubstr("# no final newline"));
   EXPECT_EQ(std::filesystem::status(path_).permissions(), std::filesystem::perms{0640});
+}
+
+TEST_F(KeyFileTest, ConcurrentAppendsKeepEveryKey) {
+  constexpr std::size_t kThreadCount = 8;
+  std::vector<std::jthread> threads;
+  while (threads.size() < kThreadCount) threads.emplace_back([&] { std::ignore = append_generated_key(path_); });
+  threads.clear();
+  EXPECT_EQ(read_key_file(path_).size(), kThreadCount);
 }
 
 TEST_F(KeyFileTest, ReadsByteOrderMarkCrlfTabsAndComments) {
