@@ -195,3 +195,10 @@ peers, which probably deepens such an overload. With 40 gateways on 8 cores, the
 
 On 32 cores, three runs with 1,000 gateways passed, with worst resumes of 719, 701 and 703 ms, against 688, 682 and
 687 ms with 40. The host was half busy, and the rig stalled for up to 142 ms; in the run examined, at each change of membership.
+
+## The fleet with most bytes on loopback
+
+Question, written before the runs: is the run valid, and do the five promises hold, if only the idle sessions leave their
+gateway's host? They are 63% of the sessions and of the rig's CPU time, but few of the bytes, so the gateway's host should keep
+spare cores while its tunnel carries little. That needs 80 hosts. `check` now excuses a case only by the hosts that carry it, so
+the runs also show whether the 44% share error was the product's. A few hosts come first.

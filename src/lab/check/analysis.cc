@@ -14,21 +14,6 @@
 namespace vuora {
 namespace {
 
-/// The clauses that a correct product can fail on an overloaded rig, which acts as faults that no event records.
-constexpr std::array kRigDependentClauses{Clause::true_reason,   Clause::show_deadline,   Clause::fair_share,
-                                          Clause::flow_burst,    Clause::pacing_rate,     Clause::gateway_burst,
-                                          Clause::ledger_sent,   Clause::ledger_delivery, Clause::resume_time,
-                                          Clause::keyframe_size, Clause::failover_cause,  Clause::session_start};
-/// The clauses that fail long after their cause, when sessions leave a gateway that only seemed to have failed.
-constexpr std::array kAftereffectClauses{Clause::true_reason, Clause::resume_time, Clause::keyframe_size,
-                                         Clause::failover_cause, Clause::session_start};
-
-void mark_inconclusive(ClauseResults& results, std::span<const Clause> clauses) {
-  for (const Clause clause : clauses) {
-    results[clause].inconclusive_count += std::exchange(results[clause].violation_count, 0);
-  }
-}
-
 Verdict get_verdict(const ClauseResult& result) {
   if (result.violation_count > 0) return Verdict::broken;
   return result.inconclusive_count > 0 ? Verdict::inconclusive : Verdict::holds;
@@ -37,13 +22,11 @@ Verdict get_verdict(const ClauseResult& result) {
 void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& analysis) {
   std::vector<std::string>& failures = analysis.failures;
   for (const std::string& overload : rig.get_overloads()) failures.push_back("invalid run: " + overload);
-  if (!rig.get_overloads().empty()) mark_inconclusive(analysis.clauses, kRigDependentClauses);
-  if (rig.is_chronically_slow() || get_verdict(analysis.clauses[Clause::failover_cause]) == Verdict::inconclusive) {
-    mark_inconclusive(analysis.clauses, kAftereffectClauses);
-  }
   if (!run.status.is_finished) {
     failures.emplace_back("invalid run: it did not finish, so its records are incomplete");
-    mark_inconclusive(analysis.clauses, kEnumValues<Clause>);
+    for (ClauseResult& result : analysis.clauses.values) {
+      result.inconclusive_count += std::exchange(result.violation_count, 0);
+    }
   }
   for (const Clause clause : kEnumValues<Clause>) {
     const ClauseResult& result = analysis.clauses[clause];
@@ -115,7 +98,7 @@ RunAnalysis analyze_run(const RunRecords& run) {
       [&] { check_input(run, analysis.clauses); },
       [&] { shares = check_shares(run, rig, analysis.clauses); },
       [&] { bursts = check_bursts(run, rig, analysis.clauses); },
-      [&] { check_ledger(run, analysis.clauses); },
+      [&] { check_ledger(run, rig, analysis.clauses); },
       [&] { analysis.recoveries = check_resumes(run, rig, analysis.clauses); },
       [&] { gateway_table = build_gateway_table(run); },
       [&] {

@@ -64,7 +64,7 @@ std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const Se
   return periods;
 }
 
-void check_pacing_rate(const RunRecords& run, const RigHealth& rig, const SessionRecords& session,
+void check_pacing_rate(const RunRecords& run, const RigHealth& rig, const SessionRecords& session, GatewayId gateway,
                        const PacingPeriod& period, ClauseResult& result) {
   const GroupRecords& group = run.get_group(session);
   const Interval settled{period.interval.begin - promise::kPacingSettlingTime, period.interval.end};
@@ -80,7 +80,11 @@ void check_pacing_rate(const RunRecords& run, const RigHealth& rig, const Sessio
   const bool is_satisfied =
       static_cast<float>(period.rate.to_mbps()) <= static_cast<float>(capacity.to_mbps() * promise::kMaxPacingGain);
   result.judge_timed_case(
-      is_satisfied, [&] { return rig.explains_failure({settled.end - promise::kShareWindow, settled.end}, 0s); },
+      is_satisfied,
+      [&] {
+        return rig.get_flow_path(session, gateway)
+            .explains_failure({settled.end - promise::kShareWindow, settled.end}, 0s);
+      },
       [&] {
         return fmt::format("{} was paced at {:.2f} Mbps at {:.3f} s, {:.3f} times its link's {:g} Mbps",
                            run.describe_session(session), period.rate.to_mbps(), to_seconds(settled.end),
@@ -88,8 +92,14 @@ void check_pacing_rate(const RunRecords& run, const RigHealth& rig, const Sessio
       });
 }
 
-Duration check_flow_bursts(const RunRecords& run, const SessionRecords& session, GatewayId gateway,
-                           std::vector<PacingPeriod> periods, ClauseResult& result) {
+/// TCP merges the timestamps of the tunnelled datagrams that an overloaded relay has not read.
+bool may_have_wrong_timestamp(const RigHealth& rig, GatewayId gateway, Duration arrival_time) {
+  const RigPath path = rig.get_gateway_path(gateway);
+  return path.is_overloaded() && path.explains_failure({arrival_time, arrival_time}, 0s);
+}
+
+Duration check_flow_bursts(const RunRecords& run, const RigHealth& rig, const SessionRecords& session,
+                           GatewayId gateway, std::vector<PacingPeriod> periods, ClauseResult& result) {
   std::ranges::sort(periods, {}, [](const PacingPeriod& period) { return period.interval.begin; });
   auto next_period = periods.begin();
   std::priority_queue<PacingPeriod> started_periods;
@@ -109,15 +119,18 @@ Duration check_flow_bursts(const RunRecords& run, const SessionRecords& session,
     const WireRate rate = std::max(started_periods.top().rate, WireRate{1});
     const Duration burst = meter.add_arrival(row.time, row.wire_bytes, rate, promise::kMaxDatagramWireBytes);
     max_burst = std::max(max_burst, burst);
-    result.judge_case(burst <= promise::kMaxBurst, [&] {
-      return fmt::format("{} got a burst of {:.2f} ms at its pacing rate of {:.2f} Mbps, ending at {:.6f} s",
-                         run.describe_session(session), to_milliseconds(burst), rate.to_mbps(), to_seconds(row.time));
-    });
+    result.judge_timed_case(
+        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(rig, gateway, row.time); },
+        [&] {
+          return fmt::format("{} got a burst of {:.2f} ms at its pacing rate of {:.2f} Mbps, ending at {:.6f} s",
+                             run.describe_session(session), to_milliseconds(burst), rate.to_mbps(),
+                             to_seconds(row.time));
+        });
   }
   return max_burst;
 }
 
-Duration check_gateway_bursts(const RunRecords& run, GatewayId gateway, ClauseResult& result) {
+Duration check_gateway_bursts(const RunRecords& run, const RigHealth& rig, GatewayId gateway, ClauseResult& result) {
   BurstMeter meter;
   Duration max_burst{};
   std::int64_t previous_bytes = 0;
@@ -126,10 +139,12 @@ Duration check_gateway_bursts(const RunRecords& run, GatewayId gateway, ClauseRe
     previous_bytes = sample.cumulative_bytes;
     const Duration burst = meter.add_arrival(sample.time, bytes, run.get_uplink_rate(), 0);
     max_burst = std::max(max_burst, burst);
-    result.judge_case(burst <= promise::kMaxBurst, [&] {
-      return fmt::format("gateway {} sent a burst of {:.2f} ms of its uplink, ending at {:.6f} s", gateway,
-                         to_milliseconds(burst), to_seconds(sample.time));
-    });
+    result.judge_timed_case(
+        burst <= promise::kMaxBurst, [&] { return may_have_wrong_timestamp(rig, gateway, sample.time); },
+        [&] {
+          return fmt::format("gateway {} sent a burst of {:.2f} ms of its uplink, ending at {:.6f} s", gateway,
+                             to_milliseconds(burst), to_seconds(sample.time));
+        });
   }
   return max_burst;
 }
@@ -144,14 +159,15 @@ BurstStatistics check_bursts(const RunRecords& run, const RigHealth& rig, Clause
     for (const GatewayId gateway : gateways) {
       std::vector<PacingPeriod> periods = collect_pacing_periods(run, session, gateway);
       for (const PacingPeriod& period : periods) {
-        check_pacing_rate(run, rig, session, period, results[Clause::pacing_rate]);
+        check_pacing_rate(run, rig, session, gateway, period, results[Clause::pacing_rate]);
       }
-      const Duration burst = check_flow_bursts(run, session, gateway, std::move(periods), results[Clause::flow_burst]);
+      const Duration burst =
+          check_flow_bursts(run, rig, session, gateway, std::move(periods), results[Clause::flow_burst]);
       statistics.max_flow_burst = std::max(statistics.max_flow_burst, burst);
     }
   }
   for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
-    const Duration burst = check_gateway_bursts(run, gateway, results[Clause::gateway_burst]);
+    const Duration burst = check_gateway_bursts(run, rig, gateway, results[Clause::gateway_burst]);
     statistics.max_gateway_burst = std::max(statistics.max_gateway_burst, burst);
   }
   return statistics;

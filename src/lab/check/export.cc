@@ -7,6 +7,7 @@
 
 #include "lab/check/messages.h"
 #include "lab/check/session_table.h"
+#include "lab/records/placement_rows.h"
 #include "text/quote_text.h"
 #include "text/table_printer.h"
 
@@ -150,6 +151,16 @@ void export_host_load(const ExportContext& context) {
   });
 }
 
+void export_session_hosts(const ExportContext& context) {
+  context.visit_rows<SessionHostRow>(
+      [&](const SessionHostRow& row) { context.printer.add_row({row.session_id, row.host_index, row.process_index}); });
+}
+
+void export_gateway_hosts(const ExportContext& context) {
+  context.visit_rows<GatewayHostRow>(
+      [&](const GatewayHostRow& row) { context.printer.add_row({row.gateway, row.host_index}); });
+}
+
 struct ExportDefinition {
   std::string_view name;
   void (*export_rows)(const ExportContext&);
@@ -178,6 +189,8 @@ constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
      "gateway,time_ns,pacing_mbps,share_per_weight_mbps,offered_mbps,debt_bytes,forgiven_bytes,sent_bytes"},
     {"rig_delays", export_rig_delays, "role,index,time_ns,lateness_ns,overflow_count"},
     {"host_load", export_host_load, "host,start_ns,end_ns,idle_percent,steal_percent"},
+    {"session_hosts", export_session_hosts, "session_id,host,process"},
+    {"gateway_hosts", export_gateway_hosts, "gateway,host"},
 });
 
 }  // namespace

@@ -50,12 +50,13 @@ class SessionFrameChecker {
 
   /// Judges `elapsed_time`, which a frame spent in `interval` up to its exit from a gateway, against the deadline.
   template <typename... Argument>
-  void judge_gateway_time(Clause clause, Interval interval, Duration elapsed_time, std::int64_t frame_index,
+  void judge_gateway_time(Clause clause, Interval interval, Duration elapsed_time, const SendRow& send,
                           fmt::format_string<const Argument&...> problem, const Argument&... arguments) {
     const Duration excess = elapsed_time - promise::kFrameDeadline;
     results_[clause].judge_timed_case(
-        excess <= 0s, [&] { return rig_.explains_gateway_failure(interval, excess); },
-        [&] { return describe_frame(frame_index, fmt::format(problem, arguments...)); });
+        excess <= 0s,
+        [&] { return rig_.get_flow_path(session_, send.gateway).explains_gateway_failure(interval, excess); },
+        [&] { return describe_frame(send.frame_index, fmt::format(problem, arguments...)); });
   }
 
   [[nodiscard]] std::string describe_frame(std::int64_t frame_index, std::string_view problem) const {
@@ -76,9 +77,15 @@ class SessionFrameChecker {
       return;
     }
     const std::string_view contradiction = find_contradiction({run_, session_, *frame, outcome, has_reference});
-    judge_frame(Clause::true_reason, contradiction.empty(), frame->frame_index,
-                "(captured at {:.3f} s) was lost as {} at {:.3f} s, but {}", to_seconds(frame->capture_time),
-                get_enum_name(outcome.reason), to_seconds(outcome.time), contradiction);
+    results_[Clause::true_reason].judge_timed_case(
+        contradiction.empty(),
+        [&] { return rig_.explains_interruption(session_, {frame->capture_time, outcome.time}); },
+        [&] {
+          return describe_frame(
+              frame->frame_index,
+              fmt::format("(captured at {:.3f} s) was lost as {} at {:.3f} s, but {}", to_seconds(frame->capture_time),
+                          get_enum_name(outcome.reason), to_seconds(outcome.time), contradiction));
+        });
   }
 
   /// A restarted client has a new decoder, which holds no earlier frame.
@@ -109,7 +116,10 @@ class SessionFrameChecker {
     const Duration age = outcome.time - frame.capture_time;
     results_[Clause::show_deadline].judge_timed_case(
         age <= promise::kFrameDeadline,
-        [&] { return rig_.explains_failure({frame.capture_time, outcome.time}, age - promise::kFrameDeadline); },
+        [&] {
+          return rig_.get_flow_path(session_, outcome.gateway)
+              .explains_failure({frame.capture_time, outcome.time}, age - promise::kFrameDeadline);
+        },
         [&] {
           return describe_frame(frame.frame_index, fmt::format("was shown at {:.3f} s, {:.2f} ms after its capture",
                                                                to_seconds(outcome.time), to_milliseconds(age)));
@@ -130,7 +140,10 @@ class SessionFrameChecker {
       const int count = get_state(frame).outcome_count;
       // An overloaded rig can cut a session off at its end, as a partition does.
       results_[Clause::one_outcome].judge_timed_case(
-          count == 1, [&] { return count == 0 && rig_.is_chronically_slow(); },
+          count == 1,
+          [&] {
+            return count == 0 && rig_.get_session_path(session_).explains_aftereffect({frame.capture_time, kEndOfTime});
+          },
           [&] {
             return describe_frame(frame.frame_index, fmt::format("(captured at {:.3f} s) has {} outcomes",
                                                                  to_seconds(frame.capture_time), count));
@@ -146,15 +159,15 @@ class SessionFrameChecker {
     }
     if (send.last_send_time != kNoTime) {
       const Duration age = send.last_send_time - frame->capture_time;
-      judge_gateway_time(Clause::send_deadline, {frame->capture_time, send.last_send_time}, age, send.frame_index,
+      judge_gateway_time(Clause::send_deadline, {frame->capture_time, send.last_send_time}, age, send,
                          "had a datagram leave gateway {} at {:.3f} s, {:.2f} ms after its capture", send.gateway,
                          to_seconds(send.last_send_time), to_milliseconds(age));
     }
     // A stopped process cannot discard a frame. It must do so when it runs again.
     const Interval queued{send.enqueue_time, send.dequeue_time};
     const Duration wait = queued.get_length() - run_.gateways[send.gateway].stalls.compute_overlap(queued);
-    judge_gateway_time(Clause::queue_time, queued, wait, send.frame_index,
-                       "stayed in the queue of gateway {} for {:.2f} ms", send.gateway, to_milliseconds(wait));
+    judge_gateway_time(Clause::queue_time, queued, wait, send, "stayed in the queue of gateway {} for {:.2f} ms",
+                       send.gateway, to_milliseconds(wait));
   }
 
   const RunRecords& run_;

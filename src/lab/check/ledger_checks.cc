@@ -74,8 +74,8 @@ struct FlowAccount {
 
 class LedgerChecker {
  public:
-  LedgerChecker(const RunRecords& run, ClauseResults& results)
-      : run_(run), results_(results), gateways_(run.gateways.size()) {
+  LedgerChecker(const RunRecords& run, const RigHealth& rig, ClauseResults& results)
+      : run_(run), rig_(rig), results_(results), gateways_(run.gateways.size()) {
     for (std::size_t index = 0; index < gateways_.size(); ++index) {
       std::vector<Interval> host_losses;
       for (const Fault& fault : run.gateways[index].faults) {
@@ -250,30 +250,36 @@ class LedgerChecker {
     const bool is_bounded = is_within_doubt(
         {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
     const bool is_declared = sent == account.wire || !account.ledger.is_complete || sent == Traffic{};
-    results_[Clause::ledger_sent].judge_case(is_bounded && is_declared, [&] {
-      return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
-                         format_traffic(sent), format_traffic(account.wire),
-                         is_bounded ? ", and no record says that it may lack its tail" : "");
-    });
+    results_[Clause::ledger_sent].judge_timed_case(
+        is_bounded && is_declared, [&] { return rig_.get_gateway_path(gateway).has_overflowed(); },
+        [&] {
+          return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
+                             format_traffic(sent), format_traffic(account.wire),
+                             is_bounded ? ", and no record says that it may lack its tail" : "");
+        });
   }
 
   void check_crash_doubt(GatewayId gateway) {
     const GatewayState& state = gateways_[gateway];
     if (state.kill_count == 0) return;
     const std::int64_t limit = state.kill_count * state.thread_count * std::int64_t{kMaxBatchBurstCount};
-    results_[Clause::ledger_sent].judge_case(state.in_doubt_session_count <= limit, [&] {
-      return fmt::format(
-          "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
-          state.in_doubt_session_count, limit);
-    });
+    results_[Clause::ledger_sent].judge_timed_case(
+        state.in_doubt_session_count <= limit, [&] { return rig_.get_gateway_path(gateway).has_overflowed(); },
+        [&] {
+          return fmt::format(
+              "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
+              state.in_doubt_session_count, limit);
+        });
   }
 
   void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit) {
-      results_[Clause::ledger_delivery].judge_case(is_within(traffic, limit), [&] {
-        return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name, format_traffic(traffic),
-                           limit_name, format_traffic(limit));
-      });
+      results_[Clause::ledger_delivery].judge_timed_case(
+          is_within(traffic, limit), [&] { return rig_.get_gateway_path(gateway).has_overflowed(); },
+          [&] {
+            return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name,
+                               format_traffic(traffic), limit_name, format_traffic(limit));
+          });
     };
     const Traffic forwarded = account.wire - account.relay_drops;
     const Traffic arrived = account.ledger.delivered + account.ledger.socket_overflow;
@@ -306,12 +312,15 @@ class LedgerChecker {
   }
 
   const RunRecords& run_;
+  const RigHealth& rig_;
   ClauseResults& results_;
   std::vector<GatewayState> gateways_;
 };
 
 }  // namespace
 
-void check_ledger(const RunRecords& run, ClauseResults& results) { LedgerChecker(run, results).check_run(); }
+void check_ledger(const RunRecords& run, const RigHealth& rig, ClauseResults& results) {
+  LedgerChecker(run, rig, results).check_run();
+}
 
 }  // namespace vuora

@@ -176,7 +176,11 @@ class ResumeChecker {
       return;
     }
     result.judge_timed_case(
-        is_in_time, [&] { return rig_.explains_failure({start_time, resume_time}, resume_time - deadline); },
+        is_in_time,
+        [&] {
+          return rig_.get_session_path(session).explains_failure({start_time, resume_time}, resume_time - deadline) ||
+                 rig_.explains_interruption(session, {start_time, deadline});
+        },
         [&] {
           const std::string delay = fmt::format("resumed {:.3f} s", to_seconds(resume_time - fault.time));
           return fmt::format("{} {} after {} of {} at {:.3f} s", run_.describe_session(session),
@@ -200,10 +204,12 @@ class ResumeChecker {
       }
       previous = &outcome;
     }
-    results_[Clause::keyframe_size].judge_case(too_large == nullptr, [&] {
-      return fmt::format("{} lost frame {} as keyframe_too_large at {:.3f} s", run_.describe_session(session),
-                         too_large->frame_index, to_seconds(too_large->time));
-    });
+    results_[Clause::keyframe_size].judge_timed_case(
+        too_large == nullptr, [&] { return rig_.explains_interruption(session, {too_large->time, too_large->time}); },
+        [&] {
+          return fmt::format("{} lost frame {} as keyframe_too_large at {:.3f} s", run_.describe_session(session),
+                             too_large->frame_index, to_seconds(too_large->time));
+        });
   }
 
   /// The fair share is at least the pacing rate divided by the sum of all weights.
@@ -233,7 +239,7 @@ class ResumeChecker {
                            may_be_overloaded(source.gateway, source.last_frame_time) ||
                            may_be_overloaded(source.gateway, before.begin);
     results_[Clause::failover_cause].judge_timed_case(
-        has_cause, [&] { return rig_.explains_failure(before, promise::kMaxStall); },
+        has_cause, [&] { return rig_.explains_interruption(session, {source.last_frame_time, source.interval.end}); },
         [&] {
           return fmt::format("{} moved from gateway {} to {} at {:.3f} s, with no fault, drain or overload",
                              run_.describe_session(session), source.gateway, target, to_seconds(source.interval.end));
@@ -249,10 +255,12 @@ class ResumeChecker {
       ++result.exempt_count;
       return;
     }
-    result.judge_case(has_started, [&] {
-      return fmt::format("{} showed no frame from {:.3f} s to its end", run_.describe_session(session),
-                         to_seconds(time));
-    });
+    result.judge_timed_case(
+        has_started, [&] { return rig_.explains_interruption(session, {time, session.plan.stop_time}); },
+        [&] {
+          return fmt::format("{} showed no frame from {:.3f} s to its end", run_.describe_session(session),
+                             to_seconds(time));
+        });
   }
 
   const RunRecords& run_;

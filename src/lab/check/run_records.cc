@@ -3,6 +3,7 @@
 #include "lab/check/parallel.h"
 #include "lab/check/promise_limits.h"
 #include "lab/check/session_table.h"
+#include "lab/records/placement_rows.h"
 
 namespace vuora {
 namespace {
@@ -42,6 +43,16 @@ void load_gateway_rows(RunRecords& run, const fs::path& directory) {
     for (std::size_t index = 1; index < gateway.wire.size(); ++index) {
       gateway.wire[index].cumulative_bytes += gateway.wire[index - 1].cumulative_bytes;
     }
+  }
+}
+
+void load_placement(RunRecords& run, const fs::path& directory) {
+  for (const SessionHostRow& row : read_valid_table<SessionHostRow>(directory, run.scenario)) {
+    run.sessions[row.session_id].host_index = row.host_index;
+    run.sessions[row.session_id].process_index = row.process_index;
+  }
+  for (const GatewayHostRow& row : read_valid_table<GatewayHostRow>(directory, run.scenario)) {
+    run.gateways[row.gateway].host_index = row.host_index;
   }
 }
 
@@ -222,6 +233,7 @@ RunRecords::RunRecords(const fs::path& run_directory)
       [&] { load_session_rows(*this, run_directory, &SessionRecords::ledger); },
       [&] { load_gateway_rows(*this, run_directory); },
   });
+  load_placement(*this, run_directory);
   std::vector<EventRow> events = read_valid_table<EventRow>(run_directory, scenario);
   sort_rows(events, &EventRow::event_index);
   for (const EventRow& row : events) add_applied_event(*this, row);

@@ -34,6 +34,8 @@ struct Attachment {
 
 struct SessionRecords {
   SessionPlan plan;
+  std::uint32_t host_index = 0;
+  std::uint32_t process_index = 0;    // Of both its desktop and its client process.
   std::vector<CapturedRow> captured;  // By frame index.
   std::vector<SendRow> sends;         // By frame index.
   std::vector<OutcomeRow> outcomes;   // In the order given to the application.
@@ -58,6 +60,7 @@ struct WireSample {
 };
 
 struct GatewayRecords {
+  std::uint32_t host_index = 0;
   std::vector<WireSample> wire;   // By time.
   std::vector<UplinkRow> uplink;  // By time.
   std::vector<Fault> faults;

@@ -137,7 +137,7 @@ class ShareChecker {
     // The queue of a shared link, not the gateway, divides that link. check_shared_link judges the sum.
     const LinkSettings& link = get_link(index).get_settings(window_.begin);
     if (is_link_limited(index) && (link.sessions_per_link > 1 || has_cross_traffic(index))) share.minimum = 0;
-    judge_window(totals.sent, is_link_limited(index) ? totals.carried : totals.sent, share, [&] {
+    judge_window(index, totals.sent, is_link_limited(index) ? totals.carried : totals.sent, share, [&] {
       return fmt::format("{} on gateway {}, offered {:.2f} Mbps,", run_.describe_session(*flow.session),
                          flow.attachment.gateway, to_mbps(totals.offered));
     });
@@ -166,13 +166,25 @@ class ShareChecker {
         share.minimum += totals.served * compute_counted_fraction(get_flow(index).attachment.gateway);
       }
     }
-    judge_window(sent, carried, share,
+    judge_window(*limited, sent, carried, share,
                  [&] { return "the shared link of " + run_.describe_session(*get_flow(*limited).session); });
+  }
+
+  /// A flow also exceeds its share when the rig delays another backlogged flow of its gateway.
+  [[nodiscard]] bool is_explained_by_rig(std::size_t index, bool exceeds_share, Duration excess) const {
+    const GatewayId gateway = get_flow(index).attachment.gateway;
+    const auto was_delayed = [&](std::size_t flow_index) {
+      return rig_.get_flow_path(*get_flow(flow_index).session, gateway)
+          .explains_failure({window_.begin - promise::kFrameDeadline, window_.end}, excess);
+    };
+    const auto is_delayed_competitor = [&](std::size_t other) { return is_backlogged(other) && was_delayed(other); };
+    return was_delayed(index) ||
+           (exceeds_share && std::ranges::any_of(model_.get_flows_by_gateway()[gateway], is_delayed_competitor));
   }
 
   /// The maximum applies to `sent` and the minimum to `carried`. Bytes that wait in a limiting link's queue are service
   /// when they leave it, and bytes that overflow it are none.
-  void judge_window(double sent, double carried, ShareRange share, const auto& describe_subject) {
+  void judge_window(std::size_t index, double sent, double carried, ShareRange share, const auto& describe_subject) {
     const Deviation surplus{.service = sent, .share = std::min(sent, std::max(share.maximum, share.minimum))};
     const Deviation deficit{.service = carried, .share = std::max(carried, share.minimum)};
     const Deviation& deviation = surplus.compute_error() > -deficit.compute_error() ? surplus : deficit;
@@ -181,8 +193,7 @@ class ShareChecker {
     const Duration excess =
         from_seconds((std::abs(error) - promise::kShareTolerance) * to_seconds(promise::kShareWindow));
     result_.judge_timed_case(
-        excess <= 0s,
-        [&] { return rig_.explains_failure({window_.begin - promise::kFrameDeadline, window_.end}, excess); },
+        excess <= 0s, [&] { return is_explained_by_rig(index, error > 0, excess); },
         [&] {
           return fmt::format("{} got {:.2f} Mbps in the second from {:.2f} s, {:+.1f}% from its share of {:.2f} Mbps",
                              describe_subject(), to_mbps(deviation.service), to_seconds(window_.begin), 100 * error,

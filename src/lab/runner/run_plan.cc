@@ -4,7 +4,9 @@
 
 #include "base/error.h"
 #include "io/file.h"
+#include "lab/records/placement_rows.h"
 #include "lab/records/run_directory.h"
+#include "lab/records/table_writer.h"
 #include "protocol/codec.h"
 
 namespace vuora {
@@ -28,6 +30,20 @@ std::filesystem::path get_node_path(const std::filesystem::path& run_directory, 
 
 std::filesystem::path get_key_path(const std::filesystem::path& run_directory) {
   return run_directory / kNodesDirectoryName / "cluster.key";
+}
+
+void write_placement_tables(const std::filesystem::path& run_directory, const RunPlan& plan) {
+  TableWriter<SessionHostRow> session_table(run_directory, "runner");
+  for (std::uint32_t index = 0; index < plan.endpoint_processes.size(); ++index) {
+    const EndpointProcessPlan& process = plan.endpoint_processes[index];
+    for (const SessionId session_id : process.session_ids) {
+      session_table.append_row({static_cast<std::uint32_t>(session_id), process.host_index, index});
+    }
+  }
+  TableWriter<GatewayHostRow> gateway_table(run_directory, "runner");
+  for (GatewayId gateway = 0; gateway < plan.relay.gateways.size(); ++gateway) {
+    gateway_table.append_row({gateway, plan.relay.gateways[gateway].host_index});
+  }
 }
 
 void write_run_plan(const std::filesystem::path& run_directory, const RunPlan& plan) {

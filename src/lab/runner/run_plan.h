@@ -36,6 +36,8 @@ struct NodeId {
                                                   std::string_view extension = "");
 [[nodiscard]] std::filesystem::path get_key_path(const std::filesystem::path& run_directory);
 
+/// Writes the tables from which `vuora check` learns which hosts and processes carried a session.
+void write_placement_tables(const std::filesystem::path& run_directory, const RunPlan& plan);
 void write_run_plan(const std::filesystem::path& run_directory, const RunPlan& plan);
 /// Throws InputError if `vuora run` has not prepared `run_directory`.
 [[nodiscard]] RunPlan read_run_plan(const std::filesystem::path& run_directory);

@@ -95,6 +95,7 @@ class Run {
                            ports_, hosts_);
     if (plan_.run.relay.has_priority) nodes_.enable_priorities();
     write_run_plan(directory_, plan_.run);
+    if (hosts_.is_first_host()) write_placement_tables(directory_, plan_.run);
   }
 
   void start_services() {

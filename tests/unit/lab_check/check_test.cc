@@ -72,6 +72,24 @@ TEST_F(CheckTest, AttributesFailureToRigOnlyIfItsDelayCoincides) {
   EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 
+TEST_F(CheckTest, AttributesFailureOnlyToHostsOfItsSessionAndGateway) {
+  run_.get_rows<OutcomeRow>().back().time = 6260ms;
+  run_.add_row(SessionHostRow{.host_index = 1});
+  run_.add_row(GatewayHostRow{.host_index = 2});
+  for (const std::uint32_t host_index : {0, 1, 2}) {
+    run_.get_rows<HostLoadRow>() = {{.host_index = host_index, .start_time = 0s, .end_time = 7s}};
+    EXPECT_EQ(check_rows(), host_index == 0 ? kExitPromiseBroken : kExitRunInvalid) << host_index;
+  }
+}
+
+TEST_F(CheckTest, DoesNotAttributeFailureToOverloadedProcessOfOtherSessions) {
+  run_.get_rows<OutcomeRow>().back().time = 6260ms;
+  run_.add_row(RigDelayRow{.role = ProcessRole::desktop, .index = 1, .time = 6260ms, .lateness = 1s});
+  EXPECT_EQ(run_.find_broken_clauses(), "show_deadline");
+  run_.add_row(SessionHostRow{.process_index = 1});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
 TEST_F(CheckTest, AttributesLateSendToHostOnlyWhileItLacksCpuTime) {
   run_.get_rows<SendRow>().back().dequeue_time = 6300ms;
   run_.add_row(HostLoadRow{.start_time = 1s, .end_time = 2s, .idle_percent = 0});
@@ -85,8 +103,9 @@ TEST_F(CheckTest, AttributesLateSendToHostOnlyWhileItLacksCpuTime) {
 
 TEST_F(CheckTest, AttributesMissingButNotRepeatedOutcomeToOverloadedRig) {
   run_.get_rows<OutcomeRow>().pop_back();
-  EXPECT_EQ(check_rows(), kExitPromiseBroken);
   run_.add_row(RigDelayRow{.time = 3s, .lateness = 1s});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<RigDelayRow>().back().time = 6s;
   EXPECT_EQ(check_rows(), kExitRunInvalid);
   OutcomeRow repeated = run_.get_rows<OutcomeRow>().back();
   repeated.is_shown = repeated.is_decoded = false;
@@ -94,13 +113,17 @@ TEST_F(CheckTest, AttributesMissingButNotRepeatedOutcomeToOverloadedRig) {
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
 }
 
-TEST_F(CheckTest, AttributesFalseLossReasonOnlyToLongCpuShortage) {
+TEST_F(CheckTest, AttributesFalseLossReasonOnlyToLongAndRecentCpuShortage) {
   OutcomeRow& outcome = run_.get_rows<OutcomeRow>().back();
   outcome.is_shown = outcome.is_decoded = false;
   outcome.reason = LossReason::no_gateway;
-  run_.add_row(HostLoadRow{.start_time = 1s, .end_time = 1250ms, .idle_percent = 0});
+  run_.add_row(HostLoadRow{.start_time = 5s, .end_time = 5250ms});
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
-  run_.get_rows<HostLoadRow>().back().end_time = 3s;
+  run_.get_rows<HostLoadRow>().back() = {.start_time = 1s, .end_time = 3s};
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back() = {.host_index = 1, .start_time = 3s, .end_time = 5s};
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back().host_index = 0;
   EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "lab/check/analysis.h"
+#include "lab/records/placement_rows.h"
 #include "lab/records/table_writer.h"
 #include "support/temporary_directory.h"
 #include "text/text_file.h"
@@ -126,7 +127,7 @@ class SyntheticRun {
 
   TemporaryDirectory directory_;
   Tables<CapturedRow, OutcomeRow, SendRow, WireRow, RelayDropRow, MessageRow, UplinkRow, LedgerRow, EventRow,
-         ProcessRow, RigDelayRow, HostLoadRow>
+         ProcessRow, RigDelayRow, HostLoadRow, SessionHostRow, GatewayHostRow>
       tables_;
   std::map<std::uint32_t, std::int64_t> next_frame_indexes_;
 };
