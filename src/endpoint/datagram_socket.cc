@@ -11,13 +11,15 @@
 namespace vuora {
 namespace {
 
-/// At most 1 MB with GRO, which delays the loop's other sockets by about 0.3 ms.
-constexpr std::size_t kReadsPerTurn = 16;
+constexpr std::size_t kReadBatchSize = 16;
+/// A kernel charges the receive buffer at least this much for each datagram, beyond its payload.
+constexpr std::size_t kMinBufferOverhead = 256;
 
 }  // namespace
 
 DatagramSocket::DatagramSocket(const SocketAddress& peer_address, const LinkOptions& options)
-    : route_{.address = peer_address} {
+    : route_{.address = peer_address},
+      max_queued_size_(2 * static_cast<std::size_t>(options.receive_buffer_bytes)) {  // Linux doubles SO_RCVBUF.
   sockaddr_storage storage{};
   const socklen_t length = encode_sockaddr(peer_address, storage);
   socket_ = FileDescriptor(
@@ -29,6 +31,8 @@ DatagramSocket::DatagramSocket(const SocketAddress& peer_address, const LinkOpti
     try {
       configure_udp_socket(socket_.get(), peer_address.ip_version,
                            {.receive_buffer_bytes = options.receive_buffer_bytes});
+      std::ignore = get_socket_drop_count(socket_.get());
+      has_drop_counter_ = true;
     } catch (const std::system_error& error) {
       // Linux before 5.0 and qemu-user lack some of the options. Batched reads work with any subset of them.
       if (error.code() != std::errc::no_protocol_option) throw;
@@ -46,17 +50,27 @@ void DatagramSocket::send_datagram(ByteView datagram) const {
 }
 
 void DatagramSocket::receive_datagrams(const Handler& handle_datagram) const {
-  if (uses_fast_path_) {
-    receive_batch(handle_datagram);
-  } else {
-    receive_singly(handle_datagram);
+  for (std::size_t total_size = 0; total_size < max_queued_size_;) {
+    const std::size_t size = uses_fast_path_ ? receive_batch(handle_datagram) : receive_datagram(handle_datagram);
+    if (size == 0) return;
+    total_size += size;
   }
 }
 
-void DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle_datagram) const {
+std::uint32_t DatagramSocket::get_drop_count() const {
 #ifdef __linux__
-  thread_local UdpReceiver receiver(kReadsPerTurn);
-  for (const ReceivedSegments& segments : receiver.receive_batch(socket_.get())) {
+  if (has_drop_counter_) return get_socket_drop_count(socket_.get());
+#endif
+  return 0;
+}
+
+std::size_t DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle_datagram) const {
+#ifdef __linux__
+  thread_local UdpReceiver receiver(kReadBatchSize);
+  const std::span<const ReceivedSegments> batch = receiver.receive_batch(socket_.get());
+  std::size_t freed_size = 0;
+  for (const ReceivedSegments& segments : batch) {
+    freed_size += segments.bytes.size() + kMinBufferOverhead;
     const Timestamp now = get_monotonic_time();
     DatagramArrival arrival{
         .route = route_, .arrival_time = segments.arrival_time, .socket_drop_count = segments.drop_count};
@@ -66,17 +80,18 @@ void DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle_datagr
       handle_datagram(arrival, now);
     }
   }
+  if (batch.size() == kReadBatchSize) return freed_size;
 #endif
+  return 0;
 }
 
-void DatagramSocket::receive_singly(const Handler& handle_datagram) const {
+std::size_t DatagramSocket::receive_datagram(const Handler& handle_datagram) const {
   std::array<std::uint8_t, kMaxDatagramSize> buffer;
-  for (std::size_t count = 0; count < kReadsPerTurn; ++count) {
-    const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
-    if (size < 0) return;
-    const Timestamp now = get_monotonic_time();
-    handle_datagram({.bytes = std::span(buffer).first(size), .route = route_, .arrival_time = now}, now);
-  }
+  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
+  if (size < 0) return errno == ECONNREFUSED ? kMinBufferOverhead : 0;  // Datagrams may follow an ICMP error.
+  const Timestamp now = get_monotonic_time();
+  handle_datagram({.bytes = std::span(buffer).first(size), .route = route_, .arrival_time = now}, now);
+  return size + kMinBufferOverhead;
 }
 
 }  // namespace vuora

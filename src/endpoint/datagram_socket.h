@@ -20,16 +20,21 @@ class DatagramSocket {
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   /// A datagram that the kernel refuses is lost, as it could be in the network.
   void send_datagram(ByteView datagram) const;
-  /// Reads a bounded number of datagrams, so the socket may still be readable afterwards.
+  /// Reads every queued datagram. Under a flood it stops after one receive buffer's worth.
   void receive_datagrams(const Handler& handle_datagram) const;
+  /// Returns the cumulative overflow counter, or 0 if the platform has none.
+  [[nodiscard]] std::uint32_t get_drop_count() const;
 
  private:
-  void receive_batch(const Handler& handle_datagram) const;
-  void receive_singly(const Handler& handle_datagram) const;
+  /// These return the least buffer space that they freed, or 0 if the socket is empty.
+  [[nodiscard]] std::size_t receive_batch(const Handler& handle_datagram) const;
+  [[nodiscard]] std::size_t receive_datagram(const Handler& handle_datagram) const;
 
   FileDescriptor socket_;
   Route route_;
+  std::size_t max_queued_size_;
   bool uses_fast_path_ = false;
+  bool has_drop_counter_ = false;
 };
 
 }  // namespace vuora

@@ -204,7 +204,9 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   }
 
   void read_stream() {
-    stream_->receive_records(environment_.stream_scratch, [this](const StreamRecord& record) {
+    bool is_first_record = true;
+    stream_->receive_records(environment_.stream_scratch, [this, &is_first_record](const StreamRecord& record) {
+      if (std::exchange(is_first_record, false)) deliver_earlier_datagrams();
       if (owner_ != nullptr) deliver_record(*owner_, record);
     });
     if (!stream_->has_failed()) {
@@ -214,6 +216,13 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     } else {
       linger_timer_.cancel();
     }
+  }
+
+  /// A tunnelled datagram or a Close that overtook the datagrams in the UDP socket would have them counted as lost.
+  void deliver_earlier_datagrams() {
+    if (!datagram_watcher_) return;
+    deliver_datagrams();
+    socket_drop_count_ = datagram_socket_->get_drop_count();
   }
 
   void deliver_record(LinkOwner& owner, const StreamRecord& record) const {
@@ -231,14 +240,17 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   }
 
   void read_datagrams() {
+    deliver_datagrams();
+    wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioLink::read_datagrams);
+  }
+
+  void deliver_datagrams() {
     LinkOwner& owner = *owner_;
     Endpoint& endpoint = owner.get_endpoint();
     datagram_socket_->receive_datagrams([this, &endpoint](const DatagramArrival& arrival, Timestamp now) {
-      socket_drop_count_ = arrival.socket_drop_count;
       if (owner_ != nullptr) endpoint.handle_datagram(link_id_, arrival, now);
     });
     owner.update_timer();
-    wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioLink::read_datagrams);
   }
 
   LinkEnvironment& environment_;

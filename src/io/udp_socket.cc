@@ -5,6 +5,7 @@
 
 // Needs struct timespec from the headers above.
 #include <linux/errqueue.h>
+#include <linux/sock_diag.h>
 
 #include <cstring>
 
@@ -127,6 +128,11 @@ SocketBufferSizes get_buffer_sizes(int socket) {
   // The kernel doubles the requested size to cover its own bookkeeping.
   return {.receive_bytes = get_socket_option<int>(socket, SOL_SOCKET, SO_RCVBUF) / 2,
           .send_bytes = get_socket_option<int>(socket, SOL_SOCKET, SO_SNDBUF) / 2};
+}
+
+std::uint32_t get_socket_drop_count(int socket) {
+  using MemoryInfo = std::array<std::uint32_t, SK_MEMINFO_VARS>;
+  return get_socket_option<MemoryInfo>(socket, SOL_SOCKET, SO_MEMINFO)[SK_MEMINFO_DROPS];
 }
 
 std::size_t drain_error_queue(int socket) {

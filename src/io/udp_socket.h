@@ -34,6 +34,8 @@ void configure_udp_socket(int socket, IpVersion ip_version, const UdpSocketOptio
 [[nodiscard]] FileDescriptor open_udp_socket(const SocketAddress& address, const UdpSocketOptions& options);
 /// Returns the granted sizes. Without CAP_NET_ADMIN, net.core.rmem_max and wmem_max cap them.
 [[nodiscard]] SocketBufferSizes get_buffer_sizes(int socket);
+/// Returns the socket's cumulative overflow counter, which SO_RXQ_OVFL reports only with the next datagram.
+[[nodiscard]] std::uint32_t get_socket_drop_count(int socket);
 /// Empties the error queue, and returns the number of ICMP errors that it held.
 std::size_t drain_error_queue(int socket);
 

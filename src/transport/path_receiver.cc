@@ -90,18 +90,19 @@ std::optional<ByteView> PathReceiver::open_datagram(const GatewayHeader& header,
 
 std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& header, const DatagramArrival& arrival) {
   const Traffic covered = history_.get_counters().covered;
-  const bool is_udp = !arrival.route.is_tunnelled;
+  // A tunnelled datagram has the counter's value when it was read, which a queued UDP datagram's may predate.
+  const bool follows_overflow = static_cast<std::int32_t>(arrival.socket_drop_count - socket_drop_count_) > 0;
+  if (follows_overflow) socket_drop_count_ = arrival.socket_drop_count;
   const ReceivedDatagram datagram{.sent_before = {expand_counter(header.sequence, covered.datagram_count),
                                                   {expand_counter(header.wire_offset, covered.wire_bytes.count)}},
                                   .wire_size = compute_wire_size(arrival.bytes.size(), header.get_ip_version()),
                                   .arrival_time = arrival.arrival_time,
-                                  .follows_overflow = is_udp && arrival.socket_drop_count != socket_drop_count_};
+                                  .follows_overflow = follows_overflow};
   if (!history_.record_datagram(datagram)) return std::nullopt;
-  if (is_udp) {
-    socket_drop_count_ = arrival.socket_drop_count;
-    tunnel_selector_.record_udp_arrival();
-  } else {
+  if (arrival.route.is_tunnelled) {
     tunnel_selector_.record_tunnel_arrival(arrival.arrival_time);
+  } else {
+    tunnel_selector_.record_udp_arrival();
   }
   return datagram.sent_before.datagram_count;
 }

@@ -1,7 +1,5 @@
 #include "lab/relay/datagram_proxy.h"
 
-#include <linux/sock_diag.h>
-
 #include <algorithm>
 
 #include "io/socket_option.h"
@@ -59,10 +57,9 @@ ByteView DatagramProxy::deliver_datagrams(const PacketHeader& header, ByteView b
 }
 
 std::uint32_t DatagramProxy::get_overflow_count(Direction direction) const {
-  using MemoryInfo = std::array<std::uint32_t, SK_MEMINFO_VARS>;
   std::uint32_t overflow_count = 0;
   for (const FileDescriptor& socket : direction == Direction::from_gateway ? nat_sockets_ : client_sockets_) {
-    overflow_count += get_socket_option<MemoryInfo>(socket.get(), SOL_SOCKET, SO_MEMINFO)[SK_MEMINFO_DROPS];
+    overflow_count += get_socket_drop_count(socket.get());
   }
   return overflow_count;
 }

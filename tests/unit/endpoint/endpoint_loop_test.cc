@@ -21,6 +21,7 @@ struct RecordingEndpoint final : Endpoint {
     std::vector<std::string> events;
     std::map<std::string, std::function<void()>> reactions;
     Timestamp timeout;
+    std::uint32_t socket_drop_count = 0;
     bool is_closed = false;
   };
 
@@ -38,6 +39,7 @@ struct RecordingEndpoint final : Endpoint {
   void handle_stream_message(LinkId, ByteView message, Timestamp) override { record_event(view_as_text(message)); }
   void handle_datagram(LinkId, const DatagramArrival& arrival, Timestamp now) override {
     EXPECT_LE(arrival.arrival_time, now);
+    script.socket_drop_count = arrival.socket_drop_count;
     record_event((arrival.route.is_tunnelled ? "tunnel " : "udp ") + std::string(view_as_text(arrival.bytes)));
   }
   void handle_timeout(Timestamp now) override {
@@ -159,36 +161,54 @@ TEST_F(EndpointLoopTest, ReadsInputBeforeFiringTimerAfterPauseAndReportsLateness
   EXPECT_GE(reported_lateness, kPause);
 }
 
-TEST_F(EndpointLoopTest, ExchangesDatagramsOnFastAndPortablePaths) {
-  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0));
-  sockaddr_storage storage{};
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  while (::bind(socket.get(), address, encode_sockaddr(acceptor_->get_address(), storage)) != 0) {
-    ASSERT_EQ(errno, EADDRINUSE);  // A free TCP port may be in use for UDP.
-    address_ = format_address(acceptor_.emplace().get_address());
-  }
-  socklen_t length = sizeof(storage);
-  std::optional<RecordStream> stream;
-  constexpr std::size_t kEchoCount = 40;  // More than one turn of the loop reads.
-  reactions["opened"] = [&] {
-    stream = accept_stream();
-    io_->send_datagram(kLink, view_as_bytes("ping"), false);
-    ASSERT_TRUE(wait_for_socket(socket.get(), POLLIN, get_monotonic_time() + kTestTimeout));
-    std::array<char, 16> buffer{};
-    const ssize_t size = ::recvfrom(socket.get(), buffer.data(), buffer.size(), 0, address, &length);
-    for (std::size_t count = 0; count < kEchoCount; ++count) {
-      ::sendto(socket.get(), buffer.data(), size, 0, address, length);
+class DatagramBacklogTest : public EndpointLoopTest {
+ protected:
+  static constexpr std::size_t kEchoCount = 100;  // Several batches.
+
+  /// Before the endpoint reads, the gateway echoes its datagram kEchoCount times, tunnels a last one and closes.
+  void SetUp() override {
+    while (::bind(socket_.get(), get_address(), encode_sockaddr(acceptor_->get_address(), storage_)) != 0) {
+      ASSERT_EQ(errno, EADDRINUSE);  // A free TCP port may be in use for UDP.
+      address_ = format_address(acceptor_.emplace().get_address());
     }
-  };
-  reactions["udp ping"] = [&] {
-    if (events.size() > kEchoCount) stream.reset();
-  };
+    reactions["opened"] = [this] {
+      RecordStream stream = accept_stream();
+      io_->send_datagram(kLink, view_as_bytes("ping"), false);
+      ASSERT_TRUE(wait_for_socket(socket_.get(), POLLIN, get_monotonic_time() + kTestTimeout));
+      std::array<char, 16> buffer{};
+      socklen_t length = sizeof(storage_);
+      const ssize_t size = ::recvfrom(socket_.get(), buffer.data(), buffer.size(), 0, get_address(), &length);
+      for (std::size_t count = 0; count < kEchoCount; ++count) {
+        ::sendto(socket_.get(), buffer.data(), size, 0, get_address(), length);
+      }
+      stream.queue_datagram(view_as_bytes("last"));
+      stream.flush_output();
+    };
+  }
+
+ private:
+  sockaddr* get_address() { return reinterpret_cast<sockaddr*>(&storage_); }
+
+  FileDescriptor socket_{::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0)};
+  sockaddr_storage storage_{};
+};
+
+TEST_F(DatagramBacklogTest, PrecedesLaterStreamRecordsOnFastAndPortablePaths) {
+  std::vector<std::string> expected{"opened", "tunnel last", "connection_closed"};
+  expected.insert(expected.begin() + 1, kEchoCount, "udp ping");
   for (const bool use_fast_path : {true, false}) {
     events.clear();
     options_.use_fast_path = use_fast_path;
     run_link(address_);
-    EXPECT_EQ(std::ranges::count(events, "udp ping"), kEchoCount);
+    EXPECT_EQ(events, expected);
   }
+}
+
+TEST_F(DatagramBacklogTest, TunnelledDatagramReportsPrecedingOverflow) {
+  options_.receive_buffer_bytes = 10'000;
+  run_link(address_);
+  EXPECT_GT(socket_drop_count, 0U);
+  EXPECT_EQ(std::ranges::count(events, "udp ping") + socket_drop_count, kEchoCount);
 }
 
 TEST_F(EndpointLoopTest, EndsAlthoughGatewayNeverCloses) {

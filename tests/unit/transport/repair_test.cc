@@ -158,6 +158,17 @@ TEST(RepairTest, RecordsGapAfterSocketDropsAsOverflow) {
   EXPECT_EQ(path.counters.recovered[DropCause::client_socket_overflow], path.dropped);
 }
 
+TEST(RepairTest, RecordsGapThatATunnelledDatagramRevealsAfterSocketDropsAsOverflow) {
+  TestPath path({.blocks_udp = true}, kWithoutParity);
+  path.connect_path();
+  drop_fragment(path, 9);
+  path.send_frame(10 * kFragmentSize);
+  path.advance_time(15ms);
+  path.conditions.socket_drop_count = 1;
+  path.advance_time(300ms);
+  EXPECT_EQ(path.counters.confirmed.overflowed.datagram_count, 1);
+}
+
 TEST(RepairTest, StopsRepairsAtDeadline) {
   TestPath path({}, kWithoutParity);
   path.connect_path();
