@@ -61,6 +61,14 @@ std::size_t Fleet::get_member_count() const {
   return members_.size();
 }
 
+std::set<GatewayId> Fleet::get_peer_ids() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<GatewayId> ids;
+  std::ranges::transform(members_, std::inserter(ids, ids.end()), get_member_id);
+  ids.erase(get_local_id());
+  return ids;
+}
+
 WallTime Fleet::get_change_time() const {
   const std::scoped_lock lock(mutex_);
   return change_time_;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <set>
 
 #include "directory/fleet_member.h"
 
@@ -28,6 +29,7 @@ class Fleet {
   /// Returns the members in id order.
   [[nodiscard]] std::vector<FleetMember> get_members() const;
   [[nodiscard]] std::size_t get_member_count() const;
+  [[nodiscard]] std::set<GatewayId> get_peer_ids() const;
   [[nodiscard]] WallTime get_change_time() const;
   /// Returns up to `max_count` other members, chosen and ordered at random.
   [[nodiscard]] std::vector<FleetMember> sample_peers(std::size_t max_count = SIZE_MAX) const;

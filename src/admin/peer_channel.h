@@ -38,7 +38,8 @@ struct PeerReply {
   std::optional<PolicyTable::Digests> digests;
   std::vector<PolicyEntry> entries;
   std::vector<LedgerEntry> ledger_entries;  // For get_session.
-  bool is_synchronized = false;             // For PolicyPull.
+  bool is_synchronized = false;             // For PolicyPull, as is the next.
+  bool had_empty_disk = false;
 };
 
 /// Blocks for at most a second per step. Throws std::exception if the call fails or the peer reports an error.

@@ -1,9 +1,12 @@
 #include "admin/policy_replicator.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "admin/policy_archive.h"
 #include "http/http_types.h"
 #include "io/clock.h"
+#include "io/random.h"
 
 namespace vuora {
 namespace {
@@ -15,24 +18,40 @@ constexpr Duration kFastReconciliationInterval = 200ms;
 constexpr Duration kFastModeDuration = 3s;
 /// After a failed attempt, this many peers are tried at once: with half the fleet down, 99.6% of retries succeed.
 constexpr std::size_t kRetryPeerCount = 8;
-/// A fleet is new if a majority of its members have empty disks. In a large fleet, this many random ones suffice.
-constexpr std::size_t kMaxEmptyPeerQuorum = 8;
+/// Finds an archive that was wiped or restored.
+constexpr Duration kArchiveInterval = 1min;
+/// A gateway whose table has changed waits this long for each member, so the fleet connects about once in this time.
+constexpr Duration kFleetArchiveInterval = 250ms;
+/// After this long without a peer's answer, a gateway polls the archive for the fleet's changes.
+constexpr Duration kIsolationTimeout = 2s;
+
+Duration compute_upload_interval(const Fleet& fleet) {
+  return std::min<Duration>(kFleetArchiveInterval * fleet.get_member_count(), kArchiveInterval);
+}
 
 }  // namespace
 
-PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet)
-    : policy_(policy), fleet_(fleet), reconciliation_time_(get_monotonic_time()) {
-  const bool is_reconciled = fleet_.call_any_peer([this](const FleetMember& peer) { reconcile_with_peer(peer); });
-  detect_new_fleet();
+PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, std::string archive_location)
+    : policy_(policy),
+      fleet_(fleet),
+      archive_location_(std::move(archive_location)),
+      progress_{.previous_peer_ids = policy.get_previous_peer_ids()},
+      reconciliation_time_(get_monotonic_time()) {
+  catch_up_table();
+  if (!policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
   if (!policy_.is_synchronized()) {
-    spdlog::info("the data directory has no policy table, so tokens are refused until other gateways answer");
-  } else if (!is_reconciled && fleet_.get_member_count() > 1) {
-    spdlog::info("no other gateway answered, so the policy table from disk applies until one does");
+    spdlog::info("tokens are refused until the policy table is current; no answer yet from gateways [{}]",
+                 fmt::join(progress_.list_missing_peers(), ", "));
   }
+  save_table();
+  // The random phase spreads the connections of gateways that start together.
+  archive_attempt_time_ =
+      get_monotonic_time() - Duration{generate_random<std::uint64_t>() % compute_upload_interval(fleet_).count()};
   task_.emplace("vuora-policy", [this] { return run_iteration(); });
+  archive_task_.emplace("policy-archive", [this] { return run_archive_iteration(); });
 }
 
-void PolicyReplicator::commit_entry(const PolicyEntry& entry) {
+bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
   merge_entries({&entry, 1});
   {
     const std::scoped_lock lock(pending_mutex_);
@@ -41,11 +60,14 @@ void PolicyReplicator::commit_entry(const PolicyEntry& entry) {
   task_->request_iteration();
   policy_.save_table();
   const auto push_entry = [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, PolicyPush{{entry}}); };
-  if (fleet_.get_member_count() > 1 && !fleet_.call_any_peer(push_entry)) {
+  const bool is_replicated = fleet_.get_member_count() == 1 || fleet_.call_any_peer(push_entry);
+  const bool is_archived = reconcile_with_archive();
+  if (!is_replicated) {
     throw HttpError(kHttpUnavailable, fmt::format("gateway {} applied the change, but no other gateway confirmed it; "
                                                   "repeat the request on another gateway",
                                                   fleet_.get_local_id()));
   }
+  return is_archived;
 }
 
 void PolicyReplicator::broadcast_entries() {
@@ -69,7 +91,8 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
   const bool is_synchronized = policy_.is_synchronized();  // Read before the entries that it vouches for.
   return {.digests = policy_.get_digests(),
           .entries = copy_differing_buckets(pull.digests),
-          .is_synchronized = is_synchronized};
+          .is_synchronized = is_synchronized,
+          .had_empty_disk = !policy_.get_previous_peer_ids()};
 }
 
 Duration PolicyReplicator::get_reconciliation_age() const { return get_monotonic_time() - reconciliation_time_.load(); }
@@ -87,8 +110,8 @@ Duration PolicyReplicator::run_iteration() {
         fleet_.sample_peers(has_attempt_failed_ || is_catching_up ? kRetryPeerCount : 1);
     has_attempt_failed_ = call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); }) == 0;
     if (!has_attempt_failed_ || peers.empty()) reconciliation_time_ = now;
-    detect_new_fleet();
-    disk_health_.run_operation([this] { policy_.save_table(); });
+    if (!policy_.is_synchronized()) catch_up_table();
+    save_table();
   }
   return kFastReconciliationInterval;
 }
@@ -100,18 +123,55 @@ void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   if (reply.is_synchronized) {
     policy_.mark_synchronized();
   } else {
-    detect_new_fleet(peer.addresses.gateway_id);
+    const std::scoped_lock lock(progress_mutex_);
+    progress_.is_peer_empty[peer.addresses.gateway_id] = reply.had_empty_disk;
   }
   std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
   if (!entries.empty()) call_peer(peer.peer_address, policy_, PolicyPush{std::move(entries)});
 }
 
-void PolicyReplicator::detect_new_fleet(std::optional<GatewayId> empty_peer_id) {
-  if (policy_.is_synchronized() || !fleet_.is_complete()) return;
-  const std::scoped_lock lock(empty_peer_mutex_);
-  if (empty_peer_id) empty_peer_ids_.insert(*empty_peer_id);
-  if (empty_peer_ids_.size() >= std::min(fleet_.get_member_count() / 2, kMaxEmptyPeerQuorum))
-    policy_.mark_synchronized();
+void PolicyReplicator::catch_up_table() {
+  progress_.is_membership_known = fleet_.is_complete();
+  progress_.peer_ids = fleet_.get_peer_ids();
+  const std::set<GatewayId> missing_ids = progress_.list_missing_peers();
+  fleet_.call_any_peer([&](const FleetMember& peer) {
+    if (missing_ids.contains(peer.addresses.gateway_id)) reconcile_with_peer(peer);
+    if (!policy_.is_synchronized()) throw std::runtime_error("it is catching up too");
+  });
+  judge_progress();
+}
+
+void PolicyReplicator::judge_progress() {
+  const std::scoped_lock lock(progress_mutex_);
+  if (progress_.is_sufficient()) policy_.mark_synchronized();
+}
+
+void PolicyReplicator::save_table() {
+  disk_health_.run_operation([this] {
+    const bool is_synchronized = policy_.is_synchronized();
+    policy_.save_table();
+    if (is_synchronized && fleet_.is_complete()) policy_.save_peer_ids(fleet_.get_peer_ids());
+  });
+}
+
+Duration PolicyReplicator::run_archive_iteration() {
+  const Timestamp now = get_monotonic_time();
+  const bool is_synchronized = policy_.is_synchronized();
+  const PolicyTable::Digests digests = policy_.get_digests();
+  const Duration interval = digests == archived_digests_ ? kArchiveInterval : compute_upload_interval(fleet_);
+  if (!is_synchronized || get_reconciliation_age() > kIsolationTimeout || now >= archive_attempt_time_ + interval) {
+    archive_attempt_time_ = now;
+    archived_digests_ = reconcile_with_archive() && is_synchronized ? std::optional(digests) : std::nullopt;
+  }
+  return kReconciliationInterval;
+}
+
+bool PolicyReplicator::reconcile_with_archive() {
+  return archive_health_.run_operation([this] {
+    std::set<GatewayId> writer_ids = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
+    const std::scoped_lock lock(progress_mutex_);
+    progress_.archive_writer_ids = std::move(writer_ids);
+  });
 }
 
 void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {

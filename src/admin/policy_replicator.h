@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include "admin/catch_up.h"
 #include "admin/fleet.h"
 #include "admin/peer_channel.h"
 #include "directory/operation_health.h"
@@ -8,18 +8,18 @@
 
 namespace vuora {
 
-/// Keeps the fleet's policy tables equal, without etcd. The gateway that accepts a change pushes it to every member.
-/// Each gateway also reconciles its table with a random peer every second, which repairs what a push missed.
-/// A gateway with an empty disk refuses tokens until it has the table of a synchronized peer, or until so many members
-/// prove to be empty too that the fleet must be new. Thread-safe.
+/// Keeps the policy tables of the fleet and the archive equal, without etcd. The gateway that accepts a change pushes
+/// it to every member and to the archive. Each gateway also reconciles its table with a random peer every second, and
+/// with the archive every minute, which repairs what a push missed. A starting gateway refuses tokens until it has the
+/// table of a synchronized peer, or its CatchUpProgress is sufficient. Thread-safe.
 class PolicyReplicator {
  public:
-  /// Blocks until the table is reconciled with a peer, or no peer has answered.
-  PolicyReplicator(PolicyStore& policy, const Fleet& fleet);
+  /// Blocks until the table is synchronized, or every peer and the archive have been tried once.
+  PolicyReplicator(PolicyStore& policy, const Fleet& fleet, std::string archive_location);
 
   /// Applies `entry`, and returns once it is on this gateway's disk and, in a fleet, on another gateway's.
-  /// If it throws, the entry is still in force here and still spreads.
-  void commit_entry(const PolicyEntry& entry);
+  /// Returns whether the archive has it too. If it throws, the entry is still in force here and still spreads.
+  bool commit_entry(const PolicyEntry& entry);
 
   /// Pushes the committed entries to every member. Returns once each has answered or failed.
   void broadcast_entries();
@@ -33,15 +33,22 @@ class PolicyReplicator {
  private:
   Duration run_iteration();
   void reconcile_with_peer(const FleetMember& peer);
-  /// Marks the table as synchronized if the fleet is new. `empty_peer_id` names a peer that has no table either.
-  void detect_new_fleet(std::optional<GatewayId> empty_peer_id = std::nullopt);
+  /// Tries the peers that have not answered yet, until one is synchronized.
+  void catch_up_table();
+  /// Marks the table as synchronized if the answers so far suffice.
+  void judge_progress();
+  void save_table();
+  Duration run_archive_iteration();
+  /// Returns whether it succeeded.
+  bool reconcile_with_archive();
   void merge_entries(std::span<const PolicyEntry> entries);
   [[nodiscard]] std::vector<PolicyEntry> copy_differing_buckets(const PolicyTable::Digests& peer_digests) const;
 
   PolicyStore& policy_;
   const Fleet& fleet_;
-  std::mutex empty_peer_mutex_;
-  std::set<GatewayId> empty_peer_ids_;
+  std::string archive_location_;
+  std::mutex progress_mutex_;  // For the answers in `progress_`, which arrive on several threads.
+  CatchUpProgress progress_;
   std::mutex broadcast_mutex_;
   std::mutex pending_mutex_;
   std::vector<PolicyEntry> pending_entries_;
@@ -50,7 +57,11 @@ class PolicyReplicator {
   Timestamp attempt_time_;  // Only the task uses this and the next.
   bool has_attempt_failed_ = false;
   OperationHealth disk_health_{"saving the policy table"};
+  Timestamp archive_attempt_time_;  // Only the archive task uses this and the next.
+  std::optional<PolicyTable::Digests> archived_digests_;
+  OperationHealth archive_health_{"reconciling the policy table with the archive"};
   std::optional<PeriodicTask> task_;
+  std::optional<PeriodicTask> archive_task_;
 };
 
 }  // namespace vuora

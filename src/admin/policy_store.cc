@@ -1,6 +1,9 @@
 #include "admin/policy_store.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <iterator>
+#include <sstream>
 
 #include "base/error.h"
 #include "io/clock.h"
@@ -11,7 +14,7 @@
 namespace vuora {
 namespace {
 
-/// Exists once the directory has held a synchronized table, which may be empty.
+/// Exists once the directory has held a synchronized table, which may be empty. It lists the peers' ids.
 constexpr std::string_view kMarkerFileName = "synchronized";
 
 struct BucketFile {
@@ -27,7 +30,10 @@ PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem:
   create_directories_durably(directory_);
   expire_entries();
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
-  is_synchronized_ = is_marker_saved_ = exists(directory_ / kMarkerFileName);
+  if (!exists(directory_ / kMarkerFileName)) return;
+  std::istringstream ids(read_file(directory_ / kMarkerFileName));
+  saved_peer_ids_ =
+      previous_peer_ids_.emplace(std::istream_iterator<GatewayId>(ids), std::istream_iterator<GatewayId>());
 }
 
 std::optional<ClusterKey> PolicyStore::find_key(std::uint32_t key_id) const {
@@ -73,7 +79,6 @@ void PolicyStore::expire_entries() {
 
 void PolicyStore::save_table() {
   const std::scoped_lock lock(save_mutex_);
-  const bool needs_marker = is_synchronized_ && !is_marker_saved_;
   const PolicyTable::Digests digests = get_digests();
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) {
     if (digests[index] == saved_digests_[index]) continue;
@@ -82,9 +87,13 @@ void PolicyStore::save_table() {
     write_file_atomically(get_bucket_path(index), view_as_text(Encoder().encode_message(file)));
     saved_digests_[index] = file.digest;
   }
-  if (!needs_marker) return;
-  write_file_atomically(directory_ / kMarkerFileName, "");
-  is_marker_saved_ = true;
+}
+
+void PolicyStore::save_peer_ids(const std::set<GatewayId>& peer_ids) {
+  const std::scoped_lock lock(save_mutex_);
+  if (peer_ids == saved_peer_ids_) return;
+  write_file_atomically(directory_ / kMarkerFileName, fmt::format("{}\n", fmt::join(peer_ids, " ")));
+  saved_peer_ids_ = peer_ids;
 }
 
 PolicyTable::Digests PolicyStore::get_digests() const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <mutex>
+#include <set>
 #include <shared_mutex>
 
 #include "admin/access_rules.h"
@@ -18,10 +19,12 @@ class PolicyStore final : public AccessPolicy {
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override;
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override;
 
-  /// Returns false on an empty disk, until mark_synchronized. Every token is refused until then.
+  /// Returns false until mark_synchronized, because any disk may be old. Every token is refused until then.
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
-  /// The table now holds the fleet's decisions. The next save_table stores that.
+  /// The table now holds the fleet's decisions.
   void mark_synchronized() { is_synchronized_ = true; }
+  /// Returns the ids that the previous run last passed to save_peer_ids, or nothing on an empty disk.
+  [[nodiscard]] const std::optional<std::set<GatewayId>>& get_previous_peer_ids() const { return previous_peer_ids_; }
 
   /// Keeps the current keys if it throws.
   void load_key_file(const std::filesystem::path& key_file);
@@ -33,6 +36,8 @@ class PolicyStore final : public AccessPolicy {
   void expire_entries();
   /// Writes the changed buckets to disk. If it throws, the next call tries again.
   void save_table();
+  /// Records that the saved table was synchronized in a fleet with these other members.
+  void save_peer_ids(const std::set<GatewayId>& peer_ids);
 
   [[nodiscard]] PolicyTable::Digests get_digests() const;
   [[nodiscard]] std::size_t get_entry_count() const;
@@ -51,7 +56,8 @@ class PolicyStore final : public AccessPolicy {
 
   std::mutex save_mutex_;
   PolicyTable::Digests saved_digests_{};
-  bool is_marker_saved_ = false;
+  std::optional<std::set<GatewayId>> previous_peer_ids_;
+  std::optional<std::set<GatewayId>> saved_peer_ids_;
   std::atomic<bool> is_synchronized_ = false;
 };
 

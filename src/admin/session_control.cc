@@ -107,7 +107,7 @@ Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request)
     throw HttpError(kHttpUnavailable, fmt::format("the policy table has reached its limit of {} entries", limit));
   }
   spdlog::info("applying {}", format_json(result));
-  replicator_.commit_entry(entry);
+  result["archived"] = replicator_.commit_entry(entry);
   result["time"] = format_wall_time(entry.get_time());
   return result;
 }

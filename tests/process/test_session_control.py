@@ -75,6 +75,64 @@ def test_wiped_gateway_refuses_every_token_until_it_has_caught_up(fleet, open_se
     open_session([wiped], 8).wait_for_frames()
 
 
+def test_archive_restores_a_revocation_and_a_rotation_to_a_wiped_fleet(postgres, fleet):
+    gateways = fleet.start_gateways(3, archive=postgres.urls[0])
+    gateways[0].call_api("POST", "/v1/keys/rotate")
+    token = gateways[0].run_command("token", "--session", 7)[1]["token"]
+    assert gateways[1].call_api("POST", "/v1/sessions/7/revoke")["archived"]
+    for gateway in gateways:
+        gateway.stop_process(signal.SIGKILL)
+        gateway.wipe_data()
+    postgres.apply_action("stop")
+    for gateway in gateways[:2]:
+        gateway.start_process()
+    assert [request_renewal(gateway, token)[0] for gateway in gateways[:2]] == [503, 503]
+
+    postgres.apply_action("start")
+    for gateway in gateways[:2]:
+        wait_until(gateway.is_serving)
+        assert "session_revoked" in request_renewal(gateway, token)[1]
+
+
+def test_old_disk_without_peers_waits_for_the_archive(etcd, postgres, fleet):
+    first, second, old = fleet.start_gateways(3, etcd_endpoints=etcd.urls, archive=postgres.urls[0])
+    peer_file = old.data_directory / "policy" / "synchronized"
+    wait_until(lambda: peer_file.exists() and peer_file.read_text().split() == ["0", "1"])
+    token = old.run_command("token", "--session", 7)[1]["token"]
+    old.stop_process()
+    first.call_api("POST", "/v1/sessions/7/revoke")
+    for gateway in (first, second):
+        gateway.stop_process()
+    postgres.apply_action("stop")
+    old.start_process()
+    assert request_renewal(old, token)[0] == 503
+
+    postgres.apply_action("start")
+    wait_until(old.is_serving)
+    assert "session_revoked" in request_renewal(old, token)[1]
+
+
+def test_restart_failover_and_revocation_work_without_etcd_and_the_archive(etcd, postgres, fleet, open_session):
+    gateways = fleet.start_gateways(2, etcd_endpoints=etcd.urls, archive=postgres.urls[0])
+    wait_until(lambda: all(len(gateway.get_member_ids()) == 2 for gateway in gateways))
+    etcd.apply_action("stop")
+    postgres.apply_action("stop")
+    assert not gateways[0].call_api("POST", "/v1/sessions/7/revoke")["archived"]
+    for gateway in gateways:
+        gateway.stop_process(signal.SIGKILL)
+    for gateway in gateways:
+        gateway.start_process()
+    wait_until(lambda: all(gateway.is_serving() for gateway in gateways))
+
+    session = open_session(gateways, 8)
+    session.wait_for_frames()
+    survivor = gateways[1 - session.desktop.gateway_id]
+    gateways[session.desktop.gateway_id].stop_process(signal.SIGKILL)
+    wait_until(lambda: session.client.gateway_id == survivor.gateway_id)
+    session.wait_for_frames()
+    assert survivor.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
+
+
 def test_gateway_wiped_during_an_etcd_outage_catches_up_from_its_peers(etcd, fleet):
     wiped, other = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
     wait_until(lambda: len(other.get_member_ids()) == 2)
