@@ -118,8 +118,4 @@ bool KeyframeAdmission::is_recurring(Timestamp now) const {
   return last_answer_delay_ && now <= grant_time_ + kRetryInterval;
 }
 
-bool KeyframeAdmission::can_reduce_keyframe(PayloadBytes size) const {
-  return obeys_budgets_ && size == last_answer_size_ && size > kMinKeyframeBudget * 2;
-}
-
 }  // namespace vuora

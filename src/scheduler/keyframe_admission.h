@@ -36,8 +36,6 @@ class KeyframeAdmission {
   [[nodiscard]] Duration get_answer_delay_bound() const;
   /// Returns whether the flow has needed a grant lately, other than its first.
   [[nodiscard]] bool is_recurring(Timestamp now) const;
-  /// Returns whether a keyframe of `size` answered a grant within its budget, and a lower budget would shrink the next.
-  [[nodiscard]] bool can_reduce_keyframe(PayloadBytes size) const;
   [[nodiscard]] PayloadBytes get_budget() const { return budget_; }
 
  private:

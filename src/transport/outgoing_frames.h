@@ -45,6 +45,7 @@ class OutgoingFrames {
     list.add_range(frames_.array_two().first, frames_.capacity() * sizeof(OutgoingFrame));
   }
 
+  void enable_send_reports() { reports_sends_ = true; }
   /// Forgets the pacing rates so far.
   void reset_peak_pacing_rate() { peak_pacing_rate_ = path_.pacing_rate; }
   /// Returns the rate at which the pending fragments should leave, if that is not the pacing rate.
@@ -72,6 +73,7 @@ class OutgoingFrames {
   std::int64_t first_serial_ = 0;
   std::optional<WireRate> smoothing_rate_;  // Of the newest frame.
   bool has_new_loss_ = false;
+  bool reports_sends_ = false;
   boost::circular_buffer<OutgoingFrame> frames_;
   const PathStatus& path_;
   TransportCounters& counters_;

@@ -114,7 +114,9 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
                                 .round_trip = round_trip_.get_smoothed()},
                                now);
     const RateDecision& decision = controller_->get_decision();
-    if (decision.is_measured) peak_capacity_.add_sample(decision.capacity, now);
+    // In a queue that other flows keep full, the estimate follows the flow's own rate, so it refutes no earlier one.
+    const WireRate floor = decision.has_standing_queue ? peak_capacity_.get_value() : WireRate{};
+    if (decision.is_measured) peak_capacity_.add_sample(std::max(decision.capacity, floor), now);
   }
   update_status();
   if (digest.datagram_count > 0) {
@@ -167,7 +169,8 @@ void PathSender::update_status() {
                       .pacing_limit = decision.carried_limit};
   status_.pacing_rate = pacer_.get_rate();
   status_.drain_rate = decision.capacity;
-  status_.peak_drain_rate = std::max(decision.capacity, peak_capacity_.get_value());
+  const bool is_link_saturated = decision.queue_delay > kMaxShallowQueueDelay && !decision.has_standing_queue;
+  status_.max_drain_rate = std::max(decision.capacity, is_link_saturated ? WireRate{} : peak_capacity_.get_value());
   status_.sustainable_rate = decision.sustainable_rate;
   status_.payload_fraction = static_cast<double>(datagram_size - kFragmentOverhead) /
                              (static_cast<double>(wire_size.count) * (1 + repair.get_repair_ratio()));

@@ -62,6 +62,8 @@ class PathSender final : private SentHistory::Listener {
   void abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now);
   /// Releases every frame. One with unsent fragments gets `reason`.
   void release_frames(LossReason reason, Timestamp now);
+  /// Starts the calls of Observer::handle_frame_sent.
+  void enable_send_reports() { frames_.enable_send_reports(); }
 
   /// Returns the datagrams that a frame body or a message of `size` bytes takes now, without repair.
   [[nodiscard]] Traffic compute_frame_traffic(std::size_t size) const;
@@ -137,7 +139,7 @@ class PathSender final : private SentHistory::Listener {
   OutgoingFrames frames_;
   PathValidator validator_;
   RoundTripEstimator round_trip_;
-  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{3s};
+  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{10s};
   std::unique_ptr<CongestionController> controller_;
 };
 

@@ -13,8 +13,6 @@ constexpr WireBytes kMinCountedBacklog{8'000};
 constexpr Duration kSlowResumeDuration = 1400ms;
 /// A notice that holds no later frame back waits this long, so that a run of discards shares one datagram.
 constexpr Duration kNoticeBatchDelay = 70ms;
-/// A fall of the capacity below the slowest promised link is an outage for its first seconds. No size is to blame then.
-constexpr WireRate kMaxFadeRate = WireRate::from_mbps(4);
 constexpr std::size_t kMaxDesktopNoticeCount = 32;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
@@ -40,6 +38,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       resume_deadline_(now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
   connection_.activate_connection(request, *this, now);
+  if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
   encoder_.update_rate_target(desktop_.get_weight(), 0ms);
 }
 
@@ -122,17 +121,13 @@ void VideoFlow::advance_flow(Timestamp now) {
 void VideoFlow::abandon_oversized_keyframe(Timestamp now) {
   PathSender& path = connection_.get_path();
   const PathStatus& status = path.get_status();
-  const WireRate link_rate = std::max(status.drain_rate, std::min(status.peak_drain_rate, kMaxFadeRate));
   const Duration transit_time =
-      (status.min_round_trip / 2) + path.compute_frame_traffic(current_frame_size_).wire_bytes / link_rate;
+      (status.min_round_trip / 2) + path.compute_frame_traffic(current_frame_size_).wire_bytes / status.max_drain_rate;
   // An estimate can be low by half while many sessions start on one link, so a closer verdict needs two keyframes.
   const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
   const bool was_oversized = std::exchange(was_keyframe_oversized_, is_oversized);
   if (is_oversized && (was_oversized || transit_time > 2 * kFrameDeadline)) {
-    // A keyframe within its budget is oversized only because the path has slowed. The next budget will fit.
-    const PayloadBytes size{static_cast<std::int64_t>(current_frame_size_)};
-    const bool is_reducible = encoder_.get_admission().can_reduce_keyframe(size);
-    abandon_started_frame(current_frame_index_, is_reducible ? LossReason::shed : LossReason::keyframe_too_large, now);
+    abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
   }
   keyframe_verdict_time_ = kNever;
 }
