@@ -1,5 +1,6 @@
 #include "lab/check/loss_reasons.h"
 
+#include "lab/check/keyframe_fit.h"
 #include "lab/check/promise_limits.h"
 
 namespace vuora {
@@ -7,6 +8,8 @@ namespace {
 
 /// A node may give up this much before the deadline, besides its clock uncertainty, to allow for its own timers.
 constexpr Duration kDeadlineMargin = 10ms;
+/// A desktop moves only to a gateway that has sent the client a datagram within this time.
+constexpr Duration kMaxStandbySilence = 1s;
 
 std::string_view require_fact(bool is_recorded, std::string_view contradiction) {
   return is_recorded ? std::string_view() : contradiction;
@@ -63,19 +66,26 @@ bool has_replacement(const LostFrame& loss) {
   return false;
 }
 
+/// Returns whether the gateway that had the frame failed. A frame that reached none belongs to the previous frame's.
 bool has_gateway_fault(const LostFrame& loss) {
+  const SessionRecords& session = loss.session;
   const Interval interval = get_causal_interval(loss);
-  const auto is_faulty = [&](GatewayId gateway) {
-    return has_fault(loss.run.gateways[gateway].faults,
-                     {Action::kill_gateway, Action::pause_gateway, Action::partition}, interval);
-  };
-  if (std::ranges::any_of(loss.session.attachments, [&](const Attachment& attachment) {
-        return attachment.interval.intersects(interval) && is_faulty(attachment.gateway);
-      })) {
-    return true;
+  const auto has_failed = [&](const auto& row) { return loss.run.gateways[row.gateway].has_failed(interval); };
+  if (has_reached_gateway(loss)) return std::ranges::any_of(session.find_sends(loss.frame.frame_index), has_failed);
+
+  const auto next_send = std::ranges::upper_bound(session.sends, loss.frame.frame_index, {}, &SendRow::frame_index);
+  Duration earliest_move_time = interval.begin;
+  if (next_send != session.sends.begin()) {
+    if (has_failed(*std::prev(next_send))) return true;
+    earliest_move_time = std::max(earliest_move_time, std::prev(next_send)->enqueue_time);
   }
-  // A gateway that fails just after a session moved to it records no frame, but it has sent the session datagrams.
-  return !has_reached_gateway(loss) && std::ranges::any_of(loss.session.wire_gateways, is_faulty);
+  // A gateway that fails just after a session moved to it records no frame. It has sent the session datagrams, though,
+  // and the next gateway starts at a keyframe.
+  const CapturedRow* next_frame =
+      next_send != session.sends.end() ? session.find_frame(next_send->frame_index) : nullptr;
+  if (next_frame != nullptr && !next_frame->is_keyframe) return false;
+  const Interval connected{earliest_move_time - kMaxStandbySilence, interval.end};
+  return std::ranges::any_of(select_rows(session.wire, connected, &WireRow::time), has_failed);
 }
 
 bool has_moved(const LostFrame& loss) {
@@ -94,8 +104,10 @@ bool has_endpoint_fault(const LostFrame& loss, Action action) {
 bool has_connection_fault(const LostFrame& loss) {
   const GroupRecords& group = loss.run.get_group(loss.session);
   const Interval interval = get_causal_interval(loss);
-  return has_gateway_fault(loss) || !group.link.get_degradations().find_intersecting(interval).empty() ||
-         has_fault(group.faults, {Action::pause_clients, Action::restart_clients, Action::restart_desktops}, interval);
+  return !group.link.get_degradations().find_intersecting(interval).empty() ||
+         has_fault(group.faults, {Action::pause_clients, Action::restart_clients, Action::restart_desktops},
+                   interval) ||
+         has_gateway_fault(loss);
 }
 
 /// Returns whether the frames before and after this one went to one gateway, with no fault in between.
@@ -138,8 +150,9 @@ std::string_view find_contradiction(const LostFrame& loss) {
     case LossReason::superseded:
       return require_fact(was_discarded_for_reason(loss) && has_replacement(loss), "no later frame replaced it");
     case LossReason::keyframe_too_large:
-      return require_fact(was_discarded_for_reason(loss) && loss.frame.is_keyframe,
-                          "no gateway refused it as a keyframe");
+      if (!was_discarded_for_reason(loss) || !loss.frame.is_keyframe) return "no gateway refused it as a keyframe";
+      return require_fact(judge_keyframe_fit(loss.run, loss.session, loss.frame) != KeyframeFit::fits,
+                          "its link had the capacity for it");
     case LossReason::late:
     case LossReason::network_loss:
     case LossReason::client_socket_overflow:

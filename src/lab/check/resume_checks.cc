@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "lab/check/keyframe_fit.h"
 #include "lab/check/promise_limits.h"
 
 namespace vuora {
@@ -118,6 +119,7 @@ class ResumeChecker {
 
   void check_session(const SessionRecords& session) {
     check_keyframes(session);
+    check_keyframe_sizes(session);
     for (std::size_t index = 1; index < session.attachments.size(); ++index) {
       check_move(session, session.attachments[index - 1], session.attachments[index].gateway);
     }
@@ -191,9 +193,7 @@ class ResumeChecker {
 
   void check_keyframes(const SessionRecords& session) {
     const OutcomeRow* previous = nullptr;
-    const OutcomeRow* too_large = nullptr;
     for (const OutcomeRow& outcome : session.outcomes) {
-      if (!outcome.is_shown && outcome.reason == LossReason::keyframe_too_large) too_large = &outcome;
       const CapturedRow* frame = session.find_frame(outcome.frame_index);
       if (!(outcome.is_shown || outcome.is_decoded) || frame == nullptr) continue;
       if (previous != nullptr && previous->gateway != outcome.gateway) {
@@ -203,6 +203,24 @@ class ResumeChecker {
         });
       }
       previous = &outcome;
+    }
+  }
+
+  void check_keyframe_sizes(const SessionRecords& session) {
+    const OutcomeRow* too_large = nullptr;
+    bool has_uncovered_loss = false;
+    for (const OutcomeRow& outcome : session.outcomes) {
+      if (outcome.is_shown || outcome.reason != LossReason::keyframe_too_large) continue;
+      const CapturedRow* frame = session.find_frame(outcome.frame_index);
+      if (frame != nullptr && judge_keyframe_fit(run_, session, *frame) == KeyframeFit::link_too_slow) {
+        has_uncovered_loss = true;
+      } else {
+        too_large = &outcome;
+      }
+    }
+    if (has_uncovered_loss && too_large == nullptr) {
+      ++results_[Clause::keyframe_size].exempt_count;
+      return;
     }
     results_[Clause::keyframe_size].judge_timed_case(
         too_large == nullptr, [&] { return rig_.explains_interruption(session, {too_large->time, too_large->time}); },

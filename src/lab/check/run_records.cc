@@ -149,15 +149,21 @@ std::vector<Attachment> find_attachments(const SessionRecords& session) {
   return attachments;
 }
 
-}  // namespace
-
-bool has_fault(std::span<const Fault> faults, std::initializer_list<Action> actions, Interval interval) {
+/// Returns whether one of `faults` intersects `interval` and satisfies `predicate`.
+bool has_matching_fault(std::span<const Fault> faults, Interval interval, const auto& predicate) {
   auto fault =
       std::ranges::partition_point(faults, [&](const Fault& item) { return item.search_bounds.end < interval.begin; });
   for (; fault != faults.end() && fault->search_bounds.begin <= interval.end; ++fault) {
-    if (fault->interval.intersects(interval) && std::ranges::count(actions, fault->event->action) > 0) return true;
+    if (fault->interval.intersects(interval) && predicate(*fault)) return true;
   }
   return false;
+}
+
+}  // namespace
+
+bool has_fault(std::span<const Fault> faults, std::initializer_list<Action> actions, Interval interval) {
+  return has_matching_fault(faults, interval,
+                            [&](const Fault& fault) { return std::ranges::count(actions, fault.event->action) > 0; });
 }
 
 const CapturedRow* SessionRecords::find_frame(std::int64_t frame_index) const {
@@ -200,8 +206,13 @@ WireBytes GatewayRecords::sum_wire_bytes(Interval interval) const {
 }
 
 bool GatewayRecords::is_faulty(Interval interval) const {
-  return std::ranges::any_of(
-      faults, [&](const Fault& fault) { return fault.permits_failover && fault.interval.intersects(interval); });
+  return has_matching_fault(faults, interval, [](const Fault& fault) { return fault.permits_failover; });
+}
+
+bool GatewayRecords::has_failed(Interval interval) const {
+  return has_matching_fault(faults, interval, [](const Fault& fault) {
+    return fault.permits_failover && fault.event->action != Action::drain_gateway;
+  });
 }
 
 bool GatewayRecords::may_lack_send_row(Duration capture_time) const {

@@ -69,6 +69,8 @@ struct GatewayRecords {
   [[nodiscard]] WireBytes sum_wire_bytes(Interval interval) const;
   /// Returns whether a fault that permits a failover intersects `interval`.
   [[nodiscard]] bool is_faulty(Interval interval) const;
+  /// The same, except that a drain does not count.
+  [[nodiscard]] bool has_failed(Interval interval) const;
   /// A gateway records a frame when it releases it. Returns whether a kill can have come first.
   [[nodiscard]] bool may_lack_send_row(Duration capture_time) const;
 };

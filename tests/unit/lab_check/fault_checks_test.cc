@@ -203,14 +203,58 @@ TEST(ResumeChecksTest, AcceptsLateKeyframeOnlyFromPausedClient) {
   }
 }
 
-TEST(ResumeChecksTest, FailsSessionWhoseKeyframeIsTooLarge) {
-  SyntheticRun run(SyntheticRun::format_group("a", 1));
-  run.add_stream({});
+/// Loses the last frame as keyframe_too_large. Returns the broken clauses, or "exempt".
+std::string judge_oversized_keyframe(std::uint32_t size_bytes, const std::string& group_keys) {
+  SyntheticRun run(SyntheticRun::format_group("a", 1, group_keys));
+  run.add_stream({.offered_mbps = 0.1, .wire_mbps = 0.2, .pacing_mbps = 0.5});
   run.get_rows<CapturedRow>().back().is_keyframe = true;
+  run.get_rows<CapturedRow>().back().size_bytes = size_bytes;
   run.get_rows<SendRow>().back().is_discarded = true;
   run.get_rows<SendRow>().back().reason = LossReason::keyframe_too_large;
   run.get_rows<OutcomeRow>().back() = {.frame_index = 299, .time = 7s, .reason = LossReason::keyframe_too_large};
-  EXPECT_EQ(run.find_broken_clauses(), "keyframe_size");
+  return run.find_broken_clauses() +
+         (run.analyze_rows().clauses[Clause::keyframe_size].exempt_count > 0 ? "exempt" : "");
+}
+
+std::string format_capacity_drop(std::string_view capacity_mbps) {
+  return "[[events]]\nat_s = 5.9\naction = 'set_link'\ngroup = 'a'\ncapacity_mbps = " + std::string(capacity_mbps);
+}
+
+TEST(ResumeChecksTest, FailsSessionWhoseKeyframeIsTooLarge) {
+  EXPECT_EQ(judge_oversized_keyframe(300'000, "link.capacity_mbps = 4"), "keyframe_size");
+  EXPECT_EQ(judge_oversized_keyframe(300'000, "link.capacity_mbps = 1"), "keyframe_size");
+  EXPECT_EQ(judge_oversized_keyframe(300'000, format_capacity_drop("4")), "keyframe_size");
+}
+
+TEST(ResumeChecksTest, ExemptsKeyframeThatIsTooLargeOnlyBecauseItsLinkIsUnderFourMegabits) {
+  EXPECT_EQ(judge_oversized_keyframe(40'000, "link.capacity_mbps = 1"), "exempt");
+  EXPECT_EQ(judge_oversized_keyframe(300'000, format_capacity_drop("3.9")), "exempt");
+}
+
+TEST(ResumeChecksTest, FailsKeyframeTooLargeAsReasonIfTheLinkHadTheCapacity) {
+  EXPECT_EQ(judge_oversized_keyframe(300'000, ""), "true_reason keyframe_size");
+  EXPECT_EQ(judge_oversized_keyframe(20'000, "link.capacity_mbps = 2"), "true_reason keyframe_size");
+}
+
+/// Loses frame `index` of a session that leaves gateway 0 at frame 100 as gateway_failed.
+bool is_gateway_failure_accepted(std::string_view fault_keys, std::size_t index, bool has_reached_gateway) {
+  SyntheticRun run(format_fault_scenario(fault_keys));
+  add_failover(run, 500ms);
+  OutcomeRow& outcome = run.get_rows<OutcomeRow>()[index];
+  outcome.is_shown = outcome.is_decoded = false;
+  outcome.reason = LossReason::gateway_failed;
+  std::erase_if(run.get_rows<SendRow>(),
+                [&](const SendRow& send) { return !has_reached_gateway && send.frame_index == outcome.frame_index; });
+  return run.analyze_rows().clauses[Clause::true_reason].violation_count == 0;
+}
+
+TEST(LossReasonsTest, AcceptsGatewayFailureOnlyForFramesOfTheFailedGateway) {
+  for (const bool has_reached_gateway : {false, true}) {
+    EXPECT_TRUE(is_gateway_failure_accepted(kKill, 99, has_reached_gateway));
+    EXPECT_FALSE(is_gateway_failure_accepted(kKill, 50, has_reached_gateway));
+    EXPECT_FALSE(is_gateway_failure_accepted(kKill, 105, has_reached_gateway));
+    EXPECT_FALSE(is_gateway_failure_accepted("action = 'pause_gateway'\nduration_s = 0.3", 99, has_reached_gateway));
+  }
 }
 
 TEST(ResumeChecksTest, FailsSessionThatNeverStartsUnlessTheFleetIsFull) {

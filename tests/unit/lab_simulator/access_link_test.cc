@@ -72,6 +72,42 @@ TEST(AccessLinkTest, SessionsShareLinkWithShortQueue) {
   EXPECT_LT(sum_ledger_rows(run, "network_loss").datagram_count, sum_ledger_rows(run, "sent").datagram_count / 20);
 }
 
+/// Lowers a 30 Mbps link to `capacity_mbps` from 3 s to 6 s, under an encoder that ignores byte budgets.
+std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps) {
+  return format_video_scenario(fmt::format(R"(
+    size_scale = 0.05
+    adaptive = false
+    keyframe_bytes = {0}
+    link.capacity_mbps = 30
+    [[events]]
+    at_s = 3
+    action = 'set_link'
+    group = 'user'
+    capacity_mbps = {1}
+    [[events]]
+    at_s = 3
+    action = 'force_keyframe'
+    group = 'user'
+    size_bytes = 1000000
+    [[events]]
+    at_s = 6
+    action = 'set_link'
+    group = 'user'
+    capacity_mbps = 30)",
+                                           keyframe_bytes, capacity_mbps));
+}
+
+TEST(AccessLinkTest, ReportsKeyframeThatCannotCrossFadedLinkAsTooLarge) {
+  const SimulatedRun run(format_fade_scenario(100'000, 2.5));
+  EXPECT_GT(std::ranges::count(run.read_rows<OutcomeRow>(), LossReason::keyframe_too_large, &OutcomeRow::reason), 0);
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+TEST(AccessLinkTest, FailsSessionWhoseKeyframeCannotCrossPromisedLink) {
+  const SimulatedRun run(format_fade_scenario(300'000, 5));
+  EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::HasSubstr("keyframe_size")));
+}
+
 class ImpairedLinkTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(ImpairedLinkTest, ShowsNearlyAllOfTenMegabitStream) {
