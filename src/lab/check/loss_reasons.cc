@@ -41,7 +41,13 @@ bool has_deadline_passed(const LostFrame& loss) {
   const auto get_round_trip = [&](Duration time) {
     return 2 * (link.get_settings(time).delay + link.get_settings(time).jitter);
   };
-  const Duration uncertainty = std::max(get_round_trip(loss.frame.capture_time), get_round_trip(loss.outcome.time));
+  Duration uncertainty = std::max(get_round_trip(loss.frame.capture_time), get_round_trip(loss.outcome.time));
+  // A client that was paused at the capture last measured the round trip before that pause.
+  for (const Fault& fault : loss.run.get_group(loss.session).faults) {
+    if (fault.event->action == Action::pause_clients && fault.interval.contains(loss.frame.capture_time)) {
+      uncertainty = std::max(uncertainty, get_round_trip(fault.interval.begin));
+    }
+  }
   return loss.outcome.time - loss.frame.capture_time >= promise::kFrameDeadline - uncertainty - kDeadlineMargin;
 }
 
