@@ -12,7 +12,7 @@ constexpr Duration kTunnelSilenceTimeout = 1100ms;
 constexpr Duration kDrainTimeout = 300ms;
 // A datagram that the last one overtook has this long to arrive.
 constexpr Duration kReorderTimeout = 20ms;
-// A frame's verdict follows the overflow that lost it within this time.
+// A frame's notice reaches the socket within this time of the overflow that lost it. It may be read much later.
 constexpr Duration kOverflowAttributionTime = 600ms;
 
 }  // namespace
@@ -68,8 +68,8 @@ LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) co
     return final_sent_ ? LossReason::session_closed : LossReason::gateway_failed;
   }
   if (const std::optional<LossReason> reason = receiver_->explain_partial_frame(index)) return *reason;
-  return overflow_time_ > now - kOverflowAttributionTime ? LossReason::client_socket_overflow
-                                                         : LossReason::network_loss;
+  return overflow_time_ > now - read_delay_ - kOverflowAttributionTime ? LossReason::client_socket_overflow
+                                                                       : LossReason::network_loss;
 }
 
 void ClientLink::release_frames_before(FrameIndex index) { receiver_->release_frames_before(index); }

@@ -22,6 +22,8 @@ constexpr Duration kMinPathCopyInterval = 500ms;
 constexpr Duration kCopiedLimitLifetime = 650ms;
 // How long a restarted desktop waits for that copy before it activates a gateway without it.
 constexpr Duration kPathWaitTimeout = 500ms;
+// How long a closing desktop looks for a client that it reaches nowhere. It finds a running one within promise 5's 2 s.
+constexpr Duration kClientSearchTimeout = 3s;
 
 /// Returns the loss reason of the frames that were in transit when the session moved for `cause`.
 LossReason get_interruption_reason(MoveCause cause) {
@@ -196,6 +198,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void handle_failure_report(const FailureReport& report, Timestamp now) {
     for (DesktopLink& link : links_) link.handle_failure_report(report, now);
+    // Only the client that had the connection can report it, so no restarted client is about to return there.
+    if (primary_ == nullptr && std::ranges::count(report.connection_ids, active_connection_id_) > 0 && epoch_ > 0) {
+      placement_.cancel_wait(now);
+    }
     if (epoch_ == 0) {
       path_ = report.path;
       pacing_limit_ = {std::min(path_.capacity, path_.pacing_limit.rate), now - report.path_age + kCopiedLimitLifetime};
@@ -330,8 +336,19 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     for (DesktopLink& link : links_) link.announce_state(state_);
   }
 
+  /// Returns whether a closing desktop may still find its client.
+  [[nodiscard]] bool poll_client_search(Timestamp now) {
+    // Only a gateway that answers can tell that the client is absent.
+    const bool is_client_absent = links_.find_link(&DesktopLink::is_responsive) != nullptr &&
+                                  links_.find_link(&DesktopLink::reaches_peer) == nullptr;
+    if (!client_search_deadline_ || !is_client_absent) client_search_deadline_ = now + kClientSearchTimeout;
+    // A restarted desktop may have a client that it has not met yet.
+    const bool has_client = client_ ? !client_->has_ended : move_cause_ == MoveCause::desktop_restarted;
+    return has_client && now < *client_search_deadline_;
+  }
+
   /// The end is announced through every gateway, because the primary may have just failed. The search for the
-  /// client continues until it has confirmed every outcome.
+  /// client continues until it has confirmed every outcome, or until kClientSearchTimeout.
   bool settle_session(CloseReason reason, Timestamp now) override {
     frames_.flush_frames(now);
     frames_.end_epoch();
@@ -339,7 +356,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       const SessionEnd end{frames_.get_next_index(),
                            primary_ != nullptr ? LossReason::connection_lost : get_interruption_reason(move_cause_)};
       for (DesktopLink& link : links_) link.announce_end(frames_.get_losses(), end);
-      if (frames_.has_unacknowledged_frames() && !(client_ && client_->has_ended)) {
+      if (frames_.has_unacknowledged_frames() && poll_client_search(now)) {
         announce_state(placement_.choose_gateways(primary_, find_move_cause(now), now).is_fleet_full);
         return false;
       }
@@ -380,6 +397,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   bool is_copy_from_startup_ = false;
   Timestamp path_copy_time_ = Timestamp::min();
   std::optional<Timestamp> path_wait_deadline_;
+  std::optional<Timestamp> client_search_deadline_;
   PayloadRate rate_target_;
   DesktopState state_;
   ByteVector cursor_;

@@ -57,6 +57,8 @@ void Placement::handle_keyframe_grant(Timestamp now) {
   standby_dial_time_ = std::min(standby_dial_time_, now + (now - activation_time_));
 }
 
+void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - kStartWaitTimeout; }
+
 DesktopLink* Placement::find_standby(const DesktopLink* primary, Timestamp now) const {
   DesktopLink* standby = nullptr;
   for (DesktopLink& link : links_) {

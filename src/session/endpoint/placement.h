@@ -22,6 +22,8 @@ class Placement {
                                          Timestamp now);
   /// The wait for the first grant shows how many keyframes the standby's handshakes would compete with.
   void handle_keyframe_grant(Timestamp now);
+  /// The next choose_gateways takes any ready gateway, without waiting for a better-ranked one.
+  void cancel_wait(Timestamp now);
 
  private:
   /// Returns a ready link other than `primary`, on an available gateway if there is one.

@@ -330,6 +330,27 @@ TEST_F(DesktopSessionTest, AnnouncesEndThroughStandbyWhenPrimaryHasJustFailed) {
   EXPECT_EQ(session_->get_next_timeout(), kNever);
 }
 
+TEST_F(DesktopSessionTest, LooksForUnreachableClientForThreeSecondsWhenClosing) {
+  start_session();
+  for (GatewayId id = 0; id < kGatewayCount; ++id) fleet_.get_gateway(id).client.reset();
+  submit_frames(3);
+  run_for(1s);
+  session_->close_session(fleet_.get_time());
+  run_for(2900ms);
+  EXPECT_FALSE(session_->is_closed());
+  run_for(1100ms);
+  EXPECT_TRUE(session_->is_closed());
+}
+
+TEST_F(DesktopSessionTest, ClosesAtOnceIfNoClientEverConnected) {
+  for (GatewayId id = 0; id < kGatewayCount; ++id) fleet_.get_gateway(id).client.reset();
+  start_session();
+  submit_frames(3);
+  session_->close_session(fleet_.get_time());
+  run_for(200ms);
+  EXPECT_TRUE(session_->is_closed());
+}
+
 TEST_F(DesktopSessionTest, ClosesPrimaryWhenStandbyReportsRevocation) {
   start_session();
   get_ranked_gateway(1).outbox.emplace_back(Close{CloseReason::session_revoked});
