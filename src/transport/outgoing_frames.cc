@@ -28,7 +28,9 @@ void OutgoingFrames::start_frame(Frame frame, Timestamp now) {
 
 void OutgoingFrames::abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now) {
   for (OutgoingFrame& frame : frames_) {
-    if (!frame.is_released() && frame.get_index() == index) release_frame(frame, reason, cause, now);
+    if (frame.is_released() || frame.get_index() != index) continue;
+    // A frame whose data has all left may still be decoded, unless its reference is lost.
+    release_frame(frame, reason == LossReason::reference_lost ? reason : frame.find_loss_reason(reason), cause, now);
   }
   update_totals();
 }

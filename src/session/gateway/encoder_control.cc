@@ -85,7 +85,9 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                                         Duration send_budget) {
   const bool is_rate_assumed = capabilities_.obeys_targets && !connection_.get_path().get_status().is_measured;
   const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
-  const std::optional<FrameIndex> decoded_index = connection_.get_client_status().last_decoded_index;
+  // Until the client confirms this epoch, its status describes the previous one.
+  const std::optional<FrameIndex> decoded_index =
+      connection_.is_epoch_confirmed() ? connection_.get_client_status().last_decoded_index : std::nullopt;
   const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
                                   .send_budget = send_budget,
                                   .link_queue_delay = connection_.get_path().get_status().queue_delay,

@@ -89,7 +89,9 @@ void VideoFlow::handle_client_status(Timestamp now) {
 
 void VideoFlow::advance_flow(Timestamp now) {
   PathSender& path = connection_.get_path();
-  if (now >= keyframe_verdict_time_) abandon_oversized_keyframe(now);
+  if (keyframe_monitor_.poll_oversized_keyframe(path, now)) {
+    abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
+  }
   queue_.expire_frames(now);
   report_losses(now);
   if (!queue_.is_empty() && path.can_start_frame()) {
@@ -97,8 +99,7 @@ void VideoFlow::advance_flow(Timestamp now) {
       // The client shows a recovery frame only once it knows why the frames before it were lost.
       if (frame->descriptor.reference_distance != 1) notices_.send_notices(now);
       current_frame_index_ = frame->descriptor.index;
-      current_frame_size_ = frame->body.size();
-      keyframe_verdict_time_ = frame->descriptor.is_keyframe() ? now + (frame->send_deadline - now) * 3 / 4 : kNever;
+      keyframe_monitor_.record_start(*frame, path, now);
       current_enqueue_time_ = frame->enqueue_time;
       path.start_frame(std::move(*frame), now);
     }
@@ -115,21 +116,6 @@ void VideoFlow::advance_flow(Timestamp now) {
   }
   if (now >= notices_.get_send_time()) notices_.send_notices(now);
   if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
-}
-
-/// A keyframe is the best probe of its own link, so it is called too large only after most of its time was spent on it.
-void VideoFlow::abandon_oversized_keyframe(Timestamp now) {
-  PathSender& path = connection_.get_path();
-  const PathStatus& status = path.get_status();
-  const Duration transit_time =
-      (status.min_round_trip / 2) + path.compute_frame_traffic(current_frame_size_).wire_bytes / status.max_drain_rate;
-  // An estimate can be low by half while many sessions start on one link, so a closer verdict needs two keyframes.
-  const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
-  const bool was_oversized = std::exchange(was_keyframe_oversized_, is_oversized);
-  if (is_oversized && (was_oversized || transit_time > 2 * kFrameDeadline)) {
-    abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
-  }
-  keyframe_verdict_time_ = kNever;
 }
 
 Timestamp VideoFlow::get_next_timeout() const {

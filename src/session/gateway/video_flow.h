@@ -1,6 +1,7 @@
 #pragma once
 
 #include "session/gateway/encoder_control.h"
+#include "session/gateway/keyframe_size_monitor.h"
 #include "session/gateway/peer_stream.h"
 #include "session/gateway/repeated_messages.h"
 
@@ -70,7 +71,6 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void handle_frame_released(const FrameTransfer& transfer) override;
   void trace_frame(const FrameTransfer& transfer);
 
-  void abandon_oversized_keyframe(Timestamp now);
   void report_losses(Timestamp now);
   void set_backlogged_weight(std::uint32_t weight);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
@@ -85,13 +85,11 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FrameIndex next_frame_index_;
   FrameIndex current_frame_index_;
   FrameIndex newest_keyframe_index_ = 0;
-  std::size_t current_frame_size_ = 0;
-  Timestamp keyframe_verdict_time_ = kNever;
+  KeyframeSizeMonitor keyframe_monitor_;
   Timestamp current_enqueue_time_;
   Duration ingest_delay_{};  // Of the newest frame, from capture.
   Duration min_ingest_delay_ = kFrameDeadline;
   std::uint32_t backlogged_weight_ = 0;
-  bool was_keyframe_oversized_ = false;
   Symptoms symptoms_;
   Bottleneck bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.

@@ -75,6 +75,12 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     412,                     // The overloaded flows bore the whole debt of a stall.
     714,                     // A brief queue in the link delayed the next grant.
     273, 703619,             // The checker counted a pause in which the link drained the flow's queue.
+    717143,                  // The desktop waited for its client to return to a gateway that the client had reported.
+    1002665, 1022509,        // A keyframe that had waited in the queue was called too large.
+    1010366,                 // The same for one that was still raising a low estimate.
+    1023685,                 // A keyframe was abandoned after its data had left, and then decoded.
+    1021668,                 // A second pause came between a socket overflow and its frames' notices.
+    1018112,                 // The link's delay fell while the client was paused.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
@@ -82,7 +88,6 @@ constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
     173, 717,                        // fair_share: two stalls of over 40 ms in one second.
     110698, 414187,                  // ledger_sent: a lost host, and a crash of each endpoint that had its count.
     703347, 705400, 715754, 716679,  // ledger_sent: a lost host, close to another crash or to the session's end.
-    717143,                          // resume_time: the primary and the standby fail together.
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};

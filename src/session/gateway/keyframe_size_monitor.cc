@@ -1,0 +1,34 @@
+#include "session/gateway/keyframe_size_monitor.h"
+
+#include <utility>
+
+namespace vuora {
+namespace {
+
+/// An estimate that a keyframe has raised by more than this factor is still below the link's capacity.
+constexpr double kMaxSettledGrowth = 1.15;
+
+}  // namespace
+
+void KeyframeSizeMonitor::record_start(const Frame& frame, const PathSender& path, Timestamp now) {
+  verdict_time_ = kNever;
+  const Duration time_left = frame.send_deadline - now;
+  // A keyframe that has spent most of its time in queues expires because of them.
+  if (!frame.descriptor.is_keyframe() || time_left < now - frame.descriptor.capture_time) return;
+  verdict_time_ = now + time_left * 3 / 4;
+  size_ = path.compute_frame_traffic(frame.body.size()).wire_bytes;
+  start_drain_rate_ = path.get_status().drain_rate;
+}
+
+bool KeyframeSizeMonitor::judge_keyframe(const PathSender& path) {
+  verdict_time_ = kNever;
+  const PathStatus& status = path.get_status();
+  if (status.drain_rate > start_drain_rate_ * kMaxSettledGrowth) return false;
+  const Duration transit_time = (status.min_round_trip / 2) + size_ / status.max_drain_rate;
+  // An estimate can be low by half while many sessions start on one link, so a closer verdict needs two keyframes.
+  const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
+  const bool was_oversized = std::exchange(was_oversized_, is_oversized);
+  return is_oversized && (was_oversized || transit_time > 2 * kFrameDeadline);
+}
+
+}  // namespace vuora

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "transport/path_sender.h"
+
+namespace vuora {
+
+/// Decides whether a started keyframe cannot cross its link within the deadline. A keyframe is the best probe of its
+/// own link, so the verdict comes only after most of its time was spent on it.
+class KeyframeSizeMonitor {
+ public:
+  /// Call for every frame, before `path` starts it.
+  void record_start(const Frame& frame, const PathSender& path, Timestamp now);
+  /// Returns true, once, if the newest started frame is such a keyframe.
+  [[nodiscard]] bool poll_oversized_keyframe(const PathSender& path, Timestamp now) {
+    return now >= verdict_time_ && judge_keyframe(path);
+  }
+
+ private:
+  [[nodiscard]] bool judge_keyframe(const PathSender& path);
+
+  Timestamp verdict_time_ = kNever;
+  WireBytes size_;
+  WireRate start_drain_rate_;
+  bool was_oversized_ = false;  // The previous keyframe that was judged.
+};
+
+}  // namespace vuora
