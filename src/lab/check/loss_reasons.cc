@@ -86,10 +86,10 @@ bool has_gateway_fault(const LostFrame& loss) {
     earliest_move_time = std::max(earliest_move_time, std::prev(next_send)->enqueue_time);
   }
   // A gateway that fails just after a session moved to it records no frame. It has sent the session datagrams, though,
-  // and the next gateway starts at a keyframe.
+  // and the next gateway discards every frame before a keyframe.
   const CapturedRow* next_frame =
       next_send != session.sends.end() ? session.find_frame(next_send->frame_index) : nullptr;
-  if (next_frame != nullptr && !next_frame->is_keyframe) return false;
+  if (next_frame != nullptr && !next_frame->is_keyframe && !next_send->is_discarded) return false;
   const Interval connected{earliest_move_time - kMaxStandbySilence, interval.end};
   return std::ranges::any_of(select_rows(session.wire, connected, &WireRow::time), has_failed);
 }
