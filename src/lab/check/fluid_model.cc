@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 #include <map>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -145,13 +146,14 @@ void FluidModel::read_records(std::size_t flow_index, Interval step) {
   }
   const double overhead = std::max(sent - flow.unsent_frame_bytes, 0.0);
   flow.unsent_frame_bytes -= sent - overhead;
-  if (flow.disconnections.contains(step.end)) {
-    flow.queue = 0;
-    return;
-  }
-  totals.offered += offered;
-  const double unexpired = get_totals(flow_index, step_count_ - kStepsPerDeadline, step_count_).offered;
-  flow.queue = std::min(flow.queue + offered, unexpired) + overhead;
+  const bool was_connected = std::exchange(flow.is_connected, !flow.disconnections.contains(step.end));
+  if (was_connected && !flow.is_connected) flow.queue = 0;
+  if (flow.is_connected) totals.offered += offered;
+  // A flow that is starting or resuming is owed no share, but its probes and first keyframe occupy the uplink.
+  const double enqueued = flow.is_connected ? offered + overhead : sent;
+  totals.enqueued += enqueued;
+  const double unexpired = get_totals(flow_index, step_count_ - kStepsPerDeadline, step_count_).enqueued;
+  flow.queue = std::min(flow.queue + enqueued, unexpired);
 }
 
 /// `flow_indexes` are all the flows of one link, and their `link_allowance` is still its whole capacity.
@@ -193,7 +195,7 @@ void FluidModel::serve_gateway(std::span<const std::size_t> flow_indexes) {
     const double served = std::min({flow.queue, flow.link_allowance, level * flow.weight});
     totals.served += served;
     flow.queue -= served;
-    if (flow.queue == 0) continue;
+    if (flow.queue == 0 || !flow.is_connected) continue;
     ++totals.queued_step_count;
     if (served == flow.link_allowance) ++totals.link_limited_step_count;
   }

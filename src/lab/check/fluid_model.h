@@ -23,14 +23,16 @@ struct WeightedDemand {
 /// A flow's totals, in wire bytes and in steps. The difference of two describes the period between them.
 struct FlowTotals {
   double offered = 0;
-  double served = 0;   // By the model.
-  double sent = 0;     // By the gateway.
-  double carried = 0;  // What an access link of the true capacity and queue size forwards of `sent`.
+  double enqueued = 0;  // In the model: `offered`, and all other traffic that the gateway sent.
+  double served = 0;    // By the model.
+  double sent = 0;      // By the gateway.
+  double carried = 0;   // What an access link of the true capacity and queue size forwards of `sent`.
   std::int32_t queued_step_count = 0;
   std::int32_t link_limited_step_count = 0;
 
   FlowTotals operator-(const FlowTotals& other) const {
     return {offered - other.offered,
+            enqueued - other.enqueued,
             served - other.served,
             sent - other.sent,
             carried - other.carried,
@@ -49,6 +51,7 @@ struct FluidFlow {
   std::span<const WireRow> remaining_wire;
   /// Of the captured frames that the gateway starts. Wire bytes beyond these are headers, repairs, probes and messages.
   double unsent_frame_bytes = 0;
+  bool is_connected = false;  // In the current step.
   double queue = 0;
   double link_queue = 0;      // Sent, and neither carried nor dropped yet.
   double link_allowance = 0;  // In the current step.

@@ -132,8 +132,9 @@ class ShareChecker {
   void check_flow(std::size_t index, double level, double counted_fraction) {
     const FluidFlow& flow = get_flow(index);
     const FlowTotals totals = get_totals(index);
-    ShareRange share{std::min(level * flow.weight, totals.served * counted_fraction),
-                     std::min(level * flow.weight, compute_link_ceiling(index))};
+    // Max-min over the window's totals and max-min at each instant differ when the demands change within the window.
+    const auto [lower_share, upper_share] = std::minmax({level * flow.weight, totals.served * counted_fraction});
+    ShareRange share{lower_share, std::min(upper_share, compute_link_ceiling(index))};
     // The queue of a shared link, not the gateway, divides that link. check_shared_link judges the sum.
     const LinkSettings& link = get_link(index).get_settings(window_.begin);
     if (is_link_limited(index) && (link.sessions_per_link > 1 || has_cross_traffic(index))) share.minimum = 0;

@@ -67,6 +67,25 @@ TEST(ShareCheckTest, FailsFlowThatTakesTheHeadroomAboveThePacingRate) {
   EXPECT_EQ(judge_loads("weight = 10", {{70, 80}, {95, 17.9}}), "fair_share");
 }
 
+/// Session 0 is always backlogged. From 2 to 2.8 s it gets `wire_mbps`, session 1 has a burst and gets the rest of 64
+/// Mbps, and session 2 is sent 32 Mbps while its client restarts.
+std::int64_t count_violations_beside_resuming_flow(double wire_mbps) {
+  SyntheticRun run(format_scenario("", 2) +
+                   "[[events]]\nat_s = 2\naction = 'restart_clients'\ngroup = 'b'\nduration_s = 0.8");
+  run.add_stream({.session_id = 2, .begin = 2s, .end = 2800ms, .wire_mbps = 32});
+  run.add_stream({.session_id = 2, .begin = 2800ms});
+  run.add_stream({.session_id = 1, .begin = 2s, .end = 2800ms, .offered_mbps = 44, .wire_mbps = 64 - wire_mbps});
+  run.add_stream({.end = 2s, .offered_mbps = 120, .wire_mbps = 96});
+  run.add_stream({.begin = 2s, .end = 2800ms, .offered_mbps = 120, .wire_mbps = wire_mbps});
+  run.add_stream({.begin = 2800ms, .offered_mbps = 120, .wire_mbps = 94});
+  return run.analyze_rows().clauses[Clause::fair_share].violation_count;
+}
+
+TEST(ShareCheckTest, CountsTheTrafficOfResumingFlowAsDemand) {
+  EXPECT_EQ(count_violations_beside_resuming_flow(32), 0);
+  EXPECT_GT(count_violations_beside_resuming_flow(42), 0);
+}
+
 TEST(ShareCheckTest, CapsShareAtTrueLinkCapacity) {
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 9.2}, {95, 86.8}}), "");
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 8.8}, {95, 87.2}}), "fair_share");
