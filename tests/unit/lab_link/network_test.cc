@@ -284,5 +284,12 @@ TEST_F(NetworkTest, LossyStreamFillsItsWindowAndArrivesInOrder) {
   EXPECT_FALSE(get_network().is_stream_full(header));
 }
 
+TEST_F(NetworkTest, RetransmitsAllLostSegmentsOfStreamOnOneTimer) {
+  load_settings("delay_ms = 10", "events = [{at_s = 0, action = 'partition', gateway = 0, duration_s = 1}]");
+  send_stream_bytes(0ms);
+  send_stream_bytes(300ms);
+  EXPECT_THAT(deliver_all(), match_times_ms({1410, 1410}));
+}
+
 }  // namespace
 }  // namespace vuora
