@@ -8,6 +8,8 @@ namespace {
 
 /// A node may give up this much before the deadline, besides its clock uncertainty, to allow for its own timers.
 constexpr Duration kDeadlineMargin = 10ms;
+/// A running client's newest measurement of the round trip started within this time.
+constexpr Duration kMaxEchoAge = 250ms;
 /// A desktop moves only to a gateway that has sent the client a datagram within this time.
 constexpr Duration kMaxStandbySilence = 1s;
 
@@ -45,7 +47,8 @@ bool has_deadline_passed(const LostFrame& loss) {
   // A client that was paused at the capture last measured the round trip before that pause.
   for (const Fault& fault : loss.run.get_group(loss.session).faults) {
     if (fault.event->action == Action::pause_clients && fault.interval.contains(loss.frame.capture_time)) {
-      uncertainty = std::max(uncertainty, get_round_trip(fault.interval.begin));
+      const Duration begin = fault.interval.begin;
+      uncertainty = std::max({uncertainty, get_round_trip(begin), get_round_trip(begin - kMaxEchoAge)});
     }
   }
   return loss.outcome.time - loss.frame.capture_time >= promise::kFrameDeadline - uncertainty - kDeadlineMargin;
