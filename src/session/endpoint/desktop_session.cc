@@ -254,6 +254,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
     const std::optional<MoveCause> cause = find_move_cause(now);
     const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
+    const bool has_started = epoch_ > 0 || move_cause_ != MoveCause::session_start;
+    if (has_started && links_.find_link(&DesktopLink::is_responsive) == nullptr) links_.repeat_slow_dials(now);
     if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
     if (cause && decision.destination != nullptr) move_session(*decision.destination, *cause, now);
     if (decision.is_fleet_full) report_state(SessionState::refused, kFleetFullCause, now);

@@ -27,6 +27,12 @@ bool GatewayLink::has_expired(Timestamp now) const {
   return now >= deadline_ || echoes_.get_unanswered_time() >= kAbandonTimeout;
 }
 
+bool GatewayLink::poll_hello(Timestamp now) {
+  if (phase_ != LinkPhase::dialling || now < hello_time_.value_or(kNever)) return false;
+  hello_time_ = kNever;
+  return true;
+}
+
 void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
   parameters_.target.gateway_id = welcome.gateway_id;
   connection_id_ = welcome.connection_id;

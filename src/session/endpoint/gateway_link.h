@@ -52,8 +52,10 @@ class GatewayLink {
   [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
 
   /// The handshake has completed.
-  void mark_opened() { has_opened_ = true; }
-  [[nodiscard]] bool has_opened() const { return has_opened_; }
+  void mark_opened(Timestamp hello_time) { hello_time_ = hello_time; }
+  [[nodiscard]] bool has_opened() const { return hello_time_.has_value(); }
+  /// Returns true once, when the link's first Hello is due.
+  [[nodiscard]] bool poll_hello(Timestamp now);
   void handle_welcome(const Welcome& welcome, Timestamp now);
   /// Returns whether the echo is newer than every earlier one.
   bool handle_echo(const ClockOffset::Sample& sample, Timestamp now);
@@ -91,7 +93,7 @@ class GatewayLink {
  private:
   LinkParameters parameters_;
   LinkPhase phase_ = LinkPhase::dialling;
-  bool has_opened_ = false;
+  std::optional<Timestamp> hello_time_;  // kNever once it is sent.
   bool has_stream_ = true;
   bool has_received_close_ = false;
   bool is_retired_ = false;

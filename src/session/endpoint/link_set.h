@@ -64,8 +64,9 @@ class LinkSet {
     }
   }
 
-  /// Repeats each slow dial in parallel, because TCP repeats a lost SYN only after 1 s, and again after 3 s. The first
-  /// dial continues, so a gateway that is merely busy loses no work.
+  /// Repeats each slow dial in parallel, because TCP repeats a lost SYN only after 1 s, and again after 3 s. A stalled
+  /// stream is dialled again for the same reason. The first link continues, so a gateway that is merely busy loses no
+  /// work.
   void repeat_slow_dials(Timestamp now) {
     for (std::size_t index = 0; index < links_.size() && links_.size() < kMaxRepeatingLinkCount; ++index) {
       const LinkParameters& slow = links_[index]->get_parameters();
@@ -74,16 +75,21 @@ class LinkSet {
       for (const Link& link : *this) {
         if (!link.get_parameters().target.is_same_gateway(slow.target)) continue;
         interval *= 2;
-        is_due =
-            is_due && !link.has_opened() && !link.is_closing() && now - link.get_parameters().dial_time >= interval;
+        const bool is_pending = link.has_opened() ? is_stream_stalled(link) : !link.is_closing();
+        is_due = is_due && is_pending && now - link.get_parameters().dial_time >= interval;
       }
       if (is_due) dial_link(slow.target, slow.is_retry, now);
     }
   }
 
-  /// Cancels the other dials to the gateway of `opened`, where a second Hello would replace the first connection.
-  void cancel_parallel_dials(Link& opened) {
-    opened.mark_opened();
+  /// Records the handshake of `opened`, and schedules its Hello, which replaces any other connection to its gateway.
+  void mark_opened(Link& opened, Timestamp now) {
+    const bool has_predecessor = find_gateway(opened.get_parameters().target)->is_established();
+    opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
+  }
+
+  /// Cancels the other links to the gateway of `opened`, where a second Hello would replace the first connection.
+  void cancel_parallel_dials(const Link& opened) {
     for (Link& link : *this) {
       if (&link != &opened && link.get_parameters().target.is_same_gateway(opened.get_parameters().target)) {
         link.set_finished();
@@ -134,8 +140,16 @@ class LinkSet {
   static constexpr Duration kReleasedBackoff = 10s;
   // The two round trips of a handshake on a long path. It doubles with each repetition.
   static constexpr Duration kDialRepeatInterval = 300ms;
+  // TCP has retransmitted three times by then, and waits as long again before each further attempt.
+  static constexpr Duration kStalledStreamTimeout = 1500ms;
+  // After an outage or a pause, a silent link that is intact has this long to echo before a new one replaces it.
+  static constexpr Duration kReplacementDelay = 250ms;
   // A search with this many links has enough alternatives without repeating a dial.
   static constexpr std::size_t kMaxRepeatingLinkCount = 8;
+
+  [[nodiscard]] static bool is_stream_stalled(const Link& link) {
+    return link.is_established() && link.get_echoes().get_unanswered_time() >= kStalledStreamTimeout;
+  }
 
   /// Returns the oldest link to `target`, which stands for its parallel dials.
   [[nodiscard]] Link* find_gateway(const DialTarget& target) const {

@@ -25,8 +25,8 @@ class SessionBase : public Interface {
   void handle_link_opened(LinkId link_id, const ChannelSecrets& /*datagram_secrets*/, Timestamp now) override {
     Link* link = find_link(link_id);
     if (link == nullptr) return;
-    links_.cancel_parallel_dials(*link);
-    send_hello(*link, now);
+    links_.mark_opened(*link, now);
+    send_due_hellos(now);
   }
 
   void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) final {
@@ -153,7 +153,9 @@ class SessionBase : public Interface {
 
   /// Returns whether the echo is newer than every earlier one on `link`.
   bool handle_echo(Link& link, const ClockOffset::Sample& sample, Timestamp now) {
+    const bool was_silent = link.get_echoes().is_silent();
     if (!link.handle_echo(sample, now)) return false;
+    if (was_silent) links_.cancel_parallel_dials(link);
     for (Link& other : links_) {
       if (&other != &link) other.get_echoes().record_other_echo(now);
     }
@@ -193,6 +195,14 @@ class SessionBase : public Interface {
 
   void send_hello(Link& link, Timestamp now) {
     link.send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
+  }
+
+  void send_due_hellos(Timestamp now) {
+    for (Link& link : links_) {
+      if (!link.poll_hello(now)) continue;
+      links_.cancel_parallel_dials(link);
+      send_hello(link, now);
+    }
   }
 
   void handle_welcome(Link& link, const Welcome& welcome, Timestamp now) {
@@ -257,6 +267,7 @@ class SessionBase : public Interface {
   }
 
   void update_session(Timestamp now) {
+    send_due_hellos(now);
     remove_finished_links(now);
     if (close_reason_) {
       continue_close(*close_reason_, now);

@@ -313,7 +313,7 @@ TEST_F(DesktopSessionTest, ExpiresFramesBehindBlockedStreamOfOnlyGateway) {
   EXPECT_EQ(observer_.losses, gateway.notices);
   ASSERT_THAT(gateway.frames, SizeIs(2));
   EXPECT_EQ(gateway.frames[0].capture_time, capture_time + FakeFleet::kClockOffset);
-  EXPECT_EQ(gateway.dial_count, 1);
+  EXPECT_EQ(gateway.link_id, 1);
 }
 
 TEST_F(DesktopSessionTest, AnnouncesEndThroughStandbyWhenPrimaryHasJustFailed) {

@@ -57,12 +57,14 @@ void FakeFleet::run_session(DesktopSession& session, Duration duration) {
 void FakeFleet::open_link(LinkId link_id, const std::string& address, const Token& /*token*/) {
   FakeGateway& gateway = get_gateway(std::stoi(address));
   ++gateway.dial_count;
+  if (gateway.link_id != 0) return;  // A parallel dial is never answered.
   gateway.link_id = link_id;
   gateway.is_handshake_complete = false;
   gateway.heartbeat_time.reset();
 }
 
 void FakeFleet::close_link(LinkId link_id) {
+  if (find_gateway_id(link_id) == gateways_.size()) return;
   FakeGateway& gateway = get_gateway(find_gateway_id(link_id));
   gateway.link_id = 0;
   gateway.inbox.clear();

@@ -1,0 +1,38 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+/// Returns a scenario of four light sessions on a single gateway.
+std::string format_resume_scenario(std::string_view group_keys, std::string_view events) {
+  return fmt::format(
+      "duration_s = 10\nevents = [{}]\n[[groups]]\nname = 'users'\nsession_count = 4\ntrace = "
+      "'traces/call_center.csv'\n{}",
+      events, group_keys);
+}
+
+// TCP retransmits 3 s and 6.2 s after the start of these partitions.
+TEST(ResumeTest, RedialsDesktopStreamThatIsInRetransmissionBackoff) {
+  const SimulatedRun run(
+      format_resume_scenario("", "{at_s = 2, action = 'partition', gateway = 0, side = 'desktops', duration_s = 3.5}"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+TEST(ResumeTest, RedialsTunnelThatIsInRetransmissionBackoff) {
+  const SimulatedRun run(format_resume_scenario(
+      "link.block_udp = true", "{at_s = 2, action = 'partition', gateway = 0, side = 'clients', duration_s = 3.5}"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+TEST(ResumeTest, KeepsConnectionsThatSurviveLongPause) {
+  const SimulatedRun run(
+      format_resume_scenario("", "{at_s = 2, action = 'pause_gateway', gateway = 0, duration_s = 3.5}"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  EXPECT_THAT(run.read_rows<LedgerRow>(), testing::Each(testing::Field(&LedgerRow::epoch, 1)));
+}
+
+}  // namespace
+}  // namespace vuora
