@@ -83,16 +83,28 @@ class EndpointLoop::State {
     handle_lateness_(lateness, now);
   }
 
+  void report_read_delay(Timestamp now) {
+    if (environment_.max_read_delay <= lateness_threshold_ || now - read_report_time_ < lateness_threshold_) return;
+    read_report_time_ = now;
+    handle_lateness_(std::exchange(environment_.max_read_delay, {}), now);
+  }
+
   /// Returns whether there was any input.
   bool read_input(Duration max_duration) {
     const Timestamp deadline = read_clock() + max_duration;
     std::size_t event_count = 0;
     for (; last_clock_reading_ < deadline && context_.poll_one() > 0; read_clock()) ++event_count;
     moderator_.count_events(event_count);
+    may_have_input_ = last_clock_reading_ >= deadline;
+    report_read_delay(last_clock_reading_);
     return event_count > 0;
   }
 
   void wait_for_work() {
+    if (may_have_input_) {
+      read_input(kTimeSlice);
+      return;
+    }
     moderator_.delay_wake();
     moderator_.record_wake(read_clock());
     if (read_input(kTimeSlice) || get_next_timeout() <= last_clock_reading_) return;
@@ -126,6 +138,8 @@ class EndpointLoop::State {
   std::deque<EndpointDriver> drivers_;
   Timestamp last_clock_reading_;
   bool has_paused_ = false;
+  bool may_have_input_ = false;  // The last time slice ended before the input did.
+  Timestamp read_report_time_;
   Timestamp on_schedule_time_;  // No lateness before this time is left to report.
   Duration lateness_threshold_ = Duration::max();
   LatenessHandler handle_lateness_;

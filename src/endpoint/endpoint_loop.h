@@ -31,7 +31,8 @@ class EndpointLoop {
   [[nodiscard]] BufferPool& get_pool();
   void add_endpoint(const EndpointFactory& create_endpoint, LinkOptions options = {});
 
-  /// Reports each timer that fires over `threshold` late. The reported intervals end at `now` and never overlap.
+  /// Reports each timer that fires over `threshold` late, and once per `threshold` a datagram that is read so late.
+  /// The reported intervals end at `now`.
   void set_lateness_handler(Duration threshold, LatenessHandler handle_lateness);
   /// Makes a loop with several events in each `interval` wake only once in it.
   void set_wake_interval(Duration interval);

@@ -248,6 +248,7 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     LinkOwner& owner = *owner_;
     Endpoint& endpoint = owner.get_endpoint();
     datagram_socket_->receive_datagrams([this, &endpoint](const DatagramArrival& arrival, Timestamp now) {
+      environment_.max_read_delay = std::max(environment_.max_read_delay, now - arrival.arrival_time);
       if (owner_ != nullptr) endpoint.handle_datagram(link_id_, arrival, now);
     });
     owner.update_timer();

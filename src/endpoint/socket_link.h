@@ -14,6 +14,7 @@ struct LinkEnvironment {
   BufferPool& pool;
   MutableByteView stream_scratch;
   std::size_t closing_link_count = 0;  // Closed links that are still sending their last messages.
+  Duration max_read_delay{};           // The longest wait of a datagram in its socket, since the loop reset this value.
 };
 
 /// The endpoint that a link reports to.

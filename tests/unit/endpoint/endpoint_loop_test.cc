@@ -211,6 +211,20 @@ TEST_F(DatagramBacklogTest, TunnelledDatagramReportsPrecedingOverflow) {
   EXPECT_EQ(std::ranges::count(events, "udp ping") + socket_drop_count, kEchoCount);
 }
 
+TEST_F(DatagramBacklogTest, CountsAsLateness) {
+  constexpr Duration kPause = 20ms;
+  Duration reported_lateness{};
+  loop_.set_lateness_handler(2ms, [&](Duration lateness, Timestamp) { reported_lateness += lateness; });
+  reactions["opened"] = [&, send_backlog = reactions["opened"]] {
+    // The kernel enables receive timestamps asynchronously when the first socket asks for them.
+    std::this_thread::sleep_for(5 * kPause);
+    send_backlog();
+    std::this_thread::sleep_for(kPause);
+  };
+  run_link(address_);
+  EXPECT_GE(reported_lateness, kPause);
+}
+
 TEST_F(EndpointLoopTest, EndsAlthoughGatewayNeverCloses) {
   reactions["opened"] = [&] { loop_.close_endpoints(); };
   run_link(address_);
