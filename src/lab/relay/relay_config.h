@@ -28,6 +28,9 @@ struct RelayConfig {
   /// A busy desktop or client thread wakes at most once in this time.
   Duration wake_interval{};
   bool has_priority = false;  // Over the other nodes, when they compete for cores.
+  /// Saves a quarter of the relay's CPU time at 10 Gbps, but hides the spacing of a burst's datagrams from the capacity
+  /// estimator. The runner sets it on a host that is short of cores for its bytes; see journal/test-rig.md.
+  bool delivers_whole_bursts = false;
   bool enable_gro = true;
   std::vector<GatewayRoute> gateways;
   std::vector<std::uint32_t> session_hosts;

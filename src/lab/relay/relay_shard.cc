@@ -19,6 +19,8 @@ constexpr Duration kMinBlockingWait = 500us;
 constexpr std::size_t kMaxHeartbeatSize = 400;
 /// Capacity estimators see the relay's lateness as jitter, so it wakes more often than the endpoints of a full host.
 constexpr Duration kMaxRelayWakeInterval = 250us;
+/// The longest burst of a gateway's pacer.
+constexpr Duration kWholeBurstDuration = 4ms;
 constexpr std::size_t kMaxPostedPacketsSize = 256'000'000;
 
 }  // namespace
@@ -56,6 +58,7 @@ void RelayShard::run_loop(const std::stop_token& stop_token, Timestamp start_tim
   set_thread_name(network_config_.part_name.c_str());
   minimize_timer_slack();
   if (config_.has_priority) request_short_time_slice();
+  if (config_.delivers_whole_bursts) network_config_.max_chunk_duration = kWholeBurstDuration;
   network_config_.start_time = start_time;
   network_config_.uplinks = std::move(uplinks);
   network_ = create_network(scenario_, network_config_);

@@ -21,6 +21,8 @@ constexpr double kFailoverEventHz = 50;
 constexpr std::uint32_t kMinStandbyCountPerHost = 4;
 /// Faster sessions stay on their gateway's host: they load the network between hosts more than they load a core.
 constexpr PayloadRate kMaxRemoteSessionRate = PayloadRate::from_mbps(2);
+/// Above this rate, dividing bursts into chunks of 1 ms takes over 3% of a host's CPU time.
+constexpr PayloadRate kMaxChunkedRatePerCore = PayloadRate::from_mbps(500);
 /// Each relay thread has a UDP socket for each gateway. This leaves most of a usual descriptor limit to the sessions.
 constexpr std::uint32_t kMaxRelaySocketCount = 4'096;
 
@@ -123,7 +125,9 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
                         HostPlacement& placement) {
   std::vector<double> group_loads;
   double total_load = 0;
+  PayloadRate total_rate;
   for (const std::vector<SessionId>& sessions : group_sessions) {
+    total_rate += compute_initial_rate(scenario.groups[group_loads.size()]) * static_cast<double>(sessions.size());
     group_loads.push_back(static_cast<double>(sessions.size()) * estimate_session_load(scenario, group_loads.size()));
     total_load += group_loads.back();
   }
@@ -137,6 +141,7 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
   const double utilization = total_load * kEnumSize<ProcessRole> / core_count;
   placement.wake_interval = std::max(placement.wake_interval, choose_wake_interval(utilization, thread_count));
   placement.has_full_host = placement.has_full_host || utilization > 1;
+  placement.delivers_whole_bursts |= utilization > 1 && total_rate > kMaxChunkedRatePerCore * core_count;
 
   std::map<std::optional<std::size_t>, SessionSet> sets;  // By EndpointProcessPlan::group_index.
   for (std::size_t index = 0; index < group_sessions.size(); ++index) {

@@ -11,8 +11,9 @@ struct HostPlacement {
   std::vector<std::uint32_t> session_hosts;
   std::vector<EndpointProcessPlan> endpoint_processes;
   std::uint32_t relay_thread_count = 1;
-  bool has_full_host = false;  // Whether the estimated load of a host exceeds its cores.
-  Duration wake_interval{};    // See RelayConfig.
+  bool has_full_host = false;          // Whether the estimated load of a host exceeds its cores.
+  bool delivers_whole_bursts = false;  // See RelayConfig.
+  Duration wake_interval{};            // See RelayConfig.
 };
 
 /// Unless there are spare hosts, a session runs beside its initial gateway, so its video stays on loopback.

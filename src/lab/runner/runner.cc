@@ -11,6 +11,7 @@
 #include "io/key_file.h"
 #include "io/process_settings.h"
 #include "lab/check/check.h"
+#include "lab/process/memory_reserve.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/start_time.h"
 #include "lab/runner/cleanup_process.h"
@@ -35,6 +36,8 @@ constexpr Duration kDirectorySettleDelay = 1'500ms;
 /// Generous, because a gateway syncs its ledger as it stops, and a thousand may do so at once.
 constexpr Duration kExitTimeout = 60s;
 constexpr Duration kPollInterval = 20ms;
+/// In a keyframe storm, a session takes this much at its gateway, and as much in its desktop, relay and client.
+constexpr std::size_t kMemoryPerSession = 1'000'000;
 
 /// What all hosts must agree on.
 struct HostSettings {
@@ -67,6 +70,7 @@ class Run {
     create_plan();
     start_services();
     start_nodes();
+    const MemoryReserve memory_reserve(estimate_memory_growth());
     hosts_.wait_for_hosts();
     const HostClockOffset start_offset = hosts_.measure_clock_offset();
     hosts_.wait_for_hosts();
@@ -116,6 +120,13 @@ class Run {
       ids.insert(ids.end(), {{ProcessRole::desktop, index}, {ProcessRole::client, index}});
     }
     return ids;
+  }
+
+  [[nodiscard]] std::size_t estimate_memory_growth() const {
+    const RelayConfig& relay = plan_.run.relay;
+    const std::size_t gateway_count = std::ranges::count(relay.gateways, relay.host_index, &GatewayRoute::host_index);
+    const std::size_t served_count = relay.session_hosts.size() * gateway_count / relay.gateways.size();
+    return kMemoryPerSession * (served_count + std::ranges::count(relay.session_hosts, relay.host_index));
   }
 
   void start_nodes() {

@@ -68,6 +68,15 @@ groups = [
   EXPECT_THAT(std::set(hosts.begin() + 20, hosts.end()), testing::ElementsAre(0, 1));
 }
 
+TEST(HostPlacementTest, DeliversWholeBurstsOnlyOnHostThatIsFullOfHeavySessions) {
+  const Scenario heavy = parse_scenario(kScenarioText);
+  const Scenario light =
+      parse_scenario("duration_s = 10\ngroups = [{name = 'a', session_count = 1000, trace = 'traces/idle.csv'}]");
+  EXPECT_TRUE(compute_placement(heavy, 1, 8).delivers_whole_bursts);
+  EXPECT_FALSE(compute_placement(heavy, 1, 32).delivers_whole_bursts);
+  EXPECT_FALSE(compute_placement(light, 1, 2).delivers_whole_bursts);
+}
+
 TEST(HostPlacementTest, BoundsRelaySocketsOfLargeFleet) {
   Scenario scenario = parse_scenario(kScenarioText);
   scenario.cluster.gateway_count = 1'000;
