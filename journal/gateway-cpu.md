@@ -94,6 +94,18 @@ The kernel alone takes 2.3 to 2.6 cores, so no change to our own code reaches 1.
 reads, about 100,000 sends and 15,000 writes a second, each on sockets that another core touched last, and on loopback
 the sender also runs the receiver's network stack.
 
+## Compiler and cipher
+
+| Trial | Result |
+| --- | --- |
+| Link-time optimization, two pairs of `full_gateway` on one 32-core VM | 3.44 and 3.26 cores, against 3.58 and 3.17. Not kept. |
+| Decrypting 30 KB on a busy VM: into a cached buffer; a cold one; a cold one with the best of five ways to prefetch | 6.6; 8.3; 7.8 µs |
+| Sealing the same as 21 datagrams | 8.1; 10.8; 9.8 µs |
+| Turns of 125 and 60 µs in place of 250, in the simulated `storm.toml` | Light p99 1.15 and 1.10 ms against 1.16, for 34% and 118% more send calls |
+
+I had taken the cipher to be bound by cache misses. It is bound by the core, at about 4 GB/s, so the two passes alone take
+0.6 core per 10 Gbps here. The same build took 3.2 cores on one host and 4.3 on another, both nearly without steal time.
+
 ## Not tried
 
 - Ingest over UDP, or one connection for many sessions, which the design rules out. Acknowledgments and `epoll` are about

@@ -76,3 +76,20 @@ The interval and the worker count, in six 8 s runs each of `full_gateway.toml`:
 
 Five workers leave too little room for a wave of keyframes. On the quietest runs, 110 µs added 0.1 to 0.3 ms, so the
 interval is between the two, at 80 µs.
+
+## One limit for each cause
+
+With only heavy sessions, a thread slept twice a millisecond: for the interval, which all events had switched on, and then
+for the deferral. Urgent input is now moderated by its own rate alone. `peers_cost.toml`, three alternating runs on 32 cores:
+
+| Variant | Sleeps a second | Gbps per core | p50, ms |
+| --- | --- | --- | --- |
+| Before | 1,460 | 2.97, 3.26, 3.26 | 0.80 |
+| **One limit for each cause** | 950 | 3.32, 3.52, 3.20 | 0.81 |
+| And a deferral of 2 ms | 560 | 3.57, 3.78, 3.42 | 1.30 |
+| And scratch buffers for each thread, not each worker | 540 | 3.61, 3.60, 3.59 | 1.34 |
+| And a deferral of 4 ms | 310 | 3.63, 3.66, 3.52 | 2.18 |
+| TLS peer | 2,400 | 2.80, 2.94, 3.15 | 0.31 |
+
+I had expected 4.8 at 4 ms. A fifth of the wake-ups gains only 14%, so the rest is the cost of each frame and byte. The
+deferral stays at 1 ms, because it also delays input events. `full_gateway.toml` and `idle.toml` did not change.

@@ -27,11 +27,6 @@ constexpr std::size_t kStreamReadSize = 262'144;
 /// Only a loop with dozens of sessions has events this often.
 constexpr Duration kDefaultWakeInterval = 200us;
 
-WakeModerator create_moderator(Duration wake_interval) {
-  constexpr double kMinEventsPerWake = 1.6;  // With fewer, the sleep costs more than the wake-ups that it saves.
-  return WakeModerator({kMinEventsPerWake / to_seconds(wake_interval), wake_interval});
-}
-
 }  // namespace
 
 class EndpointLoop::State {
@@ -105,12 +100,12 @@ class EndpointLoop::State {
       read_input(kTimeSlice);
       return;
     }
-    moderator_.delay_wake();
-    moderator_.record_wake(read_clock());
+    delay_wake(last_wake_time_ + moderator_.update_interval(last_clock_reading_));
+    last_wake_time_ = read_clock();
     if (read_input(kTimeSlice) || get_next_timeout() <= last_clock_reading_) return;
     arm_wake_timer();
     context_.run_one();
-    moderator_.record_wake(read_clock());
+    last_wake_time_ = read_clock();
     moderator_.count_events(1);
     read_input(kTimeSlice);
   }
@@ -132,7 +127,8 @@ class EndpointLoop::State {
   LinkEnvironment environment_{.context = context_, .pool = pool_, .stream_scratch = stream_scratch_};
   asio::steady_timer wake_timer_{context_};
   Timestamp wake_time_ = kNever;
-  WakeModerator moderator_ = create_moderator(kDefaultWakeInterval);
+  WakeModerator moderator_{kDefaultWakeInterval};
+  Timestamp last_wake_time_;
   std::optional<asio::signal_set> signals_;
   EndpointTimerQueue timers_;
   std::deque<EndpointDriver> drivers_;
@@ -160,7 +156,7 @@ void EndpointLoop::set_lateness_handler(Duration threshold, LatenessHandler hand
   state_->handle_lateness_ = std::move(handle_lateness);
 }
 
-void EndpointLoop::set_wake_interval(Duration interval) { state_->moderator_ = create_moderator(interval); }
+void EndpointLoop::set_wake_interval(Duration interval) { state_->moderator_ = WakeModerator(interval); }
 
 void EndpointLoop::close_on_signals() {
   state_->signals_.emplace(state_->context_, SIGINT, SIGTERM).async_wait([this](error_code error, int /*signal*/) {

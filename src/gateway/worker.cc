@@ -85,19 +85,19 @@ void Worker::run_tasks() {
   for (auto& task : tasks) task();
 }
 
-std::size_t Worker::run_iteration() {
+EventCounts Worker::run_iteration() {
   Timestamp now = get_monotonic_time();
-  std::size_t event_count = 0;
-  if (now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge)
-    event_count += handle_events(deferrable_epoll_);
-  if (const std::size_t urgent_count = handle_events(urgent_epoll_); urgent_count > 0) {
-    event_count += urgent_count;
+  has_input_ = false;
+  const bool has_paused = now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge;
+  EventCounts counts{.urgent = handle_events(urgent_epoll_)};
+  if (has_input_) {
+    if (has_paused) counts.deferrable = handle_events(deferrable_epoll_);
     read_streams(StreamSelection::urgent);
     static_cast<void>(shard_.run_cycle(get_monotonic_time()));
   }
-  event_count += handle_events(deferrable_epoll_);
+  counts.deferrable += handle_events(deferrable_epoll_);
   now = get_monotonic_time();
-  if (event_count == 0 && now < wake_time_) return 0;
+  if (!has_input_ && now < wake_time_) return counts;
   while (!paused_streams_.empty() && paused_streams_.top().key <= now) {
     schedule_read(*streams_[paused_streams_.pop()], now);
   }
@@ -112,7 +112,7 @@ std::size_t Worker::run_iteration() {
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
   if (!readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
-  return event_count - std::exchange(flood_event_count_, 0);
+  return counts;
 }
 
 std::size_t Worker::handle_events(Epoll& epoll) {
@@ -124,7 +124,8 @@ std::size_t Worker::handle_events(Epoll& epoll) {
   }
   const Timestamp now = get_monotonic_time();
   for (const epoll_event& event : events) handle_event(event, now);
-  return events.size();
+  has_input_ = has_input_ || !events.empty();
+  return events.size() - std::exchange(flood_event_count_, 0);
 }
 
 void Worker::handle_event(const epoll_event& event, Timestamp now) {

@@ -6,6 +6,7 @@
 
 #include "base/prefetch.h"
 #include "gateway/stream_socket.h"
+#include "gateway/wake_policy.h"
 #include "io/epoll.h"
 #include "io/event_counter.h"
 #include "io/udp_socket.h"
@@ -24,9 +25,9 @@ class Worker final : private GatewayIo {
 
   // For one thread at a time.
 
-  /// Reads pending input and sends what is due, without blocking. Returns the number of input events that count
-  /// towards moderation. That excludes floods, with which one peer could otherwise delay every session.
-  std::size_t run_iteration();
+  /// Reads pending input and sends what is due, without blocking. The returned counts exclude floods, with which one
+  /// peer could otherwise delay every session.
+  EventCounts run_iteration();
   [[nodiscard]] Timestamp get_wake_time() const { return wake_time_; }
   /// These descriptors are readable while input is pending. Datagrams and high-rate streams are deferrable.
   [[nodiscard]] int get_urgent_descriptor() const { return urgent_epoll_.get_descriptor(); }
@@ -81,7 +82,8 @@ class Worker final : private GatewayIo {
   Epoll urgent_epoll_;
   Epoll deferrable_epoll_;
   std::array<epoll_event, 1'024> events_{};
-  std::size_t flood_event_count_ = 0;  // In this iteration.
+  std::size_t flood_event_count_ = 0;  // In this call of handle_events.
+  bool has_input_ = false;             // In this iteration.
   Timestamp iteration_time_;
   Timestamp wake_time_;
   bool is_stopping_ = false;

@@ -9,28 +9,24 @@
 namespace vuora {
 namespace {
 
-/// A busy thread wakes at most once in this interval times the number of workers; see journal/wake-ups.md.
-constexpr Duration kWakeIntervalPerWorker = 80us;
-constexpr Duration kMaxWakeInterval = 600us;
-constexpr double kBusyEventsPerSecond = 8'000;
-/// Deferrable input wakes a thread at most once a millisecond, if two events or more then share the wake-up.
-constexpr ModerationSettings kDeferrableModeration{.full_events_per_second = 2'000, .max_interval = 1ms};
 /// Any active thread runs a worker that has not run for this long, because its own thread may be waiting for a core.
-constexpr Duration kTakeoverDelay = kDeferrableModeration.max_interval + 300us;
+constexpr Duration kTakeoverDelay = WakePolicy::kMaxDeferral + 300us;
 
-/// Blocks until `wake_time`, `thread_event` or input for `workers`. Ignores deferrable input until `deferral_end_time`.
+/// Blocks until `wake_time`, `thread_event` or input for `workers`, as far as `limits` permit.
 void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event, Timestamp wake_time,
-                    Timestamp deferral_end_time) {
+                    const WakeLimits& limits) {
+  delay_wake(limits.urgent_input);
+  wake_time = std::max(wake_time, limits.timer);
   const Timestamp now = get_monotonic_time();
   if (wake_time <= now) return;
-  const bool is_deferring = now < deferral_end_time;
+  const bool is_deferring = now < limits.deferrable_input;
   boost::container::static_vector<pollfd, 1 + (2 * kMaxShardCount)> requests{
       {.fd = thread_event.get_descriptor(), .events = POLLIN}};
   for (const Worker* const worker : workers) {
     requests.push_back({.fd = worker->get_urgent_descriptor(), .events = POLLIN});
     if (!is_deferring) requests.push_back({.fd = worker->get_deferrable_descriptor(), .events = POLLIN});
   }
-  const timespec timeout = to_timespec(std::min(wake_time, is_deferring ? deferral_end_time : now + 1h) - now);
+  const timespec timeout = to_timespec(std::min(wake_time, is_deferring ? limits.deferrable_input : now + 1h) - now);
   if (::ppoll(requests.data(), requests.size(), &timeout, nullptr) > 0 && requests.front().revents != 0) {
     thread_event.clear_events();
   }
@@ -59,13 +55,13 @@ void WorkerPool::wake_threads() {
   for (EventCounter& event : thread_events_) event.signal_event();
 }
 
-WorkerPool::Round WorkerPool::run_workers(std::size_t thread_index, Timestamp now) {
+WorkerPool::Round WorkerPool::run_workers(std::size_t thread_index, WakePolicy& policy, Timestamp now) {
   Round round;
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     RunState& state = run_states_[index];
     const bool is_overdue = now - state.end_time.load(std::memory_order_relaxed) > kTakeoverDelay;
     if ((get_owner_index(index) != thread_index && !is_overdue) || state.is_running.test_and_set()) continue;
-    round.event_count += workers_[index]->run_iteration();
+    policy.count_events(workers_[index]->run_iteration());
     const Timestamp wake_time = workers_[index]->get_wake_time();
     state.end_time.store(get_monotonic_time(), std::memory_order_relaxed);
     state.is_running.clear();
@@ -82,29 +78,21 @@ WorkerPool::Round WorkerPool::run_workers(std::size_t thread_index, Timestamp no
 void WorkerPool::run_thread(std::size_t thread_index) {
   set_thread_name("vuora-worker");
   minimize_timer_slack();
-  WakeModerator moderator(
-      {kBusyEventsPerSecond, std::min(kWakeIntervalPerWorker * static_cast<int>(workers_.size()), kMaxWakeInterval)});
-  WakeModerator deferrable_moderator(kDeferrableModeration);
+  WakePolicy policy(workers_.size());
   Timestamp report_time = get_monotonic_time();
   Duration busy_duration{};
   while (!is_stopping_) {
     const Timestamp start_time = get_monotonic_time();
-    const Round round = run_workers(thread_index, start_time);
-    moderator.count_events(round.event_count);
-    deferrable_moderator.count_events(round.event_count);
-    Timestamp now = get_monotonic_time();
+    const Round round = run_workers(thread_index, policy, start_time);
+    const Timestamp now = get_monotonic_time();
     busy_duration += now - start_time;
     if (now - report_time >= ThreadCountController::kReportInterval &&
         controller_.report_load(thread_index, std::exchange(busy_duration, {}), std::exchange(report_time, now), now)) {
       wake_threads();
     }
     if (round.wake_time == Worker::kNoWait) continue;
-    moderator.delay_wake();
     wait_for_input({round.owned_workers.data(), round.owned_workers.size()}, thread_events_[thread_index],
-                   round.wake_time, deferrable_moderator.update_wake_time());
-    now = get_monotonic_time();
-    moderator.record_wake(now);
-    deferrable_moderator.record_wake(now);
+                   round.wake_time, policy.compute_limits(start_time));
   }
 }
 

@@ -24,7 +24,6 @@ class WorkerPool {
   };
 
   struct Round {
-    std::size_t event_count = 0;
     boost::container::static_vector<Worker*, kMaxShardCount> owned_workers;
     Timestamp wake_time = kNever;  // The earliest of `owned_workers`.
   };
@@ -36,7 +35,7 @@ class WorkerPool {
   void wake_threads();
   void run_thread(std::size_t thread_index);
   /// Runs one iteration of each worker that the thread owns or that is overdue, unless another thread is running it.
-  [[nodiscard]] Round run_workers(std::size_t thread_index, Timestamp now);
+  [[nodiscard]] Round run_workers(std::size_t thread_index, WakePolicy& policy, Timestamp now);
 
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<RunState> run_states_;  // By worker.

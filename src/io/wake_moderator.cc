@@ -8,21 +8,22 @@
 
 namespace vuora {
 
-Timestamp WakeModerator::update_wake_time() {
+Duration WakeModerator::update_interval(Timestamp now) {
   constexpr Duration kRateWindow = 50ms;
-  const Timestamp now = get_monotonic_time();
+  constexpr double kMinEventsPerWake = 1.6;  // With fewer, the sleep costs more than the wake-ups that it saves.
   if (now - window_start_time_ >= kRateWindow) {
     const double events_per_second = static_cast<double>(std::exchange(window_event_count_, 0)) /
                                      to_seconds(now - std::exchange(window_start_time_, now));
-    const double load = std::clamp((2 * events_per_second / settings_.full_events_per_second) - 1, 0.0, 1.0);
-    min_interval_ = from_seconds(to_seconds(settings_.max_interval) * load);
+    const double load =
+        std::clamp((2 * events_per_second * to_seconds(max_interval_) / kMinEventsPerWake) - 1, 0.0, 1.0);
+    min_interval_ = from_seconds(to_seconds(max_interval_) * load);
   }
-  return last_wake_time_ + min_interval_;
+  return min_interval_;
 }
 
-void WakeModerator::delay_wake() {
+void delay_wake(Timestamp time) {
   constexpr Duration kMinSleep = 20us;
-  const Duration delay = update_wake_time() - get_monotonic_time();
+  const Duration delay = time - get_monotonic_time();
   if (delay >= kMinSleep) std::this_thread::sleep_for(delay);
 }
 

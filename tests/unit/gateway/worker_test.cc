@@ -19,7 +19,7 @@ class WorkerTest : public testing::Test {
     std::size_t event_count = 0;
     for (int index = 0; index < input_count; ++index) {
       send_input();
-      event_count += worker.run_iteration();
+      event_count += worker.run_iteration().get_total();
     }
     return event_count;
   }

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "io/wake_moderator.h"
+
+namespace vuora {
+
+/// Input events that count towards moderation. Datagrams and high-rate streams are deferrable.
+struct EventCounts {
+  std::size_t urgent = 0;
+  std::size_t deferrable = 0;
+
+  [[nodiscard]] std::size_t get_total() const { return urgent + deferrable; }
+};
+
+/// The earliest time at which each cause may wake a thread.
+struct WakeLimits {
+  Timestamp urgent_input;
+  Timestamp timer;
+  Timestamp deferrable_input;
+};
+
+/// Limits how often a worker thread wakes, separately for each cause; see journal/wake-ups.md.
+class WakePolicy {
+ public:
+  static constexpr Duration kMaxDeferral = 1ms;
+
+  explicit WakePolicy(std::size_t worker_count);
+
+  void count_events(EventCounts counts);
+  /// Returns the limits for the wait after a round that started at `wake_time`.
+  [[nodiscard]] WakeLimits compute_limits(Timestamp wake_time);
+
+ private:
+  WakeModerator urgent_input_;
+  WakeModerator timers_;
+  WakeModerator deferrable_input_;
+};
+
+}  // namespace vuora

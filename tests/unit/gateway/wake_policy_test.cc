@@ -1,0 +1,37 @@
+#include "gateway/wake_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace vuora {
+namespace {
+
+constexpr Timestamp kWakeTime{2s};
+
+/// Returns the limits of a thread in a pool of five workers, after a second with `counts`.
+WakeLimits compute_limits_after(EventCounts counts) {
+  WakePolicy policy(5);
+  static_cast<void>(policy.compute_limits(kWakeTime - 1s));
+  policy.count_events(counts);
+  return policy.compute_limits(kWakeTime);
+}
+
+TEST(WakePolicyTest, DelaysNothingAtALowEventRate) {
+  const WakeLimits limits = compute_limits_after({.urgent = 300, .deferrable = 300});
+  EXPECT_EQ(limits.urgent_input, kWakeTime);
+  EXPECT_EQ(limits.timer, kWakeTime);
+  EXPECT_EQ(limits.deferrable_input, kWakeTime);
+}
+
+TEST(WakePolicyTest, DeferrableInputDoesNotDelayUrgentInput) {
+  const WakeLimits limits = compute_limits_after({.urgent = 300, .deferrable = 100'000});
+  EXPECT_EQ(limits.urgent_input, kWakeTime);
+  EXPECT_EQ(limits.timer, kWakeTime + 400us);
+  EXPECT_EQ(limits.deferrable_input, kWakeTime + WakePolicy::kMaxDeferral);
+}
+
+TEST(WakePolicyTest, BoundsTheDelayOfFrequentUrgentInput) {
+  EXPECT_EQ(compute_limits_after({.urgent = 100'000}).urgent_input, kWakeTime + 400us);
+}
+
+}  // namespace
+}  // namespace vuora
