@@ -16,9 +16,7 @@ Duration compute_wake_interval(std::size_t worker_count) {
 }  // namespace
 
 WakePolicy::WakePolicy(std::size_t worker_count)
-    : urgent_input_(compute_wake_interval(worker_count)),
-      timers_(urgent_input_),
-      deferrable_input_(kMaxDeferral) {}
+    : urgent_input_(compute_wake_interval(worker_count)), timers_(urgent_input_), deferrable_input_(kMaxDeferral) {}
 
 void WakePolicy::count_events(EventCounts counts) {
   urgent_input_.count_events(counts.urgent);

@@ -127,7 +127,8 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
   double total_load = 0;
   PayloadRate total_rate;
   for (const std::vector<SessionId>& sessions : group_sessions) {
-    total_rate += compute_initial_rate(scenario.groups[group_loads.size()]) * static_cast<double>(sessions.size());
+    total_rate =
+        total_rate + compute_initial_rate(scenario.groups[group_loads.size()]) * static_cast<double>(sessions.size());
     group_loads.push_back(static_cast<double>(sessions.size()) * estimate_session_load(scenario, group_loads.size()));
     total_load += group_loads.back();
   }
