@@ -83,8 +83,8 @@ the final code? Each timed run needs an 8-core host to itself, and the soak occu
 | Invalid UTF-8 in a bad trace field or flag aborted the program, in fmt 9's `{:?}`. | Fuzzing | `quote_text`, wherever no parser has validated the text. |
 | A key rotation near the year 2262 overflowed the retirement time. | Reading | The sum saturates. The new fuzzer first missed it, because my seed lacked a length byte and never decoded. |
 
-Still open: an authenticated client's flood of valid datagrams counts as load. A UDP flood that saturates a worker makes
-it read up to 16,384 datagrams for each send slice.
+Still open: an authenticated client's flood of valid datagrams counts as load. A UDP flood that saturated a worker made
+it read up to 16,384 datagrams for each send slice. A read now ends after 64 rejected datagrams.
 
 Every run below is of commit 220ca5e, on the loopback of 8-core EPYC VMs, and none was repeated. docs/limits.md,
 docs/failover.md and docs/access-links.md have the tables.

@@ -13,8 +13,9 @@ constexpr Duration kMaxSendSlice = 400us;
 
 constexpr std::size_t kUdpBatchSize = 64;
 constexpr std::size_t kUdpBufferSize = 2'048;
-/// Enough for the feedback of a long stall, and a bound on a flood.
-constexpr std::size_t kMaxUdpBatchesPerCycle = 128;
+/// Enough for the feedback of a long stall. Rejected datagrams end the read sooner, so a flood cannot starve sending.
+constexpr std::size_t kMaxDatagramsPerRead = 8'192;
+constexpr std::size_t kMaxRejectedDatagramsPerRead = kUdpBatchSize;
 
 constexpr std::size_t kReadBufferSize = 96'000;
 /// When many keyframes arrive together, a cycle reads this much and then sends, so small frames do not wait for them.
@@ -87,7 +88,7 @@ void Worker::run_tasks() {
 
 EventCounts Worker::run_iteration() {
   Timestamp now = get_monotonic_time();
-  has_input_ = false;
+  has_input_ = has_unread_datagrams_ = false;
   const bool has_paused = now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge;
   EventCounts counts{.urgent = handle_events(urgent_epoll_)};
   if (has_input_) {
@@ -110,7 +111,7 @@ EventCounts Worker::run_iteration() {
   } while (shard_.has_ready_turn() && now < slice_end_time);
   flush_streams(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
-  if (!readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
+  if (has_unread_datagrams_ || !readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
   return counts;
 }
@@ -162,7 +163,8 @@ void Worker::open_stream(AcceptedConnection connection) {
 void Worker::read_datagrams() {
   const std::uint64_t initial_rejected_count = shard_.count_rejected_datagrams();
   std::size_t datagram_count = 0;
-  for (std::size_t batch_index = 0; batch_index < kMaxUdpBatchesPerCycle; ++batch_index) {
+  std::size_t rejected_count = 0;
+  do {
     const std::span<const ReceivedSegments> batch = udp_receiver_.receive_batch(udp_socket_.get());
     for (const ReceivedSegments& datagram : batch) shard_.prepare_datagram_input(datagram.bytes);
     const Timestamp now = get_monotonic_time();
@@ -173,9 +175,11 @@ void Worker::read_datagrams() {
           {.bytes = datagram.bytes, .route = {datagram.source}, .arrival_time = datagram.arrival_time}, now);
     }
     datagram_count += batch.size();
-    if (batch.size() < kUdpBatchSize) break;
-  }
-  if (shard_.count_rejected_datagrams() - initial_rejected_count == datagram_count) ++flood_event_count_;
+    rejected_count = shard_.count_rejected_datagrams() - initial_rejected_count;
+    has_unread_datagrams_ = batch.size() == kUdpBatchSize;
+  } while (has_unread_datagrams_ && datagram_count < kMaxDatagramsPerRead &&
+           rejected_count < kMaxRejectedDatagramsPerRead);
+  if (rejected_count == datagram_count) ++flood_event_count_;
 }
 
 void Worker::charge_event(Stream& stream, Timestamp now) {

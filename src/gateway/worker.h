@@ -95,6 +95,7 @@ class Worker final : private GatewayIo {
   UdpSender udp_sender_;
   std::vector<OutgoingSegments> udp_batch_;
   std::uint32_t udp_drop_count_ = 0;
+  bool has_unread_datagrams_ = false;
 
   std::vector<std::unique_ptr<Stream>> streams_;  // By descriptor.
   std::uint32_t stream_serial_ = 0;

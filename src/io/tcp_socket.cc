@@ -20,8 +20,8 @@ FileDescriptor open_tcp_socket(int family) {
   return socket;
 }
 
-}  // namespace
-
+/// Where BBR is the system's default, it paces each frame and so delays it (journal/endpoint-loop.md).
+/// An unprivileged process may select CUBIC only if the system allows it, but Reno always.
 void select_unpaced_congestion_control([[maybe_unused]] int socket) {
 #ifdef __linux__
   for (const std::string_view name : {"cubic", "reno"}) {
@@ -29,6 +29,8 @@ void select_unpaced_congestion_control([[maybe_unused]] int socket) {
   }
 #endif
 }
+
+}  // namespace
 
 FileDescriptor open_tcp_listener(const SocketAddress& address) {
   sockaddr_storage storage{};

@@ -15,8 +15,4 @@ namespace vuora {
 /// Blocks until `socket` reports one of the poll `events` or an error. Returns false if `deadline` comes first.
 [[nodiscard]] bool wait_for_socket(int socket, short events, Timestamp deadline);
 
-/// Where BBR is the system's default, it paces each frame and so delays it (journal/endpoint-loop.md).
-/// An unprivileged process may select CUBIC only if the system allows it, but Reno always.
-void select_unpaced_congestion_control(int socket);
-
 }  // namespace vuora

@@ -24,6 +24,13 @@ class WorkerTest : public testing::Test {
     return event_count;
   }
 
+  void send_forged_datagrams(std::size_t count) {
+    const ByteVector datagram(100);
+    std::vector batch(count, OutgoingSegments{datagram, datagram.size(), udp_address});
+    UdpSender().send_batch(open_udp_socket(bind_address, {}).get(), batch);
+    ASSERT_TRUE(wait_for_socket(worker.get_deferrable_descriptor(), POLLIN, get_monotonic_time() + kTestTimeout));
+  }
+
   FakePolicy policy;
   FakeLedger ledger;
   GatewayCoreConfig config;
@@ -35,14 +42,16 @@ class WorkerTest : public testing::Test {
 };
 
 TEST_F(WorkerTest, ExcludesRejectedDatagramsFromModeration) {
-  const FileDescriptor socket = open_udp_socket(bind_address, {});
-  const ByteVector datagram(100);
-  std::vector batch(4, OutgoingSegments{datagram, datagram.size(), udp_address});
-  const auto send_datagrams = [&] {
-    UdpSender().send_batch(socket.get(), batch);
-    ASSERT_TRUE(wait_for_socket(worker.get_deferrable_descriptor(), POLLIN, get_monotonic_time() + kTestTimeout));
-  };
-  EXPECT_EQ(count_events(10, send_datagrams), 0U);
+  EXPECT_EQ(count_events(10, [&] { send_forged_datagrams(4); }), 0U);
+}
+
+TEST_F(WorkerTest, AlternatesBetweenADatagramFloodAndOtherWork) {
+  send_forged_datagrams(200);
+  worker.run_iteration();
+  EXPECT_TRUE(wait_for_socket(worker.get_deferrable_descriptor(), POLLIN, get_monotonic_time() + kTestTimeout));
+  EXPECT_EQ(worker.get_wake_time(), Worker::kNoWait);
+  count_events(3, [] {});
+  EXPECT_EQ(worker.get_wake_time(), kNever);
 }
 
 TEST_F(WorkerTest, LimitsOneStreamsContributionToModeration) {
