@@ -246,7 +246,11 @@ RunRecords::RunRecords(const fs::path& run_directory)
   });
   load_placement(*this, run_directory);
   std::vector<EventRow> events = read_valid_table<EventRow>(run_directory, scenario);
-  sort_rows(events, &EventRow::event_index);
+  // A start that waited for a draining gateway's exit follows the kill that caused that exit.
+  std::ranges::sort(events, {}, [this](const EventRow& row) {
+    const Event& event = scenario.events[row.event_index];
+    return std::tuple(row.time, event.action == Action::start_gateway && row.time > event.time, row.event_index);
+  });
   for (const EventRow& row : events) add_applied_event(*this, row);
   for (GroupRecords& group : groups) compute_search_bounds(group.faults);
   for (GatewayRecords& gateway : gateways) {
