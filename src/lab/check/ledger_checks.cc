@@ -212,6 +212,15 @@ class LedgerChecker {
             has_fault(group.faults, {Action::restart_clients}, transit));
   }
 
+  /// Returns whether the gateway lost its disk, and a fault can have kept this discard's checkpoint from the desktop.
+  [[nodiscard]] bool may_lack_discard(const SessionRecords& session, const SendRow& row) const {
+    const Interval transit{row.dequeue_time - promise::kMaxResumeTime, row.dequeue_time + promise::kMaxHostLossDoubt};
+    return !gateways_[row.gateway].host_losses.find_intersecting({row.dequeue_time, kEndOfTime}).empty() &&
+           (has_fault(run_.gateways[row.gateway].faults,
+                      {Action::kill_gateway, Action::pause_gateway, Action::partition}, transit) ||
+            has_fault(run_.get_group(session).faults, {Action::restart_desktops}, transit));
+  }
+
   std::map<GatewayId, FlowAccount> collect_accounts(const SessionRecords& session) {
     std::map<GatewayId, FlowAccount> accounts;
     for (const WireRow& row : session.wire) {
@@ -232,7 +241,8 @@ class LedgerChecker {
     for (const LedgerRow& row : session.ledger) accounts[row.gateway].ledger.add_row(row);
     for (const RelayDropRow& row : session.drops) accounts[row.gateway].relay_drops += get_traffic(row);
     for (const SendRow& row : session.sends) {
-      if (row.is_discarded && row.first_send_time == kNoTime) ++accounts[row.gateway].unsent_frame_count;
+      if (row.is_discarded && row.first_send_time == kNoTime && !may_lack_discard(session, row))
+        ++accounts[row.gateway].unsent_frame_count;
       gateways_[row.gateway].thread_count = std::max(gateways_[row.gateway].thread_count, row.shard_index + 1);
     }
     return accounts;
@@ -296,10 +306,6 @@ class LedgerChecker {
   void check_discards(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     ClauseResult& result = results_[Clause::ledger_discards];
     if (account.unsent_frame_count == 0) return;
-    if (!gateways_[gateway].host_losses.get_intervals().empty()) {
-      ++result.exempt_count;
-      return;
-    }
     result.judge_case(account.ledger.discarded.datagram_count >= account.unsent_frame_count, [&] {
       return fmt::format("{}: {} frames never left, but the ledger has discarded only {}",
                          describe_flow(session, gateway), account.unsent_frame_count,
