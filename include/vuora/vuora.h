@@ -59,6 +59,11 @@ typedef struct vuora_session_config {
   void (*handle_token_expiring)(void* user_data);
   /** A gap in `index` is a lost message. */
   void (*handle_audio)(void* user_data, uint64_t index, const uint8_t* data, size_t size);
+  /**
+   * Optional: a 64 KB file, best on a memory file system, that only this endpoint uses and that its restart names
+   * again. It keeps the ledger's counts if this process crashes together with a gateway's host. It holds no secret.
+   */
+  const char* state_file;
 } vuora_session_config;
 
 /** Asks for one recovery frame: predicted from `reference_index` if `has_reference`, and otherwise a keyframe. */

@@ -5,7 +5,9 @@
 #include "base/error.h"
 #include "io/address.h"
 #include "io/clock.h"
+#include "io/file.h"
 #include "io/random.h"
+#include "session/endpoint/record_store.h"
 
 using namespace vuora;
 
@@ -67,6 +69,7 @@ EndpointConfig convert_config(const vuora_session_config& config, Role role) {
     std::ignore = split_address(require_pointer(address, "a gateway address"));
     result.seed_addresses.emplace_back(address);
   }
+  if (config.state_file != nullptr) result.record_region = map_file(config.state_file, RecordStore::kRegionSize);
   return result;
 }
 

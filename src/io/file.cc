@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
@@ -88,6 +89,23 @@ void create_directories_durably(const std::filesystem::path& path) {
     directory /= component;
     if (create_directory(directory)) sync_parent_directory(directory, "cannot create " + directory.string());
   }
+}
+
+std::shared_ptr<std::uint8_t> map_file(const std::filesystem::path& path, std::size_t size) {
+  const std::string operation = "cannot map " + path.string();
+  const FileDescriptor file(
+      check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600), operation));
+  // Allocating now turns a full file system into an error here, and not into a later SIGBUS.
+  if (is_empty(path)) {
+    errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+    check_system_call(-errno, operation);
+  }
+  if (file_size(path) != size) {
+    throw InputError(operation + ": expected an empty file or one of " + std::to_string(size) + " bytes");
+  }
+  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, operation);
+  return {static_cast<std::uint8_t*>(address), [size](void* start) { ::munmap(start, size); }};
 }
 
 FileDescriptor lock_path(const std::filesystem::path& path) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 
 #include "io/file_descriptor.h"
@@ -23,6 +24,10 @@ void append_file_durably(const std::filesystem::path& path, std::string_view con
 
 /// Creates the directory and its missing parents, and returns once they would survive a power loss.
 void create_directories_durably(const std::filesystem::path& path);
+
+/// Maps the file for writing, shared. A missing or empty file gets `size` zero bytes and mode 0600.
+/// Throws InputError if it has another size, and std::system_error on any other failure.
+[[nodiscard]] std::shared_ptr<std::uint8_t> map_file(const std::filesystem::path& path, std::size_t size);
 
 /// Blocks until it has the exclusive advisory lock on a file or directory, which lasts as long as the result.
 [[nodiscard]] FileDescriptor lock_path(const std::filesystem::path& path);

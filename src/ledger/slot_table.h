@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/double_buffer.h"
 #include "base/prefetch.h"
-#include "ledger/double_buffer.h"
 #include "ledger/ledger_entry.h"
 #include "protocol/token.h"
 

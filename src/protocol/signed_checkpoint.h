@@ -10,6 +10,8 @@ struct SignedCheckpoint {
   GatewayRecord record;
   std::uint32_t key_id = 0;
   Secret signature{};
+
+  bool operator==(const SignedCheckpoint&) const = default;
 };
 
 [[nodiscard]] SignedCheckpoint sign_checkpoint(const ClusterKey& key, const GatewayRecord& record);

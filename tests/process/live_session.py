@@ -35,6 +35,7 @@ SessionConfig = define_structure(
     handle_event=EventHandler,
     handle_token_expiring=ExpiryHandler,
     handle_audio=c_void_p,
+    state_file=c_char_p,
 )
 DesktopConfig = define_structure(
     session=SessionConfig,

@@ -1,6 +1,11 @@
 #include "lab/workload/session_script.h"
 
+#include <fmt/core.h>
+
+#include "io/file.h"
+#include "lab/records/run_directory.h"
 #include "lab/workload/hashing.h"
+#include "session/endpoint/record_store.h"
 
 namespace vuora {
 namespace {
@@ -28,6 +33,20 @@ void replay_part(const WorkloadConfig& config, std::vector<ResumePoint>& points)
   visit_table<Row>(
       config.run_directory, [&](const Row& row) { advance_resume_point(points.at(row.session_id), row); },
       config.get_part_name());
+}
+
+/// Returns null unless the scenario restarts the endpoint, because only its successor reads the file.
+std::shared_ptr<std::uint8_t> map_state_file(const SessionScript& script) {
+  const Role role = script.config.role;
+  const auto is_restart = [&](const Event& event) {
+    return event.action == (role == Role::desktop ? Action::restart_desktops : Action::restart_clients) &&
+           event.group_index == script.plan.group_index;
+  };
+  if (std::ranges::none_of(script.scenario.events, is_restart)) return nullptr;
+  const std::filesystem::path directory = script.config.run_directory / kNodesDirectoryName / "endpoints";
+  create_directories(directory);
+  return map_file(directory / fmt::format("{}-{}.state", get_enum_name(role), script.plan.session_id),
+                  RecordStore::kRegionSize);
 }
 
 }  // namespace
@@ -66,7 +85,8 @@ EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
           .gateways = config.gateways,
           .preferred_gateway = get_group().gateway,
           .next_frame_index = resume_point.next_frame_index,
-          .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count})};
+          .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count}),
+          .record_region = map_state_file(*this)};
 }
 
 std::vector<ResumePoint> load_resume_points(const Scenario& scenario, const WorkloadConfig& config) {

@@ -105,6 +105,10 @@ bool ClientLink::is_record_due(Timestamp now) const {
 
 ClientRecord& ClientLink::update_record(Timestamp now) {
   record_time_ = now;
+  return update_counters();
+}
+
+ClientRecord& ClientLink::update_counters() {
   record_.identity.connection_id = get_connection_id();
   record_.identity.gateway_id = get_gateway_id();
   ++record_.version;

@@ -57,6 +57,8 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] bool is_record_due(Timestamp now) const;
   /// Starts a new version of the record, with the current datagram counters.
   ClientRecord& update_record(Timestamp now);
+  /// The same, for a record that is not sent and so does not postpone the next one.
+  ClientRecord& update_counters();
   /// Keeps and acknowledges a copy of the gateway's record.
   void handle_checkpoint(const SignedCheckpoint& checkpoint);
   [[nodiscard]] std::optional<SignedCheckpoint> take_checkpoint() { return std::exchange(checkpoint_, std::nullopt); }

@@ -68,7 +68,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
  private:
   void handle_role_message(ClientLink& link, const GatewayToClient& message, Timestamp now) override {
     if (const auto* peer_message = std::get_if<PeerMessage>(&message)) handle_peer_message(link, *peer_message, now);
-    if (const auto* checkpoint = std::get_if<SignedCheckpoint>(&message)) link.handle_checkpoint(*checkpoint);
+    if (const auto* checkpoint = std::get_if<SignedCheckpoint>(&message)) {
+      handovers_.save_open_record(*checkpoint);
+      link.handle_checkpoint(*checkpoint);
+    }
     // The stream may overtake the datagrams of a frame that is merely unacknowledged.
     const auto* notice = std::get_if<LossNotice>(&message);
     if (notice == nullptr) return;
@@ -184,6 +187,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   void send_status(ClientLink& link, Timestamp now) {
     ClientStatus status = sequencer_.get_status();
     status.highest_epoch = epoch_;
+    // The gateway takes the feedback as proof that its count has a copy here.
+    if (link.get_connection_id() != 0) handovers_.save_open_record(link.update_counters());
     link.send_status(status, now);
   }
 

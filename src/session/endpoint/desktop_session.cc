@@ -111,6 +111,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       handle_echo(link, {*update.echoed_desktop_time, update.gateway_time, update.gateway_time, now}, now);
     }
     if (const auto last_checkpoint = link.handle_update(update)) handovers_.add_record(*last_checkpoint);
+    if (update.client) handovers_.save_open_record(update.client->checkpoint);
     if (!update.client || !link.is_established() || !link.get_echoes().has_echoed()) return;
 
     // The update may have waited in a socket buffer, so its durations count from when the gateway wrote it.

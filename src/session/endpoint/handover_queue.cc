@@ -13,14 +13,26 @@ constexpr Duration kSecondCopyTimeout = 60s;
 
 }  // namespace
 
-void HandoverQueue::add_record(const Record& record) {
+HandoverQueue::HandoverQueue(SessionId session_id, std::shared_ptr<std::uint8_t> region) : store_(std::move(region)) {
+  for (const EndpointRecord& record : store_.load_records(session_id)) add_record(record);
+}
+
+void HandoverQueue::erase_entries(const auto& predicate) {
+  for (const Entry& entry : entries_) {
+    if (predicate(entry)) store_.erase_record(entry.record);
+  }
+  std::erase_if(entries_, predicate);
+}
+
+void HandoverQueue::add_record(const EndpointRecord& record) {
+  store_.save_record(record);
   if (entries_.size() == kMaxQueuedRecordCount) entries_.pop_front();
   entries_.push_back({.serial = ++last_serial_, .record = record});
 }
 
 std::optional<LedgerHandover> HandoverQueue::poll_handover(GatewayId gateway_id, Cursor& cursor, Timestamp now) {
   if (is_confirmed(cursor)) return std::nullopt;
-  std::erase_if(entries_, [&](const Entry& entry) { return now >= entry.expiry_time; });
+  erase_entries([&](const Entry& entry) { return now >= entry.expiry_time; });
   LedgerHandover handover;
   std::size_t record_count = 0;
   for (const Entry& entry : entries_) {
@@ -45,9 +57,8 @@ void HandoverQueue::handle_receipt(GatewayId gateway_id, const LedgerReceipt& re
     entry.first_holder = gateway_id;
     entry.expiry_time = now + kSecondCopyTimeout;
   }
-  std::erase_if(entries_, [&](const Entry& entry) {
-    return entry.serial <= receipt.handover_id && entry.first_holder != gateway_id;
-  });
+  erase_entries(
+      [&](const Entry& entry) { return entry.serial <= receipt.handover_id && entry.first_holder != gateway_id; });
 }
 
 }  // namespace vuora

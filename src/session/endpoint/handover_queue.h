@@ -2,15 +2,13 @@
 
 #include <deque>
 
-#include "protocol/messages.h"
+#include "session/endpoint/record_store.h"
 
 namespace vuora {
 
 /// Holds the last ledger records of past connections until two gateways have confirmed that they are on disk.
 class HandoverQueue {
  public:
-  using Record = std::variant<GatewayRecord, ClientRecord, SignedCheckpoint>;
-
   /// The progress of one link. A handover's id is the serial number of its last record.
   struct Cursor {
     std::uint64_t sent_serial = 0;
@@ -18,8 +16,13 @@ class HandoverQueue {
     Timestamp retry_time = Timestamp::min();
   };
 
+  /// Queues the records that the endpoint's predecessor left in `region`, which may be null. See RecordStore.
+  HandoverQueue(SessionId session_id, std::shared_ptr<std::uint8_t> region);
+
+  /// Saves the record of an open connection, which is handed over only if the endpoint crashes.
+  void save_open_record(const EndpointRecord& record) { store_.save_record(record); }
   /// A full queue drops its oldest record.
-  void add_record(const Record& record);
+  void add_record(const EndpointRecord& record);
 
   /// Returns the message to send to `gateway_id`, if one is due. It is repeated until its receipt arrives.
   [[nodiscard]] std::optional<LedgerHandover> poll_handover(GatewayId gateway_id, Cursor& cursor, Timestamp now);
@@ -30,11 +33,14 @@ class HandoverQueue {
  private:
   struct Entry {
     std::uint64_t serial = 0;
-    Record record;
+    EndpointRecord record;
     std::optional<GatewayId> first_holder;
     Timestamp expiry_time = kNever;
   };
 
+  void erase_entries(const auto& predicate);
+
+  RecordStore store_;
   std::deque<Entry> entries_;
   std::uint64_t last_serial_ = 0;
 };

@@ -110,7 +110,8 @@ class SessionBase : public Interface {
         update_time_(now),
         token_(config.token, now - config.token_age),
         audio_(static_cast<std::uint32_t>(instance_id_)),
-        links_(config, io, token_.get_token()) {
+        links_(config, io, token_.get_token()),
+        handovers_(config.token.claims.session_id, config.record_region) {
     if (config.gateways.empty() && config.seed_addresses.empty()) {
       throw InputError("a session needs at least one gateway address");
     }

@@ -15,7 +15,15 @@ class HandoverQueueTest : public testing::Test {
     return handover->client_records.size();
   }
 
-  HandoverQueue queue_;
+  /// Replaces the queue as a crash and a restart of the endpoint would.
+  void restart_endpoint(SessionId session_id = 0) {
+    queue_ = {session_id, region_};
+    cursors_ = {};
+  }
+
+  std::shared_ptr<ByteVector> memory_ = std::make_shared<ByteVector>(RecordStore::kRegionSize);
+  std::shared_ptr<std::uint8_t> region_{memory_, memory_->data()};
+  HandoverQueue queue_{0, region_};
   std::array<HandoverQueue::Cursor, 3> cursors_;
 };
 
@@ -27,6 +35,45 @@ TEST_F(HandoverQueueTest, KeepsRecordUntilTwoDifferentGatewaysConfirmIt) {
   EXPECT_TRUE(queue_.is_confirmed(cursors_[0]));
   EXPECT_EQ(hand_over(1, 2s), 1);
   EXPECT_EQ(hand_over(2, 3s), 0);
+}
+
+TEST_F(HandoverQueueTest, SuccessorHandsOverNewestOpenRecordUntilTwoGatewaysConfirmIt) {
+  queue_.save_open_record(ClientRecord{.version = 1});
+  queue_.save_open_record(ClientRecord{.version = 2});
+  EXPECT_EQ(hand_over(0, 0s), 0);
+  restart_endpoint();
+  EXPECT_THAT(queue_.poll_handover(0, cursors_[0], {}).value_or(LedgerHandover{}).client_records,
+              testing::ElementsAre(ClientRecord{.version = 2}));
+  restart_endpoint();
+  EXPECT_EQ(hand_over(0, 0s), 1);
+  EXPECT_EQ(hand_over(1, 0s), 1);
+  restart_endpoint();
+  EXPECT_EQ(hand_over(0, 0s), 0);
+}
+
+TEST_F(HandoverQueueTest, ConfirmedRecordDoesNotEraseItsNewerVersion) {
+  queue_.add_record(ClientRecord{.version = 1});
+  queue_.save_open_record(ClientRecord{.version = 2});
+  EXPECT_EQ(hand_over(0, 0s) + hand_over(1, 0s), 2);
+  restart_endpoint();
+  EXPECT_EQ(hand_over(0, 0s), 1);
+}
+
+TEST_F(HandoverQueueTest, FullStoreKeepsTheNewestConnection) {
+  const ClientRecord newest{.identity = {.connection_id = 1'000}};
+  for (ConnectionId id = 1; id <= newest.identity.connection_id; ++id) {
+    queue_.save_open_record(ClientRecord{.identity = {.connection_id = id}});
+  }
+  EXPECT_THAT(RecordStore(region_).load_records(0), testing::Contains(EndpointRecord{newest}));
+}
+
+TEST_F(HandoverQueueTest, SuccessorIgnoresDamagedRecordsAndOtherSessions) {
+  queue_.save_open_record(ClientRecord{});
+  restart_endpoint(1);
+  EXPECT_EQ(hand_over(0, 0s), 0);
+  std::ranges::replace(*memory_, 0, 2);
+  restart_endpoint();
+  EXPECT_EQ(hand_over(0, 0s), 0);
 }
 
 TEST_F(HandoverQueueTest, RepeatsHandoverOnlyAfterReceiptTimeoutOrNewRecord) {
