@@ -65,6 +65,11 @@ void GatewayLink::mark_stream_failed() {
   set_finished();
 }
 
+void GatewayLink::restrict_to_handovers() {
+  phase_ = LinkPhase::lingering;
+  is_retired_ = true;
+}
+
 bool GatewayLink::start_linger(Timestamp now) {
   if (!has_stream_ || !has_received_close_) return false;
   phase_ = LinkPhase::lingering;

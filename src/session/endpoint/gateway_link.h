@@ -71,6 +71,8 @@ class GatewayLink {
   [[nodiscard]] bool mark_retired() { return !std::exchange(is_retired_, true); }
   /// Keeps the stream of a finished link if the gateway closed the connection in order, and returns whether it did.
   [[nodiscard]] bool start_linger(Timestamp now);
+  /// Makes a link that a closing session has just established carry only handovers.
+  void restrict_to_handovers();
   void close_sockets() { parameters_.io.close_link(parameters_.id); }
 
   /// Returns true once each time that an echo becomes overdue.

@@ -29,6 +29,7 @@ class HandoverQueue {
   void handle_receipt(GatewayId gateway_id, const LedgerReceipt& receipt, Timestamp now);
   /// Returns whether the last poll_handover with `cursor` found no record that its gateway has yet to confirm.
   [[nodiscard]] bool is_confirmed(const Cursor& cursor) const { return cursor.confirmed_serial == last_serial_; }
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
 
  private:
   struct Entry {

@@ -47,7 +47,10 @@ class SessionBase : public Interface {
     if (link == nullptr) return;
     if (const auto message = Decoder(bytes).decode_value<typename Link::Incoming>()) {
       if (link->get_phase() == LinkPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message)) return;
-      std::visit(Overloaded{[&](const HelloRequest& /*request*/) { send_hello(*link, now); },
+      std::visit(Overloaded{[&](const HelloRequest& /*request*/) {
+                              if (!handover_deadline_)
+                                send_hello(*link, now);  // A closed session must not displace its successor.
+                            },
                             [&](const Welcome& welcome) { handle_welcome(*link, welcome, now); },
                             [&](const Close& close) { handle_close(*link, close, now); },
                             [&](const Membership& membership) { handle_membership(membership); },
@@ -149,6 +152,7 @@ class SessionBase : public Interface {
     if (is_closing()) return;
     close_reason_ = reason;
     settle_deadline_ = now + kSettleTimeout;
+    close_deadline_ = now + kMaxCloseDuration - kUrgentUpdateInterval;
     request_update(now);
   }
 
@@ -193,6 +197,10 @@ class SessionBase : public Interface {
   static constexpr Duration kUrgentUpdateInterval = 25ms;
   // The rest is for the links' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
+  // Covers a handshake, a handover and a disk sync on a long path.
+  static constexpr Duration kLastHandoverTimeout = 1s;
+  // Two gateways that work, if the ranking starts with the failed primary and standby.
+  static constexpr std::size_t kLastHandoverDialCount = 4;
 
   void send_hello(Link& link, Timestamp now) {
     link.send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
@@ -214,6 +222,10 @@ class SessionBase : public Interface {
       return;
     }
     link.handle_welcome(welcome, now);
+    if (handover_deadline_) {
+      link.restrict_to_handovers();
+      return;
+    }
     // A seed address may name the same gateway, where a second Hello would replace this connection.
     for (Link& other : links_) {
       const GatewayId other_id = other.get_parameters().target.gateway_id.value_or(welcome.gateway_id);
@@ -300,6 +312,7 @@ class SessionBase : public Interface {
   }
 
   void continue_close(CloseReason reason, Timestamp now) {
+    if (handover_deadline_) return;
     if (now < settle_deadline_) {
       if (!settle_session(reason, now)) return;
       settle_deadline_ = now;
@@ -311,9 +324,19 @@ class SessionBase : public Interface {
 
   /// The streams stay open until every connection's final records are stored, because each needs two gateways.
   void finish_close(CloseReason reason, Timestamp now) {
-    for (Link& link : links_) {
-      if (link.get_phase() != LinkPhase::lingering || !handovers_.is_confirmed(link.get_handover_cursor())) return;
+    const auto is_pending = [this](Link& link) {
+      return link.get_phase() != LinkPhase::lingering || !handovers_.is_confirmed(link.get_handover_cursor());
+    };
+    if (!handover_deadline_) {
+      if (std::any_of(links_.begin(), links_.end(), is_pending)) return;
+      handover_deadline_ = std::min(now + kLastHandoverTimeout, close_deadline_);
+      // The connected gateways have failed or were too few. After any other reason, no gateway admits this endpoint.
+      if (!handovers_.is_empty() && reason == CloseReason::session_closed) {
+        links_.require_ranked_links(kLastHandoverDialCount, nullptr, [](const Link& /*link*/) { return true; }, now);
+      }
     }
+    if (now < handover_deadline_ && !handovers_.is_empty() && std::any_of(links_.begin(), links_.end(), is_pending))
+      return;
     for (Link& link : links_) link.set_finished();
     remove_finished_links(now);
     report_state(SessionState::closed, get_enum_name(reason), now);
@@ -343,6 +366,8 @@ class SessionBase : public Interface {
   SessionEvent event_;
   std::optional<CloseReason> close_reason_;
   Timestamp settle_deadline_ = kNever;
+  Timestamp close_deadline_ = kNever;
+  std::optional<Timestamp> handover_deadline_;  // Set once every connection is closed.
 
  protected:
   LinkSet<Link> links_;

@@ -37,7 +37,6 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
 
 void ClientConnection::set_desktop_attached(bool is_attached, Timestamp now) {
   desktop_contact_time_ = is_attached ? std::optional(now) : std::nullopt;
-  if (has_status_) echo_time_ = now;
   if (!is_attached) client_checkpoint_time_ = now;
 }
 
@@ -84,7 +83,8 @@ void ClientConnection::commit_burst(std::size_t accepted_count, Timestamp return
   if (accepted_count == 0) return;
   replication_window_.record_send(record_.transport.sent.datagram_count, return_time);
   if (!desktop_contact_time_ || !is_attached()) {
-    client_checkpoint_time_ = std::min(client_checkpoint_time_, return_time + kCheckpointInterval);
+    client_checkpoint_time_ =
+        std::min(client_checkpoint_time_, std::max(return_time, last_client_checkpoint_time_ + kCheckpointInterval));
   }
 }
 
@@ -104,8 +104,11 @@ bool ClientConnection::poll_client_checkpoint(Timestamp now) {
   }
   client_checkpoint_time_ = kNever;
   const std::int64_t sent_count = record_.transport.sent.datagram_count;
-  return sent_count > record_.transport.confirmed.covered.datagram_count &&
-         sent_count > std::exchange(client_checkpoint_count_, sent_count);
+  if (sent_count <= std::max(record_.transport.confirmed.covered.datagram_count, client_checkpoint_count_))
+    return false;
+  client_checkpoint_count_ = sent_count;
+  last_client_checkpoint_time_ = now;
+  return true;
 }
 
 void ClientConnection::handle_timeout(Timestamp now) {

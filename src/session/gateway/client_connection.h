@@ -75,6 +75,7 @@ class ClientConnection final : private PathSender::Observer {
   bool has_status_ = false;
   bool is_echo_held_ = false;  // By the replication window.
   Timestamp client_checkpoint_time_ = kNever;
+  Timestamp last_client_checkpoint_time_ = Timestamp::min();
   std::int64_t client_checkpoint_count_ = 0;  // The datagrams that the client's last checkpoint counts.
   std::optional<Timestamp> desktop_contact_time_;
   ClientStatus status_;

@@ -10,8 +10,8 @@ class GatewayTracer {
  public:
   virtual ~GatewayTracer() = default;
 
-  /// Called when a frame has left or is discarded, so that a kill loses no frame that the client can show. A further
-  /// call for the same frame, after a repair or a loss, replaces the earlier one.
+  /// Called after each burst of a frame and when it is discarded, so that a kill loses no send time. A further call for
+  /// the same frame replaces the earlier one.
   virtual void record_frame(SessionId session_id, const FrameTransfer& transfer) = 0;
   /// Called on shard 0 every 10 ms while the gateway has sessions.
   virtual void record_uplink(const UplinkStatus& status, Timestamp now) = 0;
