@@ -28,6 +28,8 @@ constexpr std::size_t kMaxIncomingMessageSize = 2'000'000;
 constexpr std::size_t kMaxUnsentSize = 32'000'000;
 /// A tunnelled datagram is dropped if this many bytes are unsent, because it would arrive too late to be useful.
 constexpr std::size_t kMaxUnsentSizeForDatagram = 64'000;
+/// Bounds the turn of a link that is flooded on both routes.
+constexpr int kMaxStreamReadsPerTurn = 4;
 /// How long a closed link waits for the gateway to read its last messages.
 constexpr Duration kLingerTimeout = 1s;
 
@@ -78,6 +80,7 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     if (!is_tunnelled) {
       if (datagram_socket_) datagram_socket_->send_datagram(datagram);
     } else if (stream_ && stream_->get_unsent_size() < kMaxUnsentSizeForDatagram) {
+      has_used_tunnel_ = true;
       stream_->queue_datagram(datagram);
       if (!is_output_blocked_) write_stream();
     }
@@ -204,11 +207,7 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   }
 
   void read_stream() {
-    bool is_first_record = true;
-    stream_->receive_records(environment_.stream_scratch, [this, &is_first_record](const StreamRecord& record) {
-      if (std::exchange(is_first_record, false)) deliver_earlier_datagrams();
-      if (owner_ != nullptr) deliver_record(*owner_, record);
-    });
+    deliver_records();
     if (!stream_->has_failed()) {
       wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioLink::read_stream);
     } else if (owner_ != nullptr) {
@@ -218,11 +217,20 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     }
   }
 
-  /// A tunnelled datagram or a Close that overtook the datagrams in the UDP socket would have them counted as lost.
-  void deliver_earlier_datagrams() {
-    if (!datagram_watcher_) return;
-    deliver_datagrams();
-    socket_drop_count_ = datagram_socket_->get_drop_count();
+  /// The link may close after any delivery, and would count as lost what the other route has overtaken. So the
+  /// datagrams in the UDP socket precede the records, and the stream is read again after them.
+  void deliver_records() {
+    bool has_udp_arrival = true;
+    for (int count = 0; std::exchange(has_udp_arrival, false) && count < kMaxStreamReadsPerTurn; ++count) {
+      bool is_first_record = true;
+      stream_->receive_records(environment_.stream_scratch, [&](const StreamRecord& record) {
+        if (std::exchange(is_first_record, false) && datagram_watcher_) {
+          has_udp_arrival = deliver_datagrams();
+          socket_drop_count_ = datagram_socket_->get_drop_count();
+        }
+        if (owner_ != nullptr) deliver_record(*owner_, record);
+      });
+    }
   }
 
   void deliver_record(LinkOwner& owner, const StreamRecord& record) const {
@@ -240,18 +248,21 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   }
 
   void read_datagrams() {
-    deliver_datagrams();
+    if (deliver_datagrams() && has_used_tunnel_) deliver_records();
     wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioLink::read_datagrams);
   }
 
-  void deliver_datagrams() {
+  /// Returns whether there were any.
+  bool deliver_datagrams() {
+    bool has_arrival = false;
     LinkOwner& owner = *owner_;
-    Endpoint& endpoint = owner.get_endpoint();
-    datagram_socket_->receive_datagrams([this, &endpoint](const DatagramArrival& arrival, Timestamp now) {
+    datagram_socket_->receive_datagrams([this, &has_arrival](const DatagramArrival& arrival, Timestamp now) {
+      has_arrival = true;
       environment_.max_read_delay = std::max(environment_.max_read_delay, now - arrival.arrival_time);
-      if (owner_ != nullptr) endpoint.handle_datagram(link_id_, arrival, now);
+      if (owner_ != nullptr) owner_->get_endpoint().handle_datagram(link_id_, arrival, now);
     });
     owner.update_timer();
+    return has_arrival;
   }
 
   LinkEnvironment& environment_;
@@ -270,6 +281,7 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   std::unique_ptr<SocketWatcher> datagram_watcher_;
   std::uint32_t socket_drop_count_ = 0;
   bool is_output_blocked_ = false;
+  bool has_used_tunnel_ = false;  // Until then, the gateway tunnels nothing either.
 };
 
 }  // namespace
