@@ -22,7 +22,7 @@ struct FrameTransfer {
 class FrameTransferObserver {
  public:
   virtual ~FrameTransferObserver() = default;
-  /// If enabled, called when the last data fragment of a frame has left, and after each later burst of that frame.
+  /// If enabled, called after each burst of a frame.
   virtual void handle_frame_sent(const FrameTransfer& /*transfer*/) {}
   /// Called once for each frame.
   virtual void handle_frame_released(const FrameTransfer& transfer) = 0;

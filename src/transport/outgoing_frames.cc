@@ -70,7 +70,7 @@ SentBurst OutgoingFrames::plan_burst() const {
 void OutgoingFrames::record_sent(const SentBurst& burst) {
   OutgoingFrame& frame = get_frame_of(burst);
   frame.record_sent(burst, std::exchange(peak_pacing_rate_, path_.pacing_rate));
-  if (reports_sends_ && !frame.has_unsent_data()) {
+  if (reports_sends_) {
     FrameTransfer transfer = frame.describe_transfer(burst.return_time);
     transfer.capacity_estimate = path_.estimate.capacity;
     observer_.handle_frame_sent(transfer);

@@ -134,6 +134,20 @@ TEST(SimulatorTest, KilledGatewayLeavesSendRowOfEveryShownFrame) {
   }
 }
 
+TEST(SimulatorTest, KilledGatewayLeavesSendRowOfEachPartlySentFrame) {
+  const SimulatedRun run(build_scenario(R"(
+    { at_s = 2, action = "force_keyframe", group = "staff", size_bytes = 400000 },
+    { at_s = 2.04, action = "kill_gateway", gateway = 0 })"));
+  const auto is_partly_sent_keyframe = [](const SendRow& row) {
+    return row.gateway == 0 && row.enqueue_time >= 2s && row.last_send_time >= 2035ms;
+  };
+  std::set<SessionId> session_ids;
+  for (const SendRow& row : run.read_rows<SendRow>()) {
+    if (is_partly_sent_keyframe(row)) session_ids.insert(row.session_id);
+  }
+  EXPECT_EQ(session_ids.size(), kSessionCount);
+}
+
 TEST(SimulatorTest, IsolatedGatewaySendsNothingAfter100Milliseconds) {
   const SimulatedRun run(build_scenario(
       R"({ at_s = 2, action = "partition", gateway = 0, side = "all", direction = "out", duration_s = 2 })"));
