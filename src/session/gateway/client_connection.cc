@@ -99,9 +99,9 @@ AttachedClient ClientConnection::create_checkpoint(Timestamp now) {
 }
 
 bool ClientConnection::poll_client_checkpoint(Timestamp now) {
-  if (now < client_checkpoint_time_ && replication_window_.get_unreplicated_age(now) < kDesktopReplicationTimeout) {
-    return false;
-  }
+  const bool is_desktop_overdue =
+      is_echo_held_ || replication_window_.get_unreplicated_age(now) >= kDesktopReplicationTimeout;
+  if (now < client_checkpoint_time_ && !is_desktop_overdue) return false;
   client_checkpoint_time_ = kNever;
   const std::int64_t sent_count = record_.transport.sent.datagram_count;
   if (sent_count <= std::max(record_.transport.confirmed.covered.datagram_count, client_checkpoint_count_))

@@ -8,7 +8,9 @@
 #include <thread>
 
 #include "io/clock.h"
+#include "io/file.h"
 #include "io/test_acceptor.h"
+#include "support/temporary_directory.h"
 
 namespace vuora {
 namespace {
@@ -63,6 +65,18 @@ TEST_F(ApiTest, RefusesInvalidConfiguration) {
   config_.session.token = "password";
   expect_invalid_argument(vuora_open_desktop(&config_, &session_), "token is malformed");
   EXPECT_EQ(session_, nullptr);
+}
+
+TEST_F(ApiTest, CreatesItsStateFileAndOverwritesNoOtherFile) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "state";
+  config_.session.state_file = path.c_str();
+  write_file_atomically(path, "notes");
+  expect_invalid_argument(vuora_open_desktop(&config_, &session_), "expected an empty file");
+  EXPECT_EQ(read_file(path), "notes");
+  remove(path);
+  ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
+  EXPECT_FALSE(is_empty(path));
 }
 
 TEST_F(ApiTest, RefusesInvalidCalls) {

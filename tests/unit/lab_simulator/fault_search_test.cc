@@ -81,13 +81,17 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     1023685,                 // A keyframe was abandoned after its data had left, and then decoded.
     1021668,                 // A second pause came between a socket overflow and its frames' notices.
     1018112,                 // The link's delay fell while the client was paused.
+    110698, 701473, 716679, 1019326,  // A host was lost, and each endpoint that had its count crashed.
+    414187, 1021014,                  // A standby without a desktop sent its checkpoint after its client had crashed.
+    705400,   // A gateway that was cut off from the desktop waited 300 ms to give the client its count.
+    703347,   // The primary and the standby both failed while the session closed.
+    715754,   // A standby repeated an echo after both endpoints had left.
+    1017323,  // The checker missed a wipe that followed a kill during a drain.
 });
 
 /// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
 constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
-    173, 717,                        // fair_share: two stalls of over 40 ms in one second.
-    110698, 414187,                  // ledger_sent: a lost host, and a crash of each endpoint that had its count.
-    703347, 705400, 715754, 716679,  // ledger_sent: a lost host, close to another crash or to the session's end.
+    173, 717,  // fair_share: two stalls of over 40 ms in one second.
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
