@@ -121,6 +121,17 @@ TEST(LedgerDoubtTest, BoundsDoubtToTheLast100MillisecondsOfTrafficOfAnIsolatedHo
   EXPECT_EQ(judge_missing_tail(format_faults("clients"), 27), "ledger_sent");
 }
 
+TEST(LedgerDoubtTest, RequiresDiscardsThatPrecedeTheLast100MillisecondsOfALostHost) {
+  const auto count_violations = [](Duration discard_time) {
+    SyntheticRun run(format_fault_scenario(kKillAndWipe));
+    add_failover(run, 1s);
+    run.add_row(SendRow{.enqueue_time = discard_time, .dequeue_time = discard_time, .is_discarded = true});
+    return run.analyze_rows().clauses[Clause::ledger_discards].violation_count;
+  };
+  EXPECT_EQ(count_violations(1950ms), 0);
+  EXPECT_EQ(count_violations(1850ms), 1);
+}
+
 TEST(LedgerDoubtTest, RequiresTheClientsRecordUnlessItWasKilledBeforeTheHandover) {
   for (const std::string kill_time : {"2.5", "5.9"}) {
     SyntheticRun run(format_fault_scenario(kKill) +
