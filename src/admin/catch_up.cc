@@ -21,6 +21,9 @@ bool CatchUpProgress::is_sufficient() const {
   }
   const std::set<GatewayId> missing_ids = list_missing_peers();
   if (missing_ids.empty()) return archive_writer_ids || empty_count < kConfirmedDiskCount;
+  // In etcd, the missing peer may have been alone, and so have the only copy.
+  if (is_membership_static && !is_peer_empty.empty() && missing_ids.size() + empty_count < kConfirmedDiskCount)
+    return true;
   // An archive that no missing peer has written to is wiped, or an SQLite file that is as old as this host's disk.
   return archive_writer_ids &&
          std::ranges::any_of(missing_ids, [this](GatewayId id) { return archive_writer_ids->contains(id); });
@@ -28,7 +31,7 @@ bool CatchUpProgress::is_sufficient() const {
 
 std::set<GatewayId> CatchUpProgress::list_missing_peers() const {
   std::set<GatewayId> ids = peer_ids;
-  if (previous_peer_ids) ids.insert(previous_peer_ids->begin(), previous_peer_ids->end());
+  if (previous_peer_ids && !is_membership_static) ids.insert(previous_peer_ids->begin(), previous_peer_ids->end());
   std::erase_if(ids, [this](GatewayId id) { return is_peer_empty.contains(id); });
   return ids;
 }

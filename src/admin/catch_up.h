@@ -15,6 +15,8 @@ struct CatchUpProgress {
   /// Its current peers, which `is_membership_known` says to be all.
   std::set<GatewayId> peer_ids;
   bool is_membership_known = false;
+  /// Only an operator changes a static list, whereas a dead gateway leaves etcd by itself.
+  bool is_membership_static = false;
   /// For each peer that has answered, whether its disk was empty.
   std::map<GatewayId, bool> is_peer_empty;
   /// The gateways that have stored their table in the archive. Unset until the archive answers.

@@ -31,11 +31,12 @@ Duration compute_upload_interval(const Fleet& fleet) {
 
 }  // namespace
 
-PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, std::string archive_location)
+PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static,
+                                   std::string archive_location)
     : policy_(policy),
       fleet_(fleet),
       archive_location_(std::move(archive_location)),
-      progress_{.previous_peer_ids = policy.get_previous_peer_ids()},
+      progress_{.previous_peer_ids = policy.get_previous_peer_ids(), .is_membership_static = is_membership_static},
       reconciliation_time_(get_monotonic_time()) {
   catch_up_table();
   if (!policy_.is_synchronized() && reconcile_with_archive()) judge_progress();

@@ -15,7 +15,7 @@ namespace vuora {
 class PolicyReplicator {
  public:
   /// Blocks until the table is synchronized, or every peer and the archive have been tried once.
-  PolicyReplicator(PolicyStore& policy, const Fleet& fleet, std::string archive_location);
+  PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static, std::string archive_location);
 
   /// Applies `entry`, and returns once it is on this gateway's disk and, in a fleet, on another gateway's.
   /// Returns whether the archive has it too. If it throws, the entry is still in force here and still spreads.

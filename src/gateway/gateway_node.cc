@@ -62,7 +62,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
     poll_directory();
   }
   // A restarted or wiped gateway learns the revocations before it accepts a session.
-  replicator_.emplace(policy_, fleet_, config.archive);
+  replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive);
   data_plane_.emplace(create_data_plane_config(config, create_tracer), policy_, ledger_.get_sink());
   if (fleet_.get_member_count() > 1) publish_members();
   start_servers(config);

@@ -41,6 +41,18 @@ TEST(CatchUpTest, AwaitsPreviousPeersWhoseLeasesHaveExpired) {
   EXPECT_TRUE(progress.is_sufficient());
 }
 
+TEST(CatchUpTest, StaticFleetRestartsWithOneHostMissingOrWithAShorterList) {
+  CatchUpProgress progress = create_progress(true);
+  progress.is_peer_empty = {{1, false}, {2, false}, {3, false}};
+  EXPECT_FALSE(progress.is_sufficient());
+  progress.is_membership_static = true;
+  EXPECT_TRUE(progress.is_sufficient());
+  progress.is_peer_empty.erase(3);
+  EXPECT_FALSE(progress.is_sufficient());
+  progress.peer_ids = {1, 2};
+  EXPECT_TRUE(progress.is_sufficient());
+}
+
 TEST(CatchUpTest, EmptyDiskNeedsTheArchiveAndAMajorityOfEmptyDisks) {
   CatchUpProgress progress = create_progress(false);
   progress.is_peer_empty = {{1, true}, {2, true}};
