@@ -24,7 +24,8 @@ COMPARISONS = {"<=": operator.le, ">=": operator.ge}
 class Run:
     """The summary and the tables of a finished run."""
 
-    def __init__(self, directory: str | Path) -> None:
+    def __init__(self, directory: str | Path, program: Path = VUORA) -> None:
+        self.program = program
         self.directory = Path(directory)
         self.summary = json.loads((self.directory / "summary.json").read_text())
 
@@ -38,7 +39,7 @@ class Run:
         return next(entry["link"] for entry in scenario["groups"] if entry["name"] == group)
 
     def export_table(self, table: str) -> list[dict[str, str]]:
-        text = subprocess.check_output([VUORA, "export", self.directory, table], text=True)
+        text = subprocess.check_output([self.program, "export", self.directory, table], text=True)
         return list(csv.DictReader(text.splitlines()))
 
     def read_rows(self, group: str, table: str) -> list[dict[str, str]]:

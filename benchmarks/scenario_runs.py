@@ -70,12 +70,12 @@ def sample_first_gateway(runner: subprocess.Popen[bytes]) -> list[ProcessSample]
 class SampledRun(Run):
     """Runs or simulates a scenario in `directory`."""
 
-    def __init__(self, scenario: dict[str, Any], command: str, directory: Path) -> None:
+    def __init__(self, scenario: dict[str, Any], command: str, directory: Path, program: Path = VUORA) -> None:
         arguments = [*command.split(), str(write_scenario(scenario, directory)), f"--output={directory}"]
-        with subprocess.Popen([VUORA, *arguments], stdout=subprocess.DEVNULL) as runner:
+        with subprocess.Popen([program, *arguments], stdout=subprocess.DEVNULL) as runner:
             samples = sample_first_gateway(runner)
         self.samples = [sample for sample in samples if sample.time_s - samples[0].time_s < scenario["duration_s"] - 1]
-        super().__init__(directory)
+        super().__init__(directory, program)
 
     def get_column(self, table: str, column: str) -> list[float]:
         return [float(row[column]) for row in self.summary[table] if row[column] is not None] or [math.nan]
@@ -114,10 +114,11 @@ def measure_scenario(
     figure_names: str,
     command: str = "run",
     analyses: Sequence[Callable[[SampledRun], Figures]] = (),
+    program: Path = VUORA,
 ) -> Figures:
     """Return the space-separated `figure_names`, the figures of `analyses` and each broken clause's violation count."""
     with tempfile.TemporaryDirectory() as directory:
-        run = SampledRun(scenario, command, Path(directory))
+        run = SampledRun(scenario, command, Path(directory), program)
         figures = {name.split(".")[-1]: run.read_figure(name) for name in ["exit_code", *figure_names.split()]}
         for analyze_run in analyses:
             figures |= analyze_run(run)

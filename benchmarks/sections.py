@@ -43,6 +43,14 @@ def define_storm_kill(gateway_count: int) -> Callable[[], Figures]:
     return partial(measure_scenario, scenario, RESUME)
 
 
+def define_long_storm(duration_s: int) -> Callable[[], Figures]:
+    """The storm of full_gateway.toml lasts until `duration_s`."""
+    scenario = load_scenario("full_gateway") | {"duration_s": duration_s}
+    for event in scenario["events"]:
+        event["repeat_count"] = int((duration_s - event["at_s"]) / event["repeat_every_s"])
+    return partial(measure_scenario, scenario, FULL_GATEWAY)
+
+
 def define_gateways(scenario: dict[str, Any], *variants: str) -> Cases:
     return {variant: partial(measure_gateway, scenario, *variant.split()) for variant in variants}
 
@@ -65,6 +73,7 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "faults": FAULT_CASES,
     "full_gateway": {"relay with GRO": define_run("full_gateway", FULL_GATEWAY)},
     "full_gateway_no_gro": {"relay without GRO": define_run("full_gateway", FULL_GATEWAY, "run --no-relay-gro")},
+    "full_gateway_long": {"two minutes": define_long_storm(duration_s=120)},
     "idle": {"1,000 sessions": define_run("idle", COST), "no sessions": define_run("no_sessions", COST)},
     "shift_start": {"1,000 sessions": define_run("shift_start", "admission_ms")},
     "storm_kill_spare": {"1 spare": define_storm_kill(gateway_count=2)},
@@ -142,8 +151,19 @@ def run_access_links(run_count: int, directory: Path) -> None:
     subprocess.run([sys.executable, "benchmarks/access_links.py", "--peer-run", *directories], check=False)
 
 
-def run_section(section: str, run_count: int, directory: Path) -> None:
+def define_baseline_cases(cases: Cases, program: Path) -> Cases:
+    """Return a copy that runs `program` of each case that is one scenario run."""
+    return {
+        f"{name}, baseline": partial(case, program=program)
+        for name, case in cases.items()
+        if isinstance(case, partial) and case.func is measure_scenario
+    }
+
+
+def run_section(section: str, run_count: int, directory: Path, baseline: Path | None) -> None:
     if cases := TIMED_SECTIONS.get(section):
+        if baseline:
+            cases = cases | define_baseline_cases(cases, baseline)
         rounds = [{name: measure_with_steal_time(case) for name, case in cases.items()} for _ in range(run_count)]
         for name in cases:
             print_case(f"{section}: {name}", [results[name] for results in rounds])
@@ -163,6 +183,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="scripts/benchmark", description=__doc__)
     parser.add_argument("sections", nargs="*", default=sections, metavar="SECTION", help=", ".join(sections))
     parser.add_argument("--run-count", type=int, default=3, choices=range(1, 11))
+    parser.add_argument("--baseline", type=Path, help="another build of vuora, which runs each scenario alternately")
     arguments = parser.parse_args()
     if unknown_sections := [section for section in arguments.sections if section not in sections]:
         parser.error(f"unknown SECTION {', '.join(unknown_sections)}; choose from {', '.join(sections)}")
@@ -170,7 +191,7 @@ def main() -> None:
     print_hardware()
     for section in arguments.sections:
         with tempfile.TemporaryDirectory() as directory:
-            run_section(section, arguments.run_count, Path(directory))
+            run_section(section, arguments.run_count, Path(directory), arguments.baseline)
 
 
 if __name__ == "__main__":
