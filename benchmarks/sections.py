@@ -45,7 +45,8 @@ def define_storm_kill(gateway_count: int) -> Callable[[], Figures]:
 
 def define_long_storm(duration_s: int) -> Callable[[], Figures]:
     """The storm of full_gateway.toml lasts until `duration_s`."""
-    scenario = load_scenario("full_gateway") | {"duration_s": duration_s}
+    scenario = load_scenario("full_gateway")
+    scenario["duration_s"] = duration_s
     for event in scenario["events"]:
         event["repeat_count"] = int((duration_s - event["at_s"]) / event["repeat_every_s"])
     return partial(measure_scenario, scenario, FULL_GATEWAY)
