@@ -1,5 +1,7 @@
 #include "lab/relay/stream_proxy.h"
 
+#include <poll.h>
+
 #include "io/clock.h"
 #include "io/socket_option.h"
 #include "io/tcp_socket.h"
@@ -27,7 +29,17 @@ std::ptrdiff_t write_bytes(int socket, ByteView bytes) {
   return errno == EAGAIN ? 0 : std::ssize(bytes);
 }
 
+/// A late relay may not have read the end of the stream yet.
+bool has_peer_closed(int socket) {
+  pollfd request{.fd = socket, .events = POLLRDHUP};
+  return ::poll(&request, 1, 0) == 1;
+}
+
 }  // namespace
+
+StreamProxy::~StreamProxy() {
+  for (const auto& [key, end] : ends_) record_undelivered_datagrams(end);
+}
 
 void StreamProxy::add_stream(IncomingStream stream, Timestamp now) {
   End& end = add_end(std::move(stream.socket), stream.header);
@@ -125,6 +137,9 @@ void StreamProxy::read_socket(End& end) {
                            [&](std::size_t size, Timestamp arrival_time) {
                              last_tunnel_time_ = arrival_time;
                              network_.record_tunnelled_datagram(end.header, size, arrival_time);
+                             if (End* client_end = find_end(end.header.flow_id, Direction::to_gateway)) {
+                               client_end->undelivered_datagrams.emplace_back(size, arrival_time);
+                             }
                            });
   }
   for (const ReceivedSegments& read : reads) {
@@ -137,11 +152,25 @@ void StreamProxy::read_socket(End& end) {
 
 void StreamProxy::write_socket(End& end) {
   ByteVector& queue = end.unsent_bytes;
-  queue.erase(queue.begin(), queue.begin() + write_bytes(end.socket.get(), queue));
+  auto& undelivered = end.undelivered_datagrams;
+  const bool is_client_reading = !undelivered.empty() && !has_peer_closed(end.socket.get());
+  const std::ptrdiff_t written_size = write_bytes(end.socket.get(), queue);
+  if (end.header.peer_role == Role::client && end.header.direction == Direction::to_gateway) {
+    std::ptrdiff_t datagram_count = 0;
+    end.scanner.scan_bytes(ByteView(queue).first(written_size), [&](std::size_t /*size*/) { ++datagram_count; });
+    if (is_client_reading) undelivered.erase(undelivered.begin(), undelivered.begin() + datagram_count);
+  }
+  queue.erase(queue.begin(), queue.begin() + written_size);
   if (end.is_write_closed && queue.empty()) ::shutdown(end.socket.get(), SHUT_WR);
   const bool was_blocked = std::exchange(end.is_write_blocked, !queue.empty());
   if (was_blocked && queue.empty()) {
     resume_sender({.direction = reverse_direction(end.header.direction), .flow_id = end.header.flow_id});
+  }
+}
+
+void StreamProxy::record_undelivered_datagrams(const End& end) {
+  for (const auto& [size, arrival_time] : end.undelivered_datagrams) {
+    network_.record_drop(end.header, size, RelayDropCause::client_absent, arrival_time);
   }
 }
 
@@ -154,6 +183,7 @@ bool StreamProxy::can_read(const End& end) {
 void StreamProxy::update_end(End& end) {
   if (end.is_read_closed && end.is_write_closed && end.unsent_bytes.empty()) {
     dispatcher_.watch_descriptor(end.socket.get(), 0);
+    record_undelivered_datagrams(end);
     ends_.erase({end.header.flow_id, end.header.direction});
     return;
   }

@@ -25,6 +25,9 @@ class StreamProxy {
   /// Every argument must outlive the proxy.
   StreamProxy(const RelayConfig& config, EventDispatcher& dispatcher, Network& network, PacketRouter& router)
       : config_(config), dispatcher_(dispatcher), network_(network), router_(router) {}
+  StreamProxy(const StreamProxy&) = delete;
+  StreamProxy& operator=(const StreamProxy&) = delete;
+  ~StreamProxy();
 
   void add_stream(IncomingStream stream, Timestamp now);
   void deliver_packet(const PacketHeader& header, ByteView bytes);
@@ -53,7 +56,10 @@ class StreamProxy {
     bool is_write_blocked = false;
     bool is_drained = false;  // Whether the last read emptied the socket, and it has been watched since.
     ByteVector unsent_bytes;
-    TunnelScanner scanner;
+    TunnelScanner scanner;  // Of the bytes towards a client.
+    /// At a client's end: the size and arrival time of each tunnelled datagram that the other end has read on this
+    /// host.
+    std::vector<std::pair<std::size_t, Timestamp>> undelivered_datagrams;
   };
 
   End* find_end(std::uint64_t flow_id, Direction direction);
@@ -62,6 +68,7 @@ class StreamProxy {
   void handle_events(End& end, std::uint32_t events);
   void read_socket(End& end);
   void write_socket(End& end);
+  void record_undelivered_datagrams(const End& end);
   [[nodiscard]] bool can_read(const End& end);
   /// Updates the events that `end` waits for, or destroys it if both its directions are closed.
   void update_end(End& end);
