@@ -7,8 +7,8 @@ std::optional<std::uint64_t> EntryBacklog::append_batch(BatchKind kind, std::vec
   if (entries.empty()) return 0;
   const auto shared_entries = std::make_shared<const std::vector<LedgerEntry>>(std::move(entries));
   const std::scoped_lock lock(mutex_);
-  if (kind == BatchKind::minute && entry_count_ >= kMaxEntryCount / 2) {
-    skipped_snapshot_count_ += shared_entries->size();
+  if ((kind == BatchKind::opened || kind == BatchKind::minute) && entry_count_ >= kMaxEntryCount / 2) {
+    if (kind == BatchKind::minute) skipped_snapshot_count_ += shared_entries->size();
     return std::nullopt;
   }
   if (kind == BatchKind::handover && entry_count_ >= kMaxEntryCount) return std::nullopt;

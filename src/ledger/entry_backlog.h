@@ -11,7 +11,7 @@
 namespace vuora {
 
 /// `closed` batches are always accepted, because their number is bounded by the slots that they still occupy.
-enum class BatchKind : std::uint8_t { closed, handover, minute };
+enum class BatchKind : std::uint8_t { opened, closed, handover, minute };
 
 using SharedEntries = std::shared_ptr<const std::vector<LedgerEntry>>;
 

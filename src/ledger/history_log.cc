@@ -48,7 +48,8 @@ void HistoryLog::append_batches(const std::vector<EntryBatch>& batches, WallTime
 void HistoryLog::cache_batches(SegmentId id, const std::vector<EntryBatch>& batches) {
   const std::scoped_lock lock(mutex_);
   for (const EntryBatch& batch : batches) {
-    if (batch.kind == BatchKind::minute) continue;  // A later entry of the connection includes its counts.
+    // A later entry of the connection includes its counts.
+    if (batch.kind == BatchKind::opened || batch.kind == BatchKind::minute) continue;
     cached_batches_.push_back({id, batch.entries});
     cached_entry_count_ += batch.entries->size();
   }

@@ -42,6 +42,7 @@ SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, Ledg
       backlog_(backlog),
       states_(table_.get_slots().size()),
       collect_time_(now.monotonic),
+      is_announced_(states_.size()),
       next_snapshot_time_(now.monotonic) {
   free_indexes_.reserve(states_.size());
   for (std::size_t index = states_.size(); index-- > 0;) {
@@ -101,6 +102,7 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
     handover_record_counts_.clear();
   }
   if (forces_snapshot || now.monotonic >= next_snapshot_time_) {
+    announce_opened_slots(now.monotonic);
     backlog_.set_open_snapshot(read_unretired_entries());
     next_snapshot_time_ = now.monotonic + kOpenSnapshotInterval;
   }
@@ -127,12 +129,23 @@ void SlotCollector::free_saved_slots() {
   while (!retired_slots_.empty() && backlog_.is_saved(retired_slots_.front().batch_sequence)) {
     for (const std::size_t index : retired_slots_.front().indexes) {
       table_.get_slots()[index].release_slot();
+      is_announced_[index] = false;
       states_[index] = SlotState::free;
       const std::scoped_lock lock(sink_mutex_);
       free_indexes_.push_back(index);
     }
     retired_slots_.pop_front();
   }
+}
+
+void SlotCollector::announce_opened_slots(Timestamp now) {
+  std::vector<LedgerEntry> entries;
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (is_announced_[index] || states_[index] != SlotState::open) continue;
+    is_announced_[index] = true;
+    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value());
+  }
+  backlog_.append_batch(BatchKind::opened, std::move(entries), now);
 }
 
 std::vector<LedgerEntry> SlotCollector::read_unretired_entries() const {

@@ -45,6 +45,8 @@ class SlotCollector final : public LedgerSink {
   /// Returns the totals of the slots that it retired.
   LedgerTotals retire_closed_slots(Timestamp now);
   void free_saved_slots();
+  /// Queues a first entry of each new connection, without which the archive would call its account's total complete.
+  void announce_opened_slots(Timestamp now);
   /// Returns false if the session has exceeded its limit.
   [[nodiscard]] bool charge_handover(SessionId session_id, std::size_t record_count);
   [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
@@ -62,6 +64,7 @@ class SlotCollector final : public LedgerSink {
 
   mutable std::mutex collect_mutex_;
   std::deque<RetiredSlots> retired_slots_;
+  std::vector<bool> is_announced_;
   LedgerTotals closed_totals_;
   Timestamp next_snapshot_time_;
 };

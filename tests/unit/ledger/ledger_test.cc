@@ -44,13 +44,23 @@ TEST_F(LedgerTest, ProcessCrashLeavesOnlyTheIntentInDoubt) {
 TEST_F(LedgerTest, PowerLossKeepsTheLastSnapshotAndMarksItIncomplete) {
   open_connection(100);
   advance_time(3s);
-  storage_.get_files().begin()->second.pop_back();
+  auto& [name, snapshots] = *storage_.get_files().rbegin();
+  ASSERT_TRUE(name.starts_with("open-"));
+  snapshots.pop_back();
   restart_ledger(Failure::power);
   advance_time(2s);
   const LedgerTotals totals = derive_totals(archive_.get_contents().begin()->second.get_latest_entry(now_.wall));
   EXPECT_EQ(totals.dropped[DropCause::unknown], make_traffic(100));
   EXPECT_EQ(totals.incomplete_record_count, 1);
   EXPECT_EQ(get_health().torn_segment_count, 1);
+}
+
+TEST_F(LedgerTest, ArchiveKnowsOfAnOpenConnectionBeforeTheMinuteEnds) {
+  add_closed_connection(10);
+  advance_time(5s);
+  open_connection(100);
+  advance_time(3s);
+  EXPECT_EQ(read_archive_totals().sent, make_traffic(110));
 }
 
 TEST_F(LedgerTest, HandoverIsDurableOnlyOnceADiskHasIt) {
