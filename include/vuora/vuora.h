@@ -60,7 +60,7 @@ typedef struct vuora_session_config {
   /** A gap in `index` is a lost message. */
   void (*handle_audio)(void* user_data, uint64_t index, const uint8_t* data, size_t size);
   /**
-   * Optional: a 64 KB file, best on a memory file system, that only this endpoint uses and that its restart names
+   * Optional: a 32 KiB file, best on a memory file system, that only this endpoint uses and that its restart names
    * again. It keeps the ledger's counts if this process crashes together with a gateway's host. It holds no secret.
    */
   const char* state_file;

@@ -81,7 +81,8 @@ vuora_session_config MediaSession::create_config() {
           .gateway_count = addresses_.size(),
           .user_data = this,
           .handle_event = [](void* self, const auto* event) { get_session<MediaSession>(self).handle_event(*event); },
-          .handle_token_expiring = [](void* self) { get_session<MediaSession>(self).renew_token(); }};
+          .handle_token_expiring = [](void* self) { get_session<MediaSession>(self).renew_token(); },
+          .state_file = options_.state_path.empty() ? nullptr : options_.state_path.c_str()};
 }
 
 void MediaSession::handle_event(const vuora_session_event& event) {

@@ -13,6 +13,7 @@ namespace vuora {
 struct SessionOptions {
   std::vector<std::string> gateway_addresses;
   std::string token_path;
+  std::string state_path;
 };
 
 /// Owns a libvuora session: it logs the session's events, and renews its token from the token file.

@@ -44,7 +44,7 @@ def test_installed_example_runs_a_session(build_example, prefix, fleet, tmp_path
     roles = ("desktop", "client")
     addresses = [gateway.settings[f"{role}_bind"] for role in roles]
     tokens = {f"VUORA_{role.upper()}_TOKEN": (tmp_path / f"{role}.token").read_text() for role in roles}
-    output = run_program(tmp_path / "echo", *addresses, env=os.environ | tokens).stdout
+    output = run_program(tmp_path / "echo", *addresses, env=os.environ | tokens, cwd=tmp_path).stdout
     assert "shown: login:\nshown: hello\n" in output
 
 

@@ -24,7 +24,8 @@ void SimulatedGroup::start_process() {
                                .start_wall_time = kVirtualStartWallTime,
                                .cluster_key = context.cluster_key,
                                .gateways = context.gateways,
-                               .clock_drift_ppm = role_ == Role::client ? drift_ppm : -drift_ppm},
+                               .clock_drift_ppm = role_ == Role::client ? drift_ppm : -drift_ppm,
+                               .is_simulated = true},
                               context.pool);
   for (const SessionPlan& session : sessions_) endpoints_.emplace_back(*this, *workload_, role_, session);
 }

@@ -35,14 +35,19 @@ void replay_part(const WorkloadConfig& config, std::vector<ResumePoint>& points)
       config.get_part_name());
 }
 
-/// Returns null unless the scenario restarts the endpoint, because only its successor reads the file.
+/// Only an endpoint that the scenario restarts needs a file. The others write to plain memory, so that a timed run pays
+/// what a state file on tmpfs costs.
 std::shared_ptr<std::uint8_t> map_state_file(const SessionScript& script) {
   const Role role = script.config.role;
   const auto is_restart = [&](const Event& event) {
     return event.action == (role == Role::desktop ? Action::restart_desktops : Action::restart_clients) &&
            event.group_index == script.plan.group_index;
   };
-  if (std::ranges::none_of(script.scenario.events, is_restart)) return nullptr;
+  if (std::ranges::none_of(script.scenario.events, is_restart)) {
+    if (script.config.is_simulated) return nullptr;
+    const auto memory = std::make_shared<ByteVector>(RecordStore::kRegionSize);
+    return {memory, memory->data()};
+  }
   const std::filesystem::path directory = script.config.run_directory / kNodesDirectoryName / "endpoints";
   create_directories(directory);
   return map_file(directory / fmt::format("{}-{}.state", get_enum_name(role), script.plan.session_id),

@@ -14,7 +14,7 @@ using EndpointRecord = std::variant<GatewayRecord, ClientRecord, SignedCheckpoin
 class RecordStore {
  public:
   /// A session that is not moving uses the first 5 KB.
-  static constexpr std::size_t kRegionSize = 65'536;
+  static constexpr std::size_t kRegionSize = 32'768;
 
   /// `region` has kRegionSize bytes, aligned to 8, with any content. If it is null, nothing is stored.
   explicit RecordStore(std::shared_ptr<std::uint8_t> region) : region_(std::move(region)) {}
