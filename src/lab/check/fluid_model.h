@@ -41,6 +41,16 @@ struct FlowTotals {
   }
 };
 
+/// The bytes that a link's flows sent in excess of a fallen capacity before feedback could tell them of the fall.
+struct LinkOvershoot {
+  double previous_capacity = 0;          // In the previous step.
+  Duration feedback_time = -kEndOfTime;  // Of the latest fall.
+  double initial_queue = 0;              // Before that fall.
+  /// The last step in which the excess made the link's queue longer than the frame deadline, and that excess.
+  Duration time = -kEndOfTime;
+  double bytes = 0;
+};
+
 /// One attachment of a session to a gateway.
 struct FluidFlow {
   const SessionRecords* session = nullptr;
@@ -53,7 +63,8 @@ struct FluidFlow {
   double unsent_frame_bytes = 0;
   bool is_connected = false;  // In the current step.
   double queue = 0;
-  double link_queue = 0;      // Sent, and neither carried nor dropped yet.
+  double link_queue = 0;  // Sent, and neither carried nor dropped yet.
+  LinkOvershoot overshoot;
   double link_allowance = 0;  // In the current step.
 };
 

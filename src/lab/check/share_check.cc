@@ -183,11 +183,24 @@ class ShareChecker {
            (exceeds_share && std::ranges::any_of(model_.get_flows_by_gateway()[gateway], is_delayed_competitor));
   }
 
-  /// The maximum applies to `sent` and the minimum to `carried`. Bytes that wait in a limiting link's queue are service
-  /// when they leave it, and bytes that overflow it are none.
+  /// Once a fall of the capacity has made the link's queue longer than the frame deadline, promise 2 requires a pause.
+  /// Returns whether that pause explains the deficit of `sent`, and the link carried the share meanwhile.
+  [[nodiscard]] bool is_draining_overshoot(std::size_t index, double sent, double carried, double share) const {
+    const LinkOvershoot& overshoot = get_flow(index).overshoot;
+    const double floor = share * (1 - promise::kShareTolerance);
+    return sent < floor && carried >= floor && sent + overshoot.bytes >= floor &&
+           overshoot.time >= window_.begin - promise::kShareWindow && overshoot.time <= window_.end;
+  }
+
+  /// The minimum also applies to `carried`, because bytes that overflow a limiting link's queue are no service.
   void judge_window(std::size_t index, double sent, double carried, ShareRange share, const auto& describe_subject) {
+    if (is_draining_overshoot(index, sent, carried, share.minimum)) {
+      ++result_.exempt_count;
+      return;
+    }
+    const double service = std::min(sent, carried);
     const Deviation surplus{.service = sent, .share = std::min(sent, std::max(share.maximum, share.minimum))};
-    const Deviation deficit{.service = carried, .share = std::max(carried, share.minimum)};
+    const Deviation deficit{.service = service, .share = std::max(service, share.minimum)};
     const Deviation& deviation = surplus.compute_error() > -deficit.compute_error() ? surplus : deficit;
     const double error = deviation.compute_error();
     update_maximum(statistics_.max_error, std::abs(error));

@@ -86,31 +86,63 @@ TEST(ShareCheckTest, CountsTheTrafficOfResumingFlowAsDemand) {
   EXPECT_GT(count_violations_beside_resuming_flow(42), 0);
 }
 
+TEST(ShareCheckTest, AllowsTheIdealServiceAboveTheLevelOfTheWindow) {
+  // Session 1 is sent more than its share for 400 ms while it resumes, which lowers the level of the window's totals.
+  SyntheticRun run(format_scenario("weight = 9") +
+                   "[[events]]\nat_s = 2\naction = 'restart_clients'\ngroup = 'b'\nduration_s = 1");
+  run.add_stream({.offered_mbps = 120, .wire_mbps = 92});
+  run.add_stream({.session_id = 1, .begin = 2s, .end = 2400ms, .wire_mbps = 60});
+  EXPECT_EQ(run.analyze_rows().clauses[Clause::fair_share].violation_count, 0);
+}
+
 TEST(ShareCheckTest, CapsShareAtTrueLinkCapacity) {
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 9.2}, {95, 86.8}}), "");
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 8.8}, {95, 87.2}}), "fair_share");
   EXPECT_EQ(judge_loads("link.capacity_mbps = 10", {{20, 11.2}, {95, 84.8}}), "fair_share");
 }
 
-/// A flow's link falls from 20 to 10 Mbps at 3 s. The flow keeps its rate for 300 ms, and then pauses for `pause`.
-std::string judge_capacity_drop(int queue_ms, Duration pause) {
-  SyntheticRun run(format_scenario("link = { capacity_mbps = 20, queue_ms = " + std::to_string(queue_ms) + " }") +
-                   "[[events]]\nat_s = 3\naction = 'set_link'\ngroup = 'a'\ncapacity_mbps = 10");
-  run.add_stream({.end = 3300ms, .offered_mbps = 30, .wire_mbps = 20, .pacing_mbps = 20});
-  run.add_stream({.begin = 3300ms, .end = 3300ms + pause, .offered_mbps = 30, .wire_mbps = 0, .pacing_mbps = 10});
-  run.add_stream({.begin = 3300ms + pause, .offered_mbps = 30, .wire_mbps = 10, .pacing_mbps = 10});
+struct SendPhase {
+  Duration end{};
+  double wire_mbps = 0;
+};
+
+/// Judges a backlogged flow whose link falls from 20 Mbps to `final_mbps` at 3 s. After `phases`, it sends at that
+/// rate.
+ClauseResult judge_link(int queue_ms, int final_mbps, std::vector<SendPhase> phases) {
+  SyntheticRun run(
+      format_scenario("link = { capacity_mbps = 20, queue_ms = " + std::to_string(queue_ms) + " }") +
+      "[[events]]\nat_s = 3\naction = 'set_link'\ngroup = 'a'\ncapacity_mbps = " + std::to_string(final_mbps));
+  phases.push_back({6s, static_cast<double>(final_mbps)});
+  Duration begin{};
+  for (const SendPhase& phase : phases) {
+    run.add_stream({.begin = begin, .end = phase.end, .offered_mbps = 30, .wire_mbps = phase.wire_mbps});
+    begin = phase.end;
+  }
   run.add_stream({.session_id = 1});
-  return run.find_broken_clauses();
+  return run.analyze_rows().clauses[Clause::fair_share];
 }
 
-TEST(ShareCheckTest, AllowsPauseOnlyWhileTheLinkDrainsTheFlowsQueue) {
-  EXPECT_EQ(judge_capacity_drop(500, 380ms), "");
-  EXPECT_EQ(judge_capacity_drop(500, 420ms), "fair_share");
+TEST(ShareCheckTest, ExemptsPauseThatDrainsUnavoidableQueueBeyondTheDeadline) {
+  const ClauseResult result = judge_link(500, 4, {{3100ms, 20}, {3500ms, 0}});
+  EXPECT_EQ(result.violation_count, 0);
+  EXPECT_GT(result.exempt_count, 0);
+  EXPECT_GT(judge_link(500, 4, {{3100ms, 20}, {3620ms, 0}}).violation_count, 0);
+}
+
+TEST(ShareCheckTest, FailsPauseThatDrainsQueueWithinTheDeadline) {
+  EXPECT_GT(judge_link(500, 8, {{3100ms, 20}, {3240ms, 0}}).violation_count, 0);
+}
+
+TEST(ShareCheckTest, FailsPauseThatDrainsAvoidableQueue) {
+  EXPECT_GT(judge_link(500, 20, {{4s, 21.6}, {4300ms, 0}}).violation_count, 0);
+  EXPECT_GT(judge_link(500, 4, {{3300ms, 20}, {4500ms, 0}}).violation_count, 0);
 }
 
 TEST(ShareCheckTest, CountsNoBytesThatOverflowTheLinkQueue) {
-  EXPECT_EQ(judge_capacity_drop(10, 100ms), "");
-  EXPECT_EQ(judge_capacity_drop(10, 140ms), "fair_share");
+  std::vector<SendPhase> phases;
+  for (Duration time{}; time < 5s; time += 80ms) phases.insert(phases.end(), {{time + 40ms, 40}, {time + 80ms, 0}});
+  EXPECT_EQ(judge_link(100, 20, phases).violation_count, 0);
+  EXPECT_GT(judge_link(10, 20, phases).violation_count, 0);
 }
 
 TEST(ShareCheckTest, JudgesSumOfSharedLink) {
