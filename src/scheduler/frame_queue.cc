@@ -39,6 +39,11 @@ Timestamp FrameQueue::predict_start_time(const ServiceForecast& forecast) const 
   return std::max(std::min(forecast.now + forecast.started_size / forecast.rate, started_deadline_), forecast.now);
 }
 
+bool FrameQueue::drains_before_answer(const ServiceForecast& forecast) const {
+  const Timestamp finish_time = predict_start_time(forecast) + size_ / forecast.rate;
+  return std::min(finish_time, is_empty() ? kNever : entries_.back().frame.send_deadline) < forecast.answer_time;
+}
+
 std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const ServiceForecast& forecast) {
   const Timestamp deadline = entry.frame.send_deadline;
   const Duration transmission_time = entry.size / forecast.rate;
@@ -81,7 +86,12 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
   const Timestamp earliest_finish_time = predict_start_time(forecast) + transmission_time;
   // In a storm, the newest keyframe takes the place of the queue.
   const bool replaces_queue = forecast.is_overloaded && entry.size * 2 > size_;
-  if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_queue) return LossReason::shed;
+  if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_queue) {
+    // It may be the first of a storm. Shedding it would idle the flow until the encoder answers, so it becomes excess.
+    if (!drains_before_answer(forecast) || entries_.size() >= kMaxFrameCount) return LossReason::shed;
+    if (!first_excess_index_) first_excess_index_ = frame.descriptor.index;
+    return std::nullopt;
+  }
   if (const auto index = std::exchange(first_excess_index_, {})) {
     discard_frames(LossReason::superseded, forecast.now, *index);
   }

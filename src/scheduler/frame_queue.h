@@ -50,6 +50,8 @@ class FrameQueue {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] WireBytes get_size() const { return size_; }
   [[nodiscard]] bool is_decodable(FrameIndex index) const { return references_.is_decodable(index); }
+  /// Returns whether every started and queued frame will have finished or expired by `forecast.answer_time`.
+  [[nodiscard]] bool drains_before_answer(const ServiceForecast& forecast) const;
   /// Returns whether the newest frame is undecodable or excess, so that the encoder must stop predicting from it.
   [[nodiscard]] bool needs_recovery() const {
     return first_excess_index_ || !is_decodable(references_.get_end_index() - 1);

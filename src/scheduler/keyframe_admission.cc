@@ -43,10 +43,12 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
   poll_time_ = std::max(poll_time_, predict_storm_end(capacity.rate));
   if (now < poll_time_) return std::nullopt;
   if (state_ != State::reserved) {
+    // A starving flow is owed its share, so it spends that on any keyframe that its path could carry.
+    const PayloadRate rate = capacity.is_starving ? capacity.path_rate : capacity.rate;
     const bool would_fit =
-        obeys_budgets_ || last_keyframe_size_ / capacity.rate <= capacity.send_budget + capacity.link_queue_delay;
+        obeys_budgets_ || last_keyframe_size_ / rate <= capacity.send_budget + capacity.link_queue_delay;
     if (!would_fit && now < grant_time_ + kRetryInterval) {
-      poll_time_ = std::min(now + kMinGrantInterval, grant_time_ + kRetryInterval);
+      poll_time_ = std::min(now + kFrameTimeVariation, grant_time_ + kRetryInterval);
       return std::nullopt;
     }
     const PayloadBytes expected_size =

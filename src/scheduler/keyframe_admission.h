@@ -14,6 +14,8 @@ struct RecoveryCapacity {
   std::size_t session_count = 1;  // Active on the gateway.
   bool is_overloaded = false;     // The flow uses all of `rate` with or without the recovery frame.
   bool is_resuming = false;       // The session has moved here, and has shown no keyframe since.
+  PayloadRate path_rate;
+  bool is_starving = false;  // Its encoder offers much of its share, and it will soon have nothing to send.
 };
 
 /// Decides when one flow's encoder may produce a recovery frame, and how large. Requests coalesce: a flow has at most

@@ -29,6 +29,10 @@ constexpr Duration kMaxSplitDuration = 1s;
 /// The max-min share counts no control traffic, so it is slightly high.
 constexpr double kGuaranteedFraction = 0.97;
 
+/// Debt is repaid to the backlogged flows. If they hold a small part of the uplink, all of its headroom would put them
+/// over the tolerance of their shares.
+constexpr double kMaxRepaidShareFraction = 0.06;
+
 constexpr double kMaxGrantFraction = 0.5;
 /// Low enough for any host. It also keeps a few slow access links from delaying a small gateway's grants.
 constexpr WireRate kMinAdaptedGrantRate = WireRate::from_mbps(1'000);
@@ -50,6 +54,7 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       max_turn_size_(config.uplink_rate *
                      std::min(kMaxTurnDuration, kMaxConcurrentTurnDuration / static_cast<int>(shard_count))),
       pacer_(config, compute_max_burst(config.uplink_rate, max_turn_size_, shard_count), now),
+      service_meter_(get_pacing_rate(), now),
       head_tags_(shard_count, kNoFinishTag),
       report_time_(now),
       debt_start_time_(now),
@@ -62,8 +67,11 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
   const VirtualTime lookahead = compute_lookahead(get_fair_share(1));
   const VirtualTime credit_unit = compute_lookahead(get_service_rate(1));
+  const WireRate backlogged_rate =
+      get_fair_share(std::max<std::uint32_t>(backlogged_weight_.load(std::memory_order_relaxed), 1));
   const std::scoped_lock lock(pacer_mutex_);
   report_time_ = std::max(report_time_, now);
+  pacer_.set_max_repayment_rate(backlogged_rate * kMaxRepaidShareFraction);
   if (is_idle_ && now >= ingest_end_time_) pacer_.record_idle(std::min(report.scheduled_time, now));
   if (report.scheduled_time < now - kMinStallDuration) ingest_end_time_ = now + kStallIngestDuration;
   if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
@@ -104,11 +112,17 @@ void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDema
     total.offered_rate = total.offered_rate + shard.load.offered_rate;
     total.delayed_flow_count += shard.load.delayed_flow_count;
   }
-  share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
+  share_per_weight_ = limit_to_measured_service(compute_share_per_weight(merged_demands_, get_pacing_rate()));
   for (FlowDemand& demand : merged_demands_) demand.rate = demand.offered_rate;
   offered_share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
   offered_rate_ = total.offered_rate;
   adapt_grant_rate(total.delayed_flow_count * 4 > merged_demands_.size());
+}
+
+WireRate SharedUplink::limit_to_measured_service(WireRate level) {
+  if (kind_ != SchedulerKind::fair) return level;  // The baselines' tags are not amounts of service.
+  const std::scoped_lock lock(pacer_mutex_);
+  return service_meter_.limit_level(level, virtual_time_, sent_, report_time_);
 }
 
 /// When many flows are delayed together, a host or a link that they share is slower than the uplink. Keyframes granted

@@ -6,6 +6,7 @@
 
 #include "scheduler/fair_queuing_clock.h"
 #include "scheduler/max_min.h"
+#include "scheduler/service_meter.h"
 #include "scheduler/uplink_pacer.h"
 #include "scheduler/uplink_status.h"
 
@@ -75,6 +76,7 @@ class SharedUplink {
 
   /// Returns FairQueuingClock::is_debt_split.
   [[nodiscard]] bool update_debt_split();
+  [[nodiscard]] WireRate limit_to_measured_service(WireRate level);
   void adapt_grant_rate(bool is_congested);
   void advance_grants(Timestamp now);
 
@@ -88,6 +90,7 @@ class SharedUplink {
 
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
   UplinkPacer pacer_;
+  ServiceMeter service_meter_;
   std::vector<VirtualTime> head_tags_;
   VirtualTime virtual_time_ = 0;
   VirtualTime guaranteed_time_ = 0;

@@ -22,6 +22,10 @@ void UplinkPacer::charge_bytes(WireBytes size, Timestamp now) {
   repayment_bucket_.charge_bytes(size, now);
 }
 
+void UplinkPacer::set_max_repayment_rate(WireRate rate) {
+  repayment_bucket_.set_rate(std::min(pacing_rate_ * kRepaymentFactor, pacing_rate_ + rate));
+}
+
 void UplinkPacer::record_idle(Timestamp time) { schedule_time_ = std::max(schedule_time_, time - kBucketDepth); }
 
 WireBytes UplinkPacer::get_debt(Timestamp now) const {

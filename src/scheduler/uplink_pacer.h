@@ -28,6 +28,8 @@ class UplinkPacer {
   [[nodiscard]] WireBytes get_balance(Timestamp now) const;
   /// `now` is when the send call returned.
   void charge_bytes(WireBytes size, Timestamp now);
+  /// Limits what is sent above the pacing rate to `rate`, if that is less than kRepaymentFactor permits.
+  void set_max_repayment_rate(WireRate rate);
   /// Records that no flow could send at `time`, so nothing is owed for the time before it.
   void record_idle(Timestamp time);
 

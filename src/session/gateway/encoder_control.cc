@@ -18,6 +18,8 @@ constexpr double kTargetLimitedFraction = 0.8;
 /// A backlog counts as demand over this time. A shorter one would move a stall's debt to the overloaded flows.
 constexpr Duration kBacklogDrainDuration = 4s;
 constexpr double kUrgentTargetFraction = 0.75;
+/// The mean offered rate reaches this fraction of the share within one update of an overload's start.
+constexpr double kStarvingShareFraction = 0.25;
 
 }  // namespace
 
@@ -93,7 +95,10 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                   .link_queue_delay = connection_.get_path().get_status().queue_delay,
                                   .session_count = context_.core.get_active_session_count(),
                                   .is_overloaded = forecast.is_overloaded,
-                                  .is_resuming = has_moved_ && !decoded_index};
+                                  .is_resuming = has_moved_ && !decoded_index,
+                                  .path_rate = convert_to_payload_rate(connection_.get_path().get_status().drain_rate),
+                                  .is_starving = unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
+                                                 queue.drains_before_answer(forecast)};
   const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
   const bool has_reference =

@@ -14,6 +14,8 @@ constexpr Duration kSlowResumeDuration = 1400ms;
 /// A notice that holds no later frame back waits this long, so that a run of discards shares one datagram.
 constexpr Duration kNoticeBatchDelay = 70ms;
 constexpr std::size_t kMaxDesktopNoticeCount = 32;
+/// The mean rate of an encoder that is overloaded over a second dips to this fraction of its share within that second.
+constexpr double kNearOverloadFraction = 0.7;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
 
@@ -216,12 +218,19 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
           .answer_time = now + encoder_.get_admission().get_answer_delay_bound()};
 }
 
+bool VideoFlow::is_shedding(Timestamp now) const {
+  return (queue_.needs_recovery() || encoder_.get_admission().is_recurring(now)) &&
+         encoder_.get_offered_rate() > get_forecast(now).rate;
+}
+
 PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
   const KeyframeAdmission& admission = encoder_.get_admission();
   if (queue_.is_empty() && !admission.is_recurring(now)) return {};
   const ServiceForecast forecast = get_forecast(now);
   const bool is_shed_soon = admission.is_recurring(now) || queue_.get_size() / forecast.rate > kLimitingQueueDelay / 2;
-  return forecast.is_overloaded && is_shed_soon ? admission.get_budget() : PayloadBytes{};
+  const bool is_near_overload =
+      encoder_.get_unsolicited_rate() > forecast.rate * (admission.is_recurring(now) ? kNearOverloadFraction : 1);
+  return is_near_overload && is_shed_soon ? admission.get_budget() : PayloadBytes{};
 }
 
 void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const {

@@ -36,9 +36,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void collect_status(SessionStatus& status) const;
 
   /// Returns whether the queue is empty because frames were shed, although the encoder offers more than its share.
-  [[nodiscard]] bool is_shedding(Timestamp now) const {
-    return (queue_.needs_recovery() || encoder_.get_admission().is_recurring(now)) && get_forecast(now).is_overloaded;
-  }
+  [[nodiscard]] bool is_shedding(Timestamp now) const;
   /// Sets the fields of `state` by which the scheduler ranks a ready flow. `started_size` is unsent in its path.
   void rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const;
   /// See SessionUpdate::stall_budget.

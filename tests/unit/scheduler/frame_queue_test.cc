@@ -74,6 +74,15 @@ TEST_F(FrameQueueTest, SendsOnlyGrantedKeyframeAgainstForecast) {
   EXPECT_THAT(pop_frames(), ElementsAre(1));
 }
 
+TEST_F(FrameQueueTest, KeepsOversizedKeyframeOnlyToCoverTheAnswerDelay) {
+  forecast_.answer_time = forecast_.now + 70ms;
+  push_frame(300'000, 0);
+  EXPECT_TRUE(queue_.needs_recovery());
+  push_frame(300'000, 0);
+  push_frame(50'000, 0, true);
+  EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::superseded), Pair(1, LossReason::shed)));
+}
+
 TEST_F(FrameQueueTest, OverloadedFlowRequestsRecoveryBeforeItSheds) {
   forecast_.is_overloaded = true;
   forecast_.queue_delay_limit = 50ms;

@@ -61,5 +61,17 @@ TEST_F(KeyframeAdmissionTest, GrantsOncePerSecondToEncoderThatIgnoredItsBudget) 
   EXPECT_EQ(wait_for_grant(admission, kStartTime + 60ms), kStartTime + 1s);
 }
 
+TEST_F(KeyframeAdmissionTest, GrantsStarvingFlowAnyKeyframeThatFitsItsPath) {
+  capacity_.rate = PayloadRate::from_mbps(4);
+  capacity_.is_starving = true;
+  for (const auto& [path_mbps, expected_delay] : {std::pair{20, 200ms}, {8, 1000ms}}) {
+    capacity_.path_rate = PayloadRate::from_mbps(path_mbps);
+    KeyframeAdmission admission(uplink_, false, {});
+    const Timestamp grant_time = wait_for_grant(admission, kStartTime);
+    admission.record_recovery_frame(PayloadBytes{300'000}, true, grant_time + 60ms);
+    EXPECT_EQ(wait_for_grant(admission, grant_time + 200ms), grant_time + expected_delay);
+  }
+}
+
 }  // namespace
 }  // namespace vuora
