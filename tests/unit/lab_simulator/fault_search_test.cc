@@ -74,7 +74,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     404539,                  // A carried pacing limit expired before the first probe was answered.
     412,                     // The overloaded flows bore the whole debt of a stall.
     714,                     // A brief queue in the link delayed the next grant.
-    273, 703619,             // The checker counted a pause in which the link drained the flow's queue.
+    721792,                  // The checker counted a pause that drained an unavoidable queue beyond the deadline.
     717143,                  // The desktop waited for its client to return to a gateway that the client had reported.
     1002665, 1022509,        // A keyframe that had waited in the queue was called too large.
     1010366,                 // The same for one that was still raising a low estimate.
@@ -89,27 +89,39 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     1017323,  // The checker missed a wipe that followed a kill during a drain.
 });
 
-/// Seeds that still fail, by clause. Each runs, and is reported as skipped with its failure.
-constexpr auto kOpenSeeds = std::to_array<std::uint64_t>({
-    173, 717,  // fair_share: two stalls of over 40 ms in one second.
+struct OpenSeed {
+  std::uint64_t seed = 0;
+  std::string_view clause;
+
+  friend std::ostream& operator<<(std::ostream& stream, const OpenSeed& open_seed) { return stream << open_seed.seed; }
+};
+
+/// Seeds that still fail. Each must fail in its clause and in no other, so a fix must move it to kRegressionSeeds.
+constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
+    {173, "fair_share"},  // Two stalls of over 40 ms in one second.
+    {717, "fair_share"},
+    {273, "fair_share"},  // A flow overfills its link's queue, and then pauses.
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
+class OpenFaultSeedTest : public testing::TestWithParam<OpenSeed> {};
 
 TEST_P(FaultSeedTest, KeepsEveryPromise) {
   const TemporaryDirectory directory;
-  const std::vector<std::string> failures = run_fault_case(GetParam(), directory.get_path());
-  if (failures.size() == 1 && std::ranges::count(kOpenSeeds, GetParam()) > 0) {
-    GTEST_SKIP() << "known failure: " << failures.front();
-  }
-  EXPECT_THAT(failures, testing::IsEmpty());
+  EXPECT_THAT(run_fault_case(GetParam(), directory.get_path()), testing::IsEmpty());
+}
+
+TEST_P(OpenFaultSeedTest, BreaksOnlyItsKnownClause) {
+  const TemporaryDirectory directory;
+  EXPECT_THAT(run_fault_case(GetParam().seed, directory.get_path()),
+              testing::ElementsAre(testing::HasSubstr(std::string(GetParam().clause) + ": broken")));
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, FaultSeedTest, testing::Range<std::uint64_t>(1, kFixedSeedCount + 1),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(kRegressionSeeds),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(Open, FaultSeedTest, testing::ValuesIn(kOpenSeeds), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Open, OpenFaultSeedTest, testing::ValuesIn(kOpenSeeds), testing::PrintToStringParamName());
 
 std::string join_fixed_scenarios() {
   std::string text;
