@@ -68,6 +68,11 @@ void GatewayRanking::clear_failures(const DialTarget& target, Timestamp retry_ti
   }
 }
 
+bool GatewayRanking::is_backing_off(const DialTarget& target, Timestamp now) const {
+  return std::ranges::any_of(
+      entries_, [&](const Entry& entry) { return now < entry.retry_time && entry.target.is_same_gateway(target); });
+}
+
 void GatewayRanking::cancel_backoff() {
   for (Entry& entry : entries_) entry.retry_time = Timestamp::min();
 }

@@ -44,6 +44,7 @@ class GatewayRanking {
   void clear_failures(const DialTarget& target, Timestamp retry_time);
   /// Permits an immediate dial of every gateway.
   void cancel_backoff();
+  [[nodiscard]] bool is_backing_off(const DialTarget& target, Timestamp now) const;
 
  private:
   void sort_entries();

@@ -78,7 +78,7 @@ class LinkSet {
         const bool is_pending = link.has_opened() ? is_stream_stalled(link) : !link.is_closing();
         is_due = is_due && is_pending && now - link.get_parameters().dial_time >= interval;
       }
-      if (is_due) dial_link(slow.target, slow.is_retry, now);
+      if (is_due && !ranking_.is_backing_off(slow.target, now)) dial_link(slow.target, slow.is_retry, now);
     }
   }
 

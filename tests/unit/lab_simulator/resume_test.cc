@@ -27,6 +27,13 @@ TEST(ResumeTest, RedialsTunnelThatIsInRetransmissionBackoff) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+TEST(ResumeTest, BacksOffFromRefusedDialBesideSilentStream) {
+  const SimulatedRun run(format_resume_scenario("", R"(
+    {at_s = 2, action = 'kill_gateway', gateway = 0, silent = true}, {at_s = 5.1, action = 'start_gateway', gateway = 0},
+    {at_s = 5.11, action = 'kill_gateway', gateway = 0}, {at_s = 7, action = 'start_gateway', gateway = 0})"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 TEST(ResumeTest, KeepsConnectionsThatSurviveLongPause) {
   const SimulatedRun run(
       format_resume_scenario("", "{at_s = 2, action = 'pause_gateway', gateway = 0, duration_s = 3.5}"));
