@@ -105,6 +105,8 @@ the sender also runs the receiver's network stack.
 
 I had taken the cipher to be bound by cache misses. It is bound by the core, at about 4 GB/s, so the two passes alone take
 0.6 core per 10 Gbps here. The same build took 3.2 cores on one host and 4.3 on another, both nearly without steal time.
+The slower kind of host has no AVX-512, and Debian 12's intel-ipsec-mb uses vector AES for GCM only with it. The hosts with
+AVX-512 were not identified at the time, so the cipher's part of that difference is a guess.
 
 ## Not tried
 

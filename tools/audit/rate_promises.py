@@ -38,10 +38,8 @@ def check_bursts(run: Run) -> Iterator[Finding]:
         for index, end_index in enumerate(sends.first_send_ns.searchsorted(sends.last_send_ns)):
             rates[index : end_index + 1] = rates[index : end_index + 1].clip(min=sends.pacing_mbps.iat[index])
         cases = arrivals.assign(rate_mbps=rates.take(sends.first_send_ns.searchsorted(arrivals.time_ns), mode="clip"))
-        # No rate is recorded before the first frame or after the last, when probes can still raise it to its ceiling.
-        ceiling_mbps = 1.25 * run.get_link(run.sessions.group[flow[0]])["capacity_mbps"]
-        cases.loc[cases.time_ns < sends.first_send_ns.min(), "rate_mbps"] = max(rates)
-        cases.loc[cases.time_ns > sends.last_send_ns.max(), "rate_mbps"] = max(*rates, ceiling_mbps)
+        # No rate is recorded before the first frame or after the last, so the flow's highest one applies there.
+        cases.loc[~cases.time_ns.between(sends.first_send_ns.min(), sends.last_send_ns.max()), "rate_mbps"] = max(rates)
         cases["burst_bytes"] = compute_backlog(cases, cases.rate_mbps)
         limit_bytes = cases.rate_mbps * BYTES_PER_NS_PER_MBPS * BURST_NS + MAX_DATAGRAM_WIRE_BYTES
         yield judge("3 flow_burst", cases, cases.burst_bytes <= limit_bytes)
