@@ -1,7 +1,5 @@
 #include "lab/check/keyframe_fit.h"
 
-#include <limits>
-
 #include "lab/check/promise_limits.h"
 
 namespace vuora {
@@ -9,43 +7,54 @@ namespace {
 
 /// With the headers of 1,200-byte datagrams, and no repairs.
 constexpr double kWireBytesPerFrameByte = 1.1;
-/// A gateway learns of a fade, and of its end, through the link's queue, so a fade this long before a capture counts.
-constexpr Duration kFeedbackTime = 500ms;
-/// An encoder that obeys budgets and rate targets has adapted to a lower capacity after this time.
-constexpr Duration kAdaptationTime = 1s;
 /// A shorter fade or hold counts only by its effect on the mean.
 constexpr Duration kCapacityWindow = promise::kFrameDeadline / 2;
-constexpr double kRoundingToleranceMbps = 1e-6;
+/// No queue makes an older fade count.
+constexpr Duration kMaxFadeAge = 500ms;
 
-/// Returns one session's part of the link's mean capacity in `interval`.
-WireRate compute_session_capacity(const LinkHistory& link, Interval interval) {
-  const LinkSettings& settings = link.get_settings(interval.end);
-  return {link.compute_capacity(interval) / to_seconds(interval.get_length()) /
-          (settings.sessions_per_link + settings.cross_traffic_flows)};
+/// Returns the session's equal part of the link in `window`, or what the other sessions left if that is more.
+WireRate compute_session_capacity(const RunRecords& run, const SessionRecords& session, Interval window) {
+  const LinkHistory& link = run.get_group(session).link;
+  const LinkSettings& settings = link.get_settings(window.end);
+  const double link_bytes = link.compute_capacity(window);
+  double unused_bytes = link_bytes;
+  const auto get_link_index = [](const SessionRecords& item) { return item.plan.link_index; };
+  for (const SessionRecords& other :
+       std::ranges::equal_range(run.sessions, session.plan.link_index, {}, get_link_index)) {
+    if (&other == &session) continue;
+    for (const WireRow& row : select_rows(other.wire, window, &WireRow::time)) unused_bytes -= row.wire_bytes;
+  }
+  const double bytes = std::max(link_bytes / (settings.sessions_per_link + settings.cross_traffic_flows),
+                                unused_bytes / (1 + settings.cross_traffic_flows));
+  return {bytes / to_seconds(window.get_length())};
 }
 
 }  // namespace
 
-KeyframeFit judge_keyframe_fit(const RunRecords& run, const SessionRecords& session, const CapturedRow& keyframe) {
-  const LinkHistory& link = run.get_group(session).link;
-  const Duration capture_time = keyframe.capture_time;
-  const LinkSettings& settings = link.get_settings(capture_time);
-  const auto can_cross = [&](WireRate capacity, Duration queue_delay) {
-    const Duration available_time = promise::kFrameDeadline - settings.delay - settings.jitter - queue_delay;
-    return keyframe.size_bytes * kWireBytesPerFrameByte <= capacity.bytes_per_second * to_seconds(available_time);
+WireRate compute_available_capacity(const RunRecords& run, const SessionRecords& session, Duration capture_time) {
+  const auto compute_capacity_until = [&](Duration time) {
+    return compute_session_capacity(run, session, {time - kCapacityWindow, time});
   };
-  WireRate lowest_capacity{std::numeric_limits<double>::infinity()};
-  WireRate highest_capacity = WireRate::from_mbps(promise::kMinResumeMbps);
-  for (Duration age = -kCapacityWindow; age <= std::min(kAdaptationTime, capture_time); age += kCapacityWindow) {
-    const WireRate capacity =
-        compute_session_capacity(link, {capture_time - age, capture_time - age + kCapacityWindow});
-    if (age <= kFeedbackTime) lowest_capacity = std::min(lowest_capacity, capacity);
-    highest_capacity = std::max(highest_capacity, capacity);
+  WireRate capacity = std::min(compute_capacity_until(capture_time + kCapacityWindow),
+                               compute_capacity_until(capture_time + promise::kFrameDeadline));
+  // A gateway learns of a fade's end only a round trip after the link's queue has drained.
+  const LinkSettings& settings = run.get_group(session).link.get_settings(capture_time);
+  const Duration drain_time =
+      capacity * kMaxFadeAge > settings.queue_size ? settings.queue_size / capacity : kMaxFadeAge;
+  for (Duration age{}; age < std::min({2 * settings.delay + drain_time, kMaxFadeAge, capture_time - kCapacityWindow});
+       age += kCapacityWindow) {
+    capacity = std::min(capacity, compute_capacity_until(capture_time - age));
   }
+  return capacity;
+}
+
+bool can_cross_link(const RunRecords& run, const SessionRecords& session, const CapturedRow& frame) {
+  const LinkSettings& settings = run.get_group(session).link.get_settings(frame.capture_time);
   const bool is_shared = settings.sessions_per_link + settings.cross_traffic_flows > 1;
-  if (can_cross(lowest_capacity, is_shared ? settings.queue_duration : 0ns)) return KeyframeFit::fits;
-  const bool is_covered = lowest_capacity.to_mbps() >= promise::kMinResumeMbps - kRoundingToleranceMbps;
-  return is_covered || !can_cross(highest_capacity, 0ns) ? KeyframeFit::too_large : KeyframeFit::link_too_slow;
+  const Duration available_time =
+      promise::kFrameDeadline - settings.delay - settings.jitter - (is_shared ? settings.queue_duration : 0ns);
+  const WireRate capacity = compute_available_capacity(run, session, frame.capture_time);
+  return frame.size_bytes * kWireBytesPerFrameByte <= capacity.bytes_per_second * to_seconds(available_time);
 }
 
 }  // namespace vuora

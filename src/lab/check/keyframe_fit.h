@@ -4,15 +4,11 @@
 
 namespace vuora {
 
-/// How a keyframe compares with the true capacity of its session's link.
-enum class KeyframeFit : std::uint8_t {
-  fits,           // The link can carry it within the deadline.
-  link_too_slow,  // It cannot, but only because the link is under the rate that promise 5 covers.
-  too_large,
-};
+/// Returns the lowest true capacity that the link had for `session` while a frame captured at `capture_time` was due.
+[[nodiscard]] WireRate compute_available_capacity(const RunRecords& run, const SessionRecords& session,
+                                                  Duration capture_time);
 
-/// Judges `keyframe`, which a gateway discarded, by the scenario's link settings alone.
-[[nodiscard]] KeyframeFit judge_keyframe_fit(const RunRecords& run, const SessionRecords& session,
-                                             const CapturedRow& keyframe);
+/// Returns whether that capacity carries `frame` within the deadline.
+[[nodiscard]] bool can_cross_link(const RunRecords& run, const SessionRecords& session, const CapturedRow& frame);
 
 }  // namespace vuora

@@ -160,8 +160,7 @@ std::string_view find_contradiction(const LostFrame& loss) {
       return require_fact(was_discarded_for_reason(loss) && has_replacement(loss), "no later frame replaced it");
     case LossReason::keyframe_too_large:
       if (!was_discarded_for_reason(loss) || !loss.frame.is_keyframe) return "no gateway refused it as a keyframe";
-      return require_fact(judge_keyframe_fit(loss.run, loss.session, loss.frame) != KeyframeFit::fits,
-                          "its link had the capacity for it");
+      return require_fact(!can_cross_link(loss.run, loss.session, loss.frame), "its link had the capacity for it");
     case LossReason::late:
     case LossReason::network_loss:
     case LossReason::client_socket_overflow:

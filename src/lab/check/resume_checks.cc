@@ -208,25 +208,19 @@ class ResumeChecker {
 
   void check_keyframe_sizes(const SessionRecords& session) {
     const OutcomeRow* too_large = nullptr;
-    bool has_uncovered_loss = false;
     for (const OutcomeRow& outcome : session.outcomes) {
-      if (outcome.is_shown || outcome.reason != LossReason::keyframe_too_large) continue;
-      const CapturedRow* frame = session.find_frame(outcome.frame_index);
-      if (frame != nullptr && judge_keyframe_fit(run_, session, *frame) == KeyframeFit::link_too_slow) {
-        has_uncovered_loss = true;
-      } else {
-        too_large = &outcome;
-      }
-    }
-    if (has_uncovered_loss && too_large == nullptr) {
-      ++results_[Clause::keyframe_size].exempt_count;
-      return;
+      if (!outcome.is_shown && outcome.reason == LossReason::keyframe_too_large) too_large = &outcome;
     }
     results_[Clause::keyframe_size].judge_timed_case(
         too_large == nullptr, [&] { return rig_.explains_interruption(session, {too_large->time, too_large->time}); },
         [&] {
-          return fmt::format("{} lost frame {} as keyframe_too_large at {:.3f} s", run_.describe_session(session),
-                             too_large->frame_index, to_seconds(too_large->time));
+          const CapturedRow* frame = session.find_frame(too_large->frame_index);
+          const bool is_link_slow =
+              frame != nullptr &&
+              compute_available_capacity(run_, session, frame->capture_time).to_mbps() < promise::kMinResumeMbps;
+          return fmt::format("{} lost frame {} as keyframe_too_large at {:.3f} s{}", run_.describe_session(session),
+                             too_large->frame_index, to_seconds(too_large->time),
+                             is_link_slow ? ", on a link under 4 Mbps" : "");
         });
   }
 

@@ -214,7 +214,7 @@ TEST(ResumeChecksTest, AcceptsLateKeyframeOnlyFromPausedClient) {
   }
 }
 
-/// Loses the last frame as keyframe_too_large. Returns the broken clauses, or "exempt".
+/// Loses the last frame as keyframe_too_large. Returns the broken clauses.
 std::string judge_oversized_keyframe(std::uint32_t size_bytes, const std::string& group_keys) {
   SyntheticRun run(SyntheticRun::format_group("a", 1, group_keys));
   run.add_stream({.offered_mbps = 0.1, .wire_mbps = 0.2, .pacing_mbps = 0.5});
@@ -223,28 +223,38 @@ std::string judge_oversized_keyframe(std::uint32_t size_bytes, const std::string
   run.get_rows<SendRow>().back().is_discarded = true;
   run.get_rows<SendRow>().back().reason = LossReason::keyframe_too_large;
   run.get_rows<OutcomeRow>().back() = {.frame_index = 299, .time = 7s, .reason = LossReason::keyframe_too_large};
-  return run.find_broken_clauses() +
-         (run.analyze_rows().clauses[Clause::keyframe_size].exempt_count > 0 ? "exempt" : "");
+  return run.find_broken_clauses();
 }
 
-std::string format_capacity_drop(std::string_view capacity_mbps) {
-  return "[[events]]\nat_s = 5.9\naction = 'set_link'\ngroup = 'a'\ncapacity_mbps = " + std::string(capacity_mbps);
+std::string format_capacity_change(double time_s, double capacity_mbps) {
+  return "[[events]]\naction = 'set_link'\ngroup = 'a'\nat_s = " + std::to_string(time_s) +
+         "\ncapacity_mbps = " + std::to_string(capacity_mbps) + "\n";
 }
 
 TEST(ResumeChecksTest, FailsSessionWhoseKeyframeIsTooLarge) {
   EXPECT_EQ(judge_oversized_keyframe(300'000, "link.capacity_mbps = 4"), "keyframe_size");
-  EXPECT_EQ(judge_oversized_keyframe(300'000, "link.capacity_mbps = 1"), "keyframe_size");
-  EXPECT_EQ(judge_oversized_keyframe(300'000, format_capacity_drop("4")), "keyframe_size");
-}
-
-TEST(ResumeChecksTest, ExemptsKeyframeThatIsTooLargeOnlyBecauseItsLinkIsUnderFourMegabits) {
-  EXPECT_EQ(judge_oversized_keyframe(40'000, "link.capacity_mbps = 1"), "exempt");
-  EXPECT_EQ(judge_oversized_keyframe(300'000, format_capacity_drop("3.9")), "exempt");
+  EXPECT_EQ(judge_oversized_keyframe(40'000, "link.capacity_mbps = 1"), "keyframe_size");
+  EXPECT_EQ(judge_oversized_keyframe(300'000, format_capacity_change(5.9, 2)), "keyframe_size");
 }
 
 TEST(ResumeChecksTest, FailsKeyframeTooLargeAsReasonIfTheLinkHadTheCapacity) {
   EXPECT_EQ(judge_oversized_keyframe(300'000, ""), "true_reason keyframe_size");
   EXPECT_EQ(judge_oversized_keyframe(20'000, "link.capacity_mbps = 2"), "true_reason keyframe_size");
+  EXPECT_EQ(judge_oversized_keyframe(60'000, "link.sessions_per_link = 30"), "true_reason keyframe_size");
+  EXPECT_EQ(judge_oversized_keyframe(20'000, format_capacity_change(5.4, 0.5) + format_capacity_change(5.7, 100)),
+            "true_reason keyframe_size");
+}
+
+TEST(LossReasonsTest, AcceptsEarlyLateVerdictOnlyForFrameCapturedInPause) {
+  for (const std::string pause_s : {"0.9", "1.1"}) {
+    SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 40") +
+                     "[[events]]\nat_s = 5.1\naction = 'set_link'\ngroup = 'a'\ndelay_ms = 5\n"
+                     "[[events]]\nat_s = 5\naction = 'pause_clients'\ngroup = 'a'\nduration_s = " +
+                     pause_s);
+    run.add_stream({});
+    run.get_rows<OutcomeRow>().back() = {.frame_index = 299, .time = 6180ms, .reason = LossReason::late};
+    EXPECT_EQ(run.find_broken_clauses(), pause_s == "0.9" ? "true_reason" : "");
+  }
 }
 
 /// Loses frame `index` of a session that leaves gateway 0 at frame 100 as gateway_failed.
