@@ -2,6 +2,7 @@
 
 #include "congestion/delay_gradient_controller.h"
 #include "congestion/dispersion_controller.h"
+#include "congestion/limit_ramp.h"
 
 namespace vuora {
 
@@ -11,6 +12,7 @@ std::unique_ptr<CongestionController> create_congestion_controller(EstimatorKind
 }
 
 WireBytes compute_probe_size(const RateDecision& decision) {
+  if (decision.is_ramping) return decision.pacing_rate * LimitRamp::kProbeDuration;
   // Well above timing noise, yet little delay for a frame that queues behind the train.
   constexpr Duration kProbeDuration = 4ms;
   constexpr WireBytes kMinProbeSize{4'800};

@@ -49,6 +49,7 @@ struct RateDecision {
   WireRate pacing_rate = kInitialCapacity;
   WireRate sustainable_rate = kInitialCapacity;
   Duration queue_delay{};
+  bool is_ramping = false;  // `capacity` is only a pacing limit that probes are still raising.
   bool is_measured = false;
   bool has_standing_queue = false;
   Duration jitter{};

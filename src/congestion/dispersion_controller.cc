@@ -123,6 +123,18 @@ void DispersionController::activate_path(const PathEstimate& carried, Timestamp 
   }
   decision_.probe_time = now;
   handle_expiry(now);
+  ramp_ = {};
+  update_ramp(now);
+}
+
+void DispersionController::update_ramp(Timestamp now) {
+  const PacingLimit limit = limiter_.get_limit();
+  const bool has_lapsed = limit.expiry_time == kNever && estimator_.get_capacity() > limit.rate * kMaxEstimatePerLimit;
+  // From kInitialCapacity on, a single burst is long enough to prove more than its pacing rate.
+  const bool is_complete = limit.rate >= std::min(estimator_.get_capacity(), kInitialCapacity) ||
+                           delays_.get_queue_growth() > kBacklogQueueDelay;
+  ramp_.update_ramp(limit.rate, has_lapsed, is_complete, round_trip_, now);
+  decision_.is_ramping = ramp_.is_active(now);
 }
 
 void DispersionController::handle_expiry(Timestamp now) {
@@ -160,6 +172,9 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
   const WireRate previous_capacity = estimator_.get_capacity();
   estimator_.add_report(report, delays_.get_base_delay(), now);
+  // The ramp's trains measure the limit at which they left. A slower link ends the ramp.
+  const WireRate ramp_target = std::min(previous_capacity, kInitialCapacity);
+  if (ramp_.is_active(now) && estimator_.get_capacity() < ramp_target) estimator_.set_capacity(ramp_target);
   if (estimator_.get_capacity() < previous_capacity) decrease_time_ = now;
   apply_bounds(report.samples, now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
@@ -183,6 +198,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
                        .round_trip = round_trip_},
                       now);
   update_rates(delays_.get_queue_growth());
+  update_ramp(now);
   if (estimator_.get_measurement_time() == now) unanswered_probe_count_ = 0;
   decision_.probe_time = compute_probe_time();
 }
@@ -194,7 +210,7 @@ void DispersionController::handle_feedback_timeout(Duration excess_delay) {
 
 void DispersionController::handle_probe_started(Timestamp now) {
   // Trains at a limit that has stopped rising are too short to measure a far higher estimate, which they also refute.
-  const bool has_limit_settled = probe_start_time_ != kNever &&
+  const bool has_limit_settled = probe_start_time_ != kNever && !ramp_.is_active(now) &&
                                  report_time_ > probe_start_time_ + round_trip_ + kMinProbeInterval / 2 &&
                                  decision_.capacity <= capacity_at_probe_ * kMinRampFactor;
   if (has_limit_settled && estimator_.get_capacity() > decision_.capacity * kMaxEstimatePerLimit) {
@@ -246,6 +262,8 @@ double DispersionController::compute_pacing_gain() const {
 
 Timestamp DispersionController::compute_probe_time() const {
   if (probe_start_time_ == kNever) return decision_.probe_time;
+  if (ramp_.is_active(probe_start_time_ + LimitRamp::kProbeDuration))
+    return probe_start_time_ + LimitRamp::kProbeDuration;
   const bool is_limited = decision_.capacity < estimator_.get_capacity() || !decision_.is_measured;
   if (is_limited && decision_.capacity > capacity_at_probe_ * kMinRampFactor) return report_time_;
   const Timestamp answer_time = probe_start_time_ + round_trip_;

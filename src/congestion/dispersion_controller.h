@@ -3,6 +3,7 @@
 #include "base/token_bucket.h"
 #include "congestion/capacity_estimator.h"
 #include "congestion/delivery_rate_bound.h"
+#include "congestion/limit_ramp.h"
 #include "congestion/pacing_limiter.h"
 #include "congestion/rate_meter.h"
 #include "congestion/share_limiter.h"
@@ -25,6 +26,7 @@ class DispersionController final : public CongestionController {
 
  private:
   void apply_bounds(std::span<const DeliverySample> samples, Timestamp now);
+  void update_ramp(Timestamp now);
   void update_rates(Duration queue_growth);
   [[nodiscard]] double compute_pacing_gain() const;
   /// Returns whether the flow has a slow link to itself whose capacity rarely changes.
@@ -39,6 +41,7 @@ class DispersionController final : public CongestionController {
   CapacityEstimator estimator_;
   DeliveryRateBound capacity_bound_;
   PacingLimiter limiter_;
+  LimitRamp ramp_;
   RateMeter delivery_rate_{200ms};
   ShareLimiter share_;
   /// Forgets an old capacity well within the 3 s after which a link counts as steady.

@@ -171,6 +171,7 @@ void PathSender::update_status() {
   status_.drain_rate = decision.capacity;
   const bool is_link_saturated = decision.queue_delay > kMaxShallowQueueDelay && !decision.has_standing_queue;
   status_.max_drain_rate = std::max(decision.capacity, is_link_saturated ? WireRate{} : peak_capacity_.get_value());
+  if (decision.is_ramping) status_.max_drain_rate = kMaxCapacity;
   status_.sustainable_rate = decision.sustainable_rate;
   status_.payload_fraction = static_cast<double>(datagram_size - kFragmentOverhead) /
                              (static_cast<double>(wire_size.count) * (1 + repair.get_repair_ratio()));

@@ -13,7 +13,7 @@ struct PathStatus {
   WireRate pacing_rate;  // Always positive.
   WireRate drain_rate;   // The expected delivery rate of a backlog. Always positive.
   /// `drain_rate` while the flow's own queue in the link confirms it. Otherwise its maximum over the last 10 to 20 s,
-  /// because an estimate is slow to notice the end of a fade.
+  /// because an estimate is slow to notice the end of a fade. Unbounded while probes raise a lapsed pacing limit.
   WireRate max_drain_rate;
   WireRate sustainable_rate;    // The most that the session should offer now, after any cut to drain the link's queue.
   double payload_fraction = 1;  // Frame bytes per wire byte, after headers, parity and retransmissions.

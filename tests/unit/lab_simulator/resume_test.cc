@@ -34,6 +34,14 @@ TEST(ResumeTest, BacksOffFromRefusedDialBesideSilentStream) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+// A keyframe of 300 KB needs 13 Mbps, and the lapsed pacing limit starts at 2.4 Mbps.
+TEST(ResumeTest, RegainsPacingRateAfterOutageOnLinkWithJitter) {
+  const SimulatedRun run(format_resume_scenario(
+      "adaptive = false\nlink.jitter_ms = 5",
+      "{at_s = 2, action = 'kill_gateway', gateway = 0}, {at_s = 6, action = 'start_gateway', gateway = 0}"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 TEST(ResumeTest, KeepsConnectionsThatSurviveLongPause) {
   const SimulatedRun run(
       format_resume_scenario("", "{at_s = 2, action = 'pause_gateway', gateway = 0, duration_s = 3.5}"));
