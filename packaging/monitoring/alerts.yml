@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use etcd, so it does not see gateways join or leave."
           action: The gateway's log names the cause. Check etcd, its certificates and the credentials.
+      - alert: VuoraPolicyMissing
+        expr: vuora_policy_synchronized == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses every token, because it may lack revocations."
+          action: Start the archive, or the gateways that its log names.
       - alert: VuoraPolicyStale
         expr: vuora_policy_reconciliation_age_seconds > 30
         labels: { severity: critical }

@@ -15,6 +15,7 @@ struct GatewaySnapshot {
   LedgerHealth ledger_health;
   std::size_t member_count = 0;
   bool is_directory_connected = true;  // Always true with a static list.
+  bool is_policy_synchronized = true;
   std::size_t policy_entry_count = 0;
   Duration policy_reconciliation_age{};
 };

@@ -70,7 +70,7 @@ std::size_t count_spare_capacities(std::vector<double> capacities, double demand
 Json summarize_gateway(const GatewaySnapshot& snapshot) {
   const GatewayStatus& status = snapshot.status;
   return {{"gateway_id", snapshot.config.gateway_id},
-          {"state", get_enum_name(status.availability)},
+          {"state", snapshot.is_policy_synchronized ? get_enum_name(status.availability) : kCatchingUpState},
           {"active_sessions", status.active_session_count},
           {"max_sessions", snapshot.config.max_sessions},
           {"standby_sessions", status.standby_session_count},
@@ -136,7 +136,8 @@ Json describe_fleet(const std::vector<Json>& summaries) {
   for (const Json& summary : summaries) {
     if (summary.contains("error")) continue;
     GatewayLoad& load = loads.emplace_back(GatewayLoad{summary.at("active_sessions"), 0, summary.at("offered_mbps")});
-    if (summary.at("state") != Json(get_enum_name(Availability::draining))) {
+    const std::string state = summary.at("state");
+    if (state != get_enum_name(Availability::draining) && state != kCatchingUpState) {
       load.max_sessions = summary.at("max_sessions");
       load.pacing_mbps = summary.at("pacing_mbps");
     }

@@ -9,6 +9,9 @@
 
 namespace vuora {
 
+/// Replaces the Availability as the `state` of a gateway that refuses every token.
+inline constexpr std::string_view kCatchingUpState = "catching_up";
+
 /// Returns the gateway's row in the fleet's table.
 [[nodiscard]] Json summarize_gateway(const GatewaySnapshot& snapshot);
 [[nodiscard]] Json describe_gateway(const GatewaySnapshot& snapshot);

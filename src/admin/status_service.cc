@@ -71,7 +71,7 @@ bool StatusService::has_available_peer() const {
   return fleet_.call_any_peer([this](const FleetMember& peer) {
     const std::string state = Json::parse(call_member(peer, {GatewayOperation::get_summary}).json).at("state");
     const std::optional<Availability> availability = parse_enum<Availability>(state);
-    if (availability == Availability::full || availability == Availability::draining) {
+    if (availability == Availability::full || availability == Availability::draining || state == kCatchingUpState) {
       throw std::runtime_error("its state is " + state);
     }
   });

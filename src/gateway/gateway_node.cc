@@ -91,6 +91,7 @@ GatewaySnapshot GatewayNode::take_snapshot() {
           .ledger_health = ledger_.get_health(),
           .member_count = fleet_.get_member_count(),
           .is_directory_connected = !directory_ || directory_->is_connected(),
+          .is_policy_synchronized = policy_.is_synchronized(),
           .policy_entry_count = policy_.get_entry_count(),
           .policy_reconciliation_age = replicator_->get_reconciliation_age()};
 }

@@ -98,6 +98,7 @@ def test_each_alert_fires_on_its_fault_and_no_other(fleet, tmp_path):
         "VuoraStandbyMissing": {"vuora_sessions_without_standby": "1+0x30"},
         "VuoraArchiveBacklog": {"vuora_archive_backlog_seconds": "0+60x30"},
         "VuoraDirectoryDisconnected": {"vuora_directory_connected": "0+0x30"},
+        "VuoraPolicyMissing": {"vuora_policy_synchronized": "0+0x30"},
         "VuoraPolicyStale": {"vuora_policy_reconciliation_age_seconds": "0+60x30"},
     }
     assert set(faults) == set(re.findall(r"alert: (\w+)", ALERT_FILE.read_text()))

@@ -87,6 +87,8 @@ def test_archive_restores_a_revocation_and_a_rotation_to_a_wiped_fleet(postgres,
     for gateway in gateways[:2]:
         gateway.start_process()
     assert [request_renewal(gateway, token)[0] for gateway in gateways[:2]] == [503, 503]
+    status = gateways[0].run_command("status")
+    assert (status["gateways"][1]["state"], status["tolerated_gateway_failures"]) == ("catching_up", 0)
 
     postgres.apply_action("start")
     for gateway in gateways[:2]:
