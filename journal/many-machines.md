@@ -202,3 +202,6 @@ Question, written before the runs: is the run valid, and do the five promises ho
 gateway's host? They are 63% of the sessions and of the rig's CPU time, but few of the bytes, so the gateway's host should keep
 spare cores while its tunnel carries little. That needs 80 hosts. `check` now excuses a case only by the hosts that carry it, so
 the runs also show whether the 44% share error was the product's. A few hosts come first.
+
+The question for the full size, after the small runs below: the same, on 120 hosts, with each gateway's light sessions divided among
+ten hosts instead of two.

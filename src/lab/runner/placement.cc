@@ -82,27 +82,30 @@ bool is_killed(const Scenario& scenario, GatewayId gateway) {
   });
 }
 
-/// The hosts without a gateway take the light, unpinned sessions: host `h` takes a part of gateway `h %
-/// gateway_count`'s.
+/// The hosts without a gateway form a grid. A session's primary selects the row and its standby the column, so each
+/// host uses few trunks, and no trunk carries a large part of a gateway's traffic.
+std::uint32_t choose_spare_index(std::span<const GatewayId> ranked_gateways, std::uint32_t spare_count,
+                                 std::vector<std::uint32_t>& link_counts) {
+  const std::size_t gateway_count = ranked_gateways.size();
+  auto row_count = static_cast<std::uint32_t>(std::sqrt(spare_count));
+  while (spare_count % row_count != 0 || gateway_count % row_count != 0) --row_count;
+  const std::uint32_t column_count = spare_count / row_count;
+  const std::uint32_t row = ranked_gateways[0] % row_count;
+  const bool has_many_standbys = gateway_count / column_count >= kMinStandbyCountPerHost;
+  return (row * column_count) + ((has_many_standbys ? ranked_gateways[1] : link_counts[row]++) % column_count);
+}
+
 std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count,
                                   bool is_heavy, std::vector<std::uint32_t>& link_counts) {
   if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway % host_count;
   const std::uint32_t gateway_count = scenario.cluster.gateway_count;
   const std::vector<GatewayId> gateways = rank_session_gateways(session.session_id, gateway_count);
-  const GatewayId primary = gateways.front();
-  if (is_heavy) return primary % host_count;
-  // A killed gateway's sessions run near their successors, or all their keyframes would cross one network interface.
+  if (is_heavy) return gateways.front() % host_count;
+  if (host_count > gateway_count)
+    return gateway_count + choose_spare_index(gateways, host_count - gateway_count, link_counts);
+  // A killed gateway's sessions run beside their successors, or all their keyframes would cross one network interface.
   const auto survivor = std::ranges::find_if_not(gateways, [&](GatewayId id) { return is_killed(scenario, id); });
-  const GatewayId nearby_gateway = survivor == gateways.end() ? primary : *survivor;
-  const std::uint32_t gateway_host = nearby_gateway % host_count;
-  const std::uint32_t spare_count = (host_count - 1 - gateway_host) / gateway_count;
-  if (spare_count == 0) return gateway_host;
-  // Parts by standby leave most trunks unused. Parts by link index would give all of a host's sessions one relay
-  // thread.
-  const GatewayId other_gateway = primary == nearby_gateway ? gateways[1 % gateway_count] : primary;
-  const bool has_many_standbys = gateway_count > kMinStandbyCountPerHost * spare_count;
-  const std::uint32_t part_index = (has_many_standbys ? other_gateway : link_counts[gateway_host]++) % spare_count;
-  return gateway_host + (gateway_count * (1 + part_index));
+  return (survivor == gateways.end() ? gateways.front() : *survivor) % host_count;
 }
 
 /// Returns whether events signal the group's processes, or its simultaneous frames would delay other groups.
@@ -172,7 +175,7 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
   std::vector<PayloadRate> group_rates(scenario.groups.size());
   std::ranges::transform(scenario.groups, group_rates.begin(), compute_initial_rate);
   std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
-  std::vector<std::uint32_t> link_counts(host_count);  // By the initial gateway's host.
+  std::vector<std::uint32_t> link_counts(host_count);  // By row of the spare hosts.
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {

@@ -45,6 +45,19 @@ groups = [
   EXPECT_THAT(compute_placement(scenario, 3, 8).session_hosts, testing::ElementsAre(0, 0, 0, 0, 1, 2, 1, 2));
 }
 
+TEST(HostPlacementTest, ConnectsEachSpareHostToFewGateways) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 10
+cluster.gateway_count = 16
+groups = [{name = "light", session_count = 2000, trace = "traces/idle.csv"}])");
+  const std::vector<std::uint32_t> primaries = compute_placement(scenario, 16, 8).session_hosts;
+  const std::vector<std::uint32_t> hosts = compute_placement(scenario, 32, 8).session_hosts;
+  std::map<std::uint32_t, std::set<GatewayId>> primaries_by_host;
+  for (std::size_t index = 0; index < hosts.size(); ++index) primaries_by_host[hosts[index]].insert(primaries[index]);
+  EXPECT_EQ(primaries_by_host.size(), 16);
+  EXPECT_THAT(primaries_by_host, testing::Each(testing::Pair(testing::Ge(16), testing::SizeIs(4))));
+}
+
 TEST(HostPlacementTest, GivesPausedGroupItsOwnProcessOnFullHost) {
   const Scenario scenario = parse_scenario(std::string(kScenarioText) + R"(
 events = [{at_s = 1, action = "pause_clients", group = "pinned", duration_s = 1}])");
@@ -63,8 +76,8 @@ groups = [
   {name = "light", session_count = 20, trace = "traces/idle.csv"},
   {name = "heavy", session_count = 20, trace = "traces/video.csv"},
 ])");
-  const std::vector<std::uint32_t> hosts = compute_placement(scenario, 4, 8).session_hosts;
-  EXPECT_THAT(std::set(hosts.begin(), hosts.begin() + 20), testing::ElementsAre(3));
+  const std::vector<std::uint32_t> hosts = compute_placement(scenario, 2, 8).session_hosts;
+  EXPECT_THAT(std::set(hosts.begin(), hosts.begin() + 20), testing::ElementsAre(1));
   EXPECT_THAT(std::set(hosts.begin() + 20, hosts.end()), testing::ElementsAre(0, 1));
 }
 
