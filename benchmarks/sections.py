@@ -75,6 +75,10 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "full_gateway": {"relay with GRO": define_run("full_gateway", FULL_GATEWAY)},
     "full_gateway_no_gro": {"relay without GRO": define_run("full_gateway", FULL_GATEWAY, "run --no-relay-gro")},
     "full_gateway_long": {"two minutes": define_long_storm(duration_s=120)},
+    "prefault": {
+        "with prefaulted memory": define_run("full_gateway", FULL_GATEWAY),
+        "without": define_run("full_gateway", FULL_GATEWAY, "run --no-prefault"),
+    },
     "idle": {"1,000 sessions": define_run("idle", COST), "no sessions": define_run("no_sessions", COST)},
     "shift_start": {"1,000 sessions": define_run("shift_start", "admission_ms")},
     "storm_kill_spare": {"1 spare": define_storm_kill(gateway_count=2)},

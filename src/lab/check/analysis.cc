@@ -71,6 +71,8 @@ std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const Gr
     smooth_second_count += group.smooth_second_count;
     second_count += group.whole_second_count;
   }
+  std::uint64_t prefaulted_bytes = 0;
+  for (const HostSettingsRow& host : run.host_settings) prefaulted_bytes += host.prefaulted_bytes;
   const auto to_percent = [](std::optional<double> fraction) { return fraction ? Cell(100 * *fraction) : Cell(); };
   return {{"light_p99_ms", "p99 frame delay of the worst light group (ms)", light_p99},
           {"smooth_percent", "Smooth seconds (%)", compute_percent(smooth_second_count, second_count)},
@@ -82,7 +84,10 @@ std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const Gr
            to_milliseconds(shares.max_excluded_stall)},
           {"max_flow_burst_ms", "Longest burst of a flow (ms)", to_milliseconds(bursts.max_flow_burst)},
           {"max_gateway_burst_ms", "Longest burst of a gateway (ms)", to_milliseconds(bursts.max_gateway_burst)},
-          {"max_rig_lateness_ms", "Worst lateness of the test rig (ms)", to_milliseconds(rig.get_max_lateness())}};
+          {"max_rig_lateness_ms", "Worst lateness of the test rig (ms)", to_milliseconds(rig.get_max_lateness())},
+          {"prefaulted_mb", "Memory that the test rig prefaulted (MB)", prefaulted_bytes / 1'000'000},
+          {"whole_burst_relays", "Relays that delivered whole bursts",
+           std::ranges::count_if(run.host_settings, &HostSettingsRow::delivers_whole_bursts)}};
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include "lab/check/parallel.h"
 #include "lab/check/promise_limits.h"
 #include "lab/check/session_table.h"
-#include "lab/records/placement_rows.h"
 
 namespace vuora {
 namespace {
@@ -228,7 +227,8 @@ RunRecords::RunRecords(const fs::path& run_directory)
       gateways(scenario.cluster.gateway_count),
       processes(read_valid_table<ProcessRow>(run_directory, scenario)),
       rig_delays(read_valid_table<RigDelayRow>(run_directory, scenario)),
-      host_loads(read_valid_table<HostLoadRow>(run_directory, scenario)) {
+      host_loads(read_valid_table<HostLoadRow>(run_directory, scenario)),
+      host_settings(read_valid_table<HostSettingsRow>(run_directory, scenario)) {
   for (const SessionPlan& plan : scenario.sessions) sessions.push_back({.plan = plan});
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) groups.push_back({LinkHistory(scenario, index)});
   run_in_parallel({

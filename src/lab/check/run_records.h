@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lab/check/link_history.h"
+#include "lab/records/placement_rows.h"
 #include "lab/records/rows.h"
 #include "lab/records/run_directory.h"
 
@@ -105,6 +106,7 @@ struct RunRecords {
   std::vector<ProcessRow> processes;
   std::vector<RigDelayRow> rig_delays;
   std::vector<HostLoadRow> host_loads;
+  std::vector<HostSettingsRow> host_settings;
 };
 
 }  // namespace vuora

@@ -19,7 +19,8 @@ constexpr std::size_t kReserveStride = 1 << 20;
 
 MemoryReserve::MemoryReserve(std::size_t size) {
   const std::size_t page_size = ::sysconf(_SC_PAGESIZE);
-  size = ((std::min(size, ::sysconf(_SC_AVPHYS_PAGES) * page_size / 4) / kReserveStride) + 1) * kReserveStride;
+  size = std::min(size, ::sysconf(_SC_AVPHYS_PAGES) * page_size / 4) / kReserveStride * kReserveStride;
+  if (size == 0) return;
   void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   check_system_call(address == MAP_FAILED ? -1 : 0, "mmap the memory reserve");
   mapping_ = {static_cast<std::uint8_t*>(address), size};
@@ -40,6 +41,8 @@ MemoryReserve::MemoryReserve(std::size_t size) {
   }
 }
 
-MemoryReserve::~MemoryReserve() { ::munmap(mapping_.data(), mapping_.size()); }
+MemoryReserve::~MemoryReserve() {
+  if (!mapping_.empty()) ::munmap(mapping_.data(), mapping_.size());
+}
 
 }  // namespace vuora

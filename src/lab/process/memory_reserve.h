@@ -20,6 +20,8 @@ class MemoryReserve {
   MemoryReserve& operator=(const MemoryReserve&) = delete;
   ~MemoryReserve();
 
+  [[nodiscard]] std::size_t get_size() const { return mapping_.size(); }
+
  private:
   MutableByteView mapping_;
 };

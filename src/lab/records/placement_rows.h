@@ -21,4 +21,12 @@ struct GatewayHostRow {
   std::uint32_t host_index = 0;
 };
 
+/// The settings of one host's rig that affect what a run measures.
+struct HostSettingsRow {
+  static constexpr std::string_view kTableName = "host_settings";
+  std::uint32_t host_index = 0;
+  bool delivers_whole_bursts = false;
+  std::uint64_t prefaulted_bytes = 0;
+};
+
 }  // namespace vuora

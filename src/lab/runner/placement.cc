@@ -23,6 +23,8 @@ constexpr std::uint32_t kMinStandbyCountPerHost = 4;
 constexpr PayloadRate kMaxRemoteSessionRate = PayloadRate::from_mbps(2);
 /// Above this rate, dividing bursts into chunks of 1 ms takes over 3% of a host's CPU time.
 constexpr PayloadRate kMaxChunkedRatePerCore = PayloadRate::from_mbps(500);
+/// After a failover, the relay carries the keyframes of several uplinks at once, so it gets more of any spare cores.
+constexpr double kRelayPeakFactor = 1.5;
 /// Each relay thread has a UDP socket for each gateway. This leaves most of a usual descriptor limit to the sessions.
 constexpr std::uint32_t kMaxRelaySocketCount = 4'096;
 
@@ -140,9 +142,11 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
   const double thread_count = std::clamp(std::ceil(total_load / kTargetCoresPerThread), 1.0, max_thread_count);
   const double thread_load = std::max(total_load / thread_count, kTargetCoresPerThread);
   const std::uint32_t max_relay_thread_count = std::max(kMaxRelaySocketCount / scenario.cluster.gateway_count, 1U);
-  placement.relay_thread_count =
-      std::clamp(static_cast<std::uint32_t>(thread_count), placement.relay_thread_count, max_relay_thread_count);
   const double utilization = total_load * kEnumSize<ProcessRole> / core_count;
+  const bool has_several_uplinks = std::ranges::count(placement.gateway_hosts, host_index) > 1;
+  const double relay_thread_count = thread_count * (has_several_uplinks && utilization <= 1 ? kRelayPeakFactor : 1);
+  placement.relay_thread_count =
+      std::clamp(static_cast<std::uint32_t>(relay_thread_count), placement.relay_thread_count, max_relay_thread_count);
   placement.wake_interval = std::max(placement.wake_interval, choose_wake_interval(utilization, thread_count));
   placement.has_full_host = placement.has_full_host || utilization > 1;
   placement.delivers_whole_bursts |= utilization > 1 && total_rate > kMaxChunkedRatePerCore * core_count;

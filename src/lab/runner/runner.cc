@@ -12,6 +12,7 @@
 #include "io/process_settings.h"
 #include "lab/check/check.h"
 #include "lab/process/memory_reserve.h"
+#include "lab/records/placement_rows.h"
 #include "lab/records/run_directory.h"
 #include "lab/records/start_time.h"
 #include "lab/runner/cleanup_process.h"
@@ -70,7 +71,9 @@ class Run {
     create_plan();
     start_services();
     start_nodes();
-    const MemoryReserve memory_reserve(estimate_memory_growth());
+    const MemoryReserve memory_reserve(options_.enable_prefault ? estimate_memory_growth() : 0);
+    TableWriter<HostSettingsRow>(directory_, fmt::format("runner-{}", options_.host_index))
+        .append_row({options_.host_index, plan_.run.relay.delivers_whole_bursts, memory_reserve.get_size()});
     hosts_.wait_for_hosts();
     const HostClockOffset start_offset = hosts_.measure_clock_offset();
     hosts_.wait_for_hosts();

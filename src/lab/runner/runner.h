@@ -12,6 +12,8 @@ struct RunOptions {
   /// Off, the kernel segments each of the gateway's bursts, as for a network card with no UDP segmentation. That
   /// multiplies the relay's cost too, so turn it off only to measure the gateway; see journal/test-rig.md.
   bool enable_relay_gro = true;
+  /// Off, the nodes pay for the first access to each page of a virtual machine; see journal/cold-memory.md.
+  bool enable_prefault = true;
 
   /// Host names or IPv4 addresses, if the run is spread over several. Each runs the same command with its own index.
   std::vector<std::string> hosts;
