@@ -75,6 +75,9 @@ void add_applied_event(RunRecords& run, const EventRow& row) {
       break;
     case Action::start_gateway:
       for (Fault& fault : gateway_faults) {
+        // A pause ends with the process that it stopped.
+        if (fault.event->action == Action::pause_gateway)
+          fault.interval.end = std::min(fault.interval.end, interval.end);
         if (fault.interval.end == kEndOfTime) fault = {fault.event, {fault.interval.begin, interval.end}, event.wipe};
       }
       break;

@@ -194,7 +194,7 @@ class ScenarioNetwork final : public Network {
     std::size_t queued_size = 0;
     std::size_t window_size = kDesktopStreamWindow;
     Timestamp last_due_time = Timestamp::min();
-    Timestamp recovery_time = Timestamp::min();  // Of the newest retransmission that succeeds.
+    Timestamp recovery_time = Timestamp::min();  // When the oldest lost segment is retransmitted with success.
 
     bool operator==(const Stream&) const = default;
   };
@@ -298,15 +298,16 @@ class ScenarioNetwork final : public Network {
   /// Returns when a segment that was lost at `time` arrives, after retransmissions with exponential backoff.
   Timestamp retransmit_segment(const PacketHeader& header, Timestamp time, Duration first_timeout) {
     Duration timeout = header.kind == PacketKind::stream_open ? kSynRetransmissionTimeout : first_timeout;
-    // A connection has one timer, so the segment waits for the earlier lost ones, whose arrival resets the backoff.
+    // A connection has one timer, so the segment waits for the oldest lost one, whose arrival resets the backoff.
     Timestamp& recovery_time = streams_[header.direction].at(header.flow_id).recovery_time;
+    const bool starts_timer = recovery_time <= time;
     for (int attempt = 0; attempt < kMaxRetransmissionCount; ++attempt) {
       time = std::max(time + timeout, recovery_time);
       timeout = std::max(2 * timeout, kMinRetransmissionTimeout);
       const bool is_client = header.peer_role == Role::client;
       if (partitions_.is_blocked(header, time) || (is_client && get_link(header).draw_retransmission_loss(time)))
         continue;
-      recovery_time = time;
+      if (starts_timer) recovery_time = time;
       return is_client ? time + get_schedule(header).get_settings(time).delay : time;
     }
     return kNever;
