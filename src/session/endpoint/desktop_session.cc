@@ -113,6 +113,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (const auto last_checkpoint = link.handle_update(update)) handovers_.add_record(*last_checkpoint);
     if (update.client) handovers_.save_open_record(update.client->checkpoint);
     if (!update.client || !link.is_established() || !link.get_echoes().has_echoed()) return;
+    // Until an echo is prompt, a delayed update looks current, and a dead client in it looks younger than its
+    // successor.
+    const bool is_known_client = client_ && client_->id == update.client->instance_id;
+    if (!is_known_client && link.get_clock().get_min_round_trip() > kFrameDeadline) {
+      hand_over_checkpoint(link);
+      link.get_attachment().reset();
+      return;
+    }
 
     // The update may have waited in a socket buffer, so its durations count from when the gateway wrote it.
     const Timestamp update_time = now - (link.get_clock().get_earliest_gateway_time(now) - update.gateway_time);

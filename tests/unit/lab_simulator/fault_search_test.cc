@@ -80,6 +80,9 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     1010366,                 // The same for one that was still raising a low estimate.
     1023685,                 // A keyframe was abandoned after its data had left, and then decoded.
     1021668,                 // A second pause came between a socket overflow and its frames' notices.
+    3008527,                 // A delayed update made a killed client look younger than its successor, which was closed.
+    3000788,                 // A pause outlasted its gateway's restart in the checker.
+    3006152,                 // The delays of modelled TCP retransmissions added up.
     1018112,                 // The link's delay fell while the client was paused.
     110698, 701473, 716679, 1019326,  // A host was lost, and each endpoint that had its count crashed.
     414187, 1021014,                  // A standby without a desktop sent its checkpoint after its client had crashed.
