@@ -140,7 +140,7 @@ void FluidModel::run_step() {
     drain_link_queue(flow_indexes, step);
     divide_shared_link(flow_indexes, step);
   }
-  for (const auto& flow_indexes : flows_by_gateway_) serve_gateway(flow_indexes);
+  for (GatewayId gateway = 0; gateway < flows_by_gateway_.size(); ++gateway) serve_gateway(gateway, step);
 }
 
 void FluidModel::read_records(std::size_t flow_index, Interval step) {
@@ -198,7 +198,10 @@ void FluidModel::divide_shared_link(std::span<const std::size_t> flow_indexes, I
   for (const std::size_t index : flow_indexes) flows_[index].link_allowance = allowance;
 }
 
-void FluidModel::serve_gateway(std::span<const std::size_t> flow_indexes) {
+void FluidModel::serve_gateway(GatewayId gateway, Interval step) {
+  const std::vector<std::size_t>& flow_indexes = flows_by_gateway_[gateway];
+  const double stalled_fraction =
+      to_seconds(run_.gateways[gateway].stalls.compute_overlap(step)) / to_seconds(kFluidStep);
   demands_.clear();
   for (const std::size_t index : flow_indexes) {
     const FluidFlow& flow = flows_[index];
@@ -210,6 +213,7 @@ void FluidModel::serve_gateway(std::span<const std::size_t> flow_indexes) {
     FlowTotals& totals = get_current_totals(index);
     const double served = std::min({flow.queue, flow.link_allowance, level * flow.weight});
     totals.served += served;
+    totals.served_in_stall += served * stalled_fraction;
     flow.queue -= served;
     if (flow.queue == 0 || !flow.is_connected) continue;
     ++totals.queued_step_count;

@@ -23,10 +23,11 @@ struct WeightedDemand {
 /// A flow's totals, in wire bytes and in steps. The difference of two describes the period between them.
 struct FlowTotals {
   double offered = 0;
-  double enqueued = 0;  // In the model: `offered`, and all other traffic that the gateway sent.
-  double served = 0;    // By the model.
-  double sent = 0;      // By the gateway.
-  double carried = 0;   // What an access link of the true capacity and queue size forwards of `sent`.
+  double enqueued = 0;         // In the model: `offered`, and all other traffic that the gateway sent.
+  double served = 0;           // By the model.
+  double served_in_stall = 0;  // The part of `served` for which the gateway was stalled.
+  double sent = 0;             // By the gateway.
+  double carried = 0;          // What an access link of the true capacity and queue size forwards of `sent`.
   std::int32_t queued_step_count = 0;
   std::int32_t link_limited_step_count = 0;
 
@@ -34,6 +35,7 @@ struct FlowTotals {
     return {offered - other.offered,
             enqueued - other.enqueued,
             served - other.served,
+            served_in_stall - other.served_in_stall,
             sent - other.sent,
             carried - other.carried,
             queued_step_count - other.queued_step_count,
@@ -108,7 +110,7 @@ class FluidModel {
   void read_records(std::size_t flow_index, Interval step);
   void drain_link_queue(std::span<const std::size_t> flow_indexes, Interval step);
   void divide_shared_link(std::span<const std::size_t> flow_indexes, Interval step);
-  void serve_gateway(std::span<const std::size_t> flow_indexes);
+  void serve_gateway(GatewayId gateway, Interval step);
 
   const RunRecords& run_;
   std::vector<bool> has_shared_links_;  // By group.

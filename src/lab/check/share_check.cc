@@ -84,6 +84,16 @@ class ShareChecker {
     return 1 - (to_seconds(excluded) / to_seconds(promise::kShareWindow));
   }
 
+  /// Returns the ideal server's service to a flow, less that of the stall time beyond 40 ms.
+  [[nodiscard]] double compute_counted_service(std::size_t index) const {
+    const FlowTotals totals = get_totals(index);
+    if (totals.served_in_stall == 0) return totals.served;
+    const Duration stall = run_.gateways[get_flow(index).attachment.gateway].stalls.compute_overlap(window_);
+    const double tolerated_fraction =
+        to_seconds(promise::kToleratedStall) / to_seconds(std::max(stall, promise::kToleratedStall));
+    return totals.served - (totals.served_in_stall * (1 - tolerated_fraction));
+  }
+
   /// A sender learns of a lower capacity only by exceeding it, so only a steady link is a ceiling.
   [[nodiscard]] double compute_link_ceiling(std::size_t index) const {
     const Interval settled{window_.begin - promise::kPacingSettlingTime, window_.end};
@@ -121,19 +131,18 @@ class ShareChecker {
   void check_gateway(GatewayId gateway) {
     const std::vector<std::size_t>& flow_indexes = model_.get_flows_by_gateway()[gateway];
     if (std::ranges::none_of(flow_indexes, [&](std::size_t index) { return is_backlogged(index); })) return;
-    const double counted_fraction = compute_counted_fraction(gateway);
-    const double level = compute_window_level(gateway, counted_fraction);
+    const double level = compute_window_level(gateway, compute_counted_fraction(gateway));
     for (const std::size_t index : flow_indexes) {
-      if (is_backlogged(index)) check_flow(index, level, counted_fraction);
+      if (is_backlogged(index)) check_flow(index, level);
     }
     measure_spread(flow_indexes);
   }
 
-  void check_flow(std::size_t index, double level, double counted_fraction) {
+  void check_flow(std::size_t index, double level) {
     const FluidFlow& flow = get_flow(index);
     const FlowTotals totals = get_totals(index);
     // Max-min over the window's totals and max-min at each instant differ when the demands change within the window.
-    const auto [lower_share, upper_share] = std::minmax({level * flow.weight, totals.served * counted_fraction});
+    const auto [lower_share, upper_share] = std::minmax({level * flow.weight, compute_counted_service(index)});
     ShareRange share{lower_share, std::min(upper_share, compute_link_ceiling(index))};
     // The queue of a shared link, not the gateway, divides that link. check_shared_link judges the sum.
     const LinkSettings& link = get_link(index).get_settings(window_.begin);
@@ -163,9 +172,7 @@ class ShareChecker {
       const FlowTotals totals = get_totals(index);
       sent += totals.sent;
       carried += totals.carried;
-      if (totals.served > 0) {
-        share.minimum += totals.served * compute_counted_fraction(get_flow(index).attachment.gateway);
-      }
+      share.minimum += compute_counted_service(index);
     }
     judge_window(*limited, sent, carried, share,
                  [&] { return "the shared link of " + run_.describe_session(*get_flow(*limited).session); });

@@ -173,6 +173,21 @@ TEST(ShareCheckTest, TakesOnlyStallTimeBeyond40MillisecondsOutOfWindow) {
   EXPECT_EQ(judge_silence(300ms, ""), "fair_share");
 }
 
+TEST(ShareCheckTest, TakesOutTheShareOfTheStallItself) {
+  // The link has no capacity in the stall, so the stall excuses no deficit after it.
+  const auto judge_pause = [](Duration pause) {
+    SyntheticRun run(format_scenario("link = { capacity_mbps = 20, hold_ms = 200, hold_interval_ms = 3000 }") +
+                     "[[events]]\nat_s = 3\naction = 'pause_gateway'\ngateway = 0\nduration_s = 0.2");
+    run.add_stream({.end = 3s, .offered_mbps = 30, .wire_mbps = 20});
+    run.add_stream({.begin = 3s, .end = 3s + pause, .offered_mbps = 30, .wire_mbps = 0});
+    run.add_stream({.begin = 3s + pause, .offered_mbps = 30, .wire_mbps = 20});
+    run.add_stream({.session_id = 1});
+    return run.find_broken_clauses();
+  };
+  EXPECT_EQ(judge_pause(260ms), "");
+  EXPECT_EQ(judge_pause(300ms), "fair_share");
+}
+
 TEST(ShareCheckTest, TakesGapInSamplesForStallOnlyIfGatewayHadTraffic) {
   for (const double offered_mbps : {0, 140}) {
     const UplinkRow last_sample{.time = 3s, .status = {.offered_rate = WireRate::from_mbps(offered_mbps)}};
