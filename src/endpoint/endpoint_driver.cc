@@ -1,5 +1,6 @@
 #include "endpoint/endpoint_driver.h"
 
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "io/clock.h"
@@ -17,6 +18,16 @@ EndpointDriver::EndpointDriver(LinkEnvironment& environment, EndpointTimerQueue&
 }
 
 EndpointDriver::~EndpointDriver() { release_links_and_timer(); }
+
+void EndpointDriver::fire_timer() {
+  // The timeout may close a link, and a tunnelled datagram in its socket would then count as lost. A delivery may
+  // change `links_`.
+  const boost::container::small_vector<std::pair<LinkId, std::shared_ptr<SocketLink>>, 4> links(links_.begin(),
+                                                                                                links_.end());
+  for (const auto& [link_id, link] : links) link->read_tunnel();
+  endpoint_->handle_timeout(get_monotonic_time());
+  update_timer();
+}
 
 void EndpointDriver::open_link(LinkId link_id, const std::string& address, const Token& token) {
   const auto entry = options_.address_overrides.find(address);

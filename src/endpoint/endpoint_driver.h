@@ -23,6 +23,8 @@ class EndpointDriver final : public EndpointIo, public LinkOwner {
   /// Returns the endpoint's timeout, or the time at which it set one that had already passed.
   [[nodiscard]] Timestamp get_due_time() const { return std::max(timer_->first, timer_update_time_); }
 
+  void fire_timer();
+
   void open_link(LinkId link_id, const std::string& address, const Token& token) override;
   void close_link(LinkId link_id) override;
   void send_stream_message(LinkId link_id, ByteView message, ByteView payload) override;

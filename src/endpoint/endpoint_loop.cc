@@ -64,9 +64,7 @@ class EndpointLoop::State {
       if (has_paused_ || now - start_time > kTimeSlice) return false;
       report_lateness(now);
       moderator_.count_events(1);
-      EndpointDriver& driver = *timers_.begin()->second;
-      driver.get_endpoint().handle_timeout(now);
-      driver.update_timer();
+      timers_.begin()->second->fire_timer();
     }
     return true;
   }

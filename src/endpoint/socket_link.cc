@@ -107,6 +107,10 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     if (!is_output_blocked_) write_stream();
   }
 
+  void read_tunnel() override {
+    if (has_used_tunnel_) deliver_records();
+  }
+
  private:
   /// Calls `handler` once the socket is ready, unless `watcher`, a member of this link, is reset first.
   void wait_until_ready(const std::unique_ptr<SocketWatcher>& watcher, Descriptor::wait_type type,
@@ -248,7 +252,7 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   }
 
   void read_datagrams() {
-    if (deliver_datagrams() && has_used_tunnel_) deliver_records();
+    if (deliver_datagrams()) read_tunnel();
     wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioLink::read_datagrams);
   }
 

@@ -41,6 +41,8 @@ class SocketLink {
   [[nodiscard]] virtual std::size_t get_unsent_size() const = 0;
   /// The link no longer uses its owner, and keeps itself alive until its last messages are sent.
   virtual void close_link() = 0;
+  /// Delivers the tunnelled datagrams that have arrived, with the records around them.
+  virtual void read_tunnel() = 0;
 };
 
 [[nodiscard]] std::shared_ptr<SocketLink> open_socket_link(LinkEnvironment& environment, LinkOwner& owner,

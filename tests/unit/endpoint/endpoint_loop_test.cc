@@ -204,22 +204,6 @@ TEST_F(DatagramBacklogTest, PrecedesLaterStreamRecordsOnFastAndPortablePaths) {
   }
 }
 
-TEST_F(DatagramBacklogTest, ReadsTheTunnelBeforeATimerCanCloseTheLink) {
-  reactions["opened"] = [this, send_backlog = reactions["opened"]] {
-    io_->send_datagram(kLink, view_as_bytes("trial"), true);
-    reactions["timeout"] = send_backlog;
-    timeout = get_monotonic_time();
-  };
-  reactions["udp ping"] = [this] {
-    if (timeout != kNever) return;
-    reactions["timeout"] = [this] { is_closed = true; };
-    timeout = get_monotonic_time();
-    std::this_thread::sleep_for(1ms);  // Ends the loop's time slice for input.
-  };
-  run_link(address_);
-  EXPECT_THAT(events, testing::Contains("tunnel last"));
-}
-
 TEST_F(DatagramBacklogTest, TunnelledDatagramReportsPrecedingOverflow) {
   options_.receive_buffer_bytes = 10'000;
   run_link(address_);
@@ -239,6 +223,24 @@ TEST_F(DatagramBacklogTest, CountsAsLateness) {
   };
   run_link(address_);
   EXPECT_GE(reported_lateness, kPause);
+}
+
+TEST_F(EndpointLoopTest, DeliversTunnelledDatagramBeforeADueTimer) {
+  std::optional<RecordStream> stream;
+  reactions["opened"] = [&] {
+    stream = accept_stream();
+    io_->send_datagram(kLink, view_as_bytes("trial"), true);
+    stream->queue_datagram(view_as_bytes("challenge"));
+    stream->flush_output();
+    timeout = get_monotonic_time();
+    std::this_thread::sleep_for(1ms);  // Ends the loop's time slice for input.
+  };
+  reactions["timeout"] = [&] {
+    stream.reset();
+    is_closed = true;
+  };
+  run_link(address_);
+  EXPECT_THAT(events, ElementsAre("opened", "tunnel challenge", "timeout"));
 }
 
 TEST_F(EndpointLoopTest, EndsAlthoughGatewayNeverCloses) {
