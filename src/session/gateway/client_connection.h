@@ -60,6 +60,7 @@ class ClientConnection final : private PathSender::Observer {
  private:
   void handle_frame_sent(const FrameTransfer& transfer) override { frame_observer_->handle_frame_sent(transfer); }
   void handle_frame_released(const FrameTransfer& transfer) override {
+    if (transfer.loss_reason) publish_record();  // The path has counted its unsent datagrams as discarded.
     frame_observer_->handle_frame_released(transfer);
   }
   void publish_record();

@@ -90,6 +90,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     703347,   // The primary and the standby both failed while the session closed.
     715754,   // A standby repeated an echo after both endpoints had left.
     1017323,  // The checker missed a wipe that followed a kill during a drain.
+    5003367,  // A crash lost the discards since the last send.
 });
 
 struct OpenSeed {
