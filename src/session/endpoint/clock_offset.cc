@@ -22,9 +22,11 @@ constexpr Duration kMaxSymmetricRoundTrip = 60ms;
 Timestamp ClockOffset::estimate_gateway_time(Timestamp local_time) const {
   const Duration one_way_delay = min_round_trip_ / 2;
   const Duration max_uncertainty = std::max(one_way_delay - kAssumedUpstreamDelay, Duration{});
-  const Duration uncertainty = min_round_trip_ > kMaxSymmetricRoundTrip
-                                   ? max_uncertainty
-                                   : std::clamp(kStandingQueueFactor * queue_asymmetry_, Duration{}, max_uncertainty);
+  // An excess delay in one direction, whichever it is, shows that the fastest sample may not have been symmetric.
+  const bool may_be_symmetric = min_round_trip_ <= kMaxSymmetricRoundTrip && averaged_sample_count_ > 1;
+  const Duration uncertainty =
+      may_be_symmetric ? std::min(kStandingQueueFactor * std::chrono::abs(queue_asymmetry_), max_uncertainty)
+                       : max_uncertainty;
   return local_time + upper_bound_ - one_way_delay + uncertainty;
 }
 

@@ -83,7 +83,8 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     3008527,                 // A delayed update made a killed client look younger than its successor, which was closed.
     3000788,                 // A pause outlasted its gateway's restart in the checker.
     3006152,                 // The delays of modelled TCP retransmissions added up.
-    1018112,                 // The link's delay fell while the client was paused.
+    5011860,  // The link's delay rose during the client's first clock sample, and an old frame was shown.
+    1018112,  // The link's delay fell while the client was paused.
     110698, 701473, 716679, 1019326,  // A host was lost, and each endpoint that had its count crashed.
     414187, 1021014,                  // A standby without a desktop sent its checkpoint after its client had crashed.
     705400,   // A gateway that was cut off from the desktop waited 300 ms to give the client its count.

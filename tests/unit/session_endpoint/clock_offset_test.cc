@@ -33,6 +33,15 @@ TEST(ClockOffsetTest, DoesNotUnderestimateAgeBehindLongConstantQueue) {
   EXPECT_GE(clock.estimate_gateway_time(Timestamp{}), Timestamp{kOffset});
 }
 
+TEST(ClockOffsetTest, DoesNotUnderestimateAgeAfterDelayRoseDuringFirstSample) {
+  ClockOffset clock;
+  Timestamp now;
+  for (int index = 0; index < 20; ++index, now += 100ms) {
+    clock.add_sample(create_sample(now, index == 0 ? 5ms : 35ms, 35ms, kOffset));
+    EXPECT_GE(clock.estimate_gateway_time(now), now + kOffset);
+  }
+}
+
 TEST(ClockOffsetTest, KeepsValidAndTightBoundsUnderDrift) {
   for (const int drift_ppm : {-150, 150}) {
     std::mt19937 generator(1);
