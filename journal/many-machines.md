@@ -196,12 +196,38 @@ peers, which probably deepens such an overload. With 40 gateways on 8 cores, the
 On 32 cores, three runs with 1,000 gateways passed, with worst resumes of 719, 701 and 703 ms, against 688, 682 and
 687 ms with 40. The host was half busy, and the rig stalled for up to 142 ms; in the run examined, at each change of membership.
 
-## The fleet with most bytes on loopback
+## Finding a layout that can be valid
 
 Question, written before the runs: is the run valid, and do the five promises hold, if only the idle sessions leave their
 gateway's host? They are 63% of the sessions and of the rig's CPU time, but few of the bytes, so the gateway's host should keep
 spare cores while its tunnel carries little. That needs 80 hosts. `check` now excuses a case only by the hosts that carry it, so
 the runs also show whether the 44% share error was the product's. A few hosts come first.
 
-The question for the full size, after the small runs below: the same, on 120 hosts, with each gateway's light sessions divided among
+The premise was wrong: an idle session sends 0.48 Mbps, and a call-center one 0.72.
+
+| Gateways, hosts | Layout | Result |
+| --- | --- | --- |
+| 6, 6 and 4, 4 | All sessions beside their gateway, no kill | No overloaded process, but hosts 12 to 32% idle. `fair_share` broken, by up to 99%. |
+| 4, 8 | Half of the light sessions on one other host each | The gateways' hosts were no more idle, and two of four trunks were over 100 ms late at about 200 Mbps. |
+| 14, 14 | Beside their gateway, one kill | Invalid: hosts 8 to 28% idle, 4 late clients, worst resume 3.6 s. |
+
+**The share error was the product's.** With 188 sessions on 205 Mbps, the simulator broke the clause too: flows whose keyframes
+cannot cross in 250 ms at their share got far less than that share. It was fixed before the runs below.
+
+So loopback does not leave enough CPU time, and one trunk cannot carry a gateway's traffic. But in the 14-host run, the gateway
+that was to be killed had its 750 light sessions on 13 other hosts, and its relay was at most 13 ms late.
+
+### Many trunks for each gateway
+
+The question for the full size is the same, on 120 hosts, with each gateway's light sessions divided among
 ten hosts instead of two.
+The 80 hosts without a gateway form a grid of 8 by 10, by primary and standby, so a gateway uses
+about 18 trunks for them. The 120 fastest of 136 hosts ran, at a nice value of 4, with `fleet.toml` unchanged.
+
+In run 1, no process was overloaded, and the gateways' hosts were 22 to 53% idle. One case failed, which made the run invalid: a
+session that lost its primary and its standby together resumed after 2.46 s. `check` excused it, because its new gateway's relay
+was up to 46 ms late, but the cause looks like the product's. Its pacing limit had expired in the gap. The ramp from 2.4 Mbps
+stopped at 3.3 on a 50 Mbps link, three keyframes were late or expired, and the estimate was 3.5 Mbps at the end of the run.
+
+The 37 gateways without a storm or kill used 30.0 s of CPU, and 27.1 s alone on the same host with 750 sessions: **11% more**. Of
+those single runs, 20 passed, and 17 were invalid, because each has only two trunks.

@@ -25,3 +25,17 @@ On another host, with glibc's allocator tuned in every process:
 | And huge pages | 1.20, 1.14, 1.06 |
 
 So first-touch page faults are probably part of it. Huge pages for the relay's buffers alone are the next thing to try.
+
+## With prefaulted memory and more relay threads
+
+The endpoint loop's limit on input (test-rig.md) and cold memory (cold-memory.md) came next. With both changes, three alternating
+runs on a quiet host took 0.86, 1.03 and 1.02 s, against 1.73, 1.82 and 1.13 s. The relay was still over 130 ms late, because its
+threads were sized for the mean load. Single runs of 9 s on another host, at 5 to 7% steal time:
+
+| Variant | Worst resume, s | The relay's worst lateness, ms |
+| --- | --- | --- |
+| 11 relay threads | 0.92 | 141 |
+| And chunks of 4 ms | 0.77 | 96 |
+| 16 relay threads, and fewer endpoint processes | 0.79 | 51 |
+
+More threads leave the network model unchanged, so a host with several gateways and spare cores now gets 1.5 times as many.

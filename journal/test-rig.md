@@ -82,11 +82,40 @@ with 1,000 sockets. `stall.toml` uses 7.3 of 8 cores with 28% smooth seconds (0.
 Without GRO, the relay forwarded each datagram by itself and collapsed at 1.4 Gbps. The segments of one send share a
 kernel timestamp, by which it now joins them again.
 
+## Fitting 8 cores, second attempt
+
+In `stall.toml`, the gateway took 2.8 cores, the relay 2.5, desktops 1.3 and clients 1.0. Send calls were 68% of the relay's
+time, at about 7 µs each, and it divided most bursts into two chunks. Payload generation and checksums were under 3% of the
+endpoints' time, encryption 11 to 13%, and the kernel's zeroing of pages 9% of each sender's.
+
+A trial with a wake interval of 2 ms collapsed on a host that was 25% idle. **The endpoint loop slept after each 250 µs slice of
+input, even with sockets unread.** At 600 µs, that capped a process's input at about 40% of a core. Its timers were on time,
+so it recorded no lateness. This probably also explains the 1.5 ms row above, which I had blamed on the capacity estimator. The
+wait of a datagram in a client's socket now counts as lateness.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Chunks of 4 ms for 1 ms, `stall.toml`, one host | Relay: 1.72 for 2.34 cores | Above 500 Mbps for each core |
+| The same, `restart.toml`, two hosts | 1.30 for 1.32, and 1.36 for 1.57 | No |
+| The loop reads its whole backlog; memory is prefaulted (cold-memory.md) | `restart.toml` passed 9 of 10 runs over five variants, against 0 of 9 | Yes |
+| Wake interval 1.5 ms, and 0.5 ms in the relay, `restart.toml` | Rig: 3.29 for 3.64 cores, and 3.57 for 3.84. Median delay 0.9 ms longer. | No |
+| Two endpoint processes for three, `stall.toml` | The best run on one host, and a collapse on nine | No |
+| Four clients, each pinned beside a relay thread | More smooth seconds on 6 of 8 hosts, with no pass. A fleet run collapsed. | No |
+
+Longer chunks deliver a burst's last datagram at the same time, so they change no frame's delay, but they do change the
+estimator's input. In a simulated `storm.toml`, estimates fell by up to 12%, which makes `pacing_rate` easier to pass, and idle
+sessions' overhead rose from 28 to 45%. `access_links.toml` and 299 of 300 seeds of the fault search passed. `check` prints
+whether a run used them.
+
 ## Blaming the host
 
 On 2 cores, `storm.toml` broke `fair_share` with exit code 1 while the cores were 92% busy and no process was 20 ms late.
 A host with 13% steal time did the same. The runner now records idle and steal time. The limits of 15% are a judgment:
 with about 22% idle, 2 of 18 such runs still broke the clause with exit code 1, both without the final nice values.
+
+At first, a shortage on any host excused a failure anywhere, and a long one excused it at any time. That hid a real share error
+in the fleet. Now only the case's own processes and hosts count, during the case and the 2 s before it. The first small fleet run
+after that change broke `fair_share`, and the simulator then reproduced the fault.
 
 ## Stalls while sessions start
 

@@ -15,9 +15,10 @@ constexpr std::uint16_t kEndPort = 65'536 - kBlockSize;
 
 /// An outgoing connection could take such a port between its allocation and its use.
 bool is_ephemeral_block(int first_block_port) {
+  static const std::string kPortRange = read_file("/proc/sys/net/ipv4/ip_local_port_range");
   int first_port = 0;
   int last_port = 0;
-  std::istringstream(read_file("/proc/sys/net/ipv4/ip_local_port_range")) >> first_port >> last_port;
+  std::istringstream(kPortRange) >> first_port >> last_port;
   return first_block_port + kBlockSize > first_port && first_block_port <= last_port;
 }
 
