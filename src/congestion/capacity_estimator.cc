@@ -83,7 +83,12 @@ void CapacityEstimator::Streak::extend_below(const Measurement& measurement, Wir
               : Streak{};
 }
 
-void CapacityEstimator::raise_capacity(WireRate capacity) {
+void CapacityEstimator::carry_capacity(WireRate capacity) {
+  set_capacity(capacity);
+  is_carried_ = true;
+}
+
+void CapacityEstimator::replace_capacity(WireRate capacity) {
   set_capacity(capacity);
   proof_.reset();
   for (Streak* streak : {&proven_increase_, &dispersion_increase_}) {
@@ -227,8 +232,10 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
     measurement_time_ = now;
   }
   if (train->size >= kLargeTrainSize) large_train_time_ = now;
-  if (sustained_decrease_.count >= kSustainedDecreaseCount && sustained_decrease_.span >= kSustainedDecreaseSpan) {
+  if (sustained_decrease_.count >= (is_measured_ ? kSustainedDecreaseCount : 1) &&
+      sustained_decrease_.span >= kSustainedDecreaseSpan) {
     accept_streak(sustained_decrease_);
+    is_measured_ = true;
   }
 }
 
@@ -252,7 +259,9 @@ void CapacityEstimator::apply_measurement(const Train& train, const Measurement&
   const int proven_count = jitter_ > kHighJitter ? 2 * kProvenIncreaseCount : kProvenIncreaseCount;
   const bool is_decisive =
       measurement.span >= kMaxTrainSpan + 4 * jitter_ && measurement.proven_rate > capacity_ * kDecisiveFactor;
-  if (proven_increase_.count >= (is_measured() && !is_decisive ? proven_count : 1)) {
+  // A new path's base delay is uncertain, so a carried estimate yields to one train only if that proves far more.
+  const bool is_trusted = is_measured_ || (is_carried_ && measurement.proven_rate < capacity_ * kDecisiveFactor);
+  if (proven_increase_.count >= (is_trusted && !is_decisive ? proven_count : 1)) {
     const WireRate earlier_capacity = proof_ ? std::min(proof_->min_capacity, capacity_) : capacity_;
     accept_streak(proven_increase_);
     proof_ = {train, jitter_, std::max(earlier_capacity, capacity_ * kMinRevisionFactor)};

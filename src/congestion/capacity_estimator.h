@@ -11,8 +11,10 @@ namespace vuora {
 class CapacityEstimator {
  public:
   void set_capacity(WireRate capacity) { capacity_ = std::clamp(capacity, kMinCapacity, kMaxCapacity); }
-  /// Takes a rate that the link has provably carried.
-  void raise_capacity(WireRate capacity);
+  /// Takes the previous gateway's measurement, which one train does not raise as it does the initial guess.
+  void carry_capacity(WireRate capacity);
+  /// Takes a rate that the link has carried.
+  void replace_capacity(WireRate capacity);
   void add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now);
   /// Call while delay is above its recent minimum. A host that is catching up delivers trains faster than the link.
   void discard_unproven_increase() { dispersion_increase_ = {}; }
@@ -106,6 +108,7 @@ class CapacityEstimator {
   Streak decrease_;
   Streak sustained_decrease_;  // Counts short trains too.
   bool is_measured_ = false;
+  bool is_carried_ = false;
   WireRate upper_bound_ = kMaxCapacity;
   std::int64_t measurement_count_ = 0;
   std::int64_t agreement_count_ = 0;

@@ -41,7 +41,12 @@ struct DeliveryReport {
   bool ends_train = false;                  // No later datagram of the last sample's train is in flight.
   std::int64_t datagram_count = 0;
   std::int64_t lost_count = 0;
+  WireBytes covered_size;   // Of all datagrams up to the last sample, since the connection began.
+  WireBytes received_size;  // Of those that arrived.
   Duration round_trip{};
+  Duration return_delay{};  // Of the report itself, less the unknown clock offset.
+  bool is_tunnelled = false;
+  bool is_unresponsive = false;  // The encoder does not follow its rate target.
 };
 
 struct RateDecision {
@@ -52,6 +57,8 @@ struct RateDecision {
   bool is_ramping = false;  // `capacity` is only a pacing limit that probes are still raising.
   bool is_measured = false;
   bool has_standing_queue = false;
+  bool has_longer_route = false;  // The latest report showed that the minimum round trip is obsolete.
+  bool is_saturated = false;      // An unresponsive flow fills its link.
   Duration jitter{};
   Timestamp probe_time = kNever;   // When to send a train of padding, unless frames measure the link first.
   Timestamp expiry_time = kNever;  // From then on, `pacing_rate` needs a call of handle_expiry before it is used.

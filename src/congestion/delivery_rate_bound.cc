@@ -11,8 +11,8 @@ constexpr WireBytes kHiddenQueueSize{1'538};
 
 }  // namespace
 
-DeliveryRateBound::Bounds DeliveryRateBound::add_sample(const DeliverySample& sample, const BaseDelay& base,
-                                                        Duration jitter) {
+DeliveryRateBound::Bounds DeliveryRateBound::add_sample(const DeliverySample& sample, Timestamp departure_time,
+                                                        const BaseDelay& base, Duration jitter) {
   const Duration margin = compute_timing_margin(jitter);
   send_starts_.add_start(sample.first_send_time + base.delay - margin, delivered_size_ + base.size);
   delivered_size_ += sample.size;
@@ -28,7 +28,7 @@ DeliveryRateBound::Bounds DeliveryRateBound::add_sample(const DeliverySample& sa
       .conservative = send_starts_.find_max_rate(end_time + kHiddenLateness + jitter,
                                                  delivered_size_ - kHiddenQueueSize, min_duration)};
   // Behind other traffic's queue, an arrival is the later start. Jitter hardly ever exceeds 2.5 times its mean.
-  arrival_starts_.add_start(end_time - jitter * 5 / 2 - margin, delivered_size_);
+  arrival_starts_.add_start(departure_time - jitter * 5 / 2 - margin, delivered_size_);
   return bounds;
 }
 

@@ -19,7 +19,9 @@ class DeliveryRateBound {
   };
 
   /// Returns the highest bounds of the intervals that end with `sample`. `jitter` is at least the mean random delay.
-  [[nodiscard]] Bounds add_sample(const DeliverySample& sample, const BaseDelay& base, Duration jitter);
+  /// `departure_time` is when the sample would have arrived had nothing held it after the link.
+  [[nodiscard]] Bounds add_sample(const DeliverySample& sample, Timestamp departure_time, const BaseDelay& base,
+                                  Duration jitter);
 
  private:
   /// Recent times, on the client's clock, each with the most that the link had delivered by then.

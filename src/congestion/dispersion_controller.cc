@@ -1,6 +1,7 @@
 #include "congestion/dispersion_controller.h"
 
 #include <cmath>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -85,13 +86,18 @@ constexpr double kRenewedFraction = 0.8;
 constexpr double kMinRampFactor = 1.1;
 constexpr double kMaxEstimatePerLimit = 1.5;
 
+/// Datagrams that a host delivers together arrive within this time of each other.
+constexpr Duration kMaxBatchGap = 2ms;
+
 /// Returns whether a whole burst arrived at once, later than jitter explains. A late host delivers bursts so, and a
-/// slow link does not, so such a burst renews the pacing limit although it proves no rate.
-bool is_held_burst(const DeliverySample& sample, const BaseDelay& base) {
+/// slow link does not, so such a burst renews the pacing limit although it proves no rate. A queue also makes a
+/// burst late, but it leaves no `batch_gap` in which nothing arrived.
+bool is_held_burst(const DeliverySample& sample, const BaseDelay& base, Duration batch_gap) {
   const WireBytes size = std::min(sample.size, sample.burst_size);
   const Duration lateness = sample.arrival_time - sample.send_time - base.delay;
   // Jitter of 15 ms compresses the smaller size on a slow link too, but it does not make it so late.
-  return (size >= WireBytes{20'000} && lateness > 10ms) || (size >= WireBytes{8'000} && lateness > 30ms);
+  return (size >= WireBytes{20'000} && std::min(lateness, batch_gap) > 10ms) ||
+         (size >= WireBytes{8'000} && lateness > 30ms && batch_gap > 20ms);
 }
 
 Duration compute_probe_interval(std::int64_t doubling_count) {
@@ -119,7 +125,7 @@ void DispersionController::activate_path(const PathEstimate& carried, Timestamp 
   } else {
     const bool follows_outage = carried.capacity < kMinCarriedCapacity;
     decision_.is_measured = !follows_outage && limiter_.get_limit().rate >= carried.capacity * kRenewedFraction;
-    estimator_.set_capacity(follows_outage ? kCapacityAfterOutage : carried.capacity);
+    estimator_.carry_capacity(follows_outage ? kCapacityAfterOutage : carried.capacity);
   }
   decision_.probe_time = now;
   handle_expiry(now);
@@ -142,15 +148,22 @@ void DispersionController::handle_expiry(Timestamp now) {
   update_rates(delays_.get_queue_growth());
 }
 
-void DispersionController::apply_bounds(std::span<const DeliverySample> samples, Timestamp now) {
+void DispersionController::apply_bounds(const DeliveryReport& report, Timestamp now) {
   limiter_.expire_limits(now);
   WireRate min_capacity;
-  for (const DeliverySample& sample : samples) {
-    const auto bounds = capacity_bound_.add_sample(sample, delays_.get_base_delay(), estimator_.get_max_jitter());
+  for (const DeliverySample& sample : report.samples) {
+    // TCP holds datagrams behind a lost one, so in a tunnel only a lasting delay shows when they left the link.
+    const Timestamp departure_time =
+        report.is_tunnelled ? sample.send_time + delays_.get_recent_min_delay() : sample.arrival_time;
+    const auto bounds =
+        capacity_bound_.add_sample(sample, departure_time, delays_.get_base_delay(), estimator_.get_max_jitter());
     limiter_.add_capacity_bound(bounds.tight, sample.send_time);
-    if (is_held_burst(sample, delays_.get_base_delay()) && decision_.is_measured &&
+    const Duration gap = sample.arrival_time - std::exchange(last_arrival_time_, sample.arrival_time);
+    if (gap > kMaxBatchGap) batch_gap_ = gap;
+    if (is_held_burst(sample, delays_.get_base_delay(), batch_gap_) && !report.is_tunnelled && decision_.is_measured &&
         estimator_.get_upper_bound() > decision_.capacity * kRenewedFraction) {
-      limiter_.add_limit({decision_.capacity, sample.send_time + kPacingLimitLifetime});
+      unproven_limit_end_time_ = sample.send_time + kPacingLimitLifetime;
+      limiter_.add_limit({decision_.capacity, unproven_limit_end_time_});
     }
     min_capacity = std::max(min_capacity, bounds.conservative);
   }
@@ -159,15 +172,31 @@ void DispersionController::apply_bounds(std::span<const DeliverySample> samples,
   if (min_capacity > estimator_.get_capacity() && is_current && estimator_.is_jitter_measured()) {
     if (delays_.get_queue_delay() < kMaxGrowthQueueDelay + 2 * estimator_.get_jitter())
       growth_end_time_ = now + round_trip_ + kGrowthDuration;
-    estimator_.raise_capacity(min_capacity);
+    estimator_.replace_capacity(min_capacity);
   }
   limiter_.expire_limits(now);
+}
+
+bool DispersionController::apply_backlog(const DeliveryReport& report, WireRate previous_capacity, Timestamp now) {
+  const std::optional<WireRate> capacity = backlog_.add_report(report,
+                                                               {.delays = delays_,
+                                                                .capacity = previous_capacity,
+                                                                .train_capacity = estimator_.get_capacity(),
+                                                                .jitter = estimator_.get_jitter(),
+                                                                .has_long_train = estimator_.is_backlogged()},
+                                                               now);
+  if (!capacity) return false;
+  if (*capacity < previous_capacity) decrease_time_ = now;
+  estimator_.replace_capacity(*capacity);
+  if (backlog_.owns_queue(now)) delays_.retain_base_delay(now);
+  return true;
 }
 
 void DispersionController::handle_report(const DeliveryReport& report, Timestamp now) {
   report_time_ = now;
   round_trip_ = report.round_trip;
   delays_.add_samples(report.samples, now);
+  decision_.has_longer_route = report.is_unresponsive && delays_.detect_longer_route(report.return_delay, now);
   delivery_rate_.add_samples(report.samples, now);
   if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
   const WireRate previous_capacity = estimator_.get_capacity();
@@ -176,7 +205,13 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   const WireRate ramp_target = std::min(previous_capacity, kInitialCapacity);
   if (ramp_.is_active(now) && estimator_.get_capacity() < ramp_target) estimator_.set_capacity(ramp_target);
   if (estimator_.get_capacity() < previous_capacity) decrease_time_ = now;
-  apply_bounds(report.samples, now);
+  // Held bursts have renewed the limit on trust in an estimate that is now refuted.
+  if (estimator_.get_capacity() < previous_capacity * kRenewedFraction && now < unproven_limit_end_time_) {
+    limiter_ = {};
+    limiter_.add_limit({estimator_.get_capacity(), now + kRenewalLeadTime});
+  }
+  apply_bounds(report, now);
+  decision_.is_saturated = report.is_unresponsive && apply_backlog(report, previous_capacity, now);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
   if (delays_.get_standing_delay() > kDelayTolerance) standing_queue_time_ = now;
@@ -225,7 +260,8 @@ void DispersionController::handle_probe_started(Timestamp now) {
 
 void DispersionController::update_rates(Duration queue_growth) {
   WireRate max_rate = limiter_.get_limit().rate;
-  if (share_.is_queue_short(report_time_)) max_rate = std::min(max_rate, share_.get_limit() * kShortQueueGain);
+  if (!decision_.is_saturated && share_.is_queue_short(report_time_))
+    max_rate = std::min(max_rate, share_.get_limit() * kShortQueueGain);
   const WireRate capacity = std::min(estimator_.get_capacity(), max_rate);
   const double drain_factor = std::max(1 - compute_excess_ratio(queue_growth, kDrainDuration), kMinDrainFactor);
   const double utilization = std::max(1 - (kHeadroomPerVolatility * volatility_.get_volatility()), kMinUtilization);
@@ -242,6 +278,7 @@ void DispersionController::update_rates(Duration queue_growth) {
 }
 
 double DispersionController::compute_pacing_gain() const {
+  if (decision_.is_saturated) return backlog_.get_pacing_gain();
   const WireRate capacity = estimator_.get_capacity();
   const bool is_light = delivery_rate_.get_rate() < capacity * kRecoveryUtilization;
   const bool is_slow_start =

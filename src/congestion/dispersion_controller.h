@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/token_bucket.h"
+#include "congestion/backlog_controller.h"
 #include "congestion/capacity_estimator.h"
 #include "congestion/delivery_rate_bound.h"
 #include "congestion/limit_ramp.h"
@@ -25,8 +26,10 @@ class DispersionController final : public CongestionController {
   [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
 
  private:
-  void apply_bounds(std::span<const DeliverySample> samples, Timestamp now);
   void update_ramp(Timestamp now);
+  void apply_bounds(const DeliveryReport& report, Timestamp now);
+  /// Returns whether the flow saturates its link, so that `backlog_` sets the estimate and the pacing gain.
+  bool apply_backlog(const DeliveryReport& report, WireRate previous_capacity, Timestamp now);
   void update_rates(Duration queue_growth);
   [[nodiscard]] double compute_pacing_gain() const;
   /// Returns whether the flow has a slow link to itself whose capacity rarely changes.
@@ -55,10 +58,14 @@ class DispersionController final : public CongestionController {
   Timestamp decrease_time_ = Timestamp::min();
   Timestamp growth_end_time_ = Timestamp::min();
   Timestamp slow_start_end_time_ = Timestamp::min();
+  Timestamp unproven_limit_end_time_ = Timestamp::min();
+  Timestamp last_arrival_time_;
+  Duration batch_gap_{};  // Before the latest datagrams that arrived together.
   int unanswered_probe_count_ = 0;
   WireRate capacity_at_probe_;
   /// Bounds the probes on a link whose measurements never agree.
   TokenBucket probe_budget_;
+  BacklogController backlog_;
 };
 
 }  // namespace vuora

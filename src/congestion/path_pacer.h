@@ -13,7 +13,7 @@ class PathPacer {
 
   /// Pacing above the capacity also fills a shallow buffer, so that excess shrinks with the bursts.
   void set_rate(const RateDecision& decision) {
-    const double burst_ratio = to_seconds(burst_duration_) / to_seconds(kMaxBurstDuration);
+    const double burst_ratio = decision.is_saturated ? 1 : to_seconds(burst_duration_) / to_seconds(kMaxBurstDuration);
     bucket_.set_rate(decision.capacity + (decision.pacing_rate - decision.capacity) * (burst_ratio * burst_ratio));
   }
 

@@ -14,6 +14,8 @@ class RoundTripEstimator {
     has_sample_ = true;
   }
 
+  void reset_minimum(Duration minimum, Timestamp now) { minimum_.reset_value(std::max(minimum, get_minimum()), now); }
+
   [[nodiscard]] Duration get_minimum() const { return has_sample_ ? minimum_.get_value() : kInitialRoundTrip; }
   [[nodiscard]] Duration get_smoothed() const { return smoothed_; }
   /// Returns a time that few round trips exceed.

@@ -23,6 +23,12 @@ class WindowedExtremum {
     period_end_ = now + period_;
   }
 
+  /// Forgets the earlier samples.
+  void reset_value(Value value, Timestamp now) {
+    previous_ = current_ = value;
+    period_end_ = now + period_;
+  }
+
   /// Returns a default value before the first sample.
   [[nodiscard]] const Value& get_value() const { return std::min(current_, previous_, Compare{}); }
 

@@ -11,6 +11,8 @@ namespace {
 /// The in-flight limit is the capacity over the minimum round trip plus this: two feedback intervals, so that one lost
 /// report stops nothing, and the link's queue.
 constexpr Duration kInFlightAllowance = 110ms;
+/// A saturated flow cannot make up for a pause, so while its frames can be on time it sends through lost reports.
+constexpr Duration kSaturatedAllowance = 400ms;
 constexpr WireBytes kMinInFlightLimit{12'000};
 /// A flow needs few reports while its path is nearly free of loss and it uses this little of its in-flight limit.
 constexpr std::uint32_t kMaxLazyLossPerMillion = 500;
@@ -33,6 +35,11 @@ constexpr int kPromptTailTimeoutCount = 2;
 constexpr int kMaxTailBackoffShift = 3;
 
 constexpr std::array<std::uint8_t, kMaxDatagramSize> kPadding{};
+
+Duration compute_in_flight_allowance(const RateDecision& decision, Duration min_round_trip) {
+  const bool is_timely = (min_round_trip / 2) + decision.queue_delay < kFrameDeadline;
+  return decision.is_saturated && is_timely ? kSaturatedAllowance : kInFlightAllowance;
+}
 
 SentBurst plan_control_datagram(BurstKind kind, std::size_t payload_size) {
   return {.datagram_size = static_cast<std::uint16_t>(kControlOverhead + payload_size), .kind = kind};
@@ -111,12 +118,18 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
                                 .ends_train = digest.ends_train,
                                 .datagram_count = digest.datagram_count,
                                 .lost_count = digest.lost_count,
-                                .round_trip = round_trip_.get_smoothed()},
+                                .covered_size = feedback.counters.covered.wire_bytes,
+                                .received_size = feedback.counters.received.wire_bytes,
+                                .round_trip = round_trip_.get_smoothed(),
+                                .return_delay = arrival_time - feedback.report_time,
+                                .is_tunnelled = status_.route.is_tunnelled,
+                                .is_unresponsive = is_unresponsive_},
                                now);
     const RateDecision& decision = controller_->get_decision();
     // In a queue that other flows keep full, the estimate follows the flow's own rate, so it refutes no earlier one.
     const WireRate floor = decision.has_standing_queue ? peak_capacity_.get_value() : WireRate{};
     if (decision.is_measured) peak_capacity_.add_sample(std::max(decision.capacity, floor), now);
+    if (decision.has_longer_route) round_trip_.reset_minimum(round_trip - decision.queue_delay, now);
   }
   update_status();
   if (digest.datagram_count > 0) {
@@ -180,7 +193,9 @@ void PathSender::update_status() {
   status_.retransmission_timeout = round_trip_.get_upper_bound() + kMaxFeedbackDelay;
   status_.queue_delay = decision.queue_delay;
   status_.has_standing_queue = decision.has_standing_queue;
-  in_flight_limit_ = std::max(decision.capacity * (status_.min_round_trip + kInFlightAllowance), kMinInFlightLimit);
+  in_flight_limit_ = std::max(
+      decision.capacity * (status_.min_round_trip + compute_in_flight_allowance(decision, status_.min_round_trip)),
+      kMinInFlightLimit);
   probe_time_ = decision.probe_time;
   pacing_expiry_time_ = decision.expiry_time;
   frames_.record_pacing_rate();

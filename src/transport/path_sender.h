@@ -46,6 +46,9 @@ class PathSender final : private SentHistory::Listener {
   /// Starts capacity and MTU probing from `carried`, which is untrusted. A standby sends only urgent traffic.
   void activate_path(const PathEstimate& carried, Timestamp now);
 
+  /// Sets whether the encoder ignores its rate target, so that only the pacer can keep the flow within its link.
+  void set_unresponsive(bool is_unresponsive) { is_unresponsive_ = is_unresponsive; }
+
   /// Processes the feedback in a datagram, and returns its encoded messages, which may be empty.
   /// Returns nothing if it is malformed, forged or replayed, or acknowledges a number that was never sent.
   [[nodiscard]] std::optional<ByteView> handle_datagram(const DatagramArrival& arrival, Timestamp now);
@@ -129,6 +132,7 @@ class PathSender final : private SentHistory::Listener {
   int tail_timeout_count_ = 0;             // Since feedback last covered new datagrams.
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   bool is_active_ = false;
+  bool is_unresponsive_ = false;
   bool is_ping_pending_ = false;
   DatagramType lazy_type_ = DatagramType::lazy_fragment;  // For the newest frame.
   SentBurst written_burst_;                               // Between write_burst and commit_burst.

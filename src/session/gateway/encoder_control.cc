@@ -15,6 +15,8 @@ constexpr Duration kResumeMeasurementTimeout = 150ms;
 constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
 /// An encoder above this fraction of its target may be limited by it.
 constexpr double kTargetLimitedFraction = 0.8;
+/// An encoder that only lags behind a falling target stays under this multiple of it.
+constexpr double kUnresponsiveFactor = 2;
 /// A backlog counts as demand over this time. A shorter one would move a stall's debt to the overloaded flows.
 constexpr Duration kBacklogDrainDuration = 4s;
 constexpr double kUrgentTargetFraction = 0.75;
@@ -55,6 +57,10 @@ void EncoderControl::update_offered_rates(Duration interval) {
 
 bool EncoderControl::is_target_limited() const {
   return capabilities_.obeys_targets && unsolicited_rate_ > mean_target_rate_ * kTargetLimitedFraction;
+}
+
+bool EncoderControl::is_unresponsive() const {
+  return !capabilities_.obeys_targets || unsolicited_rate_ > mean_target_rate_ * kUnresponsiveFactor;
 }
 
 FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlog) const {

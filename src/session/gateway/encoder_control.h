@@ -38,6 +38,8 @@ class EncoderControl {
   [[nodiscard]] WireRate get_unsolicited_rate() const { return unsolicited_rate_; }
   /// Returns whether the encoder produces about as much as its target allows, and so may be held back by it.
   [[nodiscard]] bool is_target_limited() const;
+  /// Returns whether the encoder ignores its target, by its own declaration or by far exceeding it.
+  [[nodiscard]] bool is_unresponsive() const;
 
  private:
   [[nodiscard]] PayloadRate convert_to_payload_rate(WireRate rate) const;

@@ -265,6 +265,7 @@ Duration VideoFlow::get_send_budget() const {
 
 FlowDemand VideoFlow::update_demand(Duration interval) {
   encoder_.update_offered_rates(interval);
+  connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
   return encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size());
 }
 

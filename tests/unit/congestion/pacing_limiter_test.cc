@@ -54,7 +54,7 @@ TEST(DeliveryRateBoundTest, ApproachesCapacityFromBelow) {
         departure_time = std::max(departure_time, sample.send_time) + kSize / capacity;
         sample.arrival_time = std::max<Timestamp>(sample.arrival_time,
                                                   departure_time + kBase.delay + max_jitter * (random() % 100) / 100);
-        const DeliveryRateBound::Bounds bounds = bound.add_sample(sample, kBase, max_jitter / 2);
+        const DeliveryRateBound::Bounds bounds = bound.add_sample(sample, sample.arrival_time, kBase, max_jitter / 2);
         ASSERT_LE(bounds.conservative, bounds.tight);
         ASSERT_LE(bounds.tight.to_mbps(), mbps);
         best_rate = std::max(best_rate, bounds.conservative);

@@ -75,6 +75,11 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     412,                     // The overloaded flows bore the whole debt of a stall.
     714,                     // A brief queue in the link delayed the next grant.
     721792,                  // The checker counted a pause that drained an unavoidable queue beyond the deadline.
+    720439, 704174,          // After a rebinding or a hold, an unresponsive flow took its own queue for a shared one.
+    717376,                  // It took a longer route for a queue.
+    701391,                  // It kept pacing at the whole capacity of a shared link.
+    504736,                  // One train raised a carried estimate before the new path's base delay was known.
+    1013126, 1014756,        // Bursts that a queue or TCP had held renewed the pacing limit.
     717143,                  // The desktop waited for its client to return to a gateway that the client had reported.
     1002665, 1022509,        // A keyframe that had waited in the queue was called too large.
     1010366,                 // The same for one that was still raising a low estimate.
