@@ -43,6 +43,7 @@ Fixes were made against these same seeds, so new seeds may fail more often.
 | 93 | One frame `network_loss` with no drop | The `late` notice overtook a reordered fragment. The outcome now waits for the reordering window. |
 | 11991 | Four standby datagrams missing after a wipe | The client queued a silent standby's record only after it had closed every other link. |
 | 417 | A keyframe that fits was `keyframe_too_large` | A train that spanned a NAT rebinding cut the estimate from 4.4 to 1.6 Mbps. A path challenge now ends the train. |
+| 110698, 701473 and seven more | Datagrams missing after a host loss | See [ledger storage](ledger-storage.md). |
 | 111834, 111851 | A whole connection missing from the ledger | Its closed record was corrupted in the log before its upload. The upload now falls back to a cache in memory. |
 | 110954 | 10 frames without an outcome | The client restarted just as the desktop closed after a move. The desktop now keeps looking for it while interrupted frames are unconfirmed. `SessionEnd` itself is still not acknowledged. |
 | 114026 | 8 frames without an outcome | The desktop was killed, and the closing client ignored the `late` notices on the gateway's stream. |
@@ -89,9 +90,7 @@ Trusting the minimum round trip only while it recurs fixed two of four cases. Ne
 
 | Seeds | Failure | What is known |
 | --- | --- | --- |
-| 701473, 705400, 716679; 703347, 715754 | 1 to 394 datagrams missing from the ledger | Not traced to the end. The first three lose a disk and an endpoint, as in the next row but one. The others lose a disk just after the session's close. |
 | 708698; 717143 | No resume in 2.5 s; a resume after 2.03 s | The client released its spare links, with their 10 s back-off, while it waited for a dead standby. It now keeps them. In 717143, three of four gateways fail within 300 ms. |
-| 110698, 414187 | 35 and 11 datagrams missing from the ledger | The gateway lost its disk, and every endpoint that had the count was killed within about 100 ms of it. Only storage at the endpoints would cover that. |
 | 51, 173, 273, 412, 430, 717, 734 | A share over 10% too low; 10.2 to 11.2% in the first failing window | Non-adaptive encoders that overload a share of 4 to 8 Mbps. The root cause is not established. |
 | 15, 95, 128, 144, 163, 449, 688 | Pacing at 1.3 to 1.9 times the link | Five have an uplink of at most 28 Mbps, where a turn is one datagram and trains rarely form. 163 and 449 are not diagnosed. |
 

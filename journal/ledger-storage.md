@@ -53,3 +53,49 @@ so both databases merge with one `GREATEST` or `MAX`.
   incomplete. The stop now repeats rounds until its timeout.
 - A client could hand over invented records as fast as receipts came back, which would grow the archive without bound.
   Each session now has a limit per minute.
+- `key generate` appended without a sync, and no new directory's parent was synced. Both now use `io/file.h`.
+- With sessions running, the archive alone gave 2,463 datagrams as `complete` where nftables had counted 17,475: it learned
+  of an open connection only at the minute's end. A first entry is now uploaded when the connection opens. A range that
+  starts after that entry's minute and within the last 80 s can still omit the connection.
+- A frame that expired in the path was discarded in memory, but reached the slot only with the next send (seed 5003367).
+
+## A host loss and an endpoint's crash
+
+Between two archive uploads, an endpoint's memory was the only copy of a connection's counts outside the gateway's host.
+Seed 701473 lost 394 datagrams when the desktop crashed 35 ms after the host, and the client 257 ms after it.
+
+| Option | Verdict |
+| --- | --- |
+| Hand over sooner | Detection takes 150 ms, so the window only shrinks. |
+| Copy each checkpoint to the standby | Not built. It more than doubles a standby's messages, and does nothing without a standby. |
+| **A mapped file at each endpoint, which its successor hands over** | Costs the gateway nothing. Alone, it fixed 5 of the 9 open `ledger_sent` seeds. |
+
+The library has no directory of its own, and a default name would collide between fleets on one host, so the application
+names the file. In `vuora run` every endpoint writes its records, but to a file only if the scenario restarts it.
+
+| Seeds | Remaining cause | Change |
+| --- | --- | --- |
+| 414187, 1021014 | A standby without a desktop sent its checkpoint 75 ms after the datagram. | It is sent with the datagram. |
+| 705400 | That change exposed a lost probe, whose count waited 300 ms for a cut-off desktop. | A held echo sends the client a checkpoint. |
+| 715754 | The desktop's close caused an echo to a client that had left. | Removed: clients ignore a repeated echo. |
+| 703347 | Both gateways failed during the close, and the endpoints exited with the records. | They dial up to four more, for 1 s. |
+
+A datagram's count still needs a live endpoint to leave the host. If both endpoints vanish as it is sent, and the host is
+lost over 100 ms later but before its next upload, `ledger_sent` fails. None of 50,000 new seeds did.
+
+## `network_loss` on a saturated host
+
+1,000 sessions, 8 gateways and a silent kill on an 8-core VM, for 9 s. Each row adds one change.
+
+| Change | Flows with more `network_loss` than relay drops, per run | Runs |
+| --- | --- | --- |
+| None | 169 to 796, by up to hundreds of datagrams | 12 of 12 |
+| The client empties its UDP socket, also before a stream record | 0 to 56, by 1 or 2 | 10 of 12 |
+| It reads the tunnel after UDP | 0 to 3 | 7 of 15 |
+| The relay records undelivered tunnelled datagrams as drops | 0 to 2 | 3 of 15 |
+| The client reads the tunnel before each timer | @@ |
+
+The guess of a silent overflow was wrong: the first runs had no `RcvbufErrors`, but 20,000 to 68,000 datagrams were sent and
+never read. A client read 16 datagrams per socket and round, so its backlog grew to seconds. A path challenge on the TCP
+tunnel overtook it and opened a gap, and the link closed with the backlog unread. The later rows are the same race with the
+routes exchanged, which the size of 109 bytes revealed.

@@ -31,6 +31,10 @@ The emulated power loss dropped unsynced writes but spared the shared memory, wh
 
 The disk alone lacked about 0.5 s, so the 100 ms bound rests on the handover, which here lacked nothing.
 
+A later run cut the power of one machine that held two gateways, their SQLite archive and all 20 sessions, and removed the
+shared memory. An unsynced control file came back empty. An appended key, new token files and a revocation survived. The 10
+closed sessions had the relay's 38,575 datagrams in the log and in the archive. The open ones had 11,289 of 11,664, marked.
+
 ## The fleet
 
 These runs used an earlier, lighter `fleet.toml`. **The target is missed.** It ran twice at full size with no clause broken, but `check` declared both runs

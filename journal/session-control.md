@@ -60,5 +60,20 @@ A wiped gateway that reached no peer accepted revoked tokens, because it could n
 A wiped gateway also loses its cached member list. While etcd is down it knows no peer, so it accepts the word of a
 synchronized peer that reconciles with it and has equal digests.
 
-Weaknesses: a majority of wiped gateways, or the only gateway that etcd lists, looks like a new fleet. A gateway with an
-intact but old disk serves without a peer, as a gateway that is cut off does, or one survivor of an outage could serve no one.
+That rule accepted revoked tokens after a majority was wiped, and on an old disk that reached no peer.
+
+## The archive as a further copy
+
+| Option | Verdict |
+| --- | --- |
+| Confirm a change only once the archive has it | A revocation would fail during an archive outage. |
+| Majority quorums for changes and starts | Dead gateways leave etcd, so two majorities need not intersect. |
+| **Write the archive too, and treat every disk as old at the start** | Chosen. A restart beside a serving peer needs neither service. |
+
+The table holds rotated keys, so its buckets are encrypted. A first design trusted any archive that had a table. An SQLite
+file on the same host is as old as the disk, so the archive counts only if a missing gateway has written to it.
+
+`status` showed a gateway that refused every token as `available`, and counted it as room. It is now `catching_up`.
+
+The cost is that a new or wholly wiped fleet cannot start while its archive is down. A change made during an archive outage
+is still missed if all its holders fail before the archive returns, and stays missed until one of them is back.

@@ -161,4 +161,4 @@ once, all five promises held, the worst resume was 781 ms, and the clock error b
 
 With 1,000 sessions, 8 gateways and a silent kill on 8 saturated cores, most sessions did not resume in the remaining 2 s,
 and two of five runs broke `ledger_delivery` with exit code 1. In another, the ledger had 275 datagrams as `network_loss`
-and the relay had dropped 106. The cause is unknown, so that clause is not excused by a lack of CPU time.
+and the relay had dropped 106. [Ledger storage](ledger-storage.md) has the cause.
