@@ -109,7 +109,10 @@ void SimulatedEndpoint::handle_stream_data(Link link, const ReceivedPacket& pack
   if (content == StreamContent::message) {
     endpoint_->handle_stream_message(link.link_id, body, now);
   } else if (content == StreamContent::datagram) {
-    endpoint_->handle_datagram(link.link_id, {.bytes = body, .route = get_route(true), .arrival_time = now}, now);
+    endpoint_->handle_datagram(
+        link.link_id,
+        {.bytes = body, .route = get_route(true), .arrival_time = now, .socket_drop_count = packet.socket_drop_count},
+        now);
   } else {
     network_.write_stream(link.header, StreamContent::finished);
     endpoint_->handle_link_opened(link.link_id, network_.derive_secrets(link.header), now);

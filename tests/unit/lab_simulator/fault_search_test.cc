@@ -97,6 +97,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     715754,   // A standby repeated an echo after both endpoints had left.
     1017323,  // The checker missed a wipe that followed a kill during a drain.
     5003367,  // A crash lost the discards since the last send.
+    6009463,  // A simulated tunnelled datagram lacked the overflow counter that a real one has.
 });
 
 struct OpenSeed {
