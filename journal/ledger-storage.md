@@ -79,9 +79,10 @@ names the file. In `vuora run` every endpoint writes its records, but to a file 
 | 705400 | That change exposed a lost probe, whose count waited 300 ms for a cut-off desktop. | A held echo sends the client a checkpoint. |
 | 715754 | The desktop's close caused an echo to a client that had left. | Removed: clients ignore a repeated echo. |
 | 703347 | Both gateways failed during the close, and the endpoints exited with the records. | They dial up to four more, for 1 s. |
+| A fleet of one | The only holder of a handover was wiped before its upload. | Each new link repeats the records that lack a second holder. |
 
 A datagram's count still needs a live endpoint to leave the host. If both endpoints vanish as it is sent, and the host is
-lost over 100 ms later but before its next upload, `ledger_sent` fails. None of 50,000 new seeds did.
+lost over 100 ms later but before its next upload, `ledger_sent` fails. None of 74,000 new seeds did.
 
 ## `network_loss` on a saturated host
 
@@ -93,9 +94,10 @@ lost over 100 ms later but before its next upload, `ledger_sent` fails. None of 
 | The client empties its UDP socket, also before a stream record | 0 to 56, by 1 or 2 | 10 of 12 |
 | It reads the tunnel after UDP | 0 to 3 | 7 of 15 |
 | The relay records undelivered tunnelled datagrams as drops | 0 to 2 | 3 of 15 |
-| The client reads the tunnel before each timer | @@ |
+| The client reads the tunnel before each timer | 0 or 1 | 1 of 24 |
 
 The guess of a silent overflow was wrong: the first runs had no `RcvbufErrors`, but 20,000 to 68,000 datagrams were sent and
 never read. A client read 16 datagrams per socket and round, so its backlog grew to seconds. A path challenge on the TCP
 tunnel overtook it and opened a gap, and the link closed with the backlog unread. The later rows are the same race with the
-routes exchanged, which the size of 109 bytes revealed.
+routes exchanged, which the size of 109 bytes revealed. The remaining case is probably a challenge that arrived between
+the link's last read and its close: the client never saw it, and the relay cannot know that.

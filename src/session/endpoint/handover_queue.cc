@@ -30,13 +30,13 @@ void HandoverQueue::add_record(const EndpointRecord& record) {
   entries_.push_back({.serial = ++last_serial_, .record = record});
 }
 
-std::optional<LedgerHandover> HandoverQueue::poll_handover(GatewayId gateway_id, Cursor& cursor, Timestamp now) {
+std::optional<LedgerHandover> HandoverQueue::poll_handover(Cursor& cursor, Timestamp now) {
   if (is_confirmed(cursor)) return std::nullopt;
   erase_entries([&](const Entry& entry) { return now >= entry.expiry_time; });
   LedgerHandover handover;
   std::size_t record_count = 0;
   for (const Entry& entry : entries_) {
-    if (entry.first_holder == gateway_id) continue;
+    if (entry.serial <= cursor.confirmed_serial) continue;
     if (record_count++ == LedgerHandover::kMaxRecordCount) break;
     std::visit(Overloaded{[&](const GatewayRecord& record) { handover.gateway_records.push_back(record); },
                           [&](const ClientRecord& record) { handover.client_records.push_back(record); },
@@ -51,7 +51,9 @@ std::optional<LedgerHandover> HandoverQueue::poll_handover(GatewayId gateway_id,
   return handover;
 }
 
-void HandoverQueue::handle_receipt(GatewayId gateway_id, const LedgerReceipt& receipt, Timestamp now) {
+void HandoverQueue::handle_receipt(GatewayId gateway_id, Cursor& cursor, const LedgerReceipt& receipt, Timestamp now) {
+  if (receipt.handover_id > cursor.sent_serial) return;
+  cursor.confirmed_serial = std::max(cursor.confirmed_serial, receipt.handover_id);
   for (Entry& entry : entries_) {
     if (entry.serial > receipt.handover_id || entry.first_holder) continue;
     entry.first_holder = gateway_id;

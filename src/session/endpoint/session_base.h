@@ -55,7 +55,8 @@ class SessionBase : public Interface {
                             [&](const Close& close) { handle_close(*link, close, now); },
                             [&](const Membership& membership) { handle_membership(membership); },
                             [&](const LedgerReceipt& receipt) {
-                              handovers_.handle_receipt(link->get_gateway_id(), receipt, now);
+                              handovers_.handle_receipt(link->get_gateway_id(), link->get_handover_cursor(), receipt,
+                                                        now);
                             },
                             [&](const auto& /*other*/) { handle_role_message(*link, *message, now); }},
                  *message);
@@ -348,7 +349,7 @@ class SessionBase : public Interface {
     }
     for (Link& link : links_) {
       if (!link.is_responsive() && link.get_phase() != LinkPhase::lingering) continue;
-      if (const auto handover = handovers_.poll_handover(link.get_gateway_id(), link.get_handover_cursor(), now)) {
+      if (const auto handover = handovers_.poll_handover(link.get_handover_cursor(), now)) {
         link.send_common_message(*handover);
       }
     }

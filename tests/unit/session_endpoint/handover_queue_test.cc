@@ -9,9 +9,10 @@ class HandoverQueueTest : public testing::Test {
  protected:
   /// Returns the number of records that `gateway_id` is sent at `now`.
   std::size_t hand_over(GatewayId gateway_id, Duration now, bool sends_receipt = true) {
-    const auto handover = queue_.poll_handover(gateway_id, cursors_.at(gateway_id), Timestamp{now});
+    const auto handover = queue_.poll_handover(cursors_.at(gateway_id), Timestamp{now});
     if (!handover) return 0;
-    if (sends_receipt) queue_.handle_receipt(gateway_id, {handover->handover_id}, Timestamp{now});
+    if (sends_receipt)
+      queue_.handle_receipt(gateway_id, cursors_.at(gateway_id), {handover->handover_id}, Timestamp{now});
     return handover->client_records.size();
   }
 
@@ -30,7 +31,8 @@ class HandoverQueueTest : public testing::Test {
 TEST_F(HandoverQueueTest, KeepsRecordUntilTwoDifferentGatewaysConfirmIt) {
   queue_.add_record(ClientRecord{});
   EXPECT_EQ(hand_over(0, 0s), 1);
-  cursors_[0] = {};  // A new link to the same gateway.
+  cursors_[0] = {};  // A new link to the same gateway, which may have been wiped.
+  EXPECT_EQ(hand_over(0, 1s), 1);
   EXPECT_EQ(hand_over(0, 1s), 0);
   EXPECT_TRUE(queue_.is_confirmed(cursors_[0]));
   EXPECT_EQ(hand_over(1, 2s), 1);
@@ -42,7 +44,7 @@ TEST_F(HandoverQueueTest, SuccessorHandsOverNewestOpenRecordUntilTwoGatewaysConf
   queue_.save_open_record(ClientRecord{.version = 2});
   EXPECT_EQ(hand_over(0, 0s), 0);
   restart_endpoint();
-  EXPECT_THAT(queue_.poll_handover(0, cursors_[0], {}).value_or(LedgerHandover{}).client_records,
+  EXPECT_THAT(queue_.poll_handover(cursors_[0], {}).value_or(LedgerHandover{}).client_records,
               testing::ElementsAre(ClientRecord{.version = 2}));
   restart_endpoint();
   EXPECT_EQ(hand_over(0, 0s), 1);
