@@ -28,6 +28,8 @@ constexpr double kMinGrowthFactor = 1.02;
 constexpr Duration kGrowthDuration = 150ms;
 /// With a 40 ms stall, this gain still gives promise 3's 90% of the link.
 constexpr double kDrainGain = 0.96;
+/// A slower flow would not get a small keyframe across in time, so it yields only to loss.
+constexpr WireRate kMinCompetingRate = WireRate::from_mbps(2.5);
 /// The queue is emptied this often, for at most this long, to measure the base delay.
 constexpr Duration kEmptyingInterval = 10s;
 constexpr Duration kMaxEmptyingDuration = 2s;
@@ -37,7 +39,7 @@ constexpr double kGainPerOverflowRate = 3;
 constexpr double kMinOverflowGain = 0.98;
 /// Above this overflow rate, the capacity is too high.
 constexpr double kMaxOverflowRate = 0.07;
-constexpr Duration kUnbufferedHoldDuration = 3s;
+constexpr Duration kUnbufferedHoldDuration = 2s;
 constexpr Duration kOverflowWindowDuration = 250ms;
 constexpr WireBytes kMinOverflowWindowSize{100'000};
 
@@ -92,9 +94,11 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   const Duration target_delay = compute_target_delay(report.round_trip, point.queue_delay, link.capacity);
   const std::span<const Point> interval = select_interval(link.jitter);
   const Duration sustained_delay = interval.empty() ? point.queue_delay : find_min_queue_delay(interval);
+  const bool is_continuous = !interval.empty() && interval.front().arrival_time >= pause_end_time_;
+  const bool is_limited = !interval.empty() && is_paced(interval, link.capacity);
   // On a shared link, single bursts show the whole link, which the flow may take only while it is unused.
   const bool is_congested = compute_waiting_time(point.queue_delay, link) > target_delay || is_overflowing();
-  const bool is_unused = sustained_delay < target_delay / 2 && overflow_rate_ < kMaxOverflowRate / 3;
+  const bool is_unused = (sustained_delay < target_delay / 2 || !is_limited) && overflow_rate_ < kMaxOverflowRate / 3;
   const bool follows_trains = link.train_capacity > link.capacity
                                   ? is_unused
                                   : is_congested && link.train_capacity < link.capacity * kSteepDecreaseFactor;
@@ -102,10 +106,9 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   if (const WireRate loss_bound = compute_loss_bound(interval, link); loss_bound < capacity) {
     // A link that buffers no datagram drops every second one just above its capacity, which halves the delivery rate.
     const WireRate unbuffered_rate = compute_unbuffered_rate(interval, link.jitter);
-    if (unbuffered_rate > loss_bound) unbuffered_end_time_ = now + kUnbufferedHoldDuration;
+    if (unbuffered_rate * kGrowthGain > capacity) unbuffered_end_time_ = now + kUnbufferedHoldDuration;
     capacity = std::min(capacity, std::max(loss_bound, unbuffered_rate));
   }
-  const bool is_continuous = !interval.empty() && interval.front().arrival_time >= pause_end_time_;
   if (is_continuous) {
     queue_depth_.add_sample(sustained_delay, now);
     capacity = std::min(capacity, compute_delay_bound(interval, link, target_delay));
@@ -114,7 +117,7 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   if (lower_bound > capacity * kMinGrowthFactor) growth_end_time_ = now + report.round_trip + kGrowthDuration;
   update_pacing_gain(link, target_delay, now);
 
-  if (link.has_long_train || is_overflowing() || (is_continuous && is_paced(interval, link.capacity))) {
+  if (link.has_long_train || is_overflowing() || (is_continuous && is_limited)) {
     saturation_end_time_ = now + kSaturationHoldDuration;
   }
   if (now >= saturation_end_time_) return std::nullopt;
@@ -154,6 +157,9 @@ void BacklogController::update_overflow_rate(const Point& previous, const Link& 
   const double lost = is_queue_full(link) ? std::min(covered - received, received / 2) : 0;
   const WireBytes window_size = std::max(kMinOverflowWindowSize, compute_lower_bound(link) * kOverflowWindowDuration);
   const double total = received + lost;
+  overflow_rate_ /=
+      1 + (to_seconds(std::max(points_.back().send_time - previous.send_time - kMinPauseDuration * 2, 0ns)) /
+           to_seconds(kOverflowWindowDuration));
   overflow_rate_ += (lost - (overflow_rate_ * total)) / (total + static_cast<double>(window_size.count));
 }
 
@@ -220,7 +226,8 @@ void BacklogController::update_pacing_gain(const Link& link, Duration target_del
   // A long queue that has stood for a second and still grows is a loss-based flow's, which takes what this flow yields.
   const bool is_competing = link.delays.get_standing_delay() > target_delay * 3 / 2 &&
                             compute_waiting_time(link.delays.get_queue_growth(), link) > 0ns;
-  const double min_gain = is_competing ? 1 : kDrainGain;
+  const double competing_gain = link.capacity < kMinCompetingRate ? kMaxGain : 1;
+  const double min_gain = is_competing ? competing_gain : kDrainGain;
   const double max_gain = now < growth_end_time_ ? kGrowthGain : kMaxGain;
   const double delay_gain =
       is_emptying ? min_gain

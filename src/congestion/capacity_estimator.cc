@@ -17,6 +17,8 @@ constexpr WireBytes kLargeTrainSize{16'000};
 /// At start-up, a train of four datagrams also measures a link that it kept busy for longer than jitter usually lasts.
 constexpr WireBytes kMinSlowTrainSize{4'800};
 constexpr Duration kMinSlowTrainSpan = 5ms;
+/// A shallow buffer drops at least this many datagrams of the first probe. The few that remain must measure the link.
+constexpr std::int64_t kMinOverflowCount = 6;
 constexpr WireBytes kMinTrainSize{1'600};  // More than one datagram.
 /// If nothing larger arrived, the path dropped the train's fragments for their size, which says nothing of its rate.
 constexpr WireBytes kMaxMessageSize{600};
@@ -97,6 +99,9 @@ void CapacityEstimator::replace_capacity(WireRate capacity) {
 }
 
 void CapacityEstimator::add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now) {
+  has_overflowed_ =
+      !is_measured_ &&
+      (has_overflowed_ || (report.lost_count >= kMinOverflowCount && report.lost_count * 2 > report.datagram_count));
   for (const DeliverySample& sample : report.samples) {
     if (train_ && train_->first.train_id != sample.train_id) finish_train(base, now);
     const Duration idle_duration = compute_idle_duration(sample, base);
@@ -225,7 +230,8 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
   // A probe under the pacing limit is short at a stale estimate, but long on the link.
   const bool has_outlasted_estimate =
       !is_measured_ && train->size >= kMinSlowTrainSize && measurement.span - train->idle_duration >= kMinSlowTrainSpan;
-  if (has_outlasted_estimate || lasts_for(std::max(kMinTrainDuration, 5 * jitter_))) {
+  if (has_outlasted_estimate || (has_overflowed_ && measurement.max_dispersion < capacity_) ||
+      lasts_for(std::max(kMinTrainDuration, 5 * jitter_))) {
     apply_measurement(*train, measurement);
     ++measurement_count_;
     is_measured_ = is_measured_ || (measurement_count_ >= kStartupMeasurementCount && decrease_.count == 0);

@@ -108,6 +108,7 @@ class CapacityEstimator {
   Streak decrease_;
   Streak sustained_decrease_;  // Counts short trains too.
   bool is_measured_ = false;
+  bool has_overflowed_ = false;  // Before the first measurement.
   bool is_carried_ = false;
   WireRate upper_bound_ = kMaxCapacity;
   std::int64_t measurement_count_ = 0;

@@ -68,6 +68,9 @@ constexpr Duration kMinProbeInterval = 120ms;
 constexpr std::int64_t kMaxProbeDoublingCount = 4;
 constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
 constexpr Duration kProbeBudgetDepth = 8s;
+/// Once that budget is spent, this reserve renews the pacing limit.
+constexpr WireRate kProbeReserveRate = WireRate::from_mbps(0.12);
+constexpr Duration kProbeReserveDepth = 16s;  // Every attempt of one renewal, at the largest probe size.
 constexpr double kHeadroomUtilization = 0.6;
 /// A link that limits encoders, at under this part of its earlier capacity, is likely to recover. It is probed within
 /// the longer interval, and at the shorter one while each probe shows kMinProbedGrowth.
@@ -85,6 +88,8 @@ constexpr double kRenewedFraction = 0.8;
 /// While the pacing limit is under the estimate, each probe that raises it by this factor is followed by another.
 constexpr double kMinRampFactor = 1.1;
 constexpr double kMaxEstimatePerLimit = 1.5;
+/// A delay that lasts this many times the mean jitter is a queue.
+constexpr int kLastingJitterMultiple = 16;
 
 /// Datagrams that a host delivers together arrive within this time of each other.
 constexpr Duration kMaxBatchGap = 2ms;
@@ -110,7 +115,9 @@ double compute_excess_ratio(Duration delay, Duration scale) {
 
 }  // namespace
 
-DispersionController::DispersionController(Timestamp now) : probe_budget_(kMaxProbeRate, kProbeBudgetDepth, now) {}
+DispersionController::DispersionController(Timestamp now)
+    : probe_budget_(kMaxProbeRate, kProbeBudgetDepth, now),
+      probe_reserve_(kProbeReserveRate, kProbeReserveDepth, now) {}
 
 void DispersionController::activate_path(const PathEstimate& carried, Timestamp now) {
   const PacingLimit& limit = carried.pacing_limit;
@@ -126,6 +133,7 @@ void DispersionController::activate_path(const PathEstimate& carried, Timestamp 
     const bool follows_outage = carried.capacity < kMinCarriedCapacity;
     decision_.is_measured = !follows_outage && limiter_.get_limit().rate >= carried.capacity * kRenewedFraction;
     estimator_.carry_capacity(follows_outage ? kCapacityAfterOutage : carried.capacity);
+    earlier_capacity_.add_sample(estimator_.get_capacity(), now);
   }
   decision_.probe_time = now;
   handle_expiry(now);
@@ -138,7 +146,7 @@ void DispersionController::update_ramp(Timestamp now) {
   const bool has_lapsed = limit.expiry_time == kNever && estimator_.get_capacity() > limit.rate * kMaxEstimatePerLimit;
   // From kInitialCapacity on, a single burst is long enough to prove more than its pacing rate.
   const bool is_complete = limit.rate >= std::min(estimator_.get_capacity(), kInitialCapacity) ||
-                           delays_.get_queue_growth() > kBacklogQueueDelay;
+                           (delays_.get_queue_growth() > kBacklogQueueDelay && has_lasting_queue(now));
   ramp_.update_ramp(limit.rate, has_lapsed, is_complete, round_trip_, now);
   decision_.is_ramping = ramp_.is_active(now);
 }
@@ -166,6 +174,10 @@ void DispersionController::apply_bounds(const DeliveryReport& report, Timestamp 
       limiter_.add_limit({decision_.capacity, unproven_limit_end_time_});
     }
     min_capacity = std::max(min_capacity, bounds.conservative);
+    // Behind a standing queue nothing else raises the estimate, which noise would lower until no keyframe fits.
+    if (delays_.get_standing_delay() > kDelayTolerance && !report.is_tunnelled) {
+      min_capacity = std::max(min_capacity, std::min(bounds.tight, kCapacityAfterOutage));
+    }
   }
   // Soon after a decrease, an interval may still include the earlier capacity.
   const bool is_current = now > decrease_time_ + DeliveryRateBound::kMaxIntervalDuration;
@@ -204,6 +216,11 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   // The ramp's trains measure the limit at which they left. A slower link ends the ramp.
   const WireRate ramp_target = std::min(previous_capacity, kInitialCapacity);
   if (ramp_.is_active(now) && estimator_.get_capacity() < ramp_target) estimator_.set_capacity(ramp_target);
+  if (delays_.get_queue_growth() <= kDelayTolerance) short_queue_time_ = now;
+  // A ramp's trains leave far below the estimate, so without a lasting queue they refute it only by their jitter.
+  if (ramp_.is_active(now) && !has_lasting_queue(now)) {
+    estimator_.set_capacity(std::max(estimator_.get_capacity(), previous_capacity));
+  }
   if (estimator_.get_capacity() < previous_capacity) decrease_time_ = now;
   // Held bursts have renewed the limit on trust in an estimate that is now refuted.
   if (estimator_.get_capacity() < previous_capacity * kRenewedFraction && now < unproven_limit_end_time_) {
@@ -254,7 +271,8 @@ void DispersionController::handle_probe_started(Timestamp now) {
   probe_start_time_ = now;
   capacity_at_probe_ = decision_.capacity;
   ++unanswered_probe_count_;
-  if (now >= probe_budget_.get_ready_time()) probe_budget_.charge_bytes(compute_probe_size(decision_), now);
+  TokenBucket& budget = now >= probe_budget_.get_ready_time() ? probe_budget_ : probe_reserve_;
+  if (now >= budget.get_ready_time()) budget.charge_bytes(compute_probe_size(decision_), now);
   decision_.probe_time = compute_probe_time();
 }
 
@@ -292,7 +310,9 @@ double DispersionController::compute_pacing_gain() const {
   const double gain = is_slow_start
                           ? kSlowStartGain
                           : std::clamp(peak_capacity_.get_value() * kPeakFraction / capacity, min_gain, max_gain);
-  const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
+  // A slow flow does not yield to a standing queue.
+  const Duration queue_delay =
+      is_backlogged && capacity > kCapacityAfterOutage ? delays_.get_queue_delay() : delays_.get_queue_growth();
   return std::lerp(gain, is_backlogged ? 1 : kPacingGain,
                    compute_excess_ratio(queue_delay, kBacklogQueueDelay - kDelayTolerance));
 }
@@ -310,10 +330,16 @@ Timestamp DispersionController::compute_probe_time() const {
   }
   const Timestamp renewal_time =
       std::max(find_renewed_limit().expiry_time - kRenewalLeadTime, answer_time + kMinProbeInterval);
-  if (unanswered_probe_count_ > 0)
-    return std::min(answer_time + compute_probe_interval(unanswered_probe_count_ - 1), renewal_time);
-  if (!estimator_.is_measured()) return estimator_.get_measurement_time();
-  return std::min(std::max(compute_regular_probe_time(), probe_budget_.get_ready_time()), renewal_time);
+  Timestamp time = estimator_.is_measured() ? compute_regular_probe_time() : estimator_.get_measurement_time();
+  if (unanswered_probe_count_ > 0) time = answer_time + compute_probe_interval(unanswered_probe_count_ - 1);
+  // A saturated uplink spreads probes so that they prove nothing, and repeating them would saturate it further.
+  const Timestamp budget_time = probe_budget_.get_ready_time();
+  return std::min(std::max(time, budget_time),
+                  std::max(renewal_time, std::min(budget_time, probe_reserve_.get_ready_time())));
+}
+
+bool DispersionController::has_lasting_queue(Timestamp now) const {
+  return now >= short_queue_time_ + kLastingJitterMultiple * estimator_.get_jitter();
 }
 
 bool DispersionController::has_steady_slow_link() const {

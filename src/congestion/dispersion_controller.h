@@ -32,6 +32,8 @@ class DispersionController final : public CongestionController {
   bool apply_backlog(const DeliveryReport& report, WireRate previous_capacity, Timestamp now);
   void update_rates(Duration queue_growth);
   [[nodiscard]] double compute_pacing_gain() const;
+  /// Returns whether the delay has been raised for longer than jitter explains.
+  [[nodiscard]] bool has_lasting_queue(Timestamp now) const;
   /// Returns whether the flow has a slow link to itself whose capacity rarely changes.
   [[nodiscard]] bool has_steady_slow_link() const;
   [[nodiscard]] Timestamp compute_regular_probe_time() const;
@@ -55,6 +57,7 @@ class DispersionController final : public CongestionController {
   Timestamp standing_queue_time_ = Timestamp::min();
   Timestamp probe_start_time_ = kNever;
   Timestamp report_time_ = Timestamp::min();
+  Timestamp short_queue_time_ = Timestamp::min();
   Timestamp decrease_time_ = Timestamp::min();
   Timestamp growth_end_time_ = Timestamp::min();
   Timestamp slow_start_end_time_ = Timestamp::min();
@@ -65,6 +68,7 @@ class DispersionController final : public CongestionController {
   WireRate capacity_at_probe_;
   /// Bounds the probes on a link whose measurements never agree.
   TokenBucket probe_budget_;
+  TokenBucket probe_reserve_;
   BacklogController backlog_;
 };
 
