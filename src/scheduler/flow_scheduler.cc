@@ -21,6 +21,9 @@ constexpr double kSpeculativeDelay = 1.5;
 constexpr double kMaxBatchLead = 0.125;
 constexpr double kMaxShardLead = 1;
 
+/// What an overloaded flow bears beyond its part of a debt, in lookaheads, so that the light flows catch up at once.
+constexpr double kDebtLoan = 0.5;
+
 /// How far guaranteed service may put a flow ahead, in lookaheads. The flow sends nothing while backlogged flows make
 /// up that lead, so an unbounded one would freeze it when the debt split ends.
 constexpr double kMaxGuaranteedLead = 2;
@@ -93,12 +96,11 @@ void FlowScheduler::remove_flow(FlowId flow_id) {
   if (flow_id < flows_.size()) flows_[flow_id] = {};
 }
 
-/// A flow lends one lookahead beyond its part of the debt, so that the light flows catch up at once.
 void FlowScheduler::update_guarantee(FlowId flow_id, bool exceeds_share) {
   const FairQueuingClock& clock = permit_.clock;
   VirtualTime& tag = flows_[flow_id].guarantee_tag;
   tag = exceeds_share && clock.is_debt_split ? std::max(tag, clock.guaranteed_time - clock.lookahead)
-                                             : clock.guaranteed_time + clock.lookahead;
+                                             : clock.guaranteed_time + (kDebtLoan * clock.lookahead);
   if (exceeds_share) overloaded_queue_.lower_key(flow_id, tag);
 }
 

@@ -50,6 +50,7 @@ void EncoderControl::update_offered_rates(Duration interval) {
     measured_duration_ = std::min(measured_duration_ + interval, kRateTimeConstant);
   }
   const auto update_mean = [gain](WireRate& mean, WireRate sample) { mean = mean + (sample - mean) * gain; };
+  latest_rate_ = (unsolicited_size_ + granted_size_) / interval;
   update_mean(unsolicited_rate_, std::exchange(unsolicited_size_, {}) / interval);
   update_mean(granted_rate_, std::exchange(granted_size_, {}) / interval);
   update_mean(mean_target_rate_, announced_target_rate_);
@@ -65,8 +66,11 @@ bool EncoderControl::is_unresponsive() const {
 
 FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlog) const {
   const WireRate path_rate = connection_.get_path().get_status().drain_rate;
-  const WireRate offered_rate = std::min(path_rate, get_offered_rate() + backlog / kBacklogDrainDuration);
-  return {.rate = is_target_limited() ? path_rate : offered_rate, .weight = weight, .offered_rate = offered_rate};
+  const auto add_backlog = [&](WireRate rate) { return std::min(path_rate, rate + backlog / kBacklogDrainDuration); };
+  // A stall cuts the adaptive encoders' targets at once, which raises the other flows' shares before any mean shows it.
+  return {.rate = is_target_limited() ? path_rate : add_backlog(get_offered_rate()),
+          .weight = weight,
+          .offered_rate = add_backlog(capabilities_.obeys_targets ? latest_rate_ : get_offered_rate())};
 }
 
 void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {

@@ -53,6 +53,7 @@ class EncoderControl {
   Duration measured_duration_{};
   WireRate unsolicited_rate_;
   WireRate granted_rate_;
+  WireRate latest_rate_;  // Of all frames in the last interval of update_offered_rates.
   WireRate target_rate_;
   WireRate mean_target_rate_;
   WireRate announced_target_rate_;

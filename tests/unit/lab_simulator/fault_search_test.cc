@@ -74,6 +74,9 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     404539,                  // A carried pacing limit expired before the first probe was answered.
     412,                     // The overloaded flows bore the whole debt of a stall.
     714,                     // A brief queue in the link delayed the next grant.
+    1022465,                 // The first keyframe of a storm was shed, and the flow idled until its encoder answered.
+    173, 700888,             // The split of a stall's debt followed stale offered rates.
+    1012160, 713870,         // The checker took a stall out of the window at the mean share.
     721792,                  // The checker counted a pause that drained an unavoidable queue beyond the deadline.
     720439, 704174,          // After a rebinding or a hold, an unresponsive flow took its own queue for a shared one.
     717376,                  // It took a longer route for a queue.
@@ -109,8 +112,7 @@ struct OpenSeed {
 
 /// Seeds that still fail. Each must fail in its clause and in no other, so a fix must move it to kRegressionSeeds.
 constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
-    {173, "fair_share"},  // Two stalls of over 40 ms in one second.
-    {717, "fair_share"},
+    {717, "fair_share"},  // A keyframe storm after three stalls.
     {273, "fair_share"},  // A flow overfills its link's queue, and then pauses.
 });
 

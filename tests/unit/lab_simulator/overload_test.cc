@@ -70,6 +70,18 @@ TEST(OverloadTest, KeepsSharesWhenSessionsArriveDuringDebtSplit) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+TEST(OverloadTest, KeepsShareOfFlowWhoseKeyframeExceedsIt) {
+  const SimulatedRun run(R"(
+    duration_s = 4
+    warmup_s = 1
+    cluster = { uplink_mbps = 25 }
+    groups = [
+      { name = "a", session_count = 2, trace = "traces/video.csv", adaptive = false, keyframe_bytes = 300000 },
+      { name = "b", session_count = 2, trace = "traces/video.csv", adaptive = false, keyframe_bytes = 30000, start_s = 1 },
+    ])");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 TEST(OverloadTest, FillsLinkThatIsSlightlySlowerThanTheShare) {
   const SimulatedRun run = simulate_storm(200'000, R"([[groups]]
     name = "slow"

@@ -35,6 +35,13 @@ TEST_F(UplinkPacerTest, RepaysStallWithoutBurst) {
   EXPECT_EQ(pacer_.get_forgiven_debt().count, 0);
 }
 
+TEST_F(UplinkPacerTest, RepaysNoFasterThanTheMaxRepaymentRate) {
+  pacer_.set_max_repayment_rate(WireRate::from_mbps(100));
+  send_backlog(1s);
+  now_ += 40ms;
+  EXPECT_NEAR(send_backlog(1s), 9'700, 15);
+}
+
 TEST_F(UplinkPacerTest, ForgivesAndCountsDebtOverCap) {
   send_backlog(1s);
   now_ += 301ms;
