@@ -82,7 +82,8 @@ names the file. In `vuora run` every endpoint writes its records, but to a file 
 | A fleet of one | The only holder of a handover was wiped before its upload. | Each new link repeats the records that lack a second holder. |
 
 A datagram's count still needs a live endpoint to leave the host. If both endpoints vanish as it is sent, and the host is
-lost over 100 ms later but before its next upload, `ledger_sent` fails. None of 74,000 new seeds did.
+lost over 100 ms later but before its next upload, `ledger_sent` fails. None of 74,000 new seeds did. A harsher scenario lost
+the last 2 datagrams (7 ms) of a connection so: its desktop crashed, and its client's tunnel was waiting for a retransmission.
 
 ## `network_loss` on a saturated host
 

@@ -73,6 +73,8 @@ That rule accepted revoked tokens after a majority was wiped, and on an old disk
 The table holds rotated keys, so its buckets are encrypted. A first design trusted any archive that had a table. An SQLite
 file on the same host is as old as the disk, so the archive counts only if a missing gateway has written to it.
 
+A wiped gateway first needed an empty majority as well. In a fleet of two with the other drained, no session ever resumed.
+
 `status` showed a gateway that refused every token as `available`, and counted it as room. It is now `catching_up`.
 
 The cost is that a new or wholly wiped fleet cannot start while its archive is down. A change made during an archive outage

@@ -59,6 +59,7 @@ def test_wiped_gateway_refuses_every_token_until_it_has_caught_up(fleet, open_se
     for gateway in (wiped, other):
         gateway.stop_process(signal.SIGKILL)
     wiped.wipe_data()
+    (fleet.directory / "archive.sqlite").unlink()
     wiped.start_process()
     wiped.stop_process()
     wiped.start_process()
@@ -72,6 +73,18 @@ def test_wiped_gateway_refuses_every_token_until_it_has_caught_up(fleet, open_se
     other.start_process()
     assert session.wait_for_close() == {"session_revoked"}
     assert session.shown_count == 0
+    open_session([wiped], 8).wait_for_frames()
+
+
+def test_wiped_gateway_without_peers_catches_up_from_the_archive(fleet, open_session):
+    wiped, other = fleet.start_gateways(2)
+    tokens = other.run_command("token", "--session", 7)
+    other.call_api("POST", "/v1/sessions/7/revoke")
+    for gateway in (wiped, other):
+        gateway.stop_process(signal.SIGKILL)
+    wiped.wipe_data()
+    wiped.start_process()
+    assert open_session([wiped], tokens=tokens).wait_for_close() == {"session_revoked"}
     open_session([wiped], 8).wait_for_frames()
 
 
