@@ -23,9 +23,9 @@ constexpr WireBytes kFullDatagramSize{1'538};
 
 /// The gain at an empty queue. While the proven rate rises, it has no error, and may use the whole pacing limit.
 constexpr double kMaxGain = 1.15;
-constexpr double kGrowthGain = 1.2;
+constexpr double kBacklogGrowthGain = 1.2;
 constexpr double kMinGrowthFactor = 1.02;
-constexpr Duration kGrowthDuration = 150ms;
+constexpr Duration kBacklogGrowthDuration = 150ms;
 /// With a 40 ms stall, this gain still gives promise 3's 90% of the link.
 constexpr double kDrainGain = 0.96;
 /// A slower flow would not get a small keyframe across in time, so it yields only to loss.
@@ -34,7 +34,7 @@ constexpr WireRate kMinCompetingRate = WireRate::from_mbps(2.5);
 constexpr Duration kEmptyingInterval = 10s;
 constexpr Duration kMaxEmptyingDuration = 2s;
 
-/// The gain falls from kGrowthGain with the overflow rate. They balance at about 5%, within promise 3's 10%.
+/// The gain falls from kBacklogGrowthGain with the overflow rate. They balance at about 5%, within promise 3's 10%.
 constexpr double kGainPerOverflowRate = 3;
 constexpr double kMinOverflowGain = 0.98;
 /// Above this overflow rate, the capacity is too high.
@@ -106,7 +106,7 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   if (const WireRate loss_bound = compute_loss_bound(interval, link); loss_bound < capacity) {
     // A link that buffers no datagram drops every second one just above its capacity, which halves the delivery rate.
     const WireRate unbuffered_rate = compute_unbuffered_rate(interval, link.jitter);
-    if (unbuffered_rate * kGrowthGain > capacity) unbuffered_end_time_ = now + kUnbufferedHoldDuration;
+    if (unbuffered_rate * kBacklogGrowthGain > capacity) unbuffered_end_time_ = now + kUnbufferedHoldDuration;
     capacity = std::min(capacity, std::max(loss_bound, unbuffered_rate));
   }
   if (is_continuous) {
@@ -114,7 +114,7 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
     capacity = std::min(capacity, compute_delay_bound(interval, link, target_delay));
   }
   const WireRate lower_bound = compute_lower_bound(link);
-  if (lower_bound > capacity * kMinGrowthFactor) growth_end_time_ = now + report.round_trip + kGrowthDuration;
+  if (lower_bound > capacity * kMinGrowthFactor) growth_end_time_ = now + report.round_trip + kBacklogGrowthDuration;
   update_pacing_gain(link, target_delay, now);
 
   if (link.has_long_train || is_overflowing() || (is_continuous && is_limited)) {
@@ -228,13 +228,14 @@ void BacklogController::update_pacing_gain(const Link& link, Duration target_del
                             compute_waiting_time(link.delays.get_queue_growth(), link) > 0ns;
   const double competing_gain = link.capacity < kMinCompetingRate ? kMaxGain : 1;
   const double min_gain = is_competing ? competing_gain : kDrainGain;
-  const double max_gain = now < growth_end_time_ ? kGrowthGain : kMaxGain;
+  const double max_gain = now < growth_end_time_ ? kBacklogGrowthGain : kMaxGain;
   const double delay_gain =
       is_emptying ? min_gain
                   : std::max(std::lerp(max_gain, 1, to_seconds(waiting_time) / to_seconds(target_delay)), min_gain);
-  const double loss_gain = now < unbuffered_end_time_
-                               ? kMinOverflowGain
-                               : std::max(kGrowthGain - (kGainPerOverflowRate * overflow_rate_), kMinOverflowGain);
+  const double loss_gain =
+      now < unbuffered_end_time_
+          ? kMinOverflowGain
+          : std::max(kBacklogGrowthGain - (kGainPerOverflowRate * overflow_rate_), kMinOverflowGain);
   pacing_gain_ = std::min(delay_gain, loss_gain);
 }
 
