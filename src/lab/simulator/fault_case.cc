@@ -64,6 +64,8 @@ class CaseGenerator {
     double min_session_mbps = 0;
   };
 
+  [[nodiscard]] bool is_wide() const { return seed_ >= kFirstWideSeed; }
+
   double draw_fraction() { return to_unit_interval(derive_seed("fault_case", {seed_, draw_count_++})); }
   bool draw_boolean(double probability) { return draw_fraction() < probability; }
   int draw_integer(int minimum, int maximum) {
@@ -118,7 +120,8 @@ class CaseGenerator {
     case_.files[write_key("trace", name + ".csv")] = draw_trace(mean_mbps);
     session_count_ += session_count;
     offered_mbps_ += session_count * mean_mbps;
-    total_weight_ += session_count * write_key("weight", draw_choice({1, 1, 2, 3}));
+    total_weight_ +=
+        session_count * write_key("weight", is_wide() ? draw_choice({1, 1, 10, 100}) : draw_choice({1, 1, 2, 3}));
     if (!write_key("adaptive", draw_boolean(0.7))) write_key("keyframe_bytes", kSmallKeyframeBytes);
     write_optional_key(0.3, "feedback_lag_frames", draw_integer(0, 6));
     write_optional_key(0.2, "aligned", true);
@@ -130,6 +133,10 @@ class CaseGenerator {
     write_optional_key(0.2, "audio_hz", 50);
     write_optional_key(0.2, "receive_buffer_kb", 64);
     write_optional_key(0.3, "clock_offset_s", draw_integer(-86'400, 86'400));
+    if (is_wide()) {
+      write_optional_key(0.3, "ramp_s", draw_log_uniform(0.05, 0.5));
+      write_optional_key(0.3, "max_mbps", draw_log_uniform(1, 100));
+    }
     write_link(session_count);
   }
 
@@ -199,6 +206,8 @@ class CaseGenerator {
     if (gateway.is_running && may_fail) {
       action = draw_choice({Action::pause_gateway, Action::partition, Action::partition, Action::kill_gateway,
                             Action::kill_gateway, Action::drain_gateway});
+    } else if (gateway.is_running && is_wide()) {
+      action = draw_choice({Action::pause_gateway, Action::partition, Action::partition});
     }
     begin_event(action);
     write_key("gateway", gateway_id);
@@ -210,7 +219,7 @@ class CaseGenerator {
       write_key("direction", draw_choice({PartitionDirection::both, PartitionDirection::in, PartitionDirection::out}));
     }
     const bool has_duration = action == Action::partition || action == Action::pause_gateway;
-    const double end_s = has_duration ? write_duration(may_fail ? 5 : 0.3) : time_s_;
+    const double end_s = has_duration ? write_duration(may_fail || is_wide() ? 5 : 0.3) : time_s_;
     gateway.healthy_since_s = std::max(gateway.healthy_since_s, end_s);
   }
 

@@ -6,6 +6,9 @@
 
 namespace vuora {
 
+/// Seeds from here on also draw outages of the whole fleet, weights up to 100, ramps and encoder caps.
+inline constexpr std::uint64_t kFirstWideSeed = 1'000'000'000;
+
 inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
 
 /// A small random fleet, load, set of links and sequence of faults, within the conditions of the five promises.
