@@ -7,6 +7,8 @@ namespace {
 
 /// An estimate that a keyframe has raised by more than this factor is still below the link's capacity.
 constexpr double kMaxSettledGrowth = 1.15;
+/// More than jitter.
+constexpr Duration kMinSaturatedQueueDelay = 10ms;
 
 }  // namespace
 
@@ -16,6 +18,7 @@ void KeyframeSizeMonitor::record_start(const Frame& frame, const PathSender& pat
   // A keyframe that has spent most of its time in queues expires because of them.
   if (!frame.descriptor.is_keyframe() || time_left < now - frame.descriptor.capture_time) return;
   verdict_time_ = now + time_left * 3 / 4;
+  is_granted_ = frame.descriptor.index == granted_index_;
   size_ = path.compute_frame_traffic(frame.body.size()).wire_bytes;
   start_drain_rate_ = path.get_status().drain_rate;
 }
@@ -24,6 +27,8 @@ bool KeyframeSizeMonitor::judge_keyframe(const PathSender& path) {
   verdict_time_ = kNever;
   const PathStatus& status = path.get_status();
   if (status.drain_rate > start_drain_rate_ * kMaxSettledGrowth) return false;
+  // The estimate of a link that is much faster than its stream is only a lower bound, until the link builds a queue.
+  if (!is_granted_ && status.queue_delay < kMinSaturatedQueueDelay) return false;
   const Duration transit_time = (status.min_round_trip / 2) + size_ / status.max_drain_rate;
   // An estimate can be low by half while many sessions start on one link, so a closer verdict needs two keyframes.
   const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;

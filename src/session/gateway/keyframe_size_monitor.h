@@ -8,6 +8,7 @@ namespace vuora {
 /// own link, so the verdict comes only after most of its time was spent on it.
 class KeyframeSizeMonitor {
  public:
+  void record_granted_frame(FrameIndex index) { granted_index_ = index; }
   /// Call for every frame, before `path` starts it.
   void record_start(const Frame& frame, const PathSender& path, Timestamp now);
   /// Returns true, once, if the newest started frame is such a keyframe.
@@ -21,6 +22,8 @@ class KeyframeSizeMonitor {
   Timestamp verdict_time_ = kNever;
   WireBytes size_;
   WireRate start_drain_rate_;
+  FrameIndex granted_index_ = 0;
+  bool is_granted_ = false;
   bool was_oversized_ = false;  // The previous keyframe that was judged.
 };
 

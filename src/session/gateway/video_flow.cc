@@ -49,6 +49,8 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
   std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
   if (!descriptor || descriptor->index < next_frame_index_ || descriptor->index > Decoder::kMaxMagnitude) return false;
   next_frame_index_ = descriptor->index + 1;
+  const bool repeats_resume = descriptor->is_keyframe() && current_frame_index_ > newest_keyframe_index_ &&
+                              !connection_.get_client_status().last_decoded_index;
   if (descriptor->is_keyframe()) newest_keyframe_index_ = descriptor->index;
   ++context_.counters.received_frame_count;
   symptoms_.has_frames = true;
@@ -70,6 +72,12 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
       static_cast<std::int64_t>(static_cast<double>(body.size()) / path.get_status().payload_fraction)};
   const WireBytes size = std::max(path.compute_frame_traffic(body.size()).wire_bytes, repaired_size);
   const bool is_granted = encoder_.record_frame(frame, size);
+  if (is_granted) keyframe_monitor_.record_granted_frame(descriptor->index);
+  if (is_granted && repeats_resume) {
+    // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
+    queue_.discard_frames(LossReason::superseded, now);
+    abandon_started_frame(current_frame_index_, LossReason::superseded, now);
+  }
   queue_.push_frame(std::move(frame), size, is_granted, get_forecast(now));
   return true;
 }
