@@ -33,6 +33,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }
   void set_epoch(Epoch epoch) { record_.identity.epoch = epoch; }
   void set_desktop_attached(bool is_attached) { is_desktop_attached_ = is_attached; }
+  [[nodiscard]] bool is_desktop_attached() const { return is_desktop_attached_; }
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed() const;

@@ -174,8 +174,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const override {
-    return primary_ != nullptr ? primary_->explain_missing_frame(index, now)
-                               : end_.value_or(SessionEnd{}).interruption_reason;
+    // A primary that has lost its desktop never had the session's last frames.
+    const bool is_interrupted = primary_ == nullptr || (end_ && !primary_->is_desktop_attached());
+    return is_interrupted ? end_.value_or(SessionEnd{}).interruption_reason
+                          : primary_->explain_missing_frame(index, now);
   }
 
   [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const override {

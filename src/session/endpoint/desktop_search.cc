@@ -45,7 +45,8 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
     for (ClientLink& link : links_) link.mark_needed(now);
   }
   links_.require_ranked_links(search_width, nullptr, is_viable, now);
-  if (has_been_active_ && links_.find_link(&ClientLink::reaches_peer) == nullptr) links_.repeat_slow_dials(now);
+  const bool is_overdue = has_been_active_ || now > *search_start_time_ + kFirstDialRepeatDelay;
+  if (is_overdue && links_.find_link(&ClientLink::reaches_peer) == nullptr) links_.repeat_slow_dials(now);
 }
 
 std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {

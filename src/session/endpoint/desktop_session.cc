@@ -22,6 +22,8 @@ constexpr Duration kMinPathCopyInterval = 500ms;
 constexpr Duration kCopiedLimitLifetime = 650ms;
 // How long a restarted desktop waits for that copy before it activates a gateway without it.
 constexpr Duration kPathWaitTimeout = 500ms;
+// A primary that closes later than this after losing its client did not cause that loss.
+constexpr Duration kMaxStopDelay = 20ms;
 // How long a closing desktop looks for a client that it reaches nowhere. It finds a running one within promise 5's 2 s.
 constexpr Duration kClientSearchTimeout = 3s;
 
@@ -190,6 +192,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (link.has_connection(record.identity.connection_id)) link.get_attachment().reset();
     if (&link == primary_ && link.is_established() && record.identity.connection_id == active_connection_id_) {
       end_epoch(MoveCause::client_disconnected, now);
+      disconnect_time_ = now;
     }
   }
 
@@ -242,7 +245,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   void retire_link(DesktopLink& link, Timestamp now) override {
     hand_over_checkpoint(link);
     // A gateway that stops closes the client's connection just before the desktop's.
-    const bool was_primary = move_cause_ == MoveCause::client_disconnected &&
+    const bool was_primary = move_cause_ == MoveCause::client_disconnected && now < disconnect_time_ + kMaxStopDelay &&
                              link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
     if (&link != primary_ && !was_primary) return;
     end_epoch(MoveCause::connection_closed, now);
@@ -263,8 +266,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
     const std::optional<MoveCause> cause = find_move_cause(now);
     const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
-    const bool has_started = epoch_ > 0 || move_cause_ != MoveCause::session_start;
-    if (has_started && links_.find_link(&DesktopLink::is_responsive) == nullptr) links_.repeat_slow_dials(now);
+    const bool is_overdue =
+        epoch_ > 0 || move_cause_ != MoveCause::session_start || now > creation_time_ + kFirstDialRepeatDelay;
+    if (is_overdue && links_.find_link(&DesktopLink::is_responsive) == nullptr) links_.repeat_slow_dials(now);
     if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
     if (cause && decision.destination != nullptr) move_session(*decision.destination, *cause, now);
     if (decision.is_fleet_full) report_state(SessionState::refused, kFleetFullCause, now);
@@ -397,7 +401,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   StallGrantTimer stall_grants_;
   InputReceiver input_;
   Placement placement_;
-  MoveCause move_cause_;  // Of the current epoch, or of the next one while there is no primary.
+  MoveCause move_cause_;       // Of the current epoch, or of the next one while there is no primary.
+  Timestamp disconnect_time_;  // When a primary last lost its client.
   std::optional<PendingMove> pending_move_;
   ConnectionId active_connection_id_ = 0;
   std::optional<ClientInstance> client_;

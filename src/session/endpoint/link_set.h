@@ -13,6 +13,9 @@ inline constexpr Duration kReadyTimeout = 2s;
 /// The same during an interruption, which leaves time for two rounds of dialling.
 inline constexpr Duration kUrgentReadyTimeout = 500ms;
 
+/// A new session repeats no dial for this long, which spares a gateway the handshakes at a shift start.
+inline constexpr Duration kFirstDialRepeatDelay = 3s;
+
 /// One endpoint's links, at most one open link for each gateway. It dials them in the order of the ranking.
 template <std::derived_from<GatewayLink> Link>
 class LinkSet {

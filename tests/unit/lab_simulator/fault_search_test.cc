@@ -92,6 +92,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     3000788,                 // A pause outlasted its gateway's restart in the checker.
     3006152,                 // The delays of modelled TCP retransmissions added up.
     5011860,  // The link's delay rose during the client's first clock sample, and an old frame was shown.
+    7002718,  // A client died, and a later drain turned its frames into gateway_failed.
     1018112,  // The link's delay fell while the client was paused.
     110698, 701473, 716679, 1019326,  // A host was lost, and each endpoint that had its count crashed.
     414187, 1021014,                  // A standby without a desktop sent its checkpoint after its client had crashed.
@@ -131,6 +132,8 @@ TEST_P(OpenFaultSeedTest, BreaksOnlyItsKnownClause) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, FaultSeedTest, testing::Range<std::uint64_t>(1, kFixedSeedCount + 1),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Wide, FaultSeedTest, testing::Range(kFirstWideSeed, kFirstWideSeed + 10),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(kRegressionSeeds),
                          testing::PrintToStringParamName());

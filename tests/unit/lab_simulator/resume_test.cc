@@ -42,6 +42,30 @@ TEST(ResumeTest, RegainsPacingRateAfterOutageOnLinkWithJitter) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+// TCP repeats the first SYN at 3 s and 7 s.
+TEST(ResumeTest, RepeatsFirstDialAfterPartition) {
+  const SimulatedRun run(
+      format_resume_scenario("stop_s = 5.9", "{at_s = 0, action = 'partition', gateway = 0, duration_s = 3.2}"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+TEST(ResumeTest, SendsRepeatedKeyframeBeforeDeltasOnLongPath) {
+  const SimulatedRun run(format_resume_scenario(
+      "size_scale = 12\nadaptive = false\nkeyframe_bytes = 30000\nlink = {delay_ms = 80, capacity_mbps = 6}",
+      "{at_s = 3, action = 'kill_gateway', gateway = 0}, {at_s = 3.1, action = 'start_gateway', gateway = 0}"));
+  EXPECT_THAT(run.get_failures(), testing::Not(testing::Contains(testing::HasSubstr("promise 5"))));
+}
+
+TEST(ResumeTest, ExplainsLastFramesOfDesktopThatIsCutOffFromItsPrimary) {
+  const SimulatedRun run(
+      "cluster.gateway_count = 2\n" +
+      format_resume_scenario("gateway = 0",
+                             "{at_s = 3, action = 'partition', gateway = 0, side = 'desktops', direction = 'in', "
+                             "duration_s = 15}, {at_s = 3.2, action = 'drain_gateway', gateway = 1}") +
+      "\n[[groups]]\nname = 'others'\nsession_count = 1\ngateway = 1\ntrace = 'traces/idle.csv'");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 TEST(ResumeTest, KeepsConnectionsThatSurviveLongPause) {
   const SimulatedRun run(
       format_resume_scenario("", "{at_s = 2, action = 'pause_gateway', gateway = 0, duration_s = 3.5}"));
