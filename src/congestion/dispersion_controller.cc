@@ -145,7 +145,8 @@ void DispersionController::update_ramp(Timestamp now) {
   const PacingLimit limit = limiter_.get_limit();
   const bool has_lapsed = limit.expiry_time == kNever && estimator_.get_capacity() > limit.rate * kMaxEstimatePerLimit;
   // From kInitialCapacity on, a single burst is long enough to prove more than its pacing rate.
-  const bool is_complete = limit.rate >= std::min(estimator_.get_capacity(), kInitialCapacity);
+  const bool is_complete = limit.rate >= std::min(estimator_.get_capacity(), kInitialCapacity) ||
+                           (delays_.get_queue_growth() > kBacklogQueueDelay && has_lasting_queue(now));
   ramp_.update_ramp(limit.rate, has_lapsed, is_complete, round_trip_, now);
   decision_.is_ramping = ramp_.is_active(now);
 }

@@ -12,7 +12,7 @@ class LimitRamp {
   static constexpr Duration kProbeDuration = 40ms;
 
   /// Call after each report. `has_lapsed`: the limit is far below the estimate, because nothing recent proves a rate.
-  /// `is_complete`: the limit no longer holds the flow back.
+  /// `is_complete`: the limit no longer holds the flow back, or the link does.
   void update_ramp(WireRate limit, bool has_lapsed, bool is_complete, Duration round_trip, Timestamp now) {
     if (is_complete) {
       end_time_ = Timestamp::min();

@@ -113,8 +113,9 @@ struct OpenSeed {
 
 /// Seeds that still fail. Each must fail in its clause and in no other, so a fix must move it to kRegressionSeeds.
 constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
-    {717, "fair_share"},  // A keyframe storm after three stalls.
-    {273, "fair_share"},  // A flow overfills its link's queue, and then pauses.
+    {717, "fair_share"},       // A keyframe storm after three stalls.
+    {273, "fair_share"},       // A flow overfills its link's queue, and then pauses.
+    {6012395, "resume_time"},  // The standby and the primary fail, and a Wi-Fi scan delays the keyframe.
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
