@@ -50,3 +50,14 @@ client. The simple move keeps the picture under 431 ms old in a real run, agains
   delay of two lost SYNs at 1% loss. A second, parallel dial would hide that.
 - If a gateway dies 0.2 s before a session closes on a lossy link, the client's last record may reach no gateway. This
   happened to two sessions in one run of 100. The ledger then books those datagrams as `unknown`.
+
+## Outages with no other gateway
+
+The fault search always left a healthy gateway, so it never saw TCP's back-off. Random scenarios with one gateway did: a stream
+that is cut for 3.5 s next retransmits at 6.2 s, and a first dial during a partition waited 6 s. A silent gateway is now dialled
+again in parallel.
+
+- The first version repeated a refused dial at once, and hung the simulator. It now obeys the gateway's back-off.
+- The link model gave each lost segment its own back-off, so a stream stalled again after it had recovered. It now has one timer.
+- A report that a partition had delayed by 3 s made a killed client look younger than its successor, which was then closed for
+  good (seed 3008527). The link's only clock sample was the delayed one.

@@ -38,3 +38,36 @@ examined the picture resumed from a delta after 1.3 s. But 12 of 18 sessions sho
 Reporting the late keyframe as undecodable did obtain another one in search seed 497. But the gateway then discarded its
 dependents as `reference_lost`, which was false, so the change was reverted. The fix needs a keyframe request that
 invalidates no frame.
+
+That request now exists. On paths with 80 ms of one-way delay, each repeated keyframe then waited up to 90 ms behind its
+predecessor's deltas and was late too. It now replaces them.
+
+## When is a keyframe too large?
+
+The gateway knows only an estimate of the link. `check` knows the true capacity, and now rejects the reason when that could
+carry the keyframe. Counts are scenarios with a false verdict, of 300 with slow, shared or traced random links.
+
+| Rule | False verdicts |
+| --- | --- |
+| Assume at least 4 Mbps for 3 to 6 s after a fade, and call a keyframe within its budget `shed` | Not counted. It hid true verdicts from `keyframe_size`, which an audit rejected. |
+| Trust the estimate | 11. Beside a download it fell to 0.4 Mbps of a 2 Mbps share, and after a fade it stayed low for seconds. |
+| **Trust a fallen estimate only while the flow's own queue confirms it** | 2, with the peak of 3 to 6 s. The peak now lasts 10 to 20 s. |
+
+The fault search added three cases with no evidence: a keyframe that had waited in the queue (seed 1002665), one that was still
+raising the estimate (1010366), and one whose data had all left (1023685). Forced keyframes of 1 to 4 MB added a fourth: the
+estimate of a fast link is only a lower bound. A collapsed estimate together with a queue still gives a false verdict.
+
+A wrong guess: `keyframe_size` briefly exempted links under 4 Mbps, since promise 5 holds "down to" that rate. An audit showed a
+screen that froze for 15 s with exit code 0. The promise's last sentence has no condition, and the exemption was reverted.
+
+## Which fault explains a loss?
+
+`gateway_failed` used to pass after a 40 ms stall, for frames on the healthy next gateway, and for a fault of any gateway that
+the session had ever used. It now needs a fault of the gateway that had the frame. That exposed one false reason, in about 1 of
+15,000 seeds (7002718): a dead client's frames became `gateway_failed` if its gateway drained afterwards.
+
+## Closing without a client
+
+The desktop searched for 8 s. A gateway could keep `SessionEnd` for a client that returns, but a new client with the same session
+id would then be told that its session had ended. The search now ends after 3 s in which gateways answer and none has the
+client. The cost: a client that returns 3 to 8 s after the close no longer gets its last outcomes.

@@ -39,3 +39,19 @@ carried estimate after the link had changed.
 
 Seeds 700000 to 724999 had no `pacing_rate` failure. Seed 504736 still has one: after a desktop's restart, a new path's
 base delay is too high under 1 ms of jitter, so the bound and the estimate err together.
+
+## Recovering a lapsed limit
+
+After an outage the limit is 2.4 Mbps. A probe at that rate leaves as single datagrams, so it proves at most 1.2 times the rate,
+and less under jitter. The table has the time from a desktop's restart, after 2 s, to a shown 300 KB keyframe on a 100 Mbps
+link: the median and worst of 8 simulated sessions, in seconds. "Never" is over 6 s.
+
+| One-way delay, jitter | Single probes | Probes without pause | **And the estimate is held meanwhile** |
+| --- | --- | --- | --- |
+| 10 ms, 2 ms | 0.26, 0.31 | 1.42, 2.21 | 0.30, 0.57 |
+| 10 ms, 5 ms | 5.42, never | 4.46, never | 0.69, 1.10 |
+| 40 ms, 5 ms | never | never | 1.52, 1.76 |
+| 80 ms, none | 2.34, 3.22 | 0.70, 0.71 | 0.69, 0.70 |
+
+Continuous probes alone were often worse: the estimator took their long trains for a backlog that measures the link. One probe
+at the stale estimate would be faster, but breaks promise 3 if the link slowed during the outage, so it was not built.
