@@ -48,6 +48,6 @@ next two real runs on 32 cores expired and shed nothing, against 1 to 17 frames 
 | Split by the share that sets rate targets | 8.6% | 15.3% | 90 ms |
 | Split by the share of what is offered (chosen) | 7.6% | 11.3% | 105 ms |
 
-The first share falls when adaptive encoders are cut after the stall. The split costs the medium flows delay, and the case of 8
-flows still fails. With 15% of a single worker's time removed at random, an unlimited split cut smooth seconds from 80% to 55% and
+The first share falls when adaptive encoders are cut after the stall. The split costs the medium flows delay.
+[share-errors.md](share-errors.md) fixes the case of 8 flows. With 15% of a single worker's time removed at random, an unlimited split cut smooth seconds from 80% to 55% and
 still broke the clause, so it ends after 1 s.

@@ -41,11 +41,4 @@ run's uplink, which only the shown payload revealed.
 Padding or undecodable deltas would fill every gap and pass every seed. They show nothing, and the clause could then no longer
 find a starved flow.
 
-## Open
-
-- After a capacity drop, a flow pauses until its link's queue has drained (seed 273). Sending 90% of the capacity meanwhile would
-  pass the clause and keep every frame late for seconds.
-- After a capacity rise, the estimate takes up to a second to follow.
-- Two stalls of over 40 ms in one second (seeds 173 and 717).
-- An overloaded encoder that offers almost nothing for 200 ms. The ideal server still has 250 ms queued, while the gateway has
-  dropped that queue for a keyframe. Most of the failing variations that I opened are this, on a scaled `designer.csv`.
+[share-errors.md](share-errors.md) continues with the failures that remained.
