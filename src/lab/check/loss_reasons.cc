@@ -1,5 +1,7 @@
 #include "lab/check/loss_reasons.h"
 
+#include <functional>
+
 #include "lab/check/keyframe_fit.h"
 #include "lab/check/promise_limits.h"
 
@@ -106,8 +108,14 @@ bool has_moved(const LostFrame& loss) {
   });
 }
 
+/// A restart explains the frames until the next one that is shown, however long another outage delays that.
 bool has_endpoint_fault(const LostFrame& loss, Action action) {
-  return has_fault(loss.run.get_group(loss.session).faults, {action}, get_causal_interval(loss));
+  const auto earlier_outcomes = std::span(loss.session.outcomes.data(), &loss.outcome);
+  const auto shown =
+      std::find_if(earlier_outcomes.rbegin(), earlier_outcomes.rend(), std::mem_fn(&OutcomeRow::is_shown));
+  const CapturedRow* frame = shown != earlier_outcomes.rend() ? loss.session.find_frame(shown->frame_index) : nullptr;
+  return has_fault(loss.run.get_group(loss.session).faults, {action},
+                   {frame != nullptr ? frame->capture_time : 0s, loss.outcome.time});
 }
 
 bool has_connection_fault(const LostFrame& loss) {

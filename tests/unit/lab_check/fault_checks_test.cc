@@ -257,6 +257,19 @@ TEST(LossReasonsTest, AcceptsEarlyLateVerdictOnlyForFrameCapturedInPause) {
   }
 }
 
+TEST(LossReasonsTest, AcceptsRestartOnlyUntilTheNextShownFrame) {
+  for (const std::size_t first_index : {50, 70}) {
+    SyntheticRun run(SyntheticRun::format_group("a", 1) +
+                     "[[events]]\nat_s = 1\naction = 'restart_clients'\ngroup = 'a'\nduration_s = 0.1");
+    run.add_stream({});
+    for (OutcomeRow& outcome : std::span(run.get_rows<OutcomeRow>()).subspan(first_index)) {
+      outcome.is_shown = outcome.is_decoded = false;
+      outcome.reason = LossReason::client_restarted;
+    }
+    EXPECT_EQ(run.analyze_rows().clauses[Clause::true_reason].violation_count, first_index == 50 ? 0 : 230);
+  }
+}
+
 /// Loses frame `index` of a session that leaves gateway 0 at frame 100 as gateway_failed.
 bool is_gateway_failure_accepted(std::string_view fault_keys, std::size_t index, bool has_reached_gateway) {
   SyntheticRun run(format_fault_scenario(fault_keys));
