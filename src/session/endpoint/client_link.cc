@@ -30,7 +30,7 @@ ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arriva
   if (!receiver_) return delivery_;
   const std::int64_t overflow_count = receiver_->get_counters().overflowed.datagram_count;
   read_delay_ = std::max(now - arrival.arrival_time, Duration{});
-  receiver_->handle_datagram(arrival, now);
+  if (receiver_->handle_datagram(arrival, now)) datagram_time_ = now;
   if (receiver_->get_counters().overflowed.datagram_count > overflow_count) overflow_time_ = now;
   return delivery_;
 }
@@ -61,6 +61,10 @@ bool ClientLink::has_failed() const {
   // A cut between the path's validation and the first echo leaves a connection that looks healthy to the desktop.
   if (!get_echoes().has_echoed()) return get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout;
   return get_echoes().has_failed() && (!is_tunnelled() || get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout);
+}
+
+bool ClientLink::loses_only_echoes(Timestamp now) const {
+  return get_echoes().is_silent() && datagram_time_ > now - kFrameDeadline;
 }
 
 LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) const {

@@ -37,6 +37,8 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed() const;
+  /// Returns whether datagrams still arrive although no echo does, as behind an overflowing queue.
+  [[nodiscard]] bool loses_only_echoes(Timestamp now) const;
   void select_tunnel() { receiver_->select_tunnel(); }
   [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
 
@@ -83,6 +85,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;
+  std::optional<Timestamp> datagram_time_;
   Duration read_delay_{};  // Of the newest datagram. After a pause, a reordered one may be next in the socket.
   std::optional<SignedCheckpoint> checkpoint_;
 };

@@ -46,7 +46,8 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
   }
   links_.require_ranked_links(search_width, nullptr, is_viable, now);
   const bool is_overdue = has_been_active_ || now > *search_start_time_ + kFirstDialRepeatDelay;
-  if (is_overdue && links_.find_link(&ClientLink::reaches_peer) == nullptr) links_.repeat_slow_dials(now);
+  const auto is_working = [&](const ClientLink& link) { return link.reaches_peer() || link.loses_only_echoes(now); };
+  if (is_overdue && links_.find_link(is_working) == nullptr) links_.repeat_slow_dials(now);
 }
 
 std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {

@@ -66,6 +66,13 @@ TEST(ResumeTest, ExplainsLastFramesOfDesktopThatIsCutOffFromItsPrimary) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+TEST(ResumeTest, KeepsConnectionThatLosesOnlyItsEchoes) {
+  const SimulatedRun run(format_resume_scenario(
+      "adaptive = false\nkeyframe_bytes = 30000\nlink = {capacity_mbps = 4, delay_ms = 1, queue_ms = 3}",
+      "{at_s = 0, action = 'set_trace', group = 'users', trace = 'traces/video.csv'}"));
+  EXPECT_THAT(run.read_rows<LedgerRow>(), testing::Each(testing::Field(&LedgerRow::epoch, 1)));
+}
+
 TEST(ResumeTest, KeepsConnectionsThatSurviveLongPause) {
   const SimulatedRun run(
       format_resume_scenario("", "{at_s = 2, action = 'pause_gateway', gateway = 0, duration_s = 3.5}"));
