@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <iterator>
 #include <sstream>
 
 #include "base/error.h"
+#include "base/parse_number.h"
 #include "io/clock.h"
 #include "io/file.h"
 #include "io/key_file.h"
@@ -22,6 +22,20 @@ struct BucketFile {
   std::vector<PolicyEntry> entries;
 };
 
+/// With a partial list, a gateway would not wait for the omitted peers, which may have the only copy of a revocation.
+std::set<GatewayId> read_peer_ids(const std::filesystem::path& path) {
+  const std::string message = path.string() + " is not a line of gateway ids; delete it to catch up as a new gateway";
+  std::istringstream words(read_file(path));
+  if (!words.view().ends_with('\n')) throw InputError(message);
+  std::set<GatewayId> ids;
+  for (std::string word; words >> word;) {
+    const std::optional<GatewayId> id = parse_number<GatewayId>(word);
+    if (!id) throw InputError(message);
+    ids.insert(*id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory)
@@ -31,9 +45,7 @@ PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem:
   expire_entries();
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
   if (!exists(directory_ / kMarkerFileName)) return;
-  std::istringstream ids(read_file(directory_ / kMarkerFileName));
-  saved_peer_ids_ =
-      previous_peer_ids_.emplace(std::istream_iterator<GatewayId>(ids), std::istream_iterator<GatewayId>());
+  saved_peer_ids_ = previous_peer_ids_ = read_peer_ids(directory_ / kMarkerFileName);
 }
 
 std::optional<ClusterKey> PolicyStore::find_key(std::uint32_t key_id) const {

@@ -95,14 +95,14 @@ std::shared_ptr<std::uint8_t> map_file(const std::filesystem::path& path, std::s
   const std::string operation = "cannot map " + path.string();
   const FileDescriptor file(
       check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600), operation));
-  // Allocating now turns a full file system into an error here, and not into a later SIGBUS.
-  if (is_empty(path)) {
-    errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
-    check_system_call(-errno, operation);
-  }
+  // Unlike posix_fallocate, ftruncate cannot fail halfway and leave a size that the next call would refuse.
+  if (is_empty(path)) check_system_call(::ftruncate(file.get(), static_cast<off_t>(size)), operation);
   if (file_size(path) != size) {
     throw InputError(operation + ": expected an empty file or one of " + std::to_string(size) + " bytes");
   }
+  // A write to a hole in a full file system would raise SIGBUS. A copy of the file can have holes too.
+  errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  check_system_call(-errno, operation);
   void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
   check_system_call(address == MAP_FAILED ? -1 : 0, operation);
   return {static_cast<std::uint8_t*>(address), [size](void* start) { ::munmap(start, size); }};

@@ -22,6 +22,9 @@ void fuzz_run_table(ByteView input);
 void fuzz_gateway_config(ByteView input);
 void fuzz_admin_request(ByteView input);
 void fuzz_peer_message(ByteView input);
+void fuzz_state_file(ByteView input);
+void fuzz_policy_files(ByteView input);
+void fuzz_policy_archive(ByteView input);
 
 /// Key files, addresses and calendar times.
 void fuzz_settings(ByteView input);

@@ -160,5 +160,16 @@ TEST_F(PolicyStoreTest, RefusesAFileWithAnyChangedByteOrMissingTail) {
   }
 }
 
+TEST_F(PolicyStoreTest, RefusesADamagedListOfPeers) {
+  for (const std::set<GatewayId>& ids : {std::set<GatewayId>{}, {0, 12}}) {
+    PolicyStore(key_file, table_directory).save_peer_ids(ids);
+    EXPECT_EQ(PolicyStore(key_file, table_directory).get_previous_peer_ids(), ids);
+  }
+  for (const char* damaged : {"", "0 1", "0 x 12\n", "-1\n", "99999999999\n"}) {
+    write_text_file(table_directory / "synchronized", damaged);
+    EXPECT_THROW(PolicyStore(key_file, table_directory), InputError) << damaged;
+  }
+}
+
 }  // namespace
 }  // namespace vuora

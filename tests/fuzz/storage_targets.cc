@@ -1,0 +1,89 @@
+#include "admin/policy_archive.h"
+#include "archive/sql_connection.h"
+#include "io/key_file.h"
+#include "session/endpoint/record_store.h"
+#include "target_support.h"
+#include "targets.h"
+
+namespace vuora {
+namespace {
+
+PolicyStore open_policy_store(const std::filesystem::path& directory) {
+  create_directories(directory);
+  write_key_file(directory / "cluster.key", {ClusterKey{.key_id = 1, .secret = {1}}});
+  return {directory / "cluster.key", directory};
+}
+
+void apply_xor_mask(std::span<std::uint8_t> bytes, ByteView mask) {
+  for (std::size_t index = 0; index < std::min(bytes.size(), mask.size()); ++index) bytes[index] ^= mask[index];
+}
+
+/// Describes a row that is derived from the archive's one authentic row.
+struct ChangedPolicyRow {
+  std::int64_t bucket_index = 0;
+  std::int64_t digest_tag = 0;
+  std::optional<std::uint8_t> size;
+};
+
+}  // namespace
+
+/// The input is a series of records to save, and then a mask for the file that results.
+void fuzz_state_file(ByteView input) {
+  const auto memory = std::make_shared<ByteVector>(RecordStore::kRegionSize);
+  const std::shared_ptr<std::uint8_t> region(memory, memory->data());
+  RecordStore writer(region);
+  check_property(writer.load_records(0).empty(), "a new file has a record");
+  Decoder decoder(input);
+  while (const auto record = decoder.decode_value<EndpointRecord>()) {
+    writer.save_record(*record);
+    input = decoder.get_remaining_bytes();
+  }
+  apply_xor_mask(*memory, input);
+  RecordStore successor(region);
+  for (const EndpointRecord& record : successor.load_records(0)) successor.erase_record(record);
+  check_property(RecordStore(region).load_records(0).empty(), "an erased record was loaded");
+}
+
+/// The first byte selects the file.
+void fuzz_policy_files(ByteView input) {
+  if (input.empty()) return;
+  const TemporaryDirectory directory;
+  write_text_file(directory.get_path() / (input.front() == 'm' ? "synchronized" : "bucket-00.v1"),
+                  view_as_text(input.subspan(1)));
+  check_property(!open_policy_store(directory.get_path()).is_synchronized(), "a file made the table synchronized");
+}
+
+/// The input is a ChangedPolicyRow, and then a mask for its sealed entries.
+void fuzz_policy_archive(ByteView input) {
+  Decoder decoder(input);
+  const auto change = decoder.decode_value<ChangedPolicyRow>();
+  if (!change) return;
+  const TemporaryDirectory directory;
+  const std::string archive = directory.get_path() / "archive.sqlite";
+  PolicyStore running = open_policy_store(directory.get_path() / "running");
+  running.merge_entries(std::array{PolicyEntry{.kind = PolicyKind::key_rotation, .subject_id = 2, .secret = Secret{2}}});
+  running.mark_synchronized();
+  reconcile_policy_archive(archive, running, 0);
+
+  const auto connection = open_sql_connection(archive, {.is_writer = true});
+  SqlValues values;
+  connection->execute_statement("SELECT key_tag, entries FROM policy_buckets WHERE bucket_index = 0", {},
+                                [&](const SqlRow& row) {
+    const ByteView authentic_bytes = row.get_bytes(1);
+    ByteVector bytes(authentic_bytes.begin(), authentic_bytes.end());
+    if (change->size) bytes.resize(*change->size);
+    apply_xor_mask(bytes, decoder.get_remaining_bytes());
+    values = {row.get_integer(0), change->bucket_index, change->digest_tag, bytes};
+  });
+  connection->execute_statement("REPLACE INTO policy_buckets VALUES (?, ?, ?, ?)", values, {});
+
+  const PolicyTable::Digests digests = running.get_digests();
+  PolicyStore wiped = open_policy_store(directory.get_path() / "wiped");
+  const bool is_trusted = !reconcile_policy_archive(archive, wiped, 1).empty();
+  check_property(!is_trusted || wiped.get_digests() == digests, "an archive with a changed table has writers");
+  reconcile_policy_archive(archive, running, 0);
+  check_property(reconcile_policy_archive(archive, wiped, 1).contains(0) && wiped.get_digests() == digests,
+                 "a synchronized gateway did not repair the archive");
+}
+
+}  // namespace vuora
