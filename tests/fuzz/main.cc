@@ -25,7 +25,10 @@ auto select_target() {
                                                                {"gateway_config", fuzz_gateway_config},
                                                                {"admin_request", fuzz_admin_request},
                                                                {"peer_message", fuzz_peer_message},
-                                                               {"state_file", fuzz_state_file},{"policy_files", fuzz_policy_files},{"policy_archive", fuzz_policy_archive},{"settings", fuzz_settings}};
+                                                               {"state_file", fuzz_state_file},
+                                                               {"policy_files", fuzz_policy_files},
+                                                               {"policy_archive", fuzz_policy_archive},
+                                                               {"settings", fuzz_settings}};
   if (const char* name = std::getenv("VUORA_FUZZ_TARGET")) return targets.at(name);
   for (const auto& [name, target] : targets) std::cout << name << '\n';
   std::cout.flush();

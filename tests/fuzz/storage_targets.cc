@@ -21,7 +21,8 @@ void apply_xor_mask(std::span<std::uint8_t> bytes, ByteView mask) {
 /// Describes a row that is derived from the archive's one authentic row.
 struct ChangedPolicyRow {
   std::int64_t bucket_index = 0;
-  std::int64_t digest_tag = 0;
+  /// With 64 bits, comparison tracing could find the tag of an empty bucket, which equals an older, authentic archive.
+  std::uint8_t digest_tag_mask = 0;
   std::optional<std::uint8_t> size;
 };
 
@@ -61,20 +62,21 @@ void fuzz_policy_archive(ByteView input) {
   const TemporaryDirectory directory;
   const std::string archive = directory.get_path() / "archive.sqlite";
   PolicyStore running = open_policy_store(directory.get_path() / "running");
-  running.merge_entries(std::array{PolicyEntry{.kind = PolicyKind::key_rotation, .subject_id = 2, .secret = Secret{2}}});
+  running.merge_entries(
+      std::array{PolicyEntry{.kind = PolicyKind::key_rotation, .subject_id = 2, .secret = Secret{2}}});
   running.mark_synchronized();
   reconcile_policy_archive(archive, running, 0);
 
   const auto connection = open_sql_connection(archive, {.is_writer = true});
   SqlValues values;
-  connection->execute_statement("SELECT key_tag, entries FROM policy_buckets WHERE bucket_index = 0", {},
-                                [&](const SqlRow& row) {
-    const ByteView authentic_bytes = row.get_bytes(1);
-    ByteVector bytes(authentic_bytes.begin(), authentic_bytes.end());
-    if (change->size) bytes.resize(*change->size);
-    apply_xor_mask(bytes, decoder.get_remaining_bytes());
-    values = {row.get_integer(0), change->bucket_index, change->digest_tag, bytes};
-  });
+  connection->execute_statement(
+      "SELECT key_tag, entries, digest_tag FROM policy_buckets WHERE bucket_index = 0", {}, [&](const SqlRow& row) {
+        const ByteView authentic_bytes = row.get_bytes(1);
+        ByteVector bytes(authentic_bytes.begin(), authentic_bytes.end());
+        if (change->size) bytes.resize(*change->size);
+        apply_xor_mask(bytes, decoder.get_remaining_bytes());
+        values = {row.get_integer(0), change->bucket_index, row.get_integer(2) ^ change->digest_tag_mask, bytes};
+      });
   connection->execute_statement("REPLACE INTO policy_buckets VALUES (?, ?, ?, ?)", values, {});
 
   const PolicyTable::Digests digests = running.get_digests();
