@@ -58,6 +58,7 @@ that is cut for 3.5 s next retransmits at 6.2 s, and a first dial during a parti
 again in parallel.
 
 - The first version repeated a refused dial at once, and hung the simulator. It now obeys the gateway's back-off.
+- Behind an overflowing 3 ms queue, a client got frames but no echo for 1.5 s, and replaced a working connection.
 - The link model gave each lost segment its own back-off, so a stream stalled again after it had recovered. It now has one timer.
 - A report that a partition had delayed by 3 s made a killed client look younger than its successor, which was then closed for
   good (seed 3008527). The link's only clock sample was the delayed one.

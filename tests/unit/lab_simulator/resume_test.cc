@@ -67,9 +67,11 @@ TEST(ResumeTest, ExplainsLastFramesOfDesktopThatIsCutOffFromItsPrimary) {
 }
 
 TEST(ResumeTest, KeepsConnectionThatLosesOnlyItsEchoes) {
-  const SimulatedRun run(format_resume_scenario(
-      "adaptive = false\nkeyframe_bytes = 30000\nlink = {capacity_mbps = 4, delay_ms = 1, queue_ms = 3}",
-      "{at_s = 0, action = 'set_trace', group = 'users', trace = 'traces/video.csv'}"));
+  const SimulatedRun run(
+      "seed = 2\n" +
+      format_resume_scenario(
+          "adaptive = false\nkeyframe_bytes = 30000\nlink = {capacity_mbps = 4, delay_ms = 1, queue_ms = 3}",
+          "{at_s = 0, action = 'set_trace', group = 'users', trace = 'traces/video.csv'}"));
   EXPECT_THAT(run.read_rows<LedgerRow>(), testing::Each(testing::Field(&LedgerRow::epoch, 1)));
 }
 
