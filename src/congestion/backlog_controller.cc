@@ -25,9 +25,11 @@ constexpr WireBytes kFullDatagramSize{1'538};
 constexpr double kMaxGain = 1.15;
 constexpr double kBacklogGrowthGain = 1.2;
 constexpr double kMinGrowthFactor = 1.02;
-constexpr Duration kBacklogGrowthDuration = 150ms;
 /// With a 40 ms stall, this gain still gives promise 3's 90% of the link.
 constexpr double kDrainGain = 0.96;
+/// A longer queue leaves frames too little time in the gateway, so it drains as fast as that promise permits.
+constexpr Duration kLongQueueDelay = 80ms;
+constexpr double kLongQueueDrainGain = 0.925;
 /// A slower flow would not get a small keyframe across in time, so it yields only to loss.
 constexpr WireRate kMinCompetingRate = WireRate::from_mbps(2.5);
 /// The queue is emptied this often, for at most this long, to measure the base delay.
@@ -39,7 +41,6 @@ constexpr double kGainPerOverflowRate = 3;
 constexpr double kMinOverflowGain = 0.98;
 /// Above this overflow rate, the capacity is too high.
 constexpr double kMaxOverflowRate = 0.07;
-constexpr Duration kUnbufferedHoldDuration = 2s;
 constexpr Duration kOverflowWindowDuration = 250ms;
 constexpr WireBytes kMinOverflowWindowSize{100'000};
 
@@ -80,6 +81,10 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
               .covered_size = report.covered_size,
               .received_size = report.received_size,
               .queue_delay = link.delays.get_queue_delay()};
+  if (report.covers_old_route || link.has_longer_route) {
+    points_.clear();
+    queue_depth_.reset_value(0ns, now);
+  }
   const Point previous = points_.empty() ? point : points_.back();
   point.sampled_size = previous.sampled_size;
   for (const DeliverySample& sample : report.samples) {
@@ -92,7 +97,7 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   update_overflow_rate(previous, link);
 
   const Duration target_delay = compute_target_delay(report.round_trip, point.queue_delay, link.capacity);
-  const std::span<const Point> interval = select_interval(link.jitter);
+  const std::span<const Point> interval = select_interval(compute_measurement_duration(link.jitter));
   const Duration sustained_delay = interval.empty() ? point.queue_delay : find_min_queue_delay(interval);
   const bool is_continuous = !interval.empty() && interval.front().arrival_time >= pause_end_time_;
   const bool is_limited = !interval.empty() && is_paced(interval, link.capacity);
@@ -103,21 +108,18 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
                                   ? is_unused
                                   : is_congested && link.train_capacity < link.capacity * kSteepDecreaseFactor;
   WireRate capacity = follows_trains ? link.train_capacity : link.capacity;
-  if (const WireRate loss_bound = compute_loss_bound(interval, link); loss_bound < capacity) {
-    // A link that buffers no datagram drops every second one just above its capacity, which halves the delivery rate.
-    const WireRate unbuffered_rate = compute_unbuffered_rate(interval, link.jitter);
-    if (unbuffered_rate * kBacklogGrowthGain > capacity) unbuffered_end_time_ = now + kUnbufferedHoldDuration;
-    capacity = std::min(capacity, std::max(loss_bound, unbuffered_rate));
-  }
+  capacity = std::min(capacity, compute_loss_bound(interval, link));
   if (is_continuous) {
     queue_depth_.add_sample(sustained_delay, now);
     capacity = std::min(capacity, compute_delay_bound(interval, link, target_delay));
   }
-  const WireRate lower_bound = compute_lower_bound(link);
-  if (lower_bound > capacity * kMinGrowthFactor) growth_end_time_ = now + report.round_trip + kBacklogGrowthDuration;
+  const WireRate collapse_bound = compute_collapse_bound(link);
+  capacity = std::min(capacity, collapse_bound);
+  const WireRate lower_bound = std::min(compute_lower_bound(link), collapse_bound);
+  if (lower_bound > capacity * kMinGrowthFactor) growth_end_time_ = now + report.round_trip + kGrowthDuration;
   update_pacing_gain(link, target_delay, now);
 
-  if (link.has_long_train || is_overflowing() || (is_continuous && is_limited)) {
+  if (link.has_long_train || collapse_bound < kMaxCapacity || is_overflowing() || (is_continuous && is_limited)) {
     saturation_end_time_ = now + kSaturationHoldDuration;
   }
   if (now >= saturation_end_time_) return std::nullopt;
@@ -136,8 +138,8 @@ void BacklogController::append_point(const Point& point) {
   points_.push_back(point);
 }
 
-std::span<const BacklogController::Point> BacklogController::select_interval(Duration jitter) const {
-  const Timestamp start_time = points_.back().arrival_time - compute_measurement_duration(jitter);
+std::span<const BacklogController::Point> BacklogController::select_interval(Duration duration) const {
+  const Timestamp start_time = points_.back().arrival_time - duration;
   const auto start = std::find_if(points_.rbegin(), points_.rend(),
                                   [&](const Point& point) { return point.arrival_time <= start_time; });
   if (start == points_.rend()) return {};
@@ -202,16 +204,30 @@ WireRate BacklogController::compute_delay_bound(std::span<const Point> interval,
   return (interval.back().covered_size - interval.front().covered_size) / duration;
 }
 
+WireRate BacklogController::compute_collapse_bound(const Link& link) const {
+  const std::span<const Point> interval = select_interval(compute_measurement_duration(link.jitter) / 2);
+  if (interval.empty() || interval.front().arrival_time < pause_end_time_) return kMaxCapacity;
+  const Duration duration = interval.back().arrival_time - interval.front().arrival_time - link.jitter;
+  // Not even a download's slow start builds a queue this fast.
+  const bool has_collapsed = duration > 2 * (interval.back().send_time - interval.front().send_time) &&
+                             compute_waiting_time(find_min_queue_delay(interval), link) > 0ns;
+  return has_collapsed ? (interval.back().covered_size - interval.front().covered_size) / duration : kMaxCapacity;
+}
+
 WireRate BacklogController::compute_loss_bound(std::span<const Point> interval, const Link& link) const {
   if (interval.empty() || !is_overflowing() || !is_queue_full(link)) return kMaxCapacity;
   const auto compute_bound = [](const Point& start, const Point& end) {
+    // An outage or an MTU black hole passes no full datagrams, whatever the capacity.
+    if (end.received_size - start.received_size < kFullDatagramSize * 2) return kMaxCapacity;
     const Duration duration = std::max<Duration>(end.arrival_time - start.arrival_time, 1ms);
     const WireRate bound = (end.received_size - start.received_size) / duration * kRateTolerance;
     return bound < (end.covered_size - start.covered_size) / duration ? bound : kMaxCapacity;
   };
   // An overflow lasts through both halves, and a burst of random losses does not.
   const Point& middle = interval[(interval.size() - 1) / 2];
-  return std::max(compute_bound(interval.front(), middle), compute_bound(middle, interval.back()));
+  // A link that buffers no datagram drops every second one just above its capacity, which halves the delivery rate.
+  return std::max({compute_bound(interval.front(), middle), compute_bound(middle, interval.back()),
+                   compute_unbuffered_rate(interval, link.jitter)});
 }
 
 WireRate BacklogController::compute_unbuffered_rate(std::span<const Point> interval, Duration jitter) {
@@ -227,15 +243,13 @@ void BacklogController::update_pacing_gain(const Link& link, Duration target_del
   const bool is_competing = link.delays.get_standing_delay() > target_delay * 3 / 2 &&
                             compute_waiting_time(link.delays.get_queue_growth(), link) > 0ns;
   const double competing_gain = link.capacity < kMinCompetingRate ? kMaxGain : 1;
-  const double min_gain = is_competing ? competing_gain : kDrainGain;
+  const double drain_gain = waiting_time > kLongQueueDelay ? kLongQueueDrainGain : kDrainGain;
+  const double min_gain = is_competing ? competing_gain : drain_gain;
   const double max_gain = now < growth_end_time_ ? kBacklogGrowthGain : kMaxGain;
   const double delay_gain =
       is_emptying ? min_gain
                   : std::max(std::lerp(max_gain, 1, to_seconds(waiting_time) / to_seconds(target_delay)), min_gain);
-  const double loss_gain =
-      now < unbuffered_end_time_
-          ? kMinOverflowGain
-          : std::max(kBacklogGrowthGain - (kGainPerOverflowRate * overflow_rate_), kMinOverflowGain);
+  const double loss_gain = std::max(kBacklogGrowthGain - (kGainPerOverflowRate * overflow_rate_), kMinOverflowGain);
   pacing_gain_ = std::min(delay_gain, loss_gain);
 }
 

@@ -7,6 +7,9 @@
 
 namespace vuora {
 
+/// A flow that has just proved more than its estimate paces at a higher gain for a round trip and this long.
+inline constexpr Duration kGrowthDuration = 150ms;
+
 /// Holds an unresponsive flow at the rate of its link, or of its part of a shared link. Such a flow is one endless
 /// train, so its delivery rate is the capacity, and its pacing gain keeps a short queue in the link. That queue fills
 /// short pauses of the sender, and shows a higher capacity as it drains. A shallower buffer is kept just overflowing.
@@ -18,6 +21,7 @@ class BacklogController {
     WireRate train_capacity;  // What the report's trains make of it.
     Duration jitter{};
     bool has_long_train = false;
+    bool has_longer_route = false;
   };
 
   /// Returns the capacity, or nothing unless the link has limited the flow within the last second.
@@ -39,8 +43,8 @@ class BacklogController {
     Duration max_delay{};  // Of the report's datagrams, above the base delay.
   };
 
-  /// Returns the newest points that span a measurement, or none if all span less.
-  [[nodiscard]] std::span<const Point> select_interval(Duration jitter) const;
+  /// Returns the newest points that span `duration`, or none if all span less.
+  [[nodiscard]] std::span<const Point> select_interval(Duration duration) const;
   [[nodiscard]] bool is_queue_full(const Link& link) const;
   [[nodiscard]] bool is_overflowing() const;
   void append_point(const Point& point);
@@ -51,6 +55,8 @@ class BacklogController {
   [[nodiscard]] WireRate compute_delay_bound(std::span<const Point> interval, const Link& link,
                                              Duration target_delay) const;
   [[nodiscard]] WireRate compute_loss_bound(std::span<const Point> interval, const Link& link) const;
+  /// Returns the delivery rate if that has fallen under half of the sending rate, and otherwise kMaxCapacity.
+  [[nodiscard]] WireRate compute_collapse_bound(const Link& link) const;
   /// Returns the rate at which datagrams would not meet in the link, so that a lower one prevents no overflow.
   [[nodiscard]] static WireRate compute_unbuffered_rate(std::span<const Point> interval, Duration jitter);
   [[nodiscard]] static bool is_paced(std::span<const Point> interval, WireRate capacity);
@@ -60,7 +66,6 @@ class BacklogController {
   Timestamp pause_end_time_ = Timestamp::min();  // On the client's clock.
   Timestamp saturation_end_time_ = Timestamp::min();
   Timestamp growth_end_time_ = Timestamp::min();
-  Timestamp unbuffered_end_time_ = Timestamp::min();
   Timestamp empty_queue_time_ = kNever;
   WindowedExtremum<Duration, std::greater<>> queue_depth_{2s};
   double overflow_rate_ = 0;  // The mean fraction of bytes lost at a full queue.

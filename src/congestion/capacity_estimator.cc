@@ -238,7 +238,8 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
     measurement_time_ = now;
   }
   if (train->size >= kLargeTrainSize) large_train_time_ = now;
-  if (sustained_decrease_.count >= (is_measured_ ? kSustainedDecreaseCount : 1) &&
+  const bool refutes_guess = !is_measured_ && train->longest_gap < measurement.span / 4;
+  if (sustained_decrease_.count >= (refutes_guess ? 1 : kSustainedDecreaseCount) &&
       sustained_decrease_.span >= kSustainedDecreaseSpan) {
     accept_streak(sustained_decrease_);
     is_measured_ = true;

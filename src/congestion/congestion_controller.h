@@ -44,7 +44,8 @@ struct DeliveryReport {
   WireBytes covered_size;   // Of all datagrams up to the last sample, since the connection began.
   WireBytes received_size;  // Of those that arrived.
   Duration round_trip{};
-  Duration return_delay{};  // Of the report itself, less the unknown clock offset.
+  Duration return_delay{};        // Of the report itself, less the unknown clock offset.
+  bool covers_old_route = false;  // Its losses may have gone to an address that the client has left.
   bool is_tunnelled = false;
   bool is_unresponsive = false;  // The encoder does not follow its rate target.
 };

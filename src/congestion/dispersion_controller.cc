@@ -24,7 +24,6 @@ constexpr double kPeakFraction = 0.9;  // The highest estimate is the likeliest 
 /// for a round trip and kGrowthDuration.
 constexpr Duration kMaxGrowthQueueDelay = 4ms;
 constexpr double kGrowthGain = 1.15;
-constexpr Duration kGrowthDuration = 150ms;
 /// Start-up probes that meet a late host or a busy uplink underestimate a fast link. Unless a train has bounded the
 /// capacity within kMinSlowStartBound times the estimate, the flow paces well above it, so that its first frames
 /// measure the link.
@@ -195,7 +194,8 @@ bool DispersionController::apply_backlog(const DeliveryReport& report, WireRate 
                                                                 .capacity = previous_capacity,
                                                                 .train_capacity = estimator_.get_capacity(),
                                                                 .jitter = estimator_.get_jitter(),
-                                                                .has_long_train = estimator_.is_backlogged()},
+                                                                .has_long_train = estimator_.is_backlogged(),
+                                                                .has_longer_route = decision_.has_longer_route},
                                                                now);
   if (!capacity) return false;
   if (*capacity < previous_capacity) decrease_time_ = now;
@@ -208,7 +208,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   report_time_ = now;
   round_trip_ = report.round_trip;
   delays_.add_samples(report.samples, now);
-  decision_.has_longer_route = report.is_unresponsive && delays_.detect_longer_route(report.return_delay, now);
+  decision_.has_longer_route = delays_.detect_longer_route(report.return_delay, now);
   delivery_rate_.add_samples(report.samples, now);
   if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
   const WireRate previous_capacity = estimator_.get_capacity();

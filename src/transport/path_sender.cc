@@ -114,17 +114,19 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     if (round_trip > 0ns) round_trip_.add_sample(round_trip, now);
     const bool is_queue_shallow = status_.queue_delay < kMaxShallowQueueDelay;
     pacer_.adapt_burst_duration(is_queue_shallow ? digest.tail_loss_count : 0, digest.other_loss_count);
-    controller_->handle_report({.samples = {digest.samples.data(), digest.samples.size()},
-                                .ends_train = digest.ends_train,
-                                .datagram_count = digest.datagram_count,
-                                .lost_count = digest.lost_count,
-                                .covered_size = feedback.counters.covered.wire_bytes,
-                                .received_size = feedback.counters.received.wire_bytes,
-                                .round_trip = round_trip_.get_smoothed(),
-                                .return_delay = arrival_time - feedback.report_time,
-                                .is_tunnelled = status_.route.is_tunnelled,
-                                .is_unresponsive = is_unresponsive_},
-                               now);
+    controller_->handle_report(
+        {.samples = {digest.samples.data(), digest.samples.size()},
+         .ends_train = digest.ends_train,
+         .datagram_count = digest.datagram_count,
+         .lost_count = digest.lost_count,
+         .covered_size = feedback.counters.covered.wire_bytes,
+         .received_size = feedback.counters.received.wire_bytes,
+         .round_trip = round_trip_.get_smoothed(),
+         .return_delay = arrival_time - feedback.report_time,
+         .covers_old_route = feedback.counters.covered.datagram_count - digest.datagram_count < route_start_sequence_,
+         .is_tunnelled = status_.route.is_tunnelled,
+         .is_unresponsive = is_unresponsive_},
+        now);
     const RateDecision& decision = controller_->get_decision();
     // In a queue that other flows keep full, the estimate follows the flow's own rate, so it refutes no earlier one.
     const WireRate floor = decision.has_standing_queue ? peak_capacity_.get_value() : WireRate{};

@@ -79,6 +79,8 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     1012160, 713870,         // The checker took a stall out of the window at the mean share.
     721792,                  // The checker counted a pause that drained an unavoidable queue beyond the deadline.
     720439, 704174,          // After a rebinding or a hold, an unresponsive flow took its own queue for a shared one.
+    2005396, 2008915,        // One held start-up probe lowered the estimate to its minimum.
+    2017820, 2019012,        // So did a longer route.
     717376,                  // It took a longer route for a queue.
     701391,                  // It kept pacing at the whole capacity of a shared link.
     504736,                  // One train raised a carried estimate before the new path's base delay was known.

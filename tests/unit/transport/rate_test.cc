@@ -219,6 +219,22 @@ TEST_P(RandomLinkTest, BackloggedFlowFillsLinkWithinPacingLimits) {
   }
 }
 
+TEST_P(RandomLinkTest, UnresponsiveFlowFillsLinkAfterRouteLengthens) {
+  TestPath path(draw_conditions(), {}, GetParam());
+  const WireRate capacity = path.conditions.capacity = std::min(path.conditions.capacity, WireRate::from_mbps(12));
+  const std::size_t frame_size = (capacity * 20ms).count;
+  path.sender.set_unresponsive(true);
+  path.connect_path();
+  path.stream_frames(frame_size, 2s);
+  path.conditions.delay += 25ms;
+  // This outlasts the window of the base delay, which the flow's own queue must not raise.
+  for (int window_index = 0; window_index < 12; ++window_index) {
+    const Traffic sent_before = path.counters.sent;
+    path.stream_frames(frame_size, 1s);
+    EXPECT_NEAR((path.counters.sent - sent_before).wire_bytes / Duration{1s} / capacity, 1, 0.1) << window_index;
+  }
+}
+
 TEST_P(RandomLinkTest, LightFlowPacesNearCapacity) {
   TestPath path(draw_conditions(), {}, GetParam());
   path.connect_path();
