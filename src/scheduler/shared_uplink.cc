@@ -31,7 +31,7 @@ constexpr double kGuaranteedFraction = 0.97;
 
 /// Debt is repaid to the backlogged flows. If they hold a small part of the uplink, all of its headroom would put them
 /// over the tolerance of their shares.
-constexpr double kMaxRepaidShareFraction = 0.06;
+constexpr double kMaxRepaidShareFraction = 0.04;
 
 constexpr double kMaxGrantFraction = 0.5;
 /// Low enough for any host. It also keeps a few slow access links from delaying a small gateway's grants.
