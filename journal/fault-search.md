@@ -96,3 +96,16 @@ Trusting the minimum round trip only while it recurs fixed two of four cases. Ne
 
 With the spare links kept and the debt split bounded, 11 of seeds 900,000 to 903,999 fail, all on `fair_share`: 900314, 900452,
 901366, 901434, 901795, 902200, 902552, 902587, 903180, 903445 and 903461.
+
+## Later searches
+
+| Code | Seeds | Failed | `fair_share` on the link | On the uplink |
+| --- | --- | --- | --- | --- |
+| Before the share fixes, with a link floor that the review then rejected as too lax | 1,000,000 to 1,024,999 | 60 | 35 | 12 |
+| With the scheduler's fixes and the first of the estimator's | 2,000,000 to 2,024,999 | 41 | 29 | 5 |
+| With all of them | 4,000,000 to 4,024,999 | 33 | 22 | 8 |
+| The same, with outages of the whole fleet | 3,000 from 1,004,000,000 | 18 | 6 | 0 |
+
+A seed that fails on both counts for the uplink. Those counts are too small to prove a gain; [share-errors.md](share-errors.md)
+has the denser sets. Every failing seed of the last two rows is in `kOpenSeeds`. The three that I opened of those that never
+resume (1004001979, 1004002289 and 1004002341) have one gateway, a partition of over 3.5 s and a NAT rebinding in or just before it.

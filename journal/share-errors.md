@@ -17,7 +17,7 @@ committed: 800 *small* gateways (2 to 9 sessions, shares of 4 to 12 Mbps, with s
 | The first keyframe of a storm was shed before the mean rate showed the overload. | It is sent as excess, while a grant is requested. | Small storms that fail: 14 to 10. |
 | Among bursty flows, the max-min level of the mean demands was 6 to 12 Mbps while a backlog got about 3. | The slope of virtual time limits the level. | 78 sessions on 100 Mbps: smooth seconds 76% to 85%, expired frames 88 to 11, shown payload 65% to 61%. No gain in share error. |
 | After a stall, adaptive encoders cut at once, but the debt split followed a 250 ms mean. | It follows their last 50 ms, and the loan is half a lookahead. | A storm at 18% of the uplink: 11.1% to 7.2%. Designers' p99.9 is 122 ms, from about 105. Small stalls that fail: 24 to 15. |
-| All of the 3.5% headroom went to the few backlogged flows. | Repayment is at most 6% of their shares. | Small stalls that fail: 28 to 26, at 5%. |
+| All of the 3.5% headroom went to the few backlogged flows. | Repayment is at most 4% of their shares. | Small stalls that fail: 28 to 26, at 5%. At 6%, two of three real kills of a full gateway had a window at +10%. At 4%, three shorter ones on another host had at most 5.9%, and the storm at 18% has 8.1%. |
 
 The first change has a cost. Such a flow now spends its share on keyframes that mostly expire, where other flows used it before.
 The design grants once a second there, but the promise owes the share whatever is shed, and the promise is fixed.

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <algorithm>
+#include <sstream>
 
 #include "lab/simulator/fault_case.h"
 #include "lab/workload/hashing.h"
@@ -108,16 +108,72 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
 
 struct OpenSeed {
   std::uint64_t seed = 0;
-  std::string_view clause;
+  std::string_view clauses;  // In the order of the promises, separated by spaces.
 
   friend std::ostream& operator<<(std::ostream& stream, const OpenSeed& open_seed) { return stream << open_seed.seed; }
 };
 
-/// Seeds that still fail. Each must fail in its clause and in no other, so a fix must move it to kRegressionSeeds.
+/// Seeds that still fail. Each must fail in its clauses and in no other, so a fix must move it to kRegressionSeeds.
 constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {717, "fair_share"},       // A keyframe storm after three stalls.
     {273, "fair_share"},       // A flow overfills its link's queue, and then pauses.
     {6012395, "resume_time"},  // The standby and the primary fail, and a Wi-Fi scan delays the keyframe.
+    // The uplink limits the flow.
+    {4006127, "fair_share"},
+    {4008213, "fair_share"},
+    {4010500, "fair_share"},
+    {4011496, "fair_share"},
+    {4020810, "fair_share"},
+    {4022595, "fair_share"},
+    {4023556, "fair_share"},
+    {4024880, "fair_share"},
+    // The access link limits the flow.
+    {4000697, "fair_share"},
+    {4001209, "fair_share"},
+    {4003573, "fair_share"},
+    {4003660, "fair_share"},
+    {4004687, "fair_share"},
+    {4005319, "fair_share"},
+    {4007884, "fair_share"},
+    {4012488, "fair_share"},
+    {4015160, "fair_share"},
+    {4015968, "fair_share"},
+    {4016745, "fair_share"},
+    {4016998, "fair_share"},
+    {4017037, "fair_share"},
+    {4017614, "fair_share"},
+    {4019013, "fair_share"},
+    {4019020, "fair_share"},
+    {4019514, "fair_share"},
+    {4019728, "fair_share"},
+    {4020849, "fair_share"},
+    {4022003, "fair_share"},
+    {4023280, "fair_share"},
+    {4023811, "fair_share"},
+    {1004000103, "fair_share"},
+    {1004000192, "fair_share"},
+    {1004001062, "fair_share"},
+    {1004001269, "fair_share"},
+    {1004002348, "fair_share"},
+    {1004002433, "fair_share"},
+    // The pacing rate exceeds its limit on a steady link.
+    {4008330, "pacing_rate"},
+    {1004000076, "pacing_rate"},
+    {1004000241, "pacing_rate"},
+    {1004000881, "pacing_rate"},
+    {1004001770, "pacing_rate"},
+    // A session resumes late or never after a partition.
+    {1004000196, "resume_time"},
+    {1004000577, "resume_time"},
+    {1004000999, "true_reason resume_time session_start"},
+    {1004001979, "resume_time session_start"},
+    {1004001993, "resume_time session_start"},
+    {1004002289, "resume_time session_start"},
+    {1004002341, "resume_time session_start"},
+    // Not diagnosed.
+    {4015672, "ledger_delivery"},
+    {4022770, "session_start"},
+    {1004002312, "ledger_delivery"},
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
@@ -128,10 +184,12 @@ TEST_P(FaultSeedTest, KeepsEveryPromise) {
   EXPECT_THAT(run_fault_case(GetParam(), directory.get_path()), testing::IsEmpty());
 }
 
-TEST_P(OpenFaultSeedTest, BreaksOnlyItsKnownClause) {
+TEST_P(OpenFaultSeedTest, BreaksOnlyItsKnownClauses) {
   const TemporaryDirectory directory;
-  EXPECT_THAT(run_fault_case(GetParam().seed, directory.get_path()),
-              testing::ElementsAre(testing::HasSubstr(std::string(GetParam().clause) + ": broken")));
+  std::vector<testing::Matcher<std::string>> expected_failures;
+  std::istringstream clauses{std::string(GetParam().clauses)};
+  for (std::string clause; clauses >> clause;) expected_failures.push_back(testing::HasSubstr(clause + ": broken"));
+  EXPECT_THAT(run_fault_case(GetParam().seed, directory.get_path()), testing::ElementsAreArray(expected_failures));
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, FaultSeedTest, testing::Range<std::uint64_t>(1, kFixedSeedCount + 1),
