@@ -86,7 +86,7 @@ rejected that as weaker than promise 4, and it counts as a miss.
 On random links with downloads, frames were shown up to 110 ms late: half of a standing queue passed for upstream delay.
 Trusting the minimum round trip only while it recurs fixed two of four cases. Never trusting one over 60 ms fixed all four.
 
-## Open
+## Open after those searches
 
 | Seeds | Failure | What is known |
 | --- | --- | --- |
@@ -109,3 +109,4 @@ With the spare links kept and the debt split bounded, 11 of seeds 900,000 to 903
 A seed that fails on both counts for the uplink. Those counts are too small to prove a gain; [share-errors.md](share-errors.md)
 has the denser sets. Every failing seed of the last two rows is in `kOpenSeeds`. The three that I opened of those that never
 resume (1004001979, 1004002289 and 1004002341) have one gateway, a partition of over 3.5 s and a NAT rebinding in or just before it.
+In 4022770, the session's first datagram leaves at 3.1 s, just before it stops, which fits two lost SYNs.
