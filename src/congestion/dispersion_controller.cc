@@ -61,31 +61,11 @@ constexpr double kMinUtilization = 0.47;
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kMinDrainFactor = 0.25;
 
-/// The probe interval is multiplied by 4 with each measurement that confirms the estimate, up to 1.9 s. An idle flow
-/// then notices a slower link before that link counts as steady.
-constexpr Duration kMinProbeInterval = 120ms;
-constexpr std::int64_t kMaxProbeDoublingCount = 4;
-constexpr WireRate kMaxProbeRate = WireRate::from_mbps(0.25);
-constexpr Duration kProbeBudgetDepth = 8s;
-/// Once that budget is spent, this reserve renews the pacing limit.
-constexpr WireRate kProbeReserveRate = WireRate::from_mbps(0.12);
-constexpr Duration kProbeReserveDepth = 16s;  // Every attempt of one renewal, at the largest probe size.
-constexpr double kHeadroomUtilization = 0.6;
-/// A link that limits encoders, at under this part of its earlier capacity, is likely to recover. It is probed within
-/// the longer interval, and at the shorter one while each probe shows kMinProbedGrowth.
-constexpr double kRecoveredFraction = 0.75;
-constexpr Duration kMaxRecoveryProbeInterval = 240ms;
-constexpr Duration kMinRecoveryProbeInterval = 20ms;
-constexpr double kMinProbedGrowth = 1.03;
 /// Above what one step of the capacity leaves. A link that changes all the time has no capacity to return to.
 constexpr double kMaxStepVolatility = 0.3;
 
-/// The pacing limit is renewed this long before it would fall under kRenewedFraction of the pacing rate. That leaves
-/// time to repeat a lost probe, and comes after the regular probe has been answered.
-constexpr Duration kRenewalLeadTime = 650ms;
+/// The pacing limit is renewed before it falls under this part of the pacing rate.
 constexpr double kRenewedFraction = 0.8;
-/// While the pacing limit is under the estimate, each probe that raises it by this factor is followed by another.
-constexpr double kMinRampFactor = 1.1;
 constexpr double kMaxEstimatePerLimit = 1.5;
 /// A delay that lasts this many times the mean jitter is a queue.
 constexpr int kLastingJitterMultiple = 16;
@@ -104,19 +84,11 @@ bool is_held_burst(const DeliverySample& sample, const BaseDelay& base, Duration
          (size >= WireBytes{8'000} && lateness > 30ms && batch_gap > 20ms);
 }
 
-Duration compute_probe_interval(std::int64_t doubling_count) {
-  return kMinProbeInterval * (1 << std::min(doubling_count, kMaxProbeDoublingCount));
-}
-
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
 }
 
 }  // namespace
-
-DispersionController::DispersionController(Timestamp now)
-    : probe_budget_(kMaxProbeRate, kProbeBudgetDepth, now),
-      probe_reserve_(kProbeReserveRate, kProbeReserveDepth, now) {}
 
 void DispersionController::activate_path(const PathEstimate& carried, Timestamp now) {
   const PacingLimit& limit = carried.pacing_limit;
@@ -225,7 +197,7 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   // Held bursts have renewed the limit on trust in an estimate that is now refuted.
   if (estimator_.get_capacity() < previous_capacity * kRenewedFraction && now < unproven_limit_end_time_) {
     limiter_ = {};
-    limiter_.add_limit({estimator_.get_capacity(), now + kRenewalLeadTime});
+    limiter_.add_limit({estimator_.get_capacity(), now + ProbeTimer::kRenewalLeadTime});
   }
   apply_bounds(report, now);
   decision_.is_saturated = report.is_unresponsive && apply_backlog(report, previous_capacity, now);
@@ -251,8 +223,8 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
                       now);
   update_rates(delays_.get_queue_growth());
   update_ramp(now);
-  if (estimator_.get_measurement_time() == now) unanswered_probe_count_ = 0;
-  decision_.probe_time = compute_probe_time();
+  if (estimator_.get_measurement_time() == now) probes_.record_measurement();
+  decision_.probe_time = probes_.compute_probe_time(describe_path());
 }
 
 void DispersionController::handle_feedback_timeout(Duration excess_delay) {
@@ -262,18 +234,12 @@ void DispersionController::handle_feedback_timeout(Duration excess_delay) {
 
 void DispersionController::handle_probe_started(Timestamp now) {
   // Trains at a limit that has stopped rising are too short to measure a far higher estimate, which they also refute.
-  const bool has_limit_settled = probe_start_time_ != kNever && !ramp_.is_active(now) &&
-                                 report_time_ > probe_start_time_ + round_trip_ + kMinProbeInterval / 2 &&
-                                 decision_.capacity <= capacity_at_probe_ * kMinRampFactor;
+  const bool has_limit_settled = !ramp_.is_active(now) && probes_.has_capacity_settled(describe_path());
   if (has_limit_settled && estimator_.get_capacity() > decision_.capacity * kMaxEstimatePerLimit) {
     estimator_.set_capacity(decision_.capacity);
   }
-  probe_start_time_ = now;
-  capacity_at_probe_ = decision_.capacity;
-  ++unanswered_probe_count_;
-  TokenBucket& budget = now >= probe_budget_.get_ready_time() ? probe_budget_ : probe_reserve_;
-  if (now >= budget.get_ready_time()) budget.charge_bytes(compute_probe_size(decision_), now);
-  decision_.probe_time = compute_probe_time();
+  probes_.record_probe(decision_, now);
+  decision_.probe_time = probes_.compute_probe_time(describe_path());
 }
 
 void DispersionController::update_rates(Duration queue_growth) {
@@ -317,25 +283,17 @@ double DispersionController::compute_pacing_gain() const {
                    compute_excess_ratio(queue_delay, kBacklogQueueDelay - kDelayTolerance));
 }
 
-Timestamp DispersionController::compute_probe_time() const {
-  if (probe_start_time_ == kNever) return decision_.probe_time;
-  if (ramp_.is_active(probe_start_time_ + LimitRamp::kProbeDuration))
-    return probe_start_time_ + LimitRamp::kProbeDuration;
-  const bool is_limited = decision_.capacity < estimator_.get_capacity() || !decision_.is_measured;
-  if (is_limited && decision_.capacity > capacity_at_probe_ * kMinRampFactor) return report_time_;
-  const Timestamp answer_time = probe_start_time_ + round_trip_;
-  const bool has_grown = report_time_ < growth_end_time_ && decision_.capacity > capacity_at_probe_ * kMinProbedGrowth;
-  if (has_steady_slow_link() && (has_grown || estimator_.is_increase_pending())) {
-    return std::max(answer_time + kMinRecoveryProbeInterval, has_grown ? report_time_ : probe_budget_.get_ready_time());
-  }
-  const Timestamp renewal_time =
-      std::max(find_renewed_limit().expiry_time - kRenewalLeadTime, answer_time + kMinProbeInterval);
-  Timestamp time = estimator_.is_measured() ? compute_regular_probe_time() : estimator_.get_measurement_time();
-  if (unanswered_probe_count_ > 0) time = answer_time + compute_probe_interval(unanswered_probe_count_ - 1);
-  // A saturated uplink spreads probes so that they prove nothing, and repeating them would saturate it further.
-  const Timestamp budget_time = probe_budget_.get_ready_time();
-  return std::min(std::max(time, budget_time),
-                  std::max(renewal_time, std::min(budget_time, probe_reserve_.get_ready_time())));
+ProbeTimer::Path DispersionController::describe_path() const {
+  return {.decision = decision_,
+          .estimator = estimator_,
+          .ramp = ramp_,
+          .delivery_rate = delivery_rate_.get_rate(),
+          .earlier_capacity = earlier_capacity_.get_value(),
+          .round_trip = round_trip_,
+          .report_time = report_time_,
+          .limit_expiry_time = find_renewed_limit().expiry_time,
+          .is_growing = report_time_ < growth_end_time_,
+          .has_steady_slow_link = has_steady_slow_link()};
 }
 
 bool DispersionController::has_lasting_queue(Timestamp now) const {
@@ -346,17 +304,6 @@ bool DispersionController::has_steady_slow_link() const {
   const WireRate capacity = estimator_.get_capacity();
   return capacity < kInitialCapacity && !decision_.has_standing_queue && share_.get_limit() > capacity &&
          volatility_.get_volatility() < kMaxStepVolatility;
-}
-
-Timestamp DispersionController::compute_regular_probe_time() const {
-  // A flow that leaves much of its link unused loses little by an estimate that only its own frames check.
-  const bool has_headroom = delivery_rate_.get_rate() < decision_.capacity * kHeadroomUtilization;
-  const Timestamp evidence_time =
-      std::max(estimator_.get_measurement_time(), has_headroom ? estimator_.get_large_train_time() : Timestamp::min());
-  const Timestamp time = evidence_time + compute_probe_interval(2 * estimator_.get_agreement_count());
-  const bool may_recover =
-      has_steady_slow_link() && decision_.capacity < earlier_capacity_.get_value() * kRecoveredFraction;
-  return may_recover ? std::min(time, probe_start_time_ + round_trip_ + kMaxRecoveryProbeInterval) : time;
 }
 
 PacingLimit DispersionController::find_renewed_limit() const {

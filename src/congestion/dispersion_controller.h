@@ -1,11 +1,11 @@
 #pragma once
 
-#include "base/token_bucket.h"
 #include "congestion/backlog_controller.h"
 #include "congestion/capacity_estimator.h"
 #include "congestion/delivery_rate_bound.h"
 #include "congestion/limit_ramp.h"
 #include "congestion/pacing_limiter.h"
+#include "congestion/probe_timer.h"
 #include "congestion/rate_meter.h"
 #include "congestion/share_limiter.h"
 #include "congestion/volatility_meter.h"
@@ -16,7 +16,7 @@ namespace vuora {
 /// of the capacity the session should use.
 class DispersionController final : public CongestionController {
  public:
-  explicit DispersionController(Timestamp now);
+  explicit DispersionController(Timestamp now) : probes_(now) {}
 
   void activate_path(const PathEstimate& carried, Timestamp now) override;
   void handle_expiry(Timestamp now) override;
@@ -36,8 +36,7 @@ class DispersionController final : public CongestionController {
   [[nodiscard]] bool has_lasting_queue(Timestamp now) const;
   /// Returns whether the flow has a slow link to itself whose capacity rarely changes.
   [[nodiscard]] bool has_steady_slow_link() const;
-  [[nodiscard]] Timestamp compute_regular_probe_time() const;
-  [[nodiscard]] Timestamp compute_probe_time() const;
+  [[nodiscard]] ProbeTimer::Path describe_path() const;
   /// Returns the longest-lived limit that permits most of the current pacing rate.
   [[nodiscard]] PacingLimit find_renewed_limit() const;
 
@@ -55,7 +54,6 @@ class DispersionController final : public CongestionController {
   VolatilityMeter volatility_;
   Duration round_trip_{};
   Timestamp standing_queue_time_ = Timestamp::min();
-  Timestamp probe_start_time_ = kNever;
   Timestamp report_time_ = Timestamp::min();
   Timestamp short_queue_time_ = Timestamp::min();
   Timestamp decrease_time_ = Timestamp::min();
@@ -64,11 +62,7 @@ class DispersionController final : public CongestionController {
   Timestamp unproven_limit_end_time_ = Timestamp::min();
   Timestamp last_arrival_time_;
   Duration batch_gap_{};  // Before the latest datagrams that arrived together.
-  int unanswered_probe_count_ = 0;
-  WireRate capacity_at_probe_;
-  /// Bounds the probes on a link whose measurements never agree.
-  TokenBucket probe_budget_;
-  TokenBucket probe_reserve_;
+  ProbeTimer probes_;
   BacklogController backlog_;
 };
 
