@@ -110,3 +110,13 @@ A seed that fails on both counts for the uplink. Those counts are too small to p
 has the denser sets. Every failing seed of the last two rows is in `kOpenSeeds`. The three that I opened of those that never
 resume (1004001979, 1004002289 and 1004002341) have one gateway, a partition of over 3.5 s and a NAT rebinding in or just before it.
 In 4022770, the session's first datagram leaves at 3.1 s, just before it stops, which fits two lost SYNs.
+
+## After a long cut of the only gateway
+
+Five seeds never resumed before their runs ended. My first guess was the dial interval, which doubles without a bound.
+Capping it at 900 ms fixed none of four, and added two false loss reasons, so it is not kept. Traces of the links show two causes:
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 1004001979 | The cut fell between the handshake and the Hello. Such a link counted as neither a slow dial nor a stalled stream, and waited 6 s. | It is dialled again after 1.5 s. |
+| 1004001993, 1004002289, 1004002341 | The client's echoes return first, so it cancels its dials. The desktop then replaces its own stream, and the gateway closes the client's connection through a stream that is still in TCP's back-off. The client notices after another 1.5 s of silence. | Open. The gateway could repeat its Close in a datagram. |

@@ -78,7 +78,7 @@ class LinkSet {
       for (const Link& link : *this) {
         if (!link.get_parameters().target.is_same_gateway(slow.target)) continue;
         interval *= 2;
-        const bool is_pending = link.has_opened() ? is_stream_stalled(link) : !link.is_closing();
+        const bool is_pending = link.has_opened() ? is_stream_stalled(link, now) : !link.is_closing();
         is_due = is_due && is_pending && now - link.get_parameters().dial_time >= interval;
       }
       if (is_due && !ranking_.is_backing_off(slow.target, now)) dial_link(slow.target, slow.is_retry, now);
@@ -150,7 +150,9 @@ class LinkSet {
   // A search with this many links has enough alternatives without repeating a dial.
   static constexpr std::size_t kMaxRepeatingLinkCount = 8;
 
-  [[nodiscard]] static bool is_stream_stalled(const Link& link) {
+  [[nodiscard]] static bool is_stream_stalled(const Link& link, Timestamp now) {
+    // A cut that follows the handshake leaves the Hello to TCP's retransmissions.
+    if (link.get_phase() == LinkPhase::dialling) return now - link.get_parameters().dial_time >= kStalledStreamTimeout;
     return link.is_established() && link.get_echoes().get_unanswered_time() >= kStalledStreamTimeout;
   }
 

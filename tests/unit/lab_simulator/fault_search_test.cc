@@ -98,12 +98,13 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     1018112,  // The link's delay fell while the client was paused.
     110698, 701473, 716679, 1019326,  // A host was lost, and each endpoint that had its count crashed.
     414187, 1021014,                  // A standby without a desktop sent its checkpoint after its client had crashed.
-    705400,   // A gateway that was cut off from the desktop waited 300 ms to give the client its count.
-    703347,   // The primary and the standby both failed while the session closed.
-    715754,   // A standby repeated an echo after both endpoints had left.
-    1017323,  // The checker missed a wipe that followed a kill during a drain.
-    5003367,  // A crash lost the discards since the last send.
-    6009463,  // A simulated tunnelled datagram lacked the overflow counter that a real one has.
+    705400,      // A gateway that was cut off from the desktop waited 300 ms to give the client its count.
+    703347,      // The primary and the standby both failed while the session closed.
+    715754,      // A standby repeated an echo after both endpoints had left.
+    1017323,     // The checker missed a wipe that followed a kill during a drain.
+    5003367,     // A crash lost the discards since the last send.
+    6009463,     // A simulated tunnelled datagram lacked the overflow counter that a real one has.
+    1004001979,  // A cut came between a new client's handshake and its Hello, and the client did not dial again.
 });
 
 struct OpenSeed {
@@ -166,7 +167,7 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {1004000196, "resume_time"},
     {1004000577, "resume_time"},
     {1004000999, "true_reason resume_time session_start"},
-    {1004001979, "resume_time session_start"},
+
     {1004001993, "resume_time session_start"},
     {1004002289, "resume_time session_start"},
     {1004002341, "resume_time session_start"},
