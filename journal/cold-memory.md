@@ -24,9 +24,13 @@ its thread for 4 to 15 ms, which makes it grow further. Some hosts do not take m
 | `restart.toml` on 8 cores, the same | 0.97, 0.86 | 0.94, 0.91 |
 | A kill in the storm on 32 cores, worst resume in s (steal time) | 1.78 (19%), 1.36 (26%) | 0.92 (6%), 1.13 (16%), 3.18 (18%), never (26%) |
 | `full_gateway.toml` on a host that takes no memory back, Gbps for each core | 2.19, 2.14, 2.23 | 2.23, 2.11, 2.28 |
+| The kill with 16 relay threads, alternately, at 11 µs a page: worst resume in s | 0.78, 0.80, 0.77 | 0.89, 0.81, 0.78 |
+| The rig's worst lateness in those runs, in ms | 140, 117, 98 | 112, 73, 60 |
+| Gbps for each gateway core in those runs | 2.21, 2.16, 2.20 | 2.11, 2.14, 2.28 |
 
 All the 8-core runs were invalid, so my guess that cold memory caused their collapse was wrong. Steal time dominates the third
-row, and the last compares two commits. The reserve's gain by itself is therefore plausible, but not established.
+row, and the fourth compares two commits. The reserve lowers the rig's worst lateness by a third, and improves no figure of the
+product.
 
 A deployed gateway has no such reserve. `check` prints its size, and the `prefault` benchmark section measures both ways.
 

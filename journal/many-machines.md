@@ -216,7 +216,7 @@ The premise was wrong: an idle session sends 0.48 Mbps, and a call-center one 0.
 | 14, 14 | Beside their gateway, one kill | Invalid: hosts 8 to 28% idle, 4 late clients, worst resume 3.6 s. |
 
 **The share error was the product's.** With 188 sessions on 205 Mbps, the simulator broke the clause too: flows whose keyframes
-cannot cross in 250 ms at their share got far less than that share. It was fixed before the runs below.
+cannot cross in 250 ms at their share got far less than that share. That simulation passed before the runs below, but see run 4.
 
 So loopback does not leave enough CPU time, and one trunk cannot carry a gateway's traffic. But in the 14-host run, the gateway
 that was to be killed had its 750 light sessions on 13 other hosts, and its relay was at most 13 ms late.
@@ -235,3 +235,13 @@ stopped at 3.3 on a 50 Mbps link, three keyframes were late or expired, and the 
 
 The 37 gateways without a storm or kill used 30.0 s of CPU, and 27.1 s alone on the same host with 750 sessions: **11% more**. Of
 those single runs, 20 passed, and 17 were invalid, because each has only two trunks.
+
+docs/benchmarks.md has the figures of all four runs. **The target is still missed.**
+
+- **Run 2**, after a change to the ramp, was the first valid run, and broke `fair_share`. At 10.95 s, the storm's gateway fell
+  2.7 MB behind. For the next 0.5 s its other flows sent 670 instead of 810 Mbps, and the storm's flows took the rest, 15 to 20%
+  above their share. The light flows' rows were not kept, so the cause is unknown.
+- **Run 3** had three overloaded relays. The five late resumes examined were all on one of their hosts, which was 20% idle.
+- **Run 4** reused those hosts, with the gateways on the ones that had been most idle. My guess that this would help was wrong:
+  15 relays were overloaded. The storm's was not, yet its flows got as little as a tenth of their share, from before the storm
+  on, at a share of 9 Mbps. That looks like the fault of the small runs, so it is probably not fully fixed.

@@ -39,3 +39,6 @@ threads were sized for the mean load. Single runs of 9 s on another host, at 5 t
 | 16 relay threads, and fewer endpoint processes | 0.79 | 51 |
 
 More threads leave the network model unchanged, so a host with several gateways and spare cores now gets 1.5 times as many.
+
+Three full runs then passed in 0.89, 0.81 and 0.78 s, and three without prefaulted memory in 0.78, 0.80 and 0.77 s. So page
+faults were not the main cause.

@@ -101,6 +101,11 @@ wait of a datagram in a client's socket now counts as lateness.
 | Wake interval 1.5 ms, and 0.5 ms in the relay, `restart.toml` | Rig: 3.29 for 3.64 cores, and 3.57 for 3.84. Median delay 0.9 ms longer. | No |
 | Two endpoint processes for three, `stall.toml` | The best run on one host, and a collapse on nine | No |
 | Four clients, each pinned beside a relay thread | More smooth seconds on 6 of 8 hosts, with no pass. A fleet run collapsed. | No |
+| Equal nice values, or smaller differences, `stall.toml` | One of six hosts passed in each variant. Equal values collapsed on five. | No |
+| The longer intervals again, alternately on 12 hosts | `restart.toml` passed on 9 for 8, and `stall.toml` on 5 for 4 | No |
+
+**Neither scenario fits every 8-core host.** The same work takes 6.2 cores on one host and over 7.5 on another. The profile that
+remains is flat: besides encryption and the kernel's copies, no function takes over 8% of a role's time.
 
 Longer chunks deliver a burst's last datagram at the same time, so they change no frame's delay, but they do change the
 estimator's input. In a simulated `storm.toml`, estimates fell by up to 12%, which makes `pacing_rate` easier to pass, and idle
