@@ -204,6 +204,22 @@ TEST_F(DatagramBacklogTest, PrecedesLaterStreamRecordsOnFastAndPortablePaths) {
   }
 }
 
+TEST_F(DatagramBacklogTest, ReadsTheTunnelBeforeATimerCanCloseTheLink) {
+  reactions["opened"] = [this, send_backlog = reactions["opened"]] {
+    io_->send_datagram(kLink, view_as_bytes("trial"), true);
+    reactions["timeout"] = send_backlog;
+    timeout = get_monotonic_time();
+  };
+  reactions["udp ping"] = [this] {
+    if (timeout != kNever) return;
+    reactions["timeout"] = [this] { is_closed = true; };
+    timeout = get_monotonic_time();
+    std::this_thread::sleep_for(1ms);  // Ends the loop's time slice for input.
+  };
+  run_link(address_);
+  EXPECT_THAT(events, testing::Contains("tunnel last"));
+}
+
 TEST_F(DatagramBacklogTest, TunnelledDatagramReportsPrecedingOverflow) {
   options_.receive_buffer_bytes = 10'000;
   run_link(address_);

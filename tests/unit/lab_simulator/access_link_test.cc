@@ -73,7 +73,7 @@ TEST(AccessLinkTest, SessionsShareLinkWithShortQueue) {
 }
 
 /// Lowers a 30 Mbps link to `capacity_mbps` from 3 s to 6 s, under an encoder that ignores byte budgets.
-std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps, double request_time_s = 3) {
+std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps) {
   return format_video_scenario(fmt::format(R"(
     size_scale = 0.05
     adaptive = false
@@ -85,7 +85,7 @@ std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps, doubl
     group = 'user'
     capacity_mbps = {1}
     [[events]]
-    at_s = {2}
+    at_s = 3
     action = 'force_keyframe'
     group = 'user'
     size_bytes = 1000000
@@ -94,12 +94,11 @@ std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps, doubl
     action = 'set_link'
     group = 'user'
     capacity_mbps = 30)",
-                                           keyframe_bytes, capacity_mbps, request_time_s));
+                                           keyframe_bytes, capacity_mbps));
 }
 
 TEST(AccessLinkTest, ReportsKeyframeThatCannotCrossFadedLinkAsTooLarge) {
-  // A keyframe of this size that starts before the fade is known arrives whole, and is decoded although it is late.
-  const SimulatedRun run(format_fade_scenario(100'000, 2.5, 3.5));
+  const SimulatedRun run(format_fade_scenario(100'000, 2.5));
   EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::ContainsRegex("keyframe_size.*under 4 Mbps")));
 }
 

@@ -77,6 +77,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     1022465,                 // The first keyframe of a storm was shed, and the flow idled until its encoder answered.
     173, 700888,             // The split of a stall's debt followed stale offered rates.
     1012160, 713870,         // The checker took a stall out of the window at the mean share.
+    703619,                  // A flow sent under 90% of a steady link while its own queue drained.
     721792,                  // The checker counted a pause that drained an unavoidable queue beyond the deadline.
     720439, 704174,          // After a rebinding or a hold, an unresponsive flow took its own queue for a shared one.
     2005396, 2008915,        // One held start-up probe lowered the estimate to its minimum.
