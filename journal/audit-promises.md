@@ -141,3 +141,65 @@ resume took 1.87 s, and `sent` in `/metrics`, `status` and nftables equalled the
 
 The two new scenarios were also simulated at 30 other seeds each, `counted_fleet` with four 40 ms pauses added. Two of its
 seeds missed `fair_share` in one window, by 10.0%.
+
+## The third audit
+
+Two models that wrote none of the audited code reviewed the changes, one up to 3ca35b8 and one up to d7850a1. The second also
+ran the scenarios. No check of `scripts/audit` was changed after it failed.
+
+### What is newly promised
+
+The second audit's list still applies.
+
+| Promise | What judges it |
+| --- | --- |
+| A starting gateway serves once it has the policy table of a peer or the archive. Neither etcd nor the archive is on the failover path. | `restart_outage`: each restarted gateway becomes the only survivor. That it refuses revoked tokens is left to the process tests. |
+| An encoder that ignores its target gets 90% of its link, also while the capacity changes. | `capacity_steps` |
+| With a state file, an endpoint's counts survive its crash after the loss of its gateway's host. | Not judged here. `endpoint_faults` restarts endpoints, but with no host loss. |
+| A stalled stream is dialled again, so TCP's back-off does not hide the end of an outage. | Not judged here: every scenario leaves a healthy gateway. `ResumeTest` simulates it. |
+
+### Results
+
+Each scenario ran once with real processes at d7850a1, on loopback on an 8-core VM, and once simulated.
+
+| Scenario | Simulated | Real |
+| --- | --- | --- |
+| `restart_outage` (new) | **Failed** `resume_time`, 18 of 50 | **Failed** `resume_time`, 18 of 50. `check` gave exit code 1. |
+| `capacity_steps` (new) | **Failed** `fair_share` in 43 windows | **Failed** `fair_share`, 31 of 2,677, and `pacing_rate`, 1 of 9,510. `check` gave exit code 3. |
+| `overlapping_faults` | Passed | **Failed** `resume_time`, 4 of 77, `fair_share`, 2 of 5,453, and `flow_burst`, 66 of 323,683. `check` gave exit code 3. |
+| The other five | Passed | Passed |
+
+Late resumes also fail `move_has_cause`. Both new scenarios had failed in the same way in one earlier simulation, at ea12bb1.
+Promises 1, 2 and 4, `summary.json` and the report had no violation in any run. In the three real runs that read them, `sent`
+in `/metrics`, `status` and nftables equalled the relay's count. All 43 mutations were reported.
+
+### Faults found
+
+| Fault | Cause |
+| --- | --- |
+| No session resumed on a gateway that had restarted while etcd was down. They waited 3.2 s or more, until another gateway started. | Its lease had expired, so the endpoints forgot it, and it could not register again. With etcd up, the simulation passes. |
+| A fixed-rate encoder got up to 15% under its share around steps from 10 to 20 and from 20 to 6 Mbps, and 16% just after its start in the real run. | It takes about 300 ms to follow the rise. After the fall, it almost stops for 100 ms and recovers over 300 ms. |
+| With two of four gateways cut off and the others overloaded, sessions with 60 ms of one-way delay resumed after 2.05 to 2.19 s. Two other flows were 17 and 21% under their share in one window. | Up to five keyframes in a row, of 36 to 80 KB, expired or arrived late. There is little margin without the rig too: 12 more simulated seeds passed `check`, with worst resumes of 1.72 to 1.99 s. |
+| After their last frame, two flows sent bursts of up to 12.9 ms at their highest recorded rate. | Probably probes that raise a rate which no `sends` row records. `check` exempts that period. |
+
+The one `pacing_rate` case, 12.7 Mbps on a 10 Mbps link, is probably the audit's error. A row holds the highest rate until the
+frame's last send, which came 49 ms after the link rose to 20 Mbps.
+
+### Verdicts on changed clauses and tests
+
+| Change | Verdict |
+| --- | --- |
+| `fair_share`: a limiting link's floor counted carried bytes in place of sent ones. | **Weaker; tightened.** It passed 23 failing seeds. Only a pause that promise 2 requires is now exempt. |
+| `keyframe_size` exempted links under 4 Mbps. | **Weaker; reverted.** A 15 s freeze gave exit code 0. |
+| The audit's `flow_burst` assumed 1.25 × the link after a flow's last frame. | **Weaker; reverted.** |
+| The rig gave a state file only to endpoints that it would restart. | **Tightened:** in a real run, the others write the same records to memory. |
+| The rig prefaults memory and can deliver whole bursts. | Valid now that `check` reports both. |
+| `fair_share`: the ideal server counts resuming flows' traffic, and a long stall is taken out with its own share. | Valid. The second can also fail a window that passed. |
+| `true_reason`: a restart explains losses only until the next shown frame; a paused client's round trip is that before its pause. | Valid. The first is stricter once a frame is shown. |
+| The link model has one TCP timer per connection. A pause ends with its process. Undelivered tunnelled datagrams are relay drops. | Valid. |
+| The test of a wiped gateway's refusals also deletes the archive. | Valid: the archive is a new copy of the table, and has its own test. |
+| The test of lost echoes uses seed 2. | Valid: seeds 1 to 6 all pass. |
+| A fade test's keyframe moved from 3 to 3.5 s, a tunnel test was replaced, and seed 703619 left the tests. | **Restored.** All three pass. |
+| Open seeds must fail in exactly their listed clauses. | Stricter than a skip. A passing test run still includes over 50 seeds that break a promise. |
+
+The second reviewer read the checker's changes and their tests, and did not mutate them.
