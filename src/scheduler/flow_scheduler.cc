@@ -24,6 +24,10 @@ constexpr double kMaxShardLead = 1;
 /// What an overloaded flow bears beyond its part of a debt, in lookaheads, so that the light flows catch up at once.
 constexpr double kDebtLoan = 0.5;
 
+/// How much guaranteed service may overtake a light flow before it gets a turn, in lookaheads. The guarantees follow
+/// the last measured demands, so they can add up to the whole uplink just after sessions arrive.
+constexpr double kMaxLightWait = 1;
+
 /// How far guaranteed service may put a flow ahead, in lookaheads. The flow sends nothing while backlogged flows make
 /// up that lead, so an unbounded one would freeze it when the debt split ends.
 constexpr double kMaxGuaranteedLead = 2;
@@ -56,8 +60,8 @@ void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) 
   batch_size_ = {};
   batch_tag_ = kNoFinishTag;
   const FairQueuingClock& clock = permit_.clock;
-  while (clock.is_debt_split && !overloaded_queue_.empty() && overloaded_queue_.top().key < clock.guaranteed_time) {
-    const FlowId flow_id = overloaded_queue_.pop();
+  while (clock.is_debt_split && !guarantee_queue_.empty() && guarantee_queue_.top().key < clock.guaranteed_time) {
+    const FlowId flow_id = guarantee_queue_.pop();
     VirtualTime& start_tag = flows_[flow_id].start_tag;
     start_tag = std::min(start_tag, clock.time + (kMaxGuaranteedLead * clock.lookahead));
     bulk_queue_.lower_key(flow_id, clock.time - clock.lookahead);
@@ -101,12 +105,12 @@ void FlowScheduler::update_guarantee(FlowId flow_id, bool exceeds_share) {
   VirtualTime& tag = flows_[flow_id].guarantee_tag;
   tag = exceeds_share && clock.is_debt_split ? std::max(tag, clock.guaranteed_time - clock.lookahead)
                                              : clock.guaranteed_time + (kDebtLoan * clock.lookahead);
-  if (exceeds_share) overloaded_queue_.lower_key(flow_id, tag);
+  guarantee_queue_.lower_key(flow_id, exceeds_share ? tag : clock.guaranteed_time + (kMaxLightWait * clock.lookahead));
 }
 
 FlowId FlowScheduler::dequeue_bulk_flow(FlowId flow_id) {
   bulk_queue_.erase(flow_id);
-  overloaded_queue_.erase(flow_id);
+  guarantee_queue_.erase(flow_id);
   return flow_id;
 }
 

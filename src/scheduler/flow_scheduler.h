@@ -78,7 +78,7 @@ class FlowScheduler {
   std::vector<Flow> flows_;
   IndexedQueue<int> urgent_queue_;
   IndexedQueue<VirtualTime> bulk_queue_;
-  IndexedQueue<VirtualTime> overloaded_queue_;  // Those of `bulk_queue_` that exceed their share, by guarantee tag.
+  IndexedQueue<VirtualTime> guarantee_queue_;  // The same flows, by the `guaranteed_time` at which a turn is due.
   SendPermit permit_;
   WireBytes batch_size_;
   VirtualTime batch_tag_ = kNoFinishTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.

@@ -16,6 +16,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     WireBytes backlog;
     WireBytes sent;
     bool is_speculative = false;
+    bool exceeds_share = false;
   };
 
   void SetUp() override {
@@ -36,6 +37,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     schedulers_[flow.shard_index].update_flow(flow_id,
                                               {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
                                                .is_speculative = flow.is_speculative,
+                                               .exceeds_share = flow.exceeds_share,
                                                .weight = flow.weight,
                                                .backlog = flow.backlog});
   }
@@ -79,6 +81,18 @@ TEST_P(FlowSchedulerTest, SplitsPacingRateByWeightInEverySecond) {
       EXPECT_NEAR((flow.sent / Duration{1s}).to_mbps(), expected_mbps, expected_mbps * 0.02);
     }
   }
+}
+
+TEST_P(FlowSchedulerTest, DebtSplitWithStaleDemandsStarvesNoLightFlow) {
+  const WireRate offered_rate = WireRate::from_mbps(200);
+  uplink_.set_demands(0, std::vector<FlowDemand>(10, {.rate = offered_rate, .offered_rate = offered_rate}), {});
+  for (int index = 0; index < 13; ++index) flows_[add_flow(1)].exceeds_share = true;
+  run_for(100ms);
+  now_ += 40ms;
+  run_for(50ms);
+  const FlowId light_flow_id = add_flow(1, WireBytes{100'000});
+  run_for(40ms);  // Each of its four turns waits 4 ms for a lookahead, and 4 ms for the turns that were due earlier.
+  EXPECT_EQ(flows_[light_flow_id].backlog.count, 0);
 }
 
 TEST_P(FlowSchedulerTest, SmallFrameOvertakesBackloggedFlows) {
