@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMinBackoff = 250ms;
 // The longest back-off is 1 s, which bounds the time for which a restarted gateway is not a standby.
 constexpr std::uint32_t kMaxBackoffExponent = 2;
+// As many as one search can hold links.
+constexpr std::size_t kMaxNonMemberCount = 16;
 
 // The SplitMix64 output function. It is part of the protocol: both ends must rank gateways alike.
 std::uint64_t mix_bits(std::uint64_t value) {
@@ -43,6 +45,13 @@ void GatewayRanking::set_gateways(std::span<const GatewayAddresses> gateways) {
   for (const GatewayAddresses& gateway : gateways) {
     Entry& entry = entries_.emplace_back(previous_entries[gateway.gateway_id]);
     entry.target = {gateway.gateway_id, role_ == Role::desktop ? gateway.desktop_address : gateway.client_address};
+    entry.is_member = true;
+    previous_entries.erase(gateway.gateway_id);
+  }
+  // A former member cannot register again while the directory is down, although it may be the only survivor.
+  for (const auto& [gateway_id, entry] : previous_entries) {
+    if (entries_.size() >= gateways.size() + kMaxNonMemberCount) break;
+    entries_.emplace_back(entry).is_member = false;
   }
   sort_entries();
 }
@@ -80,8 +89,9 @@ void GatewayRanking::cancel_backoff() {
 void GatewayRanking::sort_entries() {
   std::ranges::stable_sort(entries_, std::greater{}, [this](const Entry& entry) {
     const std::optional<GatewayId> gateway_id = entry.target.gateway_id;
-    if (!gateway_id) return std::pair(false, std::uint64_t{0});
-    return std::pair(gateway_id == preferred_gateway_, compute_rendezvous_score(session_id_, *gateway_id));
+    if (!gateway_id) return std::tuple(false, false, std::uint64_t{0});
+    return std::tuple(entry.is_member, gateway_id == preferred_gateway_,
+                      compute_rendezvous_score(session_id_, *gateway_id));
   });
 }
 

@@ -25,6 +25,7 @@ class GatewayRanking {
   struct Entry {
     DialTarget target;
     std::uint32_t failure_count = 0;
+    bool is_member = false;  // In the newest list of the fleet. Seed addresses and former members are not.
     Timestamp retry_time = Timestamp::min();
   };
 

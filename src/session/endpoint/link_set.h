@@ -165,6 +165,7 @@ class LinkSet {
     if (Link* link = find_gateway(entry.target)) return link;
     if (now < entry.retry_time || links_.size() >= kMaxLinkCount) return nullptr;
     if (!entry.target.gateway_id && find_link(&Link::is_established) != nullptr) return nullptr;
+    if (!entry.is_member && find_link(&Link::is_responsive) != nullptr) return nullptr;
     return dial_link(entry.target, entry.failure_count > 0, now);
   }
 

@@ -106,6 +106,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     5003367,     // A crash lost the discards since the last send.
     6009463,     // A simulated tunnelled datagram lacked the overflow counter that a real one has.
     1004001979,  // A cut came between a new client's handshake and its Hello, and the client did not dial again.
+     1004000577,  // The endpoints had forgotten a gateway that could not register again.
 });
 
 struct OpenSeed {
@@ -166,7 +167,6 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {1004001770, "pacing_rate"},
     // A session resumes late or never after a partition.
     {1004000196, "resume_time"},
-    {1004000577, "resume_time"},
     {1004000999, "true_reason resume_time session_start"},
 
     {1004001993, "resume_time session_start"},

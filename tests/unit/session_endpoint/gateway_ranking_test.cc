@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <map>
 
 namespace vuora {
@@ -23,6 +24,17 @@ TEST(GatewayRankingTest, ScattersOneGatewaysSessionsOverTheFleet) {
 
   ASSERT_EQ(standby_counts.size(), 4);
   for (const auto& [gateway_id, count] : standby_counts) EXPECT_NEAR(count, 1'000, 120) << gateway_id;
+}
+
+TEST(GatewayRankingTest, KeepsABoundedNumberOfFormerMembersLast) {
+  const EndpointConfig config = create_config(7, 40);
+  GatewayRanking ranking(config, Role::desktop);
+  ranking.set_gateways(std::span(config.gateways).last(1));
+
+  const auto entries = ranking.get_entries();
+  ASSERT_EQ(entries.size(), 17);
+  EXPECT_EQ(entries[0].target.gateway_id, 39);
+  EXPECT_EQ(std::ranges::count_if(entries, &GatewayRanking::Entry::is_member), 1);
 }
 
 TEST(GatewayRankingTest, RanksPreferredGatewayFirstAndSeedsLast) {
