@@ -245,3 +245,10 @@ docs/benchmarks.md has the figures of all four runs. **The target is still misse
 - **Run 4** reused those hosts, with the gateways on the ones that had been most idle. My guess that this would help was wrong:
   15 relays were overloaded. The storm's was not, yet its flows got as little as a tenth of their share, from before the storm
   on, at a share of 9 Mbps. That looks like the fault of the small runs, so it is probably not fully fixed.
+
+### 1,000 gateways again, at 07d566b
+
+Two of three runs on a 32-core Zen 3 VM collapsed: desktop 0 was late for 75% and 60% of the run, and no session moved. The
+first had 17% steal time, but the other only 1.7%, and it broke `ledger_delivery` in 52 cases. The three earlier runs had
+passed on another host, so this may be a regression. The runs' records were not kept. My untested guess: a new fleet now
+refuses tokens until each gateway has read the archive, and refused desktops dial down a list of 1,000.

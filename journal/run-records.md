@@ -27,3 +27,10 @@ directory instead. Writeback write-protects its pages from time to time, so the 
 
 Row `n` is always in slot `n mod 65,536`, so recovery needs no state: a reader takes the part file, then the ring's rows from the
 file's row count to the ring's committed count.
+
+## Restarts that slowed down during the soak
+
+In the 520-session soak, restarted endpoints resumed in 0.8 s at first, 3.3 s after 12 minutes and up to 6.9 s later. I had
+blamed capacity probes. The time grew with the run's age and not with its load: a restarted process read every process's rows
+into memory to find its next frame index. It now streams only its own part. That is still linear in the run's length. The probes
+were a second fault: on a saturated uplink they repeated outside their budget, and took 72 of 192 Mbps.

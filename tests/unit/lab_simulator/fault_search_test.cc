@@ -106,7 +106,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     5003367,     // A crash lost the discards since the last send.
     6009463,     // A simulated tunnelled datagram lacked the overflow counter that a real one has.
     1004001979,  // A cut came between a new client's handshake and its Hello, and the client did not dial again.
-     1004000577,  // The endpoints had forgotten a gateway that could not register again.
+    1004000577,  // The endpoints had forgotten a gateway that could not register again.
 });
 
 struct OpenSeed {
