@@ -185,6 +185,13 @@ in `/metrics`, `status` and nftables equalled the relay's count. All 43 mutation
 The one `pacing_rate` case, 12.7 Mbps on a 10 Mbps link, is probably the audit's error. A row holds the highest rate until the
 frame's last send, which came 49 ms after the link rose to 20 Mbps.
 
+### Repeat after the last fixes
+
+The fault of `restart_outage` is fixed in ca14f58: an endpoint that reaches no gateway also dials former members. One whole
+`scripts/audit` of that commit still **fails**, in `capacity_steps` alone: `fair_share` in 43 simulated and 44 real windows,
+and `check` gives exit code 1 for both. The other seven scenarios pass in both modes, and all 43 mutations are reported. No
+change was aimed at `overlapping_faults`, so its one pass does not show that its margin has grown.
+
 ### Verdicts on changed clauses and tests
 
 | Change | Verdict |

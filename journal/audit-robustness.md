@@ -86,8 +86,7 @@ the final code? Each timed run needs an 8-core host to itself, and the soak occu
 Still open: an authenticated client's flood of valid datagrams counts as load. A UDP flood that saturated a worker made
 it read up to 16,384 datagrams for each send slice. A read now ends after 64 rejected datagrams.
 
-Every run below is of commit 220ca5e, on the loopback of 8-core EPYC VMs, and none was repeated. docs/limits.md,
-docs/failover.md and docs/access-links.md have the tables.
+Every run below is of commit 220ca5e, on the loopback of 8-core EPYC VMs, and none was repeated.
 
 | Runs | Result | Steal time, % |
 | --- | --- | --- |
@@ -104,8 +103,8 @@ With `quote_text` (6390784), `trace` passed 600 s and 1.2 million inputs.
 
 ### The soak with 520 sessions fails
 
-`benchmarks/soak.py --scale 20` ran once, at 3.9% steal time, and **exited 1**. docs/limits.md has the figures. None of
-these is fixed:
+`benchmarks/soak.py --scale 20` ran once, at 3.9% steal time, and **exited 1**: 1,644 of 4,185 windows broke
+`fair_share`, by up to 46%. The third audit repeats it.
 
 - `fair_share` first broke at 809.63 s, when session 315 got 14.3% over its share on gateway 0, whose uplink was full.
 - After 140 of the 178 restarts of 80 endpoints at once, the worst resume exceeded 2 s. The longest took 6.9 s.
@@ -117,3 +116,69 @@ probes to restarted clients that wait for a keyframe grant, but did not confirm 
 
 The 520-session soak's failure does not appear in a simulation of its first 70 s with 280 sessions, before or after the
 scheduler and probe changes. No gateway is above 61% there, so a reproduction needs the later groups too.
+
+## Third audit
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A truncated or garbled `synchronized` file read as a shorter list of peers, so a gateway could serve without a revocation. | Reading | It is refused, with the remedy. |
+| A state file with holes raised `SIGBUS` on a full file system, and a failed allocation could leave a size that every restart refused. | Reading | The size is set first, and every open allocates. |
+| The split of a stall's debt starved light flows. | Fault table | See below. |
+
+Read and left as they are: two endpoints that share a state file overwrite each other's records, and truncating it raises
+`SIGBUS`. The archive keeps the rows of a removed key, and deleted rows go undetected. Two gateways that create
+`policy_buckets` at once in PostgreSQL can conflict, and the loser retries. I found no data race by reading.
+
+### A light flow starved after a stall
+
+The first fault table of d7850a1 had gaps of 187 to 300 ms on other gateways in 4 of 14 cases, at 12 to 22% steal time.
+Fourteen runs of `failover.toml` on quieter hosts stayed under 137 ms. With real-time processes that took 20% of each core,
+5 of 10 had gaps of 167 to 333 ms. A 15 KB frame waited up to 230 ms for its first datagram, while the video flows kept sending.
+
+Overloaded flows are guaranteed a part of all that is sent, by the last measured demands. Just after a failover those parts
+can exceed the whole, so one of them is always due, and a light frame over a lookahead never reaches the head. I simulated
+`failover.toml` with five patterns of pauses on the survivors, from 5 ms in 25 to 40 ms in 200:
+
+| Option | Longest gaps, ms | That session's longest wait, ms | Regression seed 700888 |
+| --- | --- | --- | --- |
+| Before | 173, 122, 126, 174, 192 | 137 | Passes |
+| `debt_policy = "forget"` | 116, 124, 115, 137, 141 | 38 | Not run |
+| Light flows get the same guarantee | 126, 150, 169, 150, 167 | 55 | Share off by 10.7% |
+| A turn after waiting half a lookahead | 139, 136, 140, 141, 173 | 59 | Share off by 10.3% |
+| **A turn after waiting a lookahead** | 132, 131, 141, 142, 177 | 64 | Passes |
+
+That seed decided between the last two, so its margin is probably small. The turn is a floor of about 40% of the share in the
+unit test, whose first limit of 30 ms was a wrong guess. 2,000 new search seeds passed with and without the change. Under the
+same preemption, 1 of 10 real runs still exceeds 167 ms, with 226 ms for a 74 KB frame.
+
+### Runs
+
+All ran on the loopback of 8-core EPYC VMs. ca14f58 has that fix, and the endpoints' dialling of former members. The docs take
+the fault and link tables from it, and the other figures from d7850a1.
+
+| Runs | Commit | Result | Steal time, % |
+| --- | --- | --- | --- |
+| Fault table, 1; access links, seeds 1 and 5521 | 5ed6bc6 | Every row met its target. The oldest picture in a drain was 428 ms. | 0 to 17 |
+| Fault table, 3 | d7850a1 | **Four gaps over 167 ms** in the first. The others met every target. | 12, 2.2, 2.2 |
+| Fault table, 3 | ca14f58 | Every row met its target. | 1.0, 1.4, 0.8 |
+| Access links, 3 seeds | Both | Every row met its target. | 1 to 9 |
+| Soak, 520 sessions | d7850a1 | Exit 0, but `fair_share` **judged no window**. | 3.5 |
+| 18 fuzzers, 600 s each | d7850a1 | No finding in 124,000 to 45 million inputs. | 0.2 |
+| Bad peers, 6 | d7850a1 | No p99 doubled. The closest went from 0.455 to 0.902 ms. | 0.2 |
+| `storm.toml`, 3 | d7850a1 | Exit 0. Light p99 1.80, 2.09 and **5.12 ms**. | 1.0, 1.3, 10 |
+| `storm.toml`, 3 | ca14f58 | **Exit 3**. Light p99 22.9, 9.6 and 9.0 ms. | 29, 20, 13 |
+| `weighted.toml`, 3 | d7850a1 | Exit 0. Spread 3.7, 4.5 and 3.8%. | 0.8, 0.3, 0.3 |
+| `weighted.toml`, 3 | ca14f58 | Exit **3**, **3**, 0. Spread 6.8, 9.4 and 3.9%. | 25, 17, 4.5 |
+| `restart.toml`, 3 | d7850a1 | Exit **3**, 0, **3**. Worst resume 1.72, 1.57 and 1.89 s. | 0.4, 0.8, 0.2 |
+| `restart.toml`, 3 | ca14f58 | **Exit 3**. Worst resume never, 8.8 and 8.9 s. | 5.8, 2.8, 1.4 |
+| `stall.toml`, 3 | d7850a1 | **Exit 3**. 1,101, 10,613 and 10,548 frames expired. | 0.2, 0.4, 0.1 |
+| `stall.toml`, 3 | ca14f58 | **Exit 3**. 13,898, 13,485 and 16,587 frames expired. | 6.3, 2.0, 1.1 |
+
+The four scenarios of ca14f58 all ran on one VM, the fifth below. To tell a slow host from a regression, both commits ran
+back to back on six VMs. That VM fails `restart.toml` with both, and the storm's p99 follows the steal time.
+
+| Figure | d7850a1 | ca14f58 |
+| --- | --- | --- |
+| `restart.toml`: worst resume, s; bold is exit 3 | 1.26, 1.47, 1.50, 1.28, **never**, 1.81 | 1.15, 1.16, 1.19, **2.09**, **8.11**, **1.69** |
+| `storm.toml`: light p99, ms; all exit 0 | 1.54, 4.68, 3.04, 2.04, 3.25, 3.65 | 1.53, 5.43, 2.16, 1.88, 3.94, 7.17 |
+| Its steal time, % | 0.3, 6.1, 4.2, 0.9, 2.6, 6.1 | 0.2, 7.9, 1.8, 0.8, 4.7, 18 |
