@@ -120,3 +120,5 @@ Capping it at 900 ms fixed none of four, and added two false loss reasons, so it
 | --- | --- | --- |
 | 1004001979 | The cut fell between the handshake and the Hello. Such a link counted as neither a slow dial nor a stalled stream, and waited 6 s. | It is dialled again after 1.5 s. |
 | 1004001993, 1004002289, 1004002341 | The client's echoes return first, so it cancels its dials. The desktop then replaces its own stream, and the gateway closes the client's connection through a stream that is still in TCP's back-off. The client notices after another 1.5 s of silence. | Open. The gateway could repeat its Close in a datagram. |
+
+At ca14f58, 8 of the seeds 9,000,000 to 9,005,999 fail: `fair_share` 5, and `true_reason`, `pacing_rate` and `session_start` one each.

@@ -250,5 +250,10 @@ docs/benchmarks.md has the figures of all four runs. **The target is still misse
 
 Two of three runs on a 32-core Zen 3 VM collapsed: desktop 0 was late for 75% and 60% of the run, and no session moved. The
 first had 17% steal time, but the other only 1.7%, and it broke `ledger_delivery` in 52 cases. The three earlier runs had
-passed on another host, so this may be a regression. The runs' records were not kept. My untested guess: a new fleet now
+passed on another host, so this may be a regression. The runs' records were not kept. My first guess: a new fleet now
 refuses tokens until each gateway has read the archive, and refused desktops dial down a list of 1,000.
+
+A fourth run, at ca14f58 on another VM with 13% steal time, collapsed too, and its logs point at etcd. The three members took 5.9
+cores, 8,860 listings and 5,956 lease renewals timed out, and the gateways logged 32,739 changes of the fleet. A failed watch lists
+all 1,000 entries again within 1.1 s, which delays renewals until leases expire, and each expiry is another change. The
+directory's code has not changed since the runs that passed. **Open:** back off the listing, in proportion to the fleet's size.

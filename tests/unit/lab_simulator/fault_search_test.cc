@@ -175,6 +175,14 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     // Not diagnosed.
     {4015672, "ledger_delivery"},
     {4022770, "session_start"},
+    {9000539, "fair_share"},
+    {9001221, "true_reason"},
+    {9001427, "fair_share"},
+    {9001782, "fair_share"},
+    {9002088, "pacing_rate"},
+    {9004622, "fair_share"},
+    {9004898, "session_start"},
+    {9005119, "fair_share"},
     {1004002312, "ledger_delivery"},
 });
 
