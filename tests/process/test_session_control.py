@@ -52,12 +52,18 @@ def test_revocation_survives_restarts_and_wipes(fleet, open_session):
     assert open_session([first], tokens=tokens).wait_for_close() == {"session_revoked"}
 
 
+def revoke_session_and_kill_gateways(origin, peer):
+    """Return the tokens of a session that `origin` revoked before both gateways were killed."""
+    tokens = origin.run_command("token", "--session", 7)
+    origin.call_api("POST", "/v1/sessions/7/revoke")
+    for gateway in (origin, peer):
+        gateway.stop_process(signal.SIGKILL)
+    return tokens
+
+
 def test_wiped_gateway_refuses_every_token_until_it_has_caught_up(fleet, open_session):
     wiped, other = fleet.start_gateways(2)
-    tokens = wiped.run_command("token", "--session", 7)
-    wiped.call_api("POST", "/v1/sessions/7/revoke")
-    for gateway in (wiped, other):
-        gateway.stop_process(signal.SIGKILL)
+    tokens = revoke_session_and_kill_gateways(origin=wiped, peer=other)
     wiped.wipe_data()
     (fleet.directory / "archive.sqlite").unlink()
     wiped.start_process()
@@ -78,10 +84,7 @@ def test_wiped_gateway_refuses_every_token_until_it_has_caught_up(fleet, open_se
 
 def test_wiped_gateway_without_peers_catches_up_from_the_archive(fleet, open_session):
     wiped, other = fleet.start_gateways(2)
-    tokens = other.run_command("token", "--session", 7)
-    other.call_api("POST", "/v1/sessions/7/revoke")
-    for gateway in (wiped, other):
-        gateway.stop_process(signal.SIGKILL)
+    tokens = revoke_session_and_kill_gateways(origin=other, peer=wiped)
     wiped.wipe_data()
     wiped.start_process()
     assert open_session([wiped], tokens=tokens).wait_for_close() == {"session_revoked"}
