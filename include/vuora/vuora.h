@@ -139,7 +139,7 @@ VUORA_API const char* vuora_get_last_error(void);
 /** These set `*session` before the first callback, and connect in the background. */
 VUORA_API vuora_status vuora_open_desktop(const vuora_desktop_config* config, vuora_session** session);
 VUORA_API vuora_status vuora_open_client(const vuora_client_config* config, vuora_session** session);
-/** Closes the session in order, which takes at most 3 s and may make callbacks, and frees it. Accepts NULL.
+/** Closes the session in order, which takes at most 10 s and may make callbacks, and frees it. Accepts NULL.
  *  No other thread may be using the session. Fails only inside one of the session's callbacks. */
 VUORA_API vuora_status vuora_destroy_session(vuora_session* session);
 
