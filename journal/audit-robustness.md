@@ -182,3 +182,26 @@ back to back on six VMs. That VM fails `restart.toml` with both, and the storm's
 | `restart.toml`: worst resume, s; bold is exit 3 | 1.26, 1.47, 1.50, 1.28, **never**, 1.81 | 1.15, 1.16, 1.19, **2.09**, **8.11**, **1.69** |
 | `storm.toml`: light p99, ms; all exit 0 | 1.54, 4.68, 3.04, 2.04, 3.25, 3.65 | 1.53, 5.43, 2.16, 1.88, 3.94, 7.17 |
 | Its steal time, % | 0.3, 6.1, 4.2, 0.9, 2.6, 6.1 | 0.2, 7.9, 1.8, 0.8, 4.7, 18 |
+
+### Every sample of the bad-peer runs and of the soak
+
+The p99 delay of a light session, in ms:
+
+| Bad peer | 1 worker | 4 workers |
+| --- | --- | --- |
+| None | 0.75, 0.72, 0.46 | 0.63, 0.60, 0.58 |
+| Flood of about 28,000 forged datagrams | 0.73, 0.63, 0.39 | 0.51, 0.47, 0.67 |
+| 5,000 stalled handshakes | 0.78, 0.45, 0.90 | 0.53, 0.41, 0.55 |
+| Flood of cursor records | 0.59, 0.57, 0.76 | 0.65, 0.58, 0.62 |
+| Flood of audio records | 0.64, 0.50, 0.71 | 0.59, 0.74, 0.86 |
+| Flood of requests whose replies are never read | 0.70, 0.68, 0.53 | 0.54, 0.72, 0.62 |
+
+| Time, s | Resident, MB | Descriptors | Data directory, MB |
+| --- | --- | --- | --- |
+| 59 | 69 | 316 | 9.1 |
+| 590 | 84 | 466 | 15.3 |
+| 1,298 | 90 | 347 | 24.7 |
+| 1,770 | 90 | 413 | 28.9 |
+
+In that soak, the busiest gateway sent 75% of its uplink, and its shown payload was 45%. The worst resume took 1.1 s after a
+kill, 1.3 s after a pause, 0.3 s after a drain, and 1.8 s after 80 endpoints restarted together.

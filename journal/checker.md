@@ -55,3 +55,17 @@ runs. The rule is the share of the run spent over 20 ms late, or a delay that co
 Each table loads on its own thread, and each group of clauses runs on its own. The fluid model keeps 128 steps of history, so its
 memory does not grow with the run. The tables themselves stay in memory; a run of 30,000 sessions for several minutes would need
 them streamed by session.
+
+## Which failures a slow rig can explain
+
+A host lacks CPU time when its cores are under 15% idle, or the hypervisor takes over 15% of their working time. Only the
+failed case's path counts: its desktop and client process, and the hosts of the session and its gateways.
+
+| Failed clause | Inconclusive if |
+| --- | --- |
+| `send_deadline`, `queue_time` | A host on the path lacked CPU time during the case, for at least as long as the miss. |
+| `show_deadline`, `fair_share`, `pacing_rate`, `resume_time` | The path was late or lacked CPU time for that long, or an overloaded process on it was late during the case or the 2 s before. For a flow above its share, the paths of the gateway's other backlogged flows count too. |
+| `true_reason`, and promise 5 except `resume_keyframe` | During the case or the 2 s before, a delay of 300 ms on the path caused a failover, or an overloaded process on it was late, or a host on it was delayed that lacked CPU time for over 10% of the run. |
+| `one_outcome`, for a missing outcome | Such a process or host was delayed from 2 s before the capture on. |
+| `flow_burst`, `gateway_burst` | The gateway's relay is overloaded, and was late in the last 2 s. |
+| `ledger_sent`, `ledger_delivery` | The socket of the gateway's relay overflowed. |

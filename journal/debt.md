@@ -14,7 +14,7 @@ A 40 ms stall at 10 Gbps leaves 48 MB unsent. At 94% load the queues do not drai
 | `forget` | 1.05% | 102 | 110 / never | 87.0% | 1.4 ms | passes |
 | `dump` | 0 | 0 | 46 / 111 | 99.4% | 16.6 ms | promise 3 broken |
 
-I expected dumping to lose 8% of the frames, as in the design's model. It loses none: the flows' own pacers limit the
+I expected dumping to lose 8% of the frames, as in the initial design's model. It loses none: the flows' own pacers limit the
 dump, and the uplink's 20 ms queue holds it. It still breaks the burst ceiling, and moves the queue into the switch,
 where a light frame cannot overtake.
 

@@ -14,7 +14,7 @@ The gateway decrypts and encrypts every byte once, so AES-GCM is its largest cos
 | OpenSSL 3.0 EVP, with a reused context | 571, 610, 606 ns | 1,302, 1,633, 1,654 ns |
 | intel-ipsec-mb 1.3, direct API | 73, 98, 99 ns | 244, 377, 381 ns |
 
-At 830,000 datagrams a second, one pass is 0.2 to 0.3 cores against 1.1 to 1.4. Both are slower than the design's
+At 830,000 datagrams a second, one pass is 0.2 to 0.3 cores against 1.1 to 1.4. Both are slower than the initial design's
 estimates of 0.11 to 0.18 and 0.67 to 1.04. This is why TLS only authenticates and exports secrets, and our own records
 follow it. The incremental GCM calls also let a record be decrypted from the read buffer straight into the frame's
 buffer when it spans reads, so decryption is the only copy.

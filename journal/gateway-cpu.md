@@ -7,7 +7,7 @@ The target is 1.6 cores per 10 Gbps, from a roofline of 1.2. The first `full_gat
 
 ## The roofline on these machines
 
-I sized the gateway from the design's stage costs, at one worker per 3.5 Gbps. With 1,000 sockets and keys and frames
+I sized the gateway from the initial design's stage costs, at one worker per 3.5 Gbps. With 1,000 sockets and keys and frames
 that are not in cache, bare ingest, sealing and sending cost 1.35 to 2.25 cores on these VMs (journal/send-path.md),
 before feedback, checkpoints, the ledger or any wake-up. A cache miss took 150 to 350 ns. The hosts are shared: in a
 22 s run, the 32 virtual cores waited 3 to 190 s for real ones, and the guest counts part of that as CPU time.
@@ -110,7 +110,7 @@ AVX-512 were not identified at the time, so the cipher's part of that difference
 
 ## Not tried
 
-- Ingest over UDP, or one connection for many sessions, which the design rules out. Acknowledgments and `epoll` are about
+- Ingest over UDP, or one connection for many sessions, which the initial design rules out. Acknowledgments and `epoll` are about
   15% of the profile.
 - Holding frames in the desktop while the gateway is backlogged. In the storm, 38% of the ingested bytes are discarded,
   which I estimate at 7% of the CPU time.

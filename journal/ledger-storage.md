@@ -5,7 +5,7 @@ Figures are from a shared 8-core AMD EPYC VM.
 
 ## Slots in place of a ring
 
-The design had a shared-memory ring of intents and results. A ring overflows when its reader stalls, and then must block
+The initial design had a shared-memory ring of intents and results. A ring overflows when its reader stalls, and then must block
 or lose data. The records are cumulative, so only the newest matters: each connection has a double-buffered slot. The
 sequence number and the intent share one word, so one store publishes a record and settles its intent. The ring was not
 built.

@@ -4,7 +4,7 @@
 
 A 1 KB frame must not wait for 200 flows with 300 KB each, and those flows must still get equal shares over any second.
 
-## The design's model
+## The initial design's model
 
 An event model chose the starting order: 1,000 flows, 9.5 Gbps, 200 of them flooding, no loss, one seed. It is not the
 product.
@@ -41,9 +41,9 @@ The model put DRR's light delay level with fair queuing, and the product does no
 "new", so a light frame waits behind 20 to 30 KB turns. DRR's share error is not a fair comparison: our DRR gives no
 credit for shedding or for a path-held turn, and was not tuned.
 
-## Departures from the design
+## Departures from the initial design
 
-- **One heap.** The design's virtual time is the smallest start tag, which needs a second heap. The smallest finish tag
+- **One heap.** The initial design's virtual time is the smallest start tag, which needs a second heap. The smallest finish tag
   less the lookahead is a lower bound of it, errs in favour of light flows, and is one number for shards to share. I
   did not build the two-heap form.
 - **Credit while shedding.** Promise 3 counts a flow as backlogged whatever is shed, so the gap until its next keyframe
@@ -93,3 +93,13 @@ The simulator's rest is the turn that is already on the uplink. Halving the turn
 calls, so I did not. The real runs add the wake-ups of four processes. At p99.9, serialization alone is 6.4 ms.
 
 [overloaded-flows.md](overloaded-flows.md) has the shares of flows that are shed.
+
+## The rules together
+
+- A flow's start tag is the service that it has had per unit of weight, and virtual time is the smallest tag. A flow whose
+  backlog is under one lookahead goes earlier by twice the difference.
+- A flow keeps one lookahead of credit while it is idle or its path holds it, and two while it is being shed. Credit never
+  puts a flow before a small frame.
+- A flow whose path is under 1.6 times its share cannot make up for a late turn, so each of its bursts ranks as a frame.
+- An earlier tag may overdraw the shared pacer by 0.5 ms, and a worker that leads another needs a positive balance. So
+  priority holds across workers without waking their threads.

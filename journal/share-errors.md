@@ -20,7 +20,7 @@ committed: 800 *small* gateways (2 to 9 sessions, shares of 4 to 12 Mbps, with s
 | All of the 3.5% headroom went to the few backlogged flows. | Repayment is at most 4% of their shares. | Small stalls that fail: 28 to 26, at 5%. At 6%, two of three real kills of a full gateway had a window at +10%. At 4%, three shorter ones on another host had at most 5.9%, and the storm at 18% has 8.1%. |
 
 The first change has a cost. Such a flow now spends its share on keyframes that mostly expire, where other flows used it before.
-The design grants once a second there, but the promise owes the share whatever is shed, and the promise is fixed.
+The initial design grants once a second there, but the promise owes the share whatever is shed, and the promise is fixed.
 
 ## Changes to the checker
 

@@ -13,6 +13,8 @@ namespace {
 constexpr std::int64_t kSchemaVersion = 1;
 constexpr std::uint8_t kRecordFormatVersion = 1;
 
+/// `ledger_connections` has the best records of each connection, and `ledger_minutes` its cumulative records by minute.
+/// `ledger_uploads` names the connections that a gateway uploaded, and `ledger_watermarks` the size of each log file.
 constexpr std::array kTables{
     "ledger_schema (version BIGINT PRIMARY KEY)",
     R"(ledger_connections (

@@ -1,6 +1,6 @@
 #pragma once
 
-// The archive's tables, and the encoding of their columns. docs/ledger.md describes them.
+// The archive's tables, and the encoding of their columns.
 
 #include "archive/sql_connection.h"
 #include "ledger/ledger_entry.h"

@@ -26,6 +26,7 @@ struct DesktopState {
   bool operator==(const DesktopState&) const = default;
 };
 
+/// Consecutive input events, which the client repeats until they are acknowledged.
 struct InputBatch {
   InputStreamId stream_id = 0;
   std::uint64_t base_index = 0;  // Every earlier event was acknowledged or abandoned.
@@ -38,6 +39,7 @@ struct InputAcknowledgment {
   std::uint64_t next_index = 0;
 };
 
+/// Sent once. The receiver drops it if a newer one has arrived.
 struct AudioMessage {
   std::uint32_t source_id = 0;  // Differs on each start of the sender.
   std::uint64_t index = 0;
