@@ -12,22 +12,22 @@ thread_local const SessionThread* current_session_thread = nullptr;
 
 }  // namespace
 
-void SessionThread::start_thread(std::function<void()> handle_failure) {
+void SessionThread::start_thread(std::function<void(const std::string& message)> handle_failure) {
   thread_ = std::thread([this, handle_failure = std::move(handle_failure)] {
     current_session_thread = this;
     set_thread_name("vuora-session");
-    bool has_failed = false;
+    std::optional<std::string> failure;
     try {
       loop_.run_until_closed();
-    } catch (const std::exception&) {
-      has_failed = true;
+    } catch (const std::exception& error) {
+      failure = error.what();
     }
     {
       const std::scoped_lock lock(mutex_);
       has_ended_ = true;
     }
     condition_.notify_all();
-    if (has_failed) handle_failure();
+    if (failure) handle_failure(*failure);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <string>
 #include <thread>
 
 #include "endpoint/endpoint_loop.h"
@@ -15,7 +16,7 @@ class SessionThread {
   [[nodiscard]] EndpointLoop& get_loop() { return loop_; }
 
   /// `handle_failure` runs on the thread if an exception ends the loop.
-  void start_thread(std::function<void()> handle_failure);
+  void start_thread(std::function<void(const std::string& message)> handle_failure);
   /// Closes the endpoints and waits for the thread. Call it before destroying what the endpoints refer to.
   void join_thread();
   [[nodiscard]] bool is_current_thread() const;

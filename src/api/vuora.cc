@@ -116,7 +116,8 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
       return endpoint;
     });
     session->observer = std::move(observer);
-    session->thread.start_thread([session] {
+    session->thread.start_thread([session](const std::string& message) {
+      last_error = message;
       session->observer->handle_session_event({.state = SessionState::closed, .cause = "system_error"}, {});
     });
     std::ignore = owner.release();

@@ -88,7 +88,8 @@ vuora_session_config MediaSession::create_config() {
 void MediaSession::handle_event(const vuora_session_event& event) {
   static constexpr std::array kStateNames{"connecting", "active", "refused", "closed"};
   const std::string gateway = event.state == VUORA_STATE_ACTIVE ? fmt::format(" on gateway {}", event.gateway_id) : "";
-  const std::string cause = *event.cause != '\0' ? fmt::format(" ({})", event.cause) : "";
+  std::string cause = *event.cause != '\0' ? fmt::format(" ({})", event.cause) : "";
+  if (std::string_view(event.cause) == "system_error") cause += fmt::format(": {}", vuora_get_last_error());
   fmt::print(stderr, "vuora-media: {}{}{}\n", kStateNames.at(event.state), gateway, cause);
   if (event.state == VUORA_STATE_CLOSED) close_cause_ = event.cause;
 }

@@ -120,6 +120,20 @@ TEST_F(ApiTest, ReportsRefusalWithItsCause) {
   wait_for_callback();
 }
 
+TEST_F(ApiTest, DescribesTheErrorThatEndsItsThread) {
+  token_ = create_token(Role::desktop, 31min);
+  config_.session.token = token_.c_str();
+  config_.session.handle_token_expiring = [](void* /*test*/) { throw std::runtime_error("injected error"); };
+  config_.session.handle_event = [](void* test, const vuora_session_event* event) {
+    if (event->state != VUORA_STATE_CLOSED) return;
+    EXPECT_STREQ(event->cause, "system_error");
+    EXPECT_STREQ(vuora_get_last_error(), "injected error");
+    report_callback(test);
+  };
+  ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
+  wait_for_callback();
+}
+
 TEST_F(ApiTest, CallbackRenewsTokenButCannotDestroySession) {
   token_ = create_token(Role::desktop, 31min);
   config_.session.token = token_.c_str();
