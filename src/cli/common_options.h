@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fmt/core.h>
+
 #include "base/parse_number.h"
 #include "cli/command.h"
 #include "text/table_printer.h"
@@ -23,10 +25,14 @@ inline void add_format_option(CLI::App& command, TableFormat& format) {
 /// `Variable` is `Integer` or `std::optional<Integer>`.
 template <typename Integer, typename Variable>
 CLI::Option* add_integer_option(CLI::App& command, const std::string& name, Variable& variable,
-                                const std::string& description) {
-  const auto store_value = [name, &variable](const std::string& text) {
+                                const std::string& description, Integer minimum = 0,
+                                Integer maximum = std::numeric_limits<Integer>::max()) {
+  const auto store_value = [=, &variable](const std::string& text) {
     const std::optional<Integer> value = parse_number<Integer>(text);
-    if (!value) throw CLI::ConversionError(text, name);
+    if (!value || *value < minimum || *value > maximum) {
+      throw CLI::ValidationError(
+          fmt::format("{} must be an integer from {} to {}, got {}", name, minimum, maximum, text));
+    }
     variable = *value;
   };
   return command.add_option_function<std::string>(name, store_value, description)->type_name("INTEGER");

@@ -8,9 +8,11 @@ CommandAction define_run_options(CLI::App& command) {
   const auto options = std::make_shared<RunOptions>();
   command.add_option("scenario", options->scenario_path, "Scenario file")->required();
   command.add_option("-o,--output", options->output_directory, "Directory for the records and logs")->required();
-  command.add_flag("!--no-relay-gro", options->enable_relay_gro,
-                   "Make the kernel segment the gateways' bursts, as for a network card with no UDP segmentation");
-  command.add_flag("!--no-prefault", options->enable_prefault, "Do not prefault free memory for the nodes");
+  command.add_flag_callback(
+      "--no-relay-gro", [options] { options->enable_relay_gro = false; },
+      "Make the kernel segment the gateways' bursts, as for a network card with no UDP segmentation");
+  command.add_flag_callback(
+      "--no-prefault", [options] { options->enable_prefault = false; }, "Do not prefault free memory for the nodes");
   CLI::Option* key_file =
       command.add_option("--key-file", options->key_file, "File from `vuora key generate`, the same on every host");
   CLI::Option* hosts = command.add_option("--hosts", options->hosts, "Comma-separated hosts that each run a part")

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
-#include <thread>
-
 #include "cli/command.h"
+#include "cli/common_options.h"
+#include "io/process_settings.h"
 #include "lab/check/check.h"
 #include "lab/simulator/fault_search.h"
 
@@ -11,13 +11,15 @@ namespace {
 
 CommandAction define_search_options(CLI::App& command) {
   auto config = std::make_shared<FaultSearchConfig>();
-  config->job_count = std::max(1U, std::thread::hardware_concurrency());
-  const CLI::Range seed_range(std::int64_t{1}, std::int64_t{1'000'000'000'000});
+  config->job_count = count_available_cores();
+  constexpr std::uint64_t kMaxSeed = 1'000'000'000'000;
   command.add_option("-o,--output", config->output_directory, "Directory for the runs of failing seeds")->required();
-  command.add_option("--first-seed", config->first_seed, "First seed")->check(seed_range)->capture_default_str();
-  command.add_option("--count", config->seed_count, "Number of seeds")->check(seed_range)->capture_default_str();
-  command.add_option("-j,--jobs", config->job_count, "Seeds to run at once; by default, one for each core")
-      ->check(CLI::Range(1, 1'024));
+  add_integer_option<std::uint64_t>(command, "--first-seed", config->first_seed, "First seed", 1, kMaxSeed)
+      ->default_str(std::to_string(config->first_seed));
+  add_integer_option<std::uint64_t>(command, "--count", config->seed_count, "Number of seeds", 1, kMaxSeed)
+      ->default_str(std::to_string(config->seed_count));
+  add_integer_option<std::size_t>(command, "-j,--jobs", config->job_count,
+                                  "Seeds to run at once; by default, one for each core", 1, 1'024);
   command.add_flag("--keep", config->keeps_passing_runs, "Keep the runs of passing seeds too");
   return [config] {
     const std::vector<std::uint64_t> seeds = search_faults(*config);

@@ -9,6 +9,11 @@ def test_search_removes_passing_runs(tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+def test_search_reads_a_zero_padded_seed_as_decimal(tmp_path):
+    run_vuora("search", "--output", tmp_path, "--first-seed", "010", "--count", "1", "--keep", check=False)
+    assert [path.name for path in tmp_path.iterdir()] == ["seed-10"]
+
+
 def test_search_reports_and_keeps_failing_seed(tmp_path):
     (tmp_path / "seed-1/fault-case/scenario.toml").mkdir(parents=True)
     result = run_vuora("search", "--output", tmp_path, "--count", "1", check=False)
