@@ -27,7 +27,10 @@ std::string read_text_file(const std::filesystem::path& path) {
   if (size > kMaxTextFileSize) {
     reject_file(path, fmt::format("{} bytes exceed the limit of {}", size, kMaxTextFileSize));
   }
-  return read_file(path);
+  std::string text = read_file(path);
+  if (text.find('\0') != std::string::npos)
+    reject_file(path, "it has NUL bytes, as UTF-16 text does; save it as UTF-8");
+  return text;
 }
 
 void write_text_file(const std::filesystem::path& path, std::string_view text) {

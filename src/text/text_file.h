@@ -6,7 +6,7 @@
 
 namespace vuora {
 
-/// Returns the content of a regular file. Throws InputError if it is unreadable or larger than 256 MB.
+/// Returns the content of a regular file. Throws InputError if it is unreadable, binary or larger than 256 MB.
 [[nodiscard]] std::string read_text_file(const std::filesystem::path& path);
 
 /// Creates or replaces a file. Throws std::system_error if the write fails.

@@ -85,16 +85,18 @@ Scenario create_run_directory(const fs::path& scenario_path, const fs::path& run
   std::error_code error;
   fs::create_directories(run_directory, error);
   if (error) throw InputError(fmt::format("cannot create {}: {}", run_directory.string(), error.message()));
+  const RunStatus status{.kind = kind, .scenario_name = scenario_path.filename()};
   if (!fs::exists(run_directory / kStatusFileName)) {
     for (const std::string_view name : kRunEntryNames) reject_foreign_entry(run_directory / name);
     reject_foreign_entry(staging_directory);
+    write_run_status(run_directory, status);
   }
-  write_run_status(run_directory, {.kind = kind, .scenario_name = scenario_path.filename()});
 
-  // The copy precedes the removal, because `scenario_path` may be the earlier run's own copy.
+  // The copy precedes the removal, because it can fail, and `scenario_path` may be the earlier run's own copy.
   fs::remove_all(staging_directory);
   fs::create_directory(staging_directory);
   ScenarioCopier(scenario_path, staging_directory).copy_scenario();
+  write_run_status(run_directory, status);
   for (const std::string_view name : kRunEntryNames) fs::remove_all(run_directory / name);
   fs::rename(staging_directory, run_directory / kInputsDirectoryName);
   return load_run_scenario(run_directory);

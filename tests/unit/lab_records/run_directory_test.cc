@@ -62,6 +62,22 @@ TEST_F(RunDirectoryTest, KeepsEarlierRunIfScenarioIsInvalid) {
   EXPECT_TRUE(read_run_status(output_).is_finished);
 }
 
+TEST_F(RunDirectoryTest, KeepsEarlierRunIfVideoIsInvalid) {
+  create_run();
+  finish_run_directory(output_);
+  write_text_file(input_ / "s.toml", "duration_s = 1\ngroups = [{ name = 'a', session_count = 1, video = 't.csv' }]");
+  EXPECT_THAT([&] { create_run(); }, throws_input_error("the key `video`"));
+  EXPECT_TRUE(read_run_status(output_).is_finished);
+}
+
+TEST_F(RunDirectoryTest, NamesUtf16AsTheCauseOfAnUnreadableFile) {
+  using namespace std::string_view_literals;
+  for (const std::string name : {"t.csv", "s.toml"}) {
+    write_text_file(input_ / name, "\xff\xfet\0\r\0\n\0"sv);
+    EXPECT_THAT([&] { create_run(); }, throws_input_error(name + ": it has NUL bytes, as UTF-16 text does"));
+  }
+}
+
 TEST_F(RunDirectoryTest, RefusesToOverwriteForeignFiles) {
   fs::create_directories(output_ / "logs");
   EXPECT_THAT([&] { create_run(); }, throws_input_error("logs exists and is not from an earlier run"));

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "io/file.h"
 #include "support/input_error.h"
 #include "support/temporary_directory.h"
 #include "text/text_file.h"
@@ -63,8 +64,8 @@ TEST(TableWriterTest, WritesNoPaddingBytes) {
   CapturedRow row;
   std::as_writable_bytes(std::span(&row, 1)).back() = std::byte{0xff};
   TableWriter<CapturedRow>(directory.get_path(), "b").append_row(row);
-  EXPECT_EQ(read_text_file(directory.get_path() / "tables/captured/a.rows"),
-            read_text_file(directory.get_path() / "tables/captured/b.rows"));
+  EXPECT_EQ(read_file(directory.get_path() / "tables/captured/a.rows"),
+            read_file(directory.get_path() / "tables/captured/b.rows"));
 }
 
 TEST(TableWriterTest, RejectsDamagedPart) {

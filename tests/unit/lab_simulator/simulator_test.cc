@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "io/file.h"
 #include "lab/records/table_part.h"
 #include "lab/workload/hashing.h"
 #include "support/simulated_run.h"
@@ -42,7 +43,7 @@ std::map<std::string, std::uint64_t> compute_table_checksums(const SimulatedRun&
   const std::filesystem::path directory = run.get_run_directory() / kTablesDirectoryName;
   for (const auto& entry : std::filesystem::recursive_directory_iterator(directory)) {
     if (!entry.is_regular_file()) continue;
-    checksums[entry.path().lexically_relative(directory)] = compute_checksum(view_as_bytes(read_text_file(entry)));
+    checksums[entry.path().lexically_relative(directory)] = compute_checksum(view_as_bytes(read_file(entry)));
   }
   return checksums;
 }
