@@ -79,11 +79,9 @@ SharedMemory::SharedMemory(FileDescriptor file, fs::path file_path, fs::path lin
       file_size_(check_system_call(::lseek(file_.get(), 0, SEEK_END), file_path_.native())) {
   if (file_size_ <= kHeaderSize) return;
   // A mapping of `file_` would hold its lock, and the kernel may free a killed process's mappings after its exit.
-  const int flags = (protection == PROT_READ ? O_RDONLY : O_RDWR) | O_CLOEXEC | O_NOFOLLOW;
-  const FileDescriptor mapped_file(check_system_call(::open(file_path_.c_str(), flags), file_path_.native()));
-  void* address = ::mmap(nullptr, file_size_, protection, MAP_SHARED | MAP_POPULATE, mapped_file.get(), 0);
-  check_system_call(address == MAP_FAILED ? -1 : 0, file_path_.native());
-  mapping_.reset(static_cast<std::uint8_t*>(address), [size = file_size_](void* start) { ::munmap(start, size); });
+  const int flags = (protection == PROT_READ ? O_RDONLY : O_RDWR) | O_NOFOLLOW;
+  const FileDescriptor mapped_file = open_file(file_path_, flags, file_path_.native());
+  mapping_ = map_memory(file_size_, protection, MAP_SHARED | MAP_POPULATE, mapped_file.get(), file_path_.native());
 }
 
 SharedMemory SharedMemory::open_for_writing(const fs::path& ledger_directory, std::size_t size) {
@@ -94,7 +92,7 @@ SharedMemory SharedMemory::open_for_writing(const fs::path& ledger_directory, st
   const fs::path link_path = fs::canonical(ledger_directory) / kLinkName;
   const std::optional<fs::path> existing_path = resolve_link(link_path);
   const fs::path path = existing_path ? *existing_path : create_linked_file(link_path);
-  FileDescriptor file(check_system_call(::open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW), path.native()));
+  FileDescriptor file = open_file(path, O_RDWR | O_NOFOLLOW, path.native());
   struct flock lock{.l_type = F_WRLCK};
   if (::fcntl(file.get(), F_OFD_SETLK, &lock) < 0) {
     throw InputError(fmt::format("{} is in use by another gateway", ledger_directory.string()));
@@ -109,8 +107,7 @@ std::optional<SharedMemory> SharedMemory::open_for_reading(const fs::path& ledge
   const fs::path link_path = ledger_directory / kLinkName;
   const std::optional<fs::path> path = resolve_link(link_path);
   if (!path) return std::nullopt;
-  FileDescriptor file(check_system_call(::open(path->c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW), path->native()));
-  return SharedMemory(std::move(file), *path, link_path, PROT_READ);
+  return SharedMemory(open_file(*path, O_RDONLY | O_NOFOLLOW, path->native()), *path, link_path, PROT_READ);
 }
 
 void SharedMemory::remove_stale_files() {

@@ -5,10 +5,10 @@
 #include <netdb.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstring>
 
 #include "base/error.h"
+#include "base/parse_number.h"
 #include "io/file_descriptor.h"
 
 namespace vuora {
@@ -38,13 +38,11 @@ HostAndPort split_address(std::string_view text) {
   const bool has_brackets = host.starts_with('[') && host.ends_with(']');
   if (has_brackets) host = host.substr(1, host.size() - 2);
   const std::string_view port_text = text.substr(separator == std::string_view::npos ? text.size() : separator + 1);
-  std::uint16_t port = 0;
-  const auto [end, error] = std::from_chars(port_text.begin(), port_text.end(), port);
-  if (error != std::errc{} || end != port_text.end() || host.empty() ||
-      (!has_brackets && host.find(':') != std::string_view::npos)) {
+  const std::optional<std::uint16_t> port = parse_number<std::uint16_t>(port_text);
+  if (!port || host.empty() || (!has_brackets && host.find(':') != std::string_view::npos)) {
     throw InputError(fmt::format("address \"{}\" must be host:port or [ipv6]:port, with a port from 0 to 65535", text));
   }
-  return {.host = std::string(host), .port = port};
+  return {.host = std::string(host), .port = *port};
 }
 
 std::optional<SocketAddress> parse_numeric_address(const HostAndPort& address) {

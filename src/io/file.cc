@@ -13,10 +13,6 @@
 namespace vuora {
 namespace {
 
-FileDescriptor open_for_reading(const std::filesystem::path& path, std::string_view operation) {
-  return FileDescriptor(check_system_call(::open(path.c_str(), O_RDONLY | O_CLOEXEC), operation));
-}
-
 void write_and_sync(const FileDescriptor& file, std::string_view content, std::string_view operation) {
   while (!content.empty()) {
     content.remove_prefix(check_system_call(::write(file.get(), content.data(), content.size()), operation));
@@ -25,16 +21,27 @@ void write_and_sync(const FileDescriptor& file, std::string_view content, std::s
 }
 
 void sync_parent_directory(const std::filesystem::path& path, std::string_view operation) {
-  const FileDescriptor directory = open_for_reading(std::filesystem::absolute(path).parent_path(), operation);
+  const FileDescriptor directory = open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY, operation);
   check_system_call(::fsync(directory.get()), operation);
 }
 
 }  // namespace
 
+FileDescriptor open_file(const std::filesystem::path& path, int flags, std::string_view operation, mode_t mode) {
+  return FileDescriptor(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), operation));
+}
+
+std::shared_ptr<std::uint8_t> map_memory(std::size_t size, int protection, int flags, int descriptor,
+                                         std::string_view operation) {
+  void* address = ::mmap(nullptr, size, protection, flags, descriptor, 0);
+  check_system_call(address == MAP_FAILED ? -1 : 0, operation);
+  return {static_cast<std::uint8_t*>(address), [size](void* start) { ::munmap(start, size); }};
+}
+
 std::string read_file(const std::filesystem::path& path) {
   const std::string operation = "cannot read " + path.string();
   try {
-    const FileDescriptor file = open_for_reading(path, operation);
+    const FileDescriptor file = open_file(path, O_RDONLY, operation);
     std::string content;
     std::array<char, 65'536> buffer;
     while (const ssize_t size = check_system_call(::read(file.get(), buffer.data(), buffer.size()), operation)) {
@@ -71,8 +78,7 @@ void write_file_atomically(const std::filesystem::path& path, std::string_view c
 
 void append_file_durably(const std::filesystem::path& path, std::string_view content, std::filesystem::perms mode) {
   const std::string operation = "cannot write " + path.string();
-  const FileDescriptor file(
-      check_system_call(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, static_cast<mode_t>(mode)), operation));
+  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT, operation, static_cast<mode_t>(mode));
   const off_t previous_size = check_system_call(::lseek(file.get(), 0, SEEK_END), operation);
   try {
     write_and_sync(file, content, operation);
@@ -93,8 +99,7 @@ void create_directories_durably(const std::filesystem::path& path) {
 
 std::shared_ptr<std::uint8_t> map_file(const std::filesystem::path& path, std::size_t size) {
   const std::string operation = "cannot map " + path.string();
-  const FileDescriptor file(
-      check_system_call(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600), operation));
+  const FileDescriptor file = open_file(path, O_RDWR | O_CREAT | O_NOFOLLOW, operation, 0600);
   // Unlike posix_fallocate, ftruncate cannot fail halfway and leave a size that the next call would refuse.
   if (is_empty(path)) check_system_call(::ftruncate(file.get(), static_cast<off_t>(size)), operation);
   if (file_size(path) != size) {
@@ -103,14 +108,12 @@ std::shared_ptr<std::uint8_t> map_file(const std::filesystem::path& path, std::s
   // A write to a hole in a full file system would raise SIGBUS. A copy of the file can have holes too.
   errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   check_system_call(-errno, operation);
-  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  check_system_call(address == MAP_FAILED ? -1 : 0, operation);
-  return {static_cast<std::uint8_t*>(address), [size](void* start) { ::munmap(start, size); }};
+  return map_memory(size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), operation);
 }
 
 FileDescriptor lock_path(const std::filesystem::path& path) {
   const std::string operation = "cannot lock " + path.string();
-  FileDescriptor file = open_for_reading(path, operation);
+  FileDescriptor file = open_file(path, O_RDONLY, operation);
   check_system_call(::flock(file.get(), LOCK_EX), operation);
   return file;
 }

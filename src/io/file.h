@@ -8,6 +8,14 @@
 
 namespace vuora {
 
+/// Calls open(2) with `flags` and O_CLOEXEC. Throws std::system_error, naming `operation`.
+[[nodiscard]] FileDescriptor open_file(const std::filesystem::path& path, int flags, std::string_view operation,
+                                       mode_t mode = 0644);
+
+/// Calls mmap(2). The result's last copy unmaps the memory. Throws std::system_error, naming `operation`.
+[[nodiscard]] std::shared_ptr<std::uint8_t> map_memory(std::size_t size, int protection, int flags, int descriptor,
+                                                       std::string_view operation);
+
 /// Throws InputError, with the path and the cause, if the file cannot be read.
 [[nodiscard]] std::string read_file(const std::filesystem::path& path);
 

@@ -13,7 +13,7 @@
 #include <thread>
 
 #include "io/clock.h"
-#include "io/file_descriptor.h"
+#include "io/file.h"
 
 namespace vuora {
 namespace {
@@ -53,8 +53,7 @@ bool prepare_child(const ProcessOptions& options, int log, pid_t parent_id) {
 }
 
 pid_t spawn_process(ProcessOptions& options) {
-  const FileDescriptor log(check_system_call(
-      ::open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), options.log_path.native()));
+  const FileDescriptor log = open_file(options.log_path, O_WRONLY | O_CREAT | O_APPEND, options.log_path.native());
   std::vector<char*> arguments(options.arguments.size() + 1);
   std::ranges::transform(options.arguments, arguments.begin(), [](std::string& argument) { return argument.data(); });
   const std::vector<char*> environment = filter_environment();

@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-#include "io/file_descriptor.h"
+#include "io/file.h"
 #include "io/process_settings.h"
 
 namespace vuora {
@@ -21,9 +21,9 @@ MemoryReserve::MemoryReserve(std::size_t size) {
   const std::size_t page_size = ::sysconf(_SC_PAGESIZE);
   size = std::min(size, ::sysconf(_SC_AVPHYS_PAGES) * page_size / 4) / kReserveStride * kReserveStride;
   if (size == 0) return;
-  void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  check_system_call(address == MAP_FAILED ? -1 : 0, "mmap the memory reserve");
-  mapping_ = {static_cast<std::uint8_t*>(address), size};
+  size_ = size;
+  mapping_ = map_memory(size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, "mmap the memory reserve");
+  std::uint8_t* const address = mapping_.get();
   ::madvise(address, size, MADV_NOHUGEPAGE);  // The kernel does not free a part of a huge page.
 
   const std::size_t thread_count = count_available_cores();
@@ -31,18 +31,14 @@ MemoryReserve::MemoryReserve(std::size_t size) {
   while (threads.size() < thread_count) {
     threads.emplace_back([&, first_offset = threads.size() * kReserveStride] {
       for (std::size_t begin = first_offset; begin < size; begin += thread_count * kReserveStride) {
-        for (std::size_t offset = begin; offset < begin + kReserveStride; offset += page_size) mapping_[offset] = 1;
+        for (std::size_t offset = begin; offset < begin + kReserveStride; offset += page_size) address[offset] = 1;
       }
     });
   }
   threads.clear();
   for (std::size_t begin = 0; begin < size; begin += kReserveStride) {
-    ::madvise(&mapping_[begin + page_size], kReserveStride - page_size, MADV_DONTNEED);
+    ::madvise(&address[begin + page_size], kReserveStride - page_size, MADV_DONTNEED);
   }
-}
-
-MemoryReserve::~MemoryReserve() {
-  if (!mapping_.empty()) ::munmap(mapping_.data(), mapping_.size());
 }
 
 }  // namespace vuora

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <cstddef>
-
-#include "base/bytes.h"
+#include <cstdint>
+#include <memory>
 
 namespace vuora {
 
@@ -16,14 +16,12 @@ class MemoryReserve {
  public:
   /// Touches `size` bytes, or a quarter of the free memory if that is less. Throws std::system_error.
   explicit MemoryReserve(std::size_t size);
-  MemoryReserve(const MemoryReserve&) = delete;
-  MemoryReserve& operator=(const MemoryReserve&) = delete;
-  ~MemoryReserve();
 
-  [[nodiscard]] std::size_t get_size() const { return mapping_.size(); }
+  [[nodiscard]] std::size_t get_size() const { return size_; }
 
  private:
-  MutableByteView mapping_;
+  std::size_t size_ = 0;
+  std::shared_ptr<std::uint8_t> mapping_;
 };
 
 }  // namespace vuora

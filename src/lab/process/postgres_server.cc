@@ -7,6 +7,7 @@
 #include "io/random.h"
 #include "lab/process/child_process.h"
 #include "lab/process/external_service.h"
+#include "protocol/hex.h"
 
 namespace vuora {
 namespace {
@@ -36,11 +37,10 @@ class PostgresServer final : public ExternalService {
         log_path_(directories.log_directory / "postgres.log"),
         port_(ports.allocate_address().port) {
     fs::create_directories(directory_);
-    const std::string password = fmt::format("{:x}", fmt::join(generate_random<std::array<std::uint64_t, 2>>(), ""));
+    const std::string password = format_hex(generate_random<std::array<std::uint8_t, 16>>());
     write_file_atomically(directory_ / "password", password);
     write_file_atomically(password_file_, "*:*:*:vuora:" + password + "\n");
-    directory_descriptor_ = FileDescriptor(
-        check_system_call(::open(directory_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), directory_.native()));
+    directory_descriptor_ = open_file(directory_, O_PATH | O_DIRECTORY, directory_.native());
     if (::geteuid() != 0) return;
     user_ = kNobody;
     for (const fs::path& path : {directory_ / "password", directory_}) {

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/time.h"
+#include "io/file.h"
 
 namespace vuora {
 namespace {
@@ -51,8 +52,8 @@ std::uint64_t count_contiguous_rows(std::uint64_t begin, std::uint64_t end) {
   return std::min(end - begin, kRingRowCount - (begin % kRingRowCount));
 }
 
-FileDescriptor open_file(const fs::path& path, int flags) {
-  return FileDescriptor(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, 0644), "open " + path.string()));
+FileDescriptor open_table_file(const fs::path& path, int flags) {
+  return open_file(path, flags, "open " + path.string());
 }
 
 std::size_t get_file_size(const FileDescriptor& file) {
@@ -76,7 +77,7 @@ class PartReader {
       : path_(std::move(path)),
         row_size_(row_size),
         ring_file_(::open(get_ring_path(path_).c_str(), O_RDONLY | O_CLOEXEC)),
-        part_file_(open_file(path_, O_RDONLY)) {}
+        part_file_(open_table_file(path_, O_RDONLY)) {}
 
   void read_rows(const std::function<void(ByteView)>& handle_rows) const {
     const bool has_ring = ring_file_.get() >= 0 && get_file_size(ring_file_) > 0;
@@ -129,25 +130,20 @@ class PartReader {
 
 }  // namespace
 
-void PartWriter::Unmapper::operator()(std::uint8_t* address) const { ::munmap(address, size); }
-
 PartWriter::PartWriter(const fs::path& run_directory, TableLayout layout, std::string_view part_name)
     : row_size_(layout.row_size),
-      part_path_(run_directory / kTablesDirectoryName / layout.name / fmt::format("{}.rows", part_name)),
-      ring_(nullptr, Unmapper{kRingHeaderSize + (kRingRowCount * row_size_)}) {
+      part_path_(run_directory / kTablesDirectoryName / layout.name / fmt::format("{}.rows", part_name)) {
   fs::create_directories(part_path_.parent_path());
-  part_file_ = open_file(part_path_, O_WRONLY | O_CREAT);
+  part_file_ = open_table_file(part_path_, O_WRONLY | O_CREAT);
   const PartHeader header = create_header(row_size_);
   write_bytes(part_file_, {reinterpret_cast<const std::uint8_t*>(&header), sizeof(header)}, 0);
   flushed_count_ = (get_file_size(part_file_) - sizeof(header)) / row_size_;
 
-  const std::size_t ring_size = ring_.get_deleter().size;
-  const FileDescriptor ring_file = open_file(get_ring_path(part_path_), O_RDWR | O_CREAT);
+  const std::size_t ring_size = kRingHeaderSize + (kRingRowCount * row_size_);
+  const FileDescriptor ring_file = open_table_file(get_ring_path(part_path_), O_RDWR | O_CREAT);
   check_system_call(::ftruncate(ring_file.get(), static_cast<off_t>(ring_size)), "ftruncate a table's ring");
-  void* address = ::mmap(nullptr, ring_size, PROT_READ | PROT_WRITE, MAP_SHARED, ring_file.get(), 0);
-  check_system_call(address == MAP_FAILED ? -1 : 0, "mmap a table's ring");
-  ::madvise(address, ring_size, MADV_RANDOM);  // Otherwise the first fault reads ahead, and zeroes megabytes.
-  ring_.reset(static_cast<std::uint8_t*>(address));
+  ring_ = map_memory(ring_size, PROT_READ | PROT_WRITE, MAP_SHARED, ring_file.get(), "mmap a table's ring");
+  ::madvise(ring_.get(), ring_size, MADV_RANDOM);  // Otherwise the first fault reads ahead, and zeroes megabytes.
   // The ring of a killed writer is ahead of its part file. A new ring starts where the part file ends.
   get_committed_count() = std::max(get_committed_count().load(), flushed_count_.load());
   flush_thread_ = std::jthread([this](const std::stop_token& stop_token) { run_flush_loop(stop_token); });

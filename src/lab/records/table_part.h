@@ -38,11 +38,6 @@ class PartWriter {
   void commit_row();
 
  private:
-  struct Unmapper {
-    std::size_t size;
-    void operator()(std::uint8_t* address) const;
-  };
-
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_committed_count() const;
   /// Copies the committed rows to the part file, and returns their count. Throws std::system_error.
   std::uint64_t flush_ring();
@@ -52,7 +47,7 @@ class PartWriter {
   std::size_t row_size_;
   std::filesystem::path part_path_;
   FileDescriptor part_file_;
-  std::unique_ptr<std::uint8_t, Unmapper> ring_;
+  std::shared_ptr<std::uint8_t> ring_;
   std::mutex flush_mutex_;
   std::atomic<std::uint64_t> flushed_count_ = 0;
   std::jthread flush_thread_;

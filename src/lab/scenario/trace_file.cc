@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/error.h"
+#include "base/parse_number.h"
 #include "text/quote_text.h"
 #include "text/text_file.h"
 
@@ -106,15 +106,10 @@ double TraceFile::parse_number(const CsvRecord& row, std::size_t column, double 
     }
     std::ranges::replace(text, ',', '.');
   }
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
-  const bool is_valid =
-      error == std::errc() && end == text.data() + text.size() && value >= minimum && value <= maximum;
-  if (!is_valid) {
-    reject_field(row, column,
-                 fmt::format("must be a number from {} to {}, with no unit or thousands separator", minimum, maximum));
-  }
-  return value;
+  const std::optional<double> value = vuora::parse_number<double>(text);
+  if (value && *value >= minimum && *value <= maximum) return *value;
+  reject_field(row, column,
+               fmt::format("must be a number from {} to {}, with no unit or thousands separator", minimum, maximum));
 }
 
 void TraceFile::reject_field(const CsvRecord& row, std::size_t column, std::string_view problem) const {
