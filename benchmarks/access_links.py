@@ -2,49 +2,18 @@
 """Print each target of scenarios/access_links.toml with the figure that each given run reached."""
 
 import argparse
-import csv
-import json
 import math
 import operator
-import subprocess
 import sys
-import tomllib
 from collections.abc import Callable
 from dataclasses import dataclass
-from pathlib import Path
-from typing import Any
 
-VUORA = Path(__file__).resolve().parents[1] / "build" / "vuora"
+from run_results import Run, print_table
+
 IP_AND_UDP_HEADER_SIZE = 28
 FRAGMENT_OVERHEAD = 44
 WIRE_OVERHEAD = 66
 COMPARISONS = {"<=": operator.le, ">=": operator.ge}
-
-
-class Run:
-    """The summary and the tables of a finished run."""
-
-    def __init__(self, directory: str | Path, program: Path = VUORA) -> None:
-        self.program = program
-        self.directory = Path(directory)
-        self.summary = json.loads((self.directory / "summary.json").read_text())
-
-    def get_figure(self, group: str, table: str, column: str) -> float:
-        """Return the group's highest value in a summary table; infinity if it has none."""
-        values = [row[column] for row in self.summary[table] if row["group"] == group]
-        return max((float(value) for value in values if value is not None), default=math.inf)
-
-    def read_link(self, group: str) -> Any:
-        scenario = tomllib.loads((self.directory / "inputs" / "scenario.toml").read_text())
-        return next(entry["link"] for entry in scenario["groups"] if entry["name"] == group)
-
-    def export_table(self, table: str) -> list[dict[str, str]]:
-        text = subprocess.check_output([self.program, "export", self.directory, table], text=True)
-        return list(csv.DictReader(text.splitlines()))
-
-    def read_rows(self, group: str, table: str) -> list[dict[str, str]]:
-        session_ids = {row["session_id"] for row in self.export_table("sessions") if row["group"] == group}
-        return [row for row in self.export_table(table) if row["session_id"] in session_ids]
 
 
 Measure = Callable[[Run, str], float]
@@ -118,11 +87,6 @@ def build_targets(peer_run: Run) -> list[Target]:
         Target("wifi", "unsmooth seconds, %", "<=", peer_unsmooth_percent / 2, measure_unsmooth_seconds),
         Target("wifi", "shown Mbps", ">=", shown_rate(peer_run, "wifi"), shown_rate),
     ]
-
-
-def print_table(header: list[str], rows: list[list[str]]) -> None:
-    for row in [header, ["---"] * len(header), *rows]:
-        print("|", " | ".join(row), "|")
 
 
 def main() -> int:

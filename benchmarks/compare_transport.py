@@ -2,14 +2,14 @@
 """Simulate each capacity estimator, or each repair mode, on the same links, and print the results side by side."""
 
 import argparse
-import json
 import math
 import random
-import subprocess
 import tempfile
 from pathlib import Path
+from typing import Any
 
-from access_links import VUORA, Run, print_table
+from run_results import Run, print_table
+from scenario_runs import SampledRun
 
 FRAME_TRACE_DIRECTORY = Path(__file__).resolve().parents[1] / "data" / "traces"
 DURATION_S = 120
@@ -27,13 +27,14 @@ FIGURES = [
 ]
 
 
-def format_group(name: str, frame_trace: str, **link: str | float) -> str:
-    trace_path = json.dumps(str(FRAME_TRACE_DIRECTORY / f"{frame_trace}.csv"))
-    link_keys = "".join(f"link.{key} = {json.dumps(value)}\n" for key, value in link.items())
-    return f"[[groups]]\nname = {json.dumps(name)}\nsession_count = 3\ntrace = {trace_path}\n{link_keys}"
+Group = dict[str, Any]
 
 
-def draw_link_group(seed: int, directory: Path) -> str:
+def build_group(name: str, frame_trace: str, **link: str | float) -> Group:
+    return {"name": name, "session_count": 3, "trace": str(FRAME_TRACE_DIRECTORY / f"{frame_trace}.csv"), "link": link}
+
+
+def draw_link_group(seed: int, directory: Path) -> Group:
     """Return a group on a link with random delay, jitter, queue and loss, whose capacity changes in random steps."""
     generator = random.Random(seed)
     median_kbps = generator.choice([6_000, 12_000, 25_000])
@@ -44,7 +45,7 @@ def draw_link_group(seed: int, directory: Path) -> str:
     ]
     trace_path = directory / f"random_{seed}.csv"
     trace_path.write_text("".join(["time_ms,capacity_kbps\n", *steps]))
-    return format_group(
+    return build_group(
         trace_path.stem,
         "video",
         capacity_trace=str(trace_path),
@@ -55,27 +56,25 @@ def draw_link_group(seed: int, directory: Path) -> str:
     )
 
 
-def build_estimator_groups(link_traces: list[Path], directory: Path) -> list[str]:
-    groups = [format_group(path.stem, "video", capacity_trace=str(path.resolve())) for path in link_traces]
+def build_estimator_groups(link_traces: list[Path], directory: Path) -> list[Group]:
+    groups = [build_group(path.stem, "video", capacity_trace=str(path.resolve())) for path in link_traces]
     return groups + [draw_link_group(seed, directory) for seed in range(1, 7)]
 
 
-def build_repair_groups() -> list[str]:
+def build_repair_groups() -> list[Group]:
     return [
-        format_group("clean_designers", "designer", delay_ms=15),
-        format_group("agents_2_percent", "call_center", capacity_mbps=30, delay_ms=20, loss_percent=2),
-        format_group("designers_1_percent", "designer", delay_ms=15, loss_percent=1),
-        format_group("designers_bursts", "designer", delay_ms=15, loss_percent=1, loss_burst_length=3),
-        format_group("distant_video_1_percent", "video", delay_ms=70, loss_percent=1),
+        build_group("clean_designers", "designer", delay_ms=15),
+        build_group("agents_2_percent", "call_center", capacity_mbps=30, delay_ms=20, loss_percent=2),
+        build_group("designers_1_percent", "designer", delay_ms=15, loss_percent=1),
+        build_group("designers_bursts", "designer", delay_ms=15, loss_percent=1, loss_burst_length=3),
+        build_group("distant_video_1_percent", "video", delay_ms=70, loss_percent=1),
     ]
 
 
-def simulate_variant(key: str, variant: str, groups: list[str], directory: Path) -> Run:
-    scenario_path = directory / f"{variant}.toml"
-    scenario_path.write_text(f'duration_s = {DURATION_S}\ncluster.{key} = "{variant}"\n' + "".join(groups))
-    command = [str(VUORA), "simulate", str(scenario_path), "--output", str(directory / variant)]
-    subprocess.run(command, stdout=subprocess.DEVNULL, check=False)
-    return Run(directory / variant)
+def simulate_variant(key: str, variant: str, groups: list[Group], directory: Path) -> Run:
+    (directory / variant).mkdir()
+    scenario = {"duration_s": DURATION_S, "cluster": {key: variant}, "groups": groups}
+    return SampledRun(scenario, "simulate", directory / variant)
 
 
 def main() -> None:

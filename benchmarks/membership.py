@@ -10,8 +10,11 @@ import sys
 import tempfile
 import time
 from pathlib import Path
+from statistics import fmean
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
+
+from process_samples import sample_process
 
 from fleet import Fleet, Gateway
 from lab import ExternalService, wait_until
@@ -50,21 +53,13 @@ def measure_revocation_delay(gateways: list[Gateway], origin: Gateway, session_i
     return max(path.stat().st_mtime for path in paths) - start_time
 
 
-def read_process_statistics(gateways: list[Gateway]) -> tuple[float, float, float]:
-    """Returns the means of CPU seconds, thread count and resident megabytes."""
-    rows = [Path(f"/proc/{gateway.process.pid}/stat").read_text().split() for gateway in gateways]
-
-    def get_mean(*field_numbers: int) -> float:
-        return sum(int(row[number - 1]) for row in rows for number in field_numbers) / len(rows)
-
-    return get_mean(14, 15) / os.sysconf("SC_CLK_TCK"), get_mean(20), get_mean(24) * os.sysconf("SC_PAGE_SIZE") / 1e6
-
-
 def print_idle_cost(gateways: list[Gateway], duration_s: float = 10) -> None:
-    start_cpu_s, _, _ = read_process_statistics(gateways)
+    start_cpu_s = fmean(sample_process(gateway.process.pid).cpu_s for gateway in gateways)
     time.sleep(duration_s)
-    cpu_s, thread_count, resident_mb = read_process_statistics(gateways)
-    core_share = (cpu_s - start_cpu_s) / duration_s
+    samples = [sample_process(gateway.process.pid) for gateway in gateways]
+    core_share = (fmean(sample.cpu_s for sample in samples) - start_cpu_s) / duration_s
+    thread_count = fmean(sample.thread_count for sample in samples)
+    resident_mb = fmean(sample.rss_mb for sample in samples)
     print(f"idle gateway: {core_share:.2%} of a core, {thread_count:.0f} threads, {resident_mb:.0f} MB resident")
 
 

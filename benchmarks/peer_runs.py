@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from access_links import VUORA
+from run_results import VUORA
 from scenario_runs import Figures, parse_figures, write_scenario
 
 PEER_BENCHMARK = VUORA.parent / "benchmarks" / "peer_benchmark"

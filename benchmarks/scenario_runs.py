@@ -1,17 +1,18 @@
 """Runs variants of the files in scenarios/, and extracts their figures."""
 
+import contextlib
 import math
-import os
 import subprocess
 import tempfile
 import time
 import tomllib
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import tomli_w
-from access_links import VUORA, Run
+from process_samples import ProcessSample, find_first_gateway, sample_process
+from run_results import VUORA, Run
 
 SCENARIO_DIRECTORY = Path(__file__).resolve().parents[1] / "scenarios"
 SAMPLE_INTERVAL_S = 0.5
@@ -42,28 +43,15 @@ def write_scenario(scenario: dict[str, Any], directory: Path) -> Path:
     return path
 
 
-class ProcessSample(NamedTuple):
-    time_s: float
-    cpu_s: float
-    rss_mb: float
-
-
 def sample_first_gateway(runner: subprocess.Popen[bytes]) -> list[ProcessSample]:
     """Sample the runner's oldest gateway process until either ends."""
-    pid = ""
+    pid = None
     samples = []
-    while runner.poll() is None:
-        time.sleep(SAMPLE_INTERVAL_S)
-        command = ["pgrep", "--oldest", f"--parent={runner.pid}", "--full", " gateway "]
-        pid = pid or subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
-        if not pid:
-            continue
-        try:
-            fields = Path(f"/proc/{pid}/stat").read_text().split()
-        except OSError:
-            break
-        cpu_s = (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
-        samples.append(ProcessSample(time.monotonic(), cpu_s, int(fields[23]) * os.sysconf("SC_PAGE_SIZE") / 1e6))
+    with contextlib.suppress(OSError):
+        while runner.poll() is None:
+            time.sleep(SAMPLE_INTERVAL_S)
+            if pid := pid or find_first_gateway(runner.pid):
+                samples.append(sample_process(pid))
     return samples
 
 

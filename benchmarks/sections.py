@@ -14,9 +14,9 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from access_links import VUORA
 from fault_table import FAULT_CASES
 from peer_runs import measure_gateway
+from run_results import VUORA
 from scenario_runs import Figures, SampledRun, load_scenario, measure_scenario, parse_figures
 
 Cases = dict[str, Callable[[], Figures]]

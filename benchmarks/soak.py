@@ -1,3 +1,4 @@
+#!/usr/bin/python3
 """Runs soak.toml and prints the resources of gateway 0, which must not be restarted, once per interval."""
 
 import argparse
@@ -6,16 +7,12 @@ import sys
 import tomllib
 from pathlib import Path
 
+from process_samples import find_first_gateway
 from scenario_runs import load_scenario, write_scenario
 
 
-def find_first_gateway(runner_pid: int) -> Path:
-    """Returns the /proc directory of the oldest gateway process that the runner started."""
-    command = ["pgrep", "--oldest", "--parent", str(runner_pid), "--full", " gateway --"]
-    return Path("/proc", subprocess.check_output(command, text=True).strip())
-
-
-def format_resources(process_directory: Path) -> str:
+def format_resources(pid: int) -> str:
+    process_directory = Path(f"/proc/{pid}")
     status = dict(line.split(":", 1) for line in (process_directory / "status").read_text().splitlines())
     arguments = (process_directory / "cmdline").read_text().split("\0")
     config_path = Path(next(value.removeprefix("--config=") for value in arguments if value.startswith("--config=")))
@@ -44,7 +41,8 @@ def main() -> int:
             try:
                 return runner.wait(options.interval_s)
             except subprocess.TimeoutExpired:
-                print(elapsed_s, format_resources(find_first_gateway(runner.pid)), flush=True)
+                pid = find_first_gateway(runner.pid)
+                print(elapsed_s, format_resources(pid) if pid else "no gateway is running", flush=True)
         return runner.wait()
 
 

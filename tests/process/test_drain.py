@@ -1,11 +1,10 @@
 """`vuora drain` and SIGTERM, with real sessions."""
 
-import json
 import signal
 
 import pytest
 
-from lab import run_vuora, wait_until
+from lab import query_ledger, run_vuora, wait_until
 
 
 @pytest.mark.parametrize("trigger", ["command", "signal"])
@@ -58,6 +57,6 @@ def test_incomplete_drain_still_closes_the_ledger(fleet, open_session, tmp_path,
         gateway.process.send_signal(signal.SIGINT)
     assert gateway.process.wait(30) == 0
     assert f"stopping with 1 active sessions: {expected_reason}" in gateway.log_file.read_text()
-    rows = json.loads(run_vuora("ledger", "--archive", tmp_path / "archive.sqlite", "--format", "json").stdout)
+    rows = query_ledger("--archive", tmp_path / "archive.sqlite")
     assert {row["record"] for row in rows} == {"complete"}
     assert sum(row["shown_frames"] for row in rows) >= 5

@@ -3,7 +3,6 @@
 import re
 import resource
 import signal
-import subprocess
 
 from lab import VUORA_BINARY, run_program, run_vuora
 
@@ -39,7 +38,6 @@ def test_partly_written_key_leaves_the_key_file_unchanged(tmp_path):
         signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
         resource.setrlimit(resource.RLIMIT_FSIZE, (len(content) + 10, len(content) + 10))
 
-    command = [VUORA_BINARY, "key", "generate", key_file]
-    result = subprocess.run(command, preexec_fn=limit_file_size, capture_output=True, text=True, check=False)
+    result = run_vuora("key", "generate", key_file, preexec_fn=limit_file_size, check=False)
     assert result.returncode != 0 and "File too large" in result.stderr
     assert key_file.read_bytes() == content

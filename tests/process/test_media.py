@@ -142,19 +142,8 @@ def test_scenario_refuses_another_codec(tmp_path):
 
 class VirtualDisplay:
     def __init__(self, start_process):
-        server = start_process(
-            "Xvfb",
-            "-displayfd",
-            "1",
-            "-screen",
-            "0",
-            "640x360x24",
-            "-nolisten",
-            "tcp",
-            "-noreset",
-            "-r",
-            stdout=subprocess.PIPE,
-        )
+        options = ["-displayfd", "1", "-screen", "0", "640x360x24", "-nolisten", "tcp", "-noreset", "-r"]
+        server = start_process("Xvfb", *options, stdout=subprocess.PIPE)
         self.name = f":{int(server.stdout.readline())}"
         self.environment = {
             **os.environ,

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pandas as pd
 
-from records import TABLE_COLUMNS, Finding, export_table, judge
+from records import TABLE_COLUMNS, Finding, export_table, judge_cases
 
 TRACE_PATH = Path(__file__).resolve().parents[2] / "data/traces/window_drag.csv"
 REQUIRED_KEYS = {
@@ -66,4 +66,4 @@ def check_interface(program: Path, directory: Path) -> Iterator[Finding]:
     commands = [["check", str(directory)], ["export", str(directory / "implicit"), "frames"], ["run"]]
     exit_codes = [subprocess.run([program, *command], capture_output=True).returncode for command in commands]
     cases = pd.DataFrame({"command": commands, "exit_code": exit_codes})
-    yield judge("interface bad_input", cases, cases.exit_code == 2)
+    yield judge_cases("interface bad_input", cases, cases.exit_code == 2)

@@ -17,9 +17,10 @@ from typing import Any
 
 import pandas as pd
 
-from records import COUNTS, MILLISECOND, Finding, Run, judge
+from records import COUNTS, MILLISECOND, Finding, Run, judge_cases
 
-# A close takes at most 2 s, so counters are constant from then on. They are read in the last second.
+# A close with a connected client takes under 2 s, so counters are constant from then on.
+# They are read in the last second.
 IDLE_END_S = 4
 # A client reports at least every 100 ms, and a report can be lost.
 MAX_REPORT_DELAY_NS = 250 * MILLISECOND
@@ -107,7 +108,7 @@ def check_counters(run: Run) -> Iterator[Finding]:
             rows = rows[~(rows.time_ns < rows.gateway.map(start_times_ns))]
         minimum, maximum = (part.groupby("gateway")[columns].sum() for part in (rows[rows.is_certain], rows))
         cases = pd.concat({"reported": reported[columns], "minimum": minimum, "maximum": maximum}, axis=1).stack()
-        yield judge(f"counters {source}", cases, cases.reported.between(cases.minimum, cases.maximum))
+        yield judge_cases(f"counters {source}", cases, cases.reported.between(cases.minimum, cases.maximum))
 
 
 CHECKS = [check_counters]

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 import pandas as pd
 
-from records import MILLISECOND, SECOND, Finding, Run, judge
+from records import MILLISECOND, SECOND, Finding, Run, judge_cases
 
 BYTES_PER_NS_PER_MBPS = 1 / 8000
 BURST_NS = 5 * MILLISECOND
@@ -28,7 +28,9 @@ def check_bursts(run: Run) -> Iterator[Finding]:
     wire = run.tables["wire"].sort_values("time_ns", kind="stable")
     for _, arrivals in wire.groupby("gateway"):
         cases = arrivals.assign(burst_bytes=compute_backlog(arrivals, run.uplink_mbps))
-        yield judge("3 gateway_burst", cases, cases.burst_bytes <= run.uplink_mbps * BYTES_PER_NS_PER_MBPS * BURST_NS)
+        yield judge_cases(
+            "3 gateway_burst", cases, cases.burst_bytes <= run.uplink_mbps * BYTES_PER_NS_PER_MBPS * BURST_NS
+        )
     flows = wire.groupby(["session_id", "gateway"])
     sent = run.tables["sends"].dropna(subset="first_send_ns").sort_values("first_send_ns")
     for flow, sends in sent.groupby(["session_id", "gateway"]):
@@ -42,7 +44,7 @@ def check_bursts(run: Run) -> Iterator[Finding]:
         cases.loc[~cases.time_ns.between(sends.first_send_ns.min(), sends.last_send_ns.max()), "rate_mbps"] = max(rates)
         cases["burst_bytes"] = compute_backlog(cases, cases.rate_mbps)
         limit_bytes = cases.rate_mbps * BYTES_PER_NS_PER_MBPS * BURST_NS + MAX_DATAGRAM_WIRE_BYTES
-        yield judge("3 flow_burst", cases, cases.burst_bytes <= limit_bytes)
+        yield judge_cases("3 flow_burst", cases, cases.burst_bytes <= limit_bytes)
 
 
 def check_pacing_rates(run: Run) -> Iterator[Finding]:
@@ -55,7 +57,7 @@ def check_pacing_rates(run: Run) -> Iterator[Finding]:
         for event in run.list_events("set_link", group=group):
             is_steady &= ~(sends.first_send_ns - event["time_ns"]).between(0, 3 * SECOND)
         cases = sends.assign(capacity_mbps=run.get_link_values(group, "capacity_mbps", sends.first_send_ns))[is_steady]
-        yield judge("3 pacing_rate", cases, cases.pacing_mbps <= 1.25 * cases.capacity_mbps)
+        yield judge_cases("3 pacing_rate", cases, cases.pacing_mbps <= 1.25 * cases.capacity_mbps)
 
 
 def sum_by_bin(run: Run, rows: pd.DataFrame, time_column: str, value_column: str) -> pd.DataFrame:
@@ -127,7 +129,7 @@ def check_fair_shares(run: Run) -> Iterator[Finding]:
                 share = min(links[column], level * weights[column])
                 windows.append((gateway, run.sessions.index[column], end_bin * BIN_NS, sent[column] / share))
     cases = pd.DataFrame(windows, columns=["gateway", "session_id", "window_end_ns", "share_ratio"])
-    yield judge("3 fair_share", cases, cases.share_ratio.between(0.9, 1.1))
+    yield judge_cases("3 fair_share", cases, cases.share_ratio.between(0.9, 1.1))
 
 
 CHECKS = [check_bursts, check_pacing_rates, check_fair_shares]

@@ -40,7 +40,7 @@ class Finding:
     examples: str
 
 
-def judge(check: str, cases: pd.DataFrame, holds: pd.Series) -> Finding:
+def judge_cases(check: str, cases: pd.DataFrame, holds: pd.Series) -> Finding:
     """Returns a finding whose violations are the rows of `cases` for which `holds` is false."""
     violations = cases[~holds.astype(bool)]
     return Finding(check, len(cases), len(violations), violations.head(3).to_csv(float_format="%.12g"))

@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 import numpy as np
 import pandas as pd
 
-from records import COUNTS, MILLISECOND, SECOND, Finding, Run, judge
+from records import COUNTS, MILLISECOND, SECOND, Finding, Run, judge_cases
 
 MAX_SMOOTH_AGE_NS = 150 * MILLISECOND
 MIN_FREEZE_NS = 167 * MILLISECOND
@@ -19,7 +19,7 @@ MIN_FREEZE_NS = 167 * MILLISECOND
 def compare_table(name: str, rows: list[dict[str, Any]], computed: pd.DataFrame) -> Finding:
     reported = pd.DataFrame(rows, columns=[*computed.index.names, *computed.columns]).set_index(computed.index.names)
     cases = pd.concat({"reported": reported.astype(float).stack(), "computed": computed.stack()}, axis=1).astype(float)
-    return judge(f"summary {name}", cases, np.isclose(cases.reported, cases.computed, rtol=1e-4))
+    return judge_cases(f"summary {name}", cases, np.isclose(cases.reported, cases.computed, rtol=1e-4))
 
 
 def compute_quantiles(delays_ns: pd.Series) -> dict[str, float]:
@@ -102,7 +102,9 @@ def check_summary(run: Run) -> Iterator[Finding]:
     cpu_s = run.tables["processes"].query("role == 'gateway'").cpu_s.sum()
     computed_gbps = run.tables["wire"].wire_bytes.sum() * 8e-9 / cpu_s if cpu_s else None
     cases = pd.DataFrame({"reported": [summary["figures"]["gbps_per_core"]], "computed": [computed_gbps]}, dtype=float)
-    yield judge("summary gbps_per_core", cases, np.isclose(cases.reported, cases.computed, rtol=1e-4, equal_nan=True))
+    yield judge_cases(
+        "summary gbps_per_core", cases, np.isclose(cases.reported, cases.computed, rtol=1e-4, equal_nan=True)
+    )
 
 
 def read_report_cells(run: Run) -> pd.DataFrame:
@@ -125,7 +127,7 @@ def check_report(run: Run) -> Iterator[Finding]:
     if "report" not in run.tables:
         run.tables["report"] = read_report_cells(run)
     cases = run.tables["report"]
-    yield judge("summary report", cases, (cases.summary - cases.report).abs() < 0.0051)
+    yield judge_cases("summary report", cases, (cases.summary - cases.report).abs() < 0.0051)
 
 
 CHECKS = [check_summary, check_report]
