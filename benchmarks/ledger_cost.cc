@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "archive/ledger_service.h"
+#include "cpu_time.h"
 #include "io/clock.h"
 
 namespace vuora {
@@ -15,12 +16,6 @@ namespace {
 
 constexpr Duration kBatchInterval = 10ms;
 constexpr std::size_t kSendsPerBatch = 1'300;  // 130,000 a second.
-
-Duration read_cpu_time(clockid_t clock_id) {
-  timespec time{};
-  ::clock_gettime(clock_id, &time);
-  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
-}
 
 Duration read_background_time() {
   return read_cpu_time(CLOCK_PROCESS_CPUTIME_ID) - read_cpu_time(CLOCK_THREAD_CPUTIME_ID);

@@ -4,9 +4,9 @@
 
 #include <bit>
 #include <mutex>
-#include <thread>
 
 #include "base/error.h"
+#include "io/process_settings.h"
 
 namespace vuora {
 namespace {
@@ -18,7 +18,7 @@ constexpr std::size_t kMaxThreadGroupCount = 16'384;
 
 std::size_t choose_query_thread_count(const LedgerFilter& filter) {
   if (filter.session_id) return 1;
-  return std::bit_floor(std::clamp(std::thread::hardware_concurrency(), 1U, kMaxQueryThreadCount));
+  return std::bit_floor(std::min(count_available_cores(), kMaxQueryThreadCount));
 }
 
 GroupKey build_group_key(const LedgerEntry& entry, const std::set<GroupColumn>& columns) {

@@ -173,6 +173,11 @@ void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisito
       visit_history(history);
     }
   });
+  visit_partial_histories(std::move(partial_histories), filter, visit_history);
+}
+
+void SqlArchive::visit_partial_histories(std::vector<ConnectionHistory> partial_histories, const LedgerFilter& filter,
+                                         const HistoryVisitor& visit_history) {
   const auto [start, end] = filter.minutes;
   const std::size_t chunk_size = filter.needs_every_minute ? kMaxFullHistoriesPerStatement : kMaxRowsPerStatement;
   while (!partial_histories.empty()) {

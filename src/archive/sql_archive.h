@@ -30,6 +30,9 @@ class SqlArchive final : public Archive {
   void insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action);
   void write_connections(const LedgerContents& contents);
   void write_minutes(GatewayId uploader_id, const LedgerContents& contents);
+  /// Adds the entries that `filter` needs to histories that have only their last one, and visits them.
+  void visit_partial_histories(std::vector<ConnectionHistory> partial_histories, const LedgerFilter& filter,
+                               const HistoryVisitor& visit_history);
   /// Adds the entries from the last one before `first` through `last`.
   void read_minutes(Minute first, Minute last, std::span<ConnectionHistory> histories);
 

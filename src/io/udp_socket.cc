@@ -81,8 +81,7 @@ ReceivedSegments parse_message(mmsghdr& message, const ClockPair& clocks) {
   ReceivedSegments result{.bytes = {static_cast<std::uint8_t*>(header.msg_iov->iov_base), message.msg_len},
                           .segment_size = message.msg_len,
                           .source = decode_sockaddr(*static_cast<const sockaddr_storage*>(header.msg_name)),
-                          .arrival_time = clocks.monotonic_time,
-                          .is_truncated = (header.msg_flags & (MSG_TRUNC | MSG_CTRUNC)) != 0};
+                          .arrival_time = clocks.monotonic_time};
   for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
     if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
       result.segment_size = read_control_value<int>(control);

@@ -58,7 +58,6 @@ struct ReceivedSegments {
   SocketAddress source;
   Timestamp arrival_time;        // The kernel's timestamp, on the monotonic clock.
   std::uint32_t drop_count = 0;  // Cumulative for the socket. A dropped GRO batch counts once.
-  bool is_truncated = false;
 
   [[nodiscard]] std::size_t get_datagram_count() const { return count_segments(bytes.size(), segment_size); }
   [[nodiscard]] MutableByteView get_datagram(std::size_t index) const {

@@ -142,7 +142,7 @@ class SessionFrameChecker {
       results_[Clause::one_outcome].judge_timed_case(
           count == 1,
           [&] {
-            return count == 0 && rig_.get_session_path(session_).explains_aftereffect({frame.capture_time, kEndOfTime});
+            return count == 0 && rig_.get_session_path(session_).has_persistent_delay({frame.capture_time, kEndOfTime});
           },
           [&] {
             return describe_frame(frame.frame_index, fmt::format("(captured at {:.3f} s) has {} outcomes",

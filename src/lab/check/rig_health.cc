@@ -45,8 +45,8 @@ bool RigPath::explains_gateway_failure(Interval interval, Duration excess) const
   return compute_overlap(&RigComponent::cpu_shortages, interval) >= std::max(excess, kNormalLateness);
 }
 
-bool RigPath::explains_aftereffect(Interval interval) const {
-  return has_recent_delay(&RigComponent::is_chronically_slow, interval);
+bool RigPath::has_persistent_delay(Interval interval) const {
+  return has_recent_delay(&RigComponent::is_persistently_slow, interval);
 }
 
 bool RigPath::is_overloaded() const { return std::ranges::any_of(components_, &RigComponent::is_overloaded); }
@@ -113,7 +113,7 @@ void RigHealth::add_component(ComponentId id, Observations observations) {
   }
   component.delays = IntervalSet(std::move(observations.delays));
   component.cpu_shortages = IntervalSet(std::move(observations.cpu_shortages));
-  component.is_chronically_slow =
+  component.is_persistently_slow =
       component.is_overloaded || compute_run_fraction(run_, component.cpu_shortages) > kMaxOverloadFraction;
 }
 
@@ -151,7 +151,7 @@ bool RigHealth::explains_interruption(const SessionRecords& session, Interval in
     return source.interval.end != kEndOfTime && before.intersects(include_recovery_time(interval)) &&
            !run_.gateways[source.gateway].is_faulty(before) && path.explains_failure(before, promise::kMaxStall);
   };
-  return path.explains_aftereffect(interval) || std::ranges::any_of(session.attachments, was_ended_by_rig);
+  return path.has_persistent_delay(interval) || std::ranges::any_of(session.attachments, was_ended_by_rig);
 }
 
 }  // namespace vuora

@@ -10,9 +10,9 @@ namespace vuora {
 struct RigComponent {
   IntervalSet delays;  // When it ran late or lacked CPU time.
   IntervalSet cpu_shortages;
-  bool has_overflowed = false;       // Its relay lost datagrams before it counted them.
-  bool is_overloaded = false;        // It makes the run invalid.
-  bool is_chronically_slow = false;  // It is overloaded, or lacked CPU time for as long.
+  bool has_overflowed = false;        // Its relay lost datagrams before it counted them.
+  bool is_overloaded = false;         // It makes the run invalid.
+  bool is_persistently_slow = false;  // It is overloaded, or lacked CPU time for as long.
 };
 
 /// The components of the rig that carry one session or gateway. Only they can explain a failure of it.
@@ -26,9 +26,9 @@ class RigPath {
   /// Returns whether a host lacked CPU time for that long. It is for a limit that a late rig cannot break, but a
   /// gateway that waits for a core can.
   [[nodiscard]] bool explains_gateway_failure(Interval interval, Duration excess) const;
-  /// Returns whether a chronically slow component was delayed in `interval` or shortly before. Such delays act as
+  /// Returns whether a persistently slow component was delayed in `interval` or shortly before. Such delays act as
   /// faults that no event records.
-  [[nodiscard]] bool explains_aftereffect(Interval interval) const;
+  [[nodiscard]] bool has_persistent_delay(Interval interval) const;
   [[nodiscard]] bool is_overloaded() const;
   [[nodiscard]] bool has_overflowed() const;
 
@@ -50,7 +50,7 @@ class RigHealth {
   [[nodiscard]] RigPath get_flow_path(const SessionRecords& session, GatewayId gateway) const;
   /// The same with every gateway that the session was connected to, or with all gateways if it reached none.
   [[nodiscard]] RigPath get_session_path(const SessionRecords& session) const;
-  /// Returns whether the rig can have interrupted the session in `interval`: its path explains an aftereffect, or made
+  /// Returns whether the rig can have interrupted the session in `interval`: its path has a persistent delay, or made
   /// it leave a gateway that only seemed to have failed.
   [[nodiscard]] bool explains_interruption(const SessionRecords& session, Interval interval) const;
 

@@ -5,7 +5,7 @@
 #include <istream>
 
 #include "base/error.h"
-#include "lab/process/external_service.h"
+#include "lab/runner/service_supervisor.h"
 #include "text/quote_text.h"
 
 namespace vuora {
@@ -15,8 +15,7 @@ void run_service_console(Service kind, const std::filesystem::path& directory, s
   std::filesystem::create_directories(directory);
   if (!std::filesystem::is_empty(directory)) throw InputError(directory.string() + " must be an empty directory");
   PortAllocator ports;
-  const auto create_service = kind == Service::directory ? create_etcd_cluster : create_postgres_server;
-  const auto service = create_service({std::filesystem::canonical(directory), directory}, ports);
+  const auto service = create_service(kind, {std::filesystem::canonical(directory), directory}, ports);
   service->start_service();
   output << fmt::format("{}\n", fmt::join(service->get_urls(), " ")) << std::flush;
   for (std::string action; input >> action;) {

@@ -12,11 +12,17 @@ constexpr Duration kServicePollInterval = 10ms;
 
 }  // namespace
 
+std::unique_ptr<ExternalService> create_service(Service kind, const ServiceDirectories& directories,
+                                                PortAllocator& ports) {
+  return kind == Service::directory ? create_etcd_cluster(directories, ports)
+                                    : create_postgres_server(directories, ports);
+}
+
 ServiceSupervisor::ServiceSupervisor(const Scenario& scenario, Service kind, std::filesystem::path run_directory,
                                      PortAllocator& ports)
     : scenario_(scenario), kind_(kind), run_directory_(std::move(run_directory)) {
-  const auto create_service = kind == Service::directory ? create_etcd_cluster : create_postgres_server;
-  auto service = create_service({run_directory_ / kNodesDirectoryName, run_directory_ / kLogsDirectoryName}, ports);
+  auto service =
+      create_service(kind, {run_directory_ / kNodesDirectoryName, run_directory_ / kLogsDirectoryName}, ports);
   urls_ = service->get_urls();
   std::packaged_task<void(std::stop_token)> task(
       [this, service = std::move(service)](const std::stop_token& stop_token) { run_service(stop_token, *service); });

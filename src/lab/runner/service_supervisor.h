@@ -8,6 +8,9 @@
 
 namespace vuora {
 
+[[nodiscard]] std::unique_ptr<ExternalService> create_service(Service kind, const ServiceDirectories& directories,
+                                                              PortAllocator& ports);
+
 /// Runs one external service and applies its `stop_service` events. A start takes seconds, so it has its own thread.
 class ServiceSupervisor {
  public:

@@ -54,9 +54,9 @@ TEST(AeadTest, ImplementationsAgreeForEverySizeAndRandomPieces) {
       ByteVector bytes(expected.size());
       key->start_message(AeadOperation::seal, nonce, header);
       for (std::size_t offset = 0; offset < size;) {
-        const std::size_t piece_size = generator() % (size - offset + 1);
-        key->process_bytes(std::span(plaintext).subspan(offset, piece_size), &bytes[offset]);
-        offset += piece_size;
+        const std::size_t chunk_size = generator() % (size - offset + 1);
+        key->process_bytes(std::span(plaintext).subspan(offset, chunk_size), &bytes[offset]);
+        offset += chunk_size;
       }
       key->write_tag(&bytes[size]);
       ASSERT_EQ(bytes, expected) << "size " << size;
