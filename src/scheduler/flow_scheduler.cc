@@ -13,6 +13,13 @@ constexpr Duration kMaxBulkOverdraft = 500us;
 /// than one lookahead ahead, and its next small frame must still overtake the backlogs.
 constexpr double kMaxTagAdvance = 2;
 
+/// A light flow's burst of this many credit units leaves at the rate of its path; see journal/light-flows.md. The cap
+/// holds a full-screen change with its parity.
+constexpr double kLightBurstSize = 5;
+constexpr VirtualTime kMaxLightBurstSize = 144'000;
+/// A backlog over this multiple of that burst would gain little, and it may be the start of a storm.
+constexpr double kMaxLightBacklogRatio = 1.5;
+
 /// A frame that will probably expire waits this many credit units, which the flow then spends on its next frame.
 constexpr double kSpeculativeDelay = 1.5;
 
@@ -40,13 +47,20 @@ double get_max_credit(FlowActivity activity) {
   switch (activity) {
     case FlowActivity::idle:
     case FlowActivity::path_held:
-      return 1;  // A light flow's frame of up to two lookaheads then leaves at the rate of its path.
+      return 1;  // A frame of up to two lookaheads then leaves at the rate of its path.
     case FlowActivity::shedding:
       return 2;  // Covers an encoder's answer to a grant, within the tolerance of a one-second share.
     case FlowActivity::ready:
       break;
   }
   return 4;
+}
+
+/// Returns how far a light flow with `backlog` may run ahead of its share, beyond the two units that any flow has.
+VirtualTime compute_burst_allowance(const FairQueuingClock& clock, VirtualTime backlog) {
+  const VirtualTime burst_size = std::min(kLightBurstSize * clock.credit_unit, kMaxLightBurstSize);
+  if (clock.is_debt_split || backlog > burst_size * kMaxLightBacklogRatio) return 0;
+  return burst_size - (2 * clock.credit_unit);
 }
 
 }  // namespace
@@ -119,11 +133,14 @@ VirtualTime FlowScheduler::compute_finish_tag(Flow& flow, const FlowState& state
   // Credit orders a flow among the backlogged ones, but is scaled down so that it does not overtake small frames.
   constexpr double kCreditScale = 1.0 / 64;
   const FairQueuingClock& clock = permit_.clock;
-  flow.start_tag = std::max(flow.start_tag, clock.time - (flow.max_credit * clock.credit_unit));
-  if (state.is_speculative) return std::max(flow.start_tag + (kSpeculativeDelay * clock.credit_unit), clock.time);
-  const VirtualTime credit = std::max(clock.time - flow.start_tag, 0.0);
   const VirtualTime backlog = static_cast<double>(state.backlog.count) / flow.weight;
-  return flow.start_tag + (credit * (1 - kCreditScale)) - (kMaxTagAdvance * std::max(clock.lookahead - backlog, 0.0));
+  // Half of the allowance is credit and half is repaid, which halves the share error if the flow stays backlogged.
+  const VirtualTime half_allowance = state.is_light ? compute_burst_allowance(clock, backlog) / 2 : 0;
+  flow.start_tag = std::max(flow.start_tag, clock.time - (flow.max_credit * clock.credit_unit) - half_allowance);
+  if (state.is_speculative) return std::max(flow.start_tag + (kSpeculativeDelay * clock.credit_unit), clock.time);
+  const VirtualTime start_tag = flow.start_tag - half_allowance;
+  const VirtualTime credit = std::max(clock.time - start_tag, 0.0);
+  return start_tag + (credit * (1 - kCreditScale)) - (kMaxTagAdvance * std::max(clock.lookahead - backlog, 0.0));
 }
 
 /// Here `start_tag` is the part of its quantum that the flow has used.

@@ -7,6 +7,9 @@ namespace {
 
 /// Spans several keyframes of a storm, and is short against the one-second fairness window.
 constexpr Duration kRateTimeConstant = 250ms;
+/// A light flow's mean over this time stays under this fraction of its share, even just after a full-screen change.
+constexpr Duration kLongRunTimeConstant = 2s;
+constexpr double kLightShareFraction = 0.5;
 /// The longest that the first grant waits for the path's first capacity measurement.
 constexpr Duration kMeasurementTimeout = 500ms;
 /// The same after a move, where the wait counts towards promise 5's limit.
@@ -45,15 +48,22 @@ bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
 
 void EncoderControl::update_offered_rates(Duration interval) {
   // The means cover only the time since the first frame, so that a new flow's overload is known at once.
-  const double gain = to_seconds(interval) / to_seconds(interval + measured_duration_);
-  if (measured_duration_ > 0ns || unsolicited_size_.count > 0) {
-    measured_duration_ = std::min(measured_duration_ + interval, kRateTimeConstant);
-  }
-  const auto update_mean = [gain](WireRate& mean, WireRate sample) { mean = mean + (sample - mean) * gain; };
+  const auto update_mean = [&](WireRate& mean, WireRate sample, Duration time_constant = kRateTimeConstant) {
+    const Duration window = interval + std::min(measured_duration_, time_constant);
+    mean = mean + (sample - mean) * (to_seconds(interval) / to_seconds(window));
+  };
+  const bool has_started = measured_duration_ > 0ns || unsolicited_size_.count > 0;
   latest_rate_ = (unsolicited_size_ + granted_size_) / interval;
+  update_mean(long_run_rate_, latest_rate_, kLongRunTimeConstant);
   update_mean(unsolicited_rate_, std::exchange(unsolicited_size_, {}) / interval);
   update_mean(granted_rate_, std::exchange(granted_size_, {}) / interval);
   update_mean(mean_target_rate_, announced_target_rate_);
+  if (has_started) measured_duration_ += interval;
+}
+
+bool EncoderControl::is_light(WireRate share) const {
+  return measured_duration_ >= kRateTimeConstant && get_offered_rate() < share &&
+         long_run_rate_ < share * kLightShareFraction;
 }
 
 bool EncoderControl::is_target_limited() const {

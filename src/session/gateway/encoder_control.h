@@ -34,6 +34,8 @@ class EncoderControl {
   }
 
   [[nodiscard]] WireRate get_offered_rate() const { return unsolicited_rate_ + granted_rate_; }
+  /// Returns whether the encoder has offered a small part of `share` for some seconds, and is under it now.
+  [[nodiscard]] bool is_light(WireRate share) const;
   /// Returns the offered rate without the frames that the gateway asked for.
   [[nodiscard]] WireRate get_unsolicited_rate() const { return unsolicited_rate_; }
   /// Returns whether the encoder produces about as much as its target allows, and so may be held back by it.
@@ -54,6 +56,7 @@ class EncoderControl {
   WireRate unsolicited_rate_;
   WireRate granted_rate_;
   WireRate latest_rate_;  // Of all frames in the last interval of update_offered_rates.
+  WireRate long_run_rate_;
   WireRate target_rate_;
   WireRate mean_target_rate_;
   WireRate announced_target_rate_;
