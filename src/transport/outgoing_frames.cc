@@ -15,10 +15,11 @@ OutgoingFrames::OutgoingFrames(RepairMode repair_mode, const PathStatus& path, T
                                BufferPool& pool, FrameTransferObserver& observer, Timestamp now)
     : path_(path), counters_(counters), pool_(pool), observer_(observer), repair_policy_(repair_mode, now) {}
 
-void OutgoingFrames::start_frame(Frame frame, Timestamp now) {
+void OutgoingFrames::start_frame(Frame frame, WireRate uplink_share, Timestamp now) {
   const FragmentLayout layout(frame.body.size(), path_.estimate.max_datagram_size - kFragmentOverhead);
   const Duration wait_duration = now - frame.enqueue_time;
-  const RepairConditions conditions = get_repair_conditions(frame.send_deadline, now);
+  RepairConditions conditions = get_repair_conditions(frame.send_deadline, now);
+  conditions.available_rate = std::min(conditions.available_rate, uplink_share);
   const std::size_t parity_count = repair_policy_.allocate_parity(layout, conditions, now);
   if (frames_.full()) frames_.set_capacity(std::max(2 * frames_.capacity(), kInitialFrameCapacity));
   frames_.push_back(OutgoingFrame(std::move(frame), layout, parity_count, pool_));

@@ -16,7 +16,7 @@ class OutgoingFrames {
   OutgoingFrames(RepairMode repair_mode, const PathStatus& path, TransportCounters& counters, BufferPool& pool,
                  FrameTransferObserver& observer, Timestamp now);
 
-  void start_frame(Frame frame, Timestamp now);
+  void start_frame(Frame frame, WireRate uplink_share, Timestamp now);
   void abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now);
   /// Releases the frames whose send deadline is not after `max_deadline`. One with unsent data gets `reason`.
   void release_frames(Timestamp max_deadline, LossReason reason, DiscardCause cause, Timestamp now);
@@ -26,6 +26,7 @@ class OutgoingFrames {
   [[nodiscard]] Timestamp get_earliest_deadline() const { return earliest_deadline_; }
   [[nodiscard]] const OutgoingFrame& get_frame(std::int64_t serial) const { return frames_[serial - first_serial_]; }
   [[nodiscard]] RepairPolicy& get_repair_policy() { return repair_policy_; }
+  [[nodiscard]] const RepairPolicy& get_repair_policy() const { return repair_policy_; }
 
   /// Returns the oldest repairs, or else the unsent fragments. The pending size must be positive.
   [[nodiscard]] SentBurst plan_burst() const;

@@ -17,13 +17,6 @@ constexpr int kChallengeResponseCount = 4;
 /// report carries the new address, and the next heartbeat would come too late to prevent a freeze.
 constexpr Duration kReportRepeatDelay = 20ms;
 
-bool is_lossy(const ReceiveCounters& counters) {
-  constexpr std::int64_t kMaxCleanLossCount = 12;  // MTU probes.
-  constexpr std::int64_t kDatagramsPerLoss = 500;
-  const std::int64_t lost_count = (counters.covered - counters.received).datagram_count;
-  return lost_count > kMaxCleanLossCount + (counters.covered.datagram_count / kDatagramsPerLoss);
-}
-
 }  // namespace
 
 PathReceiver::PathReceiver(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Observer& observer,
@@ -54,7 +47,7 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
       const bool reports_pause = header.get_type() == DatagramType::lazy_fragment ||
                                  reassembler_.find_partial_frame(fragment_header.frame_number).has_value();
       pause_feedback_time_ = reports_pause ? arrival.arrival_time + kMaxFeedbackDelay : kNever;
-      should_repeat_report_ = header.get_type() == DatagramType::fragment && is_lossy(history_.get_counters());
+      should_repeat_report_ = header.get_type() == DatagramType::fragment && is_lossy();
       if (body) observer_.handle_frame_body(std::move(*body), now);
       return true;
     }
@@ -105,6 +98,14 @@ std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& h
     tunnel_selector_.record_udp_arrival();
   }
   return datagram.sent_before.datagram_count;
+}
+
+bool PathReceiver::is_lossy() const {
+  constexpr std::int64_t kMaxCleanLossCount = 12;  // MTU probes.
+  constexpr std::int64_t kDatagramsPerLoss = 500;
+  const ReceiveCounters& counters = history_.get_counters();
+  const std::int64_t lost_count = (counters.covered - counters.received).datagram_count;
+  return lost_count > kMaxCleanLossCount + (counters.covered.datagram_count / kDatagramsPerLoss);
 }
 
 Timestamp PathReceiver::get_feedback_time() const {

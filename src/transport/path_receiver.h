@@ -44,6 +44,7 @@ class PathReceiver {
 
   [[nodiscard]] const ReceiveCounters& get_counters() const { return history_.get_counters(); }
   void select_tunnel() { tunnel_selector_.select_tunnel(); }
+  [[nodiscard]] bool is_lossy() const;
   [[nodiscard]] bool is_tunnelled() const { return tunnel_selector_.is_tunnelled(); }
 
  private:

@@ -64,7 +64,7 @@ void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   is_active_ = true;
   controller_->activate_path(carried, now);
   mtu_.start_search(carried.max_datagram_size, status_.route.address.ip_version);
-  frames_.get_repair_policy().seed_loss_rate(carried.loss_per_million / 1e6);
+  frames_.get_repair_policy().get_loss_model().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
   frames_.reset_peak_pacing_rate();
 }
@@ -104,7 +104,7 @@ std::optional<ByteView> PathSender::handle_datagram(const DatagramArrival& arriv
 
 void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now) {
   const FeedbackDigest digest = history_.apply_feedback(feedback);
-  frames_.get_repair_policy().record_outcomes(digest.datagram_count, digest.lost_count);
+  frames_.get_repair_policy().get_loss_model().add_sample(digest.losses);
   mtu_.finish_report(now);
   Duration hold_time{};
   if (!digest.samples.empty()) {
@@ -117,13 +117,14 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     controller_->handle_report(
         {.samples = {digest.samples.data(), digest.samples.size()},
          .ends_train = digest.ends_train,
-         .datagram_count = digest.datagram_count,
-         .lost_count = digest.lost_count,
+         .datagram_count = digest.losses.datagram_count,
+         .lost_count = digest.losses.lost_count,
          .covered_size = feedback.counters.covered.wire_bytes,
          .received_size = feedback.counters.received.wire_bytes,
          .round_trip = round_trip_.get_smoothed(),
          .return_delay = arrival_time - feedback.report_time,
-         .covers_old_route = feedback.counters.covered.datagram_count - digest.datagram_count < route_start_sequence_,
+         .covers_old_route =
+             feedback.counters.covered.datagram_count - digest.losses.datagram_count < route_start_sequence_,
          .is_tunnelled = status_.route.is_tunnelled,
          .is_unresponsive = is_unresponsive_},
         now);
@@ -134,7 +135,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     if (decision.has_longer_route) round_trip_.reset_minimum(round_trip - decision.queue_delay, now);
   }
   update_status();
-  if (digest.datagram_count > 0) {
+  if (digest.losses.datagram_count > 0) {
     tail_timeout_count_ = 0;
     arm_tail_timer(hold_time, arrival_time);
   }
@@ -173,14 +174,14 @@ void PathSender::switch_route(const Route& route, Timestamp now) {
 
 void PathSender::update_status() {
   const RateDecision& decision = controller_->get_decision();
-  const RepairPolicy& repair = frames_.get_repair_policy();
+  RepairPolicy& repair = frames_.get_repair_policy();
   const std::uint16_t datagram_size = mtu_.get_datagram_size();
   const WireBytes wire_size = compute_wire_size(datagram_size, status_.route.address.ip_version);
   pacer_.set_rate(decision);
   status_.is_measured = decision.is_measured;
   status_.estimate = {.capacity = decision.is_measured ? decision.capacity : WireRate{},
                       .max_datagram_size = datagram_size,
-                      .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_rate() * 1e6),
+                      .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_model().get_loss_rate() * 1e6),
                       .pacing_limit = decision.carried_limit};
   status_.pacing_rate = pacer_.get_rate();
   status_.drain_rate = decision.capacity;
@@ -209,12 +210,12 @@ bool PathSender::queue_message(ByteView message) { return messages_.push_message
 
 bool PathSender::can_start_frame() const { return !frames_.has_unsent_fragments(); }
 
-void PathSender::start_frame(Frame frame, Timestamp now) {
+void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) {
   const bool is_spaced =
       now > frame_start_time_ + kMinSpacedFrameInterval && now < frame_start_time_ + kMaxLazyFeedbackDelay;
   lazy_type_ = is_spaced ? DatagramType::spaced_fragment : DatagramType::lazy_fragment;
   frame_start_time_ = now;
-  frames_.start_frame(std::move(frame), now);
+  frames_.start_frame(std::move(frame), uplink_share, now);
 }
 
 void PathSender::abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now) {
@@ -231,6 +232,13 @@ Traffic PathSender::compute_frame_traffic(std::size_t size) const {
   const auto count = static_cast<std::int64_t>(layout.get_data_count());
   return {count,
           compute_wire_size(layout.get_fragment_size() + kFragmentOverhead, status_.route.address.ip_version) * count};
+}
+
+WireBytes PathSender::estimate_frame_size(std::size_t size) const {
+  const Traffic data = compute_frame_traffic(size);
+  const auto parity_count = static_cast<std::int64_t>(frames_.get_repair_policy().get_latest_parity_count());
+  return std::max(WireBytes{data.wire_bytes.count / data.datagram_count * (data.datagram_count + parity_count)},
+                  WireBytes{static_cast<std::int64_t>(static_cast<double>(size) / status_.payload_fraction)});
 }
 
 Traffic PathSender::compute_message_traffic(std::size_t size) const {

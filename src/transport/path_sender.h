@@ -59,7 +59,7 @@ class PathSender final : private SentHistory::Listener {
 
   /// Returns whether every data and parity fragment of the frames started so far has been sent once.
   [[nodiscard]] bool can_start_frame() const;
-  void start_frame(Frame frame, Timestamp now);
+  void start_frame(Frame frame, WireRate uplink_share, Timestamp now);
   /// Releases a started frame with `reason`, and records its unsent fragments under `cause`. Ignores an unknown
   /// `index`.
   void abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now);
@@ -71,6 +71,9 @@ class PathSender final : private SentHistory::Listener {
   /// Returns the datagrams that a frame body or a message of `size` bytes takes now, without repair.
   [[nodiscard]] Traffic compute_frame_traffic(std::size_t size) const;
   [[nodiscard]] Traffic compute_message_traffic(std::size_t size) const;
+  [[nodiscard]] bool is_lossy() const { return frames_.get_repair_policy().is_path_lossy(); }
+  /// Returns the expected wire size of a frame body of `size` bytes, with repair. `size` must be positive.
+  [[nodiscard]] WireBytes estimate_frame_size(std::size_t size) const;
 
   /// `max_burst_size` is the most that the scheduler grants in one turn.
   [[nodiscard]] PathDemand get_demand(WireBytes max_burst_size) const;

@@ -118,7 +118,7 @@ bool SentHistory::is_plausible(const Feedback& feedback) const {
 FeedbackDigest SentHistory::apply_feedback(const Feedback& feedback) {
   FeedbackDigest digest;
   const std::int64_t end_sequence = feedback.counters.covered.datagram_count;
-  digest.datagram_count = end_sequence - counters_.confirmed.covered.datagram_count;
+  digest.losses.datagram_count = end_sequence - counters_.confirmed.covered.datagram_count;
   counters_.confirmed = feedback.counters;
 
   GapCursor cursor(feedback);
@@ -182,7 +182,11 @@ void SentHistory::cover_burst(const SentBurst& burst, GapCursor& cursor, SampleB
 void SentHistory::declare_loss(MissingDatagram& missing, std::optional<DropCause> cause, FeedbackDigest& digest) {
   if (missing.cause || !cause) return;
   missing.cause = cause;
-  if (cause == DropCause::network_loss && missing.datagram.kind != BurstKind::mtu_probe) ++digest.lost_count;
+  if (cause == DropCause::network_loss && missing.datagram.kind != BurstKind::mtu_probe) {
+    ++digest.losses.lost_count;
+    if (missing.datagram.first_sequence == loss_end_sequence_) ++digest.losses.consecutive_count;
+    loss_end_sequence_ = missing.datagram.get_end_sequence();
+  }
   listener_.handle_loss(missing.datagram, *cause);
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "congestion/congestion_controller.h"
+#include "repair/loss_model.h"
 #include "transport/feedback.h"
 
 namespace vuora {
@@ -45,10 +46,9 @@ struct SentBurst {
 struct FeedbackDigest {
   boost::container::static_vector<DeliverySample, Feedback::kMaxArrivalCount> samples;
   bool ends_train = false;
-  std::int64_t datagram_count = 0;  // Newly covered.
-  std::int64_t lost_count = 0;      // Newly lost in the network, except MTU probes.
-  int tail_loss_count = 0;          // Bursts whose first datagrams arrived and whose last did not.
-  int other_loss_count = 0;         // Other bursts with a gap.
+  LossSample losses;         // Newly covered datagrams, and those newly lost in the network, except MTU probes.
+  int tail_loss_count = 0;   // Bursts whose first datagrams arrived and whose last did not.
+  int other_loss_count = 0;  // Other bursts with a gap.
 };
 
 /// The gateway's record of unreported and missing datagrams. It matches feedback to them, and records as `recovered`
@@ -95,6 +95,7 @@ class SentHistory {
 
   TransportCounters& counters_;
   Listener& listener_;
+  std::int64_t loss_end_sequence_ = -1;   // Follows the datagram that was last declared lost in the network.
   std::vector<SentBurst> bursts_;         // Beyond the highest sequence number reported, oldest first.
   std::vector<MissingDatagram> missing_;  // In the gaps of the newest feedback, oldest first.
 };

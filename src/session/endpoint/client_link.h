@@ -40,6 +40,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   /// Returns whether datagrams still arrive although no echo does, as behind an overflowing queue.
   [[nodiscard]] bool loses_only_echoes(Timestamp now) const;
   void select_tunnel() { receiver_->select_tunnel(); }
+  [[nodiscard]] bool is_lossy() const { return receiver_ && receiver_->is_lossy(); }
   [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const;

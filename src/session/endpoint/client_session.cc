@@ -227,7 +227,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void send_input_batches(Timestamp now) {
     if (primary_ == nullptr) return;
-    while (const std::optional<InputBatch> batch = input_.poll_batch(now)) {
+    while (const std::optional<InputBatch> batch = input_.poll_batch(primary_->is_lossy(), now)) {
       send_to_desktop(PeerChannel::control, *batch, now);
     }
   }

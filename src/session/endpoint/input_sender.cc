@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "repair/repair_policy.h"
+
 namespace vuora {
 namespace {
 
@@ -46,7 +48,7 @@ void InputSender::restart_transmission(Duration round_trip) {
   rewind_to_base();
 }
 
-std::optional<InputBatch> InputSender::poll_batch(Timestamp now) {
+std::optional<InputBatch> InputSender::poll_batch(bool is_path_lossy, Timestamp now) {
   const bool can_send_event =
       next_send_index_ < get_end_index() && compute_encoded_size(base_index_, next_send_index_) < kWindowSize;
   if (!stream_id_ || now >= get_expiry_time() || (!can_send_event && !is_batch_due_)) return std::nullopt;
@@ -62,6 +64,7 @@ std::optional<InputBatch> InputSender::poll_batch(Timestamp now) {
     batch.events.emplace_back(events_[index - base_index_].payload);
   }
 
+  duplicate_time_ = is_path_lossy && end_index > sent_end_index_ ? now + kMessageDuplicateDelay : kNever;
   next_send_index_ = end_index;
   sent_end_index_ = std::max(sent_end_index_, end_index);
   is_batch_due_ = false;
@@ -69,7 +72,9 @@ std::optional<InputBatch> InputSender::poll_batch(Timestamp now) {
   return batch;
 }
 
-Timestamp InputSender::get_next_timeout() const { return std::min(retransmission_time_, get_expiry_time()); }
+Timestamp InputSender::get_next_timeout() const {
+  return std::min({retransmission_time_, duplicate_time_, get_expiry_time()});
+}
 
 Timestamp InputSender::get_expiry_time() const {
   return events_.empty() ? kNever : events_.front().queue_time + kInputTimeout;
@@ -78,6 +83,10 @@ Timestamp InputSender::get_expiry_time() const {
 void InputSender::handle_timeout(Timestamp now) {
   // Later events depend on the expired one, and the user made them without seeing the screen.
   if (now >= get_expiry_time()) abandon_events(now);
+  if (now >= duplicate_time_) {
+    duplicate_time_ = kNever;
+    if (next_send_index_ > base_index_) --next_send_index_;
+  }
   if (now >= retransmission_time_) {
     retransmission_count_ = std::min(retransmission_count_ + 1, kMaxRetransmissionExponent);
     rewind_to_base();

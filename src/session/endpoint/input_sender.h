@@ -26,7 +26,8 @@ class InputSender {
   void abandon_events(Timestamp now) { abandon_events_before(get_end_index(), now); }
 
   /// Returns the next batch to send, if any. Its events are valid until the next call of another method.
-  [[nodiscard]] std::optional<InputBatch> poll_batch(Timestamp now);
+  /// If `is_path_lossy`, the newest event is sent again after a few milliseconds.
+  [[nodiscard]] std::optional<InputBatch> poll_batch(bool is_path_lossy, Timestamp now);
 
   [[nodiscard]] Timestamp get_next_timeout() const;
   void handle_timeout(Timestamp now);
@@ -58,6 +59,7 @@ class InputSender {
   Duration round_trip_{};
   int retransmission_count_ = 0;
   Timestamp retransmission_time_ = kNever;
+  Timestamp duplicate_time_ = kNever;
 };
 
 }  // namespace vuora

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kRateTimeConstant = 250ms;
 /// A light flow's mean over this time stays under this fraction of its share, even just after a full-screen change.
 constexpr Duration kLongRunTimeConstant = 2s;
-constexpr double kLightShareFraction = 0.5;
+constexpr double kLightShareFraction = 0.65;
 /// The longest that the first grant waits for the path's first capacity measurement.
 constexpr Duration kMeasurementTimeout = 500ms;
 /// The same after a move, where the wait counts towards promise 5's limit.

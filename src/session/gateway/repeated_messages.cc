@@ -13,6 +13,8 @@ constexpr Duration kMaxNoticeInterval = 40ms;
 /// Admits a 1,000 Hz pointer.
 constexpr WireRate kCursorRateLimit = WireRate::from_mbps(1.2);
 constexpr Duration kCursorLimitDepth = 20ms;
+/// Duplicates of larger updates, such as cursor images, could exhaust the rate limit.
+constexpr std::size_t kMaxDuplicatedCursorSize = 100;
 
 }  // namespace
 
@@ -65,6 +67,8 @@ void CursorSender::send_cursor(Timestamp now) {
   const PathSender& path = connection_.get_path();
   send_time_ = now + path.get_status().retransmission_timeout;
   if (!connection_.get_replication_window().is_open(now)) return;
+  if (!is_sent_ && path.is_lossy() && payload_.size() <= kMaxDuplicatedCursorSize)
+    send_time_ = now + kMessageDuplicateDelay;
   is_sent_ = true;
   rate_limit_.charge_bytes(path.compute_message_traffic(payload_.size()).wire_bytes, now);
   connection_.send_message(CursorUpdate{.index = index_, .payload = payload_});

@@ -67,10 +67,7 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
     handle_frame_discarded(frame, LossReason::frame_too_large, now);
     return true;
   }
-  const PathSender& path = connection_.get_path();
-  const WireBytes repaired_size{
-      static_cast<std::int64_t>(static_cast<double>(body.size()) / path.get_status().payload_fraction)};
-  const WireBytes size = std::max(path.compute_frame_traffic(body.size()).wire_bytes, repaired_size);
+  const WireBytes size = connection_.get_path().estimate_frame_size(body.size());
   const bool is_granted = encoder_.record_frame(frame, size);
   if (is_granted) keyframe_monitor_.record_granted_frame(descriptor->index);
   if (is_granted && repeats_resume) {
@@ -111,7 +108,7 @@ void VideoFlow::advance_flow(Timestamp now) {
       current_frame_index_ = frame->descriptor.index;
       keyframe_monitor_.record_start(*frame, path, now);
       current_enqueue_time_ = frame->enqueue_time;
-      path.start_frame(std::move(*frame), now);
+      path.start_frame(std::move(*frame), context_.core.get_uplink().get_fair_share(desktop_.get_weight()), now);
     }
     report_losses(now);
   }

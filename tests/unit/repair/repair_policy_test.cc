@@ -12,11 +12,13 @@ constexpr RepairConditions kLongPath{WireRate::from_mbps(50), 180ms, 155ms};
 double measure_parity_ratio(RepairMode mode, double loss_rate, std::size_t data_count,
                             const RepairConditions& conditions) {
   RepairPolicy policy(mode, Timestamp{});
-  policy.seed_loss_rate(loss_rate);
+  policy.get_loss_model().add_sample({100'000, static_cast<std::int64_t>(100'000 * loss_rate)});
+  std::size_t parity_count = 0;
   for (int frame_index = 0; frame_index < 1'200; ++frame_index) {
-    std::ignore = policy.allocate_parity({data_count * 1'400, 1'400}, conditions, Timestamp{frame_index * 16'667us});
+    if (frame_index == 200) parity_count = 0;
+    parity_count += policy.allocate_parity({data_count * 1'400, 1'400}, conditions, Timestamp{frame_index * 16'667us});
   }
-  return policy.get_repair_ratio();
+  return static_cast<double>(parity_count) / static_cast<double>(1'000 * data_count);
 }
 
 TEST(RepairPolicyTest, FixedModesIgnoreLossRate) {
@@ -31,14 +33,21 @@ TEST(RepairPolicyTest, AdaptiveParityFollowsLossLoadAndTimeLeft) {
   EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.02, 20, kLongPath), 0.2, 0.05);
 }
 
+TEST(RepairPolicyTest, LightFlowSpendsHalfOfAvailableRateOnFramesAndParity) {
+  RepairConditions conditions = kShortPath;
+  EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.05, 3, conditions), 1, 0.001);
+  conditions.available_rate = WireRate::from_mbps(6);  // The frames take 2 Mbps.
+  EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.05, 3, conditions), 0.5, 0.05);
+}
+
 TEST(RepairPolicyTest, ForgetsOldLossAndStopsDuplicatingUnderHeavyLoss) {
   RepairPolicy policy(RepairMode::adaptive_parity, Timestamp{});
-  for (int report_index = 0; report_index < 500; ++report_index) policy.record_outcomes(10, 2);
-  EXPECT_NEAR(policy.get_loss_rate(), 0.2, 0.01);
+  for (int report_index = 0; report_index < 500; ++report_index) policy.get_loss_model().add_sample({10, 2});
+  EXPECT_NEAR(policy.get_loss_model().get_loss_rate(), 0.2, 0.01);
   EXPECT_FALSE(policy.should_duplicate(true, kShortPath));
 
-  for (int report_index = 0; report_index < 500; ++report_index) policy.record_outcomes(30, 0);
-  EXPECT_LT(policy.get_loss_rate(), 0.001);
+  for (int report_index = 0; report_index < 500; ++report_index) policy.get_loss_model().add_sample({30, 0});
+  EXPECT_LT(policy.get_loss_model().get_loss_rate(), 0.001);
   EXPECT_TRUE(policy.should_duplicate(true, kShortPath));
   EXPECT_FALSE(policy.should_duplicate(false, kShortPath));
 }

@@ -28,7 +28,7 @@ class InputTest : public testing::Test {
   void run_for(Duration duration) {
     for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       if (now_ >= sender_.get_next_timeout()) sender_.handle_timeout(now_);
-      while (const auto batch = sender_.poll_batch(now_)) send_batch(*batch);
+      while (const auto batch = sender_.poll_batch(false, now_)) send_batch(*batch);
       while (!deliveries_.empty() && deliveries_.begin()->first <= now_) {
         deliveries_.extract(deliveries_.begin()).mapped()();
       }

@@ -79,7 +79,7 @@ TEST_F(InvalidInputTest, KeepsStatusInRangeUnderRandomFeedback) {
     if (path.sender.can_start_frame()) {
       path.sender.start_frame(
           {.descriptor = {index}, .body = path.sent_datagrams.back().bytes, .send_deadline = path.now + kFrameDeadline},
-          path.now);
+          kMaxCapacity, path.now);
     }
     const Burst burst = path.sender.write_burst(TrafficClass::bulk, WireBytes{30'000}, output, path.now);
     if (!burst.bytes.empty()) path.sender.commit_burst(burst.traffic.datagram_count, path.now);

@@ -85,7 +85,7 @@ Timestamp TestPath::run_due_work() {
   if (now >= sender.get_demand(kTurnSize).urgent_time) send_burst(TrafficClass::urgent);
   if (now >= sender.get_demand(kTurnSize).bulk_time) send_burst(TrafficClass::bulk);
   if (!queued_frames_.empty() && sender.can_start_frame()) {
-    sender.start_frame(std::move(queued_frames_.front()), now);
+    sender.start_frame(std::move(queued_frames_.front()), kMaxCapacity, now);
     queued_frames_.pop_front();
   }
   const PathDemand demand = sender.get_demand(kTurnSize);

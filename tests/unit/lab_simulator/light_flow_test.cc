@@ -1,0 +1,53 @@
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+/// Simulates six call-center sessions with further keys and tables, and returns summary.json.
+nlohmann::json simulate_agents(std::string_view details) {
+  const SimulatedRun run(fmt::format(R"(
+    duration_s = 15
+    cluster = {{ uplink_mbps = 50 }}
+    [[groups]]
+    name = "agents"
+    session_count = 6
+    trace = "traces/call_center.csv"
+    {})",
+                                     details));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  return nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+}
+
+TEST(LightFlowTest, FullScreenChangeOvertakesBackloggedFlows) {
+  // At the share of 11 Mbps, a change of 90 KB would take 70 ms.
+  const nlohmann::json summary = simulate_agents(R"([[groups]]
+    name = "greedy"
+    session_count = 4
+    trace = "traces/video.csv"
+    size_scale = 2
+    adaptive = false
+    keyframe_bytes = 60000)");
+  EXPECT_LT(summary["frame_delay"][0]["p99_ms"].get<double>(), 5);
+  EXPECT_LT(summary["frame_delay"][0]["p999_ms"].get<double>(), 25);
+}
+
+TEST(LightFlowTest, BurstsOfLossCostFewFramesARoundTrip) {
+  const nlohmann::json summary = simulate_agents("link = { delay_ms = 25, loss_percent = 2, loss_burst_length = 2 }");
+  EXPECT_LT(summary["frame_delay"][0]["p99_ms"].get<double>(), 10);
+}
+
+TEST(LightFlowTest, DuplicatesReplaceLostCursorUpdatesAndInputEvents) {
+  const nlohmann::json summary =
+      simulate_agents("cursor_hz = 30\ninput_hz = 10\nlink = { delay_ms = 25, loss_percent = 4 }");
+  ASSERT_EQ(summary["message_delay"].size(), 2);
+  for (const nlohmann::json& row : summary["message_delay"]) EXPECT_LT(row["p99_ms"].get<double>(), 8) << row;
+}
+
+}  // namespace
+}  // namespace vuora
