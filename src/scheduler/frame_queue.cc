@@ -82,13 +82,14 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
   }
   // An overloaded flow is owed its share, and a granted frame is the flow's only way to recover. Both are sent even
   // when the forecast is against them, unless the flow has other frames to spend its share on.
-  const bool is_mandatory = (is_granted || forecast.is_overloaded) && is_empty();
+  const bool has_other_frames = !is_empty() && entries_.front().frame.descriptor.index != first_excess_index_;
+  const bool is_mandatory = (is_granted || forecast.is_overloaded) && !has_other_frames;
   const Timestamp earliest_finish_time = predict_start_time(forecast) + transmission_time;
   // In a storm, the newest keyframe takes the place of the queue.
   const bool replaces_queue = forecast.is_overloaded && entry.size * 2 > size_;
   if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_queue) {
     // It may be the first of a storm. Shedding it would idle the flow until the encoder answers, so it becomes excess.
-    if (!drains_before_answer(forecast) || entries_.size() >= kMaxFrameCount) return LossReason::shed;
+    if (entries_.size() >= kMaxFrameCount) return LossReason::shed;
     if (!first_excess_index_) first_excess_index_ = frame.descriptor.index;
     return std::nullopt;
   }

@@ -12,6 +12,7 @@ struct ServiceForecast {
   Timestamp now;
   WireBytes started_size;                     // Bytes of started frames and repairs, which go before the queue.
   WireRate rate;                              // The lesser of its share and its path rate.
+  bool is_uplink_limited = false;             // Its share is the lesser one.
   bool is_overloaded = false;                 // The encoder has been offering more than `rate`.
   std::optional<Duration> queue_delay_limit;  // If set, an overloaded flow's deltas must finish within it.
   Timestamp answer_time;                      // When a recovery frame that is requested now will have arrived.

@@ -16,8 +16,6 @@ constexpr PayloadBytes kMaxResumeBudget{80'000};
 /// The interval of grants that go unanswered, or whose keyframe is not expected to fit.
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kMinGrantInterval = 50ms;
-/// At a longer interval of unsolicited keyframes, a grant is answered well before the next one.
-constexpr Duration kMaxStormInterval = 150ms;
 /// A frame interval at 60 Hz, and jitter.
 constexpr Duration kFrameTimeVariation = 20ms;
 constexpr double kWireBytesPerPayloadByte = 1.08;
@@ -39,33 +37,34 @@ PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity)
                     capacity.is_resuming ? kMaxResumeBudget : kMaxFrameSize);
 }
 
+WireBytes KeyframeAdmission::predict_wire_size(const RecoveryCapacity& capacity) const {
+  const PayloadBytes frame_size =
+      obeys_budgets_ || last_keyframe_size_.count == 0
+          ? std::min(compute_budget(capacity), std::max(last_keyframe_size_, kTypicalKeyframeSize))
+          : last_keyframe_size_;
+  // No frame occupies the uplink beyond its deadline, however large it is.
+  const PayloadBytes sent_size = std::min(frame_size, capacity.rate * kFrameDeadline);
+  return {static_cast<std::int64_t>(static_cast<double>(sent_size.count) * kWireBytesPerPayloadByte)};
+}
+
 std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity& capacity, Timestamp now) {
   poll_time_ = std::max(poll_time_, predict_storm_end(capacity.rate));
   if (now < poll_time_) return std::nullopt;
+  // An overloaded flow's keyframe replaces its deltas and slows no other flow, so it need not wait for a ticket.
+  const bool needs_ticket = !capacity.is_overloaded || last_answer_size_.count == 0;
   if (state_ != State::reserved) {
-    // A starving flow is owed its share, so it spends that on any keyframe that its path could carry.
-    const PayloadRate rate = capacity.is_starving ? capacity.path_rate : capacity.rate;
     const bool would_fit =
-        obeys_budgets_ || last_keyframe_size_ / rate <= capacity.send_budget + capacity.link_queue_delay;
-    if (!would_fit && now < grant_time_ + kRetryInterval) {
+        obeys_budgets_ || last_keyframe_size_ / capacity.rate <= capacity.send_budget + capacity.link_queue_delay;
+    // A starving flow is owed its share, so it spends that even on a keyframe that will probably expire.
+    if (!would_fit && !capacity.is_starving && now < grant_time_ + kRetryInterval) {
       poll_time_ = std::min(now + kFrameTimeVariation, grant_time_ + kRetryInterval);
       return std::nullopt;
     }
-    const PayloadBytes expected_size =
-        obeys_budgets_ || last_keyframe_size_.count == 0
-            ? std::min(compute_budget(capacity), std::max(last_keyframe_size_, kTypicalKeyframeSize))
-            : last_keyframe_size_;
-    const WireBytes wire_size{
-        static_cast<std::int64_t>(static_cast<double>(expected_size.count) * kWireBytesPerPayloadByte)};
-    // No frame occupies the uplink beyond its deadline, however large it is.
-    const WireBytes max_size = WireRate{capacity.rate.bytes_per_second * kWireBytesPerPayloadByte} * kFrameDeadline;
     state_ = State::reserved;
     request_time_ = now;
-    // An overloaded flow's keyframe replaces its deltas and slows no other flow, so it need not wait for a ticket.
-    ticket_ = capacity.is_overloaded && last_answer_size_.count > 0
-                  ? GrantTicket{}
-                  : uplink_.reserve_grant(std::min(wire_size, max_size), now);
+    if (needs_ticket) ticket_ = uplink_.reserve_grant(predict_wire_size(capacity), now);
   }
+  if (!needs_ticket) ticket_ = {};
   poll_time_ = std::min(uplink_.get_grant_time(ticket_, now), now + kMinGrantInterval);
   if (now < poll_time_) return std::nullopt;
   state_ = State::granted;
@@ -97,7 +96,7 @@ bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyfram
 /// An encoder whose own keyframes fill its share needs no grant. They would also count as answers, and hide its
 /// overload.
 Timestamp KeyframeAdmission::predict_storm_end(PayloadRate rate) const {
-  if (!unsolicited_ || unsolicited_->interval > std::min(kMaxStormInterval, unsolicited_->size / rate)) {
+  if (!unsolicited_ || unsolicited_->interval > std::min<Duration>(kFrameDeadline, unsolicited_->size / rate)) {
     return Timestamp::min();
   }
   return unsolicited_->time + unsolicited_->interval + kFrameTimeVariation;

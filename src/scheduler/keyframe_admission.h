@@ -14,8 +14,8 @@ struct RecoveryCapacity {
   std::size_t session_count = 1;  // Active on the gateway.
   bool is_overloaded = false;     // The flow uses all of `rate` with or without the recovery frame.
   bool is_resuming = false;       // The session has moved here, and has shown no keyframe since.
-  PayloadRate path_rate;
-  bool is_starving = false;  // Its encoder offers much of its share, and it will soon have nothing to send.
+  /// The uplink limits `rate`, the encoder offers much of it, and the flow will soon have nothing to send.
+  bool is_starving = false;
 };
 
 /// Decides when one flow's encoder may produce a recovery frame, and how large. Requests coalesce: a flow has at most
@@ -50,6 +50,7 @@ class KeyframeAdmission {
   };
 
   [[nodiscard]] PayloadBytes compute_budget(const RecoveryCapacity& capacity) const;
+  [[nodiscard]] WireBytes predict_wire_size(const RecoveryCapacity& capacity) const;
   [[nodiscard]] Timestamp predict_storm_end(PayloadRate rate) const;
 
   SharedUplink& uplink_;

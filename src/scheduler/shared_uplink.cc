@@ -10,6 +10,9 @@ namespace {
 constexpr WireBytes kMaxLookahead{48'000};
 constexpr Duration kMaxLookaheadDuration = 20ms;
 constexpr WireBytes kMinLookahead{1'600};
+/// The long-run share follows a steep fall of the service rate late. Meanwhile the light flows would use a lookahead
+/// of several times kMaxLookaheadDuration, during which the backlogged ones send nothing.
+constexpr double kMaxLookaheadRateRatio = 2;
 
 /// The uplink time that a light frame may wait for one turn of another flow.
 constexpr Duration kMaxTurnDuration = 250us;
@@ -65,7 +68,8 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
 }
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
-  const VirtualTime lookahead = compute_lookahead(get_fair_share(1));
+  const VirtualTime lookahead =
+      compute_lookahead(std::min(get_fair_share(1), get_service_rate(1) * kMaxLookaheadRateRatio));
   const VirtualTime credit_unit = compute_lookahead(get_service_rate(1));
   const WireRate backlogged_rate =
       get_fair_share(std::max<std::uint32_t>(backlogged_weight_.load(std::memory_order_relaxed), 1));

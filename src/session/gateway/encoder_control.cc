@@ -116,8 +116,8 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                   .session_count = context_.core.get_active_session_count(),
                                   .is_overloaded = forecast.is_overloaded,
                                   .is_resuming = has_moved_ && !decoded_index,
-                                  .path_rate = convert_to_payload_rate(connection_.get_path().get_status().drain_rate),
-                                  .is_starving = unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
+                                  .is_starving = forecast.is_uplink_limited &&
+                                                 unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
                                                  queue.drains_before_answer(forecast)};
   const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;

@@ -96,7 +96,8 @@ void VideoFlow::handle_client_status(Timestamp now) {
 
 void VideoFlow::advance_flow(Timestamp now) {
   PathSender& path = connection_.get_path();
-  if (keyframe_monitor_.poll_oversized_keyframe(path, now)) {
+  // A keyframe that the uplink slows has not tested the capacity estimate.
+  if (keyframe_monitor_.poll_oversized_keyframe(path, now) && !get_forecast(now).is_uplink_limited) {
     abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
   }
   queue_.expire_frames(now);
@@ -218,7 +219,7 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
   return {.now = now,
           .started_size = get_started_size(),
           .rate = rate,
-          .is_overloaded = encoder_.get_unsolicited_rate() > rate,
+          .is_uplink_limited = rate<path_rate, .is_overloaded = encoder_.get_unsolicited_rate()> rate,
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),
           .answer_time = now + encoder_.get_admission().get_answer_delay_bound()};
 }
@@ -287,8 +288,7 @@ Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {
   }
   if (symptoms_.has_network_loss) return Bottleneck::access_link;
   if (symptoms_.has_queueing || encoder_.is_target_limited()) {
-    const bool is_share_lower = get_forecast(now).rate < connection_.get_path().get_status().drain_rate;
-    return is_share_lower ? Bottleneck::uplink_share : Bottleneck::access_link;
+    return get_forecast(now).is_uplink_limited ? Bottleneck::uplink_share : Bottleneck::access_link;
   }
   return symptoms_.has_frames ? Bottleneck::encoder : Bottleneck::none;
 }

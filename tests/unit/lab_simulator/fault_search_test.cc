@@ -75,6 +75,8 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     412,                     // The overloaded flows bore the whole debt of a stall.
     714,                     // A brief queue in the link delayed the next grant.
     1022465,                 // The first keyframe of a storm was shed, and the flow idled until its encoder answered.
+    4010500, 4022595,        // Granted keyframes replaced those of a slow storm, and the flow then idled.
+    4006127, 9000539,        // The lookahead followed a fall of the share late.
     173, 700888,             // The split of a stall's debt followed stale offered rates.
     1012160, 713870,         // The checker took a stall out of the window at the mean share.
     703619,                  // A flow sent under 90% of a steady link while its own queue drained.
@@ -122,12 +124,9 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {273, "fair_share"},       // A flow overfills its link's queue, and then pauses.
     {6012395, "resume_time"},  // The standby and the primary fail, and a Wi-Fi scan delays the keyframe.
     // The uplink limits the flow.
-    {4006127, "fair_share"},
     {4008213, "fair_share"},
-    {4010500, "fair_share"},
     {4011496, "fair_share"},
     {4020810, "fair_share"},
-    {4022595, "fair_share"},
     {4023556, "fair_share"},
     {4024880, "fair_share"},
     // The access link limits the flow.
@@ -175,7 +174,6 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     // Not diagnosed.
     {4015672, "ledger_delivery"},
     {4022770, "session_start"},
-    {9000539, "fair_share"},
     {9001221, "true_reason"},
     {9001427, "fair_share"},
     {9001782, "fair_share"},

@@ -82,6 +82,17 @@ TEST(OverloadTest, KeepsShareOfFlowWhoseKeyframeExceedsIt) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+TEST(OverloadTest, KeepsShareOfFlowWhoseKeyframeExceedsItOnJitteryLink) {
+  const SimulatedRun run(R"(
+    duration_s = 5
+    cluster = { uplink_mbps = 30 }
+    groups = [
+      { name = "a", session_count = 2, trace = "traces/video.csv", adaptive = false, link = { jitter_ms = 8 } },
+      { name = "b", session_count = 4, trace = "traces/video.csv", adaptive = false, keyframe_bytes = 30000, start_s = 1 },
+    ])");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
 TEST(OverloadTest, FillsLinkThatIsSlightlySlowerThanTheShare) {
   const SimulatedRun run = simulate_storm(200'000, R"([[groups]]
     name = "slow"

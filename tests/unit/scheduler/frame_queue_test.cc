@@ -67,20 +67,19 @@ TEST_F(FrameQueueTest, KeyframeKeepsShortQueue) {
   EXPECT_THAT(discards_, IsEmpty());
 }
 
-TEST_F(FrameQueueTest, SendsOnlyGrantedKeyframeAgainstForecast) {
+TEST_F(FrameQueueTest, PrefersGrantedKeyframeAgainstForecast) {
   push_frame(300'000, 0);
   push_frame(300'000, 0, true);
-  EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::shed)));
+  EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::superseded)));
   EXPECT_THAT(pop_frames(), ElementsAre(1));
 }
 
-TEST_F(FrameQueueTest, KeepsOversizedKeyframeOnlyToCoverTheAnswerDelay) {
-  forecast_.answer_time = forecast_.now + 70ms;
+TEST_F(FrameQueueTest, KeepsOversizedKeyframesUntilTheAnswerArrives) {
   push_frame(300'000, 0);
   EXPECT_TRUE(queue_.needs_recovery());
   push_frame(300'000, 0);
   push_frame(50'000, 0, true);
-  EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::superseded), Pair(1, LossReason::shed)));
+  EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::superseded), Pair(1, LossReason::superseded)));
 }
 
 TEST_F(FrameQueueTest, OverloadedFlowRequestsRecoveryBeforeItSheds) {

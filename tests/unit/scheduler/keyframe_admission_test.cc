@@ -61,16 +61,25 @@ TEST_F(KeyframeAdmissionTest, GrantsOncePerSecondToEncoderThatIgnoredItsBudget) 
   EXPECT_EQ(wait_for_grant(admission, kStartTime + 60ms), kStartTime + 1s);
 }
 
-TEST_F(KeyframeAdmissionTest, GrantsStarvingFlowAnyKeyframeThatFitsItsPath) {
+TEST_F(KeyframeAdmissionTest, GrantsOversizedKeyframeAtOnceOnlyToStarvingFlow) {
   capacity_.rate = PayloadRate::from_mbps(4);
-  capacity_.is_starving = true;
-  for (const auto& [path_mbps, expected_delay] : {std::pair{20, 200ms}, {8, 1000ms}}) {
-    capacity_.path_rate = PayloadRate::from_mbps(path_mbps);
+  for (const auto& [is_starving, expected_delay] : {std::pair{true, 200ms}, {false, 1000ms}}) {
+    capacity_.is_starving = is_starving;
     KeyframeAdmission admission(uplink_, false, {});
     const Timestamp grant_time = wait_for_grant(admission, kStartTime);
     admission.record_recovery_frame(PayloadBytes{300'000}, true, grant_time + 60ms);
     EXPECT_EQ(wait_for_grant(admission, grant_time + 200ms), grant_time + expected_delay);
   }
+}
+
+TEST_F(KeyframeAdmissionTest, StopsWaitingForTicketWhenFlowBecomesOverloaded) {
+  KeyframeAdmission admission(uplink_, true, {});
+  const Timestamp now = wait_for_grant(admission, kStartTime) + 60ms;
+  admission.record_recovery_frame(kMinKeyframeBudget, true, now);
+  std::ignore = uplink_.reserve_grant(uplink_.get_grant_rate() * 1s, now);
+  EXPECT_FALSE(admission.poll_grant(capacity_, now));
+  capacity_.is_overloaded = true;
+  EXPECT_EQ(wait_for_grant(admission, now), now + 50ms);
 }
 
 }  // namespace
