@@ -257,3 +257,9 @@ A fourth run, at ca14f58 on another VM with 13% steal time, collapsed too, and i
 cores, 8,860 listings and 5,956 lease renewals timed out, and the gateways logged 32,739 changes of the fleet. A failed watch lists
 all 1,000 entries again within 1.1 s, which delays renewals until leases expire, and each expiry is another change. The
 directory's code has not changed since the runs that passed. **Open:** back off the listing, in proportion to the fleet's size.
+
+## The fleet after the grant fix
+
+Question, written before the runs: do the five promises hold on 120 hosts, now that grants do not depend on the capacity
+estimate ([share-errors.md](share-errors.md))? If the storm's flows exceed their share again, which hosts' flows left that
+capacity? A fleet of 8 would not answer this, because two kills would add a third to each survivor's load, in place of 5%.
