@@ -56,9 +56,9 @@ def define_gateways(scenario: dict[str, Any], *variants: str) -> Cases:
     return {variant: partial(measure_gateway, scenario, *variant.split()) for variant in variants}
 
 
-def define_experiments(program: str, *variants: str) -> Cases:
+def define_experiments(program: str, *variants: str, scenario_name: str = "full_gateway") -> Cases:
     def measure_variant(variant: str) -> Figures:
-        command = [str(VUORA.parent / "experiments" / program), "scenarios/full_gateway.toml", variant]
+        command = [str(VUORA.parent / "experiments" / program), f"scenarios/{scenario_name}.toml", variant]
         return parse_figures(subprocess.check_output(command, text=True))
 
     return {variant: partial(measure_variant, variant) for variant in variants}
@@ -93,8 +93,9 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "peers_cost": define_gateways(load_scenario("peers_cost"), "vuora", "vuora --thread-count=1", "tls", "srt"),
     "peers_cost_500": define_gateways(load_scenario("peers_cost", session_count=500), "vuora", "tls"),
     "roofline": define_experiments(
-        "stage_cost", "ingest", "seal", "sendmmsg", "sendmmsg_zerocopy", "io_uring", "io_uring_zerocopy"
+        "stage_cost", "ingest", "udp_ingest", "seal", "sendmmsg", "sendmmsg_zerocopy", "io_uring", "io_uring_zerocopy"
     ),
+    "roofline_idle": define_experiments("stage_cost", "ingest", "udp_ingest", "sendmmsg", scenario_name="idle"),
     "threading": define_experiments("threading", "sharded", "central"),
 }
 

@@ -1,5 +1,5 @@
 // Measures one stage of a gateway on one thread that never sleeps; see journal/send-path.md.
-// Usage: stage_cost SCENARIO ingest|seal|sendmmsg|sendmmsg_zerocopy|io_uring|io_uring_zerocopy
+// Usage: stage_cost SCENARIO ingest|udp_ingest|seal|sendmmsg|sendmmsg_zerocopy|io_uring|io_uring_zerocopy
 // Each sending stage includes `seal`. The other end runs on the same thread, outside the measured time.
 
 #include <fmt/core.h>
@@ -20,7 +20,7 @@
 
 namespace vuora {
 
-VUORA_ENUM(Stage, ingest, seal, sendmmsg, sendmmsg_zerocopy, io_uring, io_uring_zerocopy);
+VUORA_ENUM(Stage, ingest, udp_ingest, seal, sendmmsg, sendmmsg_zerocopy, io_uring, io_uring_zerocopy);
 
 namespace {
 
@@ -28,6 +28,20 @@ constexpr Duration kTrafficDuration = 3s;
 /// What one of a full gateway's four workers finds on a wake-up.
 constexpr std::size_t kFramesPerBatch = 6;
 constexpr unsigned kRingSize = 1'024;
+
+std::vector<TrafficBurst> list_bursts(const Scenario& scenario, std::span<const OfferedFrame> frames) {
+  std::vector<TrafficBurst> bursts;
+  for (OfferedFrame frame : frames) {
+    while (frame.size > 0) bursts.push_back(take_burst(scenario, frame));
+  }
+  return bursts;
+}
+
+WireBytes sum_wire_sizes(std::span<const OfferedFrame> frames) {
+  WireBytes size;
+  for (const OfferedFrame& frame : frames) size += compute_sealed_wire_size(frame.size);
+  return size;
+}
 
 class CpuStopwatch {
  public:
@@ -79,18 +93,13 @@ class SendStage {
       : scenario_(scenario), stage_(stage), sealer_(scenario.sessions.size()), sender_(create_send_call()) {}
 
   void process_frames(std::span<const OfferedFrame> frames, CpuStopwatch& stopwatch) {
-    std::vector<TrafficBurst> bursts;
-    WireBytes expected_size;
-    for (OfferedFrame frame : frames) {
-      expected_size += compute_sealed_wire_size(frame.size);
-      while (frame.size > 0) bursts.push_back(take_burst(scenario_, frame));
-    }
+    const std::vector<TrafficBurst> bursts = list_bursts(scenario_, frames);
     stopwatch.measure_call([&] {
       const std::span<OutgoingSegments> batch = sealer_.seal_bursts(bursts);
       if (stage_ != Stage::seal) sender_.send_batch(sealer_.get_socket(), batch);
       if (stage_ == Stage::sendmmsg_zerocopy) drain_error_queue(sealer_.get_socket());
     });
-    if (stage_ != Stage::seal && sealer_.drain_receiver() != expected_size) {
+    if (stage_ != Stage::seal && sealer_.drain_receiver() != sum_wire_sizes(frames)) {
       throw std::runtime_error("the receiver did not get every datagram");
     }
   }
@@ -152,15 +161,42 @@ class IngestStage {
   std::unordered_map<int, RecordStream> streams_;
 };
 
+/// Reads and decrypts every session's frames from one UDP socket with GRO. It sends no acknowledgments, so it is a
+/// lower bound.
+class UdpIngestStage {
+ public:
+  explicit UdpIngestStage(const Scenario& scenario) : scenario_(scenario), sealer_(scenario.sessions.size()) {}
+
+  void process_frames(std::span<const OfferedFrame> frames, CpuStopwatch& stopwatch) {
+    const std::vector<TrafficBurst> bursts = list_bursts(scenario_, frames);
+    sender_.send_batch(sealer_.get_socket(), sealer_.seal_bursts(bursts));
+    stopwatch.measure_call([&] {
+      for (std::size_t burst_count = 0; burst_count < bursts.size();) {
+        const std::span<const ReceivedSegments> batch = receiver_.receive_batch(sealer_.get_receiver_socket());
+        if (batch.empty()) throw std::runtime_error("the receiver did not get every burst");
+        for (const ReceivedSegments& burst : batch)
+          sealer_.open_burst(burst, pool_.acquire_buffer(burst.bytes.size()).get_bytes());
+        burst_count += batch.size();
+      }
+    });
+  }
+
+ private:
+  const Scenario& scenario_;
+  BufferPool pool_;
+  BurstSealer sealer_;
+  UdpSender sender_;
+  UdpReceiver receiver_{/*batch_size=*/16};
+};
+
 void measure_stage(const Scenario& scenario, auto&& stage) {
   const std::vector<OfferedFrame> frames = list_offered_frames(scenario, kTrafficDuration);
   CpuStopwatch stopwatch;
   for (std::size_t index = 0; index < count_segments(frames.size(), kFramesPerBatch); ++index) {
     stage.process_frames(get_segment(std::span(frames), kFramesPerBatch, index), stopwatch);
   }
-  WireBytes size;
-  for (const OfferedFrame& frame : frames) size += compute_sealed_wire_size(frame.size);
-  fmt::print("cores_per_10_gbps {}\n", WireRate::from_mbps(10'000) / (size / stopwatch.get_elapsed()));
+  fmt::print("cores {}\ncores_per_10_gbps {}\n", to_seconds(stopwatch.get_elapsed()) / to_seconds(kTrafficDuration),
+             WireRate::from_mbps(10'000) / (sum_wire_sizes(frames) / stopwatch.get_elapsed()));
 }
 
 }  // namespace
@@ -168,6 +204,7 @@ void measure_stage(const Scenario& scenario, auto&& stage) {
 void run_experiment(const Scenario& scenario, std::string_view variant) {
   const auto stage = parse_variant<Stage>(variant);
   if (stage == Stage::ingest) return measure_stage(scenario, IngestStage(scenario.sessions.size()));
+  if (stage == Stage::udp_ingest) return measure_stage(scenario, UdpIngestStage(scenario));
   measure_stage(scenario, SendStage(scenario, stage));
 }
 

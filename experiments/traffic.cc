@@ -1,5 +1,7 @@
 #include "traffic.h"
 
+#include <cstring>
+
 #include "io/address.h"
 #include "io/random.h"
 #include "lab/workload/trace_player.h"
@@ -17,6 +19,12 @@ constexpr std::size_t kCursorSize = 32;
 constexpr std::size_t kFramePoolSize = 200'000'000;
 /// A large prime, so that the prefetcher cannot follow from one burst to the next.
 constexpr std::size_t kPoolStride = 15'485'863;
+
+/// The start of each datagram's header.
+struct BurstHeader {
+  SessionId session_id;
+  std::uint64_t sequence;
+};
 
 }  // namespace
 
@@ -63,7 +71,10 @@ BurstSealer::BurstSealer(std::size_t session_count)
       receiver_(open_udp_socket(resolve_address("127.0.0.1:0"), {})),
       destination_(get_local_address(receiver_.get())),
       frame_pool_(kFramePoolSize + (kMaxSegmentCount * kFragmentSize), 1) {
-  while (ciphers_.size() < session_count) ciphers_.emplace_back(generate_random<Secret>(), /*key_update_shift=*/40);
+  while (ciphers_.size() < session_count) {
+    const auto secret = generate_random<Secret>();
+    for (auto* ciphers : {&ciphers_, &receiver_ciphers_}) ciphers->emplace_back(secret, /*key_update_shift=*/40);
+  }
 }
 
 std::span<OutgoingSegments> BurstSealer::seal_bursts(std::span<const TrafficBurst> bursts) {
@@ -76,13 +87,28 @@ std::span<OutgoingSegments> BurstSealer::seal_bursts(std::span<const TrafficBurs
     std::size_t size = 0;
     for (std::size_t index = 0; index < count_segments(payload.size(), kFragmentSize); ++index) {
       const ByteView fragment = get_segment(payload, kFragmentSize, index);
-      ciphers_[burst.session_id].seal_message(sequence_++, buffer.subspan(size, kHeaderSize), fragment,
+      const BurstHeader header{burst.session_id, sequence_++};
+      std::memcpy(&buffer[size], &header, sizeof(header));
+      ciphers_[burst.session_id].seal_message(header.sequence, buffer.subspan(size, kHeaderSize), fragment,
                                               &buffer[size + kHeaderSize]);
       size += kHeaderSize + fragment.size() + kAeadTagSize;
     }
     batch_.push_back({buffer.first(size), kDatagramSize, destination_});
   }
   return batch_;
+}
+
+void BurstSealer::open_burst(const ReceivedSegments& burst, MutableByteView output) {
+  for (std::size_t index = 0; index < burst.get_datagram_count(); ++index) {
+    const ByteView datagram = burst.get_datagram(index);
+    BurstHeader header{};
+    std::memcpy(&header, datagram.data(), sizeof(header));
+    if (!receiver_ciphers_.at(header.session_id)
+             .open_message(header.sequence, datagram.first(kHeaderSize), datagram.subspan(kHeaderSize),
+                           &output[index * kFragmentSize])) {
+      throw std::runtime_error("a received datagram is not authentic");
+    }
+  }
 }
 
 WireBytes BurstSealer::drain_receiver() {

@@ -37,6 +37,9 @@ class BurstSealer {
   /// The result is valid until the next call.
   [[nodiscard]] std::span<OutgoingSegments> seal_bursts(std::span<const TrafficBurst> bursts);
   [[nodiscard]] int get_socket() const { return socket_.get(); }
+  [[nodiscard]] int get_receiver_socket() const { return receiver_.get(); }
+  /// Decrypts a received burst into `output`. Throws if a datagram is not authentic.
+  void open_burst(const ReceivedSegments& burst, MutableByteView output);
   /// Discards the receiver's datagrams, and returns their wire size. A full receiver drops them in the send call.
   WireBytes drain_receiver();
 
@@ -45,6 +48,7 @@ class BurstSealer {
   FileDescriptor receiver_;
   SocketAddress destination_;
   std::vector<AeadCipher> ciphers_;
+  std::vector<AeadCipher> receiver_ciphers_;  // Copies, so that sealing does not bring them into the cache.
   std::uint64_t sequence_ = 0;
   ByteVector frame_pool_;
   std::size_t pool_offset_ = 0;

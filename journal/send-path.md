@@ -28,3 +28,19 @@ them locally. The most that a real network card could save is the copy's part of
 
 One run on a 32-core EPYC VM with no steal time, in cores per 10 Gbps: ingest 1.16, seal only 0.57, `sendmmsg` 1.09,
 io_uring 1.06, and 1.22 for either zero-copy form. io_uring's 3% is too little to pay for a second send path.
+
+## Ingest over UDP
+
+Reading TCP is the largest item of the gateway's profile, and half of it is acknowledgments. The `udp_ingest` stage reads all sessions
+from one socket with GRO, and decrypts each datagram. It acknowledges nothing, so it bounds the gain. Cores, one run each on an 8-core
+EPYC VM with AVX-512 and some other load:
+
+| Scenario | TCP ingest | UDP ingest | Seal and `sendmmsg` | The whole gateway, on similar hosts |
+| --- | --- | --- | --- | --- |
+| `full_gateway.toml`, all 13 Gbps offered | 0.83 | 0.46 | 0.94 | 3.2 to 3.7 |
+| `idle.toml` | 0.45 | 0.12 | 0.38 | 1.7 |
+
+So at most 11% and 20% would be gained, for a second reliable transport with its own congestion control. I did not build it. The idle
+target of 0.8 core is below the 0.82 of bare reading and sending.
+
+A loopback MTU of 1,500 makes the kernel acknowledge on arrival and not in `recv`. It gained nothing: 3.98 and 3.87 cores against 3.67 and 3.88.
