@@ -110,7 +110,6 @@ AVX-512 were not identified at the time, so the cipher's part of that difference
 
 ## Not tried
 
-- Ingest over UDP, or one connection for many sessions, which the initial design rules out. Acknowledgments and `epoll` are about
-  15% of the profile.
+- One connection for many sessions, which production rules out. [send-path.md](send-path.md) bounds the gain of UDP ingest.
 - Holding frames in the desktop while the gateway is backlogged. In the storm, 38% of the ingested bytes are discarded,
   which I estimate at 7% of the CPU time.
