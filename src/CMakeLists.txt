@@ -40,7 +40,7 @@ vuora_add_library(gateway vuora_session_gateway vuora_io vuora_admin)
 # Lab.
 vuora_add_library(lab/scenario vuora_scheduler vuora_text)
 vuora_add_library(lab/records vuora_lab_scenario vuora_session_gateway vuora_io)
-vuora_add_library(lab/check vuora_lab_records)
+vuora_add_library(lab/check vuora_lab_records vuora_scheduler)
 vuora_add_library(lab/report vuora_lab_check)
 vuora_add_library(lab/link vuora_lab_records)
 vuora_add_library(lab/workload vuora_clip vuora_lab_records vuora_session_endpoint PkgConfig::xxhash)

@@ -2,6 +2,7 @@
 
 #include "lab/check/messages.h"
 #include "lab/check/promise_limits.h"
+#include "scheduler/max_min.h"
 
 namespace vuora {
 namespace {
@@ -127,18 +128,34 @@ PayloadRate compute_trace_rate(const Group& group) {
   return size / group.trace->period * group.size_scale;
 }
 
-void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& groups) {
+/// Returns the rate per weight of the heaviest sessions, or an equal part of `capacity` if that is more.
+WireRate compute_reference_share(std::span<const FlowDemand> demands, WireRate capacity) {
   double total_weight = 0;
-  for (const Group& group : run.scenario.groups) {
-    total_weight += static_cast<double>(group.weight) * group.session_count;
+  WireRate highest_demand;
+  for (const FlowDemand& demand : demands) {
+    total_weight += demand.weight;
+    highest_demand = std::max(highest_demand, demand.rate / demand.weight);
   }
-  const WireRate equal_share = run.get_pacing_rate() * run.scenario.cluster.gateway_count / total_weight;
+  return std::max(capacity / total_weight, std::min(highest_demand, compute_share_per_weight(demands, capacity)));
+}
+
+void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& groups) {
+  const auto compute_demand = [&](std::size_t index) {
+    const Group& group = run.scenario.groups[index];
+    const WireRate offered_rate{static_cast<double>(groups[index].offered_bytes) /
+                                std::max(groups[index].session_seconds, 1.0)};
+    return FlowDemand{.rate = std::max(offered_rate, WireRate{compute_trace_rate(group).bytes_per_second}),
+                      .weight = static_cast<std::uint32_t>(group.weight)};
+  };
+  std::vector<FlowDemand> demands;
+  demands.reserve(run.scenario.sessions.size());
+  for (const SessionPlan& session : run.scenario.sessions) demands.push_back(compute_demand(session.group_index));
+  const WireRate share = compute_reference_share(demands, run.get_pacing_rate() * run.scenario.cluster.gateway_count);
   for (std::size_t index = 0; index < groups.size(); ++index) {
     GroupStatistics& group = groups[index];
-    const double share_bytes = equal_share.bytes_per_second * run.scenario.groups[index].weight * group.session_seconds;
-    const double trace_bytes = compute_trace_rate(run.scenario.groups[index]).bytes_per_second * group.session_seconds;
-    const double demand_bytes = std::max(static_cast<double>(group.offered_bytes), trace_bytes);
-    group.is_light = demand_bytes < std::min(share_bytes, group.link_capacity_bytes) / 4;
+    const FlowDemand demand = compute_demand(index);
+    group.is_light = demand.rate < share * demand.weight / 4 &&
+                     demand.rate.bytes_per_second * group.session_seconds < group.link_capacity_bytes / 4;
   }
 }
 

@@ -7,7 +7,7 @@ namespace vuora {
 
 /// What one group's users experienced after the warm-up. Delays are in milliseconds, beyond the link's one-way delay.
 struct GroupStatistics {
-  bool is_light = false;  // It offers under a quarter of its links' capacity, and of its weights' part of the fleet.
+  bool is_light = false;  // It offers under a quarter of its links' capacity, and of its fair share.
   double session_seconds = 0;
 
   Distribution frame_delays;

@@ -9,6 +9,14 @@
 namespace vuora {
 namespace {
 
+constexpr std::string_view kGreedyGroup = R"([[groups]]
+    name = "greedy"
+    session_count = 4
+    trace = "traces/video.csv"
+    size_scale = 2
+    adaptive = false
+    keyframe_bytes = 60000)";
+
 /// Simulates six call-center sessions with further keys and tables, and returns summary.json.
 nlohmann::json simulate_agents(std::string_view details) {
   const SimulatedRun run(fmt::format(R"(
@@ -26,15 +34,21 @@ nlohmann::json simulate_agents(std::string_view details) {
 
 TEST(LightFlowTest, FullScreenChangeOvertakesBackloggedFlows) {
   // At the share of 11 Mbps, a change of 90 KB would take 70 ms.
-  const nlohmann::json summary = simulate_agents(R"([[groups]]
-    name = "greedy"
-    session_count = 4
-    trace = "traces/video.csv"
-    size_scale = 2
-    adaptive = false
-    keyframe_bytes = 60000)");
+  const nlohmann::json summary = simulate_agents(kGreedyGroup);
   EXPECT_LT(summary["frame_delay"][0]["p99_ms"].get<double>(), 5);
   EXPECT_LT(summary["frame_delay"][0]["p999_ms"].get<double>(), 25);
+}
+
+TEST(LightFlowTest, GroupIsLightByItsMaxMinShare) {
+  // An equal part of the uplink is 2 Mbps, and the max-min share is over 10 Mbps.
+  const nlohmann::json summary = simulate_agents(fmt::format(R"([[groups]]
+    name = "idle"
+    session_count = 14
+    trace = "traces/idle.csv"
+    size_scale = 0.2
+    {})",
+                                                             kGreedyGroup));
+  EXPECT_EQ(summary["figures"]["light_p99_ms"], summary["frame_delay"][0]["p99_ms"]);
 }
 
 TEST(LightFlowTest, BurstsOfLossCostFewFramesARoundTrip) {
