@@ -63,11 +63,9 @@ int main(int argc, char** argv) {
       .session = common, .handle_keyframe_grant = handle_keyframe_grant, .handle_input = handle_input};
   desktop.session.token = getenv("VUORA_DESKTOP_TOKEN");
   desktop.session.gateway_addresses = &desktop_address;
-  desktop.session.state_file = "desktop.state";
   vuora_client_config client = {.session = common, .handle_frame = handle_frame};
   client.session.token = getenv("VUORA_CLIENT_TOKEN");
   client.session.gateway_addresses = &client_address;
-  client.session.state_file = "client.state";
 
   const struct timespec deadline = {.tv_sec = time(NULL) + TIMEOUT_S};
   int exit_code = 1;

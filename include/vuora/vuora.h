@@ -60,8 +60,9 @@ typedef struct vuora_session_config {
   /** A gap in `index` is a lost message. */
   void (*handle_audio)(void* user_data, uint64_t index, const uint8_t* data, size_t size);
   /**
-   * Optional: a 32 KiB file, best on a memory file system, that only this endpoint uses and that its restart names
-   * again. It keeps the ledger's counts if this process crashes together with a gateway's host. It holds no secret.
+   * A 32 KiB file that keeps the ledger's counts if this process crashes together with a gateway's host. It holds no
+   * secret. NULL selects one in $XDG_STATE_HOME/vuora or ~/.local/state/vuora, which a restart with the same session,
+   * account and gateway_addresses finds again.
    */
   const char* state_file;
 } vuora_session_config;

@@ -1,13 +1,14 @@
 #include "vuora/vuora.h"
 
+#include <mutex>
+
 #include "api/callback_observer.h"
 #include "api/session_thread.h"
 #include "base/error.h"
+#include "endpoint/state_file.h"
 #include "io/address.h"
 #include "io/clock.h"
-#include "io/file.h"
 #include "io/random.h"
-#include "session/endpoint/record_store.h"
 
 using namespace vuora;
 
@@ -57,6 +58,13 @@ Token convert_token(const char* text) {
   return std::move(*token);
 }
 
+std::filesystem::path choose_state_path(const EndpointConfig& config) {
+  const std::filesystem::path directory = create_state_directory();
+  static std::once_flag cleanup_flag;
+  std::call_once(cleanup_flag, remove_abandoned_state_files, directory);
+  return directory / format_state_file_name(config);
+}
+
 EndpointConfig convert_config(const vuora_session_config& config, Role role) {
   EndpointConfig result{.token = convert_token(config.token), .seed = generate_random<std::uint64_t>()};
   if (result.token.claims.role != role) {
@@ -69,7 +77,8 @@ EndpointConfig convert_config(const vuora_session_config& config, Role role) {
     std::ignore = split_address(require_pointer(address, "a gateway address"));
     result.seed_addresses.emplace_back(address);
   }
-  if (config.state_file != nullptr) result.record_region = map_file(config.state_file, RecordStore::kRegionSize);
+  result.record_region = open_state_file(config.state_file != nullptr ? config.state_file : choose_state_path(result),
+                                         result.token.claims.session_id);
   return result;
 }
 

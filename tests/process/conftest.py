@@ -9,6 +9,12 @@ from lab import ExternalService, ScenarioRun
 from live_session import LiveSession
 
 
+@pytest.fixture(autouse=True)
+def state_home(tmp_path_factory, monkeypatch):
+    """Keeps the endpoints' state files out of the user's home directory."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
 @pytest.fixture
 def start_scenario(tmp_path):
     """Returns a function that starts `vuora run` on a scenario's text, and does not wait for it."""

@@ -24,8 +24,7 @@ void SimulatedGroup::start_process() {
                                .start_wall_time = kVirtualStartWallTime,
                                .cluster_key = context.cluster_key,
                                .gateways = context.gateways,
-                               .clock_drift_ppm = role_ == Role::client ? drift_ppm : -drift_ppm,
-                               .is_simulated = true},
+                               .clock_drift_ppm = role_ == Role::client ? drift_ppm : -drift_ppm},
                               context.pool);
   for (const SessionPlan& session : sessions_) endpoints_.emplace_back(*this, *workload_, role_, session);
 }

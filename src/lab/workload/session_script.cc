@@ -2,10 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "io/file.h"
+#include "endpoint/state_file.h"
 #include "lab/records/run_directory.h"
 #include "lab/workload/hashing.h"
-#include "session/endpoint/record_store.h"
 
 namespace vuora {
 namespace {
@@ -33,25 +32,6 @@ void replay_part(const WorkloadConfig& config, std::vector<ResumePoint>& points)
   visit_table<Row>(
       config.run_directory, [&](const Row& row) { advance_resume_point(points.at(row.session_id), row); },
       config.get_part_name());
-}
-
-/// Only an endpoint that the scenario restarts needs a file. The others write to plain memory, so that a timed run pays
-/// what a state file on tmpfs costs.
-std::shared_ptr<std::uint8_t> map_state_file(const SessionScript& script) {
-  const Role role = script.config.role;
-  const auto is_restart = [&](const Event& event) {
-    return event.action == (role == Role::desktop ? Action::restart_desktops : Action::restart_clients) &&
-           event.group_index == script.plan.group_index;
-  };
-  if (std::ranges::none_of(script.scenario.events, is_restart)) {
-    if (script.config.is_simulated) return nullptr;
-    const auto memory = std::make_shared<ByteVector>(RecordStore::kRegionSize);
-    return {memory, memory->data()};
-  }
-  const std::filesystem::path directory = script.config.run_directory / kNodesDirectoryName / "endpoints";
-  create_directories(directory);
-  return map_file(directory / fmt::format("{}-{}.state", get_enum_name(role), script.plan.session_id),
-                  RecordStore::kRegionSize);
 }
 
 }  // namespace
@@ -86,12 +66,17 @@ Token SessionScript::create_token(Timestamp now) const {
 }
 
 EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
-  return {.token = create_token(now),
-          .gateways = config.gateways,
-          .preferred_gateway = get_group().gateway,
-          .next_frame_index = resume_point.next_frame_index,
-          .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count}),
-          .record_region = map_state_file(*this)};
+  EndpointConfig endpoint{
+      .token = create_token(now),
+      .gateways = config.gateways,
+      .preferred_gateway = get_group().gateway,
+      .next_frame_index = resume_point.next_frame_index,
+      .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count})};
+  const std::filesystem::path directory =
+      config.run_directory / kNodesDirectoryName / "endpoints" / config.get_part_name();
+  create_directories(directory);
+  endpoint.record_region = open_state_file(directory / format_state_file_name(endpoint), plan.session_id);
+  return endpoint;
 }
 
 std::vector<ResumePoint> load_resume_points(const Scenario& scenario, const WorkloadConfig& config) {

@@ -24,7 +24,6 @@ struct WorkloadConfig {
   ClusterKey cluster_key;  // The workload acts as the broker: it issues and renews its own tokens.
   std::vector<GatewayAddresses> gateways;
   double clock_drift_ppm = 0;  // Of the clock used in the protocol. The records keep the driver's clock.
-  bool is_simulated = false;
 
   /// Returns the name of this process's part of each table.
   [[nodiscard]] std::string get_part_name() const;

@@ -16,9 +16,7 @@ struct EndpointConfig {
   std::optional<FrameIndex> next_frame_index;
   std::uint64_t seed = 0;  // For the instance id and jitter. It must differ on each start.
   Duration token_age{};    // Since `token` was issued, so that its renewal is requested at half-life.
-  /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host. It is
-  /// off by default because a library has no directory of its own, and should be set wherever the application has one.
-  /// See journal/ledger-storage.md.
+  /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host.
   std::shared_ptr<std::uint8_t> record_region;
 };
 

@@ -51,6 +51,10 @@ std::optional<LedgerHandover> HandoverQueue::poll_handover(Cursor& cursor, Times
   return handover;
 }
 
+void HandoverQueue::erase_stored_records() {
+  erase_entries([](const Entry& entry) { return entry.first_holder.has_value(); });
+}
+
 void HandoverQueue::handle_receipt(GatewayId gateway_id, Cursor& cursor, const LedgerReceipt& receipt, Timestamp now) {
   if (receipt.handover_id > cursor.sent_serial) return;
   cursor.confirmed_serial = std::max(cursor.confirmed_serial, receipt.handover_id);

@@ -28,6 +28,8 @@ class HandoverQueue {
   /// Returns the message to send on the link of `cursor`, if one is due. It is repeated until its receipt arrives.
   [[nodiscard]] std::optional<LedgerHandover> poll_handover(Cursor& cursor, Timestamp now);
   void handle_receipt(GatewayId gateway_id, Cursor& cursor, const LedgerReceipt& receipt, Timestamp now);
+  /// Forgets the records that one gateway has confirmed, because a closed session expects no successor.
+  void erase_stored_records();
   /// Returns whether the last poll_handover with `cursor` found no record that its gateway has yet to confirm.
   [[nodiscard]] bool is_confirmed(const Cursor& cursor) const { return cursor.confirmed_serial == last_serial_; }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }

@@ -25,6 +25,7 @@ void expect_invalid_argument(vuora_status status, const char* expected_text) {
 /// The acceptor refuses desktops, so a desktop session never becomes active.
 class ApiTest : public testing::Test {
  protected:
+  void SetUp() override { ::setenv("XDG_STATE_HOME", state_home_.get_path().c_str(), 1); }
   void TearDown() override { EXPECT_EQ(vuora_destroy_session(session_), VUORA_OK); }
 
   static std::string create_token(Role role, Duration age = 0s) {
@@ -40,6 +41,7 @@ class ApiTest : public testing::Test {
     if (!std::exchange(self.has_reported_callback_, true)) self.callback_done_.set_value();
   }
 
+  TemporaryDirectory state_home_;
   TestAcceptor acceptor_;
   std::string address_ = format_address(acceptor_.get_address());
   const char* address_pointer_ = address_.c_str();
@@ -77,6 +79,17 @@ TEST_F(ApiTest, CreatesItsStateFileAndOverwritesNoOtherFile) {
   remove(path);
   ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
   EXPECT_FALSE(is_empty(path));
+}
+
+TEST_F(ApiTest, KeepsDefaultStateFileWhileSessionIsOpen) {
+  const std::filesystem::path directory = state_home_.get_path() / "vuora";
+  write_file_atomically(directory, "not a directory");
+  expect_invalid_argument(vuora_open_desktop(&config_, &session_), "set XDG_STATE_HOME or state_file");
+  remove(directory);
+  ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
+  EXPECT_FALSE(is_empty(directory));
+  EXPECT_EQ(vuora_destroy_session(std::exchange(session_, nullptr)), VUORA_OK);
+  EXPECT_TRUE(is_empty(directory));
 }
 
 TEST_F(ApiTest, RefusesInvalidCalls) {
