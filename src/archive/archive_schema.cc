@@ -11,7 +11,6 @@ namespace vuora {
 namespace {
 
 constexpr std::int64_t kSchemaVersion = 1;
-constexpr std::uint8_t kRecordFormatVersion = 1;
 
 /// `ledger_connections` has the best records of each connection, and `ledger_minutes` its cumulative records by minute.
 /// `ledger_uploads` names the connections that a gateway uploaded, and `ledger_watermarks` the size of each log file.
@@ -73,8 +72,8 @@ std::optional<Record> decode_record(ByteView bytes) {
   if (bytes.empty()) return std::nullopt;
   Decoder decoder(skip_rank(bytes));
   const auto version = decoder.decode_value<std::uint8_t>();
-  auto record = decoder.decode_value<Record>();
-  if (version != kRecordFormatVersion || !record) {
+  auto record = Decoder(decoder.get_remaining_bytes(), version.value_or(0)).decode_value<Record>();
+  if (!version || *version > kRecordFormatVersion || !record) {
     throw ArchiveError("archive: a record is damaged, or needs a later release");
   }
   return record;

@@ -68,8 +68,11 @@ void derive_states(const GatewayCopy& gateway, const ClientRecord& client, Ledge
   const Traffic reported_loss = counters.covered - counters.received;
   EnumArray<DropCause, Traffic> loss;
   loss[DropCause::client_socket_overflow] = clamp_to_subset(counters.overflowed, reported_loss);
-  loss[DropCause::network_loss] = reported_loss - loss[DropCause::client_socket_overflow];
-  (is_open && !client.is_closed ? totals.in_flight : loss[DropCause::unknown]) = totals.sent - counters.covered;
+  const Traffic missing = reported_loss - loss[DropCause::client_socket_overflow];
+  const Traffic unsettled = clamp_to_subset(counters.unsettled.value, missing);
+  loss[DropCause::network_loss] = missing - unsettled;
+  (is_open && !client.is_closed ? totals.in_flight : loss[DropCause::unknown]) =
+      totals.sent - counters.covered + unsettled;
   for (const DropCause cause : kEnumValues<DropCause>) {
     totals.recovered[cause] = clamp_to_subset(transport.recovered[cause], loss[cause]);
     totals.dropped[cause] = loss[cause] - totals.recovered[cause];

@@ -12,7 +12,6 @@ namespace vuora {
 namespace {
 
 constexpr std::string_view kMagic = "VLOG";
-constexpr std::uint16_t kFormatVersion = 1;
 constexpr std::size_t kChecksumOffset = 4;
 constexpr std::size_t kVersionOffset = 12;
 constexpr std::size_t kSizeOffset = 14;
@@ -37,8 +36,8 @@ bool verify_frame(ByteView frame, SegmentId segment_id) {
 
 LedgerEntry decode_frame(ByteView frame, const SegmentFile& segment) {
   const std::uint16_t version = boost::endian::load_little_u16(&frame[kVersionOffset]);
-  auto entry = Decoder(frame.subspan(kHeaderSize)).decode_value<LedgerEntry>();
-  if (version != kFormatVersion || !entry || !(entry->gateway || entry->client)) {
+  auto entry = Decoder(frame.subspan(kHeaderSize), version).decode_value<LedgerEntry>();
+  if (version > kRecordFormatVersion || !entry || !(entry->gateway || entry->client)) {
     throw StorageError(
         fmt::format("{} has an entry that needs a later release (format version {})", segment.get_name(), version));
   }
@@ -71,7 +70,7 @@ void append_frame(const LedgerEntry& entry, SegmentId segment_id, ByteVector& ou
   encode_value(entry, output);
   const MutableByteView frame = MutableByteView(output).subspan(start_offset);
   std::ranges::copy(view_as_bytes(kMagic), frame.begin());
-  boost::endian::store_little_u16(&frame[kVersionOffset], kFormatVersion);
+  boost::endian::store_little_u16(&frame[kVersionOffset], kRecordFormatVersion);
   boost::endian::store_little_u16(&frame[kSizeOffset], frame.size() - kHeaderSize);
   boost::endian::store_little_u64(&frame[kChecksumOffset], compute_checksum(frame, segment_id));
 }

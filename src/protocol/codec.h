@@ -37,6 +37,8 @@ template <typename T>
 concept Sequence = requires(T value) { value.begin(); };
 template <typename T>
 concept Resizable = requires(T value) { value.clear(); };
+template <typename T>
+concept Versioned = requires { T::kFirstVersion; };
 
 }  // namespace codec_detail
 
@@ -80,7 +82,9 @@ class Decoder {
   /// Decoded times and rates are limited to this magnitude (73 years), so that a sum of three cannot overflow.
   static constexpr std::int64_t kMaxMagnitude = std::int64_t{1} << 61;
 
-  explicit Decoder(ByteView input) : input_(input) {}
+  /// A field whose type has a `kFirstVersion` above `format_version` is absent, and keeps its default value.
+  explicit Decoder(ByteView input, int format_version = std::numeric_limits<int>::max())
+      : input_(input), format_version_(format_version) {}
 
   /// Returns the next value, or nothing if the input is truncated or a number is out of range for its type.
   template <typename T>
@@ -157,12 +161,15 @@ class Decoder {
       value = read_bytes(read_count(input_.size()));
     } else if constexpr (codec_detail::Sequence<T>) {
       read_sequence(value);
+    } else if constexpr (codec_detail::Versioned<T>) {
+      if (format_version_ >= T::kFirstVersion) read_value(value.value);
     } else {
       boost::pfr::for_each_field(value, [&](auto& member) { this->read_value(member); });
     }
   }
 
   ByteView input_;
+  int format_version_;
   bool failed_ = false;
 };
 

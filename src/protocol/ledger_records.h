@@ -38,11 +38,26 @@ struct ConnectionIdentity {
   bool operator==(const ConnectionIdentity&) const = default;
 };
 
+/// The version of the records' encoding. Logs and archives store it with each record.
+inline constexpr std::uint8_t kRecordFormatVersion = 2;
+
+/// A field that encodings before format version `Version` lack.
+template <int Version, typename Value>
+struct AddedField {
+  static constexpr int kFirstVersion = Version;
+
+  Value value;
+
+  bool operator==(const AddedField&) const = default;
+};
+
 /// What the client has observed of the gateway's datagrams. `covered - received` is the loss.
 struct ReceiveCounters {
   Traffic covered;     // Everything that the gateway sent up to the highest sequence number received.
   Traffic received;    // Distinct, authentic datagrams.
   Traffic overflowed;  // The part of the loss that the client's socket buffer caused.
+  /// The part that may only be late, or that an overflow not yet revealed may have caused.
+  AddedField<2, Traffic> unsettled;
 
   bool operator==(const ReceiveCounters&) const = default;
 };

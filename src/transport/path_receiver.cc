@@ -140,6 +140,7 @@ void PathReceiver::send_sealed(DatagramType type, ByteView payload, bool is_tunn
   const ClientHeader header{.type = type, .session_id = session_id_, .nonce = static_cast<std::uint32_t>(send_nonce_)};
   std::memcpy(datagram.data(), &header, sizeof(header));
   send_cipher_.seal_message(send_nonce_++, {datagram.data(), sizeof(header)}, payload, &datagram[sizeof(header)]);
+  if (is_tunnelled) history_.record_tunnel_use();
   observer_.send_datagram({datagram.data(), datagram.size()}, is_tunnelled);
 }
 

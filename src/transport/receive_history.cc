@@ -1,6 +1,8 @@
 #include "transport/receive_history.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
+#include <boost/range/join.hpp>
 #include <limits>
 #include <span>
 
@@ -46,21 +48,22 @@ bool ReceiveHistory::record_datagram(const ReceivedDatagram& datagram) {
   last_arrival_time_ = datagram.arrival_time;
   record_arrival({sequence, datagram.arrival_time});
   counters_.received += traffic;
+  update_unsettled_traffic();
   return true;
 }
 
-/// With reordering, an overflow also causes gaps just before and just after its own.
+/// With reordering, an overflow also causes gaps just before and just after its own. After a pause of the process, the
+/// earlier ones may already be retired.
 void ReceiveHistory::record_overflow(Timestamp now) {
-  const Duration margin = std::max(reordering_window_, kUnlearnedReordering);
-  for (Gap& gap : gaps_) {
-    if (!gap.is_overflow && gap.detection_time + margin >= last_arrival_time_) mark_overflowed(gap);
+  for (Gap& gap : boost::join(retired_gaps_, gaps_)) {
+    if (!gap.is_overflow && gap.detection_time + get_max_reordering() >= last_arrival_time_) mark_overflowed(gap);
   }
-  overflow_end_time_ = now + margin;
+  overflow_end_time_ = now + get_max_reordering();
 }
 
 void ReceiveHistory::mark_overflowed(Gap& gap) {
   gap.is_overflow = true;
-  counters_.overflowed += {gap.end_sequence - gap.first_sequence, gap.end_offset - gap.first_offset};
+  counters_.overflowed += gap.get_traffic();
 }
 
 void ReceiveHistory::open_gap(const ReceivedDatagram& datagram) {
@@ -108,6 +111,7 @@ void ReceiveHistory::retire_gaps(Timestamp now) {
     gaps_.erase(gaps_.begin());
   }
   while (retired_gaps_.size() > kMaxRetiredGapCount) retired_gaps_.erase(retired_gaps_.begin());
+  update_unsettled_traffic();
 }
 
 void ReceiveHistory::record_arrival(Arrival arrival) {
@@ -175,7 +179,20 @@ const ReceiveHistory::Gap* ReceiveHistory::find_newest_gap(std::int64_t first_se
 
 Timestamp ReceiveHistory::get_reordering_deadline(std::int64_t first_sequence, std::int64_t last_sequence) const {
   const Gap* gap = find_newest_gap(first_sequence, last_sequence);
-  return gap == nullptr ? Timestamp::min() : gap->detection_time + std::max(reordering_window_, kUnlearnedReordering);
+  return gap == nullptr ? Timestamp::min() : gap->detection_time + get_max_reordering();
+}
+
+Duration ReceiveHistory::get_max_reordering() const { return std::max(reordering_window_, kUnlearnedReordering); }
+
+/// Only a later arrival settles a gap, because it also carries the socket's overflow counter.
+void ReceiveHistory::update_unsettled_traffic() {
+  Traffic& unsettled = counters_.unsettled.value;
+  unsettled = {};
+  for (const Gap& gap : boost::adaptors::reverse(boost::join(retired_gaps_, gaps_))) {
+    const bool may_be_on_other_route = has_two_routes_ && gap.first_sequence >= first_described_sequence_;
+    if (!may_be_on_other_route && gap.detection_time + get_max_reordering() < last_arrival_time_) break;
+    if (!gap.is_overflow) unsettled += gap.get_traffic();
+  }
 }
 
 LossReason ReceiveHistory::explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const {

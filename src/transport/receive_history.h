@@ -20,6 +20,9 @@ class ReceiveHistory {
   /// Returns false for a duplicate, and for a datagram with a stale payload, which still counts as received.
   [[nodiscard]] bool record_datagram(const ReceivedDatagram& datagram);
 
+  /// From now on, either route may overtake the other, so a gap stays unsettled for as long as it is reported.
+  void record_tunnel_use() { has_two_routes_ = true; }
+
   /// Returns when a loss or a full arrival list needs a report; kNever if neither does.
   [[nodiscard]] Timestamp get_report_time() const { return report_time_; }
   [[nodiscard]] Feedback build_feedback(Timestamp now);
@@ -40,6 +43,8 @@ class ReceiveHistory {
     Timestamp detection_time;
     bool is_overflow = false;
     int loss_report_count = 0;
+
+    [[nodiscard]] Traffic get_traffic() const { return {end_sequence - first_sequence, end_offset - first_offset}; }
   };
 
   struct Arrival {
@@ -48,6 +53,8 @@ class ReceiveHistory {
   };
 
   [[nodiscard]] const Gap* find_newest_gap(std::int64_t first_sequence, std::int64_t last_sequence) const;
+  [[nodiscard]] Duration get_max_reordering() const;
+  void update_unsettled_traffic();
   void record_overflow(Timestamp now);
   void mark_overflowed(Gap& gap);
   void open_gap(const ReceivedDatagram& datagram);
@@ -58,6 +65,7 @@ class ReceiveHistory {
 
   ReceiveCounters counters_;
   std::int64_t first_described_sequence_ = 0;
+  bool has_two_routes_ = false;
   Duration reordering_window_{};
   Timestamp report_time_ = kNever;
   Timestamp last_arrival_time_ = Timestamp::min();  // Of the highest sequence number.

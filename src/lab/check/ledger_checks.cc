@@ -248,6 +248,12 @@ class LedgerChecker {
     return accounts;
   }
 
+  /// A failure is inconclusive if the relay's own socket overflowed, because its counts then lack datagrams.
+  void judge_against_relay(Clause clause, GatewayId gateway, bool is_satisfied, const auto& describe_failure) {
+    results_[clause].judge_timed_case(
+        is_satisfied, [&] { return rig_.get_gateway_path(gateway).has_overflowed(); }, describe_failure);
+  }
+
   void check_sent(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     GatewayState& state = gateways_[gateway];
     const Traffic sent = account.ledger.sent;
@@ -260,36 +266,30 @@ class LedgerChecker {
     const bool is_bounded = is_within_doubt(
         {kMaxSendMessage.datagram_count * state.kill_count, kMaxSendMessage.wire_bytes * state.kill_count});
     const bool is_declared = sent == account.wire || !account.ledger.is_complete || sent == Traffic{};
-    results_[Clause::ledger_sent].judge_timed_case(
-        is_bounded && is_declared, [&] { return rig_.get_gateway_path(gateway).has_overflowed(); },
-        [&] {
-          return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
-                             format_traffic(sent), format_traffic(account.wire),
-                             is_bounded ? ", and no record says that it may lack its tail" : "");
-        });
+    judge_against_relay(Clause::ledger_sent, gateway, is_bounded && is_declared, [&] {
+      return fmt::format("{}: the ledger has sent {}, but the relay counted {}{}", describe_flow(session, gateway),
+                         format_traffic(sent), format_traffic(account.wire),
+                         is_bounded ? ", and no record says that it may lack its tail" : "");
+    });
   }
 
   void check_crash_doubt(GatewayId gateway) {
     const GatewayState& state = gateways_[gateway];
     if (state.kill_count == 0) return;
     const std::int64_t limit = state.kill_count * state.thread_count * std::int64_t{kMaxBatchBurstCount};
-    results_[Clause::ledger_sent].judge_timed_case(
-        state.in_doubt_session_count <= limit, [&] { return rig_.get_gateway_path(gateway).has_overflowed(); },
-        [&] {
-          return fmt::format(
-              "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
-              state.in_doubt_session_count, limit);
-        });
+    judge_against_relay(Clause::ledger_sent, gateway, state.in_doubt_session_count <= limit, [&] {
+      return fmt::format(
+          "gateway {}: {} sessions differ from the relay's count, but one send call per thread covers {}", gateway,
+          state.in_doubt_session_count, limit);
+    });
   }
 
   void check_delivery(const SessionRecords& session, GatewayId gateway, const FlowAccount& account) {
     const auto judge_bound = [&](std::string_view name, Traffic traffic, std::string_view limit_name, Traffic limit) {
-      results_[Clause::ledger_delivery].judge_timed_case(
-          is_within(traffic, limit), [&] { return rig_.get_gateway_path(gateway).has_overflowed(); },
-          [&] {
-            return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name,
-                               format_traffic(traffic), limit_name, format_traffic(limit));
-          });
+      judge_against_relay(Clause::ledger_delivery, gateway, is_within(traffic, limit), [&] {
+        return fmt::format("{}: {} {}, but {} only {}", describe_flow(session, gateway), name, format_traffic(traffic),
+                           limit_name, format_traffic(limit));
+      });
     };
     const Traffic forwarded = account.wire - account.relay_drops;
     const Traffic arrived = account.ledger.delivered + account.ledger.socket_overflow;
