@@ -1,5 +1,7 @@
 #include "transport/gateway_datagram_codec.h"
 
+#include "base/prefetch.h"
+
 namespace vuora {
 
 GatewayDatagramCodec::GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets)
@@ -22,6 +24,28 @@ void GatewayDatagramCodec::seal_datagram(DatagramType type, IpVersion ip_version
     header_size += sizeof(*fragment);
   }
   send_cipher_.seal_message(send_nonce_++, output.first(header_size), payload, &output[header_size]);
+}
+
+void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame,
+                                          MutableByteView output) {
+  const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
+  for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
+    const std::size_t index = burst.first_fragment_index + offset;
+    const FragmentHeader header = frame.get_header(index);
+    const ByteView payload = frame.get_payload(index);
+    if (offset + 2 < burst.datagram_count) prefetch_bytes(payload.data() + payload.size(), payload.size());
+    seal_datagram(burst.type, burst.ip_version, sent_before, &header, payload,
+                  output.subspan(offset * burst.datagram_size));
+  }
+}
+
+void GatewayDatagramCodec::seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payload,
+                                              MutableByteView output) {
+  const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
+  for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
+    seal_datagram(burst.type, burst.ip_version, sent_before, nullptr, payload,
+                  output.subspan(offset * burst.datagram_size));
+  }
 }
 
 std::optional<ClientDatagram> GatewayDatagramCodec::open_datagram(MutableByteView datagram) {

@@ -4,6 +4,7 @@
 
 #include "protocol/ledger_records.h"
 #include "transport/datagram_format.h"
+#include "transport/outgoing_frame.h"
 
 namespace vuora {
 
@@ -19,9 +20,9 @@ class GatewayDatagramCodec {
  public:
   GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets);
 
-  /// Writes one datagram to the start of `output`. `fragment` is null unless `type` is a fragment type.
-  void seal_datagram(DatagramType type, IpVersion ip_version, Traffic sent_before, const FragmentHeader* fragment,
-                     ByteView payload, MutableByteView output);
+  /// Write the datagrams of `burst` to `output`. `sent_before` is the connection's traffic so far.
+  void seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame, MutableByteView output);
+  void seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payload, MutableByteView output);
   /// Decrypts in place. Returns nothing if `datagram` is malformed, forged or replayed.
   [[nodiscard]] std::optional<ClientDatagram> open_datagram(MutableByteView datagram);
 
@@ -32,6 +33,10 @@ class GatewayDatagramCodec {
 
  private:
   static constexpr std::int64_t kReplayWindowSize = 64;
+
+  /// Writes one datagram to the start of `output`. `fragment` is null unless `type` is a fragment type.
+  void seal_datagram(DatagramType type, IpVersion ip_version, Traffic sent_before, const FragmentHeader* fragment,
+                     ByteView payload, MutableByteView output);
 
   SessionId session_id_;
   AeadCipher send_cipher_;

@@ -50,10 +50,11 @@ void OutgoingFrames::release_frame(OutgoingFrame& frame, std::optional<LossReaso
   if (reason) counters_.discarded[cause] += compute_traffic(frame, frame.get_unsent_count());
   frame.release_frame();
   FrameTransfer transfer = frame.describe_transfer(now);
-  if (!transfer.first_send_time) transfer.pacing_rate = peak_pacing_rate_;
+  if (!transfer.first_send_time) transfer.pacing_rate = path_.pacing_rate;
   transfer.capacity_estimate = path_.estimate.capacity;
   transfer.loss_reason = reason;
   transfer.is_acknowledged = frame.is_delivered();
+  if (reason) reporter_.record_discard(transfer);
   observer_.handle_frame_released(transfer);
 }
 
@@ -70,11 +71,13 @@ SentBurst OutgoingFrames::plan_burst() const {
 
 void OutgoingFrames::record_sent(const SentBurst& burst) {
   OutgoingFrame& frame = get_frame_of(burst);
-  frame.record_sent(burst, std::exchange(peak_pacing_rate_, path_.pacing_rate));
-  if (reports_sends_) {
+  peak_pacing_rate_.add_sample(path_.pacing_rate, burst.send_time);
+  frame.record_sent(burst, peak_pacing_rate_.get_value());
+  reset_peak_pacing_rate(burst.send_time);
+  if (reporter_.is_enabled()) {
     FrameTransfer transfer = frame.describe_transfer(burst.return_time);
     transfer.capacity_estimate = path_.estimate.capacity;
-    observer_.handle_frame_sent(transfer);
+    reporter_.report_burst(transfer, burst.send_time);
   }
   const Traffic traffic = burst.get_traffic();
   if (burst.kind == BurstKind::repairs) {
@@ -88,6 +91,11 @@ void OutgoingFrames::record_sent(const SentBurst& burst) {
   const auto first_parity_index =
       std::clamp<std::size_t>(frame.get_layout().get_data_count(), burst.first_fragment_index, end_index);
   if (first_parity_index < end_index) counters_.parity += compute_traffic(frame, end_index - first_parity_index);
+}
+
+void OutgoingFrames::record_control_burst(const SentBurst& burst) {
+  peak_pacing_rate_.add_sample(path_.pacing_rate, burst.send_time);
+  if (burst.is_probe()) reporter_.report_probe(path_.pacing_rate, burst.send_time);
 }
 
 void OutgoingFrames::record_delivery(const SentBurst& datagrams) {

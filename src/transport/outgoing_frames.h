@@ -3,9 +3,11 @@
 #include <boost/circular_buffer.hpp>
 
 #include "base/prefetch.h"
+#include "congestion/windowed_extremum.h"
 #include "repair/repair_policy.h"
 #include "transport/outgoing_frame.h"
 #include "transport/path_status.h"
+#include "transport/send_reporter.h"
 
 namespace vuora {
 
@@ -38,17 +40,17 @@ class OutgoingFrames {
   void finish_report(Timestamp now);
   /// Queues the last fragment of `burst` again, unless its frame is released.
   void repeat_last_fragment(const SentBurst& burst);
-  /// Call after each change of the path's pacing rate.
-  void record_pacing_rate() { peak_pacing_rate_ = std::max(peak_pacing_rate_, path_.pacing_rate); }
-
+  /// Records the pacing rate of a burst without fragments for the next frame, and that of a probe for the previous
+  /// frame too, because no frame may follow.
+  void record_control_burst(const SentBurst& burst);
   void list_hot_memory(PrefetchList& list) const {
     // The second segment of a circular buffer starts where its storage does.
     list.add_range(frames_.array_two().first, frames_.capacity() * sizeof(OutgoingFrame));
   }
 
-  void enable_send_reports() { reports_sends_ = true; }
+  void enable_send_reports() { reporter_.enable_reports(); }
   /// Forgets the pacing rates so far.
-  void reset_peak_pacing_rate() { peak_pacing_rate_ = path_.pacing_rate; }
+  void reset_peak_pacing_rate(Timestamp now) { peak_pacing_rate_.reset_value({}, now); }
   /// Returns the rate at which the pending fragments should leave, if that is not the pacing rate.
   [[nodiscard]] std::optional<WireRate> get_smoothing_rate() const {
     return has_unsent_fragments() && repair_size_ == WireBytes{} ? smoothing_rate_ : std::nullopt;
@@ -70,17 +72,17 @@ class OutgoingFrames {
   WireBytes unsent_size_;
   WireBytes repair_size_;
   Timestamp earliest_deadline_ = kNever;
-  WireRate peak_pacing_rate_;  // Since a fragment last left.
+  WindowedExtremum<WireRate, std::greater<>> peak_pacing_rate_{kPacingRateWindow};  // Since a fragment last left.
   std::int64_t first_serial_ = 0;
   std::optional<WireRate> smoothing_rate_;  // Of the newest frame.
   bool has_new_loss_ = false;
-  bool reports_sends_ = false;
   boost::circular_buffer<OutgoingFrame> frames_;
   const PathStatus& path_;
   TransportCounters& counters_;
   BufferPool& pool_;
   FrameTransferObserver& observer_;
   RepairPolicy repair_policy_;
+  SendReporter reporter_{observer_};
 };
 
 }  // namespace vuora

@@ -9,6 +9,7 @@
 #include "transport/mtu_discovery.h"
 #include "transport/outgoing_frames.h"
 #include "transport/path_validator.h"
+#include "transport/tail_loss_timer.h"
 #include "transport/transport_config.h"
 
 namespace vuora {
@@ -104,11 +105,6 @@ class PathSender final : private SentHistory::Listener {
   void expire_frames(Timestamp now);
   void start_probe(Timestamp now);
   void handle_tail_timeout(Timestamp now);
-  /// `client_idle_time` is how long the client had received nothing when it sent the report that arrived at `now`.
-  void arm_tail_timer(Duration client_idle_time, Timestamp now);
-  /// Returns how much longer than the smoothed round trip a report of `size` bytes may take, without the client's
-  /// delay.
-  [[nodiscard]] Duration compute_report_slack(WireBytes size) const;
   void update_status();
 
   [[nodiscard]] WireBytes get_window_room() const;
@@ -117,7 +113,6 @@ class PathSender final : private SentHistory::Listener {
   [[nodiscard]] std::optional<SentBurst> plan_probe_burst() const;
   [[nodiscard]] DatagramType select_datagram_type(BurstKind kind) const;
   [[nodiscard]] ByteView get_control_payload(const SentBurst& burst) const;
-  void seal_burst(const SentBurst& burst, MutableByteView output);
   void consume_content(const SentBurst& burst);
 
   TransportCounters& counters_;
@@ -130,9 +125,7 @@ class PathSender final : private SentHistory::Listener {
   Timestamp frame_start_time_ = Timestamp::min();
   Timestamp smoothing_time_ = Timestamp::min();  // When the smoothing rate permits the next burst.
   Timestamp retry_time_ = Timestamp::min();      // After the kernel refused datagrams.
-  Timestamp tail_timeout_ = kNever;
-  Timestamp pause_timeout_ = kNever;       // When the report of a pause after the newest fragment is overdue.
-  int tail_timeout_count_ = 0;             // Since feedback last covered new datagrams.
+  TailLossTimer tail_timer_{history_, round_trip_, status_};
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   bool is_active_ = false;
   bool is_unresponsive_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
@@ -26,6 +27,7 @@ struct SentBurst {
   DatagramType type = DatagramType::probe;
 
   [[nodiscard]] bool has_fragments() const { return kind == BurstKind::fragments || kind == BurstKind::repairs; }
+  [[nodiscard]] bool is_probe() const { return kind == BurstKind::capacity_probe || kind == BurstKind::mtu_probe; }
   [[nodiscard]] bool elicits_feedback() const { return kind != BurstKind::messages && kind != BurstKind::challenge; }
   [[nodiscard]] std::int64_t get_end_sequence() const { return first_sequence + datagram_count; }
   [[nodiscard]] Traffic get_traffic() const {
@@ -74,6 +76,11 @@ class SentHistory {
   [[nodiscard]] FeedbackDigest apply_feedback(const Feedback& feedback);
 
   [[nodiscard]] std::span<const SentBurst> get_unreported_bursts() const { return bursts_; }
+  /// Returns the oldest unreported burst that elicits feedback, or null.
+  [[nodiscard]] const SentBurst* find_oldest_eliciting_burst() const {
+    const auto oldest = std::ranges::find_if(bursts_, &SentBurst::elicits_feedback);
+    return oldest != bursts_.end() ? &*oldest : nullptr;
+  }
   [[nodiscard]] WireBytes get_in_flight_size() const {
     return (counters_.sent - counters_.confirmed.covered).wire_bytes;
   }
