@@ -6,6 +6,7 @@
 #include <set>
 
 #include "lab/check/promise_limits.h"
+#include "transport/frame_transfer.h"
 
 namespace vuora {
 namespace {
@@ -36,6 +37,7 @@ class BurstMeter {
 struct PacingPeriod {
   Interval interval;
   WireRate rate;
+  bool is_pause = false;  // It repeats the rate of the previous period.
 
   bool operator<(const PacingPeriod& other) const { return rate < other.rate; }
 };
@@ -46,7 +48,8 @@ bool has_attachment_end(const SessionRecords& session, Interval interval) {
   return next != session.attachments.end() && interval.contains(get_end(*next));
 }
 
-/// A frame's `pacing_mbps` is the highest rate from the previous frame's last send to its own.
+/// A frame's `pacing_mbps` applies from the previous frame's last send to its own. In a longer pause than
+/// kPacingRateWindow, the previous frame's applies first.
 std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const SessionRecords& session,
                                                  GatewayId gateway) {
   std::vector<PacingPeriod> periods;
@@ -54,11 +57,19 @@ std::vector<PacingPeriod> collect_pacing_periods(const RunRecords& run, const Se
     if (send.gateway != gateway || send.last_send_time == kNoTime) continue;
     const Duration previous_end = periods.empty() ? send.enqueue_time : periods.back().interval.end;
     Interval interval{std::min(previous_end, send.first_send_time), send.last_send_time};
+    // The gateway keeps sending frames until it learns of a restart.
+    const Interval restart_interval{interval.begin - promise::kFrameDeadline, interval.end};
     const bool is_new_connection =
         has_fault(run.gateways[gateway].faults, {Action::kill_gateway, Action::partition}, interval) ||
-        has_fault(run.get_group(session).faults, {Action::restart_clients, Action::restart_desktops}, interval) ||
+        has_fault(run.get_group(session).faults, {Action::restart_clients, Action::restart_desktops},
+                  restart_interval) ||
         has_attachment_end(session, interval);
-    if (is_new_connection) interval.begin = send.first_send_time;
+    if (is_new_connection) {
+      interval.begin = send.first_send_time;
+    } else if (!periods.empty() && interval.begin < send.first_send_time - kPacingRateWindow) {
+      interval.begin = send.first_send_time - kPacingRateWindow;
+      periods.push_back({.interval = {previous_end, interval.begin}, .rate = periods.back().rate, .is_pause = true});
+    }
     periods.push_back({interval, WireRate::from_mbps(send.pacing_mbps)});
   }
   return periods;
@@ -159,7 +170,7 @@ BurstStatistics check_bursts(const RunRecords& run, const RigHealth& rig, Clause
     for (const GatewayId gateway : gateways) {
       std::vector<PacingPeriod> periods = collect_pacing_periods(run, session, gateway);
       for (const PacingPeriod& period : periods) {
-        check_pacing_rate(run, rig, session, gateway, period, results[Clause::pacing_rate]);
+        if (!period.is_pause) check_pacing_rate(run, rig, session, gateway, period, results[Clause::pacing_rate]);
       }
       const Duration burst =
           check_flow_bursts(run, rig, session, gateway, std::move(periods), results[Clause::flow_burst]);
