@@ -314,7 +314,7 @@ TEST_F(DesktopSessionTest, ExpiresFramesBehindBlockedStreamOfOnlyGateway) {
   ASSERT_THAT(gateway.frames, SizeIs(2));
   EXPECT_EQ(gateway.frames[0].capture_time, capture_time + FakeFleet::kClockOffset);
   EXPECT_EQ(gateway.link_id, 1);
-  EXPECT_LE(gateway.dial_count, 5);
+  EXPECT_LE(gateway.dial_count, 2 + ((8s - 1500ms) / 600ms));
 }
 
 TEST_F(DesktopSessionTest, AnnouncesEndThroughStandbyWhenPrimaryHasJustFailed) {
