@@ -10,6 +10,8 @@ constexpr Duration kSilentRecordInterval = 250ms;
 constexpr Duration kTunnelSilenceTimeout = 1100ms;
 // Close travels on the stream, which may overtake the last datagrams by the access link's queue.
 constexpr Duration kDrainTimeout = 300ms;
+// TCP's third retransmission, after 1.4 s, ends the stall from a shorter cut.
+constexpr Duration kMinBackoffCut = 1s;
 // A datagram that the last one overtook has this long to arrive.
 constexpr Duration kReorderTimeout = 20ms;
 // A frame's notice reaches the socket within this time of the overflow that lost it. It may be read much later.
@@ -53,6 +55,19 @@ void ClientLink::handle_stream_failure(Timestamp now) {
   if (may_receive) set_closing(now + kReorderTimeout);
 }
 
+void ClientLink::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
+  is_desktop_attached_ = is_attached;
+  if (is_attached) {
+    cut_time_.reset();
+  } else if (!cut_time_ && unanswered_time >= kMinBackoffCut && !is_tunnelled()) {
+    cut_time_ = now - unanswered_time;
+  }
+}
+
+Duration ClientLink::get_stall_duration(Timestamp now) const {
+  return cut_time_ ? now - *cut_time_ : get_echoes().get_unanswered_time();
+}
+
 bool ClientLink::is_drained() const {
   return final_sent_ && receiver_ && receiver_->get_counters().covered.datagram_count >= final_sent_->datagram_count;
 }
@@ -64,7 +79,7 @@ bool ClientLink::has_failed() const {
 }
 
 bool ClientLink::loses_only_echoes(Timestamp now) const {
-  return get_echoes().is_silent() && datagram_time_ > now - kFrameDeadline;
+  return get_echoes().is_silent() && !is_tunnelled() && datagram_time_ > now - kFrameDeadline;
 }
 
 LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) const {

@@ -32,7 +32,12 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] ConnectionId get_connection_id() const { return get_welcomed_connection_id(); }
   [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }
   void set_epoch(Epoch epoch) { record_.identity.epoch = epoch; }
-  void set_desktop_attached(bool is_attached) { is_desktop_attached_ = is_attached; }
+  /// Call for each new echo. `unanswered_time` is the silence that it ended.
+  void set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now);
+  /// Returns for how long the stream may have delivered nothing. Echoes resume as soon as a cut ends, but the stream
+  /// stays in TCP's back-off. A desktop that was cut too replaces its own stream, and the gateway's Close would wait
+  /// there.
+  [[nodiscard]] Duration get_stall_duration(Timestamp now) const;
   [[nodiscard]] bool is_desktop_attached() const { return is_desktop_attached_; }
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
@@ -83,6 +88,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   ClientRecord record_;
   std::optional<Timestamp> record_time_;
   bool is_desktop_attached_ = false;
+  std::optional<Timestamp> cut_time_;  // The start of a silence after which no echo has shown a desktop.
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;

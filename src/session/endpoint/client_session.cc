@@ -81,8 +81,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
     const Timestamp send_time = echo.receive_time + echo.hold_time;
+    const Duration unanswered_time = link.get_echoes().has_echoed() ? link.get_echoes().get_unanswered_time() : 0s;
     if (handle_echo(link, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now)) {
-      link.set_desktop_attached(echo.is_desktop_attached);
+      if (echo.is_desktop_attached && !link.is_desktop_attached()) links_.cancel_parallel_dials(link);
+      link.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
     }
     if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);
   }
@@ -91,7 +93,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     link.set_epoch(echo.epoch);
     request_update(now);
     if (echo.epoch <= epoch_) {
-      link.start_close(CloseReason::session_moved, now);
+      // A restarted desktop repeats an epoch if it chose from an outdated report. No gateway has failed then.
+      link.start_close(echo.epoch == epoch_ ? CloseReason::peer_detached : CloseReason::session_moved, now);
       return;
     }
     if (primary_ != nullptr) {

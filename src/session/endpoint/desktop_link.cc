@@ -37,6 +37,11 @@ std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& upd
   return last_checkpoint;
 }
 
+void DesktopLink::handle_close(const Close& close, Timestamp /*now*/) {
+  has_gateway_stopped_ = close.reason == CloseReason::gateway_stopping;
+  set_finished();
+}
+
 void DesktopLink::handle_failure_report(const FailureReport& report, Timestamp now) {
   if (attachment_ && std::ranges::count(report.connection_ids, attachment_->get_connection_id()) > 0) {
     attachment_->failure_report_time = now;

@@ -29,7 +29,11 @@ class DesktopLink final : public GatewayLink {
 
   /// Stores the update. Returns the last checkpoint of a client connection that the gateway no longer has.
   std::optional<GatewayRecord> handle_update(const SessionUpdate& update);
-  void handle_close(const Close& /*close*/, Timestamp /*now*/) { set_finished(); }
+  void handle_close(const Close& close, Timestamp now);
+  /// Returns whether the gateway closed the link because it is stopping in order.
+  [[nodiscard]] bool has_gateway_stopped() const { return has_gateway_stopped_; }
+  /// Returns for how long the stream has delivered no echo.
+  [[nodiscard]] Duration get_stall_duration(Timestamp /*now*/) const { return get_echoes().get_unanswered_time(); }
   void handle_stream_failure(Timestamp /*now*/) { mark_stream_failed(); }
   void handle_failure_report(const FailureReport& report, Timestamp now);
 
@@ -72,6 +76,7 @@ class DesktopLink final : public GatewayLink {
   Availability availability_ = Availability::available;
   std::optional<Timestamp> usable_time_;
   bool has_standby_ = false;
+  bool has_gateway_stopped_ = false;
   Encoder peer_encoder_;
 };
 

@@ -248,7 +248,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     const bool was_primary = move_cause_ == MoveCause::client_disconnected && now < disconnect_time_ + kMaxStopDelay &&
                              link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
     if (&link != primary_ && !was_primary) return;
-    end_epoch(MoveCause::connection_closed, now);
+    end_epoch(link.has_gateway_stopped() ? MoveCause::drain : MoveCause::connection_closed, now);
   }
 
   void back_up_records(DesktopLink& link, Timestamp /*now*/) override {
@@ -268,7 +268,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
     const bool is_overdue =
         epoch_ > 0 || move_cause_ != MoveCause::session_start || now > creation_time_ + kFirstDialRepeatDelay;
-    if (is_overdue && links_.find_link(&DesktopLink::is_responsive) == nullptr) links_.repeat_slow_dials(now);
+    const auto is_usable = [this](const DesktopLink& link) {
+      return link.is_responsive() && (&link == primary_ || link.has_room());
+    };
+    if (is_overdue && links_.find_link(is_usable) == nullptr) links_.repeat_slow_dials(now);
     if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
     if (cause && decision.destination != nullptr) move_session(*decision.destination, *cause, now);
     if (decision.is_fleet_full) report_state(SessionState::refused, kFleetFullCause, now);

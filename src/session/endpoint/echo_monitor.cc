@@ -14,6 +14,8 @@ constexpr Duration kMinOtherEchoDuration = 400ms;
 // A longer gap between the echoes of other gateways is an outage of the endpoint's own link or process.
 constexpr Duration kMaxOtherEchoGap = 300ms;
 
+// Each direction of a stream leaves TCP's back-off at its own time, so an echo this old does not end a silence.
+constexpr Duration kStaleEchoAge = 1400ms;
 static_assert(kStandbyHeartbeatInterval < kMaxOtherEchoGap && kMaxOtherEchoGap < kMinOtherEchoDuration);
 
 }  // namespace
@@ -28,7 +30,8 @@ bool EchoMonitor::record_echo(Timestamp echoed_time, Timestamp now) {
   if (echoed_time_ >= echoed_time || echoed_time > now) return false;
   echoed_time_ = echoed_time;
   is_awaiting_echo_ = false;
-  unanswered_time_ = {};
+  const Duration age = now - echoed_time;
+  unanswered_time_ = is_silent() && age >= kStaleEchoAge ? std::min(unanswered_time_, age) : Duration{};
   other_echo_start_time_ = other_echo_end_time_ = now;
   return true;
 }

@@ -27,16 +27,20 @@ bool GatewayLink::has_expired(Timestamp now) const {
   return now >= deadline_ || echoes_.get_unanswered_time() >= kAbandonTimeout;
 }
 
+void GatewayLink::mark_opened(Timestamp hello_time) {
+  hello_time_ = hello_time;
+  deadline_ = std::max(deadline_, hello_time + kRetrySetupTimeout);
+}
+
 bool GatewayLink::poll_hello(Timestamp now) {
-  if (phase_ != LinkPhase::dialling || now < hello_time_.value_or(kNever)) return false;
-  hello_time_ = kNever;
-  return true;
+  return phase_ == LinkPhase::dialling && now >= hello_time_ && !std::exchange(has_sent_hello_, true);
 }
 
 void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
   parameters_.target.gateway_id = welcome.gateway_id;
   connection_id_ = welcome.connection_id;
   phase_ = LinkPhase::established;
+  welcome_time_ = now;
   deadline_ = now + kSetupTimeout;
 }
 

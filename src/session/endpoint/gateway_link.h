@@ -52,8 +52,10 @@ class GatewayLink {
   [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
 
   /// The handshake has completed.
-  void mark_opened(Timestamp hello_time) { hello_time_ = hello_time; }
-  [[nodiscard]] bool has_opened() const { return hello_time_.has_value(); }
+  void mark_opened(Timestamp hello_time);
+  [[nodiscard]] bool has_opened() const { return hello_time_ != kNever; }
+  /// Returns for how long the Hello has waited, or did wait, for its Welcome. The link must have opened.
+  [[nodiscard]] Duration get_hello_delay(Timestamp now) const { return std::min(now, welcome_time_) - hello_time_; }
   /// Returns true once, when the link's first Hello is due.
   [[nodiscard]] bool poll_hello(Timestamp now);
   void handle_welcome(const Welcome& welcome, Timestamp now);
@@ -95,7 +97,9 @@ class GatewayLink {
  private:
   LinkParameters parameters_;
   LinkPhase phase_ = LinkPhase::dialling;
-  std::optional<Timestamp> hello_time_;  // kNever once it is sent.
+  Timestamp hello_time_ = kNever;
+  Timestamp welcome_time_ = kNever;
+  bool has_sent_hello_ = false;
   bool has_stream_ = true;
   bool has_received_close_ = false;
   bool is_retired_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <boost/iterator/indirect_iterator.hpp>
 #include <functional>
 
@@ -14,7 +15,7 @@ inline constexpr Duration kReadyTimeout = 2s;
 inline constexpr Duration kUrgentReadyTimeout = 500ms;
 
 /// A new session repeats no dial for this long, which spares a gateway the handshakes at a shift start.
-inline constexpr Duration kFirstDialRepeatDelay = 3s;
+inline constexpr Duration kFirstDialRepeatDelay = 1500ms;
 
 /// One endpoint's links, at most one open link for each gateway. It dials them in the order of the ranking.
 template <std::derived_from<GatewayLink> Link>
@@ -73,15 +74,19 @@ class LinkSet {
   void repeat_slow_dials(Timestamp now) {
     for (std::size_t index = 0; index < links_.size() && links_.size() < kMaxRepeatingLinkCount; ++index) {
       const LinkParameters& slow = links_[index]->get_parameters();
-      Duration interval = kDialRepeatInterval / 2;
-      bool is_due = true;
-      for (const Link& link : *this) {
-        if (!link.get_parameters().target.is_same_gateway(slow.target)) continue;
-        interval *= 2;
-        const bool is_pending = link.has_opened() ? is_stream_stalled(link, now) : !link.is_closing();
-        is_due = is_due && is_pending && now - link.get_parameters().dial_time >= interval;
+      boost::container::static_vector<Link*, kMaxLinkCount> attempts;
+      for (Link& link : *this) {
+        if (link.get_parameters().target.is_same_gateway(slow.target)) attempts.push_back(&link);
       }
-      if (is_due && !ranking_.is_backing_off(slow.target, now)) dial_link(slow.target, slow.is_retry, now);
+      const Duration interval = attempts.size() == 1 ? kDialRepeatInterval : 2 * kDialRepeatInterval;
+      const auto is_overdue = [&](const Link* link) {
+        const bool is_pending = link->has_opened() ? is_stream_stalled(*link, now) : !link->is_closing();
+        return is_pending && now - link->get_parameters().dial_time >= interval;
+      };
+      if (!std::ranges::all_of(attempts, is_overdue) || ranking_.is_backing_off(slow.target, now)) continue;
+      // The two oldest attempts stay, because a handshake on a slow path outlasts several intervals.
+      if (attempts.size() == kMaxParallelDialCount) attempts[2]->set_finished();
+      dial_link(slow.target, slow.is_retry, now);
     }
   }
 
@@ -89,6 +94,15 @@ class LinkSet {
   void mark_opened(Link& opened, Timestamp now) {
     const bool has_predecessor = find_gateway(opened.get_parameters().target)->is_established();
     opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
+  }
+
+  /// Records a handshake, Welcome or echo on `answered`, which shows the other gateways' links that this end works.
+  void record_answer(const Link& answered, Timestamp now) {
+    for (Link& link : *this) {
+      if (!link.get_parameters().target.is_same_gateway(answered.get_parameters().target)) {
+        link.get_echoes().record_other_echo(now);
+      }
+    }
   }
 
   /// Cancels the other links to the gateway of `opened`, where a second Hello would replace the first connection.
@@ -141,10 +155,14 @@ class LinkSet {
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
   static constexpr Duration kReleasedBackoff = 10s;
-  // The two round trips of a handshake on a long path. It doubles with each repetition.
+  // The two round trips of a handshake on a long path. It doubles after the first repetition.
   static constexpr Duration kDialRepeatInterval = 300ms;
+  // For one gateway, which admits eight streams of a session.
+  static constexpr std::size_t kMaxParallelDialCount = 4;
   // TCP has retransmitted three times by then, and waits as long again before each further attempt.
   static constexpr Duration kStalledStreamTimeout = 1500ms;
+  // The path challenge and the echo, and the loss of each.
+  static constexpr int kFirstEchoRoundTripCount = 5;
   // After an outage or a pause, a silent link that is intact has this long to echo before a new one replaces it.
   static constexpr Duration kReplacementDelay = 250ms;
   // A search with this many links has enough alternatives without repeating a dial.
@@ -152,8 +170,11 @@ class LinkSet {
 
   [[nodiscard]] static bool is_stream_stalled(const Link& link, Timestamp now) {
     // A cut that follows the handshake leaves the Hello to TCP's retransmissions.
-    if (link.get_phase() == LinkPhase::dialling) return now - link.get_parameters().dial_time >= kStalledStreamTimeout;
-    return link.is_established() && link.get_echoes().get_unanswered_time() >= kStalledStreamTimeout;
+    if (link.get_phase() == LinkPhase::dialling) return link.get_hello_delay(now) >= kStalledStreamTimeout;
+    // On a slow path or host, a new link would need as long as this one for its first echo.
+    const Duration first_echo_timeout =
+        link.get_echoes().has_echoed() ? 0s : kFirstEchoRoundTripCount * link.get_hello_delay(now);
+    return link.is_established() && link.get_stall_duration(now) >= std::max(kStalledStreamTimeout, first_echo_timeout);
   }
 
   /// Returns the oldest link to `target`, which stands for its parallel dials.

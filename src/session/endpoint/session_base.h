@@ -26,6 +26,7 @@ class SessionBase : public Interface {
     Link* link = find_link(link_id);
     if (link == nullptr) return;
     links_.mark_opened(*link, now);
+    links_.record_answer(*link, now);
     send_due_hellos(now);
   }
 
@@ -161,10 +162,8 @@ class SessionBase : public Interface {
   bool handle_echo(Link& link, const ClockOffset::Sample& sample, Timestamp now) {
     const bool was_silent = link.get_echoes().is_silent();
     if (!link.handle_echo(sample, now)) return false;
-    if (was_silent) links_.cancel_parallel_dials(link);
-    for (Link& other : links_) {
-      if (&other != &link) other.get_echoes().record_other_echo(now);
-    }
+    if (was_silent && !link.get_echoes().is_silent()) links_.cancel_parallel_dials(link);
+    links_.record_answer(link, now);
     return true;
   }
 
@@ -223,6 +222,7 @@ class SessionBase : public Interface {
       return;
     }
     link.handle_welcome(welcome, now);
+    links_.record_answer(link, now);
     if (handover_deadline_) {
       link.restrict_to_handovers();
       return;
@@ -340,6 +340,7 @@ class SessionBase : public Interface {
       return;
     for (Link& link : links_) link.set_finished();
     remove_finished_links(now);
+    handovers_.erase_stored_records();
     report_state(SessionState::closed, get_enum_name(reason), now);
   }
 

@@ -96,6 +96,9 @@ bool GatewaySession::replace_peer(Peer& current, Peer& peer, Timestamp now) {
       close_peer(peer, CloseReason::replaced, now);
       return false;
     }
+  } else if (peer.stream.get_hello_age() < current.stream.get_hello_age()) {
+    close_peer(peer, reason, now);  // TCP has retransmitted the Hello of a stream that the instance abandoned.
+    return false;
   }
   close_peer(current, reason, now);
   return true;

@@ -38,6 +38,7 @@ void PeerStream::close_stream() {
 void PeerStream::handle_hello(const Hello& hello, Timestamp now) {
   instance_id_ = hello.instance_id;
   has_hello_ = true;
+  hello_age_ = hello.instance_age;
   instance_start_time_ = std::min(instance_start_time_, now - std::max(hello.instance_age, 0ns));
   membership_digest_ = hello.membership_digest;
 }

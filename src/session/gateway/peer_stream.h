@@ -58,6 +58,8 @@ class PeerStream {
   [[nodiscard]] const TokenClaims& get_claims() const { return claims_; }
   [[nodiscard]] std::uint32_t get_weight() const { return weight_; }
   [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
+  /// Returns how old the instance was when it sent its Hello, which orders its streams.
+  [[nodiscard]] Duration get_hello_age() const { return hello_age_; }
   [[nodiscard]] Timestamp get_instance_start_time() const { return instance_start_time_; }
 
  private:
@@ -72,6 +74,7 @@ class PeerStream {
   TokenClaims claims_;
   std::uint64_t instance_id_ = 0;
   Timestamp instance_start_time_ = kNever;
+  Duration hello_age_{};
   std::uint64_t membership_digest_ = 0;
   std::vector<std::pair<std::uint64_t, LedgerReceipt>> pending_receipts_;  // With their ledger tickets.
   std::vector<TokenBucket> message_limits_;                                // By PeerChannel.

@@ -109,6 +109,18 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     6009463,     // A simulated tunnelled datagram lacked the overflow counter that a real one has.
     1004001979,  // A cut came between a new client's handshake and its Hello, and the client did not dial again.
     1004000577,  // The endpoints had forgotten a gateway that could not register again.
+    6012395,     // A client's handshakes with other gateways did not count as proof that its own link works.
+    1004000076, 1004000881, 1004001770,  // A frame's row held a pacing rate from before an outage.
+    20000444,                            // It held the rate of a later probe, on a link that had become faster.
+    1004000999, 1004001993, 1004002289, 1004002341,  // After a cut, the gateway's Close waited in TCP's back-off.
+    1004000196,        // An echo from before a cut cancelled the dials, while the other direction was still stalled.
+    1020000837,        // A draining gateway's echoes kept the desktop from repeating its dials.
+    1020006416,        // So did the pings in a tunnel that was cut towards the gateway.
+    4022770, 9004898,  // A new session did not repeat a dial that lost two SYNs.
+    9001221,           // A restarted desktop repeated an epoch, and its frame was called gateway_failed.
+    4015672,           // A paused client had retired a reordered datagram's gap before it saw the overflow.
+    20006305, 1020006666,    // No later datagram revealed that overflow.
+    1004002312, 1020005201,  // The last report counted a reordered or tunnelled datagram as lost.
 });
 
 struct OpenSeed {
@@ -120,9 +132,8 @@ struct OpenSeed {
 
 /// Seeds that still fail. Each must fail in its clauses and in no other, so a fix must move it to kRegressionSeeds.
 constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
-    {717, "fair_share"},       // A keyframe storm after three stalls.
-    {273, "fair_share"},       // A flow overfills its link's queue, and then pauses.
-    {6012395, "resume_time"},  // The standby and the primary fail, and a Wi-Fi scan delays the keyframe.
+    {717, "fair_share"},  // A keyframe storm after three stalls.
+    {273, "fair_share"},  // A flow overfills its link's queue, and then pauses.
     // The uplink limits the flow.
     {4008213, "fair_share"},
     {4011496, "fair_share"},
@@ -160,28 +171,13 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {1004002433, "fair_share"},
     // The pacing rate exceeds its limit on a steady link.
     {4008330, "pacing_rate"},
-    {1004000076, "pacing_rate"},
     {1004000241, "pacing_rate"},
-    {1004000881, "pacing_rate"},
-    {1004001770, "pacing_rate"},
-    // A session resumes late or never after a partition.
-    {1004000196, "resume_time"},
-    {1004000999, "true_reason resume_time session_start"},
-
-    {1004001993, "resume_time session_start"},
-    {1004002289, "resume_time session_start"},
-    {1004002341, "resume_time session_start"},
     // Not diagnosed.
-    {4015672, "ledger_delivery"},
-    {4022770, "session_start"},
-    {9001221, "true_reason"},
     {9001427, "fair_share"},
     {9001782, "fair_share"},
     {9002088, "pacing_rate"},
     {9004622, "fair_share"},
-    {9004898, "session_start"},
     {9005119, "fair_share"},
-    {1004002312, "ledger_delivery"},
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
