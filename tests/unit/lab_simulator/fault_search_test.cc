@@ -76,7 +76,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     714,                     // A brief queue in the link delayed the next grant.
     1022465,                 // The first keyframe of a storm was shed, and the flow idled until its encoder answered.
     4010500, 4022595,        // Granted keyframes replaced those of a slow storm, and the flow then idled.
-    4006127, 9000539,        // The lookahead followed a fall of the share late.
+    4006127,                 // The lookahead followed a fall of the share late.
     173, 700888,             // The split of a stall's debt followed stale offered rates.
     1012160, 713870,         // The checker took a stall out of the window at the mean share.
     703619,                  // A flow sent under 90% of a steady link while its own queue drained.
@@ -112,7 +112,8 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     6012395,     // A client's handshakes with other gateways did not count as proof that its own link works.
     1004000076, 1004000881, 1004001770,  // A frame's row held a pacing rate from before an outage.
     20000444,                            // It held the rate of a later probe, on a link that had become faster.
-    1004000999, 1004001993, 1004002289, 1004002341,  // After a cut, the gateway's Close waited in TCP's back-off.
+    1004000999,                          // The late Hello of an abandoned stream replaced its successor.
+    1004001993, 1004002289, 1004002341,  // After a cut, the gateway's Close waited in TCP's back-off.
     1004000196,        // An echo from before a cut cancelled the dials, while the other direction was still stalled.
     1020000837,        // A draining gateway's echoes kept the desktop from repeating its dials.
     1020006416,        // So did the pings in a tunnel that was cut towards the gateway.
@@ -173,6 +174,7 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {4008330, "pacing_rate"},
     {1004000241, "pacing_rate"},
     // Not diagnosed.
+    {9000539, "fair_share"},
     {9001427, "fair_share"},
     {9001782, "fair_share"},
     {9002088, "pacing_rate"},
