@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """Starts idle gateway processes on three real etcd members, all on loopback, and measures how long the whole fleet
-takes to learn of a join, a leave, a crash and a revocation. Run `scripts/setup test` first."""
+takes to learn of a join, a leave, a crash and a revocation, and to recover from an outage of etcd.
+Run `scripts/setup test` first."""
 
 import argparse
 import contextlib
@@ -17,12 +18,13 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
 from process_samples import sample_process
 
 from fleet import Fleet, Gateway
-from lab import ExternalService, wait_until
+from lab import ExternalService, count_registrations, wait_until
 
 # The gateways record when they learned of a change, so nothing polls them until the 5 s target has passed.
 QUIET_PERIOD_S = 6
 TIMEOUT_S = 300
-START_BATCH_SIZE = 50
+# Longer than a lease, and long enough for every gateway to reach its longest back-off.
+OUTAGE_DURATION_S = 8
 SESSION_BUCKET_COUNT = 61
 
 
@@ -53,6 +55,21 @@ def measure_revocation_delay(gateways: list[Gateway], origin: Gateway, session_i
     return max(path.stat().st_mtime for path in paths) - start_time
 
 
+def print_outage_recovery(gateways: list[Gateway], etcd: ExternalService, action: str) -> None:
+    """Prints the time from etcd's return until every gateway is connected to it, and how many lists changed."""
+    stop_time_ns = time.time_ns()
+    etcd.apply_action(action)
+    time.sleep(OUTAGE_DURATION_S)
+    etcd.apply_action("start")
+    start_time = time.time()
+    for gateway in gateways:
+        wait_until(lambda gateway=gateway: gateway.get_status()["directory_connected"], TIMEOUT_S)
+    wait_until(lambda: count_registrations(etcd) == len(gateways), TIMEOUT_S)
+    recovery_s = time.time() - start_time
+    changed_count = sum(gateway.call_api("GET", "/v1/members")["change_time_ns"] > stop_time_ns for gateway in gateways)
+    print(f"etcd {action} and start: recovered in {recovery_s:.2f} s; {changed_count} lists changed", flush=True)
+
+
 def print_idle_cost(gateways: list[Gateway], duration_s: float = 10) -> None:
     start_cpu_s = fmean(sample_process(gateway.process.pid).cpu_s for gateway in gateways)
     time.sleep(duration_s)
@@ -65,13 +82,14 @@ def print_idle_cost(gateways: list[Gateway], duration_s: float = 10) -> None:
 
 def run_benchmark(fleet: Fleet, etcd: ExternalService, gateway_count: int, repeat_count: int) -> None:
     settings = {"etcd_endpoints": etcd.urls, "log_level": "warning"}
-    gateways: list[Gateway] = []
     start_time = time.time()
-    while len(gateways) < gateway_count:
-        gateways += fleet.start_gateways(min(START_BATCH_SIZE, gateway_count - len(gateways)), **settings)
+    gateways = fleet.start_gateways(gateway_count, **settings)
     start_s = measure_membership_delay(gateways, start_time)
     print(f"{gateway_count} gateways on {os.cpu_count()} cores started and converged in {start_s:.2f} s", flush=True)
     print_idle_cost(gateways)
+
+    for action in ("stop", "wipe"):
+        print_outage_recovery(gateways, etcd, action)
 
     for _ in range(repeat_count):
         for signal_number in (signal.SIGTERM, signal.SIGKILL):

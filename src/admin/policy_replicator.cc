@@ -18,6 +18,11 @@ constexpr Duration kFastReconciliationInterval = 200ms;
 constexpr Duration kFastModeDuration = 3s;
 /// After a failed attempt, this many peers are tried at once: with half the fleet down, 99.6% of retries succeed.
 constexpr std::size_t kRetryPeerCount = 8;
+/// A catch-up round ends once this many peers have answered that they are catching up too. About as many gateways of
+/// the fleet, drawn for each round, try every peer regardless, and the others get the result from them.
+constexpr std::size_t kCatchUpSampleSize = 8;
+/// The interval between catch-up rounds for each member. A fleet of any size then makes under 3,500 calls a second.
+constexpr Duration kCatchUpIntervalPerMember = 5ms;
 /// Finds an archive that was wiped or restored.
 constexpr Duration kArchiveInterval = 1min;
 /// A gateway whose table has changed waits this long for each member, so the fleet connects about once in this time.
@@ -37,17 +42,16 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
       fleet_(fleet),
       archive_location_(std::move(archive_location)),
       progress_{.previous_peer_ids = policy.get_previous_peer_ids(), .is_membership_static = is_membership_static},
-      reconciliation_time_(get_monotonic_time()) {
-  catch_up_table();
-  if (!policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
+      reconciliation_time_(get_monotonic_time()),
+      archive_backoff_(generate_random<std::uint64_t>()) {
+  if (catch_up_table() && !policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
   if (!policy_.is_synchronized()) {
     spdlog::info("tokens are refused until the policy table is current; no answer yet from gateways [{}]",
                  fmt::join(progress_.list_missing_peers(), ", "));
   }
   save_table();
   // The random phase spreads the connections of gateways that start together.
-  archive_attempt_time_ =
-      get_monotonic_time() - Duration{generate_random<std::uint64_t>() % compute_upload_interval(fleet_).count()};
+  archive_attempt_time_ = get_monotonic_time() - generate_random_delay(compute_upload_interval(fleet_));
   task_.emplace("vuora-policy", [this] { return run_iteration(); });
   archive_task_.emplace("policy-archive", [this] { return run_archive_iteration(); });
 }
@@ -101,17 +105,17 @@ Duration PolicyReplicator::get_reconciliation_age() const { return get_monotonic
 Duration PolicyReplicator::run_iteration() {
   broadcast_entries();
   const Timestamp now = get_monotonic_time();
-  const bool is_catching_up = !policy_.is_synchronized();
-  const Duration interval =
-      is_catching_up || now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
+  if (!policy_.is_synchronized() && now >= catch_up_time_ + kCatchUpIntervalPerMember * fleet_.get_member_count()) {
+    catch_up_table();
+    save_table();
+  }
+  const Duration interval = now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
   if (now >= attempt_time_ + interval) {
     attempt_time_ = now;
     policy_.expire_entries();
-    const std::vector<FleetMember> peers =
-        fleet_.sample_peers(has_attempt_failed_ || is_catching_up ? kRetryPeerCount : 1);
+    const std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
     has_attempt_failed_ = call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); }) == 0;
     if (!has_attempt_failed_ || peers.empty()) reconciliation_time_ = now;
-    if (!policy_.is_synchronized()) catch_up_table();
     save_table();
   }
   return kFastReconciliationInterval;
@@ -131,15 +135,23 @@ void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   if (!entries.empty()) call_peer(peer.peer_address, policy_, PolicyPush{std::move(entries)});
 }
 
-void PolicyReplicator::catch_up_table() {
+bool PolicyReplicator::catch_up_table() {
+  catch_up_time_ = get_monotonic_time();
   progress_.is_membership_known = fleet_.is_complete();
   progress_.peer_ids = fleet_.get_peer_ids();
-  const std::set<GatewayId> missing_ids = progress_.list_missing_peers();
-  fleet_.call_any_peer([&](const FleetMember& peer) {
-    if (missing_ids.contains(peer.addresses.gateway_id)) reconcile_with_peer(peer);
-    if (!policy_.is_synchronized()) throw std::runtime_error("it is catching up too");
+  const bool tries_every_peer = generate_random<std::uint32_t>() % fleet_.get_member_count() <= kCatchUpSampleSize;
+  std::atomic<std::size_t> answer_count = 0;
+  const bool has_ended_early = fleet_.call_any_peer([&](const FleetMember& peer) {
+    const auto has_round_ended = [&] {
+      return policy_.is_synchronized() || (!tries_every_peer && answer_count >= kCatchUpSampleSize);
+    };
+    if (has_round_ended()) return;
+    reconcile_with_peer(peer);
+    ++answer_count;
+    if (!has_round_ended()) throw std::runtime_error("it is catching up too");
   });
-  judge_progress();
+  if (!has_ended_early) judge_progress();
+  return !has_ended_early;
 }
 
 void PolicyReplicator::judge_progress() {
@@ -163,6 +175,8 @@ Duration PolicyReplicator::run_archive_iteration() {
   if (!is_synchronized || get_reconciliation_age() > kIsolationTimeout || now >= archive_attempt_time_ + interval) {
     archive_attempt_time_ = now;
     archived_digests_ = reconcile_with_archive() && is_synchronized ? std::optional(digests) : std::nullopt;
+    if (!archived_digests_)
+      return kReconciliationInterval + archive_backoff_.choose_retry_delay(fleet_.get_member_count(), now);
   }
   return kReconciliationInterval;
 }

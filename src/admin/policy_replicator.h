@@ -3,6 +3,7 @@
 #include "admin/catch_up.h"
 #include "admin/fleet.h"
 #include "admin/peer_channel.h"
+#include "directory/fleet_backoff.h"
 #include "directory/operation_health.h"
 #include "io/periodic_task.h"
 
@@ -14,7 +15,7 @@ namespace vuora {
 /// table of a synchronized peer, or its CatchUpProgress is sufficient. Thread-safe.
 class PolicyReplicator {
  public:
-  /// Blocks until the table is synchronized, or every peer and the archive have been tried once.
+  /// Blocks until the table is synchronized, or the first catch-up round has ended.
   PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static, std::string archive_location);
 
   /// Applies `entry`, and returns once it is on this gateway's disk and, in a fleet, on another gateway's.
@@ -33,8 +34,8 @@ class PolicyReplicator {
  private:
   Duration run_iteration();
   void reconcile_with_peer(const FleetMember& peer);
-  /// Tries the peers that have not answered yet, until one is synchronized.
-  void catch_up_table();
+  /// Runs a catch-up round, which calls peers until one is synchronized. Returns whether it tried all of them in vain.
+  bool catch_up_table();
   /// Marks the table as synchronized if the answers so far suffice.
   void judge_progress();
   void save_table();
@@ -54,10 +55,12 @@ class PolicyReplicator {
   std::vector<PolicyEntry> pending_entries_;
   std::atomic<Timestamp> reconciliation_time_;
   std::atomic<Timestamp> fast_mode_end_time_;
-  Timestamp attempt_time_;  // Only the task uses this and the next.
+  Timestamp attempt_time_;  // Only the task uses this and the next two.
+  Timestamp catch_up_time_;
   bool has_attempt_failed_ = false;
   OperationHealth disk_health_{"saving the policy table"};
-  Timestamp archive_attempt_time_;  // Only the archive task uses this and the next.
+  Timestamp archive_attempt_time_;  // Only the archive task uses this and the next two.
+  FleetBackoff archive_backoff_;
   std::optional<PolicyTable::Digests> archived_digests_;
   OperationHealth archive_health_{"reconciling the policy table with the archive"};
   std::optional<PeriodicTask> task_;

@@ -5,7 +5,9 @@
 
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
+#include "io/clock.h"
 #include "io/file.h"
 #include "io/random.h"
 
@@ -16,12 +18,16 @@ using nlohmann::json;
 
 /// Short enough that a lease outlives one unanswered renewal.
 constexpr Duration kCallTimeout = 1s;
-/// etcd spends a bcrypt hash on each authentication, and a whole fleet authenticates after etcd restarts.
-constexpr Duration kAuthenticationTimeout = 15s;
+/// For an authentication, which costs etcd a bcrypt hash, and for a listing. A whole fleet makes these calls after an
+/// outage, and etcd's work on one that has timed out is wasted.
+constexpr Duration kLongCallTimeout = 15s;
 /// By default, etcd sends a progress notification on a watch that was quiet for 10 to 20 minutes.
 constexpr Duration kWatchTimeout = 25min;
 /// etcd puts at most 1,000 revisions in one watch response.
 constexpr std::size_t kMaxWatchResponseSize = 16'000'000;
+/// More changes than this within kBurstWindow cost etcd more in separate responses than a new watch does.
+constexpr std::size_t kBurstChangeCount = 16;
+constexpr Duration kBurstWindow = 1s;
 
 std::string encode_base64(std::string_view text) {
   ByteVector output(((text.size() + 2) / 3 * 4) + 1);
@@ -42,32 +48,59 @@ json create_key_range(const std::string& prefix) {
   return {{"key", encode_base64(prefix)}, {"range_end", encode_base64(range_end)}};
 }
 
-void add_entry(EtcdEntries& entries, const std::string& prefix, const json& key_value, bool is_deleted) {
-  std::optional<std::string>& value = entries[decode_base64(key_value.at("key")).substr(prefix.size())];
-  value = is_deleted ? std::nullopt : std::optional(decode_base64(key_value.value("value", "")));
-}
+std::int64_t parse_revision(const json& text) { return std::stoll(text.get<std::string>()); }
 
-EtcdEntries parse_listing(const std::string& prefix, const json& response) {
-  EtcdEntries entries;
-  for (const json& key_value : response.value("kvs", json())) add_entry(entries, prefix, key_value, false);
-  return entries;
-}
-
-EtcdEntries parse_watch_response(const std::string& prefix, std::string_view line) {
-  const json result = json::parse(line).value("result", json());
+json parse_watch_events(std::string_view line) {
+  json response = json::parse(line);
+  json& result = response["result"];
   if (result.is_null() || result.value("canceled", false) || result.contains("compact_revision")) {
     // Besides compaction, the usual cause of a cancellation is an expired authentication token.
     throw HttpError(result.is_null() ? kHttpUnavailable : kHttpUnauthorized,
                     fmt::format("etcd ended the watch: {:.300}", line));
   }
-  EtcdEntries entries;
-  for (const json& event : result.value("events", json())) {
-    add_entry(entries, prefix, event.at("kv"), event.value("type", "PUT") == "DELETE");
-  }
-  return entries;
+  return std::move(result["events"]);
 }
 
 }  // namespace
+
+/// How much of etcd's history has been read.
+class EtcdClient::History {
+ public:
+  /// The latest write of a key. Lease ids are unique, so no other history of the cluster contains it.
+  struct Write {
+    std::int64_t revision = 0;
+    LeaseId lease_id;
+
+    auto operator<=>(const Write&) const = default;
+  };
+
+  History(std::size_t prefix_size, std::int64_t revision) : prefix_size_(prefix_size), revision_(revision) {}
+
+  static Write parse_write(const json& key_value) {
+    return {parse_revision(key_value.at("mod_revision")), key_value.value("lease", "")};
+  }
+
+  /// Records a key of a listing or of a watch event, and adds it to `entries`.
+  void read_entry(const json& key_value, bool is_deleted, EtcdEntries& entries) {
+    const std::string key = decode_base64(key_value.at("key")).substr(prefix_size_);
+    const Write& write = writes_[key] = parse_write(key_value);
+    revision_ = std::max(revision_, write.revision);
+    if (is_deleted) writes_.erase(key);
+    entries[key] = is_deleted ? std::nullopt : std::optional(decode_base64(key_value.value("value", "")));
+  }
+
+  [[nodiscard]] std::int64_t get_revision() const { return revision_; }
+
+  /// Returns a revision of 0 if no key exists.
+  [[nodiscard]] Write find_newest_write() const {
+    return writes_.empty() ? Write{} : std::ranges::max(std::views::values(writes_));
+  }
+
+ private:
+  std::size_t prefix_size_;
+  std::int64_t revision_;
+  std::map<std::string, Write> writes_;
+};
 
 /// The connections to one etcd member, and their authentication token.
 class EtcdClient::Endpoint {
@@ -75,7 +108,7 @@ class EtcdClient::Endpoint {
   Endpoint(const std::string& url, const EtcdConfig& config)
       : call_client(url, config.tls, kCallTimeout, kCallTimeout),
         watch_client(url, config.tls, kCallTimeout, kWatchTimeout),
-        authentication_client(url, config.tls, kCallTimeout, kAuthenticationTimeout) {
+        long_call_client(url, config.tls, kCallTimeout, kLongCallTimeout) {
     if (config.user.empty()) return;
     credentials_ = json{{"name", config.user}, {"password", read_secret_file(config.password_file)}}.dump();
   }
@@ -96,9 +129,12 @@ class EtcdClient::Endpoint {
     }
   }
 
+  /// Precedes a long call, so that a silent member fails within kCallTimeout.
+  void require_response() { call_client.send_request({"GET", "/version"}); }
+
   HttpClient call_client;
   HttpClient watch_client;
-  HttpClient authentication_client;
+  HttpClient long_call_client;
 
  private:
   static json parse_response(const std::string& path, const HttpResponse& response) {
@@ -110,9 +146,9 @@ class EtcdClient::Endpoint {
   std::string get_token() {
     const std::scoped_lock lock(token_mutex_);
     if (!token_.empty()) return token_;
-    call_client.send_request({"GET", "/version"});  // A silent member fails here, within kCallTimeout.
+    require_response();
     const HttpCall call{"POST", "/v3/auth/authenticate", credentials_};
-    token_ = parse_response(call.path, authentication_client.send_request(call)).at("token");
+    token_ = parse_response(call.path, long_call_client.send_request(call)).at("token");
     return token_;
   }
 
@@ -158,34 +194,69 @@ bool EtcdClient::claim_key(const std::string& key, const std::string& value, con
 }
 
 EtcdEntries EtcdClient::list_entries() {
-  return parse_listing(key_prefix_, get_endpoint().call_method("/v3/kv/range", create_key_range(key_prefix_)));
+  Endpoint& endpoint = get_endpoint();
+  endpoint.require_response();
+  json listing = endpoint.call_method(endpoint.long_call_client, "/v3/kv/range", create_key_range(key_prefix_));
+  auto history = std::make_unique<History>(key_prefix_.size(), parse_revision(listing.at("header").at("revision")));
+  EtcdEntries entries;
+  for (const json& key_value : listing["kvs"]) history->read_entry(key_value, false, entries);
+  history_ = std::move(history);
+  return entries;
 }
 
-void EtcdClient::watch_entries(const EntryHandler& handle_listing, const EntryHandler& handle_changes) {
-  // Every watch starts with a listing: an old revision may be compacted, or lie in the future of a restored cluster.
-  Endpoint& endpoint = get_endpoint();
+bool EtcdClient::verify_history() {
+  // A wiped or restored cluster reuses revisions, and a watch from one of them would miss changes without an error.
+  const History::Write newest_write = history_->find_newest_write();
   json range = create_key_range(key_prefix_);
-  const json listing = endpoint.call_method(endpoint.watch_client, "/v3/kv/range", range);
-  handle_listing(parse_listing(key_prefix_, listing));
-  range["start_revision"] = std::stoll(listing.at("header").at("revision").get<std::string>()) + 1;
+  range["revision"] = history_->get_revision();
+  range["min_mod_revision"] = newest_write.revision;
+  try {
+    Endpoint& endpoint = get_endpoint();
+    const json key_values = endpoint.call_method(endpoint.long_call_client, "/v3/kv/range", range)["kvs"];
+    return key_values.size() == 1 && History::parse_write(key_values.front()) == newest_write;
+  } catch (const HttpError& error) {
+    if (error.status_code != kHttpBadRequest) throw;
+    return false;  // The revision is compacted, or in the future.
+  }
+}
+
+void EtcdClient::watch_entries(const EntryHandler& handle_changes) {
+  json range = create_key_range(key_prefix_);
+  range["start_revision"] = history_->get_revision() + 1;
   range["progress_notify"] = true;
 
-  std::string input;
-  endpoint.call_method(endpoint.watch_client, "/v3/watch", {{"create_request", range}}, [&](std::string_view data) {
-    input += data;
-    for (std::size_t end = input.find('\n'); end != std::string::npos; end = input.find('\n')) {
-      handle_changes(parse_watch_response(key_prefix_, std::string_view(input).substr(0, end)));
-      input.erase(0, end + 1);
+  Timestamp window_end_time;
+  std::size_t window_change_count = 0;
+  const auto handle_response = [&](std::string_view line) {
+    EtcdEntries entries;
+    for (const json& event : parse_watch_events(line)) {
+      history_->read_entry(event.at("kv"), event.value("type", "PUT") == "DELETE", entries);
     }
+    handle_changes(entries);
+    if (const Timestamp now = get_monotonic_time(); now >= window_end_time) {
+      window_end_time = now + kBurstWindow;
+      window_change_count = 0;
+    }
+    window_change_count += entries.size();
+  };
+  std::string input;
+  Endpoint& endpoint = get_endpoint();
+  endpoint.call_method(endpoint.watch_client, "/v3/watch", {{"create_request", range}}, [&](std::string_view data) {
+    for (std::size_t end = data.find('\n'); end != std::string_view::npos; end = data.find('\n')) {
+      handle_response(std::exchange(input, {}).append(data, 0, end));
+      data.remove_prefix(end + 1);
+    }
+    input += data;
     if (input.size() > kMaxWatchResponseSize) throw std::runtime_error("a watch response of etcd exceeds 16 MB");
+    return window_change_count <= kBurstChangeCount;
   });
-  throw std::runtime_error("etcd closed the watch");
+  if (window_change_count <= kBurstChangeCount) throw std::runtime_error("etcd closed the watch");
 }
 
 void EtcdClient::cancel_long_calls() {
   for (const auto& endpoint : endpoints_) {
     endpoint->watch_client.cancel_request();
-    endpoint->authentication_client.cancel_request();
+    endpoint->long_call_client.cancel_request();
   }
 }
 

@@ -12,7 +12,7 @@ using EtcdEntries = std::map<std::string, std::optional<std::string>>;
 using LeaseId = std::string;  // etcd's JSON API represents a 64-bit integer as decimal text.
 
 /// The calls of etcd's v3 JSON API that the directory needs, on keys under the configured prefix. Each call uses the
-/// current endpoint and throws std::exception if it fails. One thread may watch while another makes the other calls.
+/// current endpoint and throws std::exception if it fails. One thread may list and watch while another holds a lease.
 class EtcdClient {
  public:
   using EntryHandler = std::function<void(const EtcdEntries&)>;
@@ -31,20 +31,26 @@ class EtcdClient {
   /// Stores the entry under the lease. Returns false, and stores nothing, if the key has another value.
   [[nodiscard]] bool claim_key(const std::string& key, const std::string& value, const LeaseId& lease_id);
 
+  /// Returns all entries. The next watch continues from them.
   [[nodiscard]] EtcdEntries list_entries();
-  /// Lists the entries, and then passes on each change. It ends only by an exception.
-  [[noreturn]] void watch_entries(const EntryHandler& handle_listing, const EntryHandler& handle_changes);
-  /// Makes a watch or an authentication in progress fail.
+  /// Returns false if a watch cannot continue without a listing: etcd was compacted, wiped or restored since.
+  [[nodiscard]] bool verify_history();
+  /// Passes on each change after the last listing or watch. Returns in a burst of changes: etcd sends the rest to a
+  /// later watch in one response, at a fifth of the cost.
+  void watch_entries(const EntryHandler& handle_changes);
+  /// Makes a listing, a watch or an authentication in progress fail.
   void cancel_long_calls();
 
  private:
   class Endpoint;
+  class History;
 
   [[nodiscard]] Endpoint& get_endpoint() const { return *endpoints_[endpoint_index_ % endpoints_.size()]; }
 
   std::string key_prefix_;
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
   std::atomic<std::size_t> endpoint_index_;
+  std::unique_ptr<History> history_;
 };
 
 }  // namespace vuora

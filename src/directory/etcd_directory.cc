@@ -15,9 +15,13 @@ namespace {
 /// etcd deletes expired leases every 0.5 s, so a crashed gateway leaves within 3.5 s. Two renewals may fail.
 constexpr std::chrono::seconds kLeaseTimeToLive = 3s;
 constexpr Duration kRenewalInterval = 1s;
-
-/// Spreads the listings of a fleet whose watches ended together.
-Duration choose_watch_retry_delay() { return 100ms + std::chrono::milliseconds{generate_random<unsigned>() % 1'000}; }
+/// The least time between two watches. With up to 0.5 s of jitter, a crash in a burst is still known within 5 s.
+constexpr Duration kWatchPause = 500ms;
+/// No cluster is wiped and serving again this soon after its last answer.
+constexpr Duration kHistoryValidity = 1'500ms;
+/// The cache serves only a start during an outage of etcd. A fleet of 1,000 writes it within 30 s of a change: at once,
+/// that is 120 MB and 2,000 syncs for each change, on disks that gateways and etcd may share.
+constexpr Duration kCacheDelayPerMember = 30ms;
 
 MemberChanges parse_entries(const EtcdEntries& entries) {
   MemberChanges changes;
@@ -60,24 +64,33 @@ EtcdDirectory::EtcdDirectory(const EtcdConfig& config, const FleetMember& local_
     : local_member_(local_member),
       cache_file_(std::move(cache_file)),
       client_(config),
+      grant_backoff_(generate_random<std::uint64_t>()),
+      watch_backoff_(generate_random<std::uint64_t>()),
       view_(local_member, read_cached_members(cache_file_), static_members) {
   MemberChanges listing;
-  try_endpoints([&] { listing = parse_entries(client_.list_entries()); });
+  try_endpoints([&] {
+    listing = parse_entries(client_.list_entries());
+    apply_listing(listing);
+  });
   const GatewayId local_id = local_member.addresses.gateway_id;
   if (listing[local_id].value_or(local_member) != local_member) throw create_duplicate_id_error(local_id);
-  view_.apply_listing(listing, get_monotonic_time());
   const auto run_watch = [this] {
-    watch_health_.run_operation([this] { watch_directory(); });
-    return choose_watch_retry_delay();
+    Duration delay{};
+    if (watch_health_.run_operation([&] { delay = watch_directory(); })) return delay;
+    history_expiry_time_ = {};
+    return kWatchPause + watch_backoff_.choose_retry_delay(get_member_count(), get_monotonic_time());
   };
   watch_task_.emplace("vuora-watch", run_watch, [this] { client_.cancel_long_calls(); });
 }
 
 EtcdDirectory::~EtcdDirectory() {
   is_stopping_ = true;
+  watch_task_.reset();
   registration_task_.reset();
-  if (!lease_id_ || !registration_health_.is_healthy()) return;
-  registration_health_.run_operation([this] { client_.revoke_lease(*lease_id_); });
+  if (lease_id_ && registration_health_.is_healthy()) {
+    registration_health_.run_operation([this] { client_.revoke_lease(*lease_id_); });
+  }
+  if (cache_write_time_ != kNever) write_cache();
 }
 
 void EtcdDirectory::start_registration() {
@@ -95,11 +108,21 @@ void EtcdDirectory::try_endpoints(const std::function<void()>& call) {
   }
 }
 
+bool EtcdDirectory::renew_lease() {
+  if (lease_id_ && client_.renew_lease(*lease_id_)) return true;
+  // Each expiry and each registration is sent to every gateway, so prompt registrations would sustain an overload.
+  const Timestamp now = get_monotonic_time();
+  const auto delay_grant = [&] { next_grant_time_ = now + grant_backoff_.choose_retry_delay(get_member_count(), now); };
+  if (std::exchange(lease_id_, std::nullopt)) delay_grant();
+  if (next_grant_time_ >= now + kRenewalInterval) return false;
+  delay_grant();
+  is_key_claimed_ = false;
+  lease_id_ = client_.grant_lease(kLeaseTimeToLive);
+  return true;
+}
+
 void EtcdDirectory::renew_registration() {
-  if (!lease_id_ || !client_.renew_lease(*lease_id_)) {
-    is_key_claimed_ = false;
-    lease_id_ = client_.grant_lease(kLeaseTimeToLive);
-  }
+  if (!renew_lease()) return;
   // The watch reports a key that was deleted while its lease stayed alive.
   if (is_key_missing_.exchange(false)) is_key_claimed_ = false;
   if (is_key_claimed_) return;
@@ -108,33 +131,62 @@ void EtcdDirectory::renew_registration() {
   if (!is_key_claimed_) throw create_duplicate_id_error(local_id);
 }
 
-void EtcdDirectory::watch_directory() {
-  const auto handle_listing = [this](const EtcdEntries& entries) {
-    const std::scoped_lock lock(view_mutex_);
-    view_.apply_listing(parse_entries(entries), get_monotonic_time());
-    is_key_missing_ = !view_.is_local_member_registered();
-  };
-  const auto handle_changes = [this](const EtcdEntries& entries) {
-    watch_health_.record_success();
-    const MemberChanges changes = parse_entries(entries);
-    const std::scoped_lock lock(view_mutex_);
-    view_.apply_changes(changes, get_monotonic_time());
-    if (changes.contains(local_member_.addresses.gateway_id)) is_key_missing_ = !view_.is_local_member_registered();
-  };
+Duration EtcdDirectory::watch_directory() {
   try {
-    client_.watch_entries(handle_listing, handle_changes);
+    if (!has_listing_) apply_listing(parse_entries(client_.list_entries()));
+    if (get_monotonic_time() >= history_expiry_time_ && !client_.verify_history()) {
+      spdlog::info("etcd no longer has the last watched revision, so the directory will be listed again");
+      has_listing_ = false;
+      return watch_backoff_.choose_full_delay(get_member_count());
+    }
+    client_.watch_entries(std::bind_front(&EtcdDirectory::apply_changes, this));
+    history_expiry_time_ = get_monotonic_time() + kHistoryValidity;
   } catch (const std::exception&) {
     if (!is_stopping_) throw;
   }
+  return kWatchPause + generate_random_delay(kWatchPause);
+}
+
+void EtcdDirectory::apply_listing(const MemberChanges& listing) {
+  const std::scoped_lock lock(view_mutex_);
+  view_.apply_listing(listing, get_monotonic_time());
+  is_key_missing_ = !view_.is_local_member_registered();
+  has_listing_ = true;
+  history_expiry_time_ = get_monotonic_time() + kHistoryValidity;
+}
+
+void EtcdDirectory::apply_changes(const EtcdEntries& entries) {
+  watch_health_.record_success();
+  const MemberChanges changes = parse_entries(entries);
+  const std::scoped_lock lock(view_mutex_);
+  view_.apply_changes(changes, get_monotonic_time());
+  if (changes.contains(local_member_.addresses.gateway_id)) is_key_missing_ = !view_.is_local_member_registered();
 }
 
 void EtcdDirectory::poll_members(const std::function<void(const std::vector<FleetMember>&)>& apply_members) {
+  const Timestamp now = get_monotonic_time();
   std::unique_lock lock(view_mutex_);
-  const std::optional<std::vector<FleetMember>> members = view_.poll_members(get_monotonic_time());
+  const std::optional<std::vector<FleetMember>> members = view_.poll_members(now);
   lock.unlock();
-  if (!members) return;
-  apply_members(*members);
-  cache_health_.run_operation([&] { write_file_atomically(cache_file_, describe_members(*members).dump()); });
+  if (members) {
+    apply_members(*members);
+    if (cache_write_time_ == kNever)
+      cache_write_time_ = now + generate_random_delay(kCacheDelayPerMember * members->size());
+  }
+  if (now >= cache_write_time_) write_cache();
+}
+
+void EtcdDirectory::write_cache() {
+  cache_write_time_ = kNever;
+  std::unique_lock lock(view_mutex_);
+  const std::vector<FleetMember> members = view_.list_members();
+  lock.unlock();
+  cache_health_.run_operation([&] { write_file_atomically(cache_file_, describe_members(members).dump()); });
+}
+
+std::size_t EtcdDirectory::get_member_count() {
+  const std::scoped_lock lock(view_mutex_);
+  return view_.get_member_count();
 }
 
 }  // namespace vuora

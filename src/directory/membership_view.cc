@@ -31,7 +31,7 @@ void MembershipView::apply_changes(const MemberChanges& changes, Timestamp now) 
     if (gateway_id == local_id) continue;
     if (member) {
       has_changed_ |= std::exchange(entries_[gateway_id], {*member, true}).member != *member;
-    } else if (is_local_member_registered()) {
+    } else if (is_local_member_registered() && !changes.contains(local_id)) {
       has_changed_ |= entries_.erase(gateway_id) > 0;
     } else if (entries_.contains(gateway_id)) {
       entries_[gateway_id].is_registered = false;
@@ -45,6 +45,10 @@ std::optional<std::vector<FleetMember>> MembershipView::poll_members(Timestamp n
     has_changed_ |= std::erase_if(entries_, is_absent) > 0;
   }
   if (!std::exchange(has_changed_, false)) return std::nullopt;
+  return list_members();
+}
+
+std::vector<FleetMember> MembershipView::list_members() const {
   std::vector<FleetMember> members;
   for (const auto& [gateway_id, entry] : entries_) members.push_back(entry.member);
   return members;

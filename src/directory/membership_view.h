@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "directory/fleet_backoff.h"
 #include "directory/fleet_member.h"
 
 namespace vuora {
@@ -14,19 +15,22 @@ using MemberChanges = std::map<GatewayId, std::optional<FleetMember>>;
 class MembershipView {
  public:
   /// How long the directory must hold the local gateway before the absence of another one counts. A running gateway
-  /// registers again within about two seconds.
-  static constexpr Duration kRegistrationGracePeriod = 10s;
+  /// notices the loss of its lease within about two seconds, and then backs off.
+  static constexpr Duration kRegistrationGracePeriod = 2s + FleetBackoff::kMaxDelay;
 
   /// One of `static_members` need not register, so that a fleet can change to etcd one gateway at a time.
   MembershipView(FleetMember local_member, const std::vector<FleetMember>& cached_members,
                  const std::vector<FleetMember>& static_members = {});
 
-  /// Applies a complete listing, which starts a new watch.
+  /// Applies a complete listing.
   void apply_listing(const MemberChanges& listing, Timestamp now);
+  /// `changes` may merge many revisions, so a new local entry may hide the loss of the previous one.
   void apply_changes(const MemberChanges& changes, Timestamp now);
 
   /// Returns the list, in id order and with the local gateway, if it changed since the last call.
   [[nodiscard]] std::optional<std::vector<FleetMember>> poll_members(Timestamp now);
+  [[nodiscard]] std::vector<FleetMember> list_members() const;
+  [[nodiscard]] std::size_t get_member_count() const { return entries_.size(); }
   [[nodiscard]] bool is_local_member_registered() const { return grace_end_time_ != kNever; }
 
  private:

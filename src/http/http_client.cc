@@ -116,18 +116,25 @@ HttpResponse HttpClient::send_request(const HttpCall& call) {
   request.headers.insert(call.headers.begin(), call.headers.end());
   request.set_header("Content-Type", "application/json");
   std::exception_ptr receiver_error;  // httplib is not exception-safe.
+  int status_code = 0;
+  bool is_receiving = true;
   if (call.receive_data) {
+    request.response_handler = [&](const httplib::Response& response) {
+      status_code = response.status;
+      return true;
+    };
     request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
       try {
-        call.receive_data({data, size});
+        is_receiving = call.receive_data({data, size});
       } catch (const std::exception&) {
         receiver_error = std::current_exception();
       }
-      return !receiver_error;
+      return is_receiving && !receiver_error;
     };
   }
   httplib::Result result = client_->send(request);
   if (receiver_error) std::rethrow_exception(receiver_error);
+  if (!is_receiving) return {status_code};
   if (!result) {
     throw std::runtime_error(
         fmt::format("{} {}{} failed: {}", call.method, url_, call.path, describe_error(result.error())));

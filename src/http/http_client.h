@@ -28,8 +28,9 @@ struct HttpCall {
   std::string path;
   std::string body;  // JSON.
   std::map<std::string, std::string> headers;
-  /// Optional. Receives the body as it arrives, in place of HttpResponse::body. It may throw to end the call.
-  std::function<void(std::string_view data)> receive_data;
+  /// Optional. Receives the body as it arrives, in place of HttpResponse::body, and returns whether to continue.
+  /// An exception fails the call.
+  std::function<bool(std::string_view data)> receive_data;
 };
 
 /// Throws InputError unless `url` is http://host:port or https://host:port, or if a secret would cross the network

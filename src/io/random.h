@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace vuora {
 
@@ -13,6 +14,11 @@ template <typename Value>
   Value value{};
   fill_random_bytes({reinterpret_cast<std::uint8_t*>(&value), sizeof(value)});
   return value;
+}
+
+/// Returns a uniform delay under `maximum`, which must be positive.
+[[nodiscard]] inline Duration generate_random_delay(Duration maximum) {
+  return Duration{generate_random<std::uint64_t>() % maximum.count()};
 }
 
 }  // namespace vuora

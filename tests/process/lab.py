@@ -33,6 +33,14 @@ def run_vuora(*arguments, **options):
     return run_program(VUORA_BINARY, *arguments, **options)
 
 
+def run_etcdctl(url, *arguments, **options):
+    return run_program("etcdctl", "--command-timeout=30s", "--endpoints", url, *arguments, **options).stdout
+
+
+def count_registrations(etcd):
+    return len(run_etcdctl(etcd.urls[0], "get", "--prefix", "--keys-only", "/vuora/").split())
+
+
 def query_ledger(*arguments):
     return json.loads(run_vuora("ledger", "--format", "json", *arguments).stdout)
 

@@ -1,6 +1,8 @@
 """Membership on real etcd."""
 
+import base64
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -9,18 +11,23 @@ from pathlib import Path
 
 import pytest
 
-from fleet import allocate_address, create_certificate
-from lab import run_program, run_vuora, wait_until
+from fleet import allocate_address, create_certificate, send_request
+from lab import count_registrations, run_etcdctl, run_vuora, wait_until
 
 MEMBERSHIP_LIMIT_S = 5
 
 
-def run_etcdctl(url, *arguments, **options):
-    return run_program("etcdctl", "--command-timeout=30s", "--endpoints", url, *arguments, **options).stdout
+def register_members(etcd, gateway_ids):
+    """Writes one entry per revision, with no lease and no process behind it."""
+    entry = json.dumps(dict.fromkeys(("desktop_address", "client_address", "peer_address"), allocate_address()))
+    for gateway_id in gateway_ids:
+        fields = {"key": f"/vuora/gateways/{gateway_id}", "value": entry}
+        body = json.dumps({name: base64.b64encode(text.encode()).decode() for name, text in fields.items()})
+        assert send_request(etcd.urls[0].removeprefix("http://"), "POST", "/v3/kv/put", body)[0] == 200
 
 
-def count_registrations(etcd):
-    return len(run_etcdctl(etcd.urls[0], "get", "--prefix", "--keys-only", "/vuora/").split())
+def count_repeated_listings(gateway):
+    return gateway.log_file.read_text().count("will be listed again")
 
 
 def wait_for_members(gateways, timeout_s=MEMBERSHIP_LIMIT_S):
@@ -69,6 +76,38 @@ def test_outage_and_emptied_directory_never_shrink_the_list(etcd, fleet):
     wait_until(lambda: all(gateway.get_status()["directory_connected"] for gateway in gateways))
     # The time of the last change is part of the list, so this also excludes a transient change.
     assert [gateway.call_api("GET", "/v1/members") for gateway in gateways[:2]] == expected_lists
+
+
+def test_watch_continues_without_a_listing_unless_the_history_is_gone(etcd, fleet):
+    (gateway,) = fleet.start_gateways(1, etcd_endpoints=etcd.urls)
+
+    def wait_for_ids(gateway_ids):
+        wait_until(lambda: set(gateway_ids) <= set(gateway.get_member_ids()))
+
+    register_members(etcd, range(1, 61))  # A burst, which interrupts the watch.
+    etcd.apply_action("stop")
+    etcd.apply_action("start")
+    register_members(etcd, [61])
+    wait_for_ids(range(62))
+    assert count_repeated_listings(gateway) == 0
+
+    # The new cluster passes the gateway's last revision before the gateway notices the wipe.
+    gateway.process.send_signal(signal.SIGSTOP)
+    etcd.apply_action("wipe")
+    etcd.apply_action("start")
+    register_members(etcd, range(100, 200))
+    gateway.process.send_signal(signal.SIGCONT)
+    wait_for_ids(range(100, 200))
+    assert count_repeated_listings(gateway) == 1
+
+    gateway.process.send_signal(signal.SIGSTOP)
+    etcd.apply_action("stop")
+    etcd.apply_action("start")
+    register_members(etcd, [200, 201])
+    revision = json.loads(run_etcdctl(etcd.urls[0], "get", "--write-out=json", "/"))["header"]["revision"]
+    run_etcdctl(etcd.urls[0], "compact", revision)
+    gateway.process.send_signal(signal.SIGCONT)
+    wait_for_ids([200, 201])
 
 
 def test_membership_changes_arrive_while_one_etcd_member_is_silent(etcd, fleet):

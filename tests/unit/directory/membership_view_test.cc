@@ -64,6 +64,13 @@ TEST_F(MembershipViewTest, RemovesOnlyGatewaysThatDoNotRegisterAgain) {
   EXPECT_THAT(poll_ids_after(1ms), ElementsAre(0, 2));
 }
 
+TEST_F(MembershipViewTest, DefersDeletionsThatArriveWithANewLocalRegistration) {
+  view.apply_changes({{0, create_member(0)}, {1, std::nullopt}, {2, std::nullopt}}, now);
+  EXPECT_THAT(poll_ids_after(kGracePeriod - 1ms), IsEmpty());
+  view.apply_changes(create_listing({2}), now);
+  EXPECT_THAT(poll_ids_after(1ms), ElementsAre(0, 2));
+}
+
 TEST_F(MembershipViewTest, PublishesCachedMembersButNotTheLocalGatewayAlone) {
   view = MembershipView(create_member(0), {});
   EXPECT_THAT(poll_ids_after(1h), IsEmpty());
