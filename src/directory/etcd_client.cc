@@ -69,6 +69,7 @@ class EtcdClient::History {
   /// The latest write of a key. Lease ids are unique, so no other history of the cluster contains it.
   struct Write {
     std::int64_t revision = 0;
+    std::string encoded_key;
     LeaseId lease_id;
 
     auto operator<=>(const Write&) const = default;
@@ -77,7 +78,7 @@ class EtcdClient::History {
   History(std::size_t prefix_size, std::int64_t revision) : prefix_size_(prefix_size), revision_(revision) {}
 
   static Write parse_write(const json& key_value) {
-    return {parse_revision(key_value.at("mod_revision")), key_value.value("lease", "")};
+    return {parse_revision(key_value.at("mod_revision")), key_value.at("key"), key_value.value("lease", "")};
   }
 
   /// Records a key of a listing or of a watch event, and adds it to `entries`.

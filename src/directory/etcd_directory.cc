@@ -17,8 +17,6 @@ constexpr std::chrono::seconds kLeaseTimeToLive = 3s;
 constexpr Duration kRenewalInterval = 1s;
 /// The least time between two watches. With up to 0.5 s of jitter, a crash in a burst is still known within 5 s.
 constexpr Duration kWatchPause = 500ms;
-/// No cluster is wiped and serving again this soon after its last answer.
-constexpr Duration kHistoryValidity = 1'500ms;
 /// The cache serves only a start during an outage of etcd. A fleet of 1,000 writes it within 30 s of a change: at once,
 /// that is 120 MB and 2,000 syncs for each change, on disks that gateways and etcd may share.
 constexpr Duration kCacheDelayPerMember = 30ms;
@@ -77,7 +75,7 @@ EtcdDirectory::EtcdDirectory(const EtcdConfig& config, const FleetMember& local_
   const auto run_watch = [this] {
     Duration delay{};
     if (watch_health_.run_operation([&] { delay = watch_directory(); })) return delay;
-    history_expiry_time_ = {};
+    is_history_verified_ = false;
     return kWatchPause + watch_backoff_.choose_retry_delay(get_member_count(), get_monotonic_time());
   };
   watch_task_.emplace("vuora-watch", run_watch, [this] { client_.cancel_long_calls(); });
@@ -113,7 +111,11 @@ bool EtcdDirectory::renew_lease() {
   // Each expiry and each registration is sent to every gateway, so prompt registrations would sustain an overload.
   const Timestamp now = get_monotonic_time();
   const auto delay_grant = [&] { next_grant_time_ = now + grant_backoff_.choose_retry_delay(get_member_count(), now); };
-  if (std::exchange(lease_id_, std::nullopt)) delay_grant();
+  if (std::exchange(lease_id_, std::nullopt)) {
+    is_history_verified_ = false;
+    client_.cancel_long_calls();
+    delay_grant();
+  }
   if (next_grant_time_ >= now + kRenewalInterval) return false;
   delay_grant();
   is_key_claimed_ = false;
@@ -133,14 +135,15 @@ void EtcdDirectory::renew_registration() {
 
 Duration EtcdDirectory::watch_directory() {
   try {
-    if (!has_listing_) apply_listing(parse_entries(client_.list_entries()));
-    if (get_monotonic_time() >= history_expiry_time_ && !client_.verify_history()) {
+    const bool was_verified = is_history_verified_.exchange(true);
+    if (!has_listing_) {
+      apply_listing(parse_entries(client_.list_entries()));
+    } else if (!was_verified && !client_.verify_history()) {
       spdlog::info("etcd no longer has the last watched revision, so the directory will be listed again");
       has_listing_ = false;
       return watch_backoff_.choose_full_delay(get_member_count());
     }
     client_.watch_entries(std::bind_front(&EtcdDirectory::apply_changes, this));
-    history_expiry_time_ = get_monotonic_time() + kHistoryValidity;
   } catch (const std::exception&) {
     if (!is_stopping_) throw;
   }
@@ -152,7 +155,6 @@ void EtcdDirectory::apply_listing(const MemberChanges& listing) {
   view_.apply_listing(listing, get_monotonic_time());
   is_key_missing_ = !view_.is_local_member_registered();
   has_listing_ = true;
-  history_expiry_time_ = get_monotonic_time() + kHistoryValidity;
 }
 
 void EtcdDirectory::apply_changes(const EtcdEntries& entries) {
@@ -170,8 +172,9 @@ void EtcdDirectory::poll_members(const std::function<void(const std::vector<Flee
   lock.unlock();
   if (members) {
     apply_members(*members);
-    if (cache_write_time_ == kNever)
-      cache_write_time_ = now + generate_random_delay(kCacheDelayPerMember * members->size());
+    const Duration delay = generate_random_delay(kCacheDelayPerMember * members->size());
+    // Rounding down makes a small fleet write at once.
+    if (cache_write_time_ == kNever) cache_write_time_ = now + std::chrono::floor<std::chrono::seconds>(delay);
   }
   if (now >= cache_write_time_) write_cache();
 }

@@ -54,8 +54,8 @@ class EtcdDirectory {
   std::atomic<bool> is_key_missing_ = false;
   std::atomic<bool> is_stopping_ = false;
 
-  std::atomic<bool> has_listing_ = false;  // One that the watch can continue from.
-  Timestamp history_expiry_time_;          // A later watch verifies etcd's history first.
+  std::atomic<bool> has_listing_ = false;         // One that the watch can continue from.
+  std::atomic<bool> is_history_verified_ = true;  // Cleared by each sign that etcd may have lost data.
   FleetBackoff watch_backoff_;
   Timestamp cache_write_time_ = kNever;
 

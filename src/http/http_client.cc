@@ -116,30 +116,32 @@ HttpResponse HttpClient::send_request(const HttpCall& call) {
   request.headers.insert(call.headers.begin(), call.headers.end());
   request.set_header("Content-Type", "application/json");
   std::exception_ptr receiver_error;  // httplib is not exception-safe.
-  int status_code = 0;
+  HttpResponse response;
   bool is_receiving = true;
-  if (call.receive_data) {
-    request.response_handler = [&](const httplib::Response& response) {
-      status_code = response.status;
-      return true;
-    };
-    request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
-      try {
+  request.response_handler = [&](const httplib::Response& head) {
+    response.status_code = head.status;
+    return true;
+  };
+  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    try {
+      if (call.receive_data && response.status_code == kHttpOk) {
         is_receiving = call.receive_data({data, size});
-      } catch (const std::exception&) {
-        receiver_error = std::current_exception();
+      } else {
+        response.body.append(data, size);
       }
-      return is_receiving && !receiver_error;
-    };
-  }
-  httplib::Result result = client_->send(request);
+    } catch (const std::exception&) {
+      receiver_error = std::current_exception();
+    }
+    return is_receiving && !receiver_error;
+  };
+  const httplib::Result result = client_->send(request);
   if (receiver_error) std::rethrow_exception(receiver_error);
-  if (!is_receiving) return {status_code};
-  if (!result) {
+  // httplib fails on the trailer fields that end etcd's error responses, after it has read the whole body.
+  if (!result && is_receiving && response.status_code == kHttpOk) {
     throw std::runtime_error(
         fmt::format("{} {}{} failed: {}", call.method, url_, call.path, describe_error(result.error())));
   }
-  return {result->status, std::move(result->body)};
+  return response;
 }
 
 void HttpClient::cancel_request() { client_->stop(); }

@@ -28,8 +28,8 @@ struct HttpCall {
   std::string path;
   std::string body;  // JSON.
   std::map<std::string, std::string> headers;
-  /// Optional. Receives the body as it arrives, in place of HttpResponse::body, and returns whether to continue.
-  /// An exception fails the call.
+  /// Optional. Receives the body of a 200 response as it arrives, in place of HttpResponse::body, and returns whether
+  /// to continue. An exception fails the call.
   std::function<bool(std::string_view data)> receive_data;
 };
 

@@ -19,9 +19,9 @@ MEMBERSHIP_LIMIT_S = 5
 
 def register_members(etcd, gateway_ids):
     """Writes one entry per revision, with no lease and no process behind it."""
-    entry = json.dumps(dict.fromkeys(("desktop_address", "client_address", "peer_address"), allocate_address()))
+    addresses = dict.fromkeys(("desktop_address", "client_address", "peer_address"), allocate_address())
     for gateway_id in gateway_ids:
-        fields = {"key": f"/vuora/gateways/{gateway_id}", "value": entry}
+        fields = {"key": f"/vuora/gateways/{gateway_id}", "value": json.dumps({"gateway_id": gateway_id, **addresses})}
         body = json.dumps({name: base64.b64encode(text.encode()).decode() for name, text in fields.items()})
         assert send_request(etcd.urls[0].removeprefix("http://"), "POST", "/v3/kv/put", body)[0] == 200
 
