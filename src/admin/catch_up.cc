@@ -13,6 +13,7 @@ constexpr std::size_t kConfirmedDiskCount = 2;
 }  // namespace
 
 bool CatchUpProgress::is_sufficient() const {
+  if (is_archive_shared && archive_writer_ids && !archive_writer_ids->empty()) return true;
   const std::set<GatewayId> missing_ids = list_missing_peers();
   // An archive that no missing peer has written to is wiped, or an SQLite file that is as old as this host's disk.
   const auto is_writer = [this](GatewayId id) { return archive_writer_ids && archive_writer_ids->contains(id); };

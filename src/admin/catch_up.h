@@ -17,6 +17,8 @@ struct CatchUpProgress {
   bool is_membership_known = false;
   /// Only an operator changes a static list, whereas a dead gateway leaves etcd by itself.
   bool is_membership_static = false;
+  /// All gateways use one PostgreSQL archive, whereas each host may have an SQLite file of its own.
+  bool is_archive_shared = false;
   /// For each peer that has answered, whether its disk was empty.
   std::map<GatewayId, bool> is_peer_empty;
   /// The gateways that have stored their table in the archive. Unset until the archive answers.

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxConcurrentCalls = 64;
 /// Covers 1,000 gateways in five batches.
 constexpr std::size_t kBatchGrowthFactor = 8;
+/// As many as an endpoint still dials.
+constexpr std::size_t kMaxFormerMemberCount = 16;
 
 GatewayId get_member_id(const FleetMember& member) { return member.addresses.gateway_id; }
 
@@ -47,8 +49,19 @@ void Fleet::set_members(std::vector<FleetMember> members) {
   if (std::ranges::count(members, get_local_id(), get_member_id) == 0) members.push_back(local_member_);
   std::ranges::sort(members, {}, get_member_id);
   const std::scoped_lock lock(mutex_);
+  former_members_.insert(former_members_.begin(), std::move_iterator(members_.begin()),
+                         std::move_iterator(members_.end()));
   members_ = std::move(members);
+  std::erase_if(former_members_, [this](const FleetMember& member) {
+    return std::ranges::binary_search(members_, get_member_id(member), {}, get_member_id);
+  });
+  former_members_.resize(std::min(former_members_.size(), kMaxFormerMemberCount));
   change_time_ = get_wall_time();
+}
+
+void Fleet::set_current(bool is_current) {
+  is_current_ = is_current;
+  if (is_current) is_complete_ = true;
 }
 
 std::vector<FleetMember> Fleet::get_members() const {
@@ -81,6 +94,12 @@ std::vector<FleetMember> Fleet::sample_peers(std::size_t max_count) const {
   std::ranges::shuffle(peers, std::minstd_rand(generate_random<std::uint32_t>()));
   const std::span sample = std::span(peers).first(std::min(max_count, peers.size()));
   return {sample.begin(), sample.end()};
+}
+
+std::optional<FleetMember> Fleet::sample_unlisted_peer() const {
+  const std::scoped_lock lock(mutex_);
+  if (is_current_ || former_members_.empty()) return std::nullopt;
+  return former_members_[generate_random<std::uint32_t>() % former_members_.size()];
 }
 
 bool Fleet::call_any_peer(const MemberCall& call) const {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <set>
 
 #include "directory/fleet_member.h"
@@ -21,8 +22,9 @@ class Fleet {
   explicit Fleet(FleetMember local_member);
 
   void set_members(std::vector<FleetMember> members);
-  /// The list has come from the configuration or the directory, so a gateway that is alone in it has no peer.
-  void mark_complete() { is_complete_ = true; }
+  /// Records whether the list is the configuration's, or follows the directory at present.
+  void set_current(bool is_current);
+  /// Returns whether the list has ever been current, so that a gateway that is alone in it has no peer.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
   [[nodiscard]] GatewayId get_local_id() const { return local_member_.addresses.gateway_id; }
@@ -33,6 +35,9 @@ class Fleet {
   [[nodiscard]] WallTime get_change_time() const;
   /// Returns up to `max_count` other members, chosen and ordered at random.
   [[nodiscard]] std::vector<FleetMember> sample_peers(std::size_t max_count = SIZE_MAX) const;
+  /// While the list is not current, returns a random one of the members that left last. It may have restarted with an
+  /// empty disk, and can then neither register nor find a peer.
+  [[nodiscard]] std::optional<FleetMember> sample_unlisted_peer() const;
 
   /// Calls random peers, in batches of growing size, until a call succeeds. Returns whether one did.
   bool call_any_peer(const MemberCall& call) const;
@@ -41,7 +46,9 @@ class Fleet {
   FleetMember local_member_;
   mutable std::mutex mutex_;
   std::vector<FleetMember> members_;
+  std::vector<FleetMember> former_members_;  // The latest departure first.
   WallTime change_time_;
+  std::atomic<bool> is_current_ = false;
   std::atomic<bool> is_complete_ = false;
 };
 

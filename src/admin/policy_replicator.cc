@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "admin/policy_archive.h"
+#include "archive/sql_connection.h"
 #include "http/http_types.h"
 #include "io/clock.h"
 #include "io/random.h"
@@ -29,6 +30,8 @@ constexpr Duration kArchiveInterval = 1min;
 constexpr Duration kFleetArchiveInterval = 250ms;
 /// After this long without a peer's answer, a gateway polls the archive for the fleet's changes.
 constexpr Duration kIsolationTimeout = 2s;
+/// Entries older than this come from a bulk repair, which must not become a burst of tasks for the workers.
+constexpr Duration kMaxEnforcedEntryAge = 5s;
 
 Duration compute_upload_interval(const Fleet& fleet) {
   return std::min<Duration>(kFleetArchiveInterval * fleet.get_member_count(), kArchiveInterval);
@@ -37,16 +40,19 @@ Duration compute_upload_interval(const Fleet& fleet) {
 }  // namespace
 
 PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static,
-                                   std::string archive_location)
+                                   std::string archive_location, std::function<void(SessionId)> enforce_policy)
     : policy_(policy),
       fleet_(fleet),
       archive_location_(std::move(archive_location)),
-      progress_{.previous_peer_ids = policy.get_previous_peer_ids(), .is_membership_static = is_membership_static},
+      enforce_policy_(std::move(enforce_policy)),
+      progress_{.previous_peer_ids = policy.get_previous_peer_ids(),
+                .is_membership_static = is_membership_static,
+                .is_archive_shared = is_postgres_uri(archive_location_)},
       reconciliation_time_(get_monotonic_time()),
       archive_backoff_(generate_random<std::uint64_t>()) {
   if (catch_up_table() && !policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
   if (!policy_.is_synchronized()) {
-    spdlog::info("tokens are refused until the policy table is current; no answer yet from gateways [{}]",
+    spdlog::info("new sessions are refused until the policy table is current; no answer yet from gateways [{}]",
                  fmt::join(progress_.list_missing_peers(), ", "));
   }
   save_table();
@@ -58,6 +64,7 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
 
 bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
   merge_entries({&entry, 1});
+  enforce_entries({&entry, 1});
   {
     const std::scoped_lock lock(pending_mutex_);
     pending_entries_.push_back(entry);
@@ -65,14 +72,14 @@ bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
   task_->request_iteration();
   policy_.save_table();
   const auto push_entry = [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, PolicyPush{{entry}}); };
-  const bool is_replicated = fleet_.get_member_count() == 1 || fleet_.call_any_peer(push_entry);
+  const bool is_alone = fleet_.get_member_count() == 1;
+  const bool is_replicated = fleet_.call_any_peer(push_entry);
   const bool is_archived = reconcile_with_archive();
-  if (!is_replicated) {
-    throw HttpError(kHttpUnavailable, fmt::format("gateway {} applied the change, but no other gateway confirmed it; "
-                                                  "repeat the request on another gateway",
-                                                  fleet_.get_local_id()));
-  }
-  return is_archived;
+  if (is_replicated || (is_alone && is_archived)) return is_archived;
+  throw HttpError(kHttpUnavailable,
+                  fmt::format("gateway {} applied the change, but {}", fleet_.get_local_id(),
+                              is_alone ? "has the only copy; repeat the request when the archive is available"
+                                       : "no other gateway confirmed it; repeat the request on another gateway"));
 }
 
 void PolicyReplicator::broadcast_entries() {
@@ -86,6 +93,7 @@ void PolicyReplicator::broadcast_entries() {
 
 PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
   merge_entries(push.entries);
+  enforce_entries(push.entries);
   policy_.save_table();
   return {};
 }
@@ -113,9 +121,11 @@ Duration PolicyReplicator::run_iteration() {
   if (now >= attempt_time_ + interval) {
     attempt_time_ = now;
     policy_.expire_entries();
-    const std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
+    std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
+    const bool is_alone = peers.empty();
+    if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
     has_attempt_failed_ = call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); }) == 0;
-    if (!has_attempt_failed_ || peers.empty()) reconciliation_time_ = now;
+    if (!has_attempt_failed_ || is_alone) reconciliation_time_ = now;
     save_table();
   }
   return kFastReconciliationInterval;
@@ -191,6 +201,13 @@ bool PolicyReplicator::reconcile_with_archive() {
 
 void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {
   if (policy_.merge_entries(entries)) fast_mode_end_time_ = get_monotonic_time() + kFastModeDuration;
+}
+
+void PolicyReplicator::enforce_entries(std::span<const PolicyEntry> entries) const {
+  const WallTime min_time = get_wall_time() - kMaxEnforcedEntryAge;
+  for (const PolicyEntry& entry : entries) {
+    if (entry.kind != PolicyKind::key_rotation && entry.get_time() >= min_time) enforce_policy_(entry.subject_id);
+  }
 }
 
 std::vector<PolicyEntry> PolicyReplicator::copy_differing_buckets(const PolicyTable::Digests& peer_digests) const {

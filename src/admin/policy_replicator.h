@@ -11,14 +11,16 @@ namespace vuora {
 
 /// Keeps the policy tables of the fleet and the archive equal, without etcd. The gateway that accepts a change pushes
 /// it to every member and to the archive. Each gateway also reconciles its table with a random peer every second, and
-/// with the archive every minute, which repairs what a push missed. A starting gateway refuses tokens until it has the
-/// table of a synchronized peer, or its CatchUpProgress is sufficient. Thread-safe.
+/// with the archive every minute, which repairs what a push missed. A starting gateway refuses new sessions until it
+/// has the table of a synchronized peer, or its CatchUpProgress is sufficient. Thread-safe.
 class PolicyReplicator {
  public:
   /// Blocks until the table is synchronized, or the first catch-up round has ended.
-  PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static, std::string archive_location);
+  /// commit_entry and handle_push call `enforce_policy` for each session that was changed just now.
+  PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static, std::string archive_location,
+                   std::function<void(SessionId)> enforce_policy);
 
-  /// Applies `entry`, and returns once it is on this gateway's disk and, in a fleet, on another gateway's.
+  /// Applies `entry`, and returns once it is on this gateway's disk and another's, or the archive's in a fleet of one.
   /// Returns whether the archive has it too. If it throws, the entry is still in force here and still spreads.
   bool commit_entry(const PolicyEntry& entry);
 
@@ -43,11 +45,13 @@ class PolicyReplicator {
   /// Returns whether it succeeded.
   bool reconcile_with_archive();
   void merge_entries(std::span<const PolicyEntry> entries);
+  void enforce_entries(std::span<const PolicyEntry> entries) const;
   [[nodiscard]] std::vector<PolicyEntry> copy_differing_buckets(const PolicyTable::Digests& peer_digests) const;
 
   PolicyStore& policy_;
   const Fleet& fleet_;
   std::string archive_location_;
+  std::function<void(SessionId)> enforce_policy_;
   std::mutex progress_mutex_;  // For the answers in `progress_`, which arrive on several threads.
   CatchUpProgress progress_;
   std::mutex broadcast_mutex_;

@@ -16,6 +16,8 @@ namespace {
 
 /// Exists once the directory has held a synchronized table, which may be empty. It lists the peers' ids.
 constexpr std::string_view kMarkerFileName = "synchronized";
+/// How long before this gateway's start a resumption token may have been issued. It covers the reboot of a host.
+constexpr Duration kMaxResumptionAge = 5min;
 
 struct BucketFile {
   std::uint64_t digest = 0;  // Serves as the checksum.
@@ -39,7 +41,7 @@ std::set<GatewayId> read_peer_ids(const std::filesystem::path& path) {
 }  // namespace
 
 PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory)
-    : directory_(std::move(directory)) {
+    : directory_(std::move(directory)), start_time_(get_wall_time()) {
   load_key_file(key_file);
   create_directories_durably(directory_);
   expire_entries();
@@ -56,9 +58,17 @@ std::optional<ClusterKey> PolicyStore::find_key(std::uint32_t key_id) const {
 }
 
 AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
-  if (!is_synchronized_) return {.refusal = CloseReason::gateway_not_ready};
+  // A desktop closes for good when it learns of an end or a revocation, so a session that resumes has been told of
+  // none. Serving it is then as safe as on a gateway that lost contact with the fleet without a restart.
+  const bool is_synchronized = is_synchronized_;
+  if (!is_synchronized && claims.admission_time < start_time_ - kMaxResumptionAge) {
+    return {.refusal = CloseReason::gateway_not_ready};
+  }
+  const WallTime now = get_wall_time();
   const std::shared_lock lock(mutex_);
-  return decide_access(claims, key_states_, table_, get_wall_time());
+  AccessDecision decision = decide_access(claims, key_states_, table_, now);
+  if (is_synchronized && !decision.refusal) decision.admission_time = now;
+  return decision;
 }
 
 void PolicyStore::load_key_file(const std::filesystem::path& key_file) {

@@ -19,7 +19,7 @@ class PolicyStore final : public AccessPolicy {
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override;
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override;
 
-  /// Returns false until mark_synchronized, because any disk may be old. Every token is refused until then.
+  /// Returns false until mark_synchronized, because any disk may be old. Until then, only resumption tokens pass.
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// The table now holds the fleet's decisions.
   void mark_synchronized() { is_synchronized_ = true; }
@@ -49,6 +49,7 @@ class PolicyStore final : public AccessPolicy {
   void load_bucket(std::size_t bucket_index);
 
   std::filesystem::path directory_;
+  WallTime start_time_;
   mutable std::shared_mutex mutex_;  // Never held during I/O.
   PolicyTable table_;
   std::vector<ClusterKey> file_keys_;

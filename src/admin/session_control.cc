@@ -84,6 +84,7 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   const WallTime now = get_wall_time();
   TokenClaims claims = token->claims;
   claims.weight = decision.weight;
+  claims.admission_time.reset();
   claims.expiry_time = compute_expiry_time(now, read_lifetime(fields));
   // Backdated, so that a decision that has not yet reached this gateway applies to the new token too. Endpoints derive
   // the half-life from `issue_time`, so it moves back by at most a quarter of the lifetime.

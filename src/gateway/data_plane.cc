@@ -83,6 +83,10 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
 
 DataPlane::~DataPlane() = default;
 
+void DataPlane::request_access_check(SessionId session_id) {
+  pool_->get_workers()[core_.get_shard_index(session_id)]->request_access_check(session_id);
+}
+
 GatewayStatus DataPlane::get_status() {
   GatewayStatus status;
   for (const auto& worker : pool_->get_workers()) worker->collect_status(status);

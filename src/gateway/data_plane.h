@@ -33,6 +33,8 @@ class DataPlane {
   [[nodiscard]] GatewayCore& get_core() { return core_; }
   /// Waits for one cycle of each worker.
   [[nodiscard]] GatewayStatus get_status();
+  /// Applies the access policy to a session without waiting for its periodic check.
+  void request_access_check(SessionId session_id);
 
  private:
   GatewayCore core_;

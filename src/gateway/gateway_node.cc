@@ -56,13 +56,14 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
       status_service_(*this, fleet_, policy_, ledger_) {
   if (config.etcd.endpoints.empty()) {
     set_members(config.gateways);
-    fleet_.mark_complete();
+    fleet_.set_current(true);
   } else {
     directory_.emplace(config.etcd, config.get_local_member(), config.gateways, config.data_directory / "members.json");
     poll_directory();
   }
   // A restarted or wiped gateway learns the revocations before it accepts a session.
-  replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive);
+  replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive,
+                      [this](SessionId session_id) { data_plane_->request_access_check(session_id); });
   data_plane_.emplace(create_data_plane_config(config, create_tracer), policy_, ledger_.get_sink());
   if (fleet_.get_member_count() > 1) publish_members();
   start_servers(config);
@@ -73,7 +74,7 @@ void GatewayNode::poll_directory() {
   if (!directory_) return;
   const bool is_connected = directory_->is_connected();
   directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
-  if (is_connected) fleet_.mark_complete();
+  fleet_.set_current(is_connected);
 }
 
 void GatewayNode::reload_config(const GatewayConfig& config) {

@@ -63,6 +63,11 @@ void Worker::collect_status(GatewayStatus& status) {
   post_task(std::packaged_task<void()>(collect)).get();
 }
 
+void Worker::request_access_check(SessionId session_id) {
+  post_task(std::packaged_task<void()>(
+      [this, session_id] { shard_.request_access_check(session_id, get_monotonic_time()); }));
+}
+
 void Worker::request_stop() {
   post_task(std::packaged_task<void()>([this] {
     is_stopping_ = true;

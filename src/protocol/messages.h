@@ -47,6 +47,7 @@ struct Membership {
 };
 
 /// Replaces the connection's claims, which extends their expiry and may change the weight.
+/// From a gateway, it is a resumption token, with which the endpoint opens its later connections.
 struct TokenRenewal {
   std::string token;
 };
@@ -206,8 +207,9 @@ struct MoveRequest {
 
 using DesktopToGateway = std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat,
                                       FrameHeader, CursorUpdate, LossNotice, Activate, DetachClient>;
-using GatewayToDesktop = std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate,
-                                      FinalCheckpoint, KeyframeGrant, LossNotice, MoveRequest, HelloRequest>;
+using GatewayToDesktop =
+    std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate, FinalCheckpoint, KeyframeGrant,
+                 LossNotice, MoveRequest, HelloRequest, TokenRenewal>;
 
 // Client and gateway.
 
@@ -244,8 +246,8 @@ struct CheckpointReceipt {
 using ClientToGateway =
     std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord, CheckpointReceipt>;
 /// Loss notices use the stream only before Close, for the frames that the client has not acknowledged.
-using GatewayToClient =
-    std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest, SignedCheckpoint>;
+using GatewayToClient = std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
+                                     SignedCheckpoint, TokenRenewal>;
 using ClientDatagramMessage = std::variant<ClientStatus, PeerMessage, ClientRecord>;
 using GatewayDatagramMessage = std::variant<ClientEcho, PeerMessage, CursorUpdate, LossNotice>;
 

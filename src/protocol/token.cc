@@ -29,7 +29,7 @@ std::optional<std::string> find_claim_error(const TokenClaims& claims) {
 }
 
 /// The encoded form of TokenClaims. Its times are plain integers, because the decoder limits a WallTime to the year
-/// 2043.
+/// 2043. An admission time, if any, follows it.
 struct EncodedClaims {
   std::uint32_t key_id;
   SessionId session_id;
@@ -65,13 +65,14 @@ ByteVector encode_claims(const TokenClaims& claims) {
       EncodedClaims{claims.key_id, claims.session_id, claims.account, claims.role, claims.weight,
                     claims.issue_time.time_since_epoch().count(), claims.expiry_time.time_since_epoch().count()},
       identity);
+  if (claims.admission_time) encode_value(claims.admission_time->time_since_epoch().count(), identity);
   return identity;
 }
 
 std::optional<TokenClaims> decode_claims(ByteView identity) {
   Decoder decoder(identity);
   const std::optional<EncodedClaims> encoded = decoder.decode_value<EncodedClaims>();
-  if (!encoded || !decoder.get_remaining_bytes().empty()) return std::nullopt;
+  if (!encoded) return std::nullopt;
   TokenClaims claims{.key_id = encoded->key_id,
                      .session_id = encoded->session_id,
                      .account = encoded->account,
@@ -79,7 +80,12 @@ std::optional<TokenClaims> decode_claims(ByteView identity) {
                      .weight = encoded->weight,
                      .issue_time = WallTime{Duration{encoded->issue_time_ns}},
                      .expiry_time = WallTime{Duration{encoded->expiry_time_ns}}};
-  if (find_claim_error(claims)) return std::nullopt;
+  if (!decoder.get_remaining_bytes().empty()) {
+    const std::optional<std::int64_t> admission_time_ns = decoder.decode_value<std::int64_t>();
+    if (!admission_time_ns || *admission_time_ns <= 0) return std::nullopt;
+    claims.admission_time = WallTime{Duration{*admission_time_ns}};
+  }
+  if (!decoder.get_remaining_bytes().empty() || find_claim_error(claims)) return std::nullopt;
   return claims;
 }
 

@@ -24,6 +24,8 @@ struct TokenClaims {
   std::uint32_t weight = 1;
   WallTime issue_time;
   WallTime expiry_time;
+  /// Set only in a resumption token: when a gateway with a current policy table last accepted the other claims.
+  std::optional<WallTime> admission_time;
 
   bool operator==(const TokenClaims&) const = default;
 };

@@ -9,6 +9,7 @@ import pytest
 from lab import run_vuora, wait_until
 
 PROPAGATION_LIMIT_S = 5
+ACCESS_CHECK_INTERVAL_S = 1
 
 
 def get_session(gateway, session_id):
@@ -110,6 +111,49 @@ def test_archive_restores_a_revocation_and_a_rotation_to_a_wiped_fleet(postgres,
     for gateway in gateways[:2]:
         wait_until(gateway.is_serving)
         assert "session_revoked" in request_renewal(gateway, token)[1]
+
+
+@pytest.mark.sanitizer
+def test_only_gateway_wiped_in_an_archive_outage_continues_only_its_valid_sessions(postgres, fleet, open_session):
+    (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
+    revoked, valid = open_session([gateway], 1), open_session([gateway], 2)
+    unused_tokens = gateway.call_api("POST", "/v1/tokens", session_id=3)
+    for session in (revoked, valid):
+        session.wait_for_frames()
+    time.sleep(ACCESS_CHECK_INTERVAL_S)  # The check sends the resumption tokens.
+    valid.wait_for_frames()
+    gateway.call_api("POST", "/v1/sessions/1/revoke")
+    gateway.stop_process(signal.SIGKILL)
+    postgres.apply_action("stop")
+    gateway.wipe_data()
+    gateway.start_process()
+
+    valid.wait_for_frames()
+    assert revoked.wait_for_close() == {"session_revoked"}
+    reopened = open_session([gateway], tokens=[{"token": end.token} for end in (revoked.desktop, revoked.client)])
+    new = open_session([gateway], tokens=unused_tokens)
+    wait_until(lambda: reopened.client.refusal_cause == new.client.refusal_cause == "gateway_not_ready")
+    status_code, text = gateway.send_request("POST", "/v1/sessions/2/revoke")
+    assert status_code == 503 and "has the only copy" in text
+    assert valid.wait_for_close() == {"session_revoked"}
+
+    postgres.apply_action("start")
+    assert reopened.wait_for_close() == {"session_revoked"}
+    assert reopened.shown_count == 0
+    new.wait_for_frames()
+
+
+def test_former_member_wiped_during_an_etcd_outage_is_found_by_its_peer(etcd, fleet):
+    wiped, other = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
+    wait_until(lambda: other.get_member_ids() == [0, 1])
+    wiped.stop_process()
+    wait_until(lambda: other.get_member_ids() == [1])
+    other.call_api("POST", "/v1/sessions/7/revoke")
+    etcd.apply_action("stop")
+    wiped.wipe_data()
+    wiped.start_process()
+    wait_until(wiped.is_serving)
+    assert wiped.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
 
 
 def test_old_disk_without_peers_waits_for_the_archive(etcd, postgres, fleet):

@@ -1,7 +1,7 @@
 #include "session/endpoint/gateway_ranking.h"
 
 #include <algorithm>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 namespace vuora {
 namespace {
@@ -10,7 +10,7 @@ constexpr Duration kMinBackoff = 250ms;
 // The longest back-off is 1 s, which bounds the time for which a restarted gateway is not a standby.
 constexpr std::uint32_t kMaxBackoffExponent = 2;
 // As many as one search can hold links.
-constexpr std::size_t kMaxNonMemberCount = 16;
+constexpr std::ptrdiff_t kMaxFormerMemberCount = 16;
 
 // The SplitMix64 output function. It is part of the protocol: both ends must rank gateways alike.
 std::uint64_t mix_bits(std::uint64_t value) {
@@ -37,22 +37,27 @@ GatewayRanking::GatewayRanking(const EndpointConfig& config, Role role)
 
 void GatewayRanking::set_gateways(std::span<const GatewayAddresses> gateways) {
   if (gateways.empty()) return;
-  std::map<GatewayId, Entry> previous_entries;
-  for (const Entry& entry : entries_) {
-    if (entry.target.gateway_id) previous_entries[*entry.target.gateway_id] = entry;
+  ++list_count_;
+  boost::unordered_flat_map<GatewayId, std::size_t> indexes(entries_.size());
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    entries_[index].is_member = false;
+    if (const std::optional<GatewayId> gateway_id = entries_[index].target.gateway_id) indexes[*gateway_id] = index;
   }
-  std::erase_if(entries_, [](const Entry& entry) { return entry.target.gateway_id.has_value(); });
   for (const GatewayAddresses& gateway : gateways) {
-    Entry& entry = entries_.emplace_back(previous_entries[gateway.gateway_id]);
-    entry.target = {gateway.gateway_id, role_ == Role::desktop ? gateway.desktop_address : gateway.client_address};
+    const auto [position, is_new] = indexes.try_emplace(gateway.gateway_id, entries_.size());
+    Entry& entry = is_new ? entries_.emplace_back() : entries_[position->second];
+    entry.target.gateway_id = gateway.gateway_id;
+    entry.target.address = role_ == Role::desktop ? gateway.desktop_address : gateway.client_address;
     entry.is_member = true;
-    previous_entries.erase(gateway.gateway_id);
+    entry.score = compute_rendezvous_score(session_id_, gateway.gateway_id);
+    entry.list_number = list_count_;
   }
   // A former member cannot register again while the directory is down, although it may be the only survivor.
-  for (const auto& [gateway_id, entry] : previous_entries) {
-    if (entries_.size() >= gateways.size() + kMaxNonMemberCount) break;
-    entries_.emplace_back(entry).is_member = false;
-  }
+  // Those that left last are the most likely to return.
+  const auto former_members = std::ranges::stable_partition(
+      entries_, [](const Entry& entry) { return entry.is_member || !entry.target.gateway_id; });
+  std::ranges::stable_sort(former_members, std::greater{}, &Entry::list_number);
+  entries_.erase(std::ranges::next(former_members.begin(), kMaxFormerMemberCount, entries_.end()), entries_.end());
   sort_entries();
 }
 
@@ -90,8 +95,7 @@ void GatewayRanking::sort_entries() {
   std::ranges::stable_sort(entries_, std::greater{}, [this](const Entry& entry) {
     const std::optional<GatewayId> gateway_id = entry.target.gateway_id;
     if (!gateway_id) return std::tuple(false, false, std::uint64_t{0});
-    return std::tuple(entry.is_member, gateway_id == preferred_gateway_,
-                      compute_rendezvous_score(session_id_, *gateway_id));
+    return std::tuple(entry.is_member, gateway_id == preferred_gateway_, entry.score);
   });
 }
 

@@ -27,6 +27,8 @@ class GatewayRanking {
     std::uint32_t failure_count = 0;
     bool is_member = false;  // In the newest list of the fleet. Seed addresses and former members are not.
     Timestamp retry_time = Timestamp::min();
+    std::uint64_t score = 0;
+    std::uint64_t list_number = 0;  // Of the last list that had this gateway.
   };
 
   GatewayRanking(const EndpointConfig& config, Role role);
@@ -55,6 +57,7 @@ class GatewayRanking {
   Role role_;
   std::optional<GatewayId> preferred_gateway_;
   std::vector<Entry> entries_;
+  std::uint64_t list_count_ = 0;
   std::minstd_rand jitter_generator_;
 };
 

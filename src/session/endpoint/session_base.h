@@ -55,6 +55,7 @@ class SessionBase : public Interface {
                             [&](const Welcome& welcome) { handle_welcome(*link, welcome, now); },
                             [&](const Close& close) { handle_close(*link, close, now); },
                             [&](const Membership& membership) { handle_membership(membership); },
+                            [&](const TokenRenewal& renewal) { token_.apply_resumption_token(renewal.token); },
                             [&](const LedgerReceipt& receipt) {
                               handovers_.handle_receipt(link->get_gateway_id(), link->get_handover_cursor(), receipt,
                                                         now);

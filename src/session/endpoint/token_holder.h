@@ -19,6 +19,15 @@ class TokenHolder {
     renewal_time_ = issue_time + get_lifetime() / 2;
   }
 
+  /// Takes a gateway's resumption token, unless it is for other claims, such as those before a renewal.
+  void apply_resumption_token(std::string_view text) {
+    const std::optional<Token> token = parse_token(text);
+    if (!token) return;
+    TokenClaims expected_claims = token_.claims;
+    expected_claims.admission_time = token->claims.admission_time;
+    if (token->claims == expected_claims) token_ = *token;
+  }
+
   /// A gateway has refused the token.
   void expedite_renewal(Timestamp now) { renewal_time_ = std::min(renewal_time_, now); }
 

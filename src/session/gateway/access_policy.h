@@ -8,7 +8,8 @@ namespace vuora {
 
 struct AccessDecision {
   std::optional<CloseReason> refusal;
-  std::uint32_t weight = 1;  // The token's, unless the broker changed it after the token was issued.
+  std::uint32_t weight = 1;                // The token's, unless the broker changed it after the token was issued.
+  std::optional<WallTime> admission_time;  // For a resumption token. Unset if the policy may be out of date.
 };
 
 /// Cluster keys, token expiry and the broker's decisions. Thread-safe; no call waits for I/O.

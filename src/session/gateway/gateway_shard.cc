@@ -219,6 +219,11 @@ void GatewayShard::publish_demands(Timestamp now) {
   context_.core.get_uplink().set_demands(shard_index_, demands_, load);
 }
 
+void GatewayShard::request_access_check(SessionId session_id, Timestamp now) {
+  const auto position = session_flow_ids_.find(session_id);
+  if (position != session_flow_ids_.end()) modify_session(position->second).request_access_check(now);
+}
+
 void GatewayShard::close_sessions(Timestamp now) {
   for (FlowId flow_id = 0; flow_id < slots_.size(); ++flow_id) {
     if (slots_[flow_id].session) modify_session(flow_id).close_session(CloseReason::gateway_stopping, now);

@@ -6,6 +6,8 @@ namespace {
 /// Per channel and direction: twice the highest Opus rate. The depth admits the messages that a stall delays.
 constexpr WireRate kMessageRateLimit = WireRate::from_mbps(1);
 constexpr Duration kMessageLimitDepth = 250ms;
+/// A fifth of the time for which a restarted gateway accepts a resumption token.
+constexpr Duration kResumptionTokenInterval = 1min;
 constexpr Duration kIdleTimeout = 10s;
 constexpr Duration kReceiptPollInterval = 25ms;
 constexpr std::size_t kMaxPendingReceiptCount = 8;
@@ -54,6 +56,7 @@ void PeerStream::handle_renewal(const TokenRenewal& renewal) {
     return;
   }
   claims_ = token->claims;
+  resumption_token_time_ = {};
 }
 
 void PeerStream::send_checkpoint(const GatewayRecord& record) {
@@ -121,7 +124,18 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
   const AccessDecision decision = context_.core.get_policy().check_claims(claims_);
   if (decision.refusal) context_.count_rejection(Rejection::access_denied);
   weight_ = std::clamp(decision.weight, 1U, kMaxWeight);
+  if (decision.admission_time && has_hello_ && now >= resumption_token_time_) {
+    resumption_token_time_ = now + kResumptionTokenInterval;
+    send_resumption_token(*decision.admission_time);
+  }
   return decision.refusal;
+}
+
+void PeerStream::send_resumption_token(WallTime admission_time) {
+  claims_.admission_time = admission_time;
+  if (const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims_.key_id)) {
+    send_common_message(TokenRenewal{format_token(issue_token(*key, claims_))});
+  }
 }
 
 }  // namespace vuora

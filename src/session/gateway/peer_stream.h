@@ -63,6 +63,8 @@ class PeerStream {
   [[nodiscard]] Timestamp get_instance_start_time() const { return instance_start_time_; }
 
  private:
+  void send_resumption_token(WallTime admission_time);
+
   ShardContext& context_;
   StreamId stream_id_;
   Timestamp activity_time_;
@@ -76,6 +78,7 @@ class PeerStream {
   Timestamp instance_start_time_ = kNever;
   Duration hello_age_{};
   std::uint64_t membership_digest_ = 0;
+  Timestamp resumption_token_time_;                                        // When the next one is due.
   std::vector<std::pair<std::uint64_t, LedgerReceipt>> pending_receipts_;  // With their ledger tickets.
   std::vector<TokenBucket> message_limits_;                                // By PeerChannel.
 };

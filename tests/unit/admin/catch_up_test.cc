@@ -23,6 +23,15 @@ TEST(CatchUpTest, OldDiskWithoutPeersNeedsAnArchiveThatTheyWriteTo) {
   EXPECT_TRUE(progress.is_sufficient());
 }
 
+TEST(CatchUpTest, SharedArchiveWithATableSufficesWithoutTheDirectory) {
+  CatchUpProgress progress{.is_archive_shared = true};
+  EXPECT_FALSE(progress.is_sufficient());
+  progress.archive_writer_ids = GatewayIds{};
+  EXPECT_FALSE(progress.is_sufficient());
+  progress.archive_writer_ids = GatewayIds{0};
+  EXPECT_TRUE(progress.is_sufficient());
+}
+
 TEST(CatchUpTest, OldDiskWithoutArchiveNeedsEveryPeerAndAtMostOneEmptyDisk) {
   CatchUpProgress progress = create_progress(true);
   progress.is_peer_empty = {{1, false}, {2, false}, {3, true}};

@@ -144,6 +144,24 @@ TEST_F(PolicyStoreTest, EnforcesAnUnsavedEntryAndSavesItOnceTheDiskWorks) {
   EXPECT_EQ(PolicyStore(key_file, table_directory).find_entry(entry.kind, kSessionId), entry);
 }
 
+TEST_F(PolicyStoreTest, AcceptsOnlyRecentResumptionTokensWhileCatchingUpAndIssuesNone) {
+  PolicyStore store(key_file, table_directory);
+  TokenClaims claims{.key_id = 1, .session_id = kSessionId, .expiry_time = get_wall_time() + 1h};
+  EXPECT_EQ(store.check_claims(claims).refusal, CloseReason::gateway_not_ready);
+  claims.admission_time = get_wall_time() - 10min;
+  EXPECT_EQ(store.check_claims(claims).refusal, CloseReason::gateway_not_ready);
+  claims.admission_time = get_wall_time() - 1min;
+  EXPECT_EQ(store.check_claims(claims).refusal, std::nullopt);
+  EXPECT_EQ(store.check_claims(claims).admission_time, std::nullopt);
+
+  store.merge_entries({&entry, 1});
+  EXPECT_EQ(store.check_claims(claims).refusal, CloseReason::session_revoked);
+  store.mark_synchronized();
+  EXPECT_EQ(store.check_claims(claims).admission_time, std::nullopt);
+  ++claims.session_id;
+  EXPECT_GT(store.check_claims(claims).admission_time, claims.admission_time);
+}
+
 TEST_F(PolicyStoreTest, RefusesAFileWithAnyChangedByteOrMissingTail) {
   PolicyStore store(key_file, table_directory);
   store.merge_entries({&entry, 1});

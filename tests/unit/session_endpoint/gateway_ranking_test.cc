@@ -37,6 +37,15 @@ TEST(GatewayRankingTest, KeepsABoundedNumberOfFormerMembersLast) {
   EXPECT_EQ(std::ranges::count_if(entries, &GatewayRanking::Entry::is_member), 1);
 }
 
+TEST(GatewayRankingTest, KeepsTheFormerMembersThatLeftLast) {
+  const EndpointConfig config = create_config(7, 40);
+  GatewayRanking ranking(config, Role::desktop);
+  for (std::size_t count = 39; count > 0; --count) ranking.set_gateways(std::span(config.gateways).last(count));
+
+  ASSERT_EQ(ranking.get_entries().size(), 17);
+  for (const GatewayRanking::Entry& entry : ranking.get_entries()) EXPECT_GE(entry.target.gateway_id, 40 - 17);
+}
+
 TEST(GatewayRankingTest, RanksPreferredGatewayFirstAndSeedsLast) {
   for (GatewayId preferred_id = 0; preferred_id < 4; ++preferred_id) {
     EndpointConfig config = create_config(7, 4);
