@@ -37,6 +37,15 @@ TEST(TokenTest, RefusesEveryModificationAndTruncation) {
   }
 }
 
+TEST(TokenTest, AuthenticatesTheAdmissionTime) {
+  Token token = issue_token(kKey, create_claims());
+  token.claims.admission_time = token.claims.issue_time + 1h;
+  EXPECT_FALSE(verify_token(kKey, token));
+  const Token parsed = parse_token(format_token(issue_token(kKey, token.claims))).value_or(Token{});
+  EXPECT_EQ(parsed.claims, token.claims);
+  EXPECT_TRUE(verify_token(kKey, parsed));
+}
+
 TEST(TokenTest, RefusesClaimsOutOfRange) {
   std::vector<TokenClaims> invalid_claims(4, create_claims());
   invalid_claims[0].weight = 0;
