@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Times the commands that users call, on usual inputs and on ones of ten times the size. Prints the worst wall time of
-each, every run in parentheses, and the peak memory. A month of ledger history takes 4 GB of disk."""
+each, every run in parentheses, and the peak memory. A month of ledger history takes up to 5 GB of disk."""
 
 import argparse
 import contextlib
@@ -9,9 +9,11 @@ import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 
@@ -19,9 +21,10 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
 
 from scenario_runs import load_scenario, write_scenario
 
-from fleet import Fleet, Gateway, is_listening
+from fleet import Fleet, Gateway, is_listening, send_request
 from lab import VUORA_BINARY, ExternalService, run_vuora, wait_until
 
+LAB_SCENARIOS = ("demo", "storm", "full_gateway", "soak", "thousand_gateways")
 LEDGER_QUERIES = [
     "--session 300 --history",
     "--account account-0",
@@ -80,8 +83,12 @@ def time_lab_commands(timer: Timer, directory: Path, scenario_name: str) -> None
         )
 
 
+def write_history(archive: str, *data_directory: Path) -> None:
+    subprocess.run([VUORA_BINARY.parent / "benchmarks/ledger_history", archive, "1", "22", *data_directory], check=True)
+
+
 def time_ledger_queries(timer: Timer, name: str, archive: str) -> None:
-    subprocess.run([VUORA_BINARY.parent / "benchmarks/ledger_history", archive, "1", "22"], check=True)
+    write_history(archive)
     for query in LEDGER_QUERIES:
         timer.time_command(f"ledger, {name}, {query}", "ledger", "--archive", archive, *query.split())
 
@@ -95,9 +102,20 @@ def time_postgres_ledger(timer: Timer, directory: Path) -> None:
         time_ledger_queries(timer, "PostgreSQL", postgres.urls[0])
 
 
-def time_status_commands(timer: Timer, title: str, config_file: Path) -> None:
-    for options in ("", " --gateway 0", " --session 1"):
+def time_admin_commands(timer: Timer, title: str, config_file: Path) -> None:
+    def measure_scrape(_program: Path) -> tuple[float, float]:
+        start_time = time.monotonic()
+        status_code, text = send_request(address, "GET", "/metrics")
+        if status_code != HTTPStatus.OK:
+            sys.exit(f"/metrics answered {status_code}: {text}")
+        return time.monotonic() - start_time, len(text) / 1e6
+
+    for options in ("", " --gateway 0", " --session 1", " --session 1 --minutes 44640"):
         timer.time_command(f"status{options}, {title}", "status", "--config", config_file, *options.split())
+    address = tomllib.loads(config_file.read_text())["admin_bind"]
+    timer.print_times(f"GET /metrics, {title}", measure_scrape)
+    for command in ("token --session 2", "session weight 2 1", "session end 2"):
+        timer.time_command(f"{command}, {title}", *command.split(), "--config", config_file)
 
 
 def time_start(timer: Timer, title: str, gateway: Gateway) -> None:
@@ -120,8 +138,20 @@ def time_idle_fleets(timer: Timer, directory: Path) -> None:
         (directory / str(count)).mkdir()
         with contextlib.closing(Fleet(directory / str(count))) as fleet:
             gateway = fleet.start_gateways(count, log_level="error")[0]
-            time_status_commands(timer, f"{count} gateways", gateway.config_file)
+            time_admin_commands(timer, f"{count} gateways", gateway.config_file)
             time_start(timer, f"{count} gateways", gateway)
+
+
+def time_gateway_with_log(timer: Timer, directory: Path) -> None:
+    title = "a month of log"
+    with contextlib.closing(Fleet(directory)) as fleet:
+        gateway = fleet.add_gateway(log_level="error", max_sessions=1000)
+        write_history(str(directory / gateway.settings["archive"]), gateway.data_directory)
+        gateway.start_process()
+        time_admin_commands(timer, title, gateway.config_file)
+        timer.time_command(f"ledger --session 1, {title}", "ledger", "--config", gateway.config_file, "--session", 1)
+        timer.time_command(f"ledger without the archive, {title}", "ledger", "--data-directory", gateway.data_directory)
+        time_start(timer, title, gateway)
 
 
 def time_full_gateway_status(timer: Timer, directory: Path) -> None:
@@ -133,16 +163,17 @@ def time_full_gateway_status(timer: Timer, directory: Path) -> None:
         try:
             query = ["status", "--config", config_file, "--format", "json"]
             wait_until(lambda: '"active_sessions": 1000,' in run_vuora(*query, check=False).stdout)
-            time_status_commands(timer, "1,000 sessions", config_file)
+            time_admin_commands(timer, "1,000 sessions", config_file)
         finally:
             run.terminate()
 
 
 GROUPS: dict[str, Callable[[Timer, Path], None]] = {
-    **{name: partial(time_lab_commands, scenario_name=name) for name in ("demo", "storm", "full_gateway", "soak")},
+    **{name: partial(time_lab_commands, scenario_name=name) for name in LAB_SCENARIOS},
     "sqlite": time_sqlite_ledger,
     "postgres": time_postgres_ledger,
     "fleets": time_idle_fleets,
+    "log": time_gateway_with_log,
     "sessions": time_full_gateway_status,
 }
 
