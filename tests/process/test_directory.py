@@ -183,6 +183,6 @@ def test_tls_client_certificate_and_password(fleet, tmp_path):
         ):
             (refused,) = fleet.start_gateways(1, **settings | override)
             assert not refused.get_status()["directory_connected"]
+            wait_until(lambda text=expected_text, path=refused.log_file: text in path.read_text())
             refused.stop_process()
-            assert expected_text in refused.log_file.read_text()
         wait_for_members(gateways, 30)
