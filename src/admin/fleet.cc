@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 #include <random>
 #include <thread>
 
@@ -89,11 +90,15 @@ WallTime Fleet::get_change_time() const {
 
 std::vector<FleetMember> Fleet::sample_peers(std::size_t max_count) const {
   const std::scoped_lock lock(mutex_);
-  std::vector<std::reference_wrapper<const FleetMember>> peers(members_.begin(), members_.end());
-  std::erase_if(peers, [this](const FleetMember& member) { return get_member_id(member) == get_local_id(); });
-  std::ranges::shuffle(peers, std::minstd_rand(generate_random<std::uint32_t>()));
-  const std::span sample = std::span(peers).first(std::min(max_count, peers.size()));
-  return {sample.begin(), sample.end()};
+  std::vector<std::uint32_t> indexes(members_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::shuffle(indexes, std::minstd_rand(generate_random<std::uint32_t>()));
+  std::vector<FleetMember> sample;
+  for (const std::uint32_t index : indexes) {
+    if (sample.size() == max_count) break;
+    if (get_member_id(members_[index]) != get_local_id()) sample.push_back(members_[index]);
+  }
+  return sample;
 }
 
 std::optional<FleetMember> Fleet::sample_unlisted_peer() const {

@@ -173,7 +173,10 @@ void PolicyReplicator::save_table() {
   disk_health_.run_operation([this] {
     const bool is_synchronized = policy_.is_synchronized();
     policy_.save_table();
-    if (is_synchronized && fleet_.is_complete()) policy_.save_peer_ids(fleet_.get_peer_ids());
+    const WallTime change_time = fleet_.get_change_time();
+    if (!is_synchronized || !fleet_.is_complete() || change_time == saved_change_time_) return;
+    policy_.save_peer_ids(fleet_.get_peer_ids());
+    saved_change_time_ = change_time;
   });
 }
 

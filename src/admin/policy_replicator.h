@@ -59,8 +59,9 @@ class PolicyReplicator {
   std::vector<PolicyEntry> pending_entries_;
   std::atomic<Timestamp> reconciliation_time_;
   std::atomic<Timestamp> fast_mode_end_time_;
-  Timestamp attempt_time_;  // Only the task uses this and the next two.
+  Timestamp attempt_time_;  // Only the task uses this and the next three.
   Timestamp catch_up_time_;
+  WallTime saved_change_time_;  // Of the fleet list whose ids are on disk.
   bool has_attempt_failed_ = false;
   OperationHealth disk_health_{"saving the policy table"};
   Timestamp archive_attempt_time_;  // Only the archive task uses this and the next two.

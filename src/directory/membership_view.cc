@@ -26,6 +26,7 @@ void MembershipView::apply_changes(const MemberChanges& changes, Timestamp now) 
   const GatewayId local_id = local_member_.addresses.gateway_id;
   if (const auto local_change = changes.find(local_id); local_change != changes.end()) {
     grace_end_time_ = local_change->second == local_member_ ? now + kRegistrationGracePeriod : kNever;
+    has_deferred_removals_ = true;
   }
   for (const auto& [gateway_id, member] : changes) {
     if (gateway_id == local_id) continue;
@@ -40,7 +41,7 @@ void MembershipView::apply_changes(const MemberChanges& changes, Timestamp now) 
 }
 
 std::optional<std::vector<FleetMember>> MembershipView::poll_members(Timestamp now) {
-  if (now >= grace_end_time_) {
+  if (now >= grace_end_time_ && std::exchange(has_deferred_removals_, false)) {
     const auto is_absent = [](const auto& item) { return !item.second.is_registered && !item.second.is_static; };
     has_changed_ |= std::erase_if(entries_, is_absent) > 0;
   }

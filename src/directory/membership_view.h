@@ -43,6 +43,7 @@ class MembershipView {
   FleetMember local_member_;
   std::map<GatewayId, Entry> entries_;
   Timestamp grace_end_time_ = kNever;
+  bool has_deferred_removals_ = false;  // Spares each poll a scan of the fleet.
   bool has_changed_ = false;
 };
 

@@ -5,7 +5,6 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <csignal>
 
 #include "base/error.h"
@@ -168,6 +167,8 @@ void* PartWriter::reserve_row() {
 void PartWriter::commit_row() {
   const std::atomic_ref committed_count = get_committed_count();
   committed_count.store(committed_count.load(std::memory_order_relaxed) + 1, std::memory_order_release);
+  // A lost notification is harmless: the ring keeps the row, and the next row notifies again.
+  if (is_flush_thread_idle_.load(std::memory_order_relaxed)) flush_condition_.notify_one();
 }
 
 std::uint64_t PartWriter::flush_ring() {
@@ -200,11 +201,15 @@ void PartWriter::run_flush_loop(const std::stop_token& stop_token) {
 
   std::mutex mutex;
   std::unique_lock lock(mutex);
-  std::condition_variable_any stop_condition;
   try {
-    while (!stop_condition.wait_for(lock, stop_token, kFlushInterval, [&] { return stop_token.stop_requested(); })) {
+    while (!flush_condition_.wait_for(lock, stop_token, kFlushInterval, [&] { return stop_token.stop_requested(); })) {
+      const std::uint64_t row_count = flush_ring();
       // Writeback write-protects pages again, so each interval pre-faults what the next one needs, with a margin.
-      prefault_ring(2 * flush_ring());
+      prefault_ring(2 * row_count);
+      if (row_count > 0) continue;
+      is_flush_thread_idle_ = true;
+      flush_condition_.wait(lock, stop_token, [this] { return get_committed_count() != flushed_count_; });
+      is_flush_thread_idle_ = false;
     }
     flush_ring();
   } catch (const std::system_error& error) {

@@ -4,6 +4,7 @@
 // While a part is open, and after its writer was killed, its newest rows are in the ring file PART.ring beside it.
 
 #include <atomic>
+#include <condition_variable>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -25,7 +26,8 @@ struct TableLayout {
 };
 
 /// Appends rows to a memory-mapped ring, with no system call. A background thread copies them to the part file and
-/// pre-faults the ring's next pages. The caller writes to the file itself only if the ring is full.
+/// pre-faults the ring's next pages. The caller only wakes it after an idle interval, and writes to the file if the
+/// ring is full.
 class PartWriter {
  public:
   PartWriter(const std::filesystem::path& run_directory, TableLayout layout, std::string_view part_name);
@@ -50,6 +52,8 @@ class PartWriter {
   std::shared_ptr<std::uint8_t> ring_;
   std::mutex flush_mutex_;
   std::atomic<std::uint64_t> flushed_count_ = 0;
+  std::atomic<bool> is_flush_thread_idle_ = false;
+  std::condition_variable_any flush_condition_;
   std::jthread flush_thread_;
 };
 
