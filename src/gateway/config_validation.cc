@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "archive/sql_connection.h"
+#include "archive/sql_archive.h"
 #include "base/error.h"
 #include "directory/etcd_client.h"
 #include "gateway/gateway_config.h"
@@ -106,6 +106,12 @@ void validate_gateway_files(const GatewayConfig& config) {
   std::ignore = read_key_file(config.key_file);
   validate_server_files(config.admin);
   const EtcdClient etcd_client(config.etcd);  // Reads its files, and does not connect.
+  if (is_postgres_uri(config.archive) || !std::filesystem::exists(config.archive)) return;
+  try {
+    const SqlArchive archive(config.archive, {});
+  } catch (const ArchiveError& error) {
+    throw InputError(error.what());
+  }
 }
 
 void validate_archive_coverage(const GatewayConfig& config, std::optional<GatewayId> gateway_id) {

@@ -134,6 +134,7 @@ def test_validate_reads_every_file_that_a_start_would(fleet, tmp_path):
     (tmp_path / "invalid").write_text("short\n")
     etcd = {"etcd_endpoints": ["https://" + allocate_address()]}
     for settings, expected_text in [
+        ({"archive": "invalid"}, "not a database"),
         ({"admin_token_file": "invalid"}, "at least 16 characters"),
         ({"admin_certificate_file": "invalid", "admin_private_key_file": "invalid"}, "cannot load the PEM certificate"),
         (etcd | {"etcd_ca_file": "invalid"}, "cannot load a PEM certificate authority"),
