@@ -116,13 +116,17 @@ StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest
 
 Json StatusService::get_session_report(const HttpRequest& request) const {
   const SessionId session_id = parse_parameter("the session id", request.path_parameter);
-  std::chrono::minutes history = kDefaultHistory;
+  std::chrono::minutes duration = kDefaultHistory;
   if (request.query.contains("minutes")) {
-    history = std::chrono::minutes(parse_parameter("minutes", request.query.at("minutes"), 0, kMaxHistory.count()));
+    duration = std::chrono::minutes(parse_parameter("minutes", request.query.at("minutes"), 0, kMaxHistory.count()));
   }
   const FleetReplies replies = call_all_members({GatewayOperation::get_session, session_id});
-  return describe_session(session_id, replies.documents,
-                          ledger_.read_session_history(session_id, get_wall_time() - history, replies.ledger_entries));
+  const SessionHistory history =
+      ledger_.read_session_history(session_id, get_wall_time() - duration, replies.ledger_entries);
+  Json report = describe_session(session_id, replies.documents, history.minutes);
+  if (!history.archive_error.empty())
+    report["history_warning"] = "only the last hour is complete; " + history.archive_error;
+  return report;
 }
 
 }  // namespace vuora

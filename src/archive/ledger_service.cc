@@ -146,21 +146,22 @@ std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_i
   return entries;
 }
 
-std::vector<MinuteTotals> LedgerService::read_session_history(SessionId session_id, WallTime start_time,
-                                                              std::span<const LedgerEntry> peer_entries) const {
+SessionHistory LedgerService::read_session_history(SessionId session_id, WallTime start_time,
+                                                   std::span<const LedgerEntry> peer_entries) const {
   LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
   query.sources.archive = components_->config.archive;
   query.sources.peer_entries = peer_entries;
+  SessionHistory history;
   LedgerGroups groups;
   try {
     groups = run_ledger_query(query);
-  } catch (const ArchiveError&) {
+  } catch (const ArchiveError& error) {
+    history.archive_error = error.what();
     query.sources.archive.clear();
     groups = run_ledger_query(query);
   }
-  std::vector<MinuteTotals> minutes;
-  for (const auto& [key, totals] : groups) minutes.push_back({key.minute, totals});
-  return minutes;
+  for (const auto& [key, totals] : groups) history.minutes.push_back({key.minute, totals});
+  return history;
 }
 
 void release_shared_memory(const std::filesystem::path& data_directory) {

@@ -21,6 +21,11 @@ struct LedgerServiceConfig {
   std::optional<Duration> archive_retention;
 };
 
+struct SessionHistory {
+  std::vector<MinuteTotals> minutes;
+  std::string archive_error;  // If not empty, `minutes` lacks what only the archive holds.
+};
+
 /// A gateway's ledger on shared memory, log files and an SQL archive, with its background threads. Thread-safe.
 class LedgerService {
  public:
@@ -39,8 +44,8 @@ class LedgerService {
   [[nodiscard]] std::vector<LedgerEntry> read_session_entries(SessionId session_id, WallTime start_time) const;
   /// Returns those minutes, merged from this gateway's log, `peer_entries` and the archive if it is available.
   /// Both methods block on I/O.
-  [[nodiscard]] std::vector<MinuteTotals> read_session_history(SessionId session_id, WallTime start_time,
-                                                               std::span<const LedgerEntry> peer_entries = {}) const;
+  [[nodiscard]] SessionHistory read_session_history(SessionId session_id, WallTime start_time,
+                                                    std::span<const LedgerEntry> peer_entries = {}) const;
 
  private:
   struct Components;

@@ -29,12 +29,15 @@ std::set<SegmentId> find_skipped_segments(const LedgerSources& sources, std::opt
   for (const std::filesystem::path& data_directory : sources.data_directories) {
     for (const SegmentFile& segment : list_segments(FileStorage(get_ledger_directory(data_directory)))) {
       if (segment.kind != SegmentKind::history) continue;
-      sizes[segment.id] = segment.size;
-      if (segment.id + kMaxSegmentAge < sources.log_start_time) skipped_ids.insert(segment.id);
+      if (segment.id + kMaxSegmentAge < sources.log_start_time) {
+        skipped_ids.insert(segment.id);
+      } else {
+        sizes[segment.id] = segment.size;
+      }
     }
   }
-  if (!archive || sources.log_start_time || sizes.empty()) return skipped_ids;
-  archive->visit_watermarks([&](SegmentId id, std::size_t archived_size) {
+  if (!archive || sizes.empty()) return skipped_ids;
+  archive->visit_watermarks(sizes.begin()->first, [&](SegmentId id, std::size_t archived_size) {
     if (sizes.contains(id) && sizes.at(id) <= archived_size) skipped_ids.insert(id);
   });
   return skipped_ids;
@@ -78,7 +81,7 @@ LedgerContents read_data_directories(const LedgerSources& sources, const LedgerF
     const GatewayLedgerView view{storage, memory ? memory->get_region() : ByteView{},
                                  memory && memory->has_running_writer()};
     const auto add_entry = [&](const LedgerEntry& entry) { collector.add_entry(entry); };
-    for (const std::string& name : visit_gateway_entries(view, skipped_ids, add_entry)) {
+    for (const std::string& name : visit_gateway_entries(view, skipped_ids, add_entry, filter.session_id)) {
       sources.report_damaged_file(directory / name);
     }
   }

@@ -11,7 +11,7 @@ struct LedgerSources {
   std::string archive;  // As in LedgerServiceConfig. Empty: no archive is read.
   std::vector<std::filesystem::path> data_directories;
   Duration archive_timeout = 5min;
-  /// If set, log files that ended before this time are skipped. Otherwise, those that the archive holds are.
+  /// If set, log files that ended before this time are skipped, like those that the archive holds.
   std::optional<WallTime> log_start_time;
   std::function<void(const std::filesystem::path&)> report_damaged_file = [](const std::filesystem::path&) {};
   std::span<const LedgerEntry> peer_entries;  // From the logs of gateways on other hosts.

@@ -69,11 +69,13 @@ Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
   return watermarks;
 }
 
-void SqlArchive::visit_watermarks(const std::function<void(SegmentId id, std::size_t size)>& visit_watermark) {
+void SqlArchive::visit_watermarks(SegmentId first_id,
+                                  const std::function<void(SegmentId id, std::size_t size)>& visit_watermark) {
   if (!has_schema_) return;
-  execute_sql("SELECT segment_id, size FROM ledger_watermarks", {}, [&](const SqlRow& row) {
-    visit_watermark(SegmentId{Duration{row.get_integer(0)}}, static_cast<std::size_t>(row.get_integer(1)));
-  });
+  execute_sql("SELECT segment_id, size FROM ledger_watermarks WHERE segment_id >= ?",
+              SqlValues{first_id.time_since_epoch().count()}, [&](const SqlRow& row) {
+                visit_watermark(SegmentId{Duration{row.get_integer(0)}}, static_cast<std::size_t>(row.get_integer(1)));
+              });
 }
 
 void SqlArchive::write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,

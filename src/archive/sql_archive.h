@@ -17,7 +17,7 @@ class SqlArchive final : public Archive {
   [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
 
   /// Visits every gateway's watermarks.
-  void visit_watermarks(const std::function<void(SegmentId id, std::size_t size)>& visit_watermark);
+  void visit_watermarks(SegmentId first_id, const std::function<void(SegmentId id, std::size_t size)>& visit_watermark);
   /// Visits each connection of `partition` that matches `filter` once.
   void visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
                        ConnectionPartition partition = {});

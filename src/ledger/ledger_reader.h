@@ -18,8 +18,10 @@ struct GatewayLedgerView {
 
 /// Visits the entries in one gateway's slots and log, without changing either.
 /// Returns the names of the damaged files, whose intact entries are still visited.
+/// With `session_id`, it may skip the entries of other sessions.
 std::vector<std::string> visit_gateway_entries(const GatewayLedgerView& ledger, const std::set<SegmentId>& skipped_ids,
-                                               const EntryVisitor& visit_entry);
+                                               const EntryVisitor& visit_entry,
+                                               std::optional<SessionId> session_id = {});
 
 /// Merges every entry of one gateway into `contents`.
 void read_gateway_ledger(const GatewayLedgerView& ledger, LedgerContents& contents);

@@ -34,6 +34,19 @@ bool verify_frame(ByteView frame, SegmentId segment_id) {
          boost::endian::load_little_u64(&frame[kChecksumOffset]) == compute_checksum(frame, segment_id);
 }
 
+/// The start of a LedgerEntry's encoding, which is a small part of it.
+struct EntryPrefix {
+  WallTime time;
+  ByteView account;
+  std::optional<ConnectionIdentity> gateway_identity;
+};
+
+bool is_other_session(ByteView frame, SessionId session_id) {
+  if (boost::endian::load_little_u16(&frame[kVersionOffset]) > kRecordFormatVersion) return false;
+  const std::optional<EntryPrefix> prefix = Decoder(frame.subspan(kHeaderSize)).decode_value<EntryPrefix>();
+  return prefix && prefix->gateway_identity && prefix->gateway_identity->session_id != session_id;
+}
+
 LedgerEntry decode_frame(ByteView frame, const SegmentFile& segment) {
   const std::uint16_t version = boost::endian::load_little_u16(&frame[kVersionOffset]);
   auto entry = Decoder(frame.subspan(kHeaderSize), version).decode_value<LedgerEntry>();
@@ -76,13 +89,14 @@ void append_frame(const LedgerEntry& entry, SegmentId segment_id, ByteVector& ou
 }
 
 SegmentDamage scan_segment(const LogStorage& storage, const SegmentFile& segment, std::size_t offset,
-                           const FrameVisitor& visit_frame) {
+                           const FrameVisitor& visit_frame, std::optional<SessionId> session_id) {
   const ByteVector bytes = storage.read_file(segment.get_name(), offset, segment.size - offset);
   SegmentDamage damage = offset + bytes.size() < segment.size ? SegmentDamage::torn : SegmentDamage::none;
   for (std::size_t position = 0; position < bytes.size();) {
     const ByteView frame = get_first_frame(ByteView(bytes).subspan(position));
     if (verify_frame(frame, segment.id)) {
       position += frame.size();
+      if (session_id && is_other_session(frame, *session_id)) continue;
       LedgerEntry entry = decode_frame(frame, segment);
       visit_frame(entry, offset + position);
     } else {

@@ -35,9 +35,9 @@ VUORA_ENUM(SegmentDamage, none, torn, corrupt);
 
 using FrameVisitor = std::function<void(LedgerEntry& entry, std::size_t end_offset)>;
 
-/// Visits each intact frame from `offset` on, also after damaged ones.
+/// Visits each intact frame from `offset` on, also after damaged ones. With `session_id`, it may skip other sessions.
 /// Throws StorageError if the file is unreadable, or has an intact frame that only a later release can decode.
 SegmentDamage scan_segment(const LogStorage& storage, const SegmentFile& segment, std::size_t offset,
-                           const FrameVisitor& visit_frame);
+                           const FrameVisitor& visit_frame, std::optional<SessionId> session_id = {});
 
 }  // namespace vuora

@@ -129,9 +129,9 @@ TEST_F(LedgerServiceTest, LockedArchiveStallsNeitherTheLogNorSessionHistory) {
   slot->write_gateway_record(make_gateway_record(10, make_counters(8, 7)));
 
   LedgerTotals history_totals;
-  for (const auto& [minute, totals] : service.read_session_history(kIdentity.session_id, get_wall_time() - 1h)) {
-    history_totals += totals;
-  }
+  const SessionHistory history = service.read_session_history(kIdentity.session_id, get_wall_time() - 1h);
+  for (const auto& [minute, totals] : history.minutes) history_totals += totals;
+  EXPECT_FALSE(history.archive_error.empty());
   EXPECT_EQ(history_totals.in_flight, make_traffic(2));
   EXPECT_EQ(history_totals, service.get_totals());
 

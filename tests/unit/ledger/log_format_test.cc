@@ -19,15 +19,16 @@ class LogFormatTest : public testing::Test {
     }
   }
 
-  static ScanResult scan_bytes(ByteView bytes, SegmentId id = kFirstMinute) {
+  static ScanResult scan_bytes(ByteView bytes, SegmentId id = kFirstMinute, std::optional<SessionId> session_id = {}) {
     MemoryStorage storage;
     storage.append_file(SegmentFile{.id = id}.get_name(), bytes);
     storage.append_file("history-notes.txt", bytes);
     const std::vector<SegmentFile> segments = list_segments(storage);
     EXPECT_EQ(segments.size(), 1);
     ScanResult result;
-    result.second = scan_segment(storage, segments.at(0), 0,
-                                 [&](LedgerEntry& entry, std::size_t) { result.first.push_back(entry); });
+    result.second = scan_segment(
+        storage, segments.at(0), 0, [&](LedgerEntry& entry, std::size_t) { result.first.push_back(entry); },
+        session_id);
     return result;
   }
 
@@ -36,6 +37,12 @@ class LogFormatTest : public testing::Test {
   std::vector<LedgerEntry> entries_;
   ByteVector bytes_;
 };
+
+TEST_F(LogFormatTest, SessionFilterSkipsOnlyOtherSessions) {
+  const SessionId session_id = entries_.front().get_identity().session_id;
+  EXPECT_EQ(scan_bytes(bytes_, kFirstMinute, session_id), ScanResult(entries_, SegmentDamage::none));
+  EXPECT_EQ(scan_bytes(bytes_, kFirstMinute, session_id + 1), ScanResult({}, SegmentDamage::none));
+}
 
 TEST_F(LogFormatTest, TruncationAtAnyOffsetKeepsTheCompleteFrames) {
   for (std::ptrdiff_t size = 0; size <= std::ssize(bytes_); ++size) {
