@@ -8,8 +8,12 @@ namespace vuora {
 namespace {
 
 constexpr std::uint32_t kStreamEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
-/// Under CPU overload, sending goes before ingest: a frame that is read and never sent is wasted work.
-constexpr Duration kMaxSendSlice = 400us;
+/// How long a worker sends before it reads again, which a small frame may have to wait.
+constexpr Duration kSendSlice = 400us;
+/// Under CPU overload, sending goes before ingest: a frame that is read and never sent is wasted work. So after a slice
+/// that left turns waiting, the next is this many times the duration of the ingest; see journal/cpu-overload.md.
+constexpr int kOverloadSliceFactor = 3;
+constexpr Duration kMaxOverloadSlice = 20ms;
 
 constexpr std::size_t kUdpBatchSize = 64;
 constexpr std::size_t kUdpBufferSize = 2'048;
@@ -94,6 +98,7 @@ void Worker::run_tasks() {
 EventCounts Worker::run_iteration() {
   Timestamp now = get_monotonic_time();
   has_input_ = has_unread_datagrams_ = false;
+  const bool is_overloaded = shard_.has_ready_turn();
   const bool has_paused = now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge;
   EventCounts counts{.urgent = handle_events(urgent_epoll_)};
   if (has_input_) {
@@ -109,7 +114,9 @@ EventCounts Worker::run_iteration() {
   }
   read_streams(StreamSelection::all);
   now = get_monotonic_time();
-  const Timestamp slice_end_time = now + kMaxSendSlice;
+  const Duration overload_slice =
+      std::clamp((now - iteration_time_) * kOverloadSliceFactor, kSendSlice, kMaxOverloadSlice);
+  const Timestamp slice_end_time = now + (is_overloaded ? overload_slice : kSendSlice);
   do {
     wake_time_ = shard_.run_cycle(now);
     now = get_monotonic_time();
