@@ -88,11 +88,14 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
   flow.weight = state.weight;
   if (state.has_urgent_traffic) urgent_queue_.lower_key(flow_id, 0);
   if (state.activity != FlowActivity::ready) {
-    flow.max_credit = std::min(flow.max_credit, get_max_credit(state.activity));
+    // Between the bursts of other flows, a backlog is served faster than its path may be. It makes that up later.
+    const bool keeps_credit = state.activity == FlowActivity::path_held && flow.exceeds_share;
+    if (!keeps_credit) flow.max_credit = std::min(flow.max_credit, get_max_credit(state.activity));
     flow.was_idle = flow.was_idle || state.activity == FlowActivity::idle;
     dequeue_bulk_flow(flow_id);
     return;
   }
+  flow.exceeds_share = state.exceeds_share;
   switch (uplink_.get_kind()) {
     case SchedulerKind::fair:
       bulk_queue_.lower_key(flow_id, compute_finish_tag(flow, state));

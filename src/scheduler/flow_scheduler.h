@@ -60,6 +60,7 @@ class FlowScheduler {
     double max_credit = 0;          // How far `start_tag` may trail virtual time, in credit units.
     std::uint32_t weight = 1;
     bool was_idle = true;
+    bool exceeds_share = false;  // When it was last ready.
     VirtualTime round_robin_tag = 0;
   };
 

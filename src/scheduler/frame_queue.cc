@@ -7,6 +7,8 @@ namespace {
 
 /// An overloaded flow fills its queue to the admission limit. This margin lets its frames survive a 40 ms stall.
 constexpr Duration kStallMargin = 45ms;
+/// Keeps successive keyframes that all narrowly miss the forecast from replacing each other, with none finished.
+constexpr Duration kReplacementMargin = 20ms;
 /// More than a 1,000 Hz encoder produces within the deadline.
 constexpr std::size_t kMaxFrameCount = 256;
 
@@ -67,13 +69,20 @@ std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const Serv
   return std::nullopt;
 }
 
+bool FrameQueue::replaces_started_frame(const Entry& keyframe, const ServiceForecast& forecast) const {
+  const Duration started_time_left = started_deadline_ - forecast.now;
+  if (forecast.started_size == WireBytes{} || forecast.started_size / forecast.rate <= started_time_left) return false;
+  // If the forecast is against both frames, the one that needs the lower rate has the better chance.
+  const WireRate required_rate = keyframe.size / (keyframe.frame.send_deadline - forecast.now);
+  return required_rate <= forecast.rate ||
+         forecast.started_size / required_rate > started_time_left + kReplacementMargin;
+}
+
 std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, bool is_granted,
                                                            const ServiceForecast& forecast) {
   const Frame& frame = entry.frame;
   const Duration transmission_time = entry.size / forecast.rate;
-  if (frame.descriptor.is_keyframe() && forecast.started_size > WireBytes{} &&
-      forecast.now + forecast.started_size / forecast.rate > started_deadline_ &&
-      forecast.now + transmission_time <= frame.send_deadline) {
+  if (frame.descriptor.is_keyframe() && replaces_started_frame(entry, forecast)) {
     // The started frame would expire, and the queue with it.
     first_excess_index_.reset();
     discard_frames(LossReason::superseded, forecast.now);

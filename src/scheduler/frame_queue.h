@@ -71,6 +71,7 @@ class FrameQueue {
 
   /// Returns when the started frames will have finished or expired.
   [[nodiscard]] Timestamp predict_start_time(const ServiceForecast& forecast) const;
+  [[nodiscard]] bool replaces_started_frame(const Entry& keyframe, const ServiceForecast& forecast) const;
   [[nodiscard]] std::optional<LossReason> admit_delta(const Entry& entry, const ServiceForecast& forecast);
   [[nodiscard]] std::optional<LossReason> admit_recovery_frame(const Entry& entry, bool is_granted,
                                                                const ServiceForecast& forecast);

@@ -9,7 +9,8 @@ namespace vuora {
 struct FlowDemand {
   WireRate rate;
   std::uint32_t weight = 1;
-  WireRate offered_rate;  // Less than `rate` if the encoder is held back by its rate target.
+  WireRate offered_rate;          // Less than `rate` if the encoder is held back by its rate target.
+  bool has_queued_frame = false;  // A frame waits behind another one.
 };
 
 /// Returns the weighted max-min level: a flow's share is the lesser of its demand and the level times its weight.

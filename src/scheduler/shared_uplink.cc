@@ -32,8 +32,8 @@ constexpr Duration kMaxSplitDuration = 1s;
 /// The max-min share counts no control traffic, so it is slightly high.
 constexpr double kGuaranteedFraction = 0.97;
 
-/// Debt is repaid to the backlogged flows. If they hold a small part of the uplink, all of its headroom would put them
-/// over the tolerance of their shares.
+/// Debt is repaid to the backlogged flows. If they hold a small part of an overloaded uplink, all of its headroom would
+/// put them over the tolerance of their shares.
 constexpr double kMaxRepaidShareFraction = 0.04;
 
 constexpr double kMaxGrantFraction = 0.5;
@@ -50,6 +50,15 @@ VirtualTime compute_lookahead(WireRate rate) {
   return static_cast<VirtualTime>(std::clamp(rate * kMaxLookaheadDuration, kMinLookahead, kMaxLookahead).count);
 }
 
+WireRate sum_backlogged_shares(std::span<const FlowDemand> demands, WireRate share_per_weight) {
+  WireRate sum;
+  for (const FlowDemand& demand : demands) {
+    const WireRate share = share_per_weight * demand.weight;
+    if (demand.has_queued_frame || demand.rate > share) sum = sum + std::min(demand.rate, share);
+  }
+  return sum;
+}
+
 }  // namespace
 
 SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now)
@@ -63,7 +72,7 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       debt_start_time_(now),
       grant_update_time_(now),
       shard_demands_(shard_count) {
-  share_per_weight_ = get_pacing_rate();
+  share_per_weight_ = max_repayment_rate_ = get_pacing_rate();
   grant_rate_ = get_pacing_rate() * kMaxGrantFraction;
 }
 
@@ -71,11 +80,9 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   const VirtualTime lookahead =
       compute_lookahead(std::min(get_fair_share(1), get_service_rate(1) * kMaxLookaheadRateRatio));
   const VirtualTime credit_unit = compute_lookahead(get_service_rate(1));
-  const WireRate backlogged_rate =
-      get_fair_share(std::max<std::uint32_t>(backlogged_weight_.load(std::memory_order_relaxed), 1));
   const std::scoped_lock lock(pacer_mutex_);
   report_time_ = std::max(report_time_, now);
-  pacer_.set_max_repayment_rate(backlogged_rate * kMaxRepaidShareFraction);
+  pacer_.set_max_repayment_rate(max_repayment_rate_);
   if (is_idle_ && now >= ingest_end_time_) pacer_.record_idle(std::min(report.scheduled_time, now));
   if (report.scheduled_time < now - kMinStallDuration) ingest_end_time_ = now + kStallIngestDuration;
   if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
@@ -119,6 +126,10 @@ void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDema
   share_per_weight_ = limit_to_measured_service(compute_share_per_weight(merged_demands_, get_pacing_rate()));
   for (FlowDemand& demand : merged_demands_) demand.rate = demand.offered_rate;
   offered_share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
+  max_repayment_rate_ =
+      total.offered_rate < get_pacing_rate()
+          ? get_pacing_rate()
+          : sum_backlogged_shares(merged_demands_, offered_share_per_weight_) * kMaxRepaidShareFraction;
   offered_rate_ = total.offered_rate;
   adapt_grant_rate(total.delayed_flow_count * 4 > merged_demands_.size());
 }

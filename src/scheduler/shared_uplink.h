@@ -85,6 +85,7 @@ class SharedUplink {
   std::atomic<WireRate> share_per_weight_;
   std::atomic<WireRate> offered_share_per_weight_;
   std::atomic<WireRate> offered_rate_;
+  std::atomic<WireRate> max_repayment_rate_;
   std::atomic<WireRate> grant_rate_;
   alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;
 

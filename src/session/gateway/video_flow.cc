@@ -242,7 +242,8 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
 void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
   constexpr Duration kPathBurstDuration = 4ms;
   constexpr double kMaxSlowPathRatio = 1.6;
-  constexpr Duration kLookaheadGain = 10ms;
+  constexpr Duration kMaxLookaheadGain = 25ms;
+  constexpr Duration kForecastError = 10ms;
   const SharedUplink& uplink = context_.core.get_uplink();
   const PathStatus& path = connection_.get_path().get_status();
   const WireRate share = uplink.get_fair_share(state.weight);
@@ -253,8 +254,8 @@ void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp no
     // A frame near its deadline uses the lookahead. The client's clock bound can add a one-way delay to its age.
     const Timestamp finish_time = now + started_size / share;
     const Timestamp deadline = queue_.get_started_deadline();
-    state.is_speculative = finish_time - kLookaheadGain > deadline;
-    if (finish_time + kLookaheadGain + (path.min_round_trip / 2) > deadline) state.backlog = started_size;
+    state.is_speculative = finish_time - kMaxLookaheadGain > deadline;
+    if (finish_time + kForecastError + (path.min_round_trip / 2) > deadline) state.backlog = started_size;
   }
   // A path that is little faster than the share cannot make up for a late turn, so each burst ranks as a frame.
   if (path.drain_rate < uplink.get_service_rate(state.weight) * kMaxSlowPathRatio) {
@@ -273,7 +274,9 @@ Duration VideoFlow::get_send_budget() const {
 FlowDemand VideoFlow::update_demand(Duration interval) {
   encoder_.update_offered_rates(interval);
   connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
-  return encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size());
+  FlowDemand demand = encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size());
+  demand.has_queued_frame = !queue_.is_empty();
+  return demand;
 }
 
 bool VideoFlow::is_delayed_outside_queue() const {

@@ -105,6 +105,22 @@ TEST_P(FlowSchedulerTest, SmallFrameOvertakesBackloggedFlows) {
   }
 }
 
+TEST_P(FlowSchedulerTest, OverloadedFlowMakesUpBriefHoldByItsPath) {
+  const FlowId held_flow_id = add_flow(1);
+  const FlowId other_flow_id = add_flow(1);
+  flows_[held_flow_id].exceeds_share = true;
+  run_for(10ms);
+  WireBytes deficit;
+  for (int hold_index = 0; hold_index < 50; ++hold_index) {
+    for (const auto& [activity, duration] : {std::pair{FlowActivity::path_held, 1ms}, {FlowActivity::ready, 5ms}}) {
+      update_flow(held_flow_id, activity);
+      run_for(duration);
+      deficit += flows_[other_flow_id].sent - flows_[held_flow_id].sent;
+    }
+  }
+  EXPECT_LT(deficit.count, 200'000);
+}
+
 TEST_P(FlowSchedulerTest, FlowHeldByItsPathEarnsNoLastingCredit) {
   const FlowId held_flow_id = add_flow(1);
   const FlowId other_flow_id = add_flow(1);

@@ -82,6 +82,18 @@ TEST_F(FrameQueueTest, KeepsOversizedKeyframesUntilTheAnswerArrives) {
   EXPECT_THAT(discards_, ElementsAre(Pair(0, LossReason::superseded), Pair(1, LossReason::superseded)));
 }
 
+TEST_F(FrameQueueTest, KeyframeReplacesStartedFrameThatNeedsMuchHigherRate) {
+  push_frame(260'000, 0, true);
+  EXPECT_THAT(pop_frames(), ElementsAre(0));
+  forecast_.now += 100ms;
+  forecast_.started_size = WireBytes{160'000};
+  push_frame(260'000, 0);
+  EXPECT_THAT(abandoned_, IsEmpty());
+  forecast_.now += 50ms;
+  push_frame(260'000, 0);
+  EXPECT_THAT(abandoned_, ElementsAre(Pair(0, LossReason::superseded)));
+}
+
 TEST_F(FrameQueueTest, OverloadedFlowRequestsRecoveryBeforeItSheds) {
   forecast_.is_overloaded = true;
   forecast_.queue_delay_limit = 50ms;
