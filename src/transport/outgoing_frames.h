@@ -49,8 +49,8 @@ class OutgoingFrames {
   }
 
   void enable_send_reports() { reporter_.enable_reports(); }
-  /// Forgets the pacing rates so far.
-  void reset_peak_pacing_rate(Timestamp now) { peak_pacing_rate_.reset_value({}, now); }
+  /// Forgets the pacing rates before the current one, at which the last burst is still on its way.
+  void reset_peak_pacing_rate(Timestamp now) { peak_pacing_rate_.reset_value(path_.pacing_rate, now); }
   /// Returns the rate at which the pending fragments should leave, if that is not the pacing rate.
   [[nodiscard]] std::optional<WireRate> get_smoothing_rate() const {
     return has_unsent_fragments() && repair_size_ == WireBytes{} ? smoothing_rate_ : std::nullopt;
