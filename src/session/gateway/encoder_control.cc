@@ -14,7 +14,9 @@ constexpr double kLightShareFraction = 0.65;
 constexpr Duration kMeasurementTimeout = 500ms;
 /// The same after a move, where the wait counts towards promise 5's limit.
 constexpr Duration kResumeMeasurementTimeout = 150ms;
-/// Without that measurement, a byte budget must fit the slowest link that promise 5 covers.
+/// No frame leaves until the client confirms the epoch, so the first grant comes only this long before that is due.
+constexpr Duration kTypicalAnswerDelay = 50ms;
+/// Without a measurement, a byte budget must fit the slowest link that promise 5 covers.
 constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
 /// An encoder above this fraction of its target may be limited by it.
 constexpr double kTargetLimitedFraction = 0.8;
@@ -35,6 +37,8 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
       capabilities_(request.encoder),
       has_moved_(request.epoch > 1),
       measurement_deadline_(now + (request.epoch == 1 ? kMeasurementTimeout : kResumeMeasurementTimeout)),
+      first_grant_time_(now + std::min(connection.get_path().get_status().min_round_trip - kTypicalAnswerDelay,
+                                       kResumeMeasurementTimeout)),
       admission_(context.core.get_uplink(), request.encoder.obeys_targets, request.last_keyframe_size) {}
 
 bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
@@ -100,7 +104,7 @@ PayloadRate EncoderControl::take_rate_target() {
 
 Timestamp EncoderControl::get_grant_time() const {
   const bool is_measured = connection_.get_path().get_status().is_measured;
-  return is_measured ? admission_.get_poll_time() : std::max(admission_.get_poll_time(), measurement_deadline_);
+  return std::max(admission_.get_poll_time(), is_measured ? first_grant_time_ : measurement_deadline_);
 }
 
 std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
@@ -119,8 +123,13 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                   .is_starving = forecast.is_uplink_limited &&
                                                  unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
                                                  queue.drains_before_answer(forecast)};
-  const std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
+  std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
+  if (!decoded_index) {
+    // Whatever made the previous keyframe late or incomplete, a smaller one is less exposed to it.
+    budget = std::min(*budget, max_first_keyframe_budget_);
+    max_first_keyframe_budget_ = std::max(*budget / 2, kMinKeyframeBudget);
+  }
   const bool has_reference =
       capabilities_.supports_reference_recovery && decoded_index && queue.is_decodable(*decoded_index);
   granted_reference_index_ = has_reference ? decoded_index : std::nullopt;

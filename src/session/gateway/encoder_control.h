@@ -61,6 +61,8 @@ class EncoderControl {
   WireRate mean_target_rate_;
   WireRate announced_target_rate_;
   Timestamp measurement_deadline_;
+  Timestamp first_grant_time_;
+  PayloadBytes max_first_keyframe_budget_ = kMaxFrameSize;  // Applies until the epoch has shown a keyframe.
   std::optional<FrameIndex> granted_reference_index_;
   KeyframeAdmission admission_;
 };
