@@ -43,6 +43,7 @@ PathSender::PathSender(const TransportConfig& config, SessionId session_id, cons
 void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   is_active_ = true;
   controller_->activate_path(carried, now);
+  peak_capacity_.add_sample(std::min(carried.capacity, kMaxCapacity), now);
   mtu_.start_search(carried.max_datagram_size, status_.route.address.ip_version);
   frames_.get_repair_policy().get_loss_model().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
@@ -162,7 +163,8 @@ void PathSender::update_status() {
                       .pacing_limit = decision.carried_limit};
   status_.pacing_rate = pacer_.get_rate();
   status_.drain_rate = decision.capacity;
-  const bool is_link_saturated = decision.queue_delay > kMaxShallowQueueDelay && !decision.has_standing_queue;
+  const bool is_link_saturated =
+      decision.queue_delay > kMaxShallowQueueDelay && !decision.has_standing_queue && !status_.route.is_tunnelled;
   status_.max_drain_rate = std::max(decision.capacity, is_link_saturated ? WireRate{} : peak_capacity_.get_value());
   if (decision.is_ramping) status_.max_drain_rate = kMaxCapacity;
   status_.sustainable_rate = decision.sustainable_rate;

@@ -84,7 +84,9 @@ bool ClientLink::loses_only_echoes(Timestamp now) const {
 
 LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) const {
   if (get_phase() == LinkPhase::finished && !is_drained()) {
-    return final_sent_ ? LossReason::session_closed : LossReason::gateway_failed;
+    if (final_sent_) return LossReason::session_closed;
+    // Silence alone may be an outage of the client's own link.
+    return has_stream() && !has_failed() ? LossReason::connection_lost : LossReason::gateway_failed;
   }
   if (const std::optional<LossReason> reason = receiver_->explain_partial_frame(index)) return *reason;
   return overflow_time_ > now - read_delay_ - kOverflowAttributionTime ? LossReason::client_socket_overflow

@@ -26,14 +26,16 @@ void KeyframeSizeMonitor::record_start(const Frame& frame, const PathSender& pat
 bool KeyframeSizeMonitor::judge_keyframe(const PathSender& path) {
   verdict_time_ = kNever;
   const PathStatus& status = path.get_status();
-  if (status.drain_rate > start_drain_rate_ * kMaxSettledGrowth) return false;
+  if (!status.is_measured || status.drain_rate > start_drain_rate_ * kMaxSettledGrowth) return false;
   // The estimate of a link that is much faster than its stream is only a lower bound, until the link builds a queue.
   if (!is_granted_ && status.queue_delay < kMinSaturatedQueueDelay) return false;
   const Duration transit_time = (status.min_round_trip / 2) + size_ / status.max_drain_rate;
-  // An estimate can be low by half while many sessions start on one link, so a closer verdict needs two keyframes.
+  // An estimate can be far too low after a start or an outage, so a keyframe that is requested again needs the same
+  // result twice.
   const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
-  const bool was_oversized = std::exchange(was_oversized_, is_oversized);
-  return is_oversized && (was_oversized || transit_time > 2 * kFrameDeadline);
+  const WireRate previous_rate = std::exchange(insufficient_rate_, is_oversized ? status.max_drain_rate : WireRate{});
+  const bool is_confirmed = status.max_drain_rate <= previous_rate * kMaxSettledGrowth;
+  return is_oversized && (is_confirmed || (!is_granted_ && transit_time > 2 * kFrameDeadline));
 }
 
 }  // namespace vuora

@@ -24,7 +24,7 @@ class KeyframeSizeMonitor {
   WireRate start_drain_rate_;
   FrameIndex granted_index_ = 0;
   bool is_granted_ = false;
-  bool was_oversized_ = false;  // The previous keyframe that was judged.
+  WireRate insufficient_rate_;  // At which the previous keyframe that was judged could not cross; 0 if it could.
 };
 
 }  // namespace vuora
