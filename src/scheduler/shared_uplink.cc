@@ -29,7 +29,7 @@ constexpr Duration kStallIngestDuration = 10ms;
 constexpr Duration kMinSplitDebt = 12ms;
 /// A 40 ms stall is repaid by then. A debt that lasts longer keeps growing, and would fill the light flows' queues.
 constexpr Duration kMaxSplitDuration = 1s;
-/// The max-min share counts no control traffic, so it is slightly high.
+/// The max-min share counts no messages, so it is slightly high.
 constexpr double kGuaranteedFraction = 0.97;
 
 /// Debt is repaid to the backlogged flows. If they hold a small part of an overloaded uplink, all of its headroom would

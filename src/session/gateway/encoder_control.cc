@@ -62,6 +62,8 @@ void EncoderControl::update_offered_rates(Duration interval) {
   update_mean(unsolicited_rate_, std::exchange(unsolicited_size_, {}) / interval);
   update_mean(granted_rate_, std::exchange(granted_size_, {}) / interval);
   update_mean(mean_target_rate_, announced_target_rate_);
+  const WireBytes probe_size = connection_.get_gateway_record().transport.probes.wire_bytes;
+  update_mean(probe_rate_, (probe_size - std::exchange(probe_size_, probe_size)) / interval);
   if (has_started) measured_duration_ += interval;
 }
 
@@ -80,11 +82,13 @@ bool EncoderControl::is_unresponsive() const {
 
 FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlog) const {
   const WireRate path_rate = connection_.get_path().get_status().drain_rate;
-  const auto add_backlog = [&](WireRate rate) { return std::min(path_rate, rate + backlog / kBacklogDrainDuration); };
+  const auto add_other_traffic = [&](WireRate rate) {
+    return std::min(path_rate, rate + probe_rate_ + backlog / kBacklogDrainDuration);
+  };
   // A stall cuts the adaptive encoders' targets at once, which raises the other flows' shares before any mean shows it.
-  return {.rate = is_target_limited() ? path_rate : add_backlog(get_offered_rate()),
+  return {.rate = is_target_limited() ? path_rate : add_other_traffic(get_offered_rate()),
           .weight = weight,
-          .offered_rate = add_backlog(capabilities_.obeys_targets ? latest_rate_ : get_offered_rate())};
+          .offered_rate = add_other_traffic(capabilities_.obeys_targets ? latest_rate_ : get_offered_rate())};
 }
 
 void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {

@@ -58,6 +58,8 @@ class EncoderControl {
   WireRate latest_rate_;  // Of all frames in the last interval of update_offered_rates.
   WireRate long_run_rate_;
   WireRate target_rate_;
+  WireBytes probe_size_;  // Cumulative.
+  WireRate probe_rate_;
   WireRate mean_target_rate_;
   WireRate announced_target_rate_;
   Timestamp measurement_deadline_;
