@@ -16,8 +16,8 @@ The starting design said that cpp-httplib 0.11 streams a watch badly. Its `Post`
 `Client::send` with a content receiver delivers each chunk as it arrives.
 
 A watch cannot tell a silent member from an unchanged directory. So the watch uses the same member as the lease renewal,
-and a failed renewal cancels it. Every new watch starts with a listing. Resuming from the last revision would be cheaper,
-but after a wipe that revision lies in the future, and the watch would wait without an error.
+and a failed renewal cancels it. At first, every new watch started with a listing, because after a wipe the last revision
+lies in the future, and a watch from it would wait without an error. That was a mistake: see "The overload" below.
 
 The lease is 3 s, renewed each second with a 1 s timeout, so it outlives one silent member. A longer lease leaves too
 little of the 5 s. A lease that expires wrongly moves no session, because failover is detected on the data path.
@@ -43,3 +43,60 @@ the local gateway for 10 s. The test wipes etcd, and also deletes the prefix und
 
 0.2 s of each is the interval at which changes are published, since each new list goes to every connected endpoint.
 An idle gateway took 0.36% of a core, 14 threads and 25 MB, with `max_sessions = 10`.
+
+## The overload at 1,000 gateways
+
+Three of four runs of `thousand_gateways.toml` collapsed ([many-machines.md](many-machines.md)). I first measured what
+each call costs etcd 3.4 through its JSON API: the CPU time of three members, with 1,000 entries and one caller at a time.
+
+| Call | CPU time | For 1,000 gateways |
+| --- | --- | --- |
+| Renewal | 2.4 ms | 2.4 cores. Measured in the fleet: 1.5. |
+| Write | 6.7 ms | 13 s, to register with two writes |
+| Listing | 28 ms | 28 s, so 25 cores or more at the old retry delay of at most 1.1 s |
+| Watch event in a response of its own | 0.16 ms | 0.16 s for one change, and 320 s if every lease expires and returns |
+| Watch event in a batch | 0.035 ms | 70 s for the same |
+| Check of the newest write, at a given revision | 7 ms | 7 s |
+
+Three loops sustained the overload, and each had a cost of N squared:
+
+- A late renewal cancelled the watch, and the listing that followed made more renewals late.
+- Each expiry and each new registration went to every watcher. Each watcher then wrote and synced its cache: 120 MB and
+  2,000 syncs for one change, on the disk of etcd's log.
+- A gateway that was catching up called every peer, then eight more every 200 ms, and PostgreSQL every second. That is up
+  to 40,000 handshakes a second, which kept PostgreSQL from answering.
+
+| Change | What it removes, computed from the costs above |
+| --- | --- |
+| A start lists once, not twice, with a timeout of 15 s in place of 1 s | Half of the listings, and all that etcd finished for nobody |
+| A watch resumes from its revision | Three quarters of the cost of a failed watch |
+| After 16 changes in a second, a watch closes for 0.5 to 1 s. etcd sends a watch that is behind one batch. | Four fifths of the cost of a burst |
+| Watches, new leases and archive polls back off over up to 8 ms per member | The fleet's retries fall from about 1,000 a second to about 200. Renewals never back off. |
+| The cache is written within 30 ms per member | Up to 5 writes a second become one in 15 s |
+| A catch-up round samples 8 peers, and about 9 gateways of the fleet try all | 40,000 calls a second become 3,500 |
+
+I ran them only together. On one 32-core VM, the old program had not finished the 20 s scenario after 70 s, with 9,722
+failed reads and 384 s of etcd's CPU time. The new one passed, with 45 and 130 s. A mass start still times out
+about 400 renewals, but the last failure came one second after the last gateway's start.
+
+Not built: a few gateways watch and the rest learn by gossip. That takes N squared out of etcd, but adds about 2 s to a
+crash that already takes 3.5 of the 5 s.
+
+### When a revision can be trusted
+
+Comparing revisions is not enough: after a wipe, 1,000 registrations bring etcd back to the same revision, and its cluster
+id is the same too. So after a failure or a lost lease, the gateway reads the newest write as of its own last revision. If
+the key, revision and lease are those that it knows, the history is the same. Otherwise it lists, at a random time in the
+full back-off range, by which time most gateways have registered with few watchers to tell.
+
+Wrong guesses:
+
+- I skipped that check for 1.5 s after a burst, because no cluster is wiped that fast. The test's cluster restarts in
+  under a second. A lost lease is now the sign.
+- The check never saw "future revision". etcd ends its error responses with trailer fields, and cpp-httplib 0.11 reports
+  those as a closed connection. That had hidden other errors of etcd as well. The run with 1,000 gateways passed with this
+  fault, because its revision caught up, and only the test with three found it.
+- A batch merges the loss and the return of the local entry into one change, so it defers the deletions that come with it.
+
+A profile of the running fleet also showed work that grew with the fleet while nothing changed: each poll scanned the list for
+deferred removals, and each second rebuilt the set of peer ids. They had 2% of the host's samples, and now follow changes.

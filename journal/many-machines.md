@@ -256,7 +256,7 @@ refuses tokens until each gateway has read the archive, and refused desktops dia
 A fourth run, at ca14f58 on another VM with 13% steal time, collapsed too, and its logs point at etcd. The three members took 5.9
 cores, 8,860 listings and 5,956 lease renewals timed out, and the gateways logged 32,739 changes of the fleet. A failed watch lists
 all 1,000 entries again within 1.1 s, which delays renewals until leases expire, and each expiry is another change. The
-directory's code has not changed since the runs that passed. **Open:** back off the listing, in proportion to the fleet's size.
+directory's code has not changed since the runs that passed. [directory.md](directory.md) has the fix.
 
 ## The fleet after the grant fix
 

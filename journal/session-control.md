@@ -79,3 +79,41 @@ A wiped gateway first needed an empty majority as well. In a fleet of two with t
 
 The cost is that a new or wholly wiped fleet cannot start while its archive is down. A change made during an archive outage
 is still missed if all its holders fail before the archive returns, and stays missed until one of them is back.
+
+## Sessions that were already running
+
+That cost put both services on the failover path. I ran real processes with four sessions, on one or two gateways. Eight
+fault patterns kill one or all gateways and start one or all again, with and without a wipe. Each ran in an outage from
+time 0 of the directory, the archive, or both with a wipe. In 11 of these 24 scenarios the sessions did not resume when a
+gateway was back. In one, an old disk beside a dead peer and a wiped archive, they never did.
+
+Three of the 11 had a working archive, which a gateway without a member list did not trust. A PostgreSQL archive is shared,
+so any table in it now suffices. In the other eight, no current copy of the table could be reached.
+
+| Option | Verdict |
+| --- | --- |
+| Keep refusing | A restart of the fleet in an archive outage, with one host missing, freezes every session until an operator acts. |
+| Serve every token after a timeout | Accepts a stolen token that was revoked a day ago. |
+| A further copy in etcd | Does not help when both are down. |
+| **Continue only the sessions that a current gateway has recently admitted** | Chosen. |
+
+The proof is the session's token, issued again with the time of the check, so it needed no new signature or handshake. A
+gateway that is catching up issues none, so the five minutes cannot be extended. Its risk is that of a gateway that is cut
+off without a restart, which has always kept serving.
+
+It relies on the desktop having been told of a revocation. Sessions checked the table once a second, so a fleet that was
+killed right after the 200 would have resumed the revoked session. A change now makes the session's worker check at once,
+before the two syncs that precede the reply. The test kills the gateway as soon as it has the reply.
+
+With these changes, all 48 scenarios of a larger set pass `check`. It adds no outage, an earlier wipe of both services, and
+an outage that starts after the dead gateway has left etcd. Sessions resume within 1.2 s of the gateway's start.
+
+Three smaller changes:
+
+- A fleet of one confirmed a change that only its own disk had. It now answers 503 while its archive is down.
+- A wiped gateway that had left etcd before an outage knew nobody, and nobody knew it. While etcd is down, gateways now
+  also reconcile with the 16 members that left last.
+- Endpoints kept the 16 former members with the lowest ids, and now keep those that left last.
+
+Still refused without a table: new sessions, a restarted endpoint, a session less than a second old, and on an empty disk
+any token of a rotated key.
