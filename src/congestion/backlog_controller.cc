@@ -1,7 +1,5 @@
 #include "congestion/backlog_controller.h"
 
-#include <cmath>
-
 namespace vuora {
 namespace {
 
@@ -17,49 +15,20 @@ constexpr Duration kSaturationHoldDuration = 1s;
 constexpr double kPacedFraction = 0.88;
 /// Smaller differences between two rates are noise.
 constexpr double kRateTolerance = 1.05;
-/// Trains find a fall below this part of the capacity before a whole measurement does.
+/// Trains and the collapse detector find a fall below this part of the capacity before a whole measurement does.
 constexpr double kSteepDecreaseFactor = 0.7;
-constexpr WireBytes kFullDatagramSize{1'538};
-
-/// The gain at an empty queue. While the proven rate rises, it has no error, and may use the whole pacing limit.
-constexpr double kMaxGain = 1.15;
-constexpr double kBacklogGrowthGain = 1.2;
+/// A proven rate this far above the capacity is growth. Growth by the larger factor is a step, whose size the peak
+/// rates of the next reports give.
 constexpr double kMinGrowthFactor = 1.02;
-/// With a 40 ms stall, this gain still gives promise 3's 90% of the link.
-constexpr double kDrainGain = 0.96;
-/// A longer queue leaves frames too little time in the gateway, so it drains as fast as that promise permits.
-constexpr Duration kLongQueueDelay = 80ms;
-constexpr double kLongQueueDrainGain = 0.925;
-/// A slower flow would not get a small keyframe across in time, so it yields only to loss.
-constexpr WireRate kMinCompetingRate = WireRate::from_mbps(2.5);
-/// The queue is emptied this often, for at most this long, to measure the base delay.
-constexpr Duration kEmptyingInterval = 10s;
-constexpr Duration kMaxEmptyingDuration = 2s;
+constexpr double kMinStepFactor = 1.1;
+constexpr Duration kStepDuration = 30ms;
 
-/// The gain falls from kBacklogGrowthGain with the overflow rate. They balance at about 5%, within promise 3's 10%.
-constexpr double kGainPerOverflowRate = 3;
-constexpr double kMinOverflowGain = 0.98;
 /// Above this overflow rate, the capacity is too high.
 constexpr double kMaxOverflowRate = 0.07;
 constexpr Duration kOverflowWindowDuration = 250ms;
 constexpr WireBytes kMinOverflowWindowSize{100'000};
 
 Duration compute_measurement_duration(Duration jitter) { return 90ms + 6 * jitter; }
-
-/// A longer round trip needs a flatter gain to stay stable. A slower flow tolerates more delay, so the flows of a
-/// shared link converge to equal rates.
-Duration compute_target_delay(Duration round_trip, Duration queue_delay, WireRate capacity) {
-  constexpr Duration kMinTargetDelay = 12ms;
-  constexpr WireBytes kOwnQueueSize{10'000};
-  constexpr Duration kMaxOwnQueueDelay = 25ms;
-  return kMinTargetDelay + (std::max(round_trip - queue_delay, 0ns) / 6) +
-         std::min(kOwnQueueSize / capacity, kMaxOwnQueueDelay);
-}
-
-/// Returns the part of `queue_delay` that a datagram's own transmission and jitter do not explain.
-Duration compute_waiting_time(Duration queue_delay, const BacklogController::Link& link) {
-  return std::max(queue_delay - kFullDatagramSize / link.capacity - link.jitter / 2, 0ns);
-}
 
 Duration find_min_queue_delay(const auto& points) {
   return std::ranges::min(points, {}, [](const auto& point) { return point.queue_delay; }).queue_delay;
@@ -76,6 +45,55 @@ bool has_pause(std::span<const DeliverySample> samples, Timestamp previous_arriv
 }  // namespace
 
 std::optional<WireRate> BacklogController::add_report(const DeliveryReport& report, const Link& link, Timestamp now) {
+  record_report(report, link, now);
+  const std::span<const Point> interval = select_interval(compute_measurement_duration(link.jitter));
+  const bool is_continuous = !interval.empty() && interval.front().arrival_time >= pause_end_time_;
+  WireRate capacity = follow_trains(interval, link);
+  const WireRate collapse_bound = collapse_.compute_upper_bound();
+  if (collapse_bound < capacity * kSteepDecreaseFactor) capacity = collapse_bound;
+  if (capacity < link.capacity) collapse_time_ = points_.back().arrival_time;
+  capacity = std::min(capacity, compute_loss_bound(interval, link));
+  if (is_continuous) {
+    queue_depth_.add_sample(find_min_queue_delay(interval), now);
+    capacity = std::min(capacity, compute_delay_bound(interval, link));
+  }
+  capacity = raise_capacity(capacity, link, now);
+
+  if (link.has_long_train || collapse_bound < kMaxCapacity || is_overflowing() ||
+      (is_continuous && is_paced(interval, link.capacity))) {
+    saturation_end_time_ = now + kSaturationHoldDuration;
+  }
+  if (now >= saturation_end_time_) return std::nullopt;
+  regulator_.update_gain(link, report.sent_size, overflow_rate_, now < growth_end_time_, now);
+  return capacity;
+}
+
+WireRate BacklogController::follow_trains(std::span<const Point> interval, const Link& link) const {
+  if (link.train_capacity <= link.capacity) {
+    const bool is_steep = link.train_capacity < link.capacity * kSteepDecreaseFactor;
+    return is_steep && is_congested(link) ? link.train_capacity : link.capacity;
+  }
+  // On a shared link, single bursts show the whole link, which the flow may take only while it is unused.
+  const bool has_queue = !interval.empty() && is_paced(interval, link.capacity) &&
+                         find_min_queue_delay(interval) >= link.compute_target_delay() / 2;
+  return has_queue || overflow_rate_ >= kMaxOverflowRate / 3 ? link.capacity : link.train_capacity;
+}
+
+WireRate BacklogController::raise_capacity(WireRate capacity, const Link& link, Timestamp now) {
+  const WireRate lower_bound = compute_lower_bound(link);
+  if (now >= growth_end_time_) settled_capacity_ = capacity;
+  if (lower_bound > capacity * kMinGrowthFactor) growth_end_time_ = now + link.round_trip + kGrowthDuration;
+  if (lower_bound > settled_capacity_ * kMinStepFactor) {
+    step_end_time_ = now + kStepDuration;
+    settled_capacity_ = std::max(capacity, lower_bound);
+  }
+  // A host that catches up also causes a high peak rate, so it counts only after a step, and not after a pause.
+  const bool has_stepped =
+      now < step_end_time_ && !is_congested(link) && points_.back().arrival_time > pause_end_time_ + kStepDuration;
+  return std::max({capacity, lower_bound, has_stepped ? link.peak_rate : WireRate{}});
+}
+
+void BacklogController::record_report(const DeliveryReport& report, const Link& link, Timestamp now) {
   Point point{.send_time = report.samples.back().send_time,
               .arrival_time = report.samples.back().arrival_time,
               .covered_size = report.covered_size,
@@ -96,37 +114,12 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   if (has_pause(report.samples, previous.arrival_time, link.capacity)) pause_end_time_ = point.arrival_time;
   update_overflow_rate(previous, link);
 
-  const Duration target_delay = compute_target_delay(report.round_trip, point.queue_delay, link.capacity);
-  const std::span<const Point> interval = select_interval(compute_measurement_duration(link.jitter));
-  const Duration sustained_delay = interval.empty() ? point.queue_delay : find_min_queue_delay(interval);
-  const bool is_continuous = !interval.empty() && interval.front().arrival_time >= pause_end_time_;
-  const bool is_limited = !interval.empty() && is_paced(interval, link.capacity);
-  // On a shared link, single bursts show the whole link, which the flow may take only while it is unused.
-  const bool is_congested = compute_waiting_time(point.queue_delay, link) > target_delay || is_overflowing();
-  const bool is_unused = (sustained_delay < target_delay / 2 || !is_limited) && overflow_rate_ < kMaxOverflowRate / 3;
-  const bool follows_trains = link.train_capacity > link.capacity
-                                  ? is_unused
-                                  : is_congested && link.train_capacity < link.capacity * kSteepDecreaseFactor;
-  WireRate capacity = follows_trains ? link.train_capacity : link.capacity;
-  capacity = std::min(capacity, compute_loss_bound(interval, link));
-  if (is_continuous) {
-    queue_depth_.add_sample(sustained_delay, now);
-    capacity = std::min(capacity, compute_delay_bound(interval, link, target_delay));
+  if (link.compute_waiting_time(point.queue_delay) > 0ns) {
+    collapse_.add_samples(report.samples, link.capacity);
+  } else {
+    collapse_.clear_samples();
   }
-  const WireRate collapse_bound = compute_collapse_bound(link);
-  capacity = std::min(capacity, collapse_bound);
-  const WireRate lower_bound = std::min(compute_lower_bound(link), collapse_bound);
-  if (lower_bound > capacity * kMinGrowthFactor) growth_end_time_ = now + report.round_trip + kGrowthDuration;
-  update_pacing_gain(link, target_delay, now);
-
-  if (link.has_long_train || collapse_bound < kMaxCapacity || is_overflowing() || (is_continuous && is_limited)) {
-    saturation_end_time_ = now + kSaturationHoldDuration;
-  }
-  if (now >= saturation_end_time_) return std::nullopt;
-  return std::max(capacity, lower_bound);
 }
-
-bool BacklogController::owns_queue(Timestamp now) const { return now - 2 * kEmptyingInterval < empty_queue_time_; }
 
 void BacklogController::append_point(const Point& point) {
   const std::size_t count = points_.size();
@@ -152,6 +145,10 @@ bool BacklogController::is_queue_full(const Link& link) const {
 
 bool BacklogController::is_overflowing() const { return overflow_rate_ > kMaxOverflowRate; }
 
+bool BacklogController::is_congested(const Link& link) const {
+  return link.compute_waiting_time(points_.back().queue_delay) > link.compute_target_delay() || is_overflowing();
+}
+
 void BacklogController::update_overflow_rate(const Point& previous, const Link& link) {
   const auto covered = static_cast<double>((points_.back().covered_size - previous.covered_size).count);
   const auto received = static_cast<double>((points_.back().received_size - previous.received_size).count);
@@ -170,7 +167,8 @@ WireRate BacklogController::compute_lower_bound(const Link& link) const {
   const Duration min_duration = 8ms + 4 * link.jitter;
   const Duration margin = 500us + link.jitter / 2;
   const Point& end = points_.back();
-  const Timestamp oldest_time = end.arrival_time - compute_measurement_duration(link.jitter) - 2 * kMinPointInterval;
+  const Timestamp oldest_time =
+      std::max(end.arrival_time - compute_measurement_duration(link.jitter) - 2 * kMinPointInterval, collapse_time_);
   WireRate bound;
   for (std::size_t count = kFloorPointCount; count < points_.size(); ++count) {
     const Point& start = points_[count - 1];
@@ -191,27 +189,16 @@ bool BacklogController::is_paced(std::span<const Point> interval, WireRate capac
          capacity * kPacedFraction * (interval.back().send_time - interval.front().send_time);
 }
 
-WireRate BacklogController::compute_delay_bound(std::span<const Point> interval, const Link& link,
-                                                Duration target_delay) const {
-  const Duration waiting_time = compute_waiting_time(find_min_queue_delay(interval), link);
+WireRate BacklogController::compute_delay_bound(std::span<const Point> interval, const Link& link) const {
+  const Duration waiting_time = link.compute_waiting_time(find_min_queue_delay(interval));
   // A flow under its pacing rate is not the cause of a queue. Following that queue would starve it beside a download.
   if (waiting_time == 0ns || !is_paced(interval, link.capacity)) return kMaxCapacity;
   const Duration send_duration = interval.back().send_time - interval.front().send_time;
   const Duration duration = interval.back().arrival_time - interval.front().arrival_time - link.jitter;
   const bool is_growing = to_seconds(duration) > to_seconds(send_duration) * kRateTolerance;
-  if (!is_growing && waiting_time <= target_delay) return kMaxCapacity;
+  if (!is_growing && waiting_time <= link.compute_target_delay()) return kMaxCapacity;
   // Datagrams that are lost at random have taken their time on the link too.
   return (interval.back().covered_size - interval.front().covered_size) / duration;
-}
-
-WireRate BacklogController::compute_collapse_bound(const Link& link) const {
-  const std::span<const Point> interval = select_interval(compute_measurement_duration(link.jitter) / 2);
-  if (interval.empty() || interval.front().arrival_time < pause_end_time_) return kMaxCapacity;
-  const Duration duration = interval.back().arrival_time - interval.front().arrival_time - link.jitter;
-  // Not even a download's slow start builds a queue this fast.
-  const bool has_collapsed = duration > 2 * (interval.back().send_time - interval.front().send_time) &&
-                             compute_waiting_time(find_min_queue_delay(interval), link) > 0ns;
-  return has_collapsed ? (interval.back().covered_size - interval.front().covered_size) / duration : kMaxCapacity;
 }
 
 WireRate BacklogController::compute_loss_bound(std::span<const Point> interval, const Link& link) const {
@@ -233,24 +220,6 @@ WireRate BacklogController::compute_loss_bound(std::span<const Point> interval, 
 WireRate BacklogController::compute_unbuffered_rate(std::span<const Point> interval, Duration jitter) {
   const Duration delay = std::ranges::max(interval, {}, &Point::max_delay).max_delay;
   return kFullDatagramSize / std::max<Duration>({delay - 2 * jitter, delay / 2, 1us});
-}
-
-void BacklogController::update_pacing_gain(const Link& link, Duration target_delay, Timestamp now) {
-  const Duration waiting_time = compute_waiting_time(link.delays.get_queue_delay(), link);
-  if (waiting_time == 0ns || empty_queue_time_ == kNever) empty_queue_time_ = now;
-  const bool is_emptying = (now - empty_queue_time_) % kEmptyingInterval > kEmptyingInterval - kMaxEmptyingDuration;
-  // A long queue that has stood for a second and still grows is a loss-based flow's, which takes what this flow yields.
-  const bool is_competing = link.delays.get_standing_delay() > target_delay * 3 / 2 &&
-                            compute_waiting_time(link.delays.get_queue_growth(), link) > 0ns;
-  const double competing_gain = link.capacity < kMinCompetingRate ? kMaxGain : 1;
-  const double drain_gain = waiting_time > kLongQueueDelay ? kLongQueueDrainGain : kDrainGain;
-  const double min_gain = is_competing ? competing_gain : drain_gain;
-  const double max_gain = now < growth_end_time_ ? kBacklogGrowthGain : kMaxGain;
-  const double delay_gain =
-      is_emptying ? min_gain
-                  : std::max(std::lerp(max_gain, 1, to_seconds(waiting_time) / to_seconds(target_delay)), min_gain);
-  const double loss_gain = std::max(kBacklogGrowthGain - (kGainPerOverflowRate * overflow_rate_), kMinOverflowGain);
-  pacing_gain_ = std::min(delay_gain, loss_gain);
 }
 
 }  // namespace vuora

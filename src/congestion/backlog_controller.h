@@ -3,23 +3,18 @@
 #include <optional>
 #include <vector>
 
-#include "congestion/queue_delay_tracker.h"
+#include "congestion/collapse_detector.h"
+#include "congestion/queue_regulator.h"
 
 namespace vuora {
 
-/// A flow that has just proved more than its estimate paces at a higher gain for a round trip and this long.
-inline constexpr Duration kGrowthDuration = 150ms;
-
 /// Holds an unresponsive flow at the rate of its link, or of its part of a shared link. Such a flow is one endless
-/// train, so its delivery rate is the capacity, and its pacing gain keeps a short queue in the link. That queue fills
-/// short pauses of the sender, and shows a higher capacity as it drains. A shallower buffer is kept just overflowing.
+/// train, so its delivery rate is the capacity.
 class BacklogController {
  public:
-  struct Link {
-    const QueueDelayTracker& delays;
-    WireRate capacity;        // The estimate before the report.
-    WireRate train_capacity;  // What the report's trains make of it.
-    Duration jitter{};
+  struct Link : QueueObservation {
+    WireRate train_capacity;  // What the report's trains make of `capacity`.
+    WireRate peak_rate;       // The highest delivery rate over any interval that ends in the report.
     bool has_long_train = false;
     bool has_longer_route = false;
   };
@@ -27,9 +22,8 @@ class BacklogController {
   /// Returns the capacity, or nothing unless the link has limited the flow within the last second.
   [[nodiscard]] std::optional<WireRate> add_report(const DeliveryReport& report, const Link& link, Timestamp now);
 
-  [[nodiscard]] double get_pacing_gain() const { return pacing_gain_; }
-  /// Returns whether the queue has emptied on one of the last two attempts, so that it is the flow's own.
-  [[nodiscard]] bool owns_queue(Timestamp now) const;
+  [[nodiscard]] const QueueRegulator& get_regulator() const { return regulator_; }
+  [[nodiscard]] Duration get_gap_error() const { return collapse_.get_gap_error(); }
 
  private:
   /// The state at the last datagram of a report. The sizes are cumulative.
@@ -47,29 +41,34 @@ class BacklogController {
   [[nodiscard]] std::span<const Point> select_interval(Duration duration) const;
   [[nodiscard]] bool is_queue_full(const Link& link) const;
   [[nodiscard]] bool is_overflowing() const;
+  void record_report(const DeliveryReport& report, const Link& link, Timestamp now);
   void append_point(const Point& point);
   void update_overflow_rate(const Point& previous, const Link& link);
+  [[nodiscard]] bool is_congested(const Link& link) const;
+  /// Returns `link.train_capacity` if it applies to this flow, and otherwise `link.capacity`.
+  [[nodiscard]] WireRate follow_trains(std::span<const Point> interval, const Link& link) const;
+  /// Returns `capacity`, or a higher rate that the link has carried.
+  WireRate raise_capacity(WireRate capacity, const Link& link, Timestamp now);
   /// Returns the highest rate that the link has provably carried up to the newest point.
   [[nodiscard]] WireRate compute_lower_bound(const Link& link) const;
   /// These return kMaxCapacity unless the link, by its delay or by its loss, limited the flow throughout `interval`.
-  [[nodiscard]] WireRate compute_delay_bound(std::span<const Point> interval, const Link& link,
-                                             Duration target_delay) const;
+  [[nodiscard]] WireRate compute_delay_bound(std::span<const Point> interval, const Link& link) const;
   [[nodiscard]] WireRate compute_loss_bound(std::span<const Point> interval, const Link& link) const;
-  /// Returns the delivery rate if that has fallen under half of the sending rate, and otherwise kMaxCapacity.
-  [[nodiscard]] WireRate compute_collapse_bound(const Link& link) const;
   /// Returns the rate at which datagrams would not meet in the link, so that a lower one prevents no overflow.
   [[nodiscard]] static WireRate compute_unbuffered_rate(std::span<const Point> interval, Duration jitter);
   [[nodiscard]] static bool is_paced(std::span<const Point> interval, WireRate capacity);
-  void update_pacing_gain(const Link& link, Duration target_delay, Timestamp now);
 
   std::vector<Point> points_;
-  Timestamp pause_end_time_ = Timestamp::min();  // On the client's clock.
+  Timestamp pause_end_time_ = Timestamp::min();  // On the client's clock, as is the next member.
+  Timestamp collapse_time_ = Timestamp::min();
   Timestamp saturation_end_time_ = Timestamp::min();
   Timestamp growth_end_time_ = Timestamp::min();
-  Timestamp empty_queue_time_ = kNever;
+  Timestamp step_end_time_ = Timestamp::min();
+  WireRate settled_capacity_;  // Before the current growth, or at its latest step.
   WindowedExtremum<Duration, std::greater<>> queue_depth_{2s};
   double overflow_rate_ = 0;  // The mean fraction of bytes lost at a full queue.
-  double pacing_gain_ = 1;
+  CollapseDetector collapse_;
+  QueueRegulator regulator_;
 };
 
 }  // namespace vuora

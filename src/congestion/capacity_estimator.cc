@@ -151,7 +151,7 @@ Duration CapacityEstimator::get_max_jitter() const {
 void CapacityEstimator::update_jitter(const DeliverySample& sample) {
   const DeliverySample previous = std::exchange(last_sample_, sample);
   const bool follows_pause = sample.arrival_time - previous.arrival_time > 2 * (sample.size / capacity_);
-  if (sample.train_id == previous.train_id || !follows_pause) return;
+  if (sample.train_id == previous.train_id || !follows_pause || is_jitter_frozen_) return;
   const std::optional<DeliverySample> previous_start = std::exchange(last_train_start_, sample);
   if (!previous_start) return;
   // Without a capacity, only equal transmission times cancel out.

@@ -18,6 +18,7 @@ class CapacityEstimator {
   void add_report(const DeliveryReport& report, const BaseDelay& base, Timestamp now);
   /// Call while delay is above its recent minimum. A host that is catching up delivers trains faster than the link.
   void discard_unproven_increase() { dispersion_increase_ = {}; }
+  void set_jitter_frozen(bool is_frozen) { is_jitter_frozen_ = is_frozen; }
 
   [[nodiscard]] WireRate get_capacity() const { return capacity_; }
   /// Returns whether a recent train was long, so that the pacer and not the encoder sets the flow's rate.
@@ -109,6 +110,7 @@ class CapacityEstimator {
   Streak sustained_decrease_;  // Counts short trains too.
   bool is_measured_ = false;
   bool has_overflowed_ = false;  // Before the first measurement.
+  bool is_jitter_frozen_ = false;
   bool is_carried_ = false;
   WireRate upper_bound_ = kMaxCapacity;
   std::int64_t measurement_count_ = 0;

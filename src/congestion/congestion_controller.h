@@ -41,7 +41,8 @@ struct DeliveryReport {
   bool ends_train = false;                  // No later datagram of the last sample's train is in flight.
   std::int64_t datagram_count = 0;
   std::int64_t lost_count = 0;
-  WireBytes covered_size;   // Of all datagrams up to the last sample, since the connection began.
+  WireBytes sent_size;      // Of all datagrams since the connection began.
+  WireBytes covered_size;   // Of those up to the last sample.
   WireBytes received_size;  // Of those that arrived.
   Duration round_trip{};
   Duration return_delay{};        // Of the report itself, less the unknown clock offset.
@@ -60,6 +61,7 @@ struct RateDecision {
   bool has_standing_queue = false;
   bool has_longer_route = false;  // The latest report showed that the minimum round trip is obsolete.
   bool is_saturated = false;      // An unresponsive flow fills its link.
+  bool needs_prompt_feedback = false;
   Duration jitter{};
   Timestamp probe_time = kNever;   // When to send a train of padding, unless frames measure the link first.
   Timestamp expiry_time = kNever;  // From then on, `pacing_rate` needs a call of handle_expiry before it is used.
@@ -73,6 +75,8 @@ class CongestionController {
 
   /// Starts probing. `carried` comes from the desktop.
   virtual void activate_path(const PathEstimate& carried, Timestamp now) = 0;
+  /// `rate` is the least capacity at which a keyframe of the encoder arrives in time.
+  virtual void set_keyframe_rate(WireRate /*rate*/) {}
   virtual void handle_expiry(Timestamp /*now*/) {}
   virtual void handle_report(const DeliveryReport& report, Timestamp now) = 0;
   /// The oldest datagram in flight has been unreported for `excess_delay` longer than an empty queue explains.

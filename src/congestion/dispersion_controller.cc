@@ -15,6 +15,8 @@ constexpr Duration kBacklogQueueDelay = 25ms;
 constexpr double kBacklogPacingGain = 1.08;
 /// More than an encoder's rate target.
 constexpr double kBacklogUtilization = 0.96;
+/// A saturated flow under this part of its link is limited by the uplink, and gains nothing from more reports.
+constexpr double kPromptUtilization = 0.8;
 /// After a decrease, a flow that uses this part of its link paces at up to this gain, to find the earlier capacity
 /// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
 constexpr double kRecoveryUtilization = 0.2;
@@ -42,6 +44,8 @@ constexpr double kLightPacingGain = 1.04;
 constexpr WireRate kMinCarriedCapacity = WireRate::from_mbps(1.5);
 /// That measurement starts from the slowest promised link, because kInitialCapacity could break the pacing limit.
 constexpr WireRate kCapacityAfterOutage = WireRate::from_mbps(4);
+/// Heartbeats cause reports more often than this. After a longer silence, the session needs a keyframe.
+constexpr Duration kMinOutageDuration = 500ms;
 /// Queue delay up to this is jitter or lateness.
 constexpr Duration kDelayTolerance = 10ms;
 /// Spans the time in which a loss-based flow refills the queue after it has backed off.
@@ -67,8 +71,15 @@ constexpr double kMaxStepVolatility = 0.3;
 /// The pacing limit is renewed before it falls under this part of the pacing rate.
 constexpr double kRenewedFraction = 0.8;
 constexpr double kMaxEstimatePerLimit = 1.5;
+/// After an outage, a ramp goes on to kInitialCapacity, from which a single burst proves more than its pacing rate.
+/// Any other lapse suggests an overloaded gateway, so the ramp ends at this multiple of the resume rate.
+constexpr double kLapseRampFactor = 2;
 /// A delay that lasts this many times the mean jitter is a queue.
 constexpr int kLastingJitterMultiple = 16;
+/// A late host delays datagrams for less than this, whatever the jitter.
+constexpr Duration kMinLastingQueueDuration = 60ms;
+/// Jitter that keeps the order of datagrams moves neighbors together, so their gaps vary less than their delays.
+constexpr int kJitterPerGapError = 4;
 
 /// Datagrams that a host delivers together arrive within this time of each other.
 constexpr Duration kMaxBatchGap = 2ms;
@@ -107,18 +118,25 @@ void DispersionController::activate_path(const PathEstimate& carried, Timestamp 
     earlier_capacity_.add_sample(estimator_.get_capacity(), now);
   }
   decision_.probe_time = now;
+  add_resume_limit(now);
   handle_expiry(now);
-  ramp_ = {};
   update_ramp(now);
 }
 
+void DispersionController::add_resume_limit(Timestamp now) {
+  limiter_.expire_limits(now);
+  short_queue_time_ = now;
+  const WireRate capacity = estimator_.get_capacity();
+  limiter_.assume_capacity(std::min(capacity, get_resume_rate()), now);
+  if (is_limit_stale()) ramp_.start_ramp(std::min(capacity, kInitialCapacity));
+}
+
 void DispersionController::update_ramp(Timestamp now) {
-  const PacingLimit limit = limiter_.get_limit();
-  const bool has_lapsed = limit.expiry_time == kNever && estimator_.get_capacity() > limit.rate * kMaxEstimatePerLimit;
-  // From kInitialCapacity on, a single burst is long enough to prove more than its pacing rate.
-  const bool is_complete = limit.rate >= std::min(estimator_.get_capacity(), kInitialCapacity) ||
-                           (delays_.get_queue_growth() > kBacklogQueueDelay && has_lasting_queue(now));
-  ramp_.update_ramp(limit.rate, has_lapsed, is_complete, round_trip_, now);
+  const WireRate limit = limiter_.get_limit().rate;
+  if (std::exchange(previous_limit_, limit) > limit * kMaxEstimatePerLimit && is_limit_stale()) {
+    ramp_.start_ramp(std::min(estimator_.get_capacity(), get_resume_rate() * kLapseRampFactor));
+  }
+  ramp_.update_ramp(limit, has_lasting_queue(now), round_trip_, now);
   decision_.is_ramping = ramp_.is_active(now);
 }
 
@@ -127,15 +145,21 @@ void DispersionController::handle_expiry(Timestamp now) {
   update_rates(delays_.get_queue_growth());
 }
 
-void DispersionController::apply_bounds(const DeliveryReport& report, Timestamp now) {
+WireRate DispersionController::apply_bounds(const DeliveryReport& report, Timestamp now) {
   limiter_.expire_limits(now);
+  // A saturated flow starts too few trains to measure the jitter, but the gaps between its arrivals bound it.
+  Duration max_jitter = estimator_.get_max_jitter();
+  if (decision_.is_saturated) {
+    max_jitter = std::min(max_jitter, estimator_.get_jitter() + kJitterPerGapError * backlog_.get_gap_error());
+  }
   WireRate min_capacity;
+  WireRate peak_rate;
   for (const DeliverySample& sample : report.samples) {
     // TCP holds datagrams behind a lost one, so in a tunnel only a lasting delay shows when they left the link.
     const Timestamp departure_time =
         report.is_tunnelled ? sample.send_time + delays_.get_recent_min_delay() : sample.arrival_time;
-    const auto bounds =
-        capacity_bound_.add_sample(sample, departure_time, delays_.get_base_delay(), estimator_.get_max_jitter());
+    const auto bounds = capacity_bound_.add_sample(sample, departure_time, delays_.get_base_delay(), max_jitter);
+    peak_rate = std::max(peak_rate, bounds.tight);
     limiter_.add_capacity_bound(bounds.tight, sample.send_time);
     const Duration gap = sample.arrival_time - std::exchange(last_arrival_time_, sample.arrival_time);
     if (gap > kMaxBatchGap) batch_gap_ = gap;
@@ -158,36 +182,37 @@ void DispersionController::apply_bounds(const DeliveryReport& report, Timestamp 
     estimator_.replace_capacity(min_capacity);
   }
   limiter_.expire_limits(now);
+  return peak_rate;
 }
 
-bool DispersionController::apply_backlog(const DeliveryReport& report, WireRate previous_capacity, Timestamp now) {
-  const std::optional<WireRate> capacity = backlog_.add_report(report,
-                                                               {.delays = delays_,
-                                                                .capacity = previous_capacity,
-                                                                .train_capacity = estimator_.get_capacity(),
-                                                                .jitter = estimator_.get_jitter(),
-                                                                .has_long_train = estimator_.is_backlogged(),
-                                                                .has_longer_route = decision_.has_longer_route},
-                                                               now);
+bool DispersionController::apply_backlog(const DeliveryReport& report, WireRate previous_capacity, WireRate peak_rate,
+                                         Timestamp now) {
+  const BacklogController::Link link{
+      {.delays = delays_, .capacity = previous_capacity, .jitter = estimator_.get_jitter(), .round_trip = round_trip_},
+      estimator_.get_capacity(),
+      peak_rate,
+      estimator_.is_backlogged(),
+      decision_.has_longer_route};
+  const std::optional<WireRate> capacity = backlog_.add_report(report, link, now);
   if (!capacity) return false;
   if (*capacity < previous_capacity) decrease_time_ = now;
   estimator_.replace_capacity(*capacity);
-  if (backlog_.owns_queue(now)) delays_.retain_base_delay(now);
+  if (backlog_.get_regulator().owns_queue(now)) delays_.retain_base_delay(now);
   return true;
 }
 
 void DispersionController::handle_report(const DeliveryReport& report, Timestamp now) {
-  report_time_ = now;
   round_trip_ = report.round_trip;
+  if (std::exchange(report_time_, now) < now - kMinOutageDuration && decision_.is_measured) add_resume_limit(now);
   delays_.add_samples(report.samples, now);
   decision_.has_longer_route = delays_.detect_longer_route(report.return_delay, now);
   delivery_rate_.add_samples(report.samples, now);
   if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
   const WireRate previous_capacity = estimator_.get_capacity();
+  // The changes of its own queue would pass for jitter.
+  estimator_.set_jitter_frozen(decision_.is_saturated &&
+                               delays_.get_queue_delay() > kDelayTolerance + estimator_.get_jitter());
   estimator_.add_report(report, delays_.get_base_delay(), now);
-  // The ramp's trains measure the limit at which they left. A slower link ends the ramp.
-  const WireRate ramp_target = std::min(previous_capacity, kInitialCapacity);
-  if (ramp_.is_active(now) && estimator_.get_capacity() < ramp_target) estimator_.set_capacity(ramp_target);
   if (delays_.get_queue_growth() <= kDelayTolerance) short_queue_time_ = now;
   // A ramp's trains leave far below the estimate, so without a lasting queue they refute it only by their jitter.
   if (ramp_.is_active(now) && !has_lasting_queue(now)) {
@@ -199,8 +224,10 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
     limiter_ = {};
     limiter_.add_limit({estimator_.get_capacity(), now + ProbeTimer::kRenewalLeadTime});
   }
-  apply_bounds(report, now);
-  decision_.is_saturated = report.is_unresponsive && apply_backlog(report, previous_capacity, now);
+  const WireRate peak_rate = apply_bounds(report, now);
+  decision_.is_saturated = report.is_unresponsive && apply_backlog(report, previous_capacity, peak_rate, now);
+  decision_.needs_prompt_feedback =
+      decision_.is_saturated && delivery_rate_.get_rate() > estimator_.get_capacity() * kPromptUtilization;
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
   if (delays_.get_standing_delay() > kDelayTolerance) standing_queue_time_ = now;
@@ -262,7 +289,7 @@ void DispersionController::update_rates(Duration queue_growth) {
 }
 
 double DispersionController::compute_pacing_gain() const {
-  if (decision_.is_saturated) return backlog_.get_pacing_gain();
+  if (decision_.is_saturated) return backlog_.get_regulator().get_pacing_gain();
   const WireRate capacity = estimator_.get_capacity();
   const bool is_light = delivery_rate_.get_rate() < capacity * kRecoveryUtilization;
   const bool is_slow_start =
@@ -296,8 +323,15 @@ ProbeTimer::Path DispersionController::describe_path() const {
           .has_steady_slow_link = has_steady_slow_link()};
 }
 
+WireRate DispersionController::get_resume_rate() const { return std::max(keyframe_rate_, kCapacityAfterOutage); }
+
+bool DispersionController::is_limit_stale() const {
+  return estimator_.get_capacity() > limiter_.get_limit().rate * kMaxEstimatePerLimit;
+}
+
 bool DispersionController::has_lasting_queue(Timestamp now) const {
-  return now >= short_queue_time_ + kLastingJitterMultiple * estimator_.get_jitter();
+  return now >=
+         short_queue_time_ + std::max(kLastingJitterMultiple * estimator_.get_jitter(), kMinLastingQueueDuration);
 }
 
 bool DispersionController::has_steady_slow_link() const {

@@ -4,35 +4,38 @@
 
 namespace vuora {
 
-/// Decides when a flow probes without pause, to raise a pacing limit that has lapsed. Under jitter, a short probe
+/// The time in which a flow probes without pause, to raise a pacing limit that has lapsed. Under jitter, a short probe
 /// proves hardly more than the rate at which it left, so single probes would take many seconds.
 class LimitRamp {
  public:
   /// Of one probe, and from its start to the next one's.
   static constexpr Duration kProbeDuration = 40ms;
 
-  /// Call after each report. `has_lapsed`: the limit is far below the estimate, because nothing recent proves a rate.
-  /// `is_complete`: the limit no longer holds the flow back, or the link does.
-  void update_ramp(WireRate limit, bool has_lapsed, bool is_complete, Duration round_trip, Timestamp now) {
-    if (is_complete) {
-      end_time_ = Timestamp::min();
-    } else if ((has_lapsed && !had_lapsed_) || (is_active(now) && limit > limit_ * kMinGrowth)) {
+  /// The ramp is active from the next update on, unless that ends it.
+  void start_ramp(WireRate target) {
+    target_ = std::max(target_, target);
+    limit_ = {};
+  }
+
+  /// Ends the ramp once `limit` has reached the target or stopped growing, or the link is full.
+  void update_ramp(WireRate limit, bool is_link_full, Duration round_trip, Timestamp now) {
+    if (limit > limit_ * kMinGrowth) {
       limit_ = limit;
       end_time_ = now + round_trip + kGrowthTimeout;
     }
-    had_lapsed_ = has_lapsed;
+    if (limit >= target_ || is_link_full || now >= end_time_) *this = {};
   }
 
   [[nodiscard]] bool is_active(Timestamp now) const { return now < end_time_; }
 
  private:
-  /// The ramp ends when the limit has not grown by this factor within a round trip and this time.
+  /// The limit must grow by this factor within a round trip and this time.
   static constexpr double kMinGrowth = 1.08;
-  static constexpr Duration kGrowthTimeout = 250ms;
+  static constexpr Duration kGrowthTimeout = 400ms;
 
+  WireRate target_;
   WireRate limit_;
   Timestamp end_time_ = Timestamp::min();
-  bool had_lapsed_ = false;
 };
 
 }  // namespace vuora

@@ -10,11 +10,16 @@ constexpr double kMaxProvenGain = 1.2;
 /// Applies without any bound. A lower rate would delay the recovery from an outage. On a slower link, the estimate
 /// decides.
 constexpr PacingLimit kDefaultLimit{.rate = WireRate::from_mbps(2) * kMaxProvenGain, .expiry_time = kNever};
+constexpr Duration kAssumptionLifetime = 1s;
 
 }  // namespace
 
 void PacingLimiter::add_capacity_bound(WireRate bound, Timestamp send_time) {
   add_limit({.rate = bound * kMaxProvenGain, .expiry_time = send_time + kPacingLimitLifetime});
+}
+
+void PacingLimiter::assume_capacity(WireRate capacity, Timestamp now) {
+  add_limit({.rate = capacity * kMaxProvenGain, .expiry_time = now + kAssumptionLifetime});
 }
 
 void PacingLimiter::add_limit(const PacingLimit& limit) {

@@ -12,6 +12,8 @@ class PacingLimiter {
  public:
   /// `bound` is a rate that the link carried at `send_time`.
   void add_capacity_bound(WireRate bound, Timestamp send_time);
+  /// Takes `capacity` as a bound for as long as a proof of it may take.
+  void assume_capacity(WireRate capacity, Timestamp now);
   void add_limit(const PacingLimit& limit);
   void expire_limits(Timestamp now);
 

@@ -109,6 +109,10 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
       entries_.size() >= kMaxFrameCount) {
     discard_frames(LossReason::superseded, forecast.now);
   }
+  // The flow would idle from this frame's expiry until the encoder answers, so the next request starts now.
+  if (forecast.is_overloaded && frame.send_deadline < std::min(earliest_finish_time, forecast.answer_time)) {
+    first_excess_index_ = frame.descriptor.index;
+  }
   return std::nullopt;
 }
 

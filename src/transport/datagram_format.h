@@ -19,6 +19,7 @@ enum class DatagramType : std::uint8_t {
   challenge = 0x04,        // A PathChallenge.
   lazy_fragment = 0x05,    // A fragment whose report may wait longer, unless the frames pause.
   spaced_fragment = 0x06,  // The same at a frame rate so low that only a pause within a frame is reported early.
+  prompt_fragment = 0x07,  // A fragment of a flow that fills its link, which needs frequent reports.
   // Client to gateway.
   feedback = 0x11,         // A Feedback, then encoded messages.
   client_messages = 0x12,  // Encoded messages, possibly none.
@@ -29,7 +30,7 @@ enum class DatagramType : std::uint8_t {
 }
 
 [[nodiscard]] constexpr bool is_fragment_type(DatagramType type) {
-  return type == DatagramType::fragment || is_lazy_type(type);
+  return type == DatagramType::fragment || type == DatagramType::prompt_fragment || is_lazy_type(type);
 }
 
 using PathChallenge = std::array<std::uint8_t, 8>;

@@ -13,6 +13,8 @@ namespace vuora {
 inline constexpr Duration kMaxFeedbackDelay = 25ms;
 /// The same for a lazy fragment. It is short enough that a NAT rebinding still freezes no picture.
 inline constexpr Duration kMaxLazyFeedbackDelay = 55ms;
+/// The same for a prompt fragment. It adds to the time in which its flow misses a step of the capacity.
+inline constexpr Duration kMaxPromptFeedbackDelay = 10ms;
 
 /// A gap is `pending` while reordering may still explain it.
 VUORA_ENUM(GapState, pending, network_loss, socket_overflow);

@@ -17,6 +17,11 @@ constexpr int kChallengeResponseCount = 4;
 /// report carries the new address, and the next heartbeat would come too late to prevent a freeze.
 constexpr Duration kReportRepeatDelay = 20ms;
 
+Duration get_max_feedback_delay(DatagramType fragment_type) {
+  if (fragment_type == DatagramType::prompt_fragment) return kMaxPromptFeedbackDelay;
+  return is_lazy_type(fragment_type) ? kMaxLazyFeedbackDelay : kMaxFeedbackDelay;
+}
+
 }  // namespace
 
 PathReceiver::PathReceiver(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Observer& observer,
@@ -38,16 +43,16 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
 
   switch (header.get_type()) {
     case DatagramType::fragment:
+    case DatagramType::prompt_fragment:
     case DatagramType::lazy_fragment:
     case DatagramType::spaced_fragment: {
-      const Duration delay = header.get_type() == DatagramType::fragment ? kMaxFeedbackDelay : kMaxLazyFeedbackDelay;
-      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + delay);
+      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + get_max_feedback_delay(header.get_type()));
       const auto fragment_header = load_header<FragmentHeader>(arrival.bytes.subspan(sizeof(GatewayHeader)));
       std::optional<PooledBuffer> body = reassembler_.add_fragment(fragment_header, *payload, *sequence);
       const bool reports_pause = header.get_type() == DatagramType::lazy_fragment ||
                                  reassembler_.find_partial_frame(fragment_header.frame_number).has_value();
       pause_feedback_time_ = reports_pause ? arrival.arrival_time + kMaxFeedbackDelay : kNever;
-      should_repeat_report_ = header.get_type() == DatagramType::fragment && is_lossy();
+      should_repeat_report_ = !is_lazy_type(header.get_type()) && is_lossy();
       if (body) observer_.handle_frame_body(std::move(*body), now);
       return true;
     }

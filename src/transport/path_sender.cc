@@ -16,13 +16,18 @@ constexpr Duration kInFlightAllowance = 110ms;
 /// A saturated flow cannot make up for a pause, so while its frames can be on time it sends through lost reports.
 constexpr Duration kSaturatedAllowance = 400ms;
 constexpr WireBytes kMinInFlightLimit{12'000};
+/// The part of a keyframe's deadline that its encoding and the client's margin take.
+constexpr Duration kKeyframeTransitMargin = 15ms;
 /// The client would report the pause after each frame of a longer interval, given some jitter.
 constexpr Duration kMinSpacedFrameInterval = kMaxFeedbackDelay - 3ms;
 /// A longer queue also drops the tails of bursts when it overflows, but shorter bursts would not prevent that.
 constexpr Duration kMaxShallowQueueDelay = 10ms;
 Duration compute_in_flight_allowance(const RateDecision& decision, Duration min_round_trip) {
-  const bool is_timely = (min_round_trip / 2) + decision.queue_delay < kFrameDeadline;
-  return decision.is_saturated && is_timely ? kSaturatedAllowance : kInFlightAllowance;
+  if (!decision.is_saturated) return kInFlightAllowance;
+  const Duration max_queue_delay = kFrameDeadline - (min_round_trip / 2);
+  if (decision.queue_delay < max_queue_delay) return kSaturatedAllowance;
+  // The flow pauses until its frames can be on time again. A longer pause would cost it its share.
+  return std::max(max_queue_delay - kMaxPromptFeedbackDelay, kInFlightAllowance);
 }
 
 }  // namespace
@@ -48,6 +53,12 @@ void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   frames_.get_repair_policy().get_loss_model().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
   frames_.reset_peak_pacing_rate(now);
+}
+
+void PathSender::set_fixed_keyframe_size(PayloadBytes size) {
+  const Duration max_duration =
+      std::max<Duration>(kFrameDeadline - kKeyframeTransitMargin - (status_.min_round_trip / 2), kFrameDeadline / 2);
+  controller_->set_keyframe_rate(compute_frame_traffic(size.count).wire_bytes / max_duration);
 }
 
 void PathSender::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
@@ -100,6 +111,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
          .ends_train = digest.ends_train,
          .datagram_count = digest.losses.datagram_count,
          .lost_count = digest.losses.lost_count,
+         .sent_size = counters_.sent.wire_bytes,
          .covered_size = feedback.counters.covered.wire_bytes,
          .received_size = feedback.counters.received.wire_bytes,
          .round_trip = round_trip_.get_smoothed(),
@@ -178,6 +190,7 @@ void PathSender::update_status() {
   in_flight_limit_ = std::max(
       decision.capacity * (status_.min_round_trip + compute_in_flight_allowance(decision, status_.min_round_trip)),
       kMinInFlightLimit);
+  needs_prompt_feedback_ = decision.needs_prompt_feedback;
   probe_time_ = decision.probe_time;
   pacing_expiry_time_ = decision.expiry_time;
 }

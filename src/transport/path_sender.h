@@ -49,6 +49,8 @@ class PathSender final : private SentHistory::Listener {
 
   /// Sets whether the encoder ignores its rate target, so that only the pacer can keep the flow within its link.
   void set_unresponsive(bool is_unresponsive) { is_unresponsive_ = is_unresponsive; }
+  /// `size` is that of the keyframes of an encoder that ignores byte budgets, and otherwise 0.
+  void set_fixed_keyframe_size(PayloadBytes size);
 
   /// Processes the feedback in a datagram, and returns its encoded messages, which may be empty.
   /// Returns nothing if it is malformed, forged or replayed, or acknowledges a number that was never sent.
@@ -129,6 +131,7 @@ class PathSender final : private SentHistory::Listener {
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   bool is_active_ = false;
   bool is_unresponsive_ = false;
+  bool needs_prompt_feedback_ = false;
   bool is_ping_pending_ = false;
   DatagramType lazy_type_ = DatagramType::lazy_fragment;  // For the newest frame.
   SentBurst written_burst_;                               // Between write_burst and commit_burst.

@@ -3,7 +3,7 @@
 
 local vuora = Proto("vuora", "Vuora Desk datagram")
 
-local FRAGMENT_TYPES = { [0x01] = true, [0x05] = true, [0x06] = true }
+local FRAGMENT_TYPES = { [0x01] = true, [0x05] = true, [0x06] = true, [0x07] = true }
 local FIRST_CLIENT_TYPE = 0x11
 local IPV6_FLAG = 0x08
 local TYPE_MASK = 0xff - IPV6_FLAG
@@ -15,6 +15,7 @@ local TYPE_NAMES = {
   [0x04] = "Challenge",
   [0x05] = "Lazy fragment",
   [0x06] = "Spaced fragment",
+  [0x07] = "Prompt fragment",
   [0x11] = "Feedback",
   [0x12] = "Client messages",
 }

@@ -39,6 +39,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       first_frame_index_(request.first_frame_index),
       resume_deadline_(now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
+  connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
   connection_.activate_connection(request, *this, now);
   if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
   encoder_.update_rate_target(desktop_.get_weight(), 0ms);
@@ -70,6 +71,7 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
   const WireBytes size = connection_.get_path().estimate_frame_size(body.size());
   const bool is_granted = encoder_.record_frame(frame, size);
   if (is_granted) keyframe_monitor_.record_granted_frame(descriptor->index);
+  if (is_granted) connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
   if (is_granted && repeats_resume) {
     // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
     queue_.discard_frames(LossReason::superseded, now);

@@ -107,6 +107,38 @@ TEST(AccessLinkTest, FailsSessionWhoseKeyframeCannotCrossPromisedLink) {
   EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::HasSubstr("keyframe_size")));
 }
 
+struct CapacityStep {
+  int initial_mbps = 0;
+  int final_mbps = 0;
+  const char* link_keys = "";
+};
+
+class CapacityStepTest : public testing::TestWithParam<CapacityStep> {};
+
+TEST_P(CapacityStepTest, FixedRateEncoderKeepsItsShare) {
+  const auto [initial_mbps, final_mbps, link_keys] = GetParam();
+  const SimulatedRun run(format_video_scenario(fmt::format(R"(
+    size_scale = 4
+    adaptive = false
+    keyframe_bytes = 40000
+    link = {{ capacity_mbps = {}, {} }}
+    [[events]]
+    at_s = 4
+    action = 'set_link'
+    group = 'user'
+    capacity_mbps = {})",
+                                                           initial_mbps, link_keys, final_mbps)));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, CapacityStepTest,
+                         testing::Values(CapacityStep{10, 20, "delay_ms = 35"}, CapacityStep{8, 24, "delay_ms = 15"},
+                                         CapacityStep{8, 24, "delay_ms = 5, jitter_ms = 0.5"},
+                                         CapacityStep{20, 6, "delay_ms = 15"},
+                                         CapacityStep{15, 6, "delay_ms = 20, loss_percent = 2"},
+                                         CapacityStep{12, 5, "delay_ms = 20, queue_ms = 1000"},
+                                         CapacityStep{30, 5, "delay_ms = 10, jitter_ms = 1"}));
+
 class ImpairedLinkTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(ImpairedLinkTest, ShowsNearlyAllOfTenMegabitStream) {
