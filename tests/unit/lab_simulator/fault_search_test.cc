@@ -120,8 +120,10 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     4022770, 9004898,  // A new session did not repeat a dial that lost two SYNs.
     9001221,           // A restarted desktop repeated an epoch, and its frame was called gateway_failed.
     4015672,           // A paused client had retired a reordered datagram's gap before it saw the overflow.
-    20006305, 1020006666,    // No later datagram revealed that overflow.
-    1004002312, 1020005201,  // The last report counted a reordered or tunnelled datagram as lost.
+    20006305, 1020006666,                // No later datagram revealed that overflow.
+    1004002312, 1020005201,              // The last report counted a reordered or tunnelled datagram as lost.
+    273, 4001209, 4005319, 1004002348,   // A flow found a fall of its link late, and paused while it drained the queue.
+    4003573, 4003660, 4015160, 4023811,  // The same pauses, behind the queue of a session's start.
 });
 
 struct OpenSeed {
@@ -134,7 +136,6 @@ struct OpenSeed {
 /// Seeds that still fail. Each must fail in its clauses and in no other, so a fix must move it to kRegressionSeeds.
 constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {717, "fair_share"},  // A keyframe storm after three stalls.
-    {273, "fair_share"},  // A flow overfills its link's queue, and then pauses.
     // The uplink limits the flow.
     {4008213, "fair_share"},
     {4011496, "fair_share"},
@@ -143,14 +144,9 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {4024880, "fair_share"},
     // The access link limits the flow.
     {4000697, "fair_share"},
-    {4001209, "fair_share"},
-    {4003573, "fair_share"},
-    {4003660, "fair_share"},
     {4004687, "fair_share"},
-    {4005319, "fair_share"},
     {4007884, "fair_share"},
     {4012488, "fair_share"},
-    {4015160, "fair_share"},
     {4015968, "fair_share"},
     {4016745, "fair_share"},
     {4016998, "fair_share"},
@@ -163,12 +159,10 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {4020849, "fair_share"},
     {4022003, "fair_share"},
     {4023280, "fair_share"},
-    {4023811, "fair_share"},
     {1004000103, "fair_share"},
     {1004000192, "fair_share"},
     {1004001062, "fair_share"},
     {1004001269, "fair_share"},
-    {1004002348, "fair_share"},
     {1004002433, "fair_share"},
     // The pacing rate exceeds its limit on a steady link.
     {4008330, "pacing_rate"},

@@ -42,6 +42,16 @@ TEST(ResumeTest, RegainsPacingRateAfterOutageOnLinkWithJitter) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+// The limit that probes proved expires in the pause, and the far lower one from small frames outlasts it.
+TEST(ResumeTest, RegainsPacingRateAfterPauseOnLongPathWithJitter) {
+  for (const double start_s : {3.5, 4.0, 4.5, 5.0}) {
+    const SimulatedRun run(format_resume_scenario(
+        "adaptive = false\nlink = {delay_ms = 40, jitter_ms = 5}",
+        fmt::format("{{at_s = {}, action = 'pause_gateway', gateway = 0, duration_s = 2}}", start_s)));
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty()) << start_s;
+  }
+}
+
 // TCP repeats the first SYN at 3 s and 7 s.
 TEST(ResumeTest, RepeatsFirstDialAfterPartition) {
   const SimulatedRun run(
