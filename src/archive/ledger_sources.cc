@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <atomic>
 #include <future>
 
 #include "archive/archive_schema.h"
@@ -15,7 +17,7 @@ namespace vuora {
 namespace {
 
 /// Log entries are merged in memory, at about 750 bytes each.
-constexpr std::size_t kMaxLogEntryCount = 2'000'000;
+constexpr std::ptrdiff_t kMaxLogEntryCount = 2'000'000;
 
 bool is_missing_archive(const std::string& location) {
   if (location.empty()) return false;
@@ -46,20 +48,22 @@ std::set<SegmentId> find_skipped_segments(const LedgerSources& sources, std::opt
 /// Collects the matching log entries, and merges those that the filter does not need separately.
 class LogCollector {
  public:
-  explicit LogCollector(const LedgerFilter& filter) : filter_(filter) {}
+  /// `entry_count` is shared by all collectors of a query.
+  LogCollector(const LedgerFilter& filter, std::atomic<std::ptrdiff_t>& entry_count)
+      : filter_(filter), entry_count_(entry_count) {}
 
   [[nodiscard]] LedgerContents& get_contents() { return contents_; }
 
   void add_entry(const LedgerEntry& entry) {
     if (!filter_.matches_connection(entry)) return;
     ConnectionHistory& history = contents_[entry.get_key()];
-    entry_count_ -= history.get_entries().size();
+    const std::ptrdiff_t previous_count = std::ssize(history.get_entries());
     history.add_entry(entry);
     history.merge_inner_entries({.end = filter_.minutes.start});
     if (!filter_.needs_every_minute) history.merge_inner_entries(filter_.minutes);
     history.merge_inner_entries({.start = filter_.minutes.end});
-    entry_count_ += history.get_entries().size();
-    if (entry_count_ > kMaxLogEntryCount) {
+    const std::ptrdiff_t added_count = std::ssize(history.get_entries()) - previous_count;
+    if (added_count != 0 && (entry_count_ += added_count) > kMaxLogEntryCount) {
       throw InputError(
           fmt::format("more than {} log entries match: add a filter, or read the archive", kMaxLogEntryCount));
     }
@@ -68,24 +72,56 @@ class LogCollector {
  private:
   const LedgerFilter& filter_;
   LedgerContents contents_;
-  std::size_t entry_count_ = 0;
+  std::atomic<std::ptrdiff_t>& entry_count_;
 };
 
-LedgerContents read_data_directories(const LedgerSources& sources, const LedgerFilter& filter,
-                                     const std::set<SegmentId>& skipped_ids) {
-  LogCollector collector(filter);
+/// Returns the segments that each of up to `thread_count` threads skips. Each reads a run of consecutive ones.
+std::vector<std::set<SegmentId>> divide_segments(const LogStorage& storage, const std::set<SegmentId>& skipped_ids,
+                                                 std::size_t thread_count) {
+  std::vector<SegmentFile> segments = list_segments(storage);
+  std::erase_if(segments, [&](const SegmentFile& segment) {
+    return segment.kind != SegmentKind::history || skipped_ids.contains(segment.id);
+  });
+  std::set<SegmentId> all_ids = skipped_ids;
+  for (const SegmentFile& segment : segments) all_ids.insert(segment.id);
+  std::vector ids_by_thread(std::clamp<std::size_t>(segments.size(), 1, thread_count), all_ids);
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    ids_by_thread[index * ids_by_thread.size() / segments.size()].erase(segments[index].id);
+  }
+  return ids_by_thread;
+}
+
+/// May visit an entry several times, because each thread reads the open connections.
+void visit_data_directories(const LedgerSources& sources, const LedgerFilter& filter,
+                            const std::set<SegmentId>& skipped_ids, std::size_t thread_count,
+                            const EntryVisitor& visit_entry) {
+  std::atomic<std::ptrdiff_t> entry_count = 0;
   for (const std::filesystem::path& data_directory : sources.data_directories) {
     const std::filesystem::path directory = get_ledger_directory(data_directory);
     const std::optional<SharedMemory> memory = SharedMemory::open_for_reading(directory);
     const FileStorage storage(directory);
     const GatewayLedgerView view{storage, memory ? memory->get_region() : ByteView{},
                                  memory && memory->has_running_writer()};
-    const auto add_entry = [&](const LedgerEntry& entry) { collector.add_entry(entry); };
-    for (const std::string& name : visit_gateway_entries(view, skipped_ids, add_entry, filter.session_id)) {
-      sources.report_damaged_file(directory / name);
+    const auto read_segments = [&](const std::set<SegmentId>& thread_skipped_ids) {
+      LogCollector collector(filter, entry_count);
+      const auto add_entry = [&](const LedgerEntry& entry) { collector.add_entry(entry); };
+      std::vector<std::string> names = visit_gateway_entries(view, thread_skipped_ids, add_entry, filter.session_id);
+      return std::pair(std::move(collector.get_contents()), std::move(names));
+    };
+    std::vector<std::future<std::pair<LedgerContents, std::vector<std::string>>>> results;
+    for (const std::set<SegmentId>& ids : divide_segments(storage, skipped_ids, thread_count)) {
+      results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async, read_segments, ids));
     }
+    std::set<std::string> damaged_names;
+    for (auto& result : results) {
+      auto [contents, names] = result.get();
+      damaged_names.insert(names.begin(), names.end());
+      for (auto position = contents.begin(); position != contents.end(); position = contents.erase(position)) {
+        for (const auto& [minute, entry] : position->second.get_entries()) visit_entry(entry);
+      }
+    }
+    for (const std::string& name : damaged_names) sources.report_damaged_file(directory / name);
   }
-  return std::move(collector.get_contents());
 }
 
 std::optional<SqlArchive> open_archive(const LedgerSources& sources) {
@@ -136,12 +172,11 @@ void visit_ledger_in_parallel(const LedgerSources& sources, const LedgerFilter& 
   std::optional<SqlArchive> archive = open_archive(sources);
   const std::size_t count = visitors.size();
   std::vector<LedgerContents> log_partitions(count);
-  for (auto& [key, history] : read_data_directories(sources, filter, find_skipped_segments(sources, archive))) {
-    log_partitions[key.second % count][key] = std::move(history);
-  }
-  for (const LedgerEntry& entry : sources.peer_entries) {
+  const auto add_log_entry = [&](const LedgerEntry& entry) {
     log_partitions[entry.get_key().second % count][entry.get_key()].add_entry(entry);
-  }
+  };
+  visit_data_directories(sources, filter, find_skipped_segments(sources, archive), count, add_log_entry);
+  std::ranges::for_each(sources.peer_entries, add_log_entry);
   std::vector<std::future<void>> results;
   for (std::size_t index = 1; index < count; ++index) {
     results.push_back(std::async(std::launch::async, [&, index] {
