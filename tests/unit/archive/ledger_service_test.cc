@@ -7,11 +7,13 @@
 #include <csignal>
 #include <thread>
 
+#include "archive/file_storage.h"
 #include "archive/ledger_sources.h"
 #include "archive/sql_archive.h"
 #include "archive/test_postgres.h"
 #include "base/error.h"
 #include "io/clock.h"
+#include "ledger/history_log.h"
 #include "ledger/test_records.h"
 #include "support/wait_until.h"
 
@@ -119,6 +121,26 @@ TEST_F(LedgerServiceTest, RunningGatewayKeepsItsDirectoryAndSharedMemory) {
               testing::ThrowsMessage<InputError>(testing::HasSubstr("in use")));
   release_shared_memory(config_.data_directory);
   EXPECT_TRUE(fs::exists(read_shared_memory_path()));
+}
+
+TEST_F(LedgerServiceTest, ParallelReadOfTheLogFindsEachMinuteOnce) {
+  constexpr int kMinuteCount = 11;
+  fs::create_directories(get_ledger_directory(config_.data_directory));
+  FileStorage storage(get_ledger_directory(config_.data_directory));
+  HistoryLog log(storage, 1);
+  std::vector<LedgerEntry> expected_entries;
+  for (int minute = 0; minute < kMinuteCount; ++minute) {
+    LedgerEntry& entry = expected_entries.emplace_back(make_entry(make_closed_record(minute + 1), RecordOrigin::final));
+    entry.time += minute * 1min;
+    log.write_segment({entry}, entry.time);
+  }
+
+  std::vector<LedgerEntry> entries;  // The only connection goes to one of the visitors.
+  const std::vector<HistoryVisitor> visitors(4, [&](const ConnectionHistory& history) {
+    for (const auto& [minute, entry] : history.get_entries()) entries.push_back(entry);
+  });
+  visit_ledger_in_parallel({.data_directories = {config_.data_directory}}, {.needs_every_minute = true}, visitors);
+  EXPECT_EQ(entries, expected_entries);
 }
 
 TEST_F(LedgerServiceTest, LockedArchiveStallsNeitherTheLogNorSessionHistory) {
