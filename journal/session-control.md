@@ -102,8 +102,17 @@ gateway that is catching up issues none, so the five minutes cannot be extended.
 off without a restart, which has always kept serving.
 
 It relies on the desktop having been told of a revocation. Sessions checked the table once a second, so a fleet that was
-killed right after the 200 would have resumed the revoked session. A change now makes the session's worker check at once,
-before the two syncs that precede the reply. The test kills the gateway as soon as it has the reply.
+killed right after the 200 would have resumed the revoked session. A gateway now has its worker close the session
+before it confirms the change. The test kills the gateway as soon as it has the reply.
+
+An independent review, by a model, found four faults in my first version:
+
+| Fault | Fix |
+| --- | --- |
+| `key_retired` does not close an endpoint, so a rotation with no overlap was undone by a wipe. | A key that will retire gets no resumption tokens, and existing ones are withdrawn. |
+| The client of an ended session could join a new desktop with the same session id. I had only documented that. | It is refused if it was admitted before the desktop's token was issued. |
+| The check was posted to the worker, and only likely to precede the reply. | The reply waits for it. |
+| A gateway that started during an outage of etcd took itself for a fleet of one, and polled the archive once a minute. | It counts as isolated until it has a list. |
 
 With these changes, all 48 scenarios of a larger set pass `check`. It adds no outage, an earlier wipe of both services, and
 an outage that starts after the dead gateway has left etcd. Sessions resume within 1.2 s of the gateway's start.

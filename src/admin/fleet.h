@@ -24,8 +24,9 @@ class Fleet {
   void set_members(std::vector<FleetMember> members);
   /// Records whether the list is the configuration's, or follows the directory at present.
   void set_current(bool is_current);
-  /// Returns whether the list has ever been current, so that a gateway that is alone in it has no peer.
+  /// Returns whether the list has ever been current.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
+  [[nodiscard]] bool is_alone() const { return is_complete() && get_member_count() == 1; }
 
   [[nodiscard]] GatewayId get_local_id() const { return local_member_.addresses.gateway_id; }
   /// Returns the members in id order.

@@ -40,7 +40,7 @@ Duration compute_upload_interval(const Fleet& fleet) {
 }  // namespace
 
 PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static,
-                                   std::string archive_location, std::function<void(SessionId)> enforce_policy)
+                                   std::string archive_location, PolicyEnforcer enforce_policy)
     : policy_(policy),
       fleet_(fleet),
       archive_location_(std::move(archive_location)),
@@ -72,7 +72,7 @@ bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
   task_->request_iteration();
   policy_.save_table();
   const auto push_entry = [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, PolicyPush{{entry}}); };
-  const bool is_alone = fleet_.get_member_count() == 1;
+  const bool is_alone = fleet_.is_alone();
   const bool is_replicated = fleet_.call_any_peer(push_entry);
   const bool is_archived = reconcile_with_archive();
   if (is_replicated || (is_alone && is_archived)) return is_archived;
@@ -122,10 +122,9 @@ Duration PolicyReplicator::run_iteration() {
     attempt_time_ = now;
     policy_.expire_entries();
     std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
-    const bool is_alone = peers.empty();
     if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
     has_attempt_failed_ = call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); }) == 0;
-    if (!has_attempt_failed_ || is_alone) reconciliation_time_ = now;
+    if (!has_attempt_failed_ || fleet_.is_alone()) reconciliation_time_ = now;
     save_table();
   }
   return kFastReconciliationInterval;
@@ -209,7 +208,8 @@ void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {
 void PolicyReplicator::enforce_entries(std::span<const PolicyEntry> entries) const {
   const WallTime min_time = get_wall_time() - kMaxEnforcedEntryAge;
   for (const PolicyEntry& entry : entries) {
-    if (entry.kind != PolicyKind::key_rotation && entry.get_time() >= min_time) enforce_policy_(entry.subject_id);
+    if (entry.get_time() < min_time) continue;
+    enforce_policy_(entry.kind == PolicyKind::key_rotation ? std::nullopt : std::optional(entry.subject_id));
   }
 }
 

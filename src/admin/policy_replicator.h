@@ -9,6 +9,9 @@
 
 namespace vuora {
 
+/// Applies the policy to the connections of one session, or of all if the argument is unset.
+using PolicyEnforcer = std::function<void(std::optional<SessionId>)>;
+
 /// Keeps the policy tables of the fleet and the archive equal, without etcd. The gateway that accepts a change pushes
 /// it to every member and to the archive. Each gateway also reconciles its table with a random peer every second, and
 /// with the archive every minute, which repairs what a push missed. A starting gateway refuses new sessions until it
@@ -16,9 +19,9 @@ namespace vuora {
 class PolicyReplicator {
  public:
   /// Blocks until the table is synchronized, or the first catch-up round has ended.
-  /// commit_entry and handle_push call `enforce_policy` for each session that was changed just now.
+  /// commit_entry and handle_push call `enforce_policy` for each recent change, before they confirm it.
   PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static, std::string archive_location,
-                   std::function<void(SessionId)> enforce_policy);
+                   PolicyEnforcer enforce_policy);
 
   /// Applies `entry`, and returns once it is on this gateway's disk and another's, or the archive's in a fleet of one.
   /// Returns whether the archive has it too. If it throws, the entry is still in force here and still spreads.
@@ -51,7 +54,7 @@ class PolicyReplicator {
   PolicyStore& policy_;
   const Fleet& fleet_;
   std::string archive_location_;
-  std::function<void(SessionId)> enforce_policy_;
+  PolicyEnforcer enforce_policy_;
   std::mutex progress_mutex_;  // For the answers in `progress_`, which arrive on several threads.
   CatchUpProgress progress_;
   std::mutex broadcast_mutex_;

@@ -67,7 +67,10 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   const WallTime now = get_wall_time();
   const std::shared_lock lock(mutex_);
   AccessDecision decision = decide_access(claims, key_states_, table_, now);
-  if (is_synchronized && !decision.refusal) decision.admission_time = now;
+  decision.is_policy_current = is_synchronized;
+  if (!is_synchronized || decision.refusal) return decision;
+  // A gateway that has lost the rotation would serve the session beyond its key's retirement.
+  if (find_key_state(key_states_, claims.key_id)->retirement_time == WallTime::max()) decision.admission_time = now;
   return decision;
 }
 

@@ -83,8 +83,12 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
 
 DataPlane::~DataPlane() = default;
 
-void DataPlane::request_access_check(SessionId session_id) {
-  pool_->get_workers()[core_.get_shard_index(session_id)]->request_access_check(session_id);
+void DataPlane::check_access(std::optional<SessionId> session_id) {
+  if (session_id) {
+    pool_->get_workers()[core_.get_shard_index(*session_id)]->check_access(session_id);
+    return;
+  }
+  for (const auto& worker : pool_->get_workers()) worker->check_access(std::nullopt);
 }
 
 GatewayStatus DataPlane::get_status() {

@@ -33,8 +33,8 @@ class DataPlane {
   [[nodiscard]] GatewayCore& get_core() { return core_; }
   /// Waits for one cycle of each worker.
   [[nodiscard]] GatewayStatus get_status();
-  /// Applies the access policy to a session without waiting for its periodic check.
-  void request_access_check(SessionId session_id);
+  /// Applies the access policy to one session, or to all. Returns once the resulting messages have been sent.
+  void check_access(std::optional<SessionId> session_id);
 
  private:
   GatewayCore core_;

@@ -63,7 +63,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
   }
   // A restarted or wiped gateway learns the revocations before it accepts a session.
   replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive,
-                      [this](SessionId session_id) { data_plane_->request_access_check(session_id); });
+                      [this](std::optional<SessionId> session_id) { data_plane_->check_access(session_id); });
   data_plane_.emplace(create_data_plane_config(config, create_tracer), policy_, ledger_.get_sink());
   if (fleet_.get_member_count() > 1) publish_members();
   start_servers(config);

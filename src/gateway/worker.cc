@@ -67,9 +67,10 @@ void Worker::collect_status(GatewayStatus& status) {
   post_task(std::packaged_task<void()>(collect)).get();
 }
 
-void Worker::request_access_check(SessionId session_id) {
-  post_task(std::packaged_task<void()>(
-      [this, session_id] { shard_.request_access_check(session_id, get_monotonic_time()); }));
+void Worker::check_access(std::optional<SessionId> session_id) {
+  post_task(std::packaged_task<void()>([&] { shard_.check_access(session_id, get_monotonic_time()); })).get();
+  // Tasks run once per iteration, so the streams have been flushed when the next one runs.
+  post_task(std::packaged_task<void()>([] {})).get();
 }
 
 void Worker::request_stop() {

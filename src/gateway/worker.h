@@ -37,7 +37,7 @@ class Worker final : private GatewayIo {
 
   void add_connection(AcceptedConnection connection);
   void collect_status(GatewayStatus& status);
-  void request_access_check(SessionId session_id);
+  void check_access(std::optional<SessionId> session_id);
   /// Starts closing every session.
   void request_stop();
   void wait_until_stopped() const { has_stopped_.wait(false); }

@@ -113,20 +113,28 @@ def test_archive_restores_a_revocation_and_a_rotation_to_a_wiped_fleet(postgres,
         assert "session_revoked" in request_renewal(gateway, token)[1]
 
 
+def wait_for_resumption_tokens(session):
+    session.wait_for_frames()
+    time.sleep(ACCESS_CHECK_INTERVAL_S)  # The check sends them.
+    session.wait_for_frames()
+
+
+def wipe_during_archive_outage(gateway, postgres):
+    gateway.stop_process(signal.SIGKILL)
+    postgres.apply_action("stop")
+    gateway.wipe_data()
+    gateway.start_process()
+
+
 @pytest.mark.sanitizer
 def test_only_gateway_wiped_in_an_archive_outage_continues_only_its_valid_sessions(postgres, fleet, open_session):
     (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
     revoked, valid = open_session([gateway], 1), open_session([gateway], 2)
     unused_tokens = gateway.call_api("POST", "/v1/tokens", session_id=3)
-    for session in (revoked, valid):
-        session.wait_for_frames()
-    time.sleep(ACCESS_CHECK_INTERVAL_S)  # The check sends the resumption tokens.
-    valid.wait_for_frames()
+    revoked.wait_for_frames()
+    wait_for_resumption_tokens(valid)
     gateway.call_api("POST", "/v1/sessions/1/revoke")
-    gateway.stop_process(signal.SIGKILL)
-    postgres.apply_action("stop")
-    gateway.wipe_data()
-    gateway.start_process()
+    wipe_during_archive_outage(gateway, postgres)
 
     valid.wait_for_frames()
     assert revoked.wait_for_close() == {"session_revoked"}
@@ -141,6 +149,30 @@ def test_only_gateway_wiped_in_an_archive_outage_continues_only_its_valid_sessio
     assert reopened.wait_for_close() == {"session_revoked"}
     assert reopened.shown_count == 0
     new.wait_for_frames()
+
+
+@pytest.mark.parametrize("overlap_s", [0, 60])
+def test_session_of_a_replaced_key_does_not_resume_without_the_table(postgres, fleet, open_session, overlap_s):
+    (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
+    session = open_session([gateway], 1)
+    wait_for_resumption_tokens(session)
+    gateway.call_api("POST", "/v1/keys/rotate", overlap_s=overlap_s)
+    wipe_during_archive_outage(gateway, postgres)
+    wait_until(lambda: session.desktop.refusal_cause == session.client.refusal_cause == "gateway_not_ready")
+
+
+def test_client_admitted_before_the_desktops_token_does_not_resume_without_the_table(postgres, fleet, open_session):
+    """Such a client may belong to an ended session with the same id."""
+    (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
+    session = open_session([gateway], 1)
+    wait_for_resumption_tokens(session)
+    (token,) = gateway.call_api("POST", "/v1/tokens", session_id=1, role="desktop")
+    session.desktop.token = token["token"]
+    session.desktop.renew_token(gateway)
+    wait_for_resumption_tokens(session)
+    wipe_during_archive_outage(gateway, postgres)
+    wait_until(lambda: session.client.refusal_cause == "gateway_not_ready")
+    assert session.desktop.refusal_cause is None
 
 
 def test_former_member_wiped_during_an_etcd_outage_is_found_by_its_peer(etcd, fleet):

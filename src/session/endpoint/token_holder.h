@@ -19,7 +19,7 @@ class TokenHolder {
     renewal_time_ = issue_time + get_lifetime() / 2;
   }
 
-  /// Takes a gateway's resumption token, unless it is for other claims, such as those before a renewal.
+  /// Takes a gateway's resumption token or its withdrawal, unless it is for other claims, as before a renewal.
   void apply_resumption_token(std::string_view text) {
     const std::optional<Token> token = parse_token(text);
     if (!token) return;

@@ -8,8 +8,10 @@ namespace vuora {
 
 struct AccessDecision {
   std::optional<CloseReason> refusal;
-  std::uint32_t weight = 1;                // The token's, unless the broker changed it after the token was issued.
-  std::optional<WallTime> admission_time;  // For a resumption token. Unset if the policy may be out of date.
+  std::uint32_t weight = 1;  // The token's, unless the broker changed it after the token was issued.
+  /// For a new resumption token. If a current policy gives none, the endpoint's is withdrawn.
+  std::optional<WallTime> admission_time;
+  bool is_policy_current = true;  // False while the gateway may lack some of the broker's decisions.
 };
 
 /// Cluster keys, token expiry and the broker's decisions. Thread-safe; no call waits for I/O.

@@ -23,7 +23,8 @@ class GatewaySession {
   void handle_stream_closed(StreamId stream_id, Timestamp now);
   void handle_datagram(const DatagramArrival& arrival, Timestamp now);
   void close_session(CloseReason reason, Timestamp now);
-  void request_access_check(Timestamp now) { maintenance_time_ = periodic_check_time_ = now; }
+  /// Closes the connections that the access policy refuses.
+  void check_access(Timestamp now);
 
   /// Fires the timers that are due and returns what to schedule. Call it after any other change, and at `wake_time`.
   [[nodiscard]] SessionSchedule advance_session(Timestamp now);

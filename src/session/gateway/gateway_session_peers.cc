@@ -69,6 +69,12 @@ void GatewaySession::handle_stream_closed(StreamId stream_id, Timestamp now) {
 void GatewaySession::attach_peer(Peer& peer, const Hello& hello, Timestamp now) {
   peer.stream.handle_hello(hello, now);
   const bool is_desktop = peer.stream.get_claims().role == Role::desktop;
+  Peer* const client = is_desktop ? client_ : &peer;
+  const Peer* const desktop = is_desktop ? &peer : desktop_;
+  if (client != nullptr && desktop != nullptr && !client->stream.may_join_desktop(desktop->stream)) {
+    close_peer(*client, CloseReason::gateway_not_ready, now);
+    if (!is_desktop) return;
+  }
   Peer* const current = is_desktop ? desktop_ : client_;
   if (current != nullptr && !replace_peer(*current, peer, now)) return;
   if (!is_desktop && !open_connection(peer, now)) return;
@@ -196,11 +202,17 @@ void GatewaySession::maintain_peers(Timestamp now) {
                peers_.end());
 }
 
-void GatewaySession::run_periodic_checks(Timestamp now) {
-  periodic_check_time_ = std::max(periodic_check_time_, now - kPeriodicCheckInterval / 2) + kPeriodicCheckInterval;
+void GatewaySession::check_access(Timestamp now) {
   for (const auto& peer : peers_) {
     if (peer->state == PeerState::closing) continue;
     if (const std::optional<CloseReason> refusal = peer->stream.check_access(now)) close_peer(*peer, *refusal, now);
+  }
+}
+
+void GatewaySession::run_periodic_checks(Timestamp now) {
+  periodic_check_time_ = std::max(periodic_check_time_, now - kPeriodicCheckInterval / 2) + kPeriodicCheckInterval;
+  check_access(now);
+  for (const auto& peer : peers_) {
     if (peer->state == PeerState::attached) peer->stream.send_membership();
   }
   if (!flow_) return;

@@ -219,9 +219,10 @@ void GatewayShard::publish_demands(Timestamp now) {
   context_.core.get_uplink().set_demands(shard_index_, demands_, load);
 }
 
-void GatewayShard::request_access_check(SessionId session_id, Timestamp now) {
-  const auto position = session_flow_ids_.find(session_id);
-  if (position != session_flow_ids_.end()) modify_session(position->second).request_access_check(now);
+void GatewayShard::check_access(std::optional<SessionId> session_id, Timestamp now) {
+  for (const auto& [id, flow_id] : session_flow_ids_) {
+    if (session_id.value_or(id) == id) modify_session(flow_id).check_access(now);
+  }
 }
 
 void GatewayShard::close_sessions(Timestamp now) {

@@ -35,8 +35,8 @@ class GatewayShard {
   /// Returns whether the last cycle stopped only because its batch was full.
   [[nodiscard]] bool has_ready_turn() const { return has_ready_turn_; }
 
-  /// Makes the next cycle apply the access policy to the session, if the shard has it.
-  void request_access_check(SessionId session_id, Timestamp now);
+  /// Applies the access policy to one session, or to all if `session_id` is unset.
+  void check_access(std::optional<SessionId> session_id, Timestamp now);
   /// Starts an orderly close of every connection. It completes within a second, when is_empty returns true.
   void close_sessions(Timestamp now);
   [[nodiscard]] bool is_empty() const;

@@ -126,12 +126,19 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
   weight_ = std::clamp(decision.weight, 1U, kMaxWeight);
   if (decision.admission_time && has_hello_ && now >= resumption_token_time_) {
     resumption_token_time_ = now + kResumptionTokenInterval;
-    send_resumption_token(*decision.admission_time);
+    send_token(decision.admission_time);
+  } else if (!decision.admission_time && decision.is_policy_current && claims_.admission_time) {
+    send_token(std::nullopt);
   }
+  is_policy_current_ = decision.is_policy_current;
   return decision.refusal;
 }
 
-void PeerStream::send_resumption_token(WallTime admission_time) {
+bool PeerStream::may_join_desktop(const PeerStream& desktop) const {
+  return is_policy_current_ || claims_.admission_time >= desktop.claims_.issue_time;
+}
+
+void PeerStream::send_token(std::optional<WallTime> admission_time) {
   claims_.admission_time = admission_time;
   if (const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims_.key_id)) {
     send_common_message(TokenRenewal{format_token(issue_token(*key, claims_))});

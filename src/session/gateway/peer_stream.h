@@ -48,6 +48,8 @@ class PeerStream {
   [[nodiscard]] bool has_answered() const { return has_answered_; }
   /// Applies the access policy and the idle timeout, and returns why the connection must close.
   [[nodiscard]] std::optional<CloseReason> check_access(Timestamp now);
+  /// Returns false if this client may be from an ended session with the same id, and the policy cannot tell.
+  [[nodiscard]] bool may_join_desktop(const PeerStream& desktop) const;
 
   /// Closes the stream unless the peer has. Later messages are not sent.
   void close_stream();
@@ -63,7 +65,8 @@ class PeerStream {
   [[nodiscard]] Timestamp get_instance_start_time() const { return instance_start_time_; }
 
  private:
-  void send_resumption_token(WallTime admission_time);
+  /// Sends a resumption token, or without `admission_time` the broker's token, which replaces it.
+  void send_token(std::optional<WallTime> admission_time);
 
   ShardContext& context_;
   StreamId stream_id_;
@@ -78,6 +81,7 @@ class PeerStream {
   Timestamp instance_start_time_ = kNever;
   Duration hello_age_{};
   std::uint64_t membership_digest_ = 0;
+  bool is_policy_current_ = true;
   Timestamp resumption_token_time_;                                        // When the next one is due.
   std::vector<std::pair<std::uint64_t, LedgerReceipt>> pending_receipts_;  // With their ledger tickets.
   std::vector<TokenBucket> message_limits_;                                // By PeerChannel.
