@@ -88,7 +88,7 @@ def run_benchmark(fleet: Fleet, etcd: ExternalService, gateway_count: int, repea
     print(f"{gateway_count} gateways on {os.cpu_count()} cores started and converged in {start_s:.2f} s", flush=True)
     print_idle_cost(gateways)
 
-    for action in ("stop", "wipe"):
+    for action in ("stop", "wipe") * repeat_count:
         print_outage_recovery(gateways, etcd, action)
 
     for _ in range(repeat_count):
