@@ -155,6 +155,7 @@ void PathSender::switch_route(const Route& route, Timestamp now) {
   if (is_active_ && !is_port_change) mtu_.start_search(kMinDatagramSize, route.address.ip_version);
   status_.route = route;
   status_.is_validated = true;
+  pacer_.set_tunnelled(route.is_tunnelled);
   update_status();
   // What went to the old route is repaired at once, without the round trip that would confirm its loss.
   for (const SentBurst& burst : history_.get_unreported_bursts()) frames_.record_loss(burst, DropCause::network_loss);

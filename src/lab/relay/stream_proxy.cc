@@ -11,6 +11,8 @@ namespace {
 
 /// Keeps the kernel from hiding the modelled TCP window behind a large buffer.
 constexpr int kStreamBufferBytes = 200'000;
+/// The in-flight limit of a 50 Mbps flow. Beyond it, a tunnel gets back-pressure.
+constexpr std::size_t kMaxHeldTunnelSize = 1'000'000;
 /// Back-pressure does not cross hosts. A connection whose reader is this far behind a remote sender is closed.
 constexpr std::size_t kMaxUnsentSize = 16'000'000;
 constexpr Duration kTunnelPollInterval = 250us;
@@ -19,6 +21,10 @@ constexpr Duration kTunnelIdleTimeout = 1s;
 
 Direction reverse_direction(Direction direction) {
   return direction == Direction::to_gateway ? Direction::from_gateway : Direction::to_gateway;
+}
+
+bool is_towards_client(const PacketHeader& header) {
+  return header.peer_role == Role::client && header.direction == Direction::from_gateway;
 }
 
 /// Returns how many bytes were written, or discarded because the connection has failed.
@@ -126,7 +132,7 @@ void StreamProxy::handle_events(End& end, std::uint32_t events) {
 }
 
 void StreamProxy::read_socket(End& end) {
-  const bool is_to_client = end.header.peer_role == Role::client && end.header.direction == Direction::from_gateway;
+  const bool is_to_client = is_towards_client(end.header);
   UdpReceiver& receiver = is_to_client ? tunnel_receiver_ : bulk_receiver_;
   const std::span<const ReceivedSegments> reads = receiver.receive_batch(end.socket.get());
   // A socket that was shut down while it connected fails every read with ENOTCONN.
@@ -142,12 +148,31 @@ void StreamProxy::read_socket(End& end) {
                              }
                            });
   }
+  const bool must_wait = !end.held_reads.empty() || !can_forward(end);
+  const auto add_read = [&](ByteView bytes) {
+    if (must_wait) {
+      end.held_reads.emplace_back(bytes.begin(), bytes.end());
+      end.held_size += bytes.size();
+    } else {
+      forward_read(end, bytes);
+    }
+  };
   for (const ReceivedSegments& read : reads) {
-    if (read.bytes.empty()) break;
-    // Bytes that waited for the handshake or the window enter the network only now.
-    send_packet(end, PacketKind::stream_data, read.bytes, get_monotonic_time());
+    if (!read.bytes.empty()) add_read(read.bytes);
   }
-  if (end.is_read_closed) send_packet(end, PacketKind::stream_close, {}, get_monotonic_time());
+  if (end.is_read_closed) add_read({});
+}
+
+/// Bytes that waited for the handshake or the window enter the network only now.
+void StreamProxy::forward_read(End& end, ByteView bytes) {
+  send_packet(end, bytes.empty() ? PacketKind::stream_close : PacketKind::stream_data, bytes, get_monotonic_time());
+}
+
+void StreamProxy::forward_held_reads(End& end) {
+  for (; !end.held_reads.empty() && can_forward(end); end.held_reads.pop_front()) {
+    end.held_size -= end.held_reads.front().size();
+    forward_read(end, end.held_reads.front());
+  }
 }
 
 void StreamProxy::write_socket(End& end) {
@@ -174,14 +199,21 @@ void StreamProxy::record_undelivered_datagrams(const End& end) {
   }
 }
 
+/// A tunnel is read ahead of the window, because TCP merges the timestamps of the datagrams that wait in the socket.
 bool StreamProxy::can_read(const End& end) {
-  if (!end.is_open || end.is_read_closed || network_.is_stream_full(end.header)) return false;
+  if (!end.is_open || end.is_read_closed) return false;
+  return is_towards_client(end.header) ? end.held_size < kMaxHeldTunnelSize : can_forward(end);
+}
+
+bool StreamProxy::can_forward(const End& end) {
+  if (network_.is_stream_full(end.header)) return false;
   const End* receiver = find_end(end.header.flow_id, reverse_direction(end.header.direction));
   return receiver == nullptr || !receiver->is_write_blocked;
 }
 
 void StreamProxy::update_end(End& end) {
-  if (end.is_read_closed && end.is_write_closed && end.unsent_bytes.empty()) {
+  forward_held_reads(end);
+  if (end.is_read_closed && end.held_reads.empty() && end.is_write_closed && end.unsent_bytes.empty()) {
     dispatcher_.watch_descriptor(end.socket.get(), 0);
     record_undelivered_datagrams(end);
     ends_.erase({end.header.flow_id, end.header.direction});

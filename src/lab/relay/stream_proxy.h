@@ -2,6 +2,7 @@
 
 #include <boost/unordered_map.hpp>
 #include <deque>
+#include <list>
 
 #include "io/udp_socket.h"
 #include "lab/link/network.h"
@@ -56,6 +57,9 @@ class StreamProxy {
     bool is_write_blocked = false;
     bool is_drained = false;  // Whether the last read emptied the socket, and it has been watched since.
     ByteVector unsent_bytes;
+    /// Reads that wait for the modelled TCP window, oldest first. An empty one is the end of the stream.
+    std::list<ByteVector> held_reads;
+    std::size_t held_size = 0;
     TunnelScanner scanner;  // Of the bytes towards a client.
     /// At a client's end: the size and arrival time of each tunnelled datagram that the other end has read on this
     /// host.
@@ -71,6 +75,9 @@ class StreamProxy {
   void record_undelivered_datagrams(const End& end);
   [[nodiscard]] bool can_read(const End& end);
   /// Updates the events that `end` waits for, or destroys it if both its directions are closed.
+  [[nodiscard]] bool can_forward(const End& end);
+  void forward_read(End& end, ByteView bytes);
+  void forward_held_reads(End& end);
   void update_end(End& end);
 
   const RelayConfig& config_;
