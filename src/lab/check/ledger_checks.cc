@@ -6,6 +6,7 @@
 #include <map>
 
 #include "lab/check/promise_limits.h"
+#include "lab/check/resume_checks.h"
 #include "session/gateway/gateway_limits.h"
 
 namespace vuora {
@@ -19,6 +20,11 @@ constexpr Duration kMaxReportDelay = 250ms;
 bool is_cut_towards_clients(const Event& event) {
   return event.action == Action::partition && event.side != PartitionSide::desktops &&
          event.direction != PartitionDirection::in;
+}
+
+bool is_cut_from_clients(const Event& event) {
+  return event.action == Action::partition && event.side != PartitionSide::desktops &&
+         event.direction != PartitionDirection::out;
 }
 
 bool is_within(Traffic traffic, Traffic limit) {
@@ -155,9 +161,18 @@ class LedgerChecker {
     return IntervalSet(std::move(periods));
   }
 
-  /// Returns when `gateway` sent what a client received, but was killed before it could report or hand over.
+  /// Returns when `gateway` sent what a client received but could not report or hand over, because it was killed or
+  /// could reach no gateway until after its session had closed.
   [[nodiscard]] IntervalSet find_unreported_periods(const SessionRecords& session, GatewayId gateway) const {
     std::vector<Interval> periods;
+    const Duration close_time = session.plan.stop_time + promise::kMaxResumeTime;
+    for (const Interval& outage : fleet_outages_.find_intersecting({close_time, close_time})) {
+      for (const Fault& cut : run_.gateways[gateway].faults) {
+        if (!is_cut_from_clients(*cut.event) || !cut.interval.contains(close_time)) continue;
+        periods.push_back(
+            {std::max(cut.interval.begin - kMaxReportDelay, outage.begin - promise::kMaxResumeTime), close_time});
+      }
+    }
     for (const Fault& restart : run_.get_group(session).faults) {
       if (restart.event->action != Action::restart_clients) continue;
       Duration kill_time = restart.interval.begin;
@@ -321,6 +336,7 @@ class LedgerChecker {
   const RigHealth& rig_;
   ClauseResults& results_;
   std::vector<GatewayState> gateways_;
+  IntervalSet fleet_outages_ = find_fleet_outages(run_);
 };
 
 }  // namespace

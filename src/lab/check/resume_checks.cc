@@ -22,20 +22,6 @@ const Attachment* find_attachment(const SessionRecords& session, Duration time) 
   return attachment != session.attachments.end() && time < session.plan.stop_time ? &*attachment : nullptr;
 }
 
-/// Returns when every gateway has a fault.
-IntervalSet find_fleet_outages(const RunRecords& run) {
-  std::vector<Interval> outages{{0s, kEndOfTime}};
-  for (const GatewayRecords& gateway : run.gateways) {
-    const IntervalSet previous(std::exchange(outages, {}));
-    for (const Fault& fault : gateway.faults) {
-      for (const Interval& outage : previous.find_intersecting(fault.interval)) {
-        outages.push_back({std::max(outage.begin, fault.interval.begin), std::min(outage.end, fault.interval.end)});
-      }
-    }
-  }
-  return IntervalSet(std::move(outages));
-}
-
 /// Returns how many sessions the gateways without a fault have no slot for, in the 2 s after `time`.
 std::int64_t count_surplus_sessions(const RunRecords& run, Duration time) {
   const Interval interval{time + 1ns, time + promise::kMaxResumeTime};
@@ -284,6 +270,19 @@ class ResumeChecker {
 };
 
 }  // namespace
+
+IntervalSet find_fleet_outages(const RunRecords& run) {
+  std::vector<Interval> outages{{0s, kEndOfTime}};
+  for (const GatewayRecords& gateway : run.gateways) {
+    const IntervalSet previous(std::exchange(outages, {}));
+    for (const Fault& fault : gateway.faults) {
+      for (const Interval& outage : previous.find_intersecting(fault.interval)) {
+        outages.push_back({std::max(outage.begin, fault.interval.begin), std::min(outage.end, fault.interval.end)});
+      }
+    }
+  }
+  return IntervalSet(std::move(outages));
+}
 
 std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth& rig, ClauseResults& results) {
   ResumeChecker checker(run, rig, results);

@@ -15,6 +15,9 @@ struct FaultRecovery {
   std::int64_t moved_session_count = 0;
 };
 
+/// Returns when every gateway has a fault.
+[[nodiscard]] IntervalSet find_fleet_outages(const RunRecords& run);
+
 /// Judges promise 5, and returns the recoveries in time order.
 std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth& rig, ClauseResults& results);
 
