@@ -34,13 +34,12 @@ ino_t get_inode(const std::filesystem::path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
-std::shared_ptr<std::uint8_t> replace_with_mapped_copy(const std::filesystem::path& path) {
-  const std::shared_ptr<std::uint8_t> original = map_file(path, RecordStore::kRegionSize);
-  const std::filesystem::path copy_path = path.string() + ".new" + std::string(kStateFileExtension);
-  std::shared_ptr<std::uint8_t> copy = map_file(copy_path, RecordStore::kRegionSize);
-  std::copy_n(original.get(), RecordStore::kRegionSize, copy.get());
-  rename(copy_path, path);
-  return copy;
+/// An earlier instance that still runs keeps the file that it has mapped, and this one continues with a copy.
+std::shared_ptr<std::uint8_t> take_over_file(const std::filesystem::path& path) {
+  while (true) {
+    if (std::shared_ptr<std::uint8_t> region = map_file(path, RecordStore::kRegionSize)) return region;
+    write_file_atomically(path, read_file(path));
+  }
 }
 
 }  // namespace
@@ -51,7 +50,7 @@ std::filesystem::path create_state_directory() {
   std::filesystem::path directory =
       (state_home != nullptr && *state_home == '/' ? state_home : find_home_directory() / ".local/state") / "vuora";
   std::error_code error;
-  create_directories(directory, error);
+  if (create_directories(directory, error)) permissions(directory, std::filesystem::perms::owner_all, error);
   if (error) {
     throw InputError("cannot create " + directory.string() + ": " + error.message() +
                      "; set XDG_STATE_HOME or state_file");
@@ -82,8 +81,7 @@ std::string format_state_file_name(const EndpointConfig& config) {
 }
 
 std::shared_ptr<std::uint8_t> open_state_file(const std::filesystem::path& path, SessionId session_id) {
-  const std::shared_ptr<std::uint8_t> region =
-      exists(path) ? replace_with_mapped_copy(path) : map_file(path, RecordStore::kRegionSize);
+  const std::shared_ptr<std::uint8_t> region = take_over_file(path);
   return {region.get(), [region, session_id, own_path = absolute(path), inode = get_inode(path)](void* /*start*/) {
             if (!RecordStore(region).load_records(session_id).empty() || get_inode(own_path) != inode) return;
             ::unlink(own_path.c_str());

@@ -105,6 +105,9 @@ std::shared_ptr<std::uint8_t> map_file(const std::filesystem::path& path, std::s
   if (file_size(path) != size) {
     throw InputError(operation + ": expected an empty file or one of " + std::to_string(size) + " bytes");
   }
+  const int lock_result = ::flock(file.get(), LOCK_EX | LOCK_NB);
+  if (lock_result < 0 && errno == EWOULDBLOCK) return nullptr;
+  check_system_call(lock_result, operation);
   // A write to a hole in a full file system would raise SIGBUS. A copy of the file can have holes too.
   errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   check_system_call(-errno, operation);

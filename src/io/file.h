@@ -34,6 +34,7 @@ void append_file_durably(const std::filesystem::path& path, std::string_view con
 void create_directories_durably(const std::filesystem::path& path);
 
 /// Maps the file for writing, shared. A missing or empty file gets `size` zero bytes and mode 0600.
+/// The mapping holds the exclusive advisory lock, and the result is null if another one has it.
 /// Throws InputError if it has another size, and std::system_error on any other failure.
 [[nodiscard]] std::shared_ptr<std::uint8_t> map_file(const std::filesystem::path& path, std::size_t size);
 

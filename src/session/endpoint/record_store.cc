@@ -8,7 +8,7 @@
 namespace vuora {
 namespace {
 
-/// The checksum detects a slot that a power loss tore, and a file with other content.
+/// The checksum detects a slot that a power loss tore, and a file with other content or another format version.
 struct EncodedRecord {
   std::uint32_t checksum = 0;
   std::uint32_t size = 0;
@@ -16,6 +16,7 @@ struct EncodedRecord {
 
   [[nodiscard]] std::uint32_t compute_checksum() const {
     boost::crc_32_type crc;
+    crc.process_byte(kRecordFormatVersion);
     crc.process_bytes(bytes.data(), size);
     return crc.checksum();
   }
