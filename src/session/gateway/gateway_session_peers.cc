@@ -85,7 +85,13 @@ void GatewaySession::attach_peer(Peer& peer, const Hello& hello, Timestamp now) 
               .connection_id = is_desktop ? 0 : connection_->get_gateway_record().identity.connection_id});
   peer.stream.send_membership();
   if (connection_ != nullptr) connection_->set_desktop_attached(desktop_ != nullptr, now);
-  if (is_desktop) send_session_update(now);
+  if (!is_desktop) return;
+  // The previous desktop's exit closed its client's connection, whose final record may have reached neither end.
+  for (const auto& other : peers_) {
+    if (other->connection && other.get() != client_)
+      peer.stream.send_message(FinalCheckpoint{other->connection->get_gateway_record()});
+  }
+  send_session_update(now);
 }
 
 bool GatewaySession::replace_peer(Peer& current, Peer& peer, Timestamp now) {
