@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/codec.h"
+
 namespace vuora {
 namespace {
 
@@ -14,10 +16,12 @@ constexpr Duration kFirstRouteRetryInterval = 100ms;
 constexpr Duration kRouteChangeRetryInterval = 8ms;
 
 /// A one-way function keeps a client from predicting the challenge to an address where it does not receive.
-PathChallenge derive_challenge(std::uint64_t seed, std::uint64_t index) {
-  const std::array input{seed, index};
+PathChallenge derive_challenge(std::uint64_t seed, std::uint64_t index, const Route& route) {
+  ByteVector input;
+  encode_value(std::array{seed, index}, input);
+  encode_value(route, input);
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const std::uint8_t*>(input.data()), sizeof(input), digest.data());
+  SHA256(input.data(), input.size(), digest.data());
   return load_header<PathChallenge>(digest);
 }
 
@@ -27,14 +31,16 @@ void PathValidator::handle_candidate(const Route& route, std::size_t size, Times
   if (!has_candidate_ || route != candidate_route_) {
     has_candidate_ = true;
     candidate_route_ = route;
-    challenge_ = derive_challenge(seed_, candidate_count_++);
+    ++candidate_count_;
+    challenge_ = derive_challenge(seed_, validation_count_, route);
     challenge_time_ = now;
   }
   challenge_credit_ = std::min(kAmplificationLimit, kAmplificationLimit * size / kChallengeDatagramSize);
 }
 
 bool PathValidator::accept_response(const Route& route, const PathChallenge& response) {
-  if (!has_candidate_ || route != candidate_route_ || response != challenge_) return false;
+  if (!has_candidate_ || response != derive_challenge(seed_, validation_count_, route)) return false;
+  ++validation_count_;
   has_candidate_ = false;
   challenge_credit_ = 0;
   return true;

@@ -14,7 +14,8 @@ class PathValidator {
 
   /// The client's newest datagram, of `size` bytes, came from `route`, which is not the validated route.
   void handle_candidate(const Route& route, std::size_t size, Timestamp now);
-  /// Returns whether `response`, which came from `route`, validates that route.
+  /// Returns whether `response`, which came from `route`, validates that route. It may be an earlier candidate,
+  /// because a client on a slow path alternates between UDP and the tunnel within one round trip.
   [[nodiscard]] bool accept_response(const Route& route, const PathChallenge& response);
   void record_challenge_sent(Timestamp now);
 
@@ -31,6 +32,7 @@ class PathValidator {
   PathChallenge challenge_{};
   std::uint64_t seed_;
   std::uint64_t candidate_count_ = 0;
+  std::uint64_t validation_count_ = 0;
 };
 
 }  // namespace vuora

@@ -32,7 +32,10 @@ ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arriva
   if (!receiver_) return delivery_;
   const std::int64_t overflow_count = receiver_->get_counters().overflowed.datagram_count;
   read_delay_ = std::max(now - arrival.arrival_time, Duration{});
-  if (receiver_->handle_datagram(arrival, now)) datagram_time_ = now;
+  if (receiver_->handle_datagram(arrival, now)) {
+    datagram_time_ = now;
+    if (arrival.route.is_tunnelled && !is_tunnelled()) tunnel_answer_time_ = now;
+  }
   if (receiver_->get_counters().overflowed.datagram_count > overflow_count) overflow_time_ = now;
   return delivery_;
 }
@@ -72,7 +75,9 @@ bool ClientLink::is_drained() const {
   return final_sent_ && receiver_ && receiver_->get_counters().covered.datagram_count >= final_sent_->datagram_count;
 }
 
-bool ClientLink::has_failed() const {
+bool ClientLink::has_failed(Timestamp now) const {
+  // The gateway works, and only UDP does not. The echoes return after the change of route.
+  if (tunnel_answer_time_ > now - kTunnelSilenceTimeout) return false;
   // A cut between the path's validation and the first echo leaves a connection that looks healthy to the desktop.
   if (!get_echoes().has_echoed()) return get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout;
   return get_echoes().has_failed() && (!is_tunnelled() || get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout);
@@ -86,7 +91,7 @@ LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) co
   if (get_phase() == LinkPhase::finished && !is_drained()) {
     if (final_sent_) return LossReason::session_closed;
     // Silence alone may be an outage of the client's own link.
-    return has_stream() && !has_failed() ? LossReason::connection_lost : LossReason::gateway_failed;
+    return has_stream() && !has_failed(now) ? LossReason::connection_lost : LossReason::gateway_failed;
   }
   if (const std::optional<LossReason> reason = receiver_->explain_partial_frame(index)) return *reason;
   return overflow_time_ > now - read_delay_ - kOverflowAttributionTime ? LossReason::client_socket_overflow

@@ -41,7 +41,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] bool is_desktop_attached() const { return is_desktop_attached_; }
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
-  [[nodiscard]] bool has_failed() const;
+  [[nodiscard]] bool has_failed(Timestamp now) const;
   /// Returns whether datagrams still arrive although no echo does, as behind an overflowing queue.
   [[nodiscard]] bool loses_only_echoes(Timestamp now) const;
   void select_tunnel() { receiver_->select_tunnel(); }
@@ -93,6 +93,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;
   std::optional<Timestamp> datagram_time_;
+  std::optional<Timestamp> tunnel_answer_time_;  // When the gateway last answered a trial of the tunnel.
   Duration read_delay_{};  // Of the newest datagram. After a pause, a reordered one may be next in the socket.
   std::optional<SignedCheckpoint> checkpoint_;
 };

@@ -212,7 +212,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     FailureReport report{lost_connection_ids_, path_,
                          last_frame_time_ ? now - *last_frame_time_ : kPacingLimitLifetime};
     for (const ClientLink& link : links_) {
-      if (link.has_failed()) report.connection_ids.push_back(link.get_connection_id());
+      if (link.has_failed(now)) report.connection_ids.push_back(link.get_connection_id());
     }
     if (!report.connection_ids.empty()) carrier.queue_peer_message(PeerChannel::control, report);
   }

@@ -1,6 +1,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "support/simulated_run.h"
 
 namespace vuora {
@@ -63,7 +65,33 @@ TEST(ResumeTest, SendsRepeatedKeyframeBeforeDeltasOnLongPath) {
   const SimulatedRun run(format_resume_scenario(
       "size_scale = 12\nadaptive = false\nkeyframe_bytes = 30000\nlink = {delay_ms = 80, capacity_mbps = 6}",
       "{at_s = 3, action = 'kill_gateway', gateway = 0}, {at_s = 3.1, action = 'start_gateway', gateway = 0}"));
-  EXPECT_THAT(run.get_failures(), testing::Not(testing::Contains(testing::HasSubstr("promise 5"))));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+TEST(ResumeTest, ShrinksRepeatedKeyframeUntilItCrossesLossyTunnelInTime) {
+  const SimulatedRun run(
+      "cluster.gateway_count = 2\n" +
+      format_resume_scenario("gateway = 0\nlink = {block_udp = true, delay_ms = 60, loss_percent = 2}",
+                             "{at_s = 4, action = 'kill_gateway', gateway = 0}"));
+  std::set<std::uint32_t> keyframe_sizes;
+  for (const CapturedRow& frame : run.read_rows<CapturedRow>()) {
+    if (frame.is_keyframe && frame.capture_time > 4s) keyframe_sizes.insert(frame.size_bytes);
+  }
+  EXPECT_THAT(keyframe_sizes, testing::IsSupersetOf({80'000, 40'000, 20'000}));
+}
+
+TEST(ResumeTest, SettlesOutcomesAndLedgerBehindOneSecondQueue) {
+  const SimulatedRun run(format_resume_scenario(
+      "link = {capacity_mbps = 4, queue_ms = 1000, cross_traffic_flows = 2}",
+      "{at_s = 2, action = 'kill_gateway', gateway = 0}, {at_s = 2.1, action = 'start_gateway', gateway = 0}"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+TEST(ResumeTest, StaysOnItsGatewayWhenUdpBecomesBlocked) {
+  const SimulatedRun run("cluster.gateway_count = 4\n" +
+                         format_resume_scenario("link.delay_ms = 80",
+                                                "{at_s = 3, action = 'set_link', group = 'users', block_udp = true}"));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
 TEST(ResumeTest, ExplainsLastFramesOfDesktopThatIsCutOffFromItsPrimary) {

@@ -32,6 +32,16 @@ TEST(LedgerTotalsTest, RecordsUncoveredTrafficAsUnknownOnceTheGatewayIsGone) {
   }
 }
 
+TEST(LedgerTotalsTest, RecordsUnsettledGapAsInFlightAndThenAsUnknown) {
+  GatewayRecord record = make_gateway_record(100, make_counters(100, 97));
+  record.transport.confirmed.unsettled.value = make_traffic(2);
+
+  EXPECT_EQ(derive_totals(make_entry(record, RecordOrigin::live)).in_flight, make_traffic(2));
+  const LedgerTotals totals = derive_totals(make_entry(record, RecordOrigin::final));
+  EXPECT_EQ(totals.dropped[DropCause::network_loss], make_traffic(1));
+  EXPECT_EQ(totals.dropped[DropCause::unknown], make_traffic(2));
+}
+
 TEST(LedgerTotalsTest, LateAcknowledgmentCorrectsLossAndRecovery) {
   GatewayRecord record = make_gateway_record(100, make_counters(90, 85));
   record.transport.recovered[DropCause::network_loss] = make_traffic(5);
