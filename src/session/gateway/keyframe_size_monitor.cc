@@ -29,7 +29,8 @@ bool KeyframeSizeMonitor::judge_keyframe(const PathSender& path) {
   if (!status.is_measured || status.drain_rate > start_drain_rate_ * kMaxSettledGrowth) return false;
   // The estimate of a link that is much faster than its stream is only a lower bound, until the link builds a queue.
   if (!is_granted_ && status.queue_delay < kMinSaturatedQueueDelay) return false;
-  const Duration transit_time = (status.min_round_trip / 2) + size_ / status.max_drain_rate;
+  // A longer delay is the standing queue of other traffic, behind which a keyframe of any size is late.
+  const Duration transit_time = (std::min(status.min_round_trip, kFrameDeadline) / 2) + size_ / status.max_drain_rate;
   // An estimate can be far too low after a start or an outage, so a keyframe that is requested again needs the same
   // result twice.
   const bool is_oversized = !path.can_start_frame() && transit_time > kFrameDeadline;
