@@ -137,6 +137,7 @@ void StreamProxy::read_socket(End& end) {
   const std::span<const ReceivedSegments> reads = receiver.receive_batch(end.socket.get());
   // A socket that was shut down while it connected fails every read with ENOTCONN.
   end.is_read_closed = reads.empty() ? errno != EAGAIN : reads.back().bytes.empty();
+  end.has_read_bytes = end.has_read_bytes || !reads.empty();
   if (is_to_client) {
     const bool was_drained = std::exchange(end.is_drained, reads.size() < kTunnelReadCount);
     end.scanner.scan_reads(reads, was_drained ? dispatcher_.get_last_poll_time() : Timestamp{},
@@ -186,7 +187,9 @@ void StreamProxy::write_socket(End& end) {
     if (is_client_reading) undelivered.erase(undelivered.begin(), undelivered.begin() + datagram_count);
   }
   queue.erase(queue.begin(), queue.begin() + written_size);
-  if (end.is_write_closed && queue.empty()) ::shutdown(end.socket.get(), SHUT_WR);
+  // The dials that endpoints abandon during a gateway's pause would otherwise use up the relay's descriptors.
+  const bool is_unanswered_dial = end.header.direction == Direction::from_gateway && !end.has_read_bytes;
+  if (end.is_write_closed && queue.empty()) ::shutdown(end.socket.get(), is_unanswered_dial ? SHUT_RDWR : SHUT_WR);
   const bool was_blocked = std::exchange(end.is_write_blocked, !queue.empty());
   if (was_blocked && queue.empty()) {
     resume_sender({.direction = reverse_direction(end.header.direction), .flow_id = end.header.flow_id});

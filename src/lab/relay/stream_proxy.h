@@ -54,6 +54,7 @@ class StreamProxy {
     bool is_open = false;  // Whether the modelled TCP handshake is complete.
     bool is_read_closed = false;
     bool is_write_closed = false;
+    bool has_read_bytes = false;
     bool is_write_blocked = false;
     bool is_drained = false;  // Whether the last read emptied the socket, and it has been watched since.
     ByteVector unsent_bytes;
