@@ -136,6 +136,8 @@ struct OpenSeed {
 /// Seeds that still fail. Each must fail in its clauses and in no other, so a fix must move it to kRegressionSeeds.
 constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {717, "fair_share"},  // A keyframe storm after three stalls.
+    {20002180,
+     "true_reason"},  // The checker misses that a client released the link that its desktop had just activated.
     // The uplink limits the flow.
     {4008213, "fair_share"},
     {4011496, "fair_share"},
