@@ -176,6 +176,7 @@ void PathSender::update_status() {
                       .pacing_limit = decision.carried_limit};
   status_.pacing_rate = pacer_.get_rate();
   status_.drain_rate = decision.capacity;
+  status_.jitter = decision.jitter;
   const bool is_link_saturated =
       decision.queue_delay > kMaxShallowQueueDelay && !decision.has_standing_queue && !status_.route.is_tunnelled;
   status_.max_drain_rate = std::max(decision.capacity, is_link_saturated ? WireRate{} : peak_capacity_.get_value());

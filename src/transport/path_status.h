@@ -21,6 +21,7 @@ struct PathStatus {
   Duration smoothed_round_trip{};
   Duration retransmission_timeout{};  // Includes the client's feedback delay.
   Duration queue_delay{};             // In the access link.
+  Duration jitter{};                  // Of the one-way delay.
   bool has_standing_queue = false;    // A loss-based flow keeps the link's queue from draining.
 };
 

@@ -16,6 +16,8 @@ constexpr Duration kNoticeBatchDelay = 70ms;
 constexpr std::size_t kMaxDesktopNoticeCount = 32;
 /// The mean rate of an encoder that is overloaded over a second dips to this fraction of its share within that second.
 constexpr double kNearOverloadFraction = 0.7;
+/// With more jitter, the capacity estimate of a flow that the uplink limits can be a tenth of its link.
+constexpr Duration kMaxJitterOfUntestedEstimate = 400us;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
 
@@ -98,9 +100,13 @@ void VideoFlow::handle_client_status(Timestamp now) {
 
 void VideoFlow::advance_flow(Timestamp now) {
   PathSender& path = connection_.get_path();
-  // A keyframe that the uplink slows has not tested the capacity estimate.
-  if (keyframe_monitor_.poll_oversized_keyframe(path, now) && !get_forecast(now).is_uplink_limited) {
-    abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
+  if (keyframe_monitor_.poll_oversized_keyframe(path, now)) {
+    // A flow that the uplink limits is owed its share, so it keeps sending until the next keyframe arrives.
+    if (!get_forecast(now).is_uplink_limited) {
+      abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
+    } else if (path.get_status().jitter < kMaxJitterOfUntestedEstimate) {
+      oversized_index_ = current_frame_index_;
+    }
   }
   queue_.expire_frames(now);
   report_losses(now);
@@ -155,6 +161,7 @@ void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Ti
 }
 
 void VideoFlow::abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) {
+  if (index == oversized_index_) reason = LossReason::keyframe_too_large;
   connection_.get_path().abandon_frame(index, reason, get_discard_cause(reason), now);
 }
 

@@ -84,6 +84,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FrameIndex current_frame_index_;
   FrameIndex newest_keyframe_index_ = 0;
   KeyframeSizeMonitor keyframe_monitor_;
+  std::optional<FrameIndex> oversized_index_;
   Timestamp current_enqueue_time_;
   Duration ingest_delay_{};  // Of the newest frame, from capture.
   Duration min_ingest_delay_ = kFrameDeadline;

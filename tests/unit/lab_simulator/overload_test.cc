@@ -93,6 +93,19 @@ TEST(OverloadTest, KeepsShareOfFlowWhoseKeyframeExceedsItOnJitteryLink) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+TEST(OverloadTest, KeepsShareAndNamesCauseWhenKeyframeExceedsLinkToo) {
+  const SimulatedRun run(R"(
+    duration_s = 5
+    cluster = { uplink_mbps = 20 }
+    groups = [
+      { name = "a", session_count = 1, trace = "traces/video.csv", adaptive = false, link = { capacity_mbps = 8 } },
+      { name = "b", session_count = 3, trace = "traces/video.csv", adaptive = false, keyframe_bytes = 30000 },
+    ])");
+  EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::HasSubstr("keyframe_size: broken"),
+                                                       testing::HasSubstr("session_start: broken")));
+  EXPECT_GE(std::ranges::count(run.read_rows<OutcomeRow>(), LossReason::keyframe_too_large, &OutcomeRow::reason), 4);
+}
+
 TEST(OverloadTest, FillsLinkThatIsSlightlySlowerThanTheShare) {
   const SimulatedRun run = simulate_storm(200'000, R"([[groups]]
     name = "slow"
