@@ -20,7 +20,7 @@ struct FlowState {
   bool has_urgent_traffic = false;
   bool is_speculative = false;  // Its current frame will probably miss its deadline.
   bool exceeds_share = false;   // Its encoder offers more than its max-min share.
-  bool is_light = false;        // Its encoder's long-run rate is a small part of that share.
+  bool is_light = false;        // The uplink is overloaded, and its encoder offers a small part of that share.
   std::uint32_t weight = 1;
   WireBytes backlog;       // Repairs, the rest of the current frame and the queued frames.
   Timestamp enqueue_time;  // Of the current frame.

@@ -26,4 +26,18 @@ WireRate compute_share_per_weight(std::span<const FlowDemand> demands, WireRate 
   }
 }
 
+WireRate estimate_storm_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity) {
+  WireRate total_rate;
+  double total_weight = 0;
+  WireRate rate_weighted_sum;
+  for (const FlowDemand& demand : demands) {
+    total_rate = total_rate + demand.rate;
+    total_weight += demand.weight;
+    rate_weighted_sum = rate_weighted_sum + (demand.rate / demand.weight * demand.rate.bytes_per_second);
+  }
+  if (total_rate == WireRate{}) return capacity;
+  const WireRate spare_rate = std::max(capacity - total_rate, WireRate{});
+  return (rate_weighted_sum / total_rate.bytes_per_second) + (spare_rate / (total_weight / 2));
+}
+
 }  // namespace vuora

@@ -17,4 +17,7 @@ struct FlowDemand {
 /// If `capacity` covers every demand, returns the highest demand per weight plus the spare capacity.
 [[nodiscard]] WireRate compute_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity);
 
+/// Estimates the level if half of the weight became backlogged: a typical demand, plus its part of the spare capacity.
+[[nodiscard]] WireRate estimate_storm_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity);
+
 }  // namespace vuora

@@ -72,14 +72,14 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       debt_start_time_(now),
       grant_update_time_(now),
       shard_demands_(shard_count) {
-  share_per_weight_ = max_repayment_rate_ = get_pacing_rate();
+  share_per_weight_ = storm_share_per_weight_ = max_repayment_rate_ = get_pacing_rate();
   grant_rate_ = get_pacing_rate() * kMaxGrantFraction;
 }
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
   const VirtualTime lookahead =
-      compute_lookahead(std::min(get_fair_share(1), get_service_rate(1) * kMaxLookaheadRateRatio));
-  const VirtualTime credit_unit = compute_lookahead(get_service_rate(1));
+      compute_lookahead(std::min(get_storm_share(1), get_service_rate(1) * kMaxLookaheadRateRatio));
+  const VirtualTime credit_unit = compute_lookahead(std::min(get_storm_share(1), get_service_rate(1)));
   const std::scoped_lock lock(pacer_mutex_);
   report_time_ = std::max(report_time_, now);
   pacer_.set_max_repayment_rate(max_repayment_rate_);
@@ -125,6 +125,7 @@ void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDema
   }
   share_per_weight_ = limit_to_measured_service(compute_share_per_weight(merged_demands_, get_pacing_rate()));
   for (FlowDemand& demand : merged_demands_) demand.rate = demand.offered_rate;
+  storm_share_per_weight_ = estimate_storm_share_per_weight(merged_demands_, get_pacing_rate());
   offered_share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
   max_repayment_rate_ =
       total.offered_rate < get_pacing_rate()
@@ -153,6 +154,10 @@ WireRate SharedUplink::get_fair_share(std::uint32_t weight) const {
   return std::min(share_per_weight_.load(std::memory_order_relaxed) * weight, get_pacing_rate());
 }
 
+WireRate SharedUplink::get_storm_share(std::uint32_t weight) const {
+  return std::min(storm_share_per_weight_.load(std::memory_order_relaxed) * weight, get_fair_share(weight));
+}
+
 WireRate SharedUplink::get_service_rate(std::uint32_t weight) const {
   if (kind_ == SchedulerKind::fifo) return get_pacing_rate();
   const auto total_weight = std::max<std::int64_t>(backlogged_weight_.load(std::memory_order_relaxed), weight);
@@ -160,7 +165,7 @@ WireRate SharedUplink::get_service_rate(std::uint32_t weight) const {
 }
 
 WireBytes SharedUplink::get_turn_size(std::uint32_t weight) const {
-  return std::min(max_turn_size_, get_fair_share(weight) * kMaxTurnDurationAtShare);
+  return std::min(max_turn_size_, get_storm_share(weight) * kMaxTurnDurationAtShare);
 }
 
 WireBytes SharedUplink::get_flow_debt(std::uint32_t backlogged_weight) const {

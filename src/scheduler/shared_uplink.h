@@ -50,6 +50,10 @@ class SharedUplink {
 
   /// Returns the long-run share of a flow that would take all that it can get.
   [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const;
+  /// Returns the share that a storm would leave. Service ahead of the share is sized by it, because a storm starts
+  /// faster than any mean shows.
+  [[nodiscard]] WireRate get_storm_share(std::uint32_t weight) const;
+  [[nodiscard]] bool is_overloaded() const { return offered_rate_.load(std::memory_order_relaxed) > get_pacing_rate(); }
   /// Returns the rate at which a backlog drains now. It reacts at once when many flows get a large frame together.
   [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const;
   /// Returns the size limit of one turn of a flow with `weight`.
@@ -84,6 +88,7 @@ class SharedUplink {
   WireBytes max_turn_size_;
   std::atomic<WireRate> share_per_weight_;
   std::atomic<WireRate> offered_share_per_weight_;
+  std::atomic<WireRate> storm_share_per_weight_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<WireRate> max_repayment_rate_;
   std::atomic<WireRate> grant_rate_;

@@ -258,7 +258,7 @@ void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp no
   const WireRate share = uplink.get_fair_share(state.weight);
   state.backlog = started_size + queue_.get_size();
   state.exceeds_share = encoder_.get_offered_rate() > share;
-  state.is_light = encoder_.is_light(share);
+  state.is_light = uplink.is_overloaded() && encoder_.is_light(uplink.get_storm_share(state.weight));
   if (state.exceeds_share && !connection_.get_path().can_start_frame()) {
     // A frame near its deadline uses the lookahead. The client's clock bound can add a one-way delay to its age.
     const Timestamp finish_time = now + started_size / share;
