@@ -32,6 +32,26 @@ My first form took a new flow for a light one, because its mean started at zero.
 to every flow under its share cut the video p99 by a third. I rejected it by reasoning: many adaptive flows would spend it together
 when a storm starts, at the cost of a few backlogged ones.
 
+### It broke the share at a storm's start
+
+The simulator passed, but real runs of `full_gateway.toml` with 450 storming sessions and 150 KB keyframes (a share of 10 Mbps) all
+failed in the storm's first window. Before a storm the share is hundreds of Mbps, so every flow counted as light, and lookaheads and
+turns had their largest sizes. Worst share error of six real runs each, on 32 cores:
+
+| Variant | Error |
+| --- | --- |
+| As above | 11.9 to 13.0% |
+| Sizes that follow the number of backlogged flows at once | 9.3 to 13.1% |
+| The same without any head start for light flows | 8.4 to 11.3% |
+| **Sizes for the share that a storm of half of the flows would leave; the head start only in an overload** | 7.0 to 12.0%; three of six pass |
+| The same for a storm of all flows | 6.0 to 12.0% |
+| The chosen form, with a flow's lead forgiven beyond 2.5 lookaheads | 6.9 to 11.4% |
+| And uncontended service held against a flow for 25 ms (three runs without much steal time) | 6.9 to 10.9% |
+
+The chosen form removed the failures below the share, which were loans being repaid. What remains is a few flows at up to +12% in the
+window that starts with the storm. I suspect, without proof, a large frame that was captured just before it: the ideal server sends that
+before the window, and the real gateway a few milliseconds later. `full_gateway.toml` itself stays at 5 to 8%.
+
 ## Parity assumed independent loss
 
 With bursts of loss, a one-datagram frame and its one or two parity datagrams vanish together, and each such frame holds up a round

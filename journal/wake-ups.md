@@ -93,3 +93,15 @@ for the deferral. Urgent input is now moderated by its own rate alone. `peers_co
 
 I had expected 4.8 at 4 ms. A fifth of the wake-ups gains only 14%, so the rest is the cost of each frame and byte. The
 deferral stays at 1 ms, because it also delays input events. `full_gateway.toml` and `idle.toml` did not change.
+
+## Less moderation
+
+`full_gateway.toml` for 8 s on 32 cores, in the three rounds without steal time:
+
+| Interval per worker; per thread of the rig | Light p50 / p99, ms | Gbps per core |
+| --- | --- | --- |
+| **80 µs; 30 µs** | 1.2 / 2.37 to 2.41 | 2.21 to 2.26 |
+| 25 µs; 30 µs | - / 2.01 to 2.13 | 1.74 to 1.79 |
+| 25 µs; 10 µs | 0.8 / 2.09 to 2.33 | 1.63 to 1.67 |
+
+A quarter more CPU time buys 0.3 ms, so the intervals stay.
