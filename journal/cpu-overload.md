@@ -24,3 +24,6 @@ At 660 sessions, the new sessions' oldest picture was 4.0 s with 0.4 ms, and at 
 
 A fixed long slice would also delay light frames behind a storm's backlog, where ingest is cheap. So the slice is three times
 the duration of the ingest before it, up to 20 ms, and only after a slice that left turns waiting.
+
+One pair of runs of that form, with 520 sessions on a shared 8-core VM and other changes between the builds: 57 shown fps for
+48, and an oldest picture of 0.5 s for 2.4 s. Smooth seconds were only 59% for 54%.

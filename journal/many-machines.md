@@ -263,3 +263,16 @@ directory's code has not changed since the runs that passed. [directory.md](dire
 Question, written before the runs: do the five promises hold on 120 hosts, now that grants do not depend on the capacity
 estimate ([share-errors.md](share-errors.md))? If the storm's flows exceed their share again, which hosts' flows left that
 capacity? A fleet of 8 would not answer this, because two kills would add a third to each survivor's load, in place of 5%.
+
+- **Run 5** broke `fair_share` in 5 windows, of one flow whose capacity estimate was three times its share. All nine late resumes
+  examined were on one slow host; see [cpu-overload.md](cpu-overload.md). Both were fixed before run 6.
+- **Run 6** resumed every session within 1.6 s. After the kills, the storm's host lost 16 to 24% of its time to other VMs, and its
+  gateway sent as little as 730 of 1,152 Mbps. The light flows go first, so the storm's flows bore all of that.
+- **Run 7** reused run 6's hosts, with the three slowest gateway hosts replaced. As in run 4, the second run on the same hosts was
+  far worse, and I do not know why. The 8 broken windows begin just before the storm, when a flow emptied its queue at six times
+  its later share.
+
+An idle session sends 0.78 Mbps for 0.49 of payload, so probes and headers take about 200 Mbps of each gateway.
+
+A loop of arithmetic chose the hosts badly: the slowest gateways of runs 5 and 6 ran on hosts that it had ranked among the
+best 40. From run 8 on, every host first runs a small scenario at the same time, and is ranked by its CPU and steal time.
