@@ -31,8 +31,28 @@ divide unevenly: in the test data, all of one account's are multiples of four.
 
 The cost: on PostgreSQL, 8 connections add up to 0.1 s to a small query.
 
+## A gateway's own log
+
+Every earlier measurement of `status` had an empty log. A full gateway writes 21 million entries in 22 shifts, or 3.9 GB,
+and `ledger_history` now generates them. `status --session` decoded every entry of the requested period, at 0.4 to 0.5 µs
+each. I compute about 10 s for a month from that, and did not time it. Each peer also decodes up to two hours of its log.
+
+| Change | Gain by itself |
+|---|---|
+| `status --session` skips the files that the archive holds | A month takes 0.41 s (32 cores, worst of three) |
+| A query for one session decodes only the start of other sessions' entries | Two shifts: 0.77 and 1.0 s became 0.23 and 0.26 s |
+| `ledger` divides the log's files among 8 threads | Two shifts without the archive: 1.5 s became 0.40 s, with the same output |
+
+Before the last change, a month without the archive took 21 to 39 s on 32 cores. In that run, the build with the first two
+changes was the slower one each time. Two shifts on the 8-core VM showed no difference, and I did not find the cause.
+The log does not slow a start, which took 0.04 s.
+
 ## `simulate`
 
 I left it. Copies and AES-GCM take 36% of `storm.toml`, and no other function has more than 3%. Skipping the payload would
 be faster, but the simulator would no longer run the product's own datagram code. With 30,000 sessions the profile is as
 flat, with no quadratic part in the first simulated second.
+
+With 1,000 gateways, 4,000 threads each woke ten times a second to flush a table. An idle one now sleeps until its next row.
+For 7 simulated seconds, CPU time fell from 28 to 14 s. Wall time did not improve, because those threads ran on other cores:
+the whole scenario took 23 to 32 s, against 24 to 26 s before.

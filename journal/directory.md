@@ -79,6 +79,10 @@ I ran them only together. On one 32-core VM, the old program had not finished th
 failed reads and 384 s of etcd's CPU time. The new one passed, with 45 and 130 s. A mass start still times out
 about 400 renewals, but the last failure came one second after the last gateway's start.
 
+Three more runs on a Zen 5 VM with 32 cores passed, with worst resumes of 663, 684 and 665 ms. Alternating runs with 40
+gateways took 667, 664 and 664 ms. The back-off has a cost: after an outage of etcd, the last of 1,000 gateways follows
+changes again after 9 s, or 17 s if etcd was wiped. docs/operations.md has the other times.
+
 Not built: a few gateways watch and the rest learn by gossip. That takes N squared out of etcd, but adds about 2 s to a
 crash that already takes 3.5 of the 5 s.
 
