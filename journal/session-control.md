@@ -110,7 +110,7 @@ An independent review, by a model, found four faults in my first version:
 | Fault | Fix |
 | --- | --- |
 | `key_retired` does not close an endpoint, so a rotation with no overlap was undone by a wipe. | A key that will retire gets no resumption tokens, and existing ones are withdrawn. |
-| The client of an ended session could join a new desktop with the same session id. I had only documented that. | It is refused if it was admitted before the desktop's token was issued. |
+| One end of an ended session could join a new session with the same id. I had only documented that. | An end is refused if it was admitted before the other's token was issued. |
 | The check was posted to the worker, and only likely to precede the reply. | The reply waits for it. |
 | A gateway that started during an outage of etcd took itself for a fleet of one, and polled the archive once a minute. | It counts as isolated until it has a list. |
 

@@ -161,18 +161,19 @@ def test_session_of_a_replaced_key_does_not_resume_without_the_table(postgres, f
     wait_until(lambda: session.desktop.refusal_cause == session.client.refusal_cause == "gateway_not_ready")
 
 
-def test_client_admitted_before_the_desktops_token_does_not_resume_without_the_table(postgres, fleet, open_session):
-    """Such a client may belong to an ended session with the same id."""
+@pytest.mark.parametrize(("old_role", "new_role"), [("client", "desktop"), ("desktop", "client")])
+def test_end_admitted_before_its_peers_token_does_not_resume(postgres, fleet, open_session, old_role, new_role):
+    """Such an end may belong to an ended session with the same id."""
     (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
     session = open_session([gateway], 1)
+    old_end, new_end = getattr(session, old_role), getattr(session, new_role)
     wait_for_resumption_tokens(session)
-    (token,) = gateway.call_api("POST", "/v1/tokens", session_id=1, role="desktop")
-    session.desktop.token = token["token"]
-    session.desktop.renew_token(gateway)
+    new_end.token = gateway.call_api("POST", "/v1/tokens", session_id=1, role=new_role)[0]["token"]
+    new_end.renew_token(gateway)
     wait_for_resumption_tokens(session)
     wipe_during_archive_outage(gateway, postgres)
-    wait_until(lambda: session.client.refusal_cause == "gateway_not_ready")
-    assert session.desktop.refusal_cause is None
+    wait_until(lambda: old_end.refusal_cause == "gateway_not_ready")
+    assert new_end.refusal_cause is None
 
 
 def test_former_member_wiped_during_an_etcd_outage_is_found_by_its_peer(etcd, fleet):

@@ -69,11 +69,12 @@ void GatewaySession::handle_stream_closed(StreamId stream_id, Timestamp now) {
 void GatewaySession::attach_peer(Peer& peer, const Hello& hello, Timestamp now) {
   peer.stream.handle_hello(hello, now);
   const bool is_desktop = peer.stream.get_claims().role == Role::desktop;
-  Peer* const client = is_desktop ? client_ : &peer;
-  const Peer* const desktop = is_desktop ? &peer : desktop_;
-  if (client != nullptr && desktop != nullptr && !client->stream.may_join_desktop(desktop->stream)) {
-    close_peer(*client, CloseReason::gateway_not_ready, now);
-    if (!is_desktop) return;
+  if (Peer* const other = is_desktop ? client_ : desktop_) {
+    if (!peer.stream.may_join_peer(other->stream)) {
+      close_peer(peer, CloseReason::gateway_not_ready, now);
+      return;
+    }
+    if (!other->stream.may_join_peer(peer.stream)) close_peer(*other, CloseReason::gateway_not_ready, now);
   }
   Peer* const current = is_desktop ? desktop_ : client_;
   if (current != nullptr && !replace_peer(*current, peer, now)) return;

@@ -134,8 +134,8 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
   return decision.refusal;
 }
 
-bool PeerStream::may_join_desktop(const PeerStream& desktop) const {
-  return is_policy_current_ || claims_.admission_time >= desktop.claims_.issue_time;
+bool PeerStream::may_join_peer(const PeerStream& other) const {
+  return is_policy_current_ || claims_.admission_time >= other.claims_.issue_time;
 }
 
 void PeerStream::send_token(std::optional<WallTime> admission_time) {
