@@ -148,15 +148,16 @@ def test_damaged_log_is_reported(lossy_run, tmp_path):
     assert segment.name in run_vuora("ledger", "--data-directory", tmp_path).stderr
 
 
-def test_version_1_fixture_keeps_its_meaning(tmp_path):
-    fixture = shutil.copytree(PROJECT_ROOT / "tests/fixtures/ledger-v1", tmp_path / "fixture")
+@pytest.mark.parametrize(("version", "expected_records"), [(1, {"may_lack_tail"}), (2, {"complete", "may_lack_tail"})])
+def test_fixture_keeps_its_meaning(version, expected_records, tmp_path):
+    fixture = shutil.copytree(PROJECT_ROOT / f"tests/fixtures/ledger-v{version}", tmp_path / "fixture")
     expected_rows = list(csv.DictReader((fixture / "history.csv").read_text().splitlines()))
     logs = ("--data-directory", *fixture.glob("gateway-*"))
     rows = query_ledger("--history", *logs)
     assert [{column: str(row[column]) for column in expected_rows[0]} for row in rows] == expected_rows
     archive_rows = query_ledger("--archive", fixture / "archive.sqlite")
     assert sum_by_session(archive_rows, "sent_bytes") == sum_by_session(rows, "sent_bytes")
-    assert {row["record"] for row in archive_rows if row["gateway"] == 0} == {"may_lack_tail"}
+    assert {row["record"] for row in archive_rows if row["gateway"] == 0} == expected_records
     assert query_ledger("--archive", fixture / "archive.sqlite", "--history", *logs) == rows
 
 

@@ -1,5 +1,5 @@
-// tests/fixtures/ledger-v1 is the output of a two-gateway run in which gateway 0 was killed before it had uploaded its
-// log. Never regenerate it: add a directory for each new format.
+// Each tests/fixtures/ledger-vN is the output of a two-gateway run in which gateway 0 was killed before it had uploaded
+// its log. Never regenerate one: add a directory for each new format.
 
 #include <gtest/gtest.h>
 
@@ -11,10 +11,13 @@
 namespace vuora {
 namespace {
 
-TEST(StoredFormatTest, GatewayCompletesAVersion1ArchiveFromAVersion1Log) {
+using LedgerFixtureTest = testing::TestWithParam<int>;
+
+TEST_P(LedgerFixtureTest, GatewayCompletesTheArchiveFromTheLog) {
   const TemporaryDirectory directory;
   const std::filesystem::path& root = directory.get_path();
-  std::filesystem::copy("tests/fixtures/ledger-v1", root, std::filesystem::copy_options::recursive);
+  std::filesystem::copy("tests/fixtures/ledger-v" + std::to_string(GetParam()), root,
+                        std::filesystem::copy_options::recursive);
   const auto read_minutes = [](const LedgerSources& sources) {
     return run_ledger_query({.sources = sources, .group_by = {GroupColumn::minute, GroupColumn::gateway}});
   };
@@ -27,6 +30,8 @@ TEST(StoredFormatTest, GatewayCompletesAVersion1ArchiveFromAVersion1Log) {
 
   EXPECT_EQ(read_minutes({root / "archive.sqlite"}), log_minutes);
 }
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, LedgerFixtureTest, testing::Range(1, kRecordFormatVersion + 1));
 
 VUORA_ENUM(OldCause, first, second);
 VUORA_ENUM(NewCause, first, second, third);
