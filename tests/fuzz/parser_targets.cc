@@ -73,10 +73,19 @@ void fuzz_ledger_log(ByteView input) {
   ConnectionHistory history;
   std::size_t read_count = 0;
   try {
-    scan_segment(storage, segment, 0, [&](const LedgerEntry& entry, std::size_t /*end_offset*/) {
+    constexpr SessionId kSessionId = 1;
+    std::size_t session_entry_count = 0;
+    const auto count_session_entry = [&](const LedgerEntry& entry, std::size_t /*end_offset*/) {
+      if (entry.get_identity().session_id == kSessionId) ++session_entry_count;
+    };
+    scan_segment(storage, segment, 0, [&](const LedgerEntry& entry, std::size_t end_offset) {
       history.add_entry(entry);
+      count_session_entry(entry, end_offset);
       ++read_count;
     });
+    const std::size_t expected_count = std::exchange(session_entry_count, 0);
+    scan_segment(storage, segment, 0, count_session_entry, kSessionId);
+    check_property(session_entry_count == expected_count, "a scan for one session skipped its entry");
   } catch (const StorageError&) {
     // The damage is an intact frame of another format version.
   }

@@ -1,6 +1,8 @@
 #include "admin/policy_archive.h"
-#include "archive/sql_connection.h"
+#include "archive/archive_schema.h"
 #include "io/key_file.h"
+#include "ledger/archive.h"
+#include "ledger/connection_history.h"
 #include "session/endpoint/record_store.h"
 #include "target_support.h"
 #include "targets.h"
@@ -26,7 +28,34 @@ struct ChangedPolicyRow {
   std::optional<std::uint8_t> size;
 };
 
+/// A row of `ledger_minutes` with one record.
+class RecordRow final : public SqlRow {
+ public:
+  RecordRow(int record_column, ByteView record) : record_column_(record_column), record_(record) {}
+
+  [[nodiscard]] std::int64_t get_integer(int /*column*/) const override { return 0; }
+  [[nodiscard]] ByteView get_bytes(int column) const override {
+    return column == record_column_ ? record_ : ByteView{};
+  }
+
+ private:
+  int record_column_;
+  ByteView record_;
+};
+
 }  // namespace
+
+/// The first byte selects a gateway's or a client's record, which states its own format version.
+void fuzz_archive_record(ByteView input) {
+  if (input.size() < 2) return;
+  ConnectionHistory history;
+  try {
+    history.add_entry(decode_entry(RecordRow(input.front() == 'g' ? 1 : 2, input.subspan(1)), "account"));
+  } catch (const ArchiveError&) {
+    return;
+  }
+  static_cast<void>(history.compute_minute_totals());
+}
 
 /// The input is a series of records to save, and then a mask for the file that results.
 void fuzz_state_file(ByteView input) {
