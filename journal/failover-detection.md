@@ -62,3 +62,30 @@ again in parallel.
 - The link model gave each lost segment its own back-off, so a stream stalled again after it had recovered. It now has one timer.
 - A report that a partition had delayed by 3 s made a killed client look younger than its successor, which was then closed for
   good (seed 3008527). The link's only clock sample was the delayed one.
+
+## The client's stream after a long cut
+
+When a cut ends, the client's echoes return at once, but its stream stays in TCP's back-off. The desktop replaces its own stream,
+which closes the client's connection, and that Close arrived seconds late.
+
+| Option | Verdict |
+| --- | --- |
+| Repeat the Close in a datagram | Not built. The ledger record is final by then, so the datagram would be uncounted, or the close would need a new state. |
+| Replace the client's stream after every long silence | Not built. An outage of the client's own link would then cost a reconnection, and could move the session. |
+| **Replace it only while the echoes say that the desktop is absent too** | No change to the protocol. |
+
+An interval that doubles without limit cannot resume within 2 s of the end of every cut, so it stays at 600 ms, with at most four
+links to a gateway. A pause of 8 s costs 12 dials per endpoint in place of 5. With 1,000 sessions that used up the relay's 20,000
+descriptors, because it kept both sockets of each abandoned dial.
+
+## Slow paths and blocked UDP
+
+- Behind a download's queue of 1 s, no session reconnected, and thousands of frames had no outcome. I first scaled the stall
+  timeout by the Hello's round trip, which alone fixed none of five scenarios. The cause was in the path validation: the client
+  tries the tunnel every 500 ms, and each trial replaced the challenge that was on its way over UDP. A challenge now depends only
+  on its route and on the number of validations, which fixed all five.
+- When UDP became blocked, the primary could count as failed during its own change to the tunnel. An answer to a trial now defers
+  that verdict. Together with the previous change, that removed the needless move from six of six generated scenarios.
+- Through a tunnel with 1% loss and 60 ms of delay, seven resume keyframes of 80 KB in a row were late. Each repeated one now has
+  half the budget, down to 20 KB. On a long path the first one also waited 60 to 90 ms for the client to confirm the epoch, so its
+  grant comes later.

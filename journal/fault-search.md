@@ -119,6 +119,34 @@ Capping it at 900 ms fixed none of four, and added two false loss reasons, so it
 | Seeds | Cause | Outcome |
 | --- | --- | --- |
 | 1004001979 | The cut fell between the handshake and the Hello. Such a link counted as neither a slow dial nor a stalled stream, and waited 6 s. | It is dialled again after 1.5 s. |
-| 1004001993, 1004002289, 1004002341 | The client's echoes return first, so it cancels its dials. The desktop then replaces its own stream, and the gateway closes the client's connection through a stream that is still in TCP's back-off. The client notices after another 1.5 s of silence. | Open. The gateway could repeat its Close in a datagram. |
+| 1004001993, 1004002289, 1004002341 | The client's echoes return first, so it cancels its dials. The desktop then replaces its own stream, and the gateway closes the client's connection through a stream that is still in TCP's back-off. The client notices after another 1.5 s of silence. | Fixed later; see the next section. |
 
 At ca14f58, 8 of the seeds 9,000,000 to 9,005,999 fail: `fair_share` 5, and `true_reason`, `pacing_rate` and `session_start` one each.
+
+## Closing the open seeds of promises 1, 2, 4 and 5
+
+Each row is one change, and its seeds passed once it was in. [failover-detection.md](failover-detection.md),
+[ledger-storage.md](ledger-storage.md) and [recorded-pacing-rate.md](recorded-pacing-rate.md) have the options.
+
+| Seeds | Root cause | Change |
+| --- | --- | --- |
+| 1004001993, 1004002289, 1004002341 | The gateway's Close waited in TCP's back-off. | The client replaces its stream, and dials repeat every 600 ms. These two were measured together. |
+| 1004000196 | One direction of the desktop's stream recovered, and its 4 s old echo cancelled the dials. | Such an echo ends no silence. |
+| 1004000999 | TCP delivered the Hello of an abandoned stream, which replaced its successor. | The later Hello of an instance wins. |
+| 1020000837; 1020006416 | A draining gateway's echoes, or the pings in a tunnel, stopped the repeated dials. | Neither counts. |
+| 4022770, 9004898 | A first dial lost two SYNs. | It is repeated after 1.5 s, not 3 s. |
+| 6012395 | The 400 ms of other gateways' echoes began only after two more round trips. | A handshake and a Welcome count too. |
+| 9001221 | A restarted desktop repeated an epoch, and the client's refusal read as `gateway_failed`. My first guess, the drain at that moment, was wrong. | The refusal has another reason. |
+| 4015672 | A paused client had retired the gap before it saw the overflow. Matching gaps to the overflow's count did not help, and was removed. | Retired gaps are marked too. |
+| 1004002312, 1020005201, 20006305, 1020006666 | The reports ended while a gap was undecided. | It is `unknown`. |
+
+Seed 20002180 stays open. The client released a link 20 ms after the desktop had activated it, and reconnected to the same
+gateway. `no_gateway` is true there, but `check` sees one unbroken attachment. Three more were diagnosed and not fixed:
+
+| Seed | Cause |
+| --- | --- |
+| 20004009 | One path challenge left just before its client was killed, with no desktop attached, and the host was lost 101 ms later. |
+| 1020002661 | A session waits 2 s for a dead initial gateway, and this one lasted 2.16 s. |
+| 31000236 | The link's delay fell by 31 ms just before a frame, which the client then called `late` at an age of 227 ms. |
+
+The first two pass now only because the timing has shifted.

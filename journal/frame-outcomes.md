@@ -60,6 +60,17 @@ estimate of a fast link is only a lower bound. A collapsed estimate together wit
 A wrong guess: `keyframe_size` briefly exempted links under 4 Mbps, since promise 5 holds "down to" that rate. An audit showed a
 screen that froze for 15 s with exit code 0. The promise's last sentence has no condition, and the exemption was reverted.
 
+Of 3,162 generated scenarios with harsh links, 67 had a false verdict. Nearly all had an encoder that ignores budgets, and 48 a
+download beside which the estimate fell to a few Mbps.
+
+| Added rule | Of those 67, still false | Verdicts in 6 s for five sessions on 4 Mbps links, where it is true |
+| --- | --- | --- |
+| The carried capacity counts as a peak, and a tunnel's delay confirms nothing | 52 | 30 before any of these |
+| **The path is measured, and a granted keyframe needs the same result twice at a settled rate** | 39 | 25 |
+| No verdict for 15 s after a queue that the flow did not cause | 21 | 0, so it was removed |
+
+Other changes to the transport came between the first row and the second. Of the 39, 31 have a download. They need a better estimate.
+
 ## Which fault explains a loss?
 
 `gateway_failed` used to pass after a 40 ms stall, for frames on the healthy next gateway, and for a fault of any gateway that

@@ -70,8 +70,14 @@ Seed 701473 lost 394 datagrams when the desktop crashed 35 ms after the host, an
 | Copy each checkpoint to the standby | Not built. It more than doubles a standby's messages, and does nothing without a standby. |
 | **A mapped file at each endpoint, which its successor hands over** | Costs the gateway nothing. Alone, it fixed 5 of the 9 open `ledger_sent` seeds. |
 
-The library has no directory of its own, and a default name would collide between fleets on one host, so the application
-names the file. In `vuora run` every endpoint writes its records, but to a file only if the scenario restarts it.
+At first the application had to name the file, so the default lost data. It is now in the XDG state directory, and the rig opens
+one for every endpoint through the same function.
+
+- A token does not name its fleet, and key ids start at 1 in each. The name therefore has a checksum of the account and the seed
+  addresses. A restart with other addresses misses the file.
+- A successor can start while its predecessor still runs. My first version always replaced the file with a copy. Review found
+  that two instances could still share one, and that a power loss could take the unsynced copy. The file is now locked and mapped
+  in place, and copied only if it is locked.
 
 | Seeds | Remaining cause | Change |
 | --- | --- | --- |
@@ -102,3 +108,16 @@ never read. A client read 16 datagrams per socket and round, so its backlog grew
 tunnel overtook it and opened a gap, and the link closed with the backlog unread. The later rows are the same race with the
 routes exchanged, which the size of 109 bytes revealed. The remaining case is probably a challenge that arrived between
 the link's last read and its close: the client never saw it, and the relay cannot know that.
+
+## Gaps that nothing settled
+
+`network_loss` was whatever the client had covered and not received. If its reports ended just then, that included a datagram that
+was only reordered, was still in the tunnel, or had been dropped by an overflow that no later datagram revealed.
+
+| Option | Result |
+| --- | --- |
+| Keep a closing link open until its gaps are settled | Not enough: in seed 1004002312, the last report that reached a gateway was ordinary feedback. |
+| Subtract such gaps from `covered` in the closed record, which needs no new format | In 1 of 3,162 generated scenarios, `covered` was then above the gateway's `sent` in one unit and below it in the other, as far as I can tell, and the client's record was ignored. |
+| **A fourth counter, `unsettled`, in feedback and records** | Fixed all four seeds. It costs 2 bytes in a report and 16 in a slot, and format version 2. |
+
+A true loss in the last 10 ms of a connection is now `unknown` too, and so is one in the last 600 ms if it ever tried the tunnel.
