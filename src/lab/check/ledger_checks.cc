@@ -27,6 +27,10 @@ bool is_cut_from_clients(const Event& event) {
          event.direction != PartitionDirection::out;
 }
 
+bool blocks_client_reports(const Event& event) {
+  return event.action != Action::partition || is_cut_from_clients(event);
+}
+
 bool is_within(Traffic traffic, Traffic limit) {
   return traffic.datagram_count <= limit.datagram_count && traffic.wire_bytes <= limit.wire_bytes;
 }
@@ -336,7 +340,7 @@ class LedgerChecker {
   const RigHealth& rig_;
   ClauseResults& results_;
   std::vector<GatewayState> gateways_;
-  IntervalSet fleet_outages_ = find_fleet_outages(run_);
+  IntervalSet fleet_outages_ = find_fleet_outages(run_, blocks_client_reports);
 };
 
 }  // namespace

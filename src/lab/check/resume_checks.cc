@@ -64,7 +64,7 @@ class ResumeChecker {
  public:
   ResumeChecker(const RunRecords& run, const RigHealth& rig, ClauseResults& results)
       : run_(run), rig_(rig), results_(results) {
-    const IntervalSet fleet_outages = find_fleet_outages(run);
+    const IntervalSet fleet_outages = find_fleet_outages(run, [](const Event& /*event*/) { return true; });
     for (const GroupRecords& group : run.groups) {
       std::vector<Interval> intervals = fleet_outages.get_intervals();
       for (const Fault& fault : group.faults) intervals.push_back(fault.interval);
@@ -271,11 +271,12 @@ class ResumeChecker {
 
 }  // namespace
 
-IntervalSet find_fleet_outages(const RunRecords& run) {
+IntervalSet find_fleet_outages(const RunRecords& run, bool (*is_relevant)(const Event&)) {
   std::vector<Interval> outages{{0s, kEndOfTime}};
   for (const GatewayRecords& gateway : run.gateways) {
     const IntervalSet previous(std::exchange(outages, {}));
     for (const Fault& fault : gateway.faults) {
+      if (!is_relevant(*fault.event)) continue;
       for (const Interval& outage : previous.find_intersecting(fault.interval)) {
         outages.push_back({std::max(outage.begin, fault.interval.begin), std::min(outage.end, fault.interval.end)});
       }

@@ -15,8 +15,8 @@ struct FaultRecovery {
   std::int64_t moved_session_count = 0;
 };
 
-/// Returns when every gateway has a fault.
-[[nodiscard]] IntervalSet find_fleet_outages(const RunRecords& run);
+/// Returns when every gateway has a fault that satisfies `is_relevant`.
+[[nodiscard]] IntervalSet find_fleet_outages(const RunRecords& run, bool (*is_relevant)(const Event&));
 
 /// Judges promise 5, and returns the recoveries in time order.
 std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth& rig, ClauseResults& results);
