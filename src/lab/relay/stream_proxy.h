@@ -75,10 +75,10 @@ class StreamProxy {
   void write_socket(End& end);
   void record_undelivered_datagrams(const End& end);
   [[nodiscard]] bool can_read(const End& end);
-  /// Updates the events that `end` waits for, or destroys it if both its directions are closed.
   [[nodiscard]] bool can_forward(const End& end);
   void forward_read(End& end, ByteView bytes);
   void forward_held_reads(End& end);
+  /// Updates the events that `end` waits for, or destroys it if both its directions are closed.
   void update_end(End& end);
 
   const RelayConfig& config_;

@@ -68,7 +68,7 @@ TEST(ResumeTest, SendsRepeatedKeyframeBeforeDeltasOnLongPath) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
-TEST(ResumeTest, ShrinksRepeatedKeyframeUntilItCrossesLossyTunnelInTime) {
+TEST(ResumeTest, HalvesBudgetOfEachRepeatedResumeKeyframe) {
   const SimulatedRun run(
       "cluster.gateway_count = 2\n" +
       format_resume_scenario("gateway = 0\nlink = {block_udp = true, delay_ms = 60, loss_percent = 2}",
