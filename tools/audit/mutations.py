@@ -35,6 +35,7 @@ MUTATIONS = {
     "3 gateway_burst": ("wire", "time_ns > 1e9", "wire_bytes", "12_501"),
     "3 flow_burst": ("wire", "time_ns > 4e9 and session_id == 0", "wire_bytes", "9_400"),
     "3 pacing_rate": ("sends", "first_send_ns > 3e9 and session_id == 0", "pacing_mbps", "12.51"),
+    "3 wire_rate": ("wire", "time_ns > 4e9 and session_id == 0", "wire_bytes", "9_400"),
     "3 fair_share": ("wire", "time_ns > 4e9 and session_id == 2", "wire_bytes", "300_000"),
     "4 ledger_rows": ("ledger", "state == 'delivered'", "state", "'in_flight'"),
     "4 ledger_balance": ("ledger", "state == 'sent'", "wire_bytes", "wire_bytes + 1"),

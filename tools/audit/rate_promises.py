@@ -11,6 +11,7 @@ BYTES_PER_NS_PER_MBPS = 1 / 8000
 BURST_NS = 5 * MILLISECOND
 MAX_DATAGRAM_WIRE_BYTES = 1538
 PACING_FRACTION = 0.96
+MAX_PACING_GAIN = 1.25
 # Windows slide by one bin. A bin holds three frame ticks.
 BIN_NS = 50 * MILLISECOND
 WINDOW_BINS = SECOND // BIN_NS
@@ -22,6 +23,12 @@ def compute_backlog(wire: pd.DataFrame, rate_mbps: pd.Series | float) -> pd.Seri
     """Returns, for each arrival, the most bytes above `rate_mbps` in any interval that ends with it."""
     excess = (wire.wire_bytes - wire.time_ns.diff().fillna(0) * rate_mbps * BYTES_PER_NS_PER_MBPS).cumsum()
     return excess - (excess - wire.wire_bytes).cummin()
+
+
+def judge_flow_bursts(check: str, arrivals: pd.DataFrame) -> Finding:
+    cases = arrivals.assign(burst_bytes=compute_backlog(arrivals, arrivals.rate_mbps))
+    limit_bytes = cases.rate_mbps * BYTES_PER_NS_PER_MBPS * BURST_NS + MAX_DATAGRAM_WIRE_BYTES
+    return judge_cases(check, cases, cases.burst_bytes <= limit_bytes)
 
 
 def check_bursts(run: Run) -> Iterator[Finding]:
@@ -42,22 +49,36 @@ def check_bursts(run: Run) -> Iterator[Finding]:
         cases = arrivals.assign(rate_mbps=rates.take(sends.first_send_ns.searchsorted(arrivals.time_ns), mode="clip"))
         # No rate is recorded before the first frame or after the last, so the flow's highest one applies there.
         cases.loc[~cases.time_ns.between(sends.first_send_ns.min(), sends.last_send_ns.max()), "rate_mbps"] = max(rates)
-        cases["burst_bytes"] = compute_backlog(cases, cases.rate_mbps)
-        limit_bytes = cases.rate_mbps * BYTES_PER_NS_PER_MBPS * BURST_NS + MAX_DATAGRAM_WIRE_BYTES
-        yield judge_cases("3 flow_burst", cases, cases.burst_bytes <= limit_bytes)
+        yield judge_flow_bursts("3 flow_burst", cases)
+
+
+def find_steady_times(run: Run, group: str, times_ns: pd.Series) -> pd.Series:
+    """Returns whether each time is over 3 s after the group has joined, and after its link last changed."""
+    joined_s = run.groups[group].get("start_s", 0) + run.groups[group].get("ramp_s", 0)
+    is_steady = (times_ns > (joined_s + 3) * SECOND) & ("capacity_trace" not in run.get_link(group))
+    for event in run.list_events("set_link", group=group):
+        is_steady &= ~(times_ns - event["time_ns"]).between(0, 3 * SECOND)
+    return is_steady
 
 
 def check_pacing_rates(run: Run) -> Iterator[Finding]:
     sent = run.tables["sends"].dropna(subset="first_send_ns").join(run.sessions.group, on="session_id")
     for group, sends in sent.groupby("group"):
-        if "capacity_trace" in run.get_link(group):
-            continue
-        joined_s = run.groups[group].get("start_s", 0) + run.groups[group].get("ramp_s", 0)
-        is_steady = sends.first_send_ns > (joined_s + 3) * SECOND
-        for event in run.list_events("set_link", group=group):
-            is_steady &= ~(sends.first_send_ns - event["time_ns"]).between(0, 3 * SECOND)
-        cases = sends.assign(capacity_mbps=run.get_link_values(group, "capacity_mbps", sends.first_send_ns))[is_steady]
-        yield judge_cases("3 pacing_rate", cases, cases.pacing_mbps <= 1.25 * cases.capacity_mbps)
+        # A row has the highest rate up to the frame's last send. If the link rises before then, `wire_rate` judges
+        # the earlier datagrams by the lower capacity.
+        capacities = [
+            run.get_link_values(group, "capacity_mbps", sends[key]) for key in ("first_send_ns", "last_send_ns")
+        ]
+        cases = sends.assign(capacity_mbps=np.maximum(*capacities))[find_steady_times(run, group, sends.first_send_ns)]
+        yield judge_cases("3 pacing_rate", cases, cases.pacing_mbps <= MAX_PACING_GAIN * cases.capacity_mbps)
+
+
+def check_wire_rates(run: Run) -> Iterator[Finding]:
+    wire = run.tables["wire"].sort_values("time_ns", kind="stable").join(run.sessions.group, on="session_id")
+    for (group, _, _), arrivals in wire.groupby(["group", "session_id", "gateway"]):
+        steady = arrivals[find_steady_times(run, group, arrivals.time_ns)]
+        rate_mbps = MAX_PACING_GAIN * run.get_link_values(group, "capacity_mbps", steady.time_ns)
+        yield judge_flow_bursts("3 wire_rate", steady.assign(rate_mbps=rate_mbps))
 
 
 def sum_by_bin(run: Run, rows: pd.DataFrame, time_column: str, value_column: str) -> pd.DataFrame:
@@ -132,4 +153,4 @@ def check_fair_shares(run: Run) -> Iterator[Finding]:
     yield judge_cases("3 fair_share", cases, cases.share_ratio.between(0.9, 1.1))
 
 
-CHECKS = [check_bursts, check_pacing_rates, check_fair_shares]
+CHECKS = [check_bursts, check_pacing_rates, check_wire_rates, check_fair_shares]
