@@ -102,3 +102,31 @@ start-up rule above now depends on the latest train's upper bound, and the pacin
   to 1.25 times the jitter, not 4 times. Its gain was not measured alone.
 - Raising the estimate to a proven rate at first reset the streak of trains that proved more. A flow then crept from 13 to
   23 Mbps on a 40 Mbps link while each probe showed over 27.
+
+## Removing each special case
+
+I switched off 23 rules, one at a time. Six broke a unit test: slow start, the light flow's gain, the renewal by held bursts, the
+estimate after an outage, the long train's increase, and the increase by dispersion alone. The other 17 ran on 170 random scenarios
+of five links, 700 new search seeds, the regression seeds and three simulated seeds of `access_links.toml`. With all rules, 84.28% of
+the random scenarios' seconds were smooth, and 29 scenarios broke `fair_share`. Differences of 2 scenarios are noise.
+
+| Without | Smooth, % | `fair_share` | Decision |
+| --- | --- | --- | --- |
+| A gain of up to 2.5 after a decrease | 84.41 | 30 | Deleted. `steps` recovers as fast. |
+| Half of the estimate as the target beside a download | 84.26 | 29 | Deleted. `download` shows 8.3 to 8.6 Mbps in place of 5.9 to 6.5, as smoothly. |
+| A slow flow ignores a standing queue | 84.40 | 27 | Deleted |
+| A long train lowers the estimate | 84.32 | 30 | Deleted |
+| One decisive train raises it | 84.25 | 29 | Deleted |
+| One even train refutes the initial guess | 84.24 | 28 | Deleted |
+| The growth gain | 84.19 | 31 | Kept. One `steps` recovery rose from 310 to 377 ms. |
+| Slow pacing in a short shared queue | 84.17 | 31 | Kept, although it costs `download` about 1 Mbps |
+| Averaged start-up trains; slow start-up trains; a longer streak under jitter | 84.18 to 84.32 | 27 to 30 | Kept. Each added a failing search seed. |
+| Withdrawing an increase; no increase from a late host | 84.32, 84.36 | 29, 28 | Kept. Real hosts needed them. |
+| Four rules for rare starts, standing queues and settled limits | 84.22 to 84.38 | 29 to 30 | Kept. Their cases are too rare for these sets. |
+
+## Fewer probes
+
+On 40 simulated light sessions with up to 5 ms of jitter, wire bytes exceeded the payload by 32.7%. Half of the probe budget gave
+29.2% with the same estimates, but 14 of 100 flows were still under 70 of 100 Mbps 4 s after a host's overload, where none had been.
+Exempting probes that follow a proven increase left 8. Probes of 19 KB in place of 29 gave 30.6%, but were not tried above 200 Mbps,
+where they would prove less. Neither is kept.

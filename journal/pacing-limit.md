@@ -55,3 +55,22 @@ link: the median and worst of 8 simulated sessions, in seconds. "Never" is over 
 
 Continuous probes alone were often worse: the estimator took their long trains for a backlog that measures the link. One probe
 at the stale estimate would be faster, but breaks promise 3 if the link slowed during the outage, so it was not built.
+
+## A limit that lapses in part, and the rate of a resume
+
+The fleet run had resumes of 2.5 s, and estimates that fell from 42 to about 3 Mbps and stayed. I first blamed a ramp that jitter
+ended too soon. On 400 simulated restarts of a gateway, with up to 60 ms of delay, 10 ms of jitter and periodic holds, a longer timeout
+gained nothing (10 late resumes either way), and ignoring short delays gained one. A trace showed the ramp already growing by 1.2 times
+a round trip, which is all that promise 3 permits once jitter exceeds a burst. The causes were others:
+
+| Cause | Change | Failures of 300 plain failovers |
+| --- | --- | --- |
+| | None | 6 |
+| From 2.4 Mbps, the 13 Mbps that a fixed 300 KB keyframe needs are 10 round trips away. | For 1 s after an outage, the limit is at least 1.2 times the rate that the keyframe needs, or 4 Mbps, but not over the estimate. | 4 |
+| Small frames had proved 3 to 5 Mbps, and that limit outlasted the high one. So no ramp started, and the estimate was lowered to the limit. | Any steep fall of the limit starts a ramp. | 2, both in a tunnel |
+
+The first change assumes a rate without proof. If the link fell below it over 3 s earlier, unnoticed, it breaks promise 3. But
+promise 5 cannot be kept on such a link, or does not cover it. The 4 Mbps alone cut the late resumes of the 400 restarts from 17 to 10.
+
+Counting jitter as idle time, so that it does not lower an uplink-limited flow's estimate, raised the median estimate only from 1.85
+to 1.88 times the share, and is not kept. Such a flow's datagrams leave singly, so nothing proves more.

@@ -52,8 +52,8 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   const WireRate collapse_bound = collapse_.compute_upper_bound();
   if (collapse_bound < capacity * kSteepDecreaseFactor) capacity = collapse_bound;
   if (capacity < link.capacity) collapse_time_ = points_.back().arrival_time;
-  capacity = std::min(capacity, compute_loss_bound(interval, link));
   if (is_continuous) {
+    capacity = std::min(capacity, compute_loss_bound(interval, link));
     queue_depth_.add_sample(find_min_queue_delay(interval), now);
     capacity = std::min(capacity, compute_delay_bound(interval, link));
   }
@@ -202,7 +202,7 @@ WireRate BacklogController::compute_delay_bound(std::span<const Point> interval,
 }
 
 WireRate BacklogController::compute_loss_bound(std::span<const Point> interval, const Link& link) const {
-  if (interval.empty() || !is_overflowing() || !is_queue_full(link)) return kMaxCapacity;
+  if (!is_overflowing() || !is_queue_full(link)) return kMaxCapacity;
   const auto compute_bound = [](const Point& start, const Point& end) {
     // An outage or an MTU black hole passes no full datagrams, whatever the capacity.
     if (end.received_size - start.received_size < kFullDatagramSize * 2) return kMaxCapacity;

@@ -22,6 +22,7 @@ class BacklogController {
   /// Returns the capacity, or nothing unless the link has limited the flow within the last second.
   [[nodiscard]] std::optional<WireRate> add_report(const DeliveryReport& report, const Link& link, Timestamp now);
 
+  [[nodiscard]] bool is_overflowing() const;
   [[nodiscard]] const QueueRegulator& get_regulator() const { return regulator_; }
   [[nodiscard]] Duration get_gap_error() const { return collapse_.get_gap_error(); }
 
@@ -40,7 +41,6 @@ class BacklogController {
   /// Returns the newest points that span `duration`, or none if all span less.
   [[nodiscard]] std::span<const Point> select_interval(Duration duration) const;
   [[nodiscard]] bool is_queue_full(const Link& link) const;
-  [[nodiscard]] bool is_overflowing() const;
   void record_report(const DeliveryReport& report, const Link& link, Timestamp now);
   void append_point(const Point& point);
   void update_overflow_rate(const Point& previous, const Link& link);

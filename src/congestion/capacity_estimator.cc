@@ -51,7 +51,7 @@ constexpr double kMaxIncreaseFactor = 5;
 constexpr Duration kRevisionDuration = 4s;
 /// A late train proves little, and real hosts have overestimated by at most 1.73 times (journal/many-machines.md).
 constexpr double kMinRevisionFactor = 0.65;
-/// No error of the base delay lets a train of kMaxTrainSpan prove this much more than the estimate, so one is enough.
+/// No error of the base delay lets a train prove this much more than a carried estimate.
 constexpr double kDecisiveFactor = 1.5;
 constexpr double kAgreementTolerance = 0.08;
 
@@ -172,13 +172,7 @@ void CapacityEstimator::update_jitter(const DeliverySample& sample) {
 void CapacityEstimator::extend_long_train(const DeliverySample& sample, Duration idle_duration, const BaseDelay& base) {
   if (extend_train(long_train_, sample, idle_duration) < kLongTrainSpan) return;
   backlog_end_time_ = sample.send_time + kBacklogHoldDuration;
-  const Measurement measurement = measure_train(*long_train_, base, jitter_);
-  const Duration gap_allowance = long_train_->longest_gap;
-  const Duration busy_duration = measurement.span - long_train_->idle_duration;
-  if (gap_allowance < busy_duration / 4 && long_train_->largest_sample_size > kMaxMessageSize) {
-    set_capacity(std::min(capacity_, (long_train_->size - long_train_->first.size) / (busy_duration - gap_allowance)));
-  }
-  set_capacity(std::max(capacity_, measurement.proven_rate * kLongTrainGain));
+  set_capacity(std::max(capacity_, measure_train(*long_train_, base, jitter_).proven_rate * kLongTrainGain));
   long_train_.reset();
   proof_.reset();
 }
@@ -238,9 +232,7 @@ void CapacityEstimator::finish_train(const BaseDelay& base, Timestamp now) {
     measurement_time_ = now;
   }
   if (train->size >= kLargeTrainSize) large_train_time_ = now;
-  const bool refutes_guess = !is_measured_ && train->longest_gap < measurement.span / 4;
-  if (sustained_decrease_.count >= (refutes_guess ? 1 : kSustainedDecreaseCount) &&
-      sustained_decrease_.span >= kSustainedDecreaseSpan) {
+  if (sustained_decrease_.count >= kSustainedDecreaseCount && sustained_decrease_.span >= kSustainedDecreaseSpan) {
     accept_streak(sustained_decrease_);
     is_measured_ = true;
   }
@@ -264,11 +256,9 @@ void CapacityEstimator::apply_measurement(const Train& train, const Measurement&
     decrease_.nearest_rate = (previous_rate + measurement.min_dispersion) / 2;
   }
   const int proven_count = jitter_ > kHighJitter ? 2 * kProvenIncreaseCount : kProvenIncreaseCount;
-  const bool is_decisive =
-      measurement.span >= kMaxTrainSpan + 4 * jitter_ && measurement.proven_rate > capacity_ * kDecisiveFactor;
   // A new path's base delay is uncertain, so a carried estimate yields to one train only if that proves far more.
   const bool is_trusted = is_measured_ || (is_carried_ && measurement.proven_rate < capacity_ * kDecisiveFactor);
-  if (proven_increase_.count >= (is_trusted && !is_decisive ? proven_count : 1)) {
+  if (proven_increase_.count >= (is_trusted ? proven_count : 1)) {
     const WireRate earlier_capacity = proof_ ? std::min(proof_->min_capacity, capacity_) : capacity_;
     accept_streak(proven_increase_);
     proof_ = {train, jitter_, std::max(earlier_capacity, capacity_ * kMinRevisionFactor)};

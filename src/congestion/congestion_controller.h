@@ -61,7 +61,7 @@ struct RateDecision {
   bool has_standing_queue = false;
   bool has_longer_route = false;  // The latest report showed that the minimum round trip is obsolete.
   bool is_saturated = false;      // An unresponsive flow fills its link.
-  bool needs_prompt_feedback = false;
+  bool is_link_limited = false;   // It is saturated, and the uplink does not limit it.
   Duration jitter{};
   Timestamp probe_time = kNever;   // When to send a train of padding, unless frames measure the link first.
   Timestamp expiry_time = kNever;  // From then on, `pacing_rate` needs a call of handle_expiry before it is used.

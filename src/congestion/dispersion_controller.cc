@@ -15,13 +15,10 @@ constexpr Duration kBacklogQueueDelay = 25ms;
 constexpr double kBacklogPacingGain = 1.08;
 /// More than an encoder's rate target.
 constexpr double kBacklogUtilization = 0.96;
-/// A saturated flow under this part of its link is limited by the uplink, and gains nothing from more reports.
-constexpr double kPromptUtilization = 0.8;
-/// After a decrease, a flow that uses this part of its link paces at up to this gain, to find the earlier capacity
-/// again quickly. It stays below that capacity, so the limit holds even if the decrease was wrong.
-constexpr double kRecoveryUtilization = 0.2;
-constexpr double kMaxRecoveryGain = 2.5;
-constexpr double kPeakFraction = 0.9;  // The highest estimate is the likeliest to be too high.
+/// A saturated flow under this part of its link is limited by the uplink.
+constexpr double kLinkLimitedUtilization = 0.8;
+/// A flow that uses less of its link is light.
+constexpr double kLightUtilization = 0.2;
 /// A flow that has just delivered more than its estimate, with less queue delay than this, paces at kGrowthGain
 /// for a round trip and kGrowthDuration.
 constexpr Duration kMaxGrowthQueueDelay = 4ms;
@@ -50,10 +47,6 @@ constexpr Duration kMinOutageDuration = 500ms;
 constexpr Duration kDelayTolerance = 10ms;
 /// Spans the time in which a loss-based flow refills the queue after it has backed off.
 constexpr Duration kBulkFlowCycle = 15s;
-/// An encoder that may exceed its mean rate by far overflows that queue, so a fast flow's target is this part of the
-/// estimate.
-constexpr double kBulkFlowUtilization = 0.5;
-constexpr WireRate kMinBulkFlowLimit = WireRate::from_mbps(8);
 
 /// Frames collide in a short shared queue, so they leave at only this many times the flow's part of the link.
 constexpr double kShortQueueGain = 1.2;
@@ -80,20 +73,6 @@ constexpr int kLastingJitterMultiple = 16;
 constexpr Duration kMinLastingQueueDuration = 60ms;
 /// Jitter that keeps the order of datagrams moves neighbors together, so their gaps vary less than their delays.
 constexpr int kJitterPerGapError = 4;
-
-/// Datagrams that a host delivers together arrive within this time of each other.
-constexpr Duration kMaxBatchGap = 2ms;
-
-/// Returns whether a whole burst arrived at once, later than jitter explains. A late host delivers bursts so, and a
-/// slow link does not, so such a burst renews the pacing limit although it proves no rate. A queue also makes a
-/// burst late, but it leaves no `batch_gap` in which nothing arrived.
-bool is_held_burst(const DeliverySample& sample, const BaseDelay& base, Duration batch_gap) {
-  const WireBytes size = std::min(sample.size, sample.burst_size);
-  const Duration lateness = sample.arrival_time - sample.send_time - base.delay;
-  // Jitter of 15 ms compresses the smaller size on a slow link too, but it does not make it so late.
-  return (size >= WireBytes{20'000} && std::min(lateness, batch_gap) > 10ms) ||
-         (size >= WireBytes{8'000} && lateness > 30ms && batch_gap > 20ms);
-}
 
 double compute_excess_ratio(Duration delay, Duration scale) {
   return std::clamp(to_seconds(delay - kDelayTolerance) / to_seconds(scale), 0.0, 1.0);
@@ -145,6 +124,26 @@ void DispersionController::handle_expiry(Timestamp now) {
   update_rates(delays_.get_queue_growth());
 }
 
+void DispersionController::apply_trains(const DeliveryReport& report, Timestamp now) {
+  if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
+  const WireRate previous_capacity = estimator_.get_capacity();
+  // The changes of its own queue would pass for jitter.
+  estimator_.set_jitter_frozen(decision_.is_saturated &&
+                               delays_.get_queue_delay() > kDelayTolerance + estimator_.get_jitter());
+  estimator_.add_report(report, delays_.get_base_delay(), now);
+  if (delays_.get_queue_growth() <= kDelayTolerance) short_queue_time_ = now;
+  // A ramp's trains leave far below the estimate, so without a lasting queue they refute it only by their jitter.
+  if (ramp_.is_active(now) && !has_lasting_queue(now)) {
+    estimator_.set_capacity(std::max(estimator_.get_capacity(), previous_capacity));
+  }
+  if (estimator_.get_capacity() < previous_capacity) decrease_time_ = now;
+  // Held bursts have renewed the limit on trust in an estimate that is now refuted.
+  if (estimator_.get_capacity() < previous_capacity * kRenewedFraction && prover_.has_unproven_limit(now)) {
+    limiter_ = {};
+    limiter_.add_limit({estimator_.get_capacity(), now + ProbeTimer::kRenewalLeadTime});
+  }
+}
+
 WireRate DispersionController::apply_bounds(const DeliveryReport& report, Timestamp now) {
   limiter_.expire_limits(now);
   // A saturated flow starts too few trains to measure the jitter, but the gaps between its arrivals bound it.
@@ -152,27 +151,13 @@ WireRate DispersionController::apply_bounds(const DeliveryReport& report, Timest
   if (decision_.is_saturated) {
     max_jitter = std::min(max_jitter, estimator_.get_jitter() + kJitterPerGapError * backlog_.get_gap_error());
   }
-  WireRate min_capacity;
-  WireRate peak_rate;
-  for (const DeliverySample& sample : report.samples) {
-    // TCP holds datagrams behind a lost one, so in a tunnel only a lasting delay shows when they left the link.
-    const Timestamp departure_time =
-        report.is_tunnelled ? sample.send_time + delays_.get_recent_min_delay() : sample.arrival_time;
-    const auto bounds = capacity_bound_.add_sample(sample, departure_time, delays_.get_base_delay(), max_jitter);
-    peak_rate = std::max(peak_rate, bounds.tight);
-    limiter_.add_capacity_bound(bounds.tight, sample.send_time);
-    const Duration gap = sample.arrival_time - std::exchange(last_arrival_time_, sample.arrival_time);
-    if (gap > kMaxBatchGap) batch_gap_ = gap;
-    if (is_held_burst(sample, delays_.get_base_delay(), batch_gap_) && !report.is_tunnelled && decision_.is_measured &&
-        estimator_.get_upper_bound() > decision_.capacity * kRenewedFraction) {
-      unproven_limit_end_time_ = sample.send_time + kPacingLimitLifetime;
-      limiter_.add_limit({decision_.capacity, unproven_limit_end_time_});
-    }
-    min_capacity = std::max(min_capacity, bounds.conservative);
-    // Behind a standing queue nothing else raises the estimate, which noise would lower until no keyframe fits.
-    if (delays_.get_standing_delay() > kDelayTolerance && !report.is_tunnelled) {
-      min_capacity = std::max(min_capacity, std::min(bounds.tight, kCapacityAfterOutage));
-    }
+  const bool is_trusted = decision_.is_measured && estimator_.get_upper_bound() > decision_.capacity * kRenewedFraction;
+  const auto bounds =
+      prover_.add_report(report, delays_, max_jitter, is_trusted ? decision_.capacity : WireRate{}, limiter_);
+  WireRate min_capacity = bounds.conservative;
+  // Behind a standing queue nothing else raises the estimate, which noise would lower until no keyframe fits.
+  if (delays_.get_standing_delay() > kDelayTolerance && !report.is_tunnelled) {
+    min_capacity = std::max(min_capacity, std::min(bounds.tight, kCapacityAfterOutage));
   }
   // Soon after a decrease, an interval may still include the earlier capacity.
   const bool is_current = now > decrease_time_ + DeliveryRateBound::kMaxIntervalDuration;
@@ -182,7 +167,7 @@ WireRate DispersionController::apply_bounds(const DeliveryReport& report, Timest
     estimator_.replace_capacity(min_capacity);
   }
   limiter_.expire_limits(now);
-  return peak_rate;
+  return bounds.tight;
 }
 
 bool DispersionController::apply_backlog(const DeliveryReport& report, WireRate previous_capacity, WireRate peak_rate,
@@ -207,37 +192,20 @@ void DispersionController::handle_report(const DeliveryReport& report, Timestamp
   delays_.add_samples(report.samples, now);
   decision_.has_longer_route = delays_.detect_longer_route(report.return_delay, now);
   delivery_rate_.add_samples(report.samples, now);
-  if (delays_.get_queue_growth() > kDelayTolerance) estimator_.discard_unproven_increase();
   const WireRate previous_capacity = estimator_.get_capacity();
-  // The changes of its own queue would pass for jitter.
-  estimator_.set_jitter_frozen(decision_.is_saturated &&
-                               delays_.get_queue_delay() > kDelayTolerance + estimator_.get_jitter());
-  estimator_.add_report(report, delays_.get_base_delay(), now);
-  if (delays_.get_queue_growth() <= kDelayTolerance) short_queue_time_ = now;
-  // A ramp's trains leave far below the estimate, so without a lasting queue they refute it only by their jitter.
-  if (ramp_.is_active(now) && !has_lasting_queue(now)) {
-    estimator_.set_capacity(std::max(estimator_.get_capacity(), previous_capacity));
-  }
-  if (estimator_.get_capacity() < previous_capacity) decrease_time_ = now;
-  // Held bursts have renewed the limit on trust in an estimate that is now refuted.
-  if (estimator_.get_capacity() < previous_capacity * kRenewedFraction && now < unproven_limit_end_time_) {
-    limiter_ = {};
-    limiter_.add_limit({estimator_.get_capacity(), now + ProbeTimer::kRenewalLeadTime});
-  }
+  apply_trains(report, now);
   const WireRate peak_rate = apply_bounds(report, now);
   decision_.is_saturated = report.is_unresponsive && apply_backlog(report, previous_capacity, peak_rate, now);
-  decision_.needs_prompt_feedback =
-      decision_.is_saturated && delivery_rate_.get_rate() > estimator_.get_capacity() * kPromptUtilization;
+  decision_.is_link_limited =
+      decision_.is_saturated &&
+      (backlog_.is_overflowing() || delivery_rate_.get_rate() > estimator_.get_capacity() * kLinkLimitedUtilization);
   decision_.is_measured = decision_.is_measured || estimator_.is_measured();
   decision_.queue_delay = delays_.get_queue_delay();
   if (delays_.get_standing_delay() > kDelayTolerance) standing_queue_time_ = now;
   decision_.has_standing_queue = now < standing_queue_time_ + kBulkFlowCycle;
   if (estimator_.is_measured()) volatility_.add_sample(estimator_.get_capacity(), now);
   decision_.jitter = estimator_.get_jitter();
-  if (decision_.is_measured) {
-    peak_capacity_.add_sample(estimator_.get_capacity(), now);
-    earlier_capacity_.add_sample(estimator_.get_capacity(), now);
-  }
+  if (decision_.is_measured) earlier_capacity_.add_sample(estimator_.get_capacity(), now);
   share_.update_limit({.capacity = estimator_.get_capacity(),
                        .delivery_rate = delivery_rate_.get_rate(),
                        .queue_delay = decision_.queue_delay,
@@ -282,30 +250,21 @@ void DispersionController::update_rates(Duration queue_growth) {
   const PacingLimit renewed_limit = find_renewed_limit();
   decision_.carried_limit = renewed_limit.expiry_time == kNever ? PacingLimit{} : renewed_limit;
   decision_.sustainable_rate = std::min(capacity * utilization, share_.get_limit()) * drain_factor;
-  if (decision_.has_standing_queue) {
-    decision_.sustainable_rate =
-        std::min(decision_.sustainable_rate, std::max(capacity * kBulkFlowUtilization, kMinBulkFlowLimit));
-  }
 }
 
 double DispersionController::compute_pacing_gain() const {
   if (decision_.is_saturated) return backlog_.get_regulator().get_pacing_gain();
   const WireRate capacity = estimator_.get_capacity();
-  const bool is_light = delivery_rate_.get_rate() < capacity * kRecoveryUtilization;
+  const bool is_light = delivery_rate_.get_rate() < capacity * kLightUtilization;
   const bool is_slow_start =
       decision_.is_measured && report_time_ < slow_start_end_time_ && capacity >= kInitialCapacity &&
       estimator_.get_upper_bound() > capacity * kMinSlowStartBound && is_startup_limit(limiter_.get_limit());
   if (is_light && capacity > kFastLinkCapacity && !is_slow_start) return kLightPacingGain;
-  const double max_gain = is_light ? kPacingGain : kMaxRecoveryGain;
   const bool is_backlogged = estimator_.is_backlogged() || delivery_rate_.get_rate() > capacity * kBacklogUtilization;
   const double steady_gain = is_backlogged ? kBacklogPacingGain : kPacingGain;
-  const double min_gain = !is_light && report_time_ < growth_end_time_ ? kGrowthGain : steady_gain;
-  const double gain = is_slow_start
-                          ? kSlowStartGain
-                          : std::clamp(peak_capacity_.get_value() * kPeakFraction / capacity, min_gain, max_gain);
-  // A slow flow does not yield to a standing queue.
-  const Duration queue_delay =
-      is_backlogged && capacity > kCapacityAfterOutage ? delays_.get_queue_delay() : delays_.get_queue_growth();
+  const double growth_gain = !is_light && report_time_ < growth_end_time_ ? kGrowthGain : steady_gain;
+  const double gain = is_slow_start ? kSlowStartGain : growth_gain;
+  const Duration queue_delay = is_backlogged ? delays_.get_queue_delay() : delays_.get_queue_growth();
   return std::lerp(gain, is_backlogged ? 1 : kPacingGain,
                    compute_excess_ratio(queue_delay, kBacklogQueueDelay - kDelayTolerance));
 }
@@ -341,7 +300,9 @@ bool DispersionController::has_steady_slow_link() const {
 }
 
 PacingLimit DispersionController::find_renewed_limit() const {
-  return limiter_.find_last_limit(decision_.pacing_rate * kRenewedFraction);
+  // Under jitter, a limit that falls below kInitialCapacity is slow to rise again.
+  const WireRate min_rate = decision_.capacity >= kInitialCapacity ? kInitialCapacity : WireRate{};
+  return limiter_.find_last_limit(std::max(decision_.pacing_rate * kRenewedFraction, min_rate));
 }
 
 }  // namespace vuora

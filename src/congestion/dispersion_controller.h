@@ -2,7 +2,7 @@
 
 #include "congestion/backlog_controller.h"
 #include "congestion/capacity_estimator.h"
-#include "congestion/delivery_rate_bound.h"
+#include "congestion/capacity_prover.h"
 #include "congestion/limit_ramp.h"
 #include "congestion/pacing_limiter.h"
 #include "congestion/probe_timer.h"
@@ -31,6 +31,7 @@ class DispersionController final : public CongestionController {
   /// has fallen below that rate breaks promise 5 whatever the gateway does.
   void add_resume_limit(Timestamp now);
   void update_ramp(Timestamp now);
+  void apply_trains(const DeliveryReport& report, Timestamp now);
   /// Returns the highest bound of the report.
   WireRate apply_bounds(const DeliveryReport& report, Timestamp now);
   /// Returns whether the flow saturates its link, so that `backlog_` sets the estimate and the pacing gain.
@@ -52,13 +53,11 @@ class DispersionController final : public CongestionController {
   RateDecision decision_;
   QueueDelayTracker delays_;
   CapacityEstimator estimator_;
-  DeliveryRateBound capacity_bound_;
+  CapacityProver prover_;
   PacingLimiter limiter_;
   LimitRamp ramp_;
   RateMeter delivery_rate_{200ms};
   ShareLimiter share_;
-  /// Forgets an old capacity well within the 3 s after which a link counts as steady.
-  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{750ms};
   WindowedExtremum<WireRate, std::greater<>> earlier_capacity_{20s};
   VolatilityMeter volatility_;
   WireRate keyframe_rate_;
@@ -70,9 +69,6 @@ class DispersionController final : public CongestionController {
   Timestamp decrease_time_ = Timestamp::min();
   Timestamp growth_end_time_ = Timestamp::min();
   Timestamp slow_start_end_time_ = Timestamp::min();
-  Timestamp unproven_limit_end_time_ = Timestamp::min();
-  Timestamp last_arrival_time_;
-  Duration batch_gap_{};  // Before the latest datagrams that arrived together.
   ProbeTimer probes_;
   BacklogController backlog_;
 };

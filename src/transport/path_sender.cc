@@ -104,8 +104,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     hold_time = feedback.report_time - newest.arrival_time;
     const Duration round_trip = arrival_time - newest.send_time - hold_time;
     if (round_trip > 0ns) round_trip_.add_sample(round_trip, now);
-    const bool is_queue_shallow = status_.queue_delay < kMaxShallowQueueDelay;
-    pacer_.adapt_burst_duration(is_queue_shallow ? digest.tail_loss_count : 0, digest.other_loss_count);
+    adapt_burst_duration(digest);
     controller_->handle_report(
         {.samples = {digest.samples.data(), digest.samples.size()},
          .ends_train = digest.ends_train,
@@ -130,6 +129,18 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   update_status();
   if (digest.losses.datagram_count > 0) tail_timer_.record_report(hold_time, arrival_time);
   frames_.finish_report(now);
+}
+
+void PathSender::adapt_burst_duration(const FeedbackDigest& digest) {
+  const bool is_outage = digest.losses.lost_count * 3 > digest.losses.datagram_count * 2;  // Or an MTU black hole.
+  if (status_.queue_delay >= kMaxShallowQueueDelay) {
+    pacer_.adapt_burst_duration(0, digest.other_loss_count);
+  } else if (is_link_limited_ && !is_outage) {
+    // A flow that fills its link has a longer queue unless the buffer overflows, perhaps at a second datagram.
+    pacer_.adapt_burst_duration(digest.tail_loss_count + digest.other_loss_count, 0);
+  } else {
+    pacer_.adapt_burst_duration(digest.tail_loss_count, digest.other_loss_count);
+  }
 }
 
 void PathSender::handle_delivery(const SentBurst& datagrams) {
@@ -192,7 +203,7 @@ void PathSender::update_status() {
   in_flight_limit_ = std::max(
       decision.capacity * (status_.min_round_trip + compute_in_flight_allowance(decision, status_.min_round_trip)),
       kMinInFlightLimit);
-  needs_prompt_feedback_ = decision.needs_prompt_feedback;
+  is_link_limited_ = decision.is_link_limited;
   probe_time_ = decision.probe_time;
   pacing_expiry_time_ = decision.expiry_time;
 }

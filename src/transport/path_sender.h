@@ -107,6 +107,7 @@ class PathSender final : private SentHistory::Listener {
   void expire_frames(Timestamp now);
   void start_probe(Timestamp now);
   void handle_tail_timeout(Timestamp now);
+  void adapt_burst_duration(const FeedbackDigest& digest);
   void update_status();
 
   [[nodiscard]] WireBytes get_window_room() const;
@@ -131,7 +132,7 @@ class PathSender final : private SentHistory::Listener {
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   bool is_active_ = false;
   bool is_unresponsive_ = false;
-  bool needs_prompt_feedback_ = false;
+  bool is_link_limited_ = false;
   bool is_ping_pending_ = false;
   DatagramType lazy_type_ = DatagramType::lazy_fragment;  // For the newest frame.
   SentBurst written_burst_;                               // Between write_burst and commit_burst.

@@ -86,7 +86,7 @@ DatagramType PathSender::select_datagram_type(BurstKind kind) const {
   if (kind == BurstKind::challenge) return DatagramType::challenge;
   if (kind == BurstKind::repairs) return DatagramType::fragment;
   if (kind != BurstKind::fragments) return DatagramType::probe;
-  if (needs_prompt_feedback_) return DatagramType::prompt_fragment;
+  if (is_link_limited_) return DatagramType::prompt_fragment;
   const bool is_lazy = status_.estimate.loss_per_million < kMaxLazyLossPerMillion &&
                        history_.get_in_flight_size() < in_flight_limit_ / kLazyWindowDivisor;
   return is_lazy ? lazy_type_ : DatagramType::fragment;

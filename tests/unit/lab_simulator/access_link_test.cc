@@ -107,6 +107,14 @@ TEST(AccessLinkTest, FailsSessionWhoseKeyframeCannotCrossPromisedLink) {
   EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::HasSubstr("keyframe_size")));
 }
 
+TEST(AccessLinkTest, FixedRateEncoderFillsLinkThatBuffersFewDatagrams) {
+  for (const char* link : {"capacity_mbps = 10, queue_ms = 5, jitter_ms = 2", "capacity_mbps = 10, queue_ms = 3"}) {
+    const SimulatedRun run(format_video_scenario(
+        fmt::format("size_scale = 2\nadaptive = false\nkeyframe_bytes = 30000\nlink = {{ {} }}", link)));
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty()) << link;
+  }
+}
+
 struct CapacityStep {
   int initial_mbps = 0;
   int final_mbps = 0;
