@@ -76,7 +76,8 @@ which closes the client's connection, and that Close arrived seconds late.
 
 An interval that doubles without limit cannot resume within 2 s of the end of every cut, so it stays at 600 ms, with at most four
 links to a gateway. A pause of 8 s costs 12 dials per endpoint in place of 5. With 1,000 sessions that used up the relay's 20,000
-descriptors, because it kept both sockets of each abandoned dial.
+descriptors, because it kept both sockets of each abandoned dial. On 32 cores, the last of them resumed 0.78 s after the pause,
+against 0.72 s before, in one run each.
 
 ## Slow paths and blocked UDP
 

@@ -150,3 +150,16 @@ gateway. `no_gateway` is true there, but `check` sees one unbroken attachment. T
 | 31000236 | The link's delay fell by 31 ms just before a frame, which the client then called `late` at an age of 227 ms. |
 
 The first two pass now only because the timing has shifted.
+
+These searches used new seeds each time. The counts are for promises 1, 2, 4 and 5.
+
+| Code | Seeds, half from each family | Failed |
+| --- | --- | --- |
+| With the first fixes to the dials | 16,000, from 20,000,000 and 1,020,000,000 | 8 |
+| With the rest of the table above | 20,000, from 21,000,000 and 1,021,000,000 | 0 |
+| 2fcbe1a | 12,000, from 22,000,000 and 1,022,000,000 | 2 |
+
+In 1022002957, a gateway's pause delayed the notices of frames that an overflow had lost, so they became `network_loss`. An overflow now
+stays the cause until the next frame arrives. In 1022003145, sessions resume 75 ms after a pause of 2.1 s ends. The other gateway
+was killed just after a restart, and I did not establish why `check` counts it as available. In one of 56 real runs with a single
+fault, two frames after a restart were `no_gateway` against `check`'s evidence, which is not diagnosed either.

@@ -121,3 +121,4 @@ was only reordered, was still in the tunnel, or had been dropped by an overflow 
 | **A fourth counter, `unsettled`, in feedback and records** | Fixed all four seeds. It costs 2 bytes in a report and 16 in a slot, and format version 2. |
 
 A true loss in the last 10 ms of a connection is now `unknown` too, and so is one in the last 600 ms if it ever tried the tunnel.
+With it, 12 of 12 saturated runs kept `ledger_delivery`, each on 8 cores of a 32-core VM. That is too few to prove a gain over 1 in 24.

@@ -23,3 +23,6 @@ tunnelled groups of those three scenarios and keyframes of 3 MB, on an 8-core VM
 | None | 5.11 ms | 78 |
 | The relay reads 1 MB ahead of the window | 5.07 ms | 6 |
 | A tunnel's bursts are also 2 ms in place of 4 | 3.36 and 3.80 ms | 0 |
+
+With all of these, the eight real runs that had failed passed once each. Computed from `wire` and `sends` alone, with the highest rate
+of the frames in the previous 250 ms and the next one, their longest burst was 3.91 ms.

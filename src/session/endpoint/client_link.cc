@@ -36,7 +36,10 @@ ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arriva
     datagram_time_ = now;
     if (arrival.route.is_tunnelled && !is_tunnelled()) tunnel_answer_time_ = now;
   }
-  if (receiver_->get_counters().overflowed.datagram_count > overflow_count) overflow_time_ = now;
+  if (is_overflow_unrepaired_ || receiver_->get_counters().overflowed.datagram_count > overflow_count) {
+    overflow_time_ = now;
+    is_overflow_unrepaired_ = delivery_.frame_bodies.empty();
+  }
   return delivery_;
 }
 

@@ -92,6 +92,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;
   std::optional<Timestamp> overflow_time_;
+  bool is_overflow_unrepaired_ = false;  // No frame has arrived since, so a stalled gateway may still owe its notices.
   std::optional<Timestamp> datagram_time_;
   std::optional<Timestamp> tunnel_answer_time_;  // When the gateway last answered a trial of the tunnel.
   Duration read_delay_{};  // Of the newest datagram. After a pause, a reordered one may be next in the socket.

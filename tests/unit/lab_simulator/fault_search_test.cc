@@ -120,6 +120,7 @@ constexpr auto kRegressionSeeds = std::to_array<std::uint64_t>({
     4022770, 9004898,  // A new session did not repeat a dial that lost two SYNs.
     9001221,           // A restarted desktop repeated an epoch, and its frame was called gateway_failed.
     4015672,           // A paused client had retired a reordered datagram's gap before it saw the overflow.
+    1022002957,        // A gateway's pause came between a socket overflow and its frames' notices.
     20006305, 1020006666,                // No later datagram revealed that overflow.
     1004002312, 1020005201,              // The last report counted a reordered or tunnelled datagram as lost.
     273, 4001209, 4005319, 1004002348,   // A flow found a fall of its link late, and paused while it drained the queue.
