@@ -40,6 +40,12 @@ def has_idle_end(scenario_path: Path) -> bool:
     return all(group.get("stop_s", duration_s) <= duration_s - IDLE_END_S for group in scenario["groups"])
 
 
+def uses_only_udp(scenario: dict[str, Any]) -> bool:
+    """A gateway also sends in TCP tunnels where UDP is blocked, and while it hears clients that cannot hear it."""
+    blocks_udp = any(group.get("link", {}).get("block_udp") for group in scenario["groups"])
+    return not blocks_udp and all(event.get("direction") != "out" for event in scenario.get("events", []))
+
+
 def build_command(program: Path, scenario_path: Path, directory: Path) -> list[str | Path]:
     unshare = ["env", f"PATH={os.environ['PATH']}:/usr/sbin", "unshare", "--net"]
     unshare += ["--map-root-user"] if os.geteuid() else []
@@ -85,10 +91,13 @@ def record_counters(program: Path, scenario_path: Path, directory: Path) -> int:
             if process.poll() is not None:
                 return process.returncode
             time.sleep(0.05)
-        time.sleep(tomllib.loads(scenario_path.read_text())["duration_s"] - 1)
+        scenario = tomllib.loads(scenario_path.read_text())
+        time.sleep(scenario["duration_s"] - 1)
         config_paths = list(directory.glob("nodes/gateway-*.toml"))
         rows = [row for path in config_paths for row in read_gateway_counters(program, path)]
-    pd.DataFrame([*rows, *map(read_kernel_counter, config_paths)]).to_csv(directory / "counters.csv", index=False)
+    if uses_only_udp(scenario):
+        rows += map(read_kernel_counter, config_paths)
+    pd.DataFrame(rows).to_csv(directory / "counters.csv", index=False)
     return process.returncode
 
 
