@@ -56,7 +56,7 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
                               !connection_.get_client_status().last_decoded_index;
   if (descriptor->is_keyframe()) newest_keyframe_index_ = descriptor->index;
   ++context_.counters.received_frame_count;
-  symptoms_.has_frames = true;
+  bottleneck_signals_.has_frames = true;
   descriptor->capture_time = std::min(descriptor->capture_time, now);
   ingest_delay_ = now - descriptor->capture_time;
   min_ingest_delay_ = std::min(min_ingest_delay_, ingest_delay_);
@@ -91,7 +91,7 @@ void VideoFlow::handle_client_status(Timestamp now) {
   const ClientStatus& status = connection_.get_client_status();
   if (status.last_decoded_index >= first_frame_index_ && now < resume_deadline_) resume_deadline_ = kNever;
   if (!status.last_undecodable_index || !queue_.is_decodable(*status.last_undecodable_index)) return;
-  symptoms_.has_network_loss = true;
+  bottleneck_signals_.has_network_loss = true;
   queue_.invalidate_frame(*status.last_undecodable_index, now);
   if (!queue_.needs_recovery() || encoder_.get_grant_time() > now) {
     context_.count_rejection(Rejection::keyframe_request_coalesced);
@@ -124,7 +124,7 @@ void VideoFlow::advance_flow(Timestamp now) {
   const ServiceForecast forecast = get_forecast(now);
   const WireBytes backlog = forecast.started_size + queue_.get_size();
   const Duration queue_delay = backlog / forecast.rate;
-  symptoms_.has_queueing = symptoms_.has_queueing || queue_delay > kLimitingQueueDelay;
+  bottleneck_signals_.has_queueing = bottleneck_signals_.has_queueing || queue_delay > kLimitingQueueDelay;
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
   encoder_.update_rate_target(desktop_.get_weight(), queue_delay);
   if (needs_grant() && now >= encoder_.get_grant_time()) {
@@ -151,7 +151,7 @@ std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp n
 void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) {
   const PathSender& path = connection_.get_path();
   connection_.record_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.body.size()));
-  symptoms_.has_queueing = symptoms_.has_queueing || reason == LossReason::shed;
+  bottleneck_signals_.has_queueing = bottleneck_signals_.has_queueing || reason == LossReason::shed;
   handle_frame_released({.descriptor = frame.descriptor,
                          .enqueue_time = frame.enqueue_time,
                          .dequeue_time = now,
@@ -298,17 +298,17 @@ Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {
       connection_.get_silence(now) > kLimitingClientSilence) {
     return Bottleneck::client;
   }
-  if (symptoms_.has_network_loss) return Bottleneck::access_link;
-  if (symptoms_.has_queueing || encoder_.is_target_limited()) {
+  if (bottleneck_signals_.has_network_loss) return Bottleneck::access_link;
+  if (bottleneck_signals_.has_queueing || encoder_.is_target_limited()) {
     return get_forecast(now).is_uplink_limited ? Bottleneck::uplink_share : Bottleneck::access_link;
   }
-  return symptoms_.has_frames ? Bottleneck::encoder : Bottleneck::none;
+  return bottleneck_signals_.has_frames ? Bottleneck::encoder : Bottleneck::none;
 }
 
 void VideoFlow::update_bottleneck(Timestamp now) {
   bottleneck_ = find_bottleneck(now);
   connection_.record_bottleneck(bottleneck_);
-  symptoms_ = {};
+  bottleneck_signals_ = {};
   overflowed_traffic_ = connection_.get_gateway_record().transport.confirmed.overflowed;
   if (now >= resume_deadline_) {
     ++context_.counters.slow_resume_count;

@@ -57,7 +57,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
  private:
   /// What happened since the last update_bottleneck.
-  struct Symptoms {
+  struct BottleneckSignals {
     bool has_frames = false;
     bool has_queueing = false;
     bool has_network_loss = false;
@@ -89,7 +89,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   Duration ingest_delay_{};  // Of the newest frame, from capture.
   Duration min_ingest_delay_ = kFrameDeadline;
   std::uint32_t backlogged_weight_ = 0;
-  Symptoms symptoms_;
+  BottleneckSignals bottleneck_signals_;
   Bottleneck bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.
   std::vector<LossNotice> desktop_notices_;
