@@ -56,3 +56,27 @@ flat, with no quadratic part in the first simulated second.
 With 1,000 gateways, 4,000 threads each woke ten times a second to flush a table. An idle one now sleeps until its next row.
 For 7 simulated seconds, CPU time fell from 28 to 14 s. Wall time did not improve, because those threads ran on other cores:
 the whole scenario took 23 to 32 s, against 24 to 26 s before.
+
+## Against the baseline
+
+Seconds before the changes to the log above, with `baseline` in parentheses: the worst of three alternating runs on a 32-core VM.
+
+| Scenario | `simulate` | `check` | `report` | `export sends` |
+| --- | --- | --- | --- | --- |
+| `demo`: 19 sessions, 14 s | 0.84 (0.71) | 0.04 (0.04) | 0.04 (0.04) | 0.03 (0.03) |
+| `storm`: 100 sessions, 20 s | 3.8 (4.0) | 0.06 (0.06) | 0.06 (0.07) | 0.06 (0.06) |
+| `full_gateway`: 1,000 sessions, 20 s | 54 (71) | 0.48 (0.42) | 0.55 (0.42) | 0.40 (0.38) |
+| `soak`: 26 sessions, 30 minutes | 24 (65, once) | 0.71 (63, once) | 0.73 | 0.42 |
+
+The simulator has one thread. It did not finish 4 s of 30,000 sessions within 280 s.
+
+| `vuora ledger` on [a month of history](ledger.md#cost) | SQLite | PostgreSQL |
+| --- | --- | --- |
+| One session by minute: 21,120 rows | 0.20 (0.25) | 0.23 (0.36) |
+| One account | 0.06 (0.07) | 0.16 (0.10) |
+| One gateway by session, as a table | 0.18 (0.43) | 0.48 (0.45) |
+| The same as CSV | 0.18 (0.32) | 0.41 (0.31) |
+| The same as JSON | 0.20 (0.77) | 0.47 (0.86) |
+| One account by minute: 2.1 million entries | 0.98 (3.6) | 1.0 (7.0) |
+| The fleet by account, for one hour | 0.34 (2.8) | 1.2 (over 40), on 8 busy cores |
+| The fleet by account, for the month | 1.1 (5.6) | 1.7 (4.1), on 8 busy cores |

@@ -210,11 +210,13 @@ class LedgerChecker {
       const auto kill = std::ranges::find_if(
           faults, [&](const Fault& fault) { return fault.is_disk_lost && fault.interval.begin > cut.interval.begin; });
       if (kill == faults.end()) continue;
-      const Interval unheard{cut.interval.begin, std::min(cut.interval.end, kill->interval.begin)};
-      if (find_reading_periods(session, gateway).compute_overlap({unheard.end, kill->interval.begin}) > 0s) continue;
+      const Interval blocked_period{cut.interval.begin, std::min(cut.interval.end, kill->interval.begin)};
+      if (find_reading_periods(session, gateway).compute_overlap({blocked_period.end, kill->interval.begin}) > 0s)
+        continue;
       Interval tail;
-      for (const WireRow& row : select_rows(session.wire, unheard, &WireRow::time)) {
-        if (row.gateway == gateway) tail = {std::max(row.time - promise::kMaxHostLossDoubt, unheard.begin), row.time};
+      for (const WireRow& row : select_rows(session.wire, blocked_period, &WireRow::time)) {
+        if (row.gateway == gateway)
+          tail = {std::max(row.time - promise::kMaxHostLossDoubt, blocked_period.begin), row.time};
       }
       periods.push_back(tail);
     }
