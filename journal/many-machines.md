@@ -236,7 +236,17 @@ stopped at 3.3 on a 50 Mbps link, three keyframes were late or expired, and the 
 The 37 gateways without a storm or kill used 30.0 s of CPU, and 27.1 s alone on the same host with 750 sessions: **11% more**. Of
 those single runs, 20 passed, and 17 were invalid, because each has only two trunks.
 
-docs/benchmarks.md has the figures of all four runs. **The target is still missed.**
+**The target is still missed.** The next section describes runs 5 to 7.
+
+| Run | Overloaded relays | Promises that hold | Failed cases | Worst resume | Share error | Smooth seconds |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, invalid | 0 | 1, 2, 3, 4 | 1 of 1,531 resumes is inconclusive | 2.46 s | 9.1% | 98.3% |
+| 2, valid | 0 | 1, 2, 4, 5 | `fair_share` is broken in 1.8% of windows | 1.96 s | 19.9% | 97.7% |
+| 3, invalid | 3 | 1, 2, 3, 4 | 8 resumes are inconclusive | 2.85 s | 7.3% | 97.2% |
+| 4, invalid | 15 | 2, 4 | `fair_share` is broken in 49% of windows; four clauses are inconclusive | 2.74 s | 90% | 91.8% |
+| 5, invalid | 2 | 1, 2, 4 | `fair_share` is broken in 5 of 20,382 windows; 12 resumes are inconclusive | Never | 13.9% | 95.8% |
+| 6, invalid | 1 | 1, 2, 4, 5 | Half of the windows are inconclusive | 1.60 s | 86% | 98.1% |
+| 7, invalid | 13 | 1, 2, 4 | `fair_share` is broken in 8 of 20,480 windows; 1 resume is inconclusive | 2.29 s | 18.7% | 94.6% |
 
 - **Run 2**, after a change to the ramp, was the first valid run, and broke `fair_share`. At 10.95 s, the storm's gateway fell
   2.7 MB behind. For the next 0.5 s its other flows sent 670 instead of 810 Mbps, and the storm's flows took the rest, 15 to 20%
@@ -276,3 +286,13 @@ An idle session sends 0.78 Mbps for 0.49 of payload, so probes and headers take 
 
 A loop of arithmetic chose the hosts badly: the slowest gateways of runs 5 and 6 ran on hosts that it had ranked among the
 best 40. From run 8 on, every host first runs a small scenario at the same time, and is ranked by its CPU and steal time.
+
+### Runs 8 to 10, at 8c90e09
+
+docs/benchmarks.md has their figures. They shared one cluster, and had the storm on the fastest host. `fair_share` held in all
+three, no clause was broken, and **all were invalid**. Run 7's surplus had no targeted fix, so it may recur.
+
+Choosing hosts does not make a run valid. In runs 8 and 9, one gateway's host lost 39% and 51% of its time, and all ten hosts of
+its light sessions then counted as late. It was a different host each time, and each had ranked among the best. A gateway's host is
+about two thirds busy, with 31 s of CPU time in the gateway and 26 s in the relay. A valid run needs either of them to be cheaper,
+or hosts that are not shared.
