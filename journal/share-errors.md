@@ -86,13 +86,18 @@ flow therefore gets that reason only on a path without jitter.
 
 ## Open
 
+With all changes, also those to the estimator and the turn size, `fair_share` breaks in 5 of 100 variations, from 10, and in 7 of
+100 unfit runs, from 21. The worst unfit run is 22% off, from 103%.
+
+- The worst variation went from 17% to 37%. At 17%, a flow of weight 20 paused for 40 ms at its start, and the small flows took its
+  part. I did not examine the rise.
 - A keyframe replaces a flow's backlog, and its encoder then offers little for 100 to 350 ms. The ideal server still sends the
   backlog. The flow reads low although it sends all that is offered, or those that took its time read high. `check` is stricter
-  here than the promise's "throughout the window". About 16 of 200 variations fail, and most of those examined are this.
+  here than the promise's "throughout the window". Most of the failing variations examined are this.
 - A flow that led by 4 to 8% at a window's start, and then meets a stall, which costs another 4 to 5%. The lead comes from the
   lookahead, which buys the light flows' delay.
 - A 40 ms stall at a moment when the share is twice its mean. Where light flows use most of the uplink, the share varies that
   much, and three of three simulations read -11%.
-- A share that swings between 2 and 11 Mbps, with 78 sessions on 100 Mbps: about 26% in either direction.
+- A share that swings between 2 and 11 Mbps, with 78 sessions on 100 Mbps: 16%.
 - The soak's load with `fixed_rate` on links of 8 Mbps, about its share, read -10.2% in a simulated minute. The committed load, on
-  fast links, read -8.9%. Both were before the change to held flows' credit.
+  fast links, read -8.9%. Both were before the change to held flows' credit, and the second is now 3.6%.
