@@ -69,6 +69,23 @@ delayed arrival.
 All 13 have a queue of under two datagrams. The first rule also shrank the bursts of an uplink-limited flow in an MTU black hole
 (seed 700888). It now applies only while the link limits the flow and a third of the datagrams arrive, which leaves 19.
 
+## Result
+
+New seeds, simulated. Other changes landed between the two builds, so the differences are not these changes' alone.
+
+| Set | Cases | Failed before | Failed after |
+| --- | --- | --- | --- |
+| Falls | 400 | 100 | 10 |
+| Rises within the second bound | of 400 rises | 89 | 33 |
+| Rises beyond it | of the same 400 | 87 | 86 |
+| Fixed-rate encoders that share a link | 200 | 21 | 8 |
+| Queues of 2 to 5 ms | 200 | 70 | 48 |
+| Random scenarios of five links, `fair_share` | 600 | 70 | 63 |
+| Resumes after a gateway's restart (journal/pacing-limit.md) | 400 | 15 | 8 |
+
+Three of the search's seeds fail, in 12 ranges of 500 from 6,210,000, 6,211,000 and so on, all on `fair_share`: 6210409, 6216042 and
+6217477. The worst window of `capacity_steps` is 6.5% simulated, and 6.4 to 7.4% in five real runs.
+
 ## Open
 
 - Most rises that fail within the bound are threefold or more. In the three that I traced, the estimate followed within a round trip
