@@ -167,6 +167,18 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {9001782, "fair_share"},
     {9004622, "fair_share"},
     {31000236, "true_reason"},
+    {41001343, "fair_share"},
+    {41002677, "pacing_rate"},
+    {41004988, "fair_share"},
+    {41005832, "fair_share"},
+    {41007873, "fair_share"},
+    {41008627, "fair_share"},
+    {41011985, "fair_share"},
+    {41012678, "fair_share"},
+    {41013266, "fair_share"},
+    {1041001777, "pacing_rate"},
+    {1041001965, "pacing_rate"},
+    {1041002749, "fair_share"},
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
