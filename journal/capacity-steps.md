@@ -91,3 +91,6 @@ Three of the search's seeds fail, in 12 ranges of 500 from 6,210,000, 6,211,000 
 - Most rises that fail within the bound are threefold or more. In the three that I traced, the estimate followed within a round trip
   and 5 ms. The gateway's queue then emptied at once, and the encoder needed 50 ms to answer a grant.
 - Falls to a fifth or less can pause for longer than `check` excuses.
+
+Two of 600 random links break `one_outcome`. In both, a download has filled 100 ms of a 1,000 Mbps link when that falls to 4 or 8 Mbps.
+By calculation its queue then holds 12 to 25 s, so nothing more reaches the client before the run ends.

@@ -179,6 +179,12 @@ constexpr auto kOpenSeeds = std::to_array<OpenSeed>({
     {1041001777, "pacing_rate"},
     {1041001965, "pacing_rate"},
     {1041002749, "fair_share"},
+    {6210409, "fair_share"},
+    {6216042, "fair_share"},
+    {6217477, "fair_share"},
+    {1020003299, "pacing_rate"},
+    {1022000304, "pacing_rate"},
+    {1022003145, "resume_time"},
 });
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
