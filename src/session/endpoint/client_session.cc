@@ -242,7 +242,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void retire_link(ClientLink& link, Timestamp now) override {
-    if (link.get_connection_id() == 0) return;
+    if (link.get_connection_id() == 0 && &link != primary_) return;
     if (end_ && (&link == primary_ || primary_ == nullptr)) {
       sequencer_.settle_frames(end_->end_index, now);
       announce_end();
