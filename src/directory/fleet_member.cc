@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/parse_number.h"
 #include "io/address.h"
 
 namespace vuora {
@@ -25,8 +26,10 @@ FleetMember parse_member(const nlohmann::ordered_json& description) {
     std::ignore = split_address(address);
     return address;
   };
-  return {{description.at("gateway_id"), read_address("desktop_address"), read_address("client_address")},
-          read_address("peer_address")};
+  // The library's own conversion casts a fraction or an out-of-range number.
+  const std::optional<GatewayId> gateway_id = parse_number<GatewayId>(description.at("gateway_id").dump());
+  if (!gateway_id) throw std::runtime_error("gateway_id must be an unsigned 32-bit integer");
+  return {{*gateway_id, read_address("desktop_address"), read_address("client_address")}, read_address("peer_address")};
 }
 
 }  // namespace vuora
