@@ -40,7 +40,8 @@ EPYC VM with AVX-512 and some other load:
 | `full_gateway.toml`, all 13 Gbps offered | 0.83 | 0.46 | 0.94 | 3.2 to 3.7 |
 | `idle.toml` | 0.45 | 0.12 | 0.38 | 1.7 |
 
-So at most 11% and 20% would be gained, for a second reliable transport with its own congestion control. I did not build it. The idle
-target of 0.8 core is below the 0.82 of bare reading and sending.
+So at most 11% and 20% would be gained, for a second reliable transport with its own congestion control. I did not build it. I first
+concluded that the idle target of 0.8 core is below the cost of bare reading and sending. On a quiet 32-core VM, though, the same three
+stages took 1.02, 0.77 and 0.96 cores for `full_gateway.toml`, and 0.30, 0.11 and 0.28 for `idle.toml`. The gateway takes 2.9 times that roofline when idle.
 
 A loopback MTU of 1,500 makes the kernel acknowledge on arrival and not in `recv`. It gained nothing: 3.98 and 3.87 cores against 3.67 and 3.88.
