@@ -210,3 +210,60 @@ change was aimed at `overlapping_faults`, so its one pass does not show that its
 | Open seeds must fail in exactly their listed clauses. | Stricter than a skip. A passing test run still includes over 50 seeds that break a promise. |
 
 The second reviewer read the checker's changes and their tests, and did not mutate them.
+
+## The fourth audit
+
+Its auditor, a model, wrote none of the audited code, which is ce1467c and a489dae.
+
+### What is newly promised
+
+| Promise | What judges it |
+| --- | --- |
+| Resumption tokens continue sessions on a restarted gateway that reaches no policy table. | `isolated_restart`. That it refuses revoked sessions is left to the process tests. |
+| Endpoints repeat slow dials, so they resume promptly after an outage of the whole fleet. | `isolated_restart`, for outages of 0.1 and 0.3 s. The wide fault search draws longer ones. |
+| Every endpoint has a state file, so its counts survive a crash after the loss of its gateway's host. | `storm_host_loss` kills both ends before they detect the loss. The rig chooses the directory, so the default one is not judged. |
+| In an overload, a light flow may send 100 ms of its share at once, and promise 3 still holds. | `storm_host_loss`, with 130 KB frames from all light flows together, also just after a stall. |
+| Record format 2 books a gap as `unknown` until it is settled, and format 1 stays readable. | `4 ledger_network_loss` on reordering links. Format 2 had no fixture; the unit test now requires one for each version. |
+| A tunnel's bursts stay within 5 ms on the wire. | `3 flow_burst` in `storm_host_loss` and `endpoint_faults` |
+
+### Misses
+
+| Miss | Seen in |
+| --- | --- |
+| On a host that loses CPU time, flows fall under their share: by 10 to 13% in the printed examples, and by 21% in one. Several follow a fall of the link from 20 to 6 Mbps. In two runs, `check` gave exit code 0, and otherwise 3. | 26 windows in the four failed repeats below |
+| On such a host, 22 frames were paced too fast, the first at 1.8 × a steady 20 Mbps link, just after the sessions' first 3 s. | One repeat |
+| A frame's `enqueue_ns` was 0.1 or 0.6 ms before its capture. Probably a preempted worker used a time that it had read earlier. | One frame in each of two repeats |
+| Within 2 s after both ends of a session restarted, slow start paced 3 to 12 frames at 90 Mbps on a steady 30 Mbps link. `check` exempts those 3 s, and the audit does not. | `storm_host_loss`, in two repeats and in one earlier trial |
+| One session resumed 2.04 s after the kill. No gateway ran for the first 0.1 s, so `check` passes it. | `isolated_restart` at seed 101. Both new scenarios were simulated at seeds 101 to 112, and the other 23 runs passed. |
+| Twelve of 23,000 new search seeds break promise 3 (docs/simulator.md). None is diagnosed. | Eight of the nine `fair_share` failures have a gateway pause in their scenario. |
+
+No promise limits overhead, but in a simulated `storm_host_loss`, light sessions with 1% loss in bursts of four sent 4.4 Mbps
+on the wire to show 1.3 Mbps.
+
+### Results
+
+Each repeat of `scripts/audit` is ten scenarios, simulated and real, with 14 million cases and 44 mutations, on an 8-core VM.
+a489dae adds only the two fixes that [fuzzing](audit-robustness.md#fourth-audit) led to. Steal is a share of all CPU time,
+of which about 80% was idle.
+
+| Code | Steal, % | Result |
+| --- | --- | --- |
+| ce1467c | 0.5, 0.4, 0.9 | Passed three times. |
+| With both fixes, before they were committed | 3.5 | **Failed** `capacity_steps` (`pacing_rate`, `wire_rate`) and `gateway_faults` (`fair_share`). |
+| a489dae | 4.5 | **Failed** `overlapping_faults` (`fair_share`) and `storm_host_loss` (`pacing_rate`, `send_times_ordered`). |
+| a489dae | 4.7 | **Failed** `capacity_steps` (`fair_share`, `send_times_ordered`), `isolated_restart` (`fair_share`) and `overlapping_faults` (exit code 3). |
+| a489dae | 6.2 | **Failed** `capacity_steps` and `overlapping_faults` (`fair_share`), and `storm_host_loss` (`pacing_rate`, `wire_rate`). |
+
+So the final code has no passing audit. The failures follow the steal time, and neither fix is on the send path, but I did
+not alternate the two commits. Every simulation passed. No repeat had a violation of promises 1, 4 or 5, a missed deadline, or
+a wrong number in `summary.json` or the report. `sent` in `/metrics` and `status` equalled the relay's count in the five
+scenarios that read them, and in nftables in four.
+
+### Checks changed after they failed
+
+Another model reviewed and accepted both.
+
+| Check | Error | Replacement |
+| --- | --- | --- |
+| `3 pacing_rate` | A frame was sent from 8.995 to 9.042 s, and its link rose at 9 s. Its row had 17.1 Mbps, but the wire stayed near 9.7 Mbps until 9.03 s. | Such a row is held to the higher capacity. The new `3 wire_rate` holds every arrival on a steady link to 1.25 × the capacity at that time. |
+| `counters kernel` | It counts UDP, and `storm_host_loss` is the first counted scenario with tunnels. It lacked exactly the tunnelled sessions' datagrams, and 31 of 109 bytes from an outbound cut, in which clients try the tunnel. | That scenario compares only `/metrics` and `status`. |

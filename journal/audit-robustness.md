@@ -49,7 +49,8 @@ later found in their manuals.
 
 - UDP has no limit per source, so a flood that saturates a worker affects all of its sessions.
 - A peer that opens over 2,048 connections within another's round trip evicts that handshake.
-- No fuzzer covers etcd's responses, whose JSON a library parses, or the values in a run table's rows.
+- No fuzzer covers the values in a run table's rows, the messages between the lab's own processes, or a gateway's own
+  counter slots in shared memory.
 
 ## Ten minutes of fuzzing, and the soak
 
@@ -205,3 +206,41 @@ The p99 delay of a light session, in ms:
 
 In that soak, the busiest gateway sent 75% of its uplink, and its shown payload was 45%. The worst resume took 1.1 s after a
 kill, 1.3 s after a pause, 0.3 s after a drain, and 1.8 s after 80 endpoints restarted together.
+
+## Fourth audit
+
+All runs are of ce1467c, on the loopback of seven 8-core EPYC VMs. The question for separate machines is the second audit's.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| A use after free in the client. After a `Welcome` with connection id 0, which only a faulty gateway sends, the link could become the primary and was then freed without clearing that pointer. | `bad_gateway`, after 50,000 inputs. The three earlier audits had missed it. | The primary is always retired. |
+| Any JSON number was cast to a gateway id: 6e71 was undefined behaviour, and -1 named another gateway. | The new `fleet_member` | Only a 32-bit unsigned integer is accepted. |
+
+The other 19 fuzzers passed 600 s each, with 110,000 to 39 million inputs. `archive_record` and `etcd_response` are new too,
+and `ledger_log` now also scans for one session. With the fixes (a489dae), `fleet_member` and the three session fuzzers
+passed another 600 s, the two failing ones from their earlier corpora.
+
+| Runs | Result | Steal time, % |
+| --- | --- | --- |
+| Fault table, 3 | All exit 0. **Three light gaps of 187 to 216 ms**, at 18 to 23% steal time, and **one picture of 513 ms** in a rolling restart, at 11%. A first attempt printed nothing, because I had left out `libvuora.so`. | 0.2 to 23 |
+| Bad peers, 6 | **Four of 30 p99s doubled**, in bold below. | 0.04 to 0.5 |
+| Soak, 540 sessions | **Exit 1**: `fair_share` broke in 104 of 250,619 windows. Every other clause held. | 2.2 |
+
+The soak's first broken window began at 970.51 s, as a killed gateway's sessions arrived. In one quarter of that second, two
+resident flows of equal weight sent 11.9 and 5.1 Mbps; half a second later they were equal. I did not find the cause, or look
+at the other windows. Resident memory still rose by 1.8 MB in the last nine minutes, while sessions were joining.
+
+The p99 delay of a light session in each bad-peer run, in ms:
+
+| Bad peer | 1 worker | 4 workers |
+| --- | --- | --- |
+| None | 0.48, 0.69, 0.57 | 0.82, 0.82, 0.84 |
+| Flood of about 28,000 forged datagrams | 0.73, 0.53, 0.61 | 0.51, 0.73, 0.62 |
+| 5,000 stalled handshakes | 0.46, 0.51, 0.71 | 0.59, 0.67, **2.50** |
+| Flood of cursor records | 0.50, 0.49, 0.91 | 0.94, 0.86, 0.90 |
+| Flood of audio records | 0.62, 0.62, **1.52** | 0.91, 0.98, 1.24 |
+| Flood of requests whose replies are never read | 0.58, 0.55, 0.69 | **1.82**, 0.80, **1.89** |
+
+To tell noise from a regression, ca14f58 and ce1467c then ran alternately, 12 times each on each of two other VMs. Of 60
+figures each, 3 and 0 doubled at 0.2% steal time, and 13 and 8 at 1.4%. With no bad peer, p99 reached 2.9 ms. So I see no
+regression, but the p99 of 500 frames on these VMs cannot show that the delay never doubles.
