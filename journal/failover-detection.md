@@ -90,3 +90,21 @@ against 0.72 s before, in one run each.
 - Through a tunnel with 1% loss and 60 ms of delay, seven resume keyframes of 80 KB in a row were late. Each repeated one now has
   half the budget, down to 20 KB. On a long path the first one also waited 60 to 90 ms for the client to confirm the epoch, so its
   grant comes later.
+
+## Under steal time
+
+The worst of three runs of the fault table on 8-core VMs with up to 23% steal time. The three gaps over 167 ms came at 18% or more.
+
+| Fault | Median resume, ms | Worst, ms | Worst at 4 Mbps, ms | Longest gap between a light session's frames on another gateway, ms |
+| --- | --- | --- | --- | --- |
+| Kill | 237 | 301 | 251 | 187 |
+| Silent kill | 783 | 1,016 | 767 | 147 |
+| 5 s pause | 773 | 859 | 859 | 166 |
+| Cut from clients to gateway | 868 | 1,054 | 913 | 204 |
+| Cut from gateway to clients | 811 | 879 | 833 | 136 |
+| Cut on the clients' side, both ways | 797 | 882 | 882 | 131 |
+| Cut from desktops to gateway | 813 | 855 | 833 | 162 |
+| Cut from gateway to desktops | 767 | 1,033 | 798 | 216 |
+| Cut on the desktops' side, both ways | 765 | 821 | 798 | 123 |
+| Silent kill while etcd and PostgreSQL are down | 752 | 837 | 797 | 154 |
+| Silent kill and wipe, then the archive wiped | 744 | 790 | 775 | 133 |
