@@ -220,15 +220,17 @@ void Worker::read_streams(StreamSelection selection) {
   for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !readable_streams_.empty();) {
     if (selection == StreamSelection::urgent && streams_[readable_streams_.top().id]->is_deferrable) return;
     Stream& stream = *streams_[readable_streams_.pop()];
-    const Timestamp now = get_monotonic_time();
+    Timestamp now = get_monotonic_time();
     if (stream.socket.get_read_time() > now) {
       paused_streams_.lower_key(stream.socket.get_descriptor(), stream.socket.get_read_time());
       continue;
     }
     stream.socket.prefetch_key();
     shard_.prepare_stream_input(stream.id);
-    const StreamSocket::ReadResult result = stream.socket.receive_records(
-        read_buffer_, now, [&](StreamRecord record) { deliver_record(stream, std::move(record), now); });
+    const StreamSocket::ReadResult result = stream.socket.receive_records(read_buffer_, now, [&](StreamRecord record) {
+      now = get_monotonic_time();  // The read can return a frame that was captured after the previous clock reading.
+      deliver_record(stream, std::move(record), now);
+    });
     ingest_size += result.cost;
     update_epoll(stream);
     if (stream.socket.get_read_time() > now) ++rejection_counts_[Rejection::message_rate_limit];
