@@ -254,8 +254,12 @@ of which about 80% was idle.
 | a489dae | 4.7 | **Failed** `capacity_steps` (`fair_share`, `send_times_ordered`), `isolated_restart` (`fair_share`) and `overlapping_faults` (exit code 3). |
 | a489dae | 6.2 | **Failed** `capacity_steps` and `overlapping_faults` (`fair_share`), and `storm_host_loss` (`pacing_rate`, `wire_rate`). |
 
-So the final code has no passing audit. The failures follow the steal time, and neither fix is on the send path, but I did
-not alternate the two commits. Every simulation passed. No repeat had a violation of promises 1, 4 or 5, a missed deadline, or
+| a489dae, 32 cores | None | **Failed** `send_times_ordered` alone. |
+| With the fix below, 32 cores | Not measured | Passed twice, and **failed** `fair_share` and the exit code once. |
+
+A worker read the clock before its `recv`, so a frame that was captured in between got an `enqueue_ns` before its capture. It now
+reads the clock for each record. I found that by reading, and only the audit tests it. The other failures follow the steal time,
+but the commits were not alternated. Every simulation passed. No repeat had a violation of promises 1, 4 or 5, a missed deadline, or
 a wrong number in `summary.json` or the report. `sent` in `/metrics` and `status` equalled the relay's count in the five
 scenarios that read them, and in nftables in four.
 
