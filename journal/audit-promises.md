@@ -253,7 +253,6 @@ of which about 80% was idle.
 | a489dae | 4.5 | **Failed** `overlapping_faults` (`fair_share`) and `storm_host_loss` (`pacing_rate`, `send_times_ordered`). |
 | a489dae | 4.7 | **Failed** `capacity_steps` (`fair_share`, `send_times_ordered`), `isolated_restart` (`fair_share`) and `overlapping_faults` (exit code 3). |
 | a489dae | 6.2 | **Failed** `capacity_steps` and `overlapping_faults` (`fair_share`), and `storm_host_loss` (`pacing_rate`, `wire_rate`). |
-
 | a489dae, 32 cores | None | **Failed** `send_times_ordered` alone. |
 | With the fix below, 32 cores | Not measured | Passed twice, and **failed** `fair_share` and the exit code once. |
 
