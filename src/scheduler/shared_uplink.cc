@@ -77,9 +77,10 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
 }
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
-  const VirtualTime lookahead =
-      compute_lookahead(std::min(get_storm_share(1), get_service_rate(1) * kMaxLookaheadRateRatio));
-  const VirtualTime credit_unit = compute_lookahead(std::min(get_storm_share(1), get_service_rate(1)));
+  const WireRate storm_share = get_storm_share(1);
+  const WireRate service_rate = get_service_rate(1);
+  const VirtualTime lookahead = compute_lookahead(std::min(storm_share, service_rate * kMaxLookaheadRateRatio));
+  const VirtualTime credit_unit = compute_lookahead(std::min(storm_share, service_rate));
   const std::scoped_lock lock(pacer_mutex_);
   report_time_ = std::max(report_time_, now);
   pacer_.set_max_repayment_rate(max_repayment_rate_);

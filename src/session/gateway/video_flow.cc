@@ -72,8 +72,10 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
   }
   const WireBytes size = connection_.get_path().estimate_frame_size(body.size());
   const bool is_granted = encoder_.record_frame(frame, size);
-  if (is_granted) keyframe_monitor_.record_granted_frame(descriptor->index);
-  if (is_granted) connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
+  if (is_granted) {
+    keyframe_monitor_.record_granted_frame(descriptor->index);
+    connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
+  }
   if (is_granted && repeats_resume) {
     // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
     queue_.discard_frames(LossReason::superseded, now);
@@ -228,7 +230,8 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
   return {.now = now,
           .started_size = get_started_size(),
           .rate = rate,
-          .is_uplink_limited = rate<path_rate, .is_overloaded = encoder_.get_unsolicited_rate()> rate,
+          .is_uplink_limited = path_rate > rate,
+          .is_overloaded = encoder_.get_unsolicited_rate() > rate,
           .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),
           .answer_time = now + encoder_.get_admission().get_answer_delay_bound()};
 }
