@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(vuora VERSION 0.1.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
+project(vuora VERSION 0.2.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
 
 option(VUORA_BUILD_TESTS "Build the unit tests" ON)
 option(VUORA_BUILD_BENCHMARKS "Build the peers and experiments, which need libsrt and liburing" OFF)
@@ -12,6 +12,7 @@ include(cmake/targets.cmake)
 
 add_subdirectory(src)
 if(NOT VUORA_LIBRARY_ONLY)
+  add_subdirectory(lab)
   add_subdirectory(benchmarks EXCLUDE_FROM_ALL)
   add_subdirectory(packaging)
 endif()

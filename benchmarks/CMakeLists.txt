@@ -1,14 +1,14 @@
 foreach(name ledger_cost ledger_history)
   add_executable(${name} ${name}.cc)
-  target_link_libraries(${name} PRIVATE vuora_archive)
+  target_link_libraries(${name} PRIVATE vuora_gateway_archive)
 endforeach()
 
 add_executable(security_cost security_cost.cc)
-target_link_libraries(security_cost PRIVATE vuora_io)
+target_link_libraries(security_cost PRIVATE vuora_platform_io)
 
 add_executable(bad_peer_latency bad_peer_latency.cc)
 target_include_directories(bad_peer_latency PRIVATE ../tests/unit)
-target_link_libraries(bad_peer_latency PRIVATE vuora_gateway vuora_api)
+target_link_libraries(bad_peer_latency PRIVATE vuora_gateway vuora_endpoint_api)
 
 if(VUORA_BUILD_BENCHMARKS)
   add_library(benchmark_support INTERFACE)
@@ -22,6 +22,6 @@ if(VUORA_BUILD_BENCHMARKS)
   target_link_libraries(peer_benchmark PRIVATE benchmark_support vuora_endpoint CLI11::CLI11 PkgConfig::srt)
 
   add_custom_target(benchmark_programs)
-  add_dependencies(benchmark_programs vuora vuora_api peer_benchmark
+  add_dependencies(benchmark_programs vuora vuora-lab vuora_endpoint_api peer_benchmark
                    bad_peer_latency ledger_cost ledger_history security_cost)
 endif()

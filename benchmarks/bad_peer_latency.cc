@@ -5,14 +5,14 @@
 #include <fmt/core.h>
 #include <vuora/vuora.h>
 
+#include "core/transport/datagram_format.h"
 #include "gateway/data_plane.h"
-#include "io/address.h"
-#include "io/process_settings.h"
-#include "io/tcp_socket.h"
-#include "io/udp_socket.h"
+#include "platform/io/address.h"
+#include "platform/io/process_settings.h"
+#include "platform/io/tcp_socket.h"
+#include "platform/io/udp_socket.h"
 #include "support/gateway_fakes.h"
 #include "support/raw_peer.h"
-#include "transport/datagram_format.h"
 
 namespace vuora {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <ctime>
 
-#include "base/time.h"
-#include "io/file_descriptor.h"
+#include "core/base/time.h"
+#include "platform/io/file_descriptor.h"
 
 namespace vuora {
 

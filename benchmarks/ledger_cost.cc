@@ -7,9 +7,9 @@
 #include <random>
 #include <thread>
 
-#include "archive/ledger_service.h"
 #include "cpu_time.h"
-#include "io/clock.h"
+#include "gateway/archive/ledger_service.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 namespace {

@@ -12,10 +12,10 @@
 
 #include <random>
 
-#include "archive/file_storage.h"
-#include "archive/sql_archive.h"
-#include "io/clock.h"
-#include "ledger/history_log.h"
+#include "core/ledger/history_log.h"
+#include "gateway/archive/file_storage.h"
+#include "gateway/archive/sql_archive.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 namespace {

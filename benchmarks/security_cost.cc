@@ -6,14 +6,14 @@
 #include <latch>
 #include <thread>
 
-#include "io/address.h"
-#include "io/clock.h"
-#include "io/key_file.h"
-#include "io/process_settings.h"
-#include "io/tcp_socket.h"
-#include "io/tls_acceptor.h"
-#include "io/tls_handshake.h"
-#include "protocol/gcm_key.h"
+#include "core/protocol/gcm_key.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/key_file.h"
+#include "platform/io/process_settings.h"
+#include "platform/io/tcp_socket.h"
+#include "platform/io/tls_acceptor.h"
+#include "platform/io/tls_handshake.h"
 
 namespace vuora {
 namespace {

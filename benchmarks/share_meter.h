@@ -6,7 +6,7 @@
 #include <numeric>
 #include <vector>
 
-#include "base/time.h"
+#include "core/base/time.h"
 
 namespace vuora {
 

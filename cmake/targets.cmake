@@ -1,27 +1,26 @@
-# Defines the static library vuora_<directory> from every source file in src/<directory>.
-# The remaining arguments are its dependencies.
+# Defines a static library from every source file in `directory`, which is relative to the current source directory.
+# src/core/base becomes vuora_core_base, and lab/check vuora_lab_check. The remaining arguments are its dependencies.
 function(vuora_add_library directory)
-  string(REPLACE "/" "_" target "vuora_${directory}")
-  file(GLOB sources CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/src/${directory}/*.cc")
-  if(sources)
-    add_library(${target} STATIC ${sources})
-    set(scope PUBLIC)
-  else()
-    add_library(${target} INTERFACE)
-    set(scope INTERFACE)
-  endif()
-  target_include_directories(${target} ${scope} "${PROJECT_SOURCE_DIR}/src")
-  target_link_libraries(${target} ${scope} ${ARGN})
+  get_filename_component(directory "${directory}" ABSOLUTE)
+  file(RELATIVE_PATH name "${PROJECT_SOURCE_DIR}" "${directory}")
+  string(REGEX REPLACE "^src/" "" include_prefix "${name}")
+  string(REPLACE "/" "_" target "vuora_${include_prefix}")
+  file(GLOB sources CONFIGURE_DEPENDS "${directory}/*.cc")
+  add_library(${target} STATIC ${sources})
+  string(REGEX REPLACE "/${include_prefix}$" "" include_directory "${directory}")
+  target_include_directories(${target} PUBLIC "${include_directory}")
+  target_link_libraries(${target} PUBLIC ${ARGN})
 endfunction()
 
-# Defines a program in the build directory. The remaining arguments are cli/main.cc and its subcommands' files.
+# Defines a program in the build directory. The remaining arguments are the files of its subcommands.
 function(vuora_add_program name description)
-  add_executable(${name} ${ARGN})
+  set(main_file "${PROJECT_SOURCE_DIR}/src/cli/main.cc")
+  add_executable(${name} "${main_file}" ${ARGN})
   target_link_libraries(${name} PRIVATE CLI11::CLI11)
   # These files only declare options, and optimizing CLI11 triples their compile time.
   target_compile_options(${name} PRIVATE -Og)
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
   target_compile_definitions(${name} PRIVATE VUORA_VERSION="${PROJECT_VERSION}")
-  set_property(SOURCE "${PROJECT_SOURCE_DIR}/src/cli/main.cc" PROPERTY COMPILE_DEFINITIONS
+  set_property(SOURCE "${main_file}" PROPERTY COMPILE_DEFINITIONS
                VUORA_PROGRAM_NAME="${name}" VUORA_PROGRAM_DESCRIPTION="${description}")
 endfunction()

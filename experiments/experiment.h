@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "lab/scenario/scenario.h"
 
 namespace vuora {

@@ -1,5 +1,5 @@
 #include "experiment.h"
-#include "io/process_settings.h"
+#include "platform/io/process_settings.h"
 
 int main(int argc, char** argv) try {
   if (argc != 3) throw vuora::InputError("expected the arguments SCENARIO VARIANT");

@@ -8,14 +8,14 @@
 
 #include <deque>
 
+#include "core/protocol/frame.h"
 #include "cpu_time.h"
 #include "experiment.h"
-#include "io/address.h"
-#include "io/epoll.h"
-#include "io/record_stream.h"
-#include "io/socket_option.h"
-#include "io/tcp_socket.h"
-#include "protocol/frame.h"
+#include "platform/io/address.h"
+#include "platform/io/epoll.h"
+#include "platform/io/record_stream.h"
+#include "platform/io/socket_option.h"
+#include "platform/io/tcp_socket.h"
 #include "traffic.h"
 
 namespace vuora {

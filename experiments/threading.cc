@@ -7,11 +7,11 @@
 #include <deque>
 #include <thread>
 
+#include "core/scheduler/flow_scheduler.h"
 #include "cpu_time.h"
 #include "experiment.h"
-#include "io/clock.h"
 #include "lab/check/distribution.h"
-#include "scheduler/flow_scheduler.h"
+#include "platform/io/clock.h"
 #include "share_meter.h"
 #include "traffic.h"
 

@@ -2,9 +2,9 @@
 
 #include <cstring>
 
-#include "io/address.h"
-#include "io/random.h"
 #include "lab/workload/trace_player.h"
+#include "platform/io/address.h"
+#include "platform/io/random.h"
 
 namespace vuora {
 namespace {

@@ -2,9 +2,9 @@
 
 // A gateway's send path without its protocol: a scenario's frames, cut into bursts, sealed and sent on loopback.
 
-#include "io/udp_socket.h"
+#include "core/protocol/aead.h"
 #include "lab/scenario/scenario.h"
-#include "protocol/aead.h"
+#include "platform/io/udp_socket.h"
 
 namespace vuora {
 

@@ -13,8 +13,8 @@
 
 #include "cpu_time.h"
 #include "endpoints.h"
-#include "io/clock.h"
-#include "io/socket_option.h"
+#include "platform/io/clock.h"
+#include "platform/io/socket_option.h"
 #include "share_meter.h"
 
 namespace vuora {

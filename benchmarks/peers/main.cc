@@ -3,11 +3,11 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "io/address.h"
-#include "io/key_file.h"
-#include "io/process_settings.h"
 #include "load.h"
 #include "peer_gateway.h"
+#include "platform/io/address.h"
+#include "platform/io/key_file.h"
+#include "platform/io/process_settings.h"
 
 int main(int argc, char** argv) try {
   using namespace vuora;

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "io/clock.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 

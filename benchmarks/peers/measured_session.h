@@ -3,9 +3,9 @@
 #include <deque>
 #include <functional>
 
+#include "core/session/endpoint/desktop_session.h"
 #include "lab/check/distribution.h"
 #include "lab/workload/trace_encoder.h"
-#include "session/endpoint/desktop_session.h"
 
 namespace vuora {
 

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "core/protocol/token.h"
 #include "lab/scenario/scenario.h"
 #include "peer_transport.h"
-#include "protocol/token.h"
 
 namespace vuora {
 

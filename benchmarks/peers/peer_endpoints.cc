@@ -1,7 +1,7 @@
 #include <cstring>
 
 #include "endpoints.h"
-#include "io/clock.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 namespace {

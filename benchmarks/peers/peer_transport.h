@@ -2,10 +2,10 @@
 
 #include <memory>
 
-#include "base/enum.h"
-#include "base/socket_address.h"
-#include "protocol/aead.h"
-#include "protocol/types.h"
+#include "core/base/enum.h"
+#include "core/base/socket_address.h"
+#include "core/protocol/aead.h"
+#include "core/protocol/types.h"
 
 namespace vuora {
 

@@ -2,12 +2,12 @@
 #include <future>
 #include <thread>
 
+#include "core/session/endpoint/client_session.h"
 #include "endpoint/endpoint_loop.h"
 #include "endpoints.h"
-#include "io/address.h"
-#include "io/clock.h"
-#include "io/random.h"
-#include "session/endpoint/client_session.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
 
 namespace vuora {
 namespace {

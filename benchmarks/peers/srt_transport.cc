@@ -6,9 +6,9 @@
 #include <thread>
 #include <unordered_map>
 
-#include "io/address.h"
-#include "io/clock.h"
 #include "peer_transport.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 namespace {

@@ -9,11 +9,11 @@
 #include <algorithm>
 #include <unordered_map>
 
-#include "io/clock.h"
-#include "io/epoll.h"
-#include "io/socket_option.h"
-#include "io/tcp_socket.h"
 #include "peer_transport.h"
+#include "platform/io/clock.h"
+#include "platform/io/epoll.h"
+#include "platform/io/socket_option.h"
+#include "platform/io/tcp_socket.h"
 
 namespace vuora {
 namespace {

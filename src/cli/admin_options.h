@@ -1,7 +1,7 @@
 #pragma once
 
-#include "admin/operator_commands.h"
 #include "cli/common_options.h"
+#include "gateway/admin/operator_commands.h"
 #include "gateway/gateway_config.h"
 
 namespace vuora {

@@ -2,9 +2,9 @@
 
 #include <fmt/core.h>
 
-#include "base/parse_number.h"
 #include "cli/command.h"
-#include "text/table_printer.h"
+#include "core/base/parse_number.h"
+#include "platform/text/table_printer.h"
 
 namespace vuora {
 

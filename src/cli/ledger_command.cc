@@ -1,10 +1,10 @@
 #include <iostream>
 
-#include "archive/ledger_table.h"
 #include "cli/common_options.h"
+#include "gateway/archive/ledger_table.h"
 #include "gateway/gateway_config.h"
-#include "io/clock.h"
-#include "text/calendar_time.h"
+#include "platform/io/clock.h"
+#include "platform/text/calendar_time.h"
 
 namespace vuora {
 namespace {

@@ -3,8 +3,8 @@
 #include <map>
 #include <string_view>
 
-#include "base/error.h"
 #include "cli/command.h"
+#include "core/base/error.h"
 
 namespace vuora {
 namespace {

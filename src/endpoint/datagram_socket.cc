@@ -1,11 +1,11 @@
 #include "endpoint/datagram_socket.h"
 
-#include "io/address.h"
-#include "io/clock.h"
-#include "io/socket_option.h"
-#include "protocol/datagram_prefix.h"
+#include "core/protocol/datagram_prefix.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/socket_option.h"
 #ifdef __linux__
-#include "io/udp_socket.h"
+#include "platform/io/udp_socket.h"
 #endif
 
 namespace vuora {

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "endpoint/endpoint_loop.h"
-#include "io/file_descriptor.h"
+#include "platform/io/file_descriptor.h"
 
 namespace vuora {
 

@@ -3,7 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <utility>
 
-#include "io/clock.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 

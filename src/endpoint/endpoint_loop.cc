@@ -8,8 +8,8 @@
 #include <deque>
 
 #include "endpoint/endpoint_driver.h"
-#include "io/clock.h"
-#include "io/wake_moderator.h"
+#include "platform/io/clock.h"
+#include "platform/io/wake_moderator.h"
 
 namespace vuora {
 namespace {

@@ -3,8 +3,8 @@
 #include <functional>
 #include <map>
 
-#include "base/buffer_pool.h"
-#include "session/endpoint/endpoint.h"
+#include "core/base/buffer_pool.h"
+#include "core/session/endpoint/endpoint.h"
 
 namespace vuora {
 

@@ -6,14 +6,14 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "endpoint/datagram_socket.h"
-#include "io/address.h"
-#include "io/clock.h"
-#include "io/record_stream.h"
-#include "io/socket_option.h"
-#include "io/tcp_socket.h"
-#include "io/tls_handshake.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/record_stream.h"
+#include "platform/io/socket_option.h"
+#include "platform/io/tcp_socket.h"
+#include "platform/io/tls_handshake.h"
 
 namespace vuora {
 namespace {

@@ -7,9 +7,9 @@
 #include <boost/crc.hpp>
 #include <set>
 
-#include "base/error.h"
-#include "io/file.h"
-#include "session/endpoint/record_store.h"
+#include "core/base/error.h"
+#include "core/session/endpoint/record_store.h"
+#include "platform/io/file.h"
 
 namespace vuora {
 namespace {

@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "session/endpoint/endpoint_observer.h"
+#include "core/session/endpoint/endpoint_observer.h"
 
 // The file behind an endpoint's RecordStore.
 

@@ -1,12 +1,12 @@
 #include <fmt/core.h>
 
-#include "archive/sql_archive.h"
-#include "base/error.h"
-#include "directory/etcd_client.h"
+#include "core/base/error.h"
+#include "gateway/archive/sql_archive.h"
+#include "gateway/directory/etcd_client.h"
 #include "gateway/gateway_config.h"
-#include "http/http_client.h"
-#include "io/address.h"
-#include "io/key_file.h"
+#include "platform/http/http_client.h"
+#include "platform/io/address.h"
+#include "platform/io/key_file.h"
 
 namespace vuora {
 namespace {

@@ -5,11 +5,11 @@
 
 #include <cmath>
 
+#include "core/protocol/datagram_prefix.h"
 #include "gateway/worker_pool.h"
-#include "io/clock.h"
-#include "io/process_settings.h"
-#include "io/socket_option.h"
-#include "protocol/datagram_prefix.h"
+#include "platform/io/clock.h"
+#include "platform/io/process_settings.h"
+#include "platform/io/socket_option.h"
 
 namespace vuora {
 namespace {

@@ -3,9 +3,9 @@
 #include <functional>
 #include <memory>
 
-#include "io/tls_acceptor.h"
-#include "session/gateway/gateway_core.h"
-#include "session/gateway/gateway_tracer.h"
+#include "core/session/gateway/gateway_core.h"
+#include "core/session/gateway/gateway_tracer.h"
+#include "platform/io/tls_acceptor.h"
 
 namespace vuora {
 

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "gateway/setting.h"
-#include "io/address.h"
-#include "text/quote_text.h"
+#include "platform/io/address.h"
+#include "platform/text/quote_text.h"
 
 namespace vuora {
 namespace {

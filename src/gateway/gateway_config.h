@@ -2,12 +2,12 @@
 
 #include <map>
 
-#include "admin/admin_client.h"
-#include "directory/etcd_config.h"
-#include "directory/fleet_member.h"
-#include "http/http_server.h"
-#include "session/gateway/gateway_core_config.h"
-#include "session/gateway/gateway_limits.h"
+#include "core/session/gateway/gateway_core_config.h"
+#include "core/session/gateway/gateway_limits.h"
+#include "gateway/admin/admin_client.h"
+#include "gateway/directory/etcd_config.h"
+#include "gateway/directory/fleet_member.h"
+#include "platform/http/http_server.h"
 
 namespace vuora {
 

@@ -4,12 +4,12 @@
 
 #include <thread>
 
-#include "base/overloaded.h"
-#include "io/address.h"
-#include "io/clock.h"
-#include "io/file.h"
-#include "io/random.h"
-#include "protocol/hex.h"
+#include "core/base/overloaded.h"
+#include "core/protocol/hex.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/file.h"
+#include "platform/io/random.h"
 
 namespace vuora {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "admin/session_control.h"
-#include "admin/status_service.h"
-#include "archive/ledger_service.h"
-#include "directory/etcd_directory.h"
+#include "gateway/admin/session_control.h"
+#include "gateway/admin/status_service.h"
+#include "gateway/archive/ledger_service.h"
 #include "gateway/data_plane.h"
+#include "gateway/directory/etcd_directory.h"
 #include "gateway/gateway_config.h"
 
 namespace vuora {

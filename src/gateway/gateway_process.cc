@@ -7,8 +7,8 @@
 #include <csignal>
 
 #include "gateway/logging.h"
-#include "io/clock.h"
-#include "io/process_settings.h"
+#include "platform/io/clock.h"
+#include "platform/io/process_settings.h"
 
 namespace vuora {
 namespace {

@@ -4,7 +4,7 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "admin/json_table.h"
+#include "gateway/admin/json_table.h"
 
 namespace vuora {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "archive/sql_connection.h"
+#include "gateway/archive/sql_connection.h"
 
 namespace vuora {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <functional>
 
-#include "base/parse_number.h"
-#include "text/toml_table.h"
+#include "core/base/parse_number.h"
+#include "platform/text/toml_table.h"
 
 namespace vuora {
 

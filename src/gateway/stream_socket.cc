@@ -4,8 +4,8 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
-#include "io/socket_option.h"
-#include "io/udp_socket.h"
+#include "platform/io/socket_option.h"
+#include "platform/io/udp_socket.h"
 
 namespace vuora {
 namespace {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "base/prefetch.h"
-#include "base/token_bucket.h"
-#include "io/record_stream.h"
-#include "io/tls_acceptor.h"
-#include "transport/path_sender.h"
+#include "core/base/prefetch.h"
+#include "core/base/token_bucket.h"
+#include "core/transport/path_sender.h"
+#include "platform/io/record_stream.h"
+#include "platform/io/tls_acceptor.h"
 
 namespace vuora {
 

@@ -4,7 +4,7 @@
 #include <mutex>
 #include <vector>
 
-#include "base/time.h"
+#include "core/base/time.h"
 
 namespace vuora {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "io/wake_moderator.h"
+#include "platform/io/wake_moderator.h"
 
 namespace vuora {
 

@@ -1,8 +1,8 @@
 #include "gateway/worker.h"
 
-#include "io/address.h"
-#include "io/clock.h"
-#include "io/random.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
 
 namespace vuora {
 namespace {

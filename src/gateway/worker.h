@@ -4,13 +4,13 @@
 #include <future>
 #include <mutex>
 
-#include "base/prefetch.h"
+#include "core/base/prefetch.h"
+#include "core/session/gateway/gateway_shard.h"
 #include "gateway/stream_socket.h"
 #include "gateway/wake_policy.h"
-#include "io/epoll.h"
-#include "io/event_counter.h"
-#include "io/udp_socket.h"
-#include "session/gateway/gateway_shard.h"
+#include "platform/io/epoll.h"
+#include "platform/io/event_counter.h"
+#include "platform/io/udp_socket.h"
 
 namespace vuora {
 

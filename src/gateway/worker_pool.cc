@@ -2,9 +2,9 @@
 
 #include <poll.h>
 
-#include "io/clock.h"
-#include "io/process_settings.h"
-#include "io/wake_moderator.h"
+#include "platform/io/clock.h"
+#include "platform/io/process_settings.h"
+#include "platform/io/wake_moderator.h"
 
 namespace vuora {
 namespace {

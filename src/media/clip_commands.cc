@@ -2,12 +2,12 @@
 #include <cstring>
 #include <system_error>
 
-#include "base/error.h"
+#include "core/base/error.h"
+#include "core/protocol/codec.h"
 #include "media/clip_reader.h"
 #include "media/commands.h"
 #include "media/receiving_session.h"
 #include "media/sending_session.h"
-#include "protocol/codec.h"
 
 namespace vuora {
 namespace {

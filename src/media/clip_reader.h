@@ -1,6 +1,6 @@
 #pragma once
 
-#include "clip/access_unit_parser.h"
+#include "media/clip/access_unit_parser.h"
 #include "media/libav.h"
 
 namespace vuora {

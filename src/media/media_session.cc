@@ -9,7 +9,7 @@
 #include <thread>
 #include <utility>
 
-#include "base/error.h"
+#include "core/base/error.h"
 
 namespace vuora {
 namespace {

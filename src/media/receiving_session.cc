@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "protocol/codec.h"
+#include "core/protocol/codec.h"
 
 namespace vuora {
 namespace {

@@ -3,7 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
 #include "media/input_event.h"
 #include "media/media_session.h"
 

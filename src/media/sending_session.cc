@@ -1,6 +1,6 @@
 #include "media/sending_session.h"
 
-#include "protocol/codec.h"
+#include "core/protocol/codec.h"
 
 namespace vuora {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
 #include "media/input_event.h"
 #include "media/media_session.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
 #include "media/libav.h"
 
 namespace vuora {

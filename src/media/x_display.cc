@@ -7,8 +7,8 @@
 
 #include <set>
 
-#include "base/error.h"
-#include "io/file_descriptor.h"
+#include "core/base/error.h"
+#include "platform/io/file_descriptor.h"
 
 namespace vuora {
 namespace {

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "directory/etcd_client.h"
-#include "directory/fleet_member.h"
+#include "gateway/directory/etcd_client.h"
+#include "gateway/directory/fleet_member.h"
 #include "target_support.h"
 #include "targets.h"
 

@@ -4,7 +4,7 @@
 #include <iostream>
 #include <map>
 
-#include "base/error.h"
+#include "core/base/error.h"
 #include "targets.h"
 
 namespace vuora {

@@ -1,19 +1,19 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "clip/access_unit_parser.h"
-#include "io/address.h"
-#include "io/key_file.h"
+#include "core/ledger/connection_history.h"
+#include "core/ledger/log_format.h"
+#include "core/ledger/memory_storage.h"
+#include "core/protocol/client_hello.h"
+#include "core/protocol/codec.h"
+#include "core/protocol/stream_record.h"
 #include "lab/records/table_part.h"
 #include "lab/scenario/trace_reader.h"
-#include "ledger/connection_history.h"
-#include "ledger/log_format.h"
-#include "ledger/memory_storage.h"
-#include "protocol/client_hello.h"
-#include "protocol/codec.h"
-#include "protocol/stream_record.h"
+#include "media/clip/access_unit_parser.h"
+#include "platform/io/address.h"
+#include "platform/io/key_file.h"
+#include "platform/text/calendar_time.h"
 #include "target_support.h"
 #include "targets.h"
-#include "text/calendar_time.h"
 
 namespace vuora {
 

@@ -1,8 +1,8 @@
-#include "admin/access_rules.h"
-#include "admin/peer_channel.h"
-#include "admin/request_fields.h"
+#include "core/protocol/codec.h"
+#include "gateway/admin/access_rules.h"
+#include "gateway/admin/peer_channel.h"
+#include "gateway/admin/request_fields.h"
 #include "gateway/gateway_config.h"
-#include "protocol/codec.h"
 #include "target_support.h"
 #include "targets.h"
 

@@ -1,8 +1,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "session_gateway/test_gateway.h"
+#include "core/session/gateway/test_gateway.h"
+#include "core/transport/datagram_format.h"
 #include "targets.h"
-#include "transport/datagram_format.h"
 
 namespace vuora {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <stdexcept>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
+#include "platform/text/text_file.h"
 #include "support/temporary_directory.h"
-#include "text/text_file.h"
 
 namespace vuora {
 

@@ -2,7 +2,7 @@
 
 // A target may throw InputError. Any other exception, sanitizer report, hang or excess of memory is a finding.
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
 
 namespace vuora {
 

@@ -23,7 +23,7 @@ def root(packages, tmp_path):
 
 def test_gateway_needs_no_media_library_and_libvuora_no_server_library(packages):
     dependencies = {name: run_program("dpkg-deb", "--field", path, "Depends").stdout for name, path in packages.items()}
-    assert dependencies.keys() == {"vuora-gateway", "vuora-media", "libvuora0", "libvuora-dev"}
+    assert dependencies.keys() == {"vuora-gateway", "vuora-lab", "vuora-media", "libvuora0", "libvuora-dev"}
     assert "libpq" in dependencies["vuora-gateway"] and "libavcodec" in dependencies["vuora-media"]
     assert not re.search("libav|libsw|libsdl|libx11|libxext|libxtst|libxcb", dependencies["vuora-gateway"])
     assert not re.search("libpq|sqlite|httplib|prometheus|libav", dependencies["libvuora0"])
@@ -42,7 +42,13 @@ def test_packaged_configuration_and_unit_are_valid(root):
     run_program("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
 
-def test_main_job_runs_from_the_package(root, tmp_path):
+def test_lab_command_names_the_missing_package(root):
+    result = run_program(root / "usr/bin/vuora", "simulate", "--help", check=False)
+    assert result.returncode == 3 and "package vuora-lab" in result.stderr
+
+
+def test_main_job_runs_from_the_packages(packages, root, tmp_path):
+    run_program("dpkg-deb", "--extract", packages["vuora-lab"], root)
     (tmp_path / "scenario.toml").write_text("""
         duration_s = 3
         warmup_s = 1

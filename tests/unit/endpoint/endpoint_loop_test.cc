@@ -5,10 +5,10 @@
 
 #include <future>
 
-#include "io/clock.h"
-#include "io/record_stream.h"
-#include "io/tcp_socket.h"
-#include "io/test_acceptor.h"
+#include "platform/io/clock.h"
+#include "platform/io/record_stream.h"
+#include "platform/io/tcp_socket.h"
+#include "platform/io/test_acceptor.h"
 
 namespace vuora {
 namespace {

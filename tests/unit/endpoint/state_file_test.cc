@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "io/file.h"
-#include "session/endpoint/record_store.h"
+#include "core/session/endpoint/record_store.h"
+#include "platform/io/file.h"
 #include "support/temporary_directory.h"
 
 namespace vuora {

@@ -5,13 +5,13 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
-#include "io/address.h"
-#include "io/tcp_socket.h"
-#include "io/tls_handshake.h"
-#include "io/udp_socket.h"
+#include "core/transport/datagram_format.h"
+#include "platform/io/address.h"
+#include "platform/io/tcp_socket.h"
+#include "platform/io/tls_handshake.h"
+#include "platform/io/udp_socket.h"
 #include "support/gateway_fakes.h"
 #include "support/raw_peer.h"
-#include "transport/datagram_format.h"
 
 namespace vuora {
 namespace {

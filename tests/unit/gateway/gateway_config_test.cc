@@ -4,9 +4,9 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
-#include "base/error.h"
+#include "core/base/error.h"
+#include "platform/text/text_file.h"
 #include "support/temporary_directory.h"
-#include "text/text_file.h"
 
 namespace vuora {
 namespace {

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 #include <poll.h>
 
-#include "io/address.h"
-#include "io/clock.h"
-#include "io/tcp_socket.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/tcp_socket.h"
 #include "support/gateway_fakes.h"
 #include "support/raw_peer.h"
 

@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "ledger/ledger_sink.h"
-#include "session/gateway/access_policy.h"
+#include "core/ledger/ledger_sink.h"
+#include "core/session/gateway/access_policy.h"
 
 namespace vuora {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "lab/scenario/scenario.h"
+#include "platform/text/text_file.h"
 #include "support/temporary_directory.h"
-#include "text/text_file.h"
 
 namespace vuora {
 

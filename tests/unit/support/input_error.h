@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "base/error.h"
+#include "core/base/error.h"
 
 namespace vuora {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <random>
 
-#include "base/bytes.h"
+#include "core/base/bytes.h"
 
 namespace vuora {
 

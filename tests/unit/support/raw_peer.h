@@ -1,9 +1,9 @@
 #pragma once
 
-#include "io/record_stream.h"
-#include "io/tls_handshake.h"
-#include "protocol/codec.h"
-#include "protocol/messages.h"
+#include "core/protocol/codec.h"
+#include "core/protocol/messages.h"
+#include "platform/io/record_stream.h"
+#include "platform/io/tls_handshake.h"
 #include "support/wait_until.h"
 
 namespace vuora {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <thread>
 
-#include "io/clock.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 

@@ -1,0 +1,89 @@
+#include "lab/check/check.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <ostream>
+#include <sstream>
+
+#include "lab/check/analysis.h"
+#include "platform/text/text_file.h"
+
+namespace vuora {
+namespace {
+
+/// A fleet of 40 gateways fits. summary.json has every row.
+constexpr std::size_t kMaxPrintedRowCount = 48;
+constexpr EnumArray<Verdict, int> kExitCodes{{0, kExitRunInvalid, kExitPromiseBroken}};
+
+void print_rows(std::ostream& output, TableFormat format, const ResultTable& table, std::size_t row_count) {
+  TablePrinter printer(output, format, table.column_names);
+  for (const std::vector<Cell>& row : std::span(table.rows).first(row_count)) printer.add_row(row);
+  printer.finish_table();
+}
+
+void print_table(std::ostream& output, const ResultTable& table) {
+  if (table.rows.empty()) return;
+  const std::size_t row_count = std::min(table.rows.size(), kMaxPrintedRowCount);
+  output << table.title << '\n';
+  print_rows(output, TableFormat::table, table, row_count);
+  if (row_count < table.rows.size()) {
+    output << fmt::format("({} more rows in {})\n", table.rows.size() - row_count, kSummaryFileName);
+  }
+  output << '\n';
+}
+
+nlohmann::ordered_json convert_to_json(const ResultTable& table) {
+  std::stringstream text;
+  print_rows(text, TableFormat::json, table, table.rows.size());
+  return nlohmann::ordered_json::parse(text);
+}
+
+ResultTable build_figure_table(const RunAnalysis& analysis, std::string_view RunFigure::* label) {
+  ResultTable table{"figures", "Whole run"};
+  for (const RunFigure& figure : analysis.figures) table.add_row({{"figure", figure.*label}, {"value", figure.value}});
+  return table;
+}
+
+ResultTable build_promise_table(const RunAnalysis& analysis) {
+  ResultTable table{"promises", "Promises"};
+  for (const PromiseResult& promise : analysis.promises) {
+    table.add_row({{"promise", table.rows.size() + 1},
+                   {"verdict", get_enum_name(promise.verdict)},
+                   {"statement", promise.statement}});
+  }
+  return table;
+}
+
+nlohmann::ordered_json build_summary(const RunRecords& run, const RunAnalysis& analysis) {
+  nlohmann::ordered_json summary{{"scenario", run.status.scenario_name},
+                                 {"kind", get_enum_name(run.status.kind)},
+                                 {"seed", run.scenario.seed},
+                                 {"exit_code", kExitCodes[analysis.verdict]},
+                                 {"failures", analysis.failures},
+                                 {"promises", convert_to_json(build_promise_table(analysis))}};
+  for (const auto& row : convert_to_json(build_figure_table(analysis, &RunFigure::name))) {
+    summary["figures"][row["figure"].get<std::string>()] = row["value"];
+  }
+  for (const ResultTable& table : analysis.tables) summary[table.name] = convert_to_json(table);
+  for (const Clause clause : kEnumValues<Clause>) {
+    summary["clauses"][static_cast<std::size_t>(clause)]["examples"] = analysis.clauses[clause].examples;
+  }
+  return summary;
+}
+
+}  // namespace
+
+CheckResult check_run(const std::filesystem::path& run_directory, std::ostream& output) {
+  const RunRecords run(run_directory);
+  const RunAnalysis analysis = analyze_run(run);
+  write_text_file(run_directory / kSummaryFileName, build_summary(run, analysis).dump(2) + '\n');
+  for (const ResultTable& table : analysis.tables) print_table(output, table);
+  print_table(output, build_figure_table(analysis, &RunFigure::description));
+  print_table(output, build_promise_table(analysis));
+  for (const std::string& failure : analysis.failures) output << format_cell(failure) << '\n';
+  output << describe_verdict(analysis.verdict) << '\n';
+  return {kExitCodes[analysis.verdict], analysis.failures};
+}
+
+}  // namespace vuora

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/base/enum.h"
+
+namespace vuora {
+
+/// The separately judged parts of the promises, in the order of the promises. docs/promises.md defines each.
+VUORA_ENUM(Clause, one_outcome, frame_order, checksum, reference_chain, true_reason, input_order, send_deadline,
+           queue_time, show_deadline, fair_share, flow_burst, pacing_rate, gateway_burst, ledger_balance, ledger_sent,
+           ledger_delivery, ledger_discards, resume_time, resume_keyframe, keyframe_size, failover_cause,
+           session_start);
+
+/// Returns the number, from 1, of the promise that `clause` belongs to.
+[[nodiscard]] constexpr std::size_t get_promise_number(Clause clause) {
+  if (clause >= Clause::resume_time) return 5;
+  if (clause >= Clause::ledger_balance) return 4;
+  if (clause >= Clause::fair_share) return 3;
+  return clause >= Clause::send_deadline ? 2 : 1;
+}
+
+/// The checks run on separate threads, and each updates its own clauses, so each has its own cache line.
+struct alignas(64) ClauseResult {
+  static constexpr std::size_t kMaxExampleCount = 5;
+
+  std::int64_t judged_count = 0;
+  std::int64_t exempt_count = 0;  // Cases that the promise does not cover.
+  std::int64_t violation_count = 0;
+  std::int64_t inconclusive_count = 0;  // Failed cases that a delay of the test rig can explain.
+  std::vector<std::string> examples;    // Of violations, or else of inconclusive cases.
+
+  /// Counts one case. `describe_failure` returns its text, and is called only for the first few that fail.
+  void judge_case(bool is_satisfied, const auto& describe_failure) {
+    judge_timed_case(is_satisfied, [] { return false; }, describe_failure);
+  }
+
+  /// The same for a case that depends on the test rig's timing. `is_explained_by_rig` is called if it fails.
+  void judge_timed_case(bool is_satisfied, const auto& is_explained_by_rig, const auto& describe_failure) {
+    ++judged_count;
+    if (is_satisfied) return;
+    if (is_explained_by_rig()) {
+      ++inconclusive_count;
+      if (violation_count > 0) return;
+    } else if (violation_count++ == 0) {
+      examples.clear();
+    }
+    if (examples.size() < kMaxExampleCount) examples.push_back(describe_failure());
+  }
+};
+
+using ClauseResults = EnumArray<Clause, ClauseResult>;
+
+}  // namespace vuora

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "core/base/socket_address.h"
+#include "platform/io/file_descriptor.h"
+
+namespace vuora {
+
+/// Reserves ports for other processes to bind, and to bind again after a restart. It claims a block of ports outside
+/// the ephemeral range by listening on the block's first port, so concurrent allocators never return the same port.
+class PortAllocator {
+ public:
+  /// Returns a loopback address whose port is free for TCP and UDP. Throws std::runtime_error if none is left.
+  [[nodiscard]] SocketAddress allocate_address(IpVersion ip_version = IpVersion::v4);
+
+ private:
+  /// Low ports pass more firewalls between hosts. Well-known services use the ones below.
+  std::uint16_t next_port_ = 10'240;
+  std::vector<FileDescriptor> block_locks_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,154 @@
+#pragma once
+
+// The rows of a run's tables. Times count from the scenario's time 0. Every row is a trivially copyable aggregate.
+
+#include <cstring>
+
+#include "core/protocol/ledger_records.h"
+#include "core/scheduler/uplink_status.h"
+#include "lab/scenario/scenario.h"
+
+namespace vuora {
+
+/// The time of something that did not happen. It is exported as an empty field.
+inline constexpr Duration kNoTime = Duration::min();
+
+struct CapturedRow {
+  static constexpr std::string_view kTableName = "captured";
+  std::uint32_t session_id = 0;
+  std::uint32_t size_bytes = 0;
+  std::int64_t frame_index = 0;
+  Duration capture_time{};
+  std::int64_t reference_index = -1;
+  std::uint64_t checksum = 0;
+  float target_mbps = 0;  // The rate target that the encoder was obeying.
+  bool is_keyframe = false;
+};
+
+struct OutcomeRow {
+  static constexpr std::string_view kTableName = "outcomes";
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  std::int64_t frame_index = 0;
+  Duration time{};
+  std::uint64_t checksum = 0;
+  bool is_shown = false;
+  bool is_decoded = false;
+  LossReason reason = LossReason::unknown;
+};
+
+struct WireRow {
+  static constexpr std::string_view kTableName = "wire";
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  Duration time{};
+  std::uint32_t datagram_count = 0;
+  std::uint32_t wire_bytes = 0;
+};
+
+VUORA_ENUM(RelayDropCause, uplink_queue, link_queue, random_loss, mtu, udp_blocked, partition, stale_address,
+           client_absent);
+
+/// Rows with the same session, gateway and cause add up.
+struct RelayDropRow {
+  static constexpr std::string_view kTableName = "relay_drops";
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  Duration time{};
+  std::uint32_t datagram_count = 0;
+  std::uint32_t wire_bytes = 0;
+  RelayDropCause cause = RelayDropCause::uplink_queue;
+};
+
+struct SendRow {
+  static constexpr std::string_view kTableName = "sends";
+  std::uint32_t session_id = 0;
+  GatewayId gateway = 0;
+  std::int64_t frame_index = 0;
+  Duration enqueue_time{};
+  Duration first_send_time = kNoTime;
+  Duration last_send_time = kNoTime;
+  Duration dequeue_time{};
+  float pacing_mbps = 0;
+  float estimate_mbps = 0;
+  bool is_discarded = false;
+  LossReason reason = LossReason::unknown;
+  std::uint8_t shard_index = 0;
+};
+
+VUORA_ENUM(MessageChannel, cursor, input, audio_down, audio_up);
+VUORA_ENUM(MessageStage, sent, received, unconfirmed);
+
+/// One end's observation of a message. The `messages` table joins both ends.
+struct MessageRow {
+  static constexpr std::string_view kTableName = "messages";
+  std::uint32_t session_id = 0;
+  MessageChannel channel = MessageChannel::cursor;
+  MessageStage stage = MessageStage::sent;
+  std::int64_t message_index = 0;
+  Duration time{};
+};
+
+struct UplinkRow {
+  static constexpr std::string_view kTableName = "uplink";
+  GatewayId gateway = 0;
+  Duration time{};
+  UplinkStatus status;
+};
+
+/// `state` and `cause` are NUL-terminated names, so that the checker shares no type with the ledger.
+struct LedgerRow {
+  static constexpr std::string_view kTableName = "ledger";
+  std::uint32_t session_id = 0;
+  Epoch epoch = 0;
+  GatewayId gateway = 0;
+  bool is_complete = true;  // False if the record may lack its tail.
+  std::array<char, 16> state{};
+  std::array<char, 32> cause{};
+  Traffic traffic;
+
+  [[nodiscard]] std::string_view get_state() const { return {state.data(), ::strnlen(state.data(), state.size())}; }
+  [[nodiscard]] std::string_view get_cause() const { return {cause.data(), ::strnlen(cause.data(), cause.size())}; }
+};
+
+struct EventRow {
+  static constexpr std::string_view kTableName = "events";
+  Duration time{};
+  Duration end_time = kNoTime;    // When a pause, restart, partition or outage really ended.
+  std::uint32_t event_index = 0;  // In Scenario::events.
+};
+
+VUORA_ENUM(ProcessRole, gateway, desktop, client, relay);
+
+struct ProcessRow {
+  static constexpr std::string_view kTableName = "processes";
+  ProcessRole role = ProcessRole::gateway;
+  std::uint32_t index = 0;
+  double cpu_s = 0;
+  std::int64_t max_rss_bytes = 0;
+};
+
+inline constexpr Duration kMinRigDelay = 2ms;
+
+/// A desktop, client or relay thread ran over kMinRigDelay late, or the relay's own socket overflowed.
+/// The checker decides from these rows whether the test rig invalidated the run.
+struct RigDelayRow {
+  static constexpr std::string_view kTableName = "rig_delays";
+  ProcessRole role = ProcessRole::relay;
+  std::uint32_t index = 0;
+  Duration time{};  // When the delay ended.
+  Duration lateness{};
+  std::uint32_t overflow_count = 0;
+};
+
+/// How busy the cores of one host of a real run were.
+struct HostLoadRow {
+  static constexpr std::string_view kTableName = "host_load";
+  std::uint32_t host_index = 0;
+  Duration start_time{};
+  Duration end_time{};
+  double idle_percent = 0;
+  double steal_percent = 0;  // Of the time in which the cores had work: what the hypervisor gave to others.
+};
+
+}  // namespace vuora

@@ -1,0 +1,83 @@
+#include "lab/runner/host_group.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include "lab/relay/host_connection.h"
+#include "platform/io/clock.h"
+#include "platform/io/tcp_socket.h"
+
+namespace vuora {
+namespace {
+
+/// Covers the slowest step that a host waits for: the others' file transfers.
+constexpr Duration kPeerTimeout = 10min;
+/// The sample with the shortest round trip is used.
+constexpr int kClockSampleCount = 32;
+constexpr std::size_t kReadSize = 256'000;
+
+}  // namespace
+
+HostChannel::HostChannel(TlsConnection connection, std::size_t peer_host_index)
+    : peer_host_index_(peer_host_index),
+      stream_(std::move(connection.socket), connection.secrets.stream, kMaxMessageSize, pool_),
+      scratch_(kReadSize) {}
+
+void HostChannel::check_connection() {
+  if (!received_messages_.empty()) return;
+  stream_.receive_records(scratch_,
+                          [this](StreamRecord record) { received_messages_.push_back(std::move(record.body)); });
+  if (received_messages_.empty() && stream_.has_failed()) {
+    throw std::runtime_error(fmt::format("the run failed on host {}; its output has the cause", peer_host_index_));
+  }
+}
+
+void HostChannel::send_bytes(ByteView bytes) {
+  stream_.queue_message(bytes);
+  for (stream_.flush_output(); stream_.get_unsent_size() > 0; stream_.flush_output()) wait_for_peer(POLLOUT);
+}
+
+ByteView HostChannel::receive_bytes() {
+  for (check_connection(); received_messages_.empty(); check_connection()) wait_for_peer(POLLIN);
+  current_message_ = std::move(received_messages_.front());
+  received_messages_.pop_front();
+  return current_message_.get_bytes();
+}
+
+void HostChannel::wait_for_peer(short events) const {
+  if (wait_for_socket(stream_.get_socket(), events, get_monotonic_time() + kPeerTimeout)) return;
+  throw std::runtime_error(fmt::format("host {} did not answer for {} s", peer_host_index_, to_seconds(kPeerTimeout)));
+}
+
+HostGroup::HostGroup(std::size_t host_index, std::size_t host_count, const SocketAddress& address,
+                     const ClusterKey& key)
+    : host_index_(host_index) {
+  if (!is_first_host()) {
+    channels_.emplace_back(connect_host(address, key, host_index), 0);
+  } else if (host_count > 1) {
+    for (TlsConnection& connection : accept_hosts(address, key, 1, host_count)) {
+      channels_.emplace_back(std::move(connection), channels_.size() + 1);
+    }
+  }
+}
+
+HostClockOffset HostGroup::measure_clock_offset() {
+  HostClockOffset best{.max_error = is_first_host() ? 0ns : Duration::max()};
+  for (HostChannel& channel : channels_) {
+    for (int index = 0; index < kClockSampleCount; ++index) {
+      if (is_first_host()) {
+        channel.receive_message<int>();
+        channel.send_message(get_monotonic_time());
+        continue;
+      }
+      const Timestamp send_time = get_monotonic_time();
+      channel.send_message(index);
+      const auto remote_time = channel.receive_message<Timestamp>();
+      const Duration half_round_trip = (get_monotonic_time() - send_time) / 2;
+      if (half_round_trip < best.max_error) best = {send_time + half_round_trip - remote_time, half_round_trip};
+    }
+  }
+  return best;
+}
+
+}  // namespace vuora

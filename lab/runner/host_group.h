@@ -1,0 +1,84 @@
+#pragma once
+
+#include <deque>
+
+#include "core/protocol/codec.h"
+#include "platform/io/record_stream.h"
+#include "platform/io/tls_handshake.h"
+
+namespace vuora {
+
+/// Blocking messages between two `vuora run` processes. Throws std::runtime_error if the other one is gone.
+class HostChannel {
+ public:
+  static constexpr std::size_t kMaxMessageSize = 4'000'000;
+
+  HostChannel(TlsConnection connection, std::size_t peer_host_index);
+
+  template <typename Message>
+  void send_message(const Message& message) {
+    send_bytes(encoder_.encode_message(message));
+  }
+
+  /// A ByteView in the result is valid until the next call.
+  template <typename Message>
+  Message receive_message() {
+    return Decoder(receive_bytes()).decode_value<Message>().value();
+  }
+
+  /// Throws if the connection has ended. Never blocks.
+  void check_connection();
+
+ private:
+  void send_bytes(ByteView bytes);
+  ByteView receive_bytes();
+  void wait_for_peer(short events) const;
+
+  std::size_t peer_host_index_;
+  BufferPool pool_;
+  RecordStream stream_;
+  Encoder encoder_;
+  ByteVector scratch_;
+  std::deque<PooledBuffer> received_messages_;
+  PooledBuffer current_message_;
+};
+
+/// This host's monotonic clock minus host 0's.
+struct HostClockOffset {
+  Duration offset{};
+  Duration max_error{};  // Half the round trip of the measurement.
+};
+
+/// The `vuora run` processes of one run, each connected to host 0. They exchange only data. Every host must make the
+/// same calls in the same order. With one host, each call returns at once.
+class HostGroup {
+ public:
+  /// `address` is where host 0 listens.
+  HostGroup(std::size_t host_index, std::size_t host_count, const SocketAddress& address, const ClusterKey& key);
+
+  /// Returns every host's `value`, by host.
+  template <typename Value>
+  std::vector<Value> exchange_values(const Value& value) {
+    if (!is_first_host()) {
+      channels_.front().send_message(value);
+      return channels_.front().receive_message<std::vector<Value>>();
+    }
+    std::vector<Value> values{value};
+    for (HostChannel& channel : channels_) values.push_back(channel.receive_message<Value>());
+    for (HostChannel& channel : channels_) channel.send_message(values);
+    return values;
+  }
+
+  void wait_for_hosts() { exchange_values(0); }
+  [[nodiscard]] HostClockOffset measure_clock_offset();
+
+  [[nodiscard]] bool is_first_host() const { return host_index_ == 0; }
+  /// Host 0 has one for each other host, and those have one to host 0.
+  [[nodiscard]] std::deque<HostChannel>& get_channels() { return channels_; }
+
+ private:
+  std::size_t host_index_;
+  std::deque<HostChannel> channels_;
+};
+
+}  // namespace vuora

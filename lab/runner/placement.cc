@@ -1,0 +1,198 @@
+#include "lab/runner/placement.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numeric>
+
+#include "core/session/endpoint/gateway_ranking.h"
+
+namespace vuora {
+namespace {
+
+/// The approximate cost of each of the desktop, the client and the relay; see journal/test-rig.md.
+constexpr Duration kCpuTimePerEvent = 40us;  // For a frame, a cursor update, an input event or an audio message.
+constexpr double kCoresPerGbps = 0.2;
+/// A busier thread queues work, which adds to the measured frame delay.
+constexpr double kTargetCoresPerThread = 0.35;
+/// The heartbeats, echoes and checkpoints of a session that has a standby.
+constexpr double kFailoverEventHz = 50;
+/// With fewer, dividing a gateway's sessions by their standby would give uneven parts.
+constexpr std::uint32_t kMinStandbyCountPerHost = 4;
+/// Faster sessions stay on their gateway's host: they load the network between hosts more than they load a core.
+constexpr PayloadRate kMaxRemoteSessionRate = PayloadRate::from_mbps(2);
+/// Above this rate, dividing bursts into chunks of 1 ms takes over 3% of a host's CPU time.
+constexpr PayloadRate kMaxChunkedRatePerCore = PayloadRate::from_mbps(500);
+/// After a failover, the relay carries the keyframes of several uplinks at once, so it gets more of any spare cores.
+constexpr double kRelayPeakFactor = 1.5;
+/// Each relay thread has a UDP socket for each gateway. This leaves most of a usual descriptor limit to the sessions.
+constexpr std::uint32_t kMaxRelaySocketCount = 4'096;
+
+PayloadRate compute_mean_rate(const FrameTrace& trace, double size_scale) {
+  PayloadBytes total_size;
+  for (const TraceFrame& frame : trace.frames) total_size += frame.size;
+  return total_size / trace.period * size_scale;
+}
+
+PayloadRate compute_initial_rate(const Group& group) {
+  return group.trace ? compute_mean_rate(*group.trace, group.size_scale) : group.max_rate;
+}
+
+/// Returns the cores that one session of the group needs in one role, during its busiest activity.
+double estimate_session_load(const Scenario& scenario, std::size_t group_index) {
+  const Group& group = scenario.groups[group_index];
+  PayloadRate rate = compute_initial_rate(group);
+  PayloadBytes forced_size;
+  for (const Event& event : scenario.events) {
+    if (event.group_index != group_index) continue;
+    if (event.trace) rate = std::max(rate, compute_mean_rate(*event.trace, event.size_scale));
+    forced_size += event.keyframe_size;
+  }
+  if (group.adaptive) rate = std::min(rate, group.max_rate);
+  const double frame_hz =
+      group.trace ? static_cast<double>(group.trace->frames.size()) / to_seconds(group.trace->period) : 60;
+  const double failover_hz = scenario.cluster.gateway_count > 1 ? kFailoverEventHz : 0;
+  const double event_hz = frame_hz + failover_hz + group.cursor_hz + group.input_hz + (2 * group.audio_hz);
+  return (event_hz * to_seconds(kCpuTimePerEvent)) +
+         (kCoresPerGbps * (rate + forced_size / scenario.duration).to_mbps() / 1'000);
+}
+
+/// On a host with spare cores, coalescing wake-ups only adds delay. On a full one it saves a quarter of the rig's CPU
+/// time, and threads would wait longer for a core without it. Many threads also wait longer, so that they do not
+/// multiply the cost; see journal/test-rig.md.
+Duration choose_wake_interval(double utilization, double thread_count) {
+  constexpr Duration kWakeIntervalPerThread = 30us;
+  constexpr Duration kMaxWakeInterval = 600us;
+  constexpr double kLowUtilization = 0.5;
+  const double fraction = std::clamp(utilization - kLowUtilization, 0.0, 1.0);
+  return from_seconds(std::clamp(to_seconds(kWakeIntervalPerThread) * thread_count,
+                                 to_seconds(kMaxWakeInterval) * fraction, to_seconds(kMaxWakeInterval)));
+}
+
+/// Returns the gateways in the order in which a session chooses its primary and its standby.
+std::vector<GatewayId> rank_session_gateways(SessionId session_id, std::uint32_t gateway_count) {
+  std::vector<GatewayId> gateways(gateway_count);
+  std::iota(gateways.begin(), gateways.end(), 0);
+  std::ranges::sort(gateways, std::greater{},
+                    [&](GatewayId gateway) { return compute_rendezvous_score(session_id, gateway); });
+  return gateways;
+}
+
+bool is_killed(const Scenario& scenario, GatewayId gateway) {
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    return event.action == Action::kill_gateway && event.gateway == gateway;
+  });
+}
+
+/// The hosts without a gateway form a grid. A session's primary selects the row and its standby the column, so each
+/// host uses few trunks, and no trunk carries a large part of a gateway's traffic.
+std::uint32_t choose_spare_index(std::span<const GatewayId> ranked_gateways, std::uint32_t spare_count,
+                                 std::vector<std::uint32_t>& link_counts) {
+  const std::size_t gateway_count = ranked_gateways.size();
+  auto row_count = static_cast<std::uint32_t>(std::sqrt(spare_count));
+  while (spare_count % row_count != 0 || gateway_count % row_count != 0) --row_count;
+  const std::uint32_t column_count = spare_count / row_count;
+  const std::uint32_t row = ranked_gateways[0] % row_count;
+  const bool has_many_standbys = gateway_count / column_count >= kMinStandbyCountPerHost;
+  return (row * column_count) + ((has_many_standbys ? ranked_gateways[1] : link_counts[row]++) % column_count);
+}
+
+std::uint32_t choose_session_host(const Scenario& scenario, const SessionPlan& session, std::uint32_t host_count,
+                                  bool is_heavy, std::vector<std::uint32_t>& link_counts) {
+  if (const auto& gateway = scenario.groups[session.group_index].gateway) return *gateway % host_count;
+  const std::uint32_t gateway_count = scenario.cluster.gateway_count;
+  const std::vector<GatewayId> gateways = rank_session_gateways(session.session_id, gateway_count);
+  if (is_heavy) return gateways.front() % host_count;
+  if (host_count > gateway_count)
+    return gateway_count + choose_spare_index(gateways, host_count - gateway_count, link_counts);
+  // A killed gateway's sessions run beside their successors, or all their keyframes would cross one network interface.
+  const auto survivor = std::ranges::find_if_not(gateways, [&](GatewayId id) { return is_killed(scenario, id); });
+  return (survivor == gateways.end() ? gateways.front() : *survivor) % host_count;
+}
+
+/// Returns whether events signal the group's processes, or its simultaneous frames would delay other groups.
+bool needs_own_processes(const Scenario& scenario, std::size_t group_index) {
+  return scenario.groups[group_index].aligned || std::ranges::any_of(scenario.events, [&](const Event& event) {
+           return event.group_index == group_index && event.action != Action::set_link &&
+                  event.action != Action::rebind;
+         });
+}
+
+/// Sessions that may share processes.
+struct SessionSet {
+  std::vector<SessionId> session_ids;
+  double load = 0;
+};
+
+/// `group_sessions` holds one host's sessions, by group.
+void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
+                        const std::vector<std::vector<SessionId>>& group_sessions, std::uint32_t core_count,
+                        HostPlacement& placement) {
+  std::vector<double> group_loads;
+  double total_load = 0;
+  PayloadRate total_rate;
+  for (const std::vector<SessionId>& sessions : group_sessions) {
+    total_rate =
+        total_rate + compute_initial_rate(scenario.groups[group_loads.size()]) * static_cast<double>(sessions.size());
+    group_loads.push_back(static_cast<double>(sessions.size()) * estimate_session_load(scenario, group_loads.size()));
+    total_load += group_loads.back();
+  }
+  // Desktops, clients and the relay each get a third of the cores. More threads than that only add wake-ups.
+  const double max_thread_count = std::max(std::round(core_count / 3.0), 1.0);
+  const double thread_count = std::clamp(std::ceil(total_load / kTargetCoresPerThread), 1.0, max_thread_count);
+  const double thread_load = std::max(total_load / thread_count, kTargetCoresPerThread);
+  const std::uint32_t max_relay_thread_count = std::max(kMaxRelaySocketCount / scenario.cluster.gateway_count, 1U);
+  const double utilization = total_load * kEnumSize<ProcessRole> / core_count;
+  const bool has_several_uplinks = std::ranges::count(placement.gateway_hosts, host_index) > 1;
+  const double relay_thread_count = thread_count * (has_several_uplinks && utilization <= 1 ? kRelayPeakFactor : 1);
+  placement.relay_thread_count =
+      std::clamp(static_cast<std::uint32_t>(relay_thread_count), placement.relay_thread_count, max_relay_thread_count);
+  placement.wake_interval = std::max(placement.wake_interval, choose_wake_interval(utilization, thread_count));
+  placement.has_full_host = placement.has_full_host || utilization > 1;
+  placement.delivers_whole_bursts |= utilization > 1 && total_rate > kMaxChunkedRatePerCore * core_count;
+
+  std::map<std::optional<std::size_t>, SessionSet> sets;  // By EndpointProcessPlan::group_index.
+  for (std::size_t index = 0; index < group_sessions.size(); ++index) {
+    const bool is_shared = utilization > 1 && !needs_own_processes(scenario, index);
+    SessionSet& set = sets[is_shared ? std::nullopt : std::optional(index)];
+    std::ranges::copy(group_sessions[index], std::back_inserter(set.session_ids));
+    set.load += group_loads[index];
+  }
+  for (const auto& [group_index, set] : sets) {
+    const double needed_count = std::min(std::ceil(set.load / thread_load), thread_count);
+    const std::size_t process_count = std::min(static_cast<std::size_t>(needed_count), set.session_ids.size());
+    const std::size_t first_index = placement.endpoint_processes.size();
+    placement.endpoint_processes.resize(first_index + process_count, {host_index, group_index});
+    for (std::size_t index = 0; index < set.session_ids.size(); ++index) {
+      placement.endpoint_processes[first_index + (index % process_count)].session_ids.push_back(set.session_ids[index]);
+    }
+  }
+}
+
+}  // namespace
+
+HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count) {
+  HostPlacement placement;
+  for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
+    placement.gateway_hosts.push_back(gateway % host_count);
+  }
+  std::vector<PayloadRate> group_rates(scenario.groups.size());
+  std::ranges::transform(scenario.groups, group_rates.begin(), compute_initial_rate);
+  std::vector sessions_by_host(host_count, std::vector<std::vector<SessionId>>(scenario.groups.size()));
+  std::vector<std::uint32_t> link_counts(host_count);  // By row of the spare hosts.
+  std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
+  for (const SessionPlan& session : scenario.sessions) {
+    if (session.link_index == link_hosts.size()) {
+      const bool is_heavy = group_rates[session.group_index] > kMaxRemoteSessionRate;
+      link_hosts.push_back(choose_session_host(scenario, session, host_count, is_heavy, link_counts));
+    }
+    placement.session_hosts.push_back(link_hosts.at(session.link_index));
+    sessions_by_host[placement.session_hosts.back()][session.group_index].push_back(session.session_id);
+  }
+  for (std::uint32_t host_index = 0; host_index < host_count; ++host_index) {
+    add_host_processes(scenario, host_index, sessions_by_host[host_index], core_count, placement);
+  }
+  return placement;
+}
+
+}  // namespace vuora

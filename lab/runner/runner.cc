@@ -1,0 +1,255 @@
+#include "lab/runner/runner.h"
+
+#include <fmt/core.h>
+
+#include <iostream>
+
+#include "core/base/error.h"
+#include "gateway/admin/admin_client.h"
+#include "lab/check/check.h"
+#include "lab/process/memory_reserve.h"
+#include "lab/records/placement_rows.h"
+#include "lab/records/run_directory.h"
+#include "lab/records/start_time.h"
+#include "lab/runner/cleanup_process.h"
+#include "lab/runner/fault_injector.h"
+#include "lab/runner/file_transfer.h"
+#include "lab/runner/gateway_files.h"
+#include "lab/runner/host_load_monitor.h"
+#include "lab/runner/lab_nodes.h"
+#include "lab/runner/run_results.h"
+#include "lab/runner/service_supervisor.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/key_file.h"
+#include "platform/io/process_settings.h"
+#include "platform/text/text_file.h"
+
+namespace vuora {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// From the announcement of time 0 until time 0. The nodes create their sessions in it.
+constexpr Duration kStartDelay = 300ms;
+/// Gateways poll etcd once a second, and must know each other before sessions choose their standbys.
+constexpr Duration kDirectorySettleDelay = 1'500ms;
+/// Generous, because a gateway syncs its ledger as it stops, and a thousand may do so at once.
+constexpr Duration kExitTimeout = 60s;
+constexpr Duration kPollInterval = 20ms;
+/// In a keyframe storm, a session takes this much at its gateway, and as much in its desktop, relay and client.
+constexpr std::size_t kMemoryPerSession = 1'000'000;
+
+/// What all hosts must agree on.
+struct HostSettings {
+  std::string scenario_text;
+  std::vector<std::string> hosts;
+  std::uint32_t core_count = 1;  // The first host's applies.
+};
+
+SocketAddress get_coordination_address(const RunOptions& options) {
+  if (options.host_index == 0) return get_shared_bind_address(options, options.coordination_port);
+  return resolve_address(fmt::format("{}:{}", options.hosts.front(), options.coordination_port));
+}
+
+/// One host's part of a run.
+class Run {
+ public:
+  Run(const RunOptions& options, const Scenario& scenario, const ClusterKey& key)
+      : options_(options),
+        scenario_(scenario),
+        directory_(fs::canonical(options.output_directory)),
+        cleanup_(std::in_place, list_data_directories(directory_, scenario.cluster.gateway_count)),
+        hosts_(options.host_index, get_host_count(), get_coordination_address(options), key),
+        nodes_(directory_, fmt::format("runner-{}", options.host_index)) {
+    fs::create_directories(directory_ / kNodesDirectoryName);
+    fs::create_directories(directory_ / kLogsDirectoryName);
+    write_key_file(get_key_path(directory_), {key});
+  }
+
+  void execute_phases() {
+    create_plan();
+    start_services();
+    start_nodes();
+    const MemoryReserve memory_reserve(options_.enable_prefault ? estimate_memory_growth() : 0);
+    TableWriter<HostSettingsRow>(directory_, fmt::format("runner-{}", options_.host_index))
+        .append_row({options_.host_index, plan_.run.relay.delivers_whole_bursts, memory_reserve.get_size()});
+    hosts_.wait_for_hosts();
+    const HostClockOffset start_offset = hosts_.measure_clock_offset();
+    hosts_.wait_for_hosts();
+    apply_events(hosts_.exchange_values(get_monotonic_time() + kStartDelay).front() + start_offset.offset);
+    stop_nodes();
+    collect_results(start_offset);
+  }
+
+ private:
+  [[nodiscard]] std::uint32_t get_host_count() const { return std::max<std::size_t>(options_.hosts.size(), 1); }
+
+  [[nodiscard]] std::string get_archive(std::uint32_t host_index) const {
+    if (!services_.empty()) return services_.at(Service::archive).get_urls().front();
+    const std::string suffix = host_index == 0 ? "" : fmt::format("-{}", host_index);
+    return directory_ / kNodesDirectoryName / fmt::format("archive{}.sqlite", suffix);
+  }
+
+  void create_plan() {
+    const HostSettings local{read_text_file(get_run_scenario_path(directory_)), options_.hosts,
+                             count_available_cores()};
+    const HostSettings first = hosts_.exchange_values(hosts_.is_first_host() ? local : HostSettings{}).front();
+    if (first.scenario_text != local.scenario_text || first.hosts != local.hosts) {
+      throw InputError("the scenario and --hosts must be the same as on host 0");
+    }
+    plan_ = plan_addresses(scenario_, options_, compute_placement(scenario_, get_host_count(), first.core_count),
+                           ports_, hosts_);
+    if (plan_.run.relay.has_priority) nodes_.enable_priorities();
+    write_run_plan(directory_, plan_.run);
+    if (hosts_.is_first_host()) write_placement_tables(directory_, plan_.run);
+  }
+
+  void start_services() {
+    if (scenario_.cluster.services != ServiceMode::external) return;
+    fmt::print(stderr, "Starting etcd and PostgreSQL\n");
+    for (const Service kind : kEnumValues<Service>) services_.try_emplace(kind, scenario_, kind, directory_, ports_);
+    while (!check_processes()) std::this_thread::sleep_for(kPollInterval);
+  }
+
+  [[nodiscard]] std::vector<NodeId> list_local_nodes() const {
+    std::vector<NodeId> ids{{ProcessRole::relay, options_.host_index}};
+    for (GatewayId gateway = 0; gateway < scenario_.cluster.gateway_count; ++gateway) {
+      if (plan_.run.relay.gateways[gateway].host_index != options_.host_index) continue;
+      ids.push_back({ProcessRole::gateway, gateway});
+    }
+    for (std::uint32_t index = 0; index < plan_.run.endpoint_processes.size(); ++index) {
+      if (plan_.run.endpoint_processes[index].host_index != options_.host_index) continue;
+      ids.insert(ids.end(), {{ProcessRole::desktop, index}, {ProcessRole::client, index}});
+    }
+    return ids;
+  }
+
+  [[nodiscard]] std::size_t estimate_memory_growth() const {
+    const RelayConfig& relay = plan_.run.relay;
+    const std::size_t gateway_count = std::ranges::count(relay.gateways, relay.host_index, &GatewayRoute::host_index);
+    const std::size_t served_count = relay.session_hosts.size() * gateway_count / relay.gateways.size();
+    return kMemoryPerSession * (served_count + std::ranges::count(relay.session_hosts, relay.host_index));
+  }
+
+  void start_nodes() {
+    const std::vector<NodeId> ids = list_local_nodes();
+    fmt::print(stderr, "Starting {} processes; logs are in {}\n", ids.size(),
+               (directory_ / kLogsDirectoryName).string());
+    ServiceAddresses services{.archive = get_archive(options_.host_index)};
+    if (!services_.empty()) services.etcd_urls = services_.at(Service::directory).get_urls();
+    for (const NodeId id : ids) {
+      if (id.role == ProcessRole::gateway) {
+        write_gateway_config(directory_, scenario_.cluster, plan_, services, id.index);
+      }
+      nodes_.start_node(id);
+    }
+    for (const NodeId id : ids) nodes_.wait_until_ready(id, [&] { return is_node_ready(id); });
+    if (!services_.empty()) std::this_thread::sleep_for(kDirectorySettleDelay);
+  }
+
+  [[nodiscard]] bool is_node_ready(NodeId id) const {
+    if (id.role != ProcessRole::gateway) return fs::exists(get_node_path(directory_, id, kReadyFileExtension));
+    return is_gateway_ready(format_address(plan_.control_addresses[id.index].admin_bind_address));
+  }
+
+  /// Throws if a node or a service has failed. Returns whether every service is running.
+  bool check_processes() {
+    nodes_.reap_nodes();
+    return std::ranges::all_of(services_, [](auto& entry) { return entry.second.check_service(); });
+  }
+
+  void apply_events(Timestamp start_time) {
+    publish_start_time(directory_, start_time);
+    ProcessFaultInjector injector(scenario_, plan_.run, nodes_, directory_, start_time);
+    HostLoadMonitor load_monitor(directory_, options_.host_index, get_monotonic_time() - start_time);
+    const bool is_terminal = ::isatty(STDERR_FILENO) == 1;
+    Duration progress_time{};
+    while (true) {
+      check_processes();
+      const Timestamp next_step_time = injector.apply_due_steps();
+      const Timestamp now = get_monotonic_time();
+      load_monitor.sample_load(now - start_time);
+      if (next_step_time == kNever && now >= start_time + scenario_.duration) break;
+      if (now >= start_time + progress_time) {
+        fmt::print(stderr, "Running: {:g} of {:g} s{}", to_seconds(progress_time), to_seconds(scenario_.duration),
+                   is_terminal ? '\r' : '\n');
+        progress_time += is_terminal ? 1s : 5s;
+      }
+      std::this_thread::sleep_until(std::min(next_step_time, now + kPollInterval));
+    }
+  }
+
+  /// The order lets every ledger record close, and lets the relay count every datagram.
+  void stop_nodes() {
+    fmt::print(stderr, "Stopping the nodes and reading the ledger\n");
+    wait_for_exits(ProcessRole::desktop);
+    wait_for_exits(ProcessRole::client);
+    for (const ProcessRole role : {ProcessRole::gateway, ProcessRole::relay}) {
+      hosts_.wait_for_hosts();
+      for (const NodeId id : nodes_.get_running_nodes(role)) {
+        nodes_.stop_node(id, SIGTERM);
+        if (role == ProcessRole::gateway) nodes_.stop_node(id, SIGINT);  // A second signal skips the drain.
+      }
+      wait_for_exits(role);
+    }
+    cleanup_.reset();
+  }
+
+  void wait_for_exits(ProcessRole role) {
+    const Timestamp deadline = get_monotonic_time() + kExitTimeout;
+    while (!check_processes() || !nodes_.get_running_nodes(role).empty()) {
+      if (const auto ids = nodes_.get_running_nodes(role); !ids.empty() && get_monotonic_time() > deadline) {
+        throw std::runtime_error(
+            fmt::format("{} did not exit within {} s", format_node_name(ids.front()), to_seconds(kExitTimeout)));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+
+  void collect_results(HostClockOffset start_offset) {
+    const std::vector<HostClockOffset> start_offsets = hosts_.exchange_values(start_offset);
+    const std::vector<HostClockOffset> end_offsets = hosts_.exchange_values(hosts_.measure_clock_offset());
+    gather_run_files(hosts_, directory_);
+    if (!hosts_.is_first_host()) return;
+    if (get_host_count() > 1) report_clock_error(directory_, start_offsets, end_offsets);
+    std::vector<std::string> archives;
+    while (archives.size() < get_host_count()) archives.push_back(get_archive(archives.size()));
+    write_ledger_table(directory_, scenario_.cluster.gateway_count, archives);
+  }
+
+  const RunOptions& options_;
+  const Scenario& scenario_;
+  fs::path directory_;
+  std::optional<CleanupProcess> cleanup_;
+  HostGroup hosts_;
+  PortAllocator ports_;
+  AddressPlan plan_;
+  std::map<Service, ServiceSupervisor> services_;
+  NodeSet nodes_;
+};
+
+void validate_hosts(const RunOptions& options) {
+  if (options.host_index > 0 && options.host_index >= options.hosts.size()) {
+    throw InputError(fmt::format("--host-index must be under the number of --hosts, {}, got {}", options.hosts.size(),
+                                 options.host_index));
+  }
+  if (options.hosts.size() > 1 && load_scenario(options.scenario_path).cluster.services == ServiceMode::external) {
+    throw InputError(R"(cluster.services must be "embedded" in a run on several --hosts)");
+  }
+}
+
+}  // namespace
+
+int run_scenario(const RunOptions& options) {
+  validate_hosts(options);
+  const ClusterKey key = options.key_file.empty() ? generate_cluster_key(1) : read_key_file(options.key_file).front();
+  const Scenario scenario = create_run_directory(options.scenario_path, options.output_directory, RunKind::real);
+  raise_descriptor_limit();
+  Run(options, scenario, key).execute_phases();
+  if (options.host_index > 0) return 0;
+  finish_run_directory(options.output_directory);
+  return check_run(options.output_directory, std::cout).exit_code;
+}
+
+}  // namespace vuora

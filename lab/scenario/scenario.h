@@ -1,0 +1,140 @@
+#pragma once
+
+// A validated scenario file. docs/scenarios.md defines the keys.
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/protocol/types.h"
+#include "core/scheduler/scheduler_config.h"
+#include "core/transport/transport_config.h"
+
+namespace vuora {
+
+struct TraceFrame {
+  Duration time{};  // From the first frame.
+  PayloadBytes size;
+  bool is_keyframe = false;
+};
+
+struct FrameTrace {
+  std::vector<TraceFrame> frames;
+  Duration period{};  // Of one loop.
+};
+
+struct CapacityBin {
+  Duration start_time{};
+  WireRate capacity;  // 0 is an outage.
+};
+
+/// Every link that uses a trace starts it at the scenario's time 0.
+struct CapacityTrace {
+  std::vector<CapacityBin> bins;
+  Duration period{};
+};
+
+struct LinkSettings {
+  WireRate capacity = WireRate::from_mbps(100);  // The mean, if there is a trace.
+  std::shared_ptr<const CapacityTrace> capacity_trace;
+  WireRate upstream_capacity = WireRate::from_mbps(20);
+  int cross_traffic_flows = 0;
+  int sessions_per_link = 1;
+  Duration delay = 10ms;
+  Duration jitter{};
+  Duration queue_duration = 100ms;
+  WireBytes queue_size{1'250'000};  // `queue_duration` at the group's initial capacity.
+  double loss_percent = 0;
+  double loss_burst_length = 1;
+  double reorder_percent = 0;
+  double duplicate_percent = 0;
+  Duration hold{};
+  Duration hold_interval{};
+  int mtu = 1'500;
+  bool block_udp = false;
+};
+
+struct Group {
+  std::string name;
+  int session_count = 0;
+  std::shared_ptr<const FrameTrace> trace;  // Null if `video` is set.
+  std::filesystem::path video;
+  double size_scale = 1;
+  std::uint32_t weight = 1;
+  PayloadRate max_rate = PayloadRate::from_mbps(25);
+  bool adaptive = true;
+  int feedback_lag_frames = 3;
+  PayloadBytes keyframe_size{300'000};
+  bool aligned = false;
+  std::optional<GatewayId> gateway;
+  Duration start_time{};
+  Duration ramp{};
+  std::optional<Duration> stop_time;
+  double cursor_hz = 0;
+  double input_hz = 0;
+  double audio_hz = 0;
+  int receive_buffer_bytes = 2'000'000;
+  Duration clock_offset{};
+  LinkSettings link;
+};
+
+VUORA_ENUM(Action, set_trace, force_keyframe, set_link, rebind, pause_clients, restart_clients, restart_desktops,
+           pause_gateway, kill_gateway, start_gateway, drain_gateway, partition, stop_service);
+VUORA_ENUM(PartitionSide, all, clients, desktops);
+VUORA_ENUM(PartitionDirection, both, in, out);
+VUORA_ENUM(Service, directory, archive);
+VUORA_ENUM(ServiceMode, embedded, external);
+
+/// One application of an action. Only the members that the action takes are set.
+struct Event {
+  Duration time{};
+  Action action = Action::set_trace;
+  std::optional<std::size_t> group_index;
+  std::optional<GatewayId> gateway;
+  Duration duration{};
+  std::shared_ptr<const FrameTrace> trace;
+  double size_scale = 1;
+  PayloadBytes keyframe_size;
+  LinkSettings link;  // The group's complete settings from this event on.
+  bool silent = false;
+  bool wipe = false;
+  PartitionSide side = PartitionSide::all;
+  PartitionDirection direction = PartitionDirection::both;
+  Service service = Service::directory;
+};
+
+struct ClusterSettings {
+  std::uint32_t gateway_count = 1;
+  SchedulerConfig scheduler;
+  TransportConfig transport;
+  Duration uplink_queue_duration = 20ms;
+  std::size_t max_sessions = 1'000;
+  std::optional<std::size_t> thread_count;  // Per gateway.
+  ServiceMode services = ServiceMode::embedded;
+  IpVersion ip_version = IpVersion::v4;
+};
+
+struct SessionPlan {
+  SessionId session_id = 0;  // Its index in Scenario::sessions.
+  std::size_t group_index = 0;
+  std::size_t link_index = 0;  // Sessions with the same value share one access link.
+  Duration start_time{};
+  Duration stop_time{};  // When capture stops.
+};
+
+struct Scenario {
+  std::uint64_t seed = 1;
+  Duration duration{};
+  Duration warmup = 3s;
+  ClusterSettings cluster;
+  std::vector<Group> groups;
+  std::vector<Event> events;  // In time order, with repeats expanded.
+  std::vector<SessionPlan> sessions;
+};
+
+/// Reads a scenario file and its traces. Throws InputError with the file, line, key and valid range.
+[[nodiscard]] Scenario load_scenario(const std::filesystem::path& path);
+
+}  // namespace vuora

@@ -1,0 +1,91 @@
+#include "lab/workload/scripted_desktop.h"
+
+#include "core/session/endpoint/desktop_session.h"
+#include "lab/workload/hashing.h"
+#include "lab/workload/scripted_endpoint.h"
+
+namespace vuora {
+namespace {
+
+class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
+ public:
+  ScriptedDesktop(const SessionScript& script, std::unique_ptr<FrameSource> source, EndpointIo& io,
+                  TableWriter<CapturedRow>& captured_writer, TableWriter<MessageRow>& message_writer)
+      : ScriptedEndpoint(script, message_writer), source_(std::move(source)), io_(io), writer_(captured_writer) {}
+
+ private:
+  Endpoint& create_session(EndpointConfig config, Timestamp protocol_time) override {
+    desktop_ = create_desktop_session(std::move(config), source_->get_capabilities(), io_, *this, protocol_time);
+    return *desktop_;
+  }
+
+  void send_message(const MessageScript::Message& message, Timestamp protocol_time) override {
+    if (message.channel == MessageChannel::cursor) {
+      desktop_->send_cursor(message.payload, protocol_time);
+    } else {
+      desktop_->send_audio(message.payload, protocol_time);
+    }
+  }
+
+  [[nodiscard]] Duration get_next_frame_tick() const override { return source_->get_next_tick(); }
+
+  void capture_frame(Timestamp protocol_capture_time, Timestamp protocol_time) override {
+    const Duration tick = source_->get_next_tick();
+    const FrameIndex index = desktop_->get_next_frame_index();
+    const SourceFrame frame = source_->encode_frame(index);
+    const auto reference_index = static_cast<std::int64_t>(frame.reference_index.value_or(last_encoded_index_));
+    // The row comes first, so that a kill cannot leave a shown frame that was never captured.
+    writer_.append_row({.session_id = get_session_id(),
+                        .size_bytes = static_cast<std::uint32_t>(frame.payload.size()),
+                        .frame_index = static_cast<std::int64_t>(index),
+                        .capture_time = tick,
+                        .reference_index = frame.is_keyframe ? -1 : reference_index,
+                        .checksum = frame.payload.empty() ? 0 : compute_checksum(frame.payload),
+                        .target_mbps = static_cast<float>(frame.rate_target.to_mbps()),
+                        .is_keyframe = frame.is_keyframe});
+    if (!frame.payload.empty()) last_encoded_index_ = index;
+    desktop_->submit_frame({.payload = frame.payload,
+                            .capture_time = protocol_capture_time,
+                            .is_keyframe = frame.is_keyframe,
+                            .reference_index = frame.reference_index},
+                           protocol_time);
+  }
+
+  void handle_rate_target(PayloadRate target, Timestamp /*now*/) override { source_->handle_rate_target(target); }
+
+  void handle_keyframe_grant(const KeyframeGrant& grant, Timestamp /*now*/) override {
+    source_->handle_keyframe_grant(grant, get_scenario_time());
+    get_messages().start_channels(get_scenario_time());
+  }
+
+  void handle_input(ByteView payload, Timestamp /*now*/) override {
+    get_messages().record_arrival(MessageChannel::input, payload, get_scenario_time());
+  }
+
+  void handle_audio(std::uint64_t /*index*/, ByteView payload, Timestamp /*now*/) override {
+    get_messages().record_arrival(MessageChannel::audio_up, payload, get_scenario_time());
+  }
+
+  void handle_token_expiring(Timestamp now) override { desktop_->renew_token(create_token(), now); }
+
+  // The encoder recovers only on a grant, and the scripted user holds no key.
+  void handle_session_event(const SessionEvent& /*event*/, Timestamp /*now*/) override {}
+  void handle_frames_lost(const LossNotice& /*notice*/, Timestamp /*now*/) override {}
+  void handle_input_reset(Timestamp /*now*/) override {}
+
+  std::unique_ptr<FrameSource> source_;
+  EndpointIo& io_;
+  TableWriter<CapturedRow>& writer_;
+  FrameIndex last_encoded_index_ = 0;
+  std::unique_ptr<DesktopSession> desktop_;
+};
+
+}  // namespace
+
+std::unique_ptr<Endpoint> create_scripted_desktop(const SessionScript& script, std::unique_ptr<FrameSource> source,
+                                                  EndpointIo& io, TableWriter<CapturedRow>& captured_writer,
+                                                  TableWriter<MessageRow>& message_writer) {
+  return std::make_unique<ScriptedDesktop>(script, std::move(source), io, captured_writer, message_writer);
+}
+
+}  // namespace vuora

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/session/endpoint/endpoint_observer.h"
+#include "lab/records/table_writer.h"
+#include "lab/workload/workload.h"
+
+namespace vuora {
+
+/// Where the numbering of one end of a session continues after a restart.
+struct ResumePoint {
+  FrameIndex next_frame_index = 0;
+  EnumArray<MessageChannel, std::int64_t> next_message_indexes;
+};
+
+/// What the scenario prescribes for one end of one session.
+struct SessionScript {
+  const Scenario& scenario;
+  const WorkloadConfig& config;
+  SessionPlan plan;
+  ResumePoint resume_point;
+
+  [[nodiscard]] const Group& get_group() const { return scenario.groups[plan.group_index]; }
+  /// Both times are on the driver's clock.
+  [[nodiscard]] Timestamp get_join_time() const;
+  [[nodiscard]] Timestamp get_close_time() const;
+  [[nodiscard]] Token create_token(Timestamp now) const;
+  [[nodiscard]] EndpointConfig create_endpoint_config(Timestamp now) const;
+};
+
+/// Returns a ResumePoint for each session of the scenario. After a restart, they come from the run's records.
+[[nodiscard]] std::vector<ResumePoint> load_resume_points(const Scenario& scenario, const WorkloadConfig& config);
+
+}  // namespace vuora

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "core/congestion/capacity_estimator.h"
+#include "core/congestion/rate_meter.h"
+#include "core/congestion/trendline_detector.h"
+
+namespace vuora {
+
+/// The peer of DispersionController, after Google Congestion Control (GCC): it cuts its rate when the delay rises or
+/// loss is heavy, and otherwise raises it slowly. As in GCC, probe trains set the initial rate and may raise it later.
+class DelayGradientController final : public CongestionController {
+ public:
+  void activate_path(const PathEstimate& carried, Timestamp now) override;
+  void handle_report(const DeliveryReport& report, Timestamp now) override;
+  void handle_feedback_timeout(Duration excess_delay) override;
+  void handle_probe_started(Timestamp now) override;
+  [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
+
+ private:
+  void apply_probe_result(Timestamp now);
+  void apply_usage(Duration round_trip, Timestamp now);
+  void apply_loss(const DeliveryReport& report, Timestamp now);
+  void set_rate(WireRate rate);
+
+  RateDecision decision_;
+  QueueDelayTracker delays_;
+  CapacityEstimator probe_estimator_;
+  TrendlineDetector detector_;
+  RateMeter delivery_rate_{250ms};
+  WireRate rate_at_overuse_;
+  Timestamp update_time_ = kNever;
+  Timestamp decrease_time_ = Timestamp::min();
+  std::int64_t datagram_count_ = 0;
+  std::int64_t lost_count_ = 0;
+  bool awaits_probe_result_ = false;
+};
+
+}  // namespace vuora

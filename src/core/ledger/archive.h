@@ -1,0 +1,45 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stdexcept>
+
+#include "core/ledger/connection_history.h"
+
+namespace vuora {
+
+class ArchiveError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// Names a log segment. It is close to the segment's creation time, and is never reused for other content.
+using SegmentId = WallTime;
+
+/// The archive holds the entries in the first `size` bytes of a log segment. They lie within `minutes`.
+struct Watermark {
+  std::size_t size = 0;
+  MinuteRange minutes{.start = Minute::max(), .end = Minute::min()};
+
+  bool operator==(const Watermark&) const = default;
+};
+
+using Watermarks = std::map<SegmentId, Watermark>;
+
+/// One connection to the fleet's archive. Each method may block, and throws ArchiveError on failure.
+class Archive {
+ public:
+  virtual ~Archive() = default;
+
+  [[nodiscard]] virtual Watermarks read_watermarks(GatewayId uploader_id) = 0;
+  /// Merges `entries` and replaces `watermarks` in one transaction. A watermark of size 0 is deleted.
+  virtual void write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                           const Watermarks& watermarks) = 0;
+  /// Returns at least the entries within `minutes` that `uploader_id` wrote, merged with other gateways' copies.
+  [[nodiscard]] virtual std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) = 0;
+};
+
+/// Opens a connection for one batch. Throws ArchiveError on failure.
+using ArchiveConnector = std::function<std::shared_ptr<Archive>()>;
+
+}  // namespace vuora

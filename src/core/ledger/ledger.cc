@@ -1,0 +1,108 @@
+#include "core/ledger/ledger.h"
+
+#include "core/ledger/disk_bypass.h"
+#include "core/ledger/log_writer.h"
+#include "core/ledger/replicator.h"
+#include "core/ledger/slot_collector.h"
+
+namespace vuora {
+namespace {
+
+/// The tasks poll, so that a sending thread never makes a system call to wake one.
+constexpr Duration kLogPollInterval = 100ms;
+constexpr Duration kArchivePollInterval = 500ms;
+constexpr Duration kDiskRetryInterval = 1s;
+/// Longer than a sync on a busy, healthy disk.
+constexpr Duration kBypassAge = 2s;
+constexpr Duration kBypassPollInterval = 200ms;
+
+}  // namespace
+
+struct Ledger::Components {
+  Components(const LedgerConfig& config, MutableByteView slot_region, LogStorage& storage,
+             ArchiveConnector connect_archive, LedgerTime now)
+      : collector(slot_region, backlog, now),
+        history(storage, config.seed),
+        writer(storage, history, backlog),
+        bypass(config.gateway_id, backlog, history, connect_archive),
+        replicator(config, storage, history, std::move(connect_archive), now.monotonic) {}
+
+  EntryBacklog backlog;
+  SlotCollector collector;
+  HistoryLog history;
+  LogWriter writer;
+  DiskBypass bypass;
+  Replicator replicator;
+  std::atomic<bool> has_disk_failed = false;
+};
+
+std::size_t compute_slot_region_size(std::size_t slot_count) { return SlotTable::compute_region_size(slot_count); }
+
+Ledger::Ledger(const LedgerConfig& config, MutableByteView slot_region, LogStorage& storage,
+               ArchiveConnector connect_archive, LedgerTime now)
+    : components_(std::make_unique<Components>(config, slot_region, storage, std::move(connect_archive), now)) {}
+
+Ledger::~Ledger() = default;
+
+LedgerSink& Ledger::get_sink() { return components_->collector; }
+
+Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {
+  switch (task) {
+    case LedgerTask::collect:
+      components_->collector.collect_records(now, false);
+      return now.monotonic + kLogPollInterval;
+    case LedgerTask::write_log:
+      components_->has_disk_failed = !components_->writer.write_pending(now);
+      return now.monotonic + (components_->has_disk_failed ? kDiskRetryInterval : kLogPollInterval);
+    case LedgerTask::bypass:
+      // After a failed write, the archive is the only storage, and endpoints are waiting for their receipts.
+      return now.monotonic + (components_->bypass.upload_backlog(components_->has_disk_failed ? 0s : kBypassAge, now)
+                                  ? kBypassPollInterval
+                                  : kBypassAge);
+    case LedgerTask::replicate:
+      return std::min(components_->replicator.run_due_round(now), now.monotonic + kArchivePollInterval);
+  }
+  return kNever;
+}
+
+void Ledger::flush_task(LedgerTask task, LedgerTime now) {
+  switch (task) {
+    case LedgerTask::collect:
+      components_->collector.collect_records(now, true);
+      break;
+    case LedgerTask::write_log:
+      components_->writer.write_pending(now);
+      break;
+    case LedgerTask::bypass:
+      components_->bypass.upload_backlog(Duration::min(), now);
+      break;
+    case LedgerTask::replicate:
+      components_->replicator.flush_uploads(now);
+      break;
+  }
+}
+
+Timestamp Ledger::run_tasks(LedgerTime now) {
+  Timestamp next_time = kNever;
+  for (const LedgerTask task : kEnumValues<LedgerTask>) next_time = std::min(next_time, run_task(task, now));
+  return next_time;
+}
+
+void Ledger::flush_tasks(LedgerTime now) {
+  for (const LedgerTask task : kEnumValues<LedgerTask>) flush_task(task, now);
+}
+
+LedgerTotals Ledger::get_totals() const { return components_->collector.get_totals(); }
+
+LedgerHealth Ledger::get_health(Timestamp now) const {
+  LedgerHealth health;
+  components_->backlog.collect_health(health, now);
+  components_->collector.collect_health(health);
+  components_->history.collect_health(health);
+  components_->writer.collect_health(health);
+  components_->bypass.collect_health(health);
+  components_->replicator.collect_health(health, now);
+  return health;
+}
+
+}  // namespace vuora

@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/ledger/archive.h"
+#include "core/ledger/ledger_config.h"
+#include "core/ledger/ledger_health.h"
+#include "core/ledger/ledger_sink.h"
+#include "core/ledger/log_storage.h"
+
+namespace vuora {
+
+/// The ledger's background work, divided by what it can block on:
+///   collect    copies records from the slots to the backlog; never blocks
+///   write_log  moves the backlog to the log; blocks on the disk
+///   bypass     moves the backlog to the archive while the disk is slow or failing; blocks on the archive
+///   replicate  makes the log and the archive complete from each other; blocks on both
+VUORA_ENUM(LedgerTask, collect, write_log, bypass, replicate);
+
+/// Returns the size of the memory region for `slot_count` connections.
+[[nodiscard]] std::size_t compute_slot_region_size(std::size_t slot_count);
+
+/// One gateway's ledger. Sans-I/O. Different tasks may run on different threads, and the getters on any thread.
+class Ledger {
+ public:
+  /// `slot_region` is 8-byte aligned, and is either zeroed or left by an earlier Ledger, whose records are recovered.
+  Ledger(const LedgerConfig& config, MutableByteView slot_region, LogStorage& storage, ArchiveConnector connect_archive,
+         LedgerTime now);
+  /// Writes nothing, so destruction without flush_task is a crash. Every LedgerSlot must be destroyed first.
+  ~Ledger();
+
+  [[nodiscard]] LedgerSink& get_sink();
+
+  /// Returns when to run `task` again. An early call is harmless. Failures are reported by get_health, and retried.
+  Timestamp run_task(LedgerTask task, LedgerTime now);
+  /// Runs `task` without waiting for its timers. An orderly stop flushes every task, in enumeration order.
+  void flush_task(LedgerTask task, LedgerTime now);
+
+  /// The same for every task, for a driver with one thread.
+  Timestamp run_tasks(LedgerTime now);
+  void flush_tasks(LedgerTime now);
+
+  /// Returns the current sum over the connections that this instance opened.
+  [[nodiscard]] LedgerTotals get_totals() const;
+  [[nodiscard]] LedgerHealth get_health(Timestamp now) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace vuora

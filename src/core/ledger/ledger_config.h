@@ -1,0 +1,21 @@
+#pragma once
+
+#include "core/protocol/types.h"
+
+namespace vuora {
+
+struct LedgerConfig {
+  GatewayId gateway_id = 0;
+  /// A log segment is deleted once it is this old and the archive holds it.
+  Duration log_retention = std::chrono::days{30};
+  /// For upload jitter and segment ids. It must differ on each start.
+  std::uint64_t seed = 0;
+};
+
+/// Simultaneous readings of both clocks.
+struct LedgerTime {
+  Timestamp monotonic;
+  WallTime wall;
+};
+
+}  // namespace vuora

@@ -1,0 +1,216 @@
+#include "core/ledger/replicator.h"
+
+namespace vuora {
+namespace {
+
+/// Each delay is drawn between a tenth of its maximum and the maximum, so that gateways do not connect together.
+constexpr Duration kMaxCloseDelay = 1s;
+constexpr Duration kMaxRetryDelay = 4s;
+/// After the end of each minute. 1,000 gateways then open about 50 connections a second.
+constexpr Duration kMaxMinuteDelay = 20s;
+
+/// These bound the duration of a connection and of a transaction.
+constexpr std::size_t kMaxSegmentsPerRound = 8;
+constexpr std::size_t kMaxEntriesPerBatch = 4'096;
+
+}  // namespace
+
+Replicator::Replicator(const LedgerConfig& config, const LogStorage& storage, HistoryLog& history,
+                       ArchiveConnector connect_archive, Timestamp now)
+    : config_(config),
+      storage_(storage),
+      history_(history),
+      connect_archive_(std::move(connect_archive)),
+      random_(~config.seed),
+      next_round_time_(now + draw_delay(kMaxCloseDelay)),
+      complete_time_(now) {}
+
+Timestamp Replicator::run_due_round(LedgerTime now) {
+  if (!history_.is_loaded()) return kNever;
+  if (history_.take_upload_request()) {
+    next_round_time_ = std::min(next_round_time_, now.monotonic + draw_delay(kMaxCloseDelay));
+  }
+  if (now.monotonic >= next_round_time_) {
+    const Duration idle_delay = floor_to_minute(now.wall) + 1min - now.wall + draw_delay(kMaxMinuteDelay);
+    const RoundResult result = run_round(now, true);
+    const Duration busy_delay = draw_delay(result == RoundResult::failed ? kMaxRetryDelay : kMaxCloseDelay);
+    next_round_time_ = now.monotonic + (result == RoundResult::complete ? idle_delay : busy_delay);
+  }
+  return next_round_time_;
+}
+
+void Replicator::flush_uploads(LedgerTime now) {
+  while (history_.is_loaded() && run_round(now, false) == RoundResult::partial) {
+  }
+}
+
+Replicator::RoundResult Replicator::run_round(LedgerTime now, bool includes_maintenance) {
+  Round round{.time = now.wall, .remaining_segment_count = kMaxSegmentsPerRound};
+  const bool has_succeeded = archive_errors_.run_attempt([&] {
+    round.archive = connect_archive_();
+    Watermarks watermarks = round.archive->read_watermarks(config_.gateway_id);
+    {
+      const std::scoped_lock lock(watermark_mutex_);
+      watermarks_.swap(watermarks);
+    }
+    upload_segments(round);
+    if (round.remaining_segment_count > 0 && round.disk_error.empty()) complete_time_ = now.monotonic;
+    if (!includes_maintenance) return;
+    verify_next_segment(round);
+    rewrite_damaged_segments(round);
+    expire_segments(round);
+    restore_segments(round);
+  });
+  disk_errors_.record_outcome(round.disk_error);
+  if (!has_succeeded) return RoundResult::failed;
+  return round.remaining_segment_count == 0 ? RoundResult::partial : RoundResult::complete;
+}
+
+bool Replicator::process_segment(Round& round, const std::function<void()>& operation) {
+  if (round.remaining_segment_count == 0) return false;
+  try {
+    operation();
+    --round.remaining_segment_count;
+    return true;
+  } catch (const StorageError& error) {
+    round.disk_error = error.what();
+    return false;
+  }
+}
+
+void Replicator::upload_segments(Round& round) {
+  // Newest first, so that rebuilding an empty archive does not delay current records.
+  const auto segments = history_.get_segments();
+  for (auto position = segments.rbegin(); position != segments.rend(); ++position) {
+    const SegmentFile& segment = position->second;
+    if (segment.size > get_watermark(segment.id).size) process_segment(round, [&] { upload_segment(round, segment); });
+  }
+}
+
+void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
+  Watermark watermark = get_watermark(segment.id);
+  std::vector<LedgerEntry> entries;
+  const auto commit_entries = [&](std::size_t end_offset) {
+    watermark.size = end_offset;
+    commit_batch(round, entries, {{segment.id, watermark}});
+    entries.clear();
+  };
+  const auto add_entry = [&](LedgerEntry& entry, std::size_t end_offset) {
+    watermark.minutes.extend_to(entry.get_minute());
+    entries.push_back(std::move(entry));
+    if (entries.size() == kMaxEntriesPerBatch) commit_entries(end_offset);
+  };
+  const SegmentDamage damage = scan_segment(storage_, segment, watermark.size, add_entry);
+  record_damage(segment.id, damage);
+  if (damage != SegmentDamage::none) {
+    // A frame that was damaged before its first upload has no other copy than the cache's.
+    for (const SharedEntries& batch : history_.get_cached_batches(segment.id)) {
+      for (LedgerEntry entry : *batch) add_entry(entry, watermark.size);
+    }
+  }
+  commit_entries(segment.size);
+}
+
+// One segment a minute, newest first. A full gateway's 30 days are verified every 3 days.
+void Replicator::verify_next_segment(Round& round) {
+  const auto segments = history_.get_segments();
+  if (segments.empty() || verification_minute_ == floor_to_minute(round.time)) return;
+  const auto verified = segments.lower_bound(verified_id_);
+  const SegmentFile& segment = std::prev(verified == segments.begin() ? segments.end() : verified)->second;
+  process_segment(round, [&] {
+    verification_minute_ = floor_to_minute(round.time);
+    verified_id_ = segment.id;
+    record_damage(segment.id, scan_segment(storage_, segment, 0, [](LedgerEntry&, std::size_t) {}));
+  });
+}
+
+// The intact entries move to a new segment. The damaged one is then missing, so restore_segments downloads it.
+void Replicator::rewrite_damaged_segments(Round& round) {
+  for (const SegmentId id : std::set(damaged_ids_)) {
+    const SegmentFile segment = history_.get_segments().at(id);
+    if (!history_.seal_segment(segment)) continue;
+    process_segment(round, [&] {
+      std::vector<LedgerEntry> entries;
+      scan_segment(storage_, segment, 0, [&](LedgerEntry& entry, std::size_t) { entries.push_back(std::move(entry)); });
+      const SegmentFile replacement = history_.write_segment(entries, id);
+      history_.remove_segment(id);
+      damaged_ids_.erase(id);
+      if (replacement.size > 0) upload_segment(round, replacement);
+    });
+  }
+}
+
+void Replicator::expire_segments(Round& round) {
+  for (const auto& item : history_.get_segments()) {
+    const SegmentFile& segment = item.second;
+    if (!is_expired(segment.id, round.time)) break;
+    if (segment.size > get_watermark(segment.id).size || !history_.seal_segment(segment)) continue;
+    process_segment(round, [&] {
+      history_.remove_segment(segment.id);
+      damaged_ids_.erase(segment.id);
+    });
+  }
+}
+
+void Replicator::restore_segments(Round& round) {
+  const auto segments = history_.get_segments();
+  Watermarks expired_watermarks;
+  for (const auto& item : Watermarks(watermarks_)) {
+    const SegmentId id = item.first;
+    const MinuteRange minutes = item.second.minutes;
+    const std::size_t local_size = segments.contains(id) ? segments.at(id).size : 0;
+    if (local_size >= item.second.size || id > round.time) continue;
+    if (is_expired(id, round.time)) {
+      expired_watermarks[id] = {local_size, minutes};
+      continue;
+    }
+    const bool is_restored = process_segment(round, [&] {
+      const std::vector<LedgerEntry> entries = round.archive->read_uploaded_entries(config_.gateway_id, minutes);
+      const SegmentFile restored = history_.write_segment(entries, id);
+      commit_batch(round, {}, {{id, {local_size, minutes}}, {restored.id, {restored.size, minutes}}});
+      restored_entry_count_ += entries.size();
+    });
+    if (!is_restored) break;
+  }
+  if (!expired_watermarks.empty()) commit_batch(round, {}, expired_watermarks);
+}
+
+void Replicator::record_damage(SegmentId id, SegmentDamage damage) {
+  if (damage != SegmentDamage::none && damaged_ids_.insert(id).second) history_.count_damage(damage);
+}
+
+void Replicator::commit_batch(Round& round, const std::vector<LedgerEntry>& entries, const Watermarks& watermarks) {
+  round.archive->write_batch(config_.gateway_id, entries, watermarks);
+  const std::scoped_lock lock(watermark_mutex_);
+  for (const auto& [id, watermark] : watermarks) watermarks_[id] = watermark;
+}
+
+Watermark Replicator::get_watermark(SegmentId id) const {
+  const std::scoped_lock lock(watermark_mutex_);
+  const auto position = watermarks_.find(id);
+  return position != watermarks_.end() ? position->second : Watermark{};
+}
+
+std::size_t Replicator::compute_backlog_bytes() const {
+  std::size_t backlog_bytes = 0;
+  for (const auto& [id, segment] : history_.get_segments()) {
+    backlog_bytes += segment.size - std::min(segment.size, get_watermark(id).size);
+  }
+  return backlog_bytes;
+}
+
+bool Replicator::is_expired(SegmentId id, WallTime now) const {
+  return now - id - kMaxSegmentAge > config_.log_retention;
+}
+
+Duration Replicator::draw_delay(Duration maximum) { return maximum - Duration{random_() % (maximum.count() * 9 / 10)}; }
+
+void Replicator::collect_health(LedgerHealth& health, Timestamp now) const {
+  disk_errors_.add_to_status(health.disk);
+  archive_errors_.add_to_status(health.archive);
+  health.restored_entry_count = restored_entry_count_;
+  health.archive_backlog_bytes = compute_backlog_bytes();
+  if (health.archive_backlog_bytes > 0) health.archive_backlog_age = std::max(now - complete_time_.load(), Duration{});
+}
+
+}  // namespace vuora

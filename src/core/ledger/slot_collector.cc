@@ -1,0 +1,180 @@
+#include "core/ledger/slot_collector.h"
+
+#include "core/base/prefetch.h"
+
+namespace vuora {
+namespace {
+
+/// The desktops' checkpoints bound what a power loss can lose to 100 ms. These snapshots bound it for a session whose
+/// desktop fails with the gateway.
+constexpr Duration kOpenSnapshotInterval = 1s;
+
+}  // namespace
+
+class SlotCollector::SlotHandle final : public LedgerSlot {
+ public:
+  SlotHandle(SharedSlot& slot, std::atomic<SlotState>& state) : slot_(slot), state_(state) { state_ = SlotState::open; }
+  SlotHandle(const SlotHandle&) = delete;
+  SlotHandle& operator=(const SlotHandle&) = delete;
+  ~SlotHandle() override { state_ = SlotState::closed; }
+
+  void write_intent(Traffic traffic) override { slot_.write_intent(traffic); }
+  void write_gateway_record(const GatewayRecord& record) override { slot_.write_gateway_record(record); }
+  void write_client_record(const ClientRecord& record) override {
+    const RecordRank rank = compute_rank(record);
+    if (rank < client_rank_) return;
+    client_rank_ = rank;
+    slot_.write_client_record(record);
+  }
+  void list_hot_memory(PrefetchList& list) const override {
+    list.add_object(*this);
+    slot_.list_hot_memory(list);
+  }
+
+ private:
+  SharedSlot& slot_;
+  std::atomic<SlotState>& state_;
+  RecordRank client_rank_{};
+};
+
+SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, LedgerTime now)
+    : table_(region),
+      backlog_(backlog),
+      states_(table_.get_slots().size()),
+      collect_time_(now.monotonic),
+      is_announced_(states_.size()),
+      next_snapshot_time_(now.monotonic) {
+  free_indexes_.reserve(states_.size());
+  for (std::size_t index = states_.size(); index-- > 0;) {
+    if (table_.get_slots()[index].read_entry({}, RecordOrigin::final)) {
+      states_[index] = SlotState::closed;
+    } else {
+      free_indexes_.push_back(index);
+    }
+  }
+  retire_closed_slots(now.monotonic);
+  table_.set_minute(floor_to_minute(now.wall));
+}
+
+std::unique_ptr<LedgerSlot> SlotCollector::open_slot(const ConnectionIdentity& identity, std::string_view account) {
+  std::unique_lock lock(sink_mutex_);
+  if (free_indexes_.empty()) return nullptr;
+  const std::size_t index = free_indexes_.back();
+  free_indexes_.pop_back();
+  lock.unlock();
+  SharedSlot& slot = table_.get_slots()[index];
+  slot.open_slot(identity, account);
+  return std::make_unique<SlotHandle>(slot, states_[index]);
+}
+
+std::optional<std::uint64_t> SlotCollector::store_handover(std::span<const GatewayRecord> gateway_records,
+                                                           std::span<const ClientRecord> client_records,
+                                                           std::string_view account) {
+  const LedgerEntry empty_entry{.time = table_.get_minute(), .account = std::string(account)};
+  std::vector<LedgerEntry> entries;
+  entries.reserve(gateway_records.size() + client_records.size());
+  for (const GatewayRecord& record : gateway_records) {
+    entries.emplace_back(empty_entry).gateway = GatewayCopy{.record = record, .origin = RecordOrigin::handover};
+  }
+  for (const ClientRecord& record : client_records) entries.emplace_back(empty_entry).client = record;
+  const bool is_within_limit =
+      entries.empty() || charge_handover(entries.front().get_identity().session_id, entries.size());
+  const auto ticket =
+      is_within_limit ? backlog_.append_batch(BatchKind::handover, std::move(entries), collect_time_) : std::nullopt;
+  if (!ticket) ++refused_handover_count_;
+  return ticket;
+}
+
+bool SlotCollector::charge_handover(SessionId session_id, std::size_t record_count) {
+  const std::scoped_lock lock(sink_mutex_);
+  return (handover_record_counts_[session_id] += record_count) <= kMaxHandoverRecordsPerMinute;
+}
+
+void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
+  const std::scoped_lock lock(collect_mutex_);
+  collect_time_ = now.monotonic;
+  free_saved_slots();
+  closed_totals_ += retire_closed_slots(now.monotonic);
+  if (floor_to_minute(now.wall) != table_.get_minute()) {
+    backlog_.append_batch(BatchKind::minute, read_unretired_entries(), now.monotonic);
+    table_.set_minute(floor_to_minute(now.wall));
+    const std::scoped_lock sink_lock(sink_mutex_);
+    handover_record_counts_.clear();
+  }
+  if (forces_snapshot || now.monotonic >= next_snapshot_time_) {
+    announce_opened_slots(now.monotonic);
+    backlog_.set_open_snapshot(read_unretired_entries());
+    next_snapshot_time_ = now.monotonic + kOpenSnapshotInterval;
+  }
+}
+
+LedgerTotals SlotCollector::retire_closed_slots(Timestamp now) {
+  LedgerTotals totals;
+  RetiredSlots retired;
+  std::vector<LedgerEntry> entries;
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (states_[index] != SlotState::closed) continue;
+    states_[index] = SlotState::retired;
+    retired.indexes.push_back(index);
+    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::final).value());
+    totals += derive_totals(entries.back());
+  }
+  if (entries.empty()) return totals;
+  retired.batch_sequence = backlog_.append_batch(BatchKind::closed, std::move(entries), now).value();
+  retired_slots_.push_back(std::move(retired));
+  return totals;
+}
+
+void SlotCollector::free_saved_slots() {
+  while (!retired_slots_.empty() && backlog_.is_saved(retired_slots_.front().batch_sequence)) {
+    for (const std::size_t index : retired_slots_.front().indexes) {
+      table_.get_slots()[index].release_slot();
+      is_announced_[index] = false;
+      states_[index] = SlotState::free;
+      const std::scoped_lock lock(sink_mutex_);
+      free_indexes_.push_back(index);
+    }
+    retired_slots_.pop_front();
+  }
+}
+
+void SlotCollector::announce_opened_slots(Timestamp now) {
+  std::vector<LedgerEntry> entries;
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (is_announced_[index] || states_[index] != SlotState::open) continue;
+    is_announced_[index] = true;
+    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value());
+  }
+  backlog_.append_batch(BatchKind::opened, std::move(entries), now);
+}
+
+std::vector<LedgerEntry> SlotCollector::read_unretired_entries() const {
+  std::vector<LedgerEntry> entries;
+  entries.reserve(count_used_slots());
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    const SlotState state = states_[index];
+    if (state != SlotState::open && state != SlotState::closed) continue;
+    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value());
+  }
+  return entries;
+}
+
+std::size_t SlotCollector::count_used_slots() const {
+  const std::scoped_lock lock(sink_mutex_);
+  return states_.size() - free_indexes_.size();
+}
+
+LedgerTotals SlotCollector::get_totals() const {
+  const std::scoped_lock lock(collect_mutex_);
+  LedgerTotals totals = closed_totals_;
+  for (const LedgerEntry& entry : read_unretired_entries()) totals += derive_totals(entry);
+  return totals;
+}
+
+void SlotCollector::collect_health(LedgerHealth& health) const {
+  health.refused_handover_count = refused_handover_count_;
+  health.slot_count = states_.size();
+  health.used_slot_count = count_used_slots();
+}
+
+}  // namespace vuora

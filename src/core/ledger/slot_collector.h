@@ -1,0 +1,72 @@
+#pragma once
+
+#include <map>
+
+#include "core/ledger/entry_backlog.h"
+#include "core/ledger/ledger_config.h"
+#include "core/ledger/ledger_sink.h"
+#include "core/ledger/ledger_totals.h"
+#include "core/ledger/slot_table.h"
+
+namespace vuora {
+
+/// Allocates slots to sending threads, and copies their records to the backlog. Thread-safe.
+class SlotCollector final : public LedgerSink {
+ public:
+  /// A move hands over about 3 records, and a search for a gateway one for each candidate. The limit keeps a session's
+  /// endpoints from filling the disks with invented connections.
+  static constexpr std::size_t kMaxHandoverRecordsPerMinute = 512;
+
+  /// Queues the records that a crashed predecessor left in `region`.
+  SlotCollector(MutableByteView region, EntryBacklog& backlog, LedgerTime now);
+
+  [[nodiscard]] std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& identity,
+                                                      std::string_view account) override;
+  [[nodiscard]] std::optional<std::uint64_t> store_handover(std::span<const GatewayRecord> gateway_records,
+                                                            std::span<const ClientRecord> client_records,
+                                                            std::string_view account) override;
+  [[nodiscard]] bool is_durable(std::uint64_t ticket) const override { return backlog_.is_saved(ticket); }
+
+  /// Queues closed records and the snapshots that are due, and frees the slots whose records are saved.
+  void collect_records(LedgerTime now, bool forces_snapshot);
+
+  [[nodiscard]] LedgerTotals get_totals() const;
+  void collect_health(LedgerHealth& health) const;
+
+ private:
+  /// A `retired` slot keeps its records until they are saved, so that they survive a crash meanwhile.
+  enum class SlotState : std::uint8_t { free, open, closed, retired };
+  class SlotHandle;
+  struct RetiredSlots {
+    std::uint64_t batch_sequence = 0;
+    std::vector<std::size_t> indexes;
+  };
+
+  /// Returns the totals of the slots that it retired.
+  LedgerTotals retire_closed_slots(Timestamp now);
+  void free_saved_slots();
+  /// Queues a first entry of each new connection, without which the archive would call its account's total complete.
+  void announce_opened_slots(Timestamp now);
+  /// Returns false if the session has exceeded its limit.
+  [[nodiscard]] bool charge_handover(SessionId session_id, std::size_t record_count);
+  [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
+  [[nodiscard]] std::size_t count_used_slots() const;
+
+  SlotTable table_;
+  EntryBacklog& backlog_;
+  std::vector<std::atomic<SlotState>> states_;
+  std::atomic<Timestamp> collect_time_;
+
+  mutable std::mutex sink_mutex_;  // Sending threads take this lock, but never `collect_mutex_`.
+  std::vector<std::size_t> free_indexes_;
+  std::map<SessionId, std::size_t> handover_record_counts_;  // In this minute.
+  std::atomic<std::uint64_t> refused_handover_count_ = 0;
+
+  mutable std::mutex collect_mutex_;
+  std::deque<RetiredSlots> retired_slots_;
+  std::vector<bool> is_announced_;
+  LedgerTotals closed_totals_;
+  Timestamp next_snapshot_time_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,191 @@
+#pragma once
+
+// The binary encoding of messages and stored records, derived from their declarations:
+//   unsigned integer, bool, enum   LEB128
+//   signed integer, time, rate     zigzag LEB128, in nanoseconds or bytes per second
+//   optional                       presence flag, then the value
+//   variant                        alternative index, then the value
+//   string, bytes, list, array     element count, then the elements
+//   struct                         its members, in declaration order
+// An array accepts fewer elements than it holds, so an EnumArray stays readable after its enumeration grows.
+
+#include <algorithm>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <concepts>
+#include <limits>
+#include <optional>
+#include <utility>
+#include <variant>
+
+#include "core/base/bytes.h"
+#include "core/base/enum.h"
+#include "core/base/units.h"
+
+namespace vuora {
+namespace codec_detail {
+
+template <typename T>
+concept TimePoint = requires(T value) { value.time_since_epoch(); };
+template <typename T>
+concept Rate = requires(T value) { value.bytes_per_second; };
+template <typename T>
+concept Optional = requires(T value) { value.has_value(); };
+template <typename T>
+concept Variant = requires(T value) { value.valueless_by_exception(); };
+template <typename T>
+concept Sequence = requires(T value) { value.begin(); };
+template <typename T>
+concept Resizable = requires(T value) { value.clear(); };
+template <typename T>
+concept Versioned = requires { T::kFirstVersion; };
+
+}  // namespace codec_detail
+
+/// Appends the encoding of `value` to `output`.
+template <typename T>
+void encode_value(const T& value, ByteVector& output) {
+  if constexpr (std::unsigned_integral<T> || std::is_enum_v<T>) {
+    auto bits = static_cast<std::uint64_t>(value);
+    for (; bits >= 0x80; bits >>= 7) output.push_back(static_cast<std::uint8_t>(bits | 0x80));
+    output.push_back(static_cast<std::uint8_t>(bits));
+  } else if constexpr (std::signed_integral<T>) {
+    const auto wide = static_cast<std::int64_t>(value);
+    encode_value((static_cast<std::uint64_t>(wide) << 1) ^ static_cast<std::uint64_t>(wide >> 63), output);
+  } else if constexpr (std::same_as<T, Duration>) {
+    encode_value(value.count(), output);
+  } else if constexpr (codec_detail::TimePoint<T>) {
+    encode_value(value.time_since_epoch(), output);
+  } else if constexpr (codec_detail::Rate<T>) {
+    encode_value(static_cast<std::int64_t>(value.bytes_per_second), output);
+  } else if constexpr (codec_detail::Optional<T>) {
+    encode_value(value.has_value(), output);
+    if (value) encode_value(*value, output);
+  } else if constexpr (codec_detail::Variant<T>) {
+    encode_value(value.index(), output);
+    std::visit([&](const auto& alternative) { encode_value(alternative, output); }, value);
+  } else if constexpr (codec_detail::Sequence<T>) {
+    encode_value(value.size(), output);
+    if constexpr (std::integral<typename T::value_type> && sizeof(typename T::value_type) == 1) {
+      output.insert(output.end(), value.begin(), value.end());
+    } else {
+      for (const auto& element : value) encode_value(element, output);
+    }
+  } else {
+    boost::pfr::for_each_field(value, [&](const auto& member) { encode_value(member, output); });
+  }
+}
+
+/// Reads values from untrusted bytes. A decoded ByteView points into the input.
+class Decoder {
+ public:
+  /// Decoded times and rates are limited to this magnitude (73 years), so that a sum of three cannot overflow.
+  static constexpr std::int64_t kMaxMagnitude = std::int64_t{1} << 61;
+
+  /// A field whose type has a `kFirstVersion` above `format_version` is absent, and keeps its default value.
+  explicit Decoder(ByteView input, int format_version = std::numeric_limits<int>::max())
+      : input_(input), format_version_(format_version) {}
+
+  /// Returns the next value, or nothing if the input is truncated or a number is out of range for its type.
+  template <typename T>
+  [[nodiscard]] std::optional<T> decode_value() {
+    std::optional<T> value(std::in_place);
+    read_value(*value);
+    if (failed_) value.reset();
+    return value;
+  }
+
+  [[nodiscard]] ByteView get_remaining_bytes() const { return input_; }
+
+ private:
+  std::uint64_t read_unsigned(std::uint64_t maximum) {
+    std::uint64_t value = 0;
+    for (unsigned shift = 0; shift < 64 && !input_.empty(); shift += 7) {
+      const std::uint64_t byte = input_.front();
+      input_ = input_.subspan(1);
+      value |= (byte & 0x7f) << shift;
+      if (value > maximum) break;
+      if (byte < 0x80) return value;
+    }
+    failed_ = true;
+    return 0;
+  }
+
+  std::int64_t read_signed(std::int64_t maximum) {
+    const std::uint64_t bits = read_unsigned((static_cast<std::uint64_t>(maximum) * 2) + 1);
+    return static_cast<std::int64_t>(bits >> 1) ^ -static_cast<std::int64_t>(bits & 1);
+  }
+
+  /// Every element takes at least one byte, so the input size bounds the count.
+  std::size_t read_count(std::size_t maximum) {
+    const std::size_t count = read_unsigned(maximum);
+    failed_ = failed_ || count > input_.size();
+    return failed_ ? 0 : count;
+  }
+
+  ByteView read_bytes(std::size_t size) { return std::exchange(input_, input_.subspan(size)).first(size); }
+
+  template <typename T>
+  void read_sequence(T& sequence) {
+    const std::size_t count = read_count(sequence.max_size());
+    if constexpr (std::integral<typename T::value_type> && sizeof(typename T::value_type) == 1) {
+      if constexpr (codec_detail::Resizable<T>) sequence.resize(count);
+      std::copy_n(read_bytes(count).begin(), count, sequence.begin());
+    } else {
+      for (std::size_t index = 0; index < count && !failed_; ++index) {
+        if constexpr (codec_detail::Resizable<T>) sequence.emplace_back();
+        read_value(sequence[index]);
+      }
+    }
+  }
+
+  template <typename T>
+  void read_value(T& value) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(read_unsigned(kEnumSize<T> - 1));
+    } else if constexpr (std::unsigned_integral<T>) {
+      value = static_cast<T>(read_unsigned(std::numeric_limits<T>::max()));
+    } else if constexpr (std::signed_integral<T>) {
+      value = static_cast<T>(read_signed(std::numeric_limits<T>::max()));
+    } else if constexpr (std::same_as<T, Duration> || codec_detail::TimePoint<T>) {
+      value = T{Duration{read_signed(kMaxMagnitude)}};
+    } else if constexpr (codec_detail::Rate<T>) {
+      value.bytes_per_second = static_cast<double>(read_signed(kMaxMagnitude));
+    } else if constexpr (codec_detail::Optional<T>) {
+      if (read_unsigned(1) == 1) read_value(value.emplace());
+    } else if constexpr (codec_detail::Variant<T>) {
+      constexpr std::size_t kCount = std::variant_size_v<T>;
+      boost::mp11::mp_with_index<kCount>(read_unsigned(kCount - 1),
+                                         [&](auto index) { this->read_value(value.template emplace<index>()); });
+    } else if constexpr (std::same_as<T, ByteView>) {
+      value = read_bytes(read_count(input_.size()));
+    } else if constexpr (codec_detail::Sequence<T>) {
+      read_sequence(value);
+    } else if constexpr (codec_detail::Versioned<T>) {
+      if (format_version_ >= T::kFirstVersion) read_value(value.value);
+    } else {
+      boost::pfr::for_each_field(value, [&](auto& member) { this->read_value(member); });
+    }
+  }
+
+  ByteView input_;
+  int format_version_;
+  bool failed_ = false;
+};
+
+/// Encodes values into one reused buffer.
+class Encoder {
+ public:
+  /// The result is valid until the next call.
+  template <typename T>
+  [[nodiscard]] ByteView encode_message(const T& message) {
+    buffer_.clear();
+    encode_value(message, buffer_);
+    return buffer_;
+  }
+
+ private:
+  ByteVector buffer_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,29 @@
+#pragma once
+
+// The cleartext start of every datagram, in both directions: one type byte, then the session id in big-endian order.
+
+#include <boost/endian/conversion.hpp>
+#include <optional>
+
+#include "core/base/bytes.h"
+#include "core/protocol/types.h"
+
+namespace vuora {
+
+inline constexpr std::size_t kSessionIdOffset = 1;
+inline constexpr std::size_t kDatagramPrefixSize = kSessionIdOffset + sizeof(SessionId);
+
+/// Limits of the UDP payload size. A path starts at the minimum.
+inline constexpr std::size_t kMinDatagramSize = 1'200;
+inline constexpr std::size_t kMaxDatagramSize = 1'472;
+
+/// Limits of one segmented (GSO) send.
+inline constexpr std::size_t kMaxBurstSize = 65'000;
+inline constexpr std::size_t kMaxBurstDatagramCount = 64;
+
+[[nodiscard]] inline std::optional<SessionId> read_session_id(ByteView datagram) {
+  if (datagram.size() < kDatagramPrefixSize) return std::nullopt;
+  return boost::endian::load_big_u64(&datagram[kSessionIdOffset]);
+}
+
+}  // namespace vuora

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/buffer_pool.h"
+#include "core/protocol/types.h"
+
+namespace vuora {
+
+/// Precedes a frame's payload. The two together are the frame's body, which the gateway forwards unchanged.
+struct FrameDescriptor {
+  FrameIndex index = 0;
+  std::uint32_t reference_distance = 0;  // The frame is predicted from `index - reference_distance`; 0 is a keyframe.
+  Timestamp capture_time;                // The earliest possible capture time on the gateway's clock.
+
+  [[nodiscard]] bool is_keyframe() const { return reference_distance == 0; }
+  [[nodiscard]] FrameIndex get_reference_index() const { return index - reference_distance; }
+};
+
+inline constexpr std::size_t kMaxFrameDescriptorSize = 32;
+inline constexpr std::size_t kMaxFrameBodySize = kMaxFrameSize.count + kMaxFrameDescriptorSize;
+
+/// A complete frame inside the gateway.
+struct Frame {
+  FrameDescriptor descriptor;
+  PooledBuffer storage;
+  ByteView body;  // Points into `storage`.
+  Timestamp enqueue_time;
+  Timestamp send_deadline;  // No datagram of the frame leaves after this time.
+};
+
+}  // namespace vuora

@@ -1,0 +1,254 @@
+#pragma once
+
+// The messages between a gateway and the two ends of a session, encoded by protocol/codec.h.
+// A stream record holds one message. A datagram holds several. Variants only grow at the end.
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/protocol/signed_checkpoint.h"
+
+namespace vuora {
+
+// Stream messages of both roles.
+
+/// An endpoint's first message. Of two instances in one role, the gateway keeps the one with the lower `instance_age`.
+struct Hello {
+  std::uint64_t instance_id = 0;  // Random for each start of the endpoint.
+  Duration instance_age{};
+  std::uint64_t membership_digest = 0;  // Of the last Membership received. The gateway omits an identical list.
+};
+
+/// Asks for Hello again, while another instance holds the role. A Hello that the network delayed may be from an
+/// instance that has since exited, and looks younger than it is.
+struct HelloRequest {};
+
+/// The answer to Hello.
+struct Welcome {
+  GatewayId gateway_id = 0;
+  ConnectionId connection_id = 0;  // 0 for a desktop.
+};
+
+struct GatewayAddresses {
+  GatewayId gateway_id = 0;
+  std::string desktop_address;  // host:port, TCP.
+  std::string client_address;   // host:port, TCP and UDP.
+
+  bool operator==(const GatewayAddresses&) const = default;
+};
+
+/// The fleet, sent after Welcome and on each change. A client's copy has no desktop addresses.
+struct Membership {
+  std::uint64_t digest = 0;
+  std::vector<GatewayAddresses> gateways;
+};
+
+/// Replaces the connection's claims, which extends their expiry and may change the weight.
+/// From a gateway, it is a resumption token, with which the endpoint opens its later connections.
+struct TokenRenewal {
+  std::string token;
+};
+
+/// Records of this session for the gateway to store. `gateway_records` are accepted only from a desktop.
+struct LedgerHandover {
+  static constexpr std::size_t kMaxRecordCount = 16;
+
+  std::uint64_t handover_id = 0;
+  std::vector<GatewayRecord> gateway_records;
+  std::vector<ClientRecord> client_records;
+  std::vector<SignedCheckpoint> signed_checkpoints;
+};
+
+/// The records of the handover are on the gateway's disk.
+struct LedgerReceipt {
+  std::uint64_t handover_id = 0;
+};
+
+/// Starts an orderly close, and is the gateway's answer to an endpoint's Close.
+/// It follows the final checkpoint and the last datagram. A client waits briefly until it has covered `sent`, and
+/// writes its final ClientRecord to the stream. The gateway still accepts handovers, until the endpoint closes the
+/// stream.
+struct Close {
+  CloseReason reason = CloseReason::session_closed;
+  Traffic sent;
+};
+
+/// Returns whether a gateway accepts handovers after a Close with `reason`.
+[[nodiscard]] constexpr bool is_orderly_close(CloseReason reason) {
+  return reason == CloseReason::session_closed || reason == CloseReason::standby_released;
+}
+
+// Messages that the gateway forwards between the ends.
+
+/// Newest wins. The gateway repeats the newest update until ClientStatus acknowledges it.
+struct CursorUpdate {
+  std::uint64_t index = 0;
+  ByteView payload;
+};
+
+/// `reliable` uses the client's stream. The others use datagrams, ahead of video, each with its own rate limit.
+VUORA_ENUM(PeerChannel, reliable, control, audio);
+
+/// Opaque to the gateway, which forwards it whenever both ends are attached, also as a standby.
+struct PeerMessage {
+  PeerChannel channel = PeerChannel::reliable;
+  ByteView payload;
+};
+
+/// Frames `first_index` to `first_index + frame_count - 1` will not arrive. The desktop sends its own in index order
+/// with its frames. The gateway repeats these and its own to the client until ClientStatus passes them, and copies
+/// its own to the desktop.
+struct LossNotice {
+  FrameIndex first_index = 0;
+  std::uint32_t frame_count = 0;
+  LossReason reason = LossReason::unknown;
+
+  [[nodiscard]] FrameIndex get_end_index() const { return first_index + frame_count; }
+  bool operator==(const LossNotice&) const = default;
+};
+
+// Desktop and gateway.
+
+/// Promise 3 limits the pacing rate 3 s after a link's last change, so no older evidence may permit a rate.
+inline constexpr Duration kPacingLimitLifetime = 2800ms;
+
+/// A pacing rate that keeps promise 3 until `expiry_time`, which is on the clock of the node that holds the limit.
+struct PacingLimit {
+  WireRate rate;
+  Timestamp expiry_time;
+};
+
+/// What a gateway has learned of the client's access link. The desktop carries it to the next gateway.
+struct PathEstimate {
+  WireRate capacity;  // 0 until measured.
+  std::uint16_t max_datagram_size = 0;
+  std::uint32_t loss_per_million = 0;
+  PacingLimit pacing_limit;  // In a message, on the gateway's clock.
+};
+
+struct EncoderCapabilities {
+  bool obeys_targets = true;                 // Follows rate targets and keyframe byte budgets.
+  bool supports_reference_recovery = false;  // Can predict from an acknowledged frame.
+};
+
+/// A standby answers at once with SessionUpdate. A primary sends one at least every kCheckpointInterval.
+struct DesktopHeartbeat {
+  Timestamp desktop_time;
+  std::uint64_t checkpoint_version = 0;  // Of the newest checkpoint received for the attached client's connection.
+  bool has_standby = false;
+};
+
+/// Followed in the same record by the frame's body.
+struct FrameHeader {
+  DesktopHeartbeat heartbeat;
+};
+
+/// Makes this gateway the primary. It answers with a SessionUpdate whose `answered_epoch` is `epoch`.
+struct Activate {
+  Epoch epoch = 0;
+  MoveCause cause = MoveCause::session_start;
+  ConnectionId connection_id = 0;    // The client connection to activate.
+  FrameIndex first_frame_index = 0;  // Every index from here on reaches this gateway as a frame or a LossNotice.
+  EncoderCapabilities encoder;
+  PayloadBytes last_keyframe_size;  // Of the last granted keyframe; 0 if there was none.
+  PathEstimate path;
+};
+
+/// Closes a client connection, such as that of a device that a newer one replaced.
+struct DetachClient {
+  ConnectionId connection_id = 0;
+  CloseReason reason = CloseReason::replaced;
+};
+
+/// A client whose address the gateway has validated.
+struct AttachedClient {
+  std::uint64_t instance_id = 0;
+  Duration instance_age{};
+  Duration silence{};  // Since its last ClientStatus.
+  Epoch highest_epoch = 0;
+  std::optional<FrameIndex> next_frame_index;
+  PathEstimate path;
+  GatewayRecord checkpoint;  // `identity.epoch` is nonzero exactly when this gateway is the primary.
+};
+
+inline constexpr Duration kCheckpointInterval = 75ms;
+
+/// The heartbeat echo, ledger checkpoint and rate target. Also sent after Welcome and when the client changes.
+struct SessionUpdate {
+  std::optional<Timestamp> echoed_desktop_time;
+  Timestamp gateway_time;
+  Availability availability = Availability::available;
+  Epoch answered_epoch = 0;  // Of the last Activate. It was refused unless the checkpoint has this epoch.
+  PayloadRate rate_target;   // 0 on a standby.
+  std::optional<AttachedClient> client;
+  /// Unless 0, the desktop grants keyframes of this budget itself while the next update is overdue. A stall expires an
+  /// overloaded flow's queue, and the gateway then finds a keyframe waiting in place of having to ask for one.
+  PayloadBytes stall_budget;
+};
+
+/// The closed record of a client connection. The desktop hands it to another gateway, which makes a second copy.
+struct FinalCheckpoint {
+  GatewayRecord record;
+};
+
+/// Permits one recovery frame: predicted from `reference_index` if that is set, and otherwise a keyframe.
+struct KeyframeGrant {
+  PayloadBytes byte_budget;
+  std::optional<FrameIndex> reference_index;
+};
+
+/// Asks the desktop to move the session. An `overload` move needs a destination that is `available`.
+struct MoveRequest {
+  MoveCause cause = MoveCause::drain;
+};
+
+using DesktopToGateway = std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat,
+                                      FrameHeader, CursorUpdate, LossNotice, Activate, DetachClient>;
+using GatewayToDesktop =
+    std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate, FinalCheckpoint, KeyframeGrant,
+                 LossNotice, MoveRequest, HelloRequest, TokenRenewal>;
+
+// Client and gateway.
+
+/// The client's heartbeat. It is cumulative, and travels with every feedback datagram.
+struct ClientStatus {
+  Timestamp client_time;
+  Epoch highest_epoch = 0;                       // On any connection.
+  std::optional<FrameIndex> next_frame_index;    // The first frame without an outcome; unset before the first epoch.
+  std::optional<FrameIndex> last_decoded_index;  // The newest frame given to the decoder.
+  /// The newest frame that the client lost by its own verdict. The gateway grants a recovery frame unless one follows.
+  std::optional<FrameIndex> last_undecodable_index;
+  std::uint64_t next_cursor_index = 0;  // One past the newest CursorUpdate received on this connection.
+  bool is_echo_overdue = false;         // A primary echoes this status at once, as a standby does.
+};
+
+/// A standby echoes each ClientStatus. A primary echoes one every kEchoInterval, and repeats the echo more often
+/// until `ClientStatus::highest_epoch` confirms the activation. It sends no frame before that.
+struct ClientEcho {
+  Timestamp echoed_client_time;
+  Timestamp receive_time;  // When that ClientStatus arrived, on the gateway's clock.
+  Duration hold_time{};    // From `receive_time` until this echo was queued.
+  Epoch epoch = 0;
+  FrameIndex first_frame_index = 0;  // From Activate.
+  bool is_desktop_attached = false;
+};
+
+inline constexpr Duration kEchoInterval = 100ms;
+
+/// The client holds a SignedCheckpoint that counts this many datagrams as sent.
+struct CheckpointReceipt {
+  std::int64_t sent_count = 0;
+};
+
+using ClientToGateway =
+    std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, ClientRecord, CheckpointReceipt>;
+/// Loss notices use the stream only before Close, for the frames that the client has not acknowledged.
+using GatewayToClient = std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
+                                     SignedCheckpoint, TokenRenewal>;
+using ClientDatagramMessage = std::variant<ClientStatus, PeerMessage, ClientRecord>;
+using GatewayDatagramMessage = std::variant<ClientEcho, PeerMessage, CursorUpdate, LossNotice>;
+
+}  // namespace vuora

@@ -1,0 +1,163 @@
+#include "core/scheduler/frame_queue.h"
+
+#include "core/protocol/smoothness.h"
+
+namespace vuora {
+namespace {
+
+/// An overloaded flow fills its queue to the admission limit. This margin lets its frames survive a 40 ms stall.
+constexpr Duration kStallMargin = 45ms;
+/// Keeps successive keyframes that all narrowly miss the forecast from replacing each other, with none finished.
+constexpr Duration kReplacementMargin = 20ms;
+/// More than a 1,000 Hz encoder produces within the deadline.
+constexpr std::size_t kMaxFrameCount = 256;
+
+}  // namespace
+
+void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast) {
+  const FrameDescriptor descriptor = frame.descriptor;
+  Entry entry{std::move(frame), size};
+  expire_frames(forecast.now);  // After a stall, frames arrive before any timer fires.
+  references_.add_frame(descriptor);
+  std::optional<LossReason> refusal;
+  if (!references_.is_decodable(descriptor.index)) {
+    refusal = LossReason::reference_lost;
+  } else if (forecast.now >= entry.frame.send_deadline) {
+    refusal = LossReason::deadline_expired;
+  } else if (descriptor.is_keyframe() || is_granted) {
+    refusal = admit_recovery_frame(entry, is_granted, forecast);
+  } else {
+    refusal = admit_delta(entry, forecast);
+  }
+  if (refusal) {
+    discard_frame(entry.frame, *refusal, forecast.now);
+    return;
+  }
+  size_ += size;
+  entries_.push_back(std::move(entry));
+}
+
+Timestamp FrameQueue::predict_start_time(const ServiceForecast& forecast) const {
+  return std::max(std::min(forecast.now + forecast.started_size / forecast.rate, started_deadline_), forecast.now);
+}
+
+bool FrameQueue::drains_before_answer(const ServiceForecast& forecast) const {
+  const Timestamp finish_time = predict_start_time(forecast) + size_ / forecast.rate;
+  return std::min(finish_time, is_empty() ? kNever : entries_.back().frame.send_deadline) < forecast.answer_time;
+}
+
+std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const ServiceForecast& forecast) {
+  const Timestamp deadline = entry.frame.send_deadline;
+  const Duration transmission_time = entry.size / forecast.rate;
+  const Timestamp start_time = predict_start_time(forecast) + size_ / forecast.rate;
+  const Timestamp finish_time = start_time + transmission_time;
+  // An overloaded flow is owed its share. If the frames ahead do not last until the encoder answers, it tries this one.
+  const bool is_mandatory = forecast.is_overloaded && start_time < std::min(forecast.answer_time, deadline);
+  if ((finish_time > deadline && !is_mandatory) || entries_.size() >= kMaxFrameCount) return LossReason::shed;
+
+  // The margin also covers one more frame of this size, so that the request precedes the first frame that is shed.
+  Timestamp latest_finish_time = deadline - std::max(kStallMargin, transmission_time);
+  if (forecast.queue_delay_limit && !is_empty()) {
+    latest_finish_time = std::min(latest_finish_time, forecast.now + *forecast.queue_delay_limit);
+  }
+  const bool has_standing_queue = forecast.is_overloaded || size_ / forecast.rate > kSmoothPictureAge;
+  if (!has_standing_queue || finish_time <= latest_finish_time) {
+    first_excess_index_.reset();
+  } else if (!first_excess_index_) {
+    first_excess_index_ = entry.frame.descriptor.index;
+  }
+  return std::nullopt;
+}
+
+bool FrameQueue::replaces_started_frame(const Entry& keyframe, const ServiceForecast& forecast) const {
+  const Duration started_time_left = started_deadline_ - forecast.now;
+  if (forecast.started_size == WireBytes{} || forecast.started_size / forecast.rate <= started_time_left) return false;
+  // If the forecast is against both frames, the one that needs the lower rate has the better chance.
+  const WireRate required_rate = keyframe.size / (keyframe.frame.send_deadline - forecast.now);
+  return required_rate <= forecast.rate ||
+         forecast.started_size / required_rate > started_time_left + kReplacementMargin;
+}
+
+std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, bool is_granted,
+                                                           const ServiceForecast& forecast) {
+  const Frame& frame = entry.frame;
+  const Duration transmission_time = entry.size / forecast.rate;
+  if (frame.descriptor.is_keyframe() && replaces_started_frame(entry, forecast)) {
+    // The started frame would expire, and the queue with it.
+    first_excess_index_.reset();
+    discard_frames(LossReason::superseded, forecast.now);
+    observer_.abandon_started_frame(started_index_, LossReason::superseded, forecast.now);
+    return std::nullopt;
+  }
+  // An overloaded flow is owed its share, and a granted frame is the flow's only way to recover. Both are sent even
+  // when the forecast is against them, unless the flow has other frames to spend its share on.
+  const bool has_other_frames = !is_empty() && entries_.front().frame.descriptor.index != first_excess_index_;
+  const bool is_mandatory = (is_granted || forecast.is_overloaded) && !has_other_frames;
+  const Timestamp earliest_finish_time = predict_start_time(forecast) + transmission_time;
+  // In a storm, the newest keyframe takes the place of the queue.
+  const bool replaces_queue = forecast.is_overloaded && entry.size * 2 > size_;
+  if (earliest_finish_time > frame.send_deadline && !is_mandatory && !replaces_queue) {
+    // It may be the first of a storm. Shedding it would idle the flow until the encoder answers, so it becomes excess.
+    if (entries_.size() >= kMaxFrameCount) return LossReason::shed;
+    if (!first_excess_index_) first_excess_index_ = frame.descriptor.index;
+    return std::nullopt;
+  }
+  if (const auto index = std::exchange(first_excess_index_, {})) {
+    discard_frames(LossReason::superseded, forecast.now, *index);
+  }
+  if (earliest_finish_time + size_ / forecast.rate > frame.descriptor.capture_time + kSmoothPictureAge ||
+      entries_.size() >= kMaxFrameCount) {
+    discard_frames(LossReason::superseded, forecast.now);
+  }
+  // The flow would idle from this frame's expiry until the encoder answers, so the next request starts now.
+  if (forecast.is_overloaded && frame.send_deadline < std::min(earliest_finish_time, forecast.answer_time)) {
+    first_excess_index_ = frame.descriptor.index;
+  }
+  return std::nullopt;
+}
+
+std::optional<Frame> FrameQueue::pop_frame(Timestamp now) {
+  expire_frames(now);
+  if (is_empty()) return std::nullopt;
+  Frame frame = remove_entry(entries_.begin());
+  started_index_ = frame.descriptor.index;
+  started_deadline_ = frame.send_deadline;
+  return frame;
+}
+
+void FrameQueue::invalidate_frame(FrameIndex index, Timestamp now) {
+  references_.invalidate_frame(index, [&](FrameIndex dependent_index) {
+    const auto position =
+        std::ranges::find(entries_, dependent_index, [](const Entry& entry) { return entry.frame.descriptor.index; });
+    if (position == entries_.end()) {
+      observer_.abandon_started_frame(dependent_index, LossReason::reference_lost, now);
+    } else {
+      observer_.handle_frame_discarded(remove_entry(position), LossReason::reference_lost, now);
+    }
+  });
+}
+
+void FrameQueue::expire_frames(Timestamp now) {
+  while (get_next_deadline() <= now) discard_frame(remove_entry(entries_.begin()), LossReason::deadline_expired, now);
+}
+
+void FrameQueue::discard_frames(LossReason reason, Timestamp now, FrameIndex first_index) {
+  // From the tail, so that every frame gets `reason` and none is discarded as a dependent.
+  while (!is_empty() && entries_.back().frame.descriptor.index >= first_index) {
+    discard_frame(remove_entry(entries_.end() - 1), reason, now);
+  }
+}
+
+Frame FrameQueue::remove_entry(std::vector<Entry>::iterator position) {
+  Frame frame = std::move(position->frame);
+  size_ -= position->size;
+  entries_.erase(position);
+  return frame;
+}
+
+void FrameQueue::discard_frame(const Frame& frame, LossReason reason, Timestamp now) {
+  observer_.handle_frame_discarded(frame, reason, now);
+  invalidate_frame(frame.descriptor.index, now);
+}
+
+}  // namespace vuora

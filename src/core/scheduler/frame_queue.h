@@ -1,0 +1,90 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/prefetch.h"
+#include "core/scheduler/reference_tracker.h"
+
+namespace vuora {
+
+/// The service that a flow can expect.
+struct ServiceForecast {
+  Timestamp now;
+  WireBytes started_size;                     // Bytes of started frames and repairs, which go before the queue.
+  WireRate rate;                              // The lesser of its share and its path rate.
+  bool is_uplink_limited = false;             // Its share is the lesser one.
+  bool is_overloaded = false;                 // The encoder has been offering more than `rate`.
+  std::optional<Duration> queue_delay_limit;  // If set, an overloaded flow's deltas must finish within it.
+  Timestamp answer_time;                      // When a recovery frame that is requested now will have arrived.
+};
+
+/// One flow's complete frames that have not been started. It sheds at the tail, so that the queue keeps draining
+/// while the encoder produces a recovery frame. An overloaded flow asks for that frame before it must shed. Its deltas
+/// from then on are excess: they are sent only if the recovery frame has not arrived by their turn.
+class FrameQueue {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) = 0;
+    /// A frame that pop_frame returned is not worth finishing.
+    virtual void abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) = 0;
+  };
+
+  FrameQueue(FrameIndex first_index, Observer& observer) : observer_(observer), references_(first_index) {}
+
+  /// Queues or discards a frame whose index exceeds all earlier ones. `is_granted` marks the answer to a grant.
+  void push_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast);
+  /// Returns the next frame to start.
+  [[nodiscard]] std::optional<Frame> pop_frame(Timestamp now);
+
+  /// Records that the client cannot decode frame `index`, and discards the frames that depend on it.
+  void invalidate_frame(FrameIndex index, Timestamp now);
+  void expire_frames(Timestamp now);
+  /// Discards the queued frames from `first_index` on.
+  void discard_frames(LossReason reason, Timestamp now, FrameIndex first_index = 0);
+
+  [[nodiscard]] Timestamp get_next_deadline() const {
+    return is_empty() ? kNever : entries_.front().frame.send_deadline;
+  }
+  [[nodiscard]] Timestamp get_started_deadline() const { return started_deadline_; }
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] WireBytes get_size() const { return size_; }
+  [[nodiscard]] bool is_decodable(FrameIndex index) const { return references_.is_decodable(index); }
+  /// Returns whether every started and queued frame will have finished or expired by `forecast.answer_time`.
+  [[nodiscard]] bool drains_before_answer(const ServiceForecast& forecast) const;
+  /// Returns whether the newest frame is undecodable or excess, so that the encoder must stop predicting from it.
+  [[nodiscard]] bool needs_recovery() const {
+    return first_excess_index_ || !is_decodable(references_.get_end_index() - 1);
+  }
+
+  void list_hot_memory(PrefetchList& list) const {
+    list.add_range(entries_.data(), sizeof(Entry));
+    references_.list_hot_memory(list);
+  }
+
+ private:
+  struct Entry {
+    Frame frame;
+    WireBytes size;
+  };
+
+  /// Returns when the started frames will have finished or expired.
+  [[nodiscard]] Timestamp predict_start_time(const ServiceForecast& forecast) const;
+  [[nodiscard]] bool replaces_started_frame(const Entry& keyframe, const ServiceForecast& forecast) const;
+  [[nodiscard]] std::optional<LossReason> admit_delta(const Entry& entry, const ServiceForecast& forecast);
+  [[nodiscard]] std::optional<LossReason> admit_recovery_frame(const Entry& entry, bool is_granted,
+                                                               const ServiceForecast& forecast);
+  Frame remove_entry(std::vector<Entry>::iterator position);
+  void discard_frame(const Frame& frame, LossReason reason, Timestamp now);
+
+  Observer& observer_;
+  std::vector<Entry> entries_;
+  WireBytes size_;
+  std::optional<FrameIndex> first_excess_index_;
+  FrameIndex started_index_ = 0;
+  Timestamp started_deadline_ = kNever;
+  ReferenceTracker references_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,171 @@
+#include "core/session/endpoint/client_link.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kRecordInterval = 1s;
+// On a silent link, each record also probes the stream for a reset.
+constexpr Duration kSilentRecordInterval = 250ms;
+// Two consecutive TCP retransmission timeouts stop a healthy tunnel for almost this long.
+constexpr Duration kTunnelSilenceTimeout = 1100ms;
+// Close travels on the stream, which may overtake the last datagrams by the access link's queue.
+constexpr Duration kDrainTimeout = 300ms;
+// TCP's third retransmission, after 1.4 s, ends the stall from a shorter cut.
+constexpr Duration kMinBackoffCut = 1s;
+// A datagram that the last one overtook has this long to arrive.
+constexpr Duration kReorderTimeout = 20ms;
+// A frame's notice reaches the socket within this time of the overflow that lost it. It may be read much later.
+constexpr Duration kOverflowAttributionTime = 600ms;
+
+}  // namespace
+
+void ClientLink::open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Timestamp now) {
+  PathReceiver::Observer& observer = *this;
+  receiver_ = std::make_unique<PathReceiver>(session_id, secrets, pool, observer, now);
+  record_.identity.session_id = session_id;
+  record_time_ = now;
+}
+
+ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arrival, Timestamp now) {
+  delivery_.encoded_messages.clear();
+  delivery_.frame_bodies.clear();
+  if (!receiver_) return delivery_;
+  const std::int64_t overflow_count = receiver_->get_counters().overflowed.datagram_count;
+  read_delay_ = std::max(now - arrival.arrival_time, Duration{});
+  if (receiver_->handle_datagram(arrival, now)) {
+    datagram_time_ = now;
+    if (arrival.route.is_tunnelled && !is_tunnelled()) tunnel_answer_time_ = now;
+  }
+  if (is_overflow_unrepaired_ || receiver_->get_counters().overflowed.datagram_count > overflow_count) {
+    overflow_time_ = now;
+    is_overflow_unrepaired_ = delivery_.frame_bodies.empty();
+  }
+  return delivery_;
+}
+
+void ClientLink::handle_close(const Close& close, Timestamp now) {
+  final_sent_ = close.sent;
+  set_closing(now + kDrainTimeout);
+  finish_if_drained(now);
+}
+
+void ClientLink::finish_if_drained(Timestamp now) {
+  if (!is_drained()) return;
+  set_closing(now + kReorderTimeout);
+  if (receiver_->get_counters().received == final_sent_) set_finished();
+}
+
+void ClientLink::handle_stream_failure(Timestamp now) {
+  const bool may_receive = is_established() || get_phase() == LinkPhase::closing;
+  mark_stream_failed();
+  if (may_receive) set_closing(now + kReorderTimeout);
+}
+
+void ClientLink::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
+  is_desktop_attached_ = is_attached;
+  if (is_attached) {
+    cut_time_.reset();
+  } else if (!cut_time_ && unanswered_time >= kMinBackoffCut && !is_tunnelled()) {
+    cut_time_ = now - unanswered_time;
+  }
+}
+
+Duration ClientLink::get_stall_duration(Timestamp now) const {
+  return cut_time_ ? now - *cut_time_ : get_echoes().get_unanswered_time();
+}
+
+bool ClientLink::is_drained() const {
+  return final_sent_ && receiver_ && receiver_->get_counters().covered.datagram_count >= final_sent_->datagram_count;
+}
+
+bool ClientLink::has_failed(Timestamp now) const {
+  // The gateway works, and only UDP does not. The echoes return after the change of route.
+  if (tunnel_answer_time_ > now - kTunnelSilenceTimeout) return false;
+  // A cut between the path's validation and the first echo leaves a connection that looks healthy to the desktop.
+  if (!get_echoes().has_echoed()) return get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout;
+  return get_echoes().has_failed() && (!is_tunnelled() || get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout);
+}
+
+bool ClientLink::loses_only_echoes(Timestamp now) const {
+  return get_echoes().is_silent() && !is_tunnelled() && datagram_time_ > now - kFrameDeadline;
+}
+
+LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) const {
+  if (get_phase() == LinkPhase::finished && !is_drained()) {
+    if (final_sent_) return LossReason::session_closed;
+    // Silence alone may be an outage of the client's own link.
+    return has_stream() && !has_failed(now) ? LossReason::connection_lost : LossReason::gateway_failed;
+  }
+  if (const std::optional<LossReason> reason = receiver_->explain_partial_frame(index)) return *reason;
+  return overflow_time_ > now - read_delay_ - kOverflowAttributionTime ? LossReason::client_socket_overflow
+                                                                       : LossReason::network_loss;
+}
+
+void ClientLink::release_frames_before(FrameIndex index) { receiver_->release_frames_before(index); }
+
+Timestamp ClientLink::get_feedback_time() const {
+  return is_established() || get_phase() == LinkPhase::closing ? receiver_->get_feedback_time() : kNever;
+}
+
+void ClientLink::queue_peer_message(PeerChannel channel, const ClientToDesktop& message) {
+  queue_message(PeerMessage{channel, peer_encoder_.encode_message(message)});
+}
+
+void ClientLink::send_status(ClientStatus status, Timestamp now) {
+  EchoMonitor& echoes = get_echoes();
+  echoes.record_heartbeat(now);
+  status.client_time = now;
+  status.next_cursor_index = next_cursor_index_;
+  status.is_echo_overdue = echoes.is_overdue();
+  queue_message(status);
+  receiver_->send_feedback(outgoing_messages_, now);
+  outgoing_messages_.clear();
+}
+
+bool ClientLink::accept_cursor(const CursorUpdate& update) {
+  if (update.index < next_cursor_index_) return false;
+  next_cursor_index_ = update.index + 1;
+  return true;
+}
+
+bool ClientLink::is_record_due(Timestamp now) const {
+  return record_time_ <= now - (get_echoes().is_silent() ? kSilentRecordInterval : kRecordInterval);
+}
+
+ClientRecord& ClientLink::update_record(Timestamp now) {
+  record_time_ = now;
+  return update_counters();
+}
+
+ClientRecord& ClientLink::update_counters() {
+  record_.identity.connection_id = get_connection_id();
+  record_.identity.gateway_id = get_gateway_id();
+  ++record_.version;
+  record_.is_closed = get_phase() == LinkPhase::finished;
+  record_.counters = receiver_->get_counters();
+  return record_;
+}
+
+void ClientLink::handle_checkpoint(const SignedCheckpoint& checkpoint) {
+  checkpoint_ = checkpoint;
+  if (checkpoint.record.is_closed) return;
+  send_record(ClientToGateway{CheckpointReceipt{checkpoint.record.transport.sent.datagram_count}});
+}
+
+void ClientLink::send_reliable_message(const ClientToDesktop& message) {
+  send_common_message(PeerMessage{PeerChannel::reliable, peer_encoder_.encode_message(message)});
+}
+
+void ClientLink::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
+  delivery_.frame_bodies.push_back(std::move(body));
+}
+
+void ClientLink::handle_messages(ByteView encoded_messages, Timestamp /*arrival_time*/, Timestamp /*now*/) {
+  delivery_.encoded_messages.insert(delivery_.encoded_messages.end(), encoded_messages.begin(), encoded_messages.end());
+}
+
+void ClientLink::send_datagram(ByteView datagram, bool is_tunnelled) {
+  if (has_stream()) get_parameters().io.send_datagram(get_parameters().id, datagram, is_tunnelled);
+}
+
+}  // namespace vuora

@@ -1,0 +1,102 @@
+#pragma once
+
+#include "core/session/endpoint/gateway_link.h"
+#include "core/session/endpoint/peer_messages.h"
+#include "core/transport/path_receiver.h"
+
+namespace vuora {
+
+/// A client's connection to one gateway: its stream, its datagram path and its ledger record.
+class ClientLink final : public GatewayLink, private PathReceiver::Observer {
+ public:
+  using Incoming = GatewayToClient;
+  static constexpr Role kRole = Role::client;
+
+  /// What one datagram held or completed.
+  struct Delivery {
+    ByteVector encoded_messages;
+    std::vector<PooledBuffer> frame_bodies;
+  };
+
+  using GatewayLink::GatewayLink;
+
+  void open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Timestamp now);
+  /// The result is valid until the next call. Callbacks run after PathReceiver has returned, so they may send.
+  [[nodiscard]] Delivery& receive_datagram(const DatagramArrival& arrival, Timestamp now);
+  /// The link stays open until it has covered `close.sent`, or briefly if the last datagrams were lost.
+  void handle_close(const Close& close, Timestamp now);
+  void finish_if_drained(Timestamp now);
+  /// The link stays open briefly, because the stream's reset may have overtaken datagrams.
+  void handle_stream_failure(Timestamp now);
+
+  [[nodiscard]] ConnectionId get_connection_id() const { return get_welcomed_connection_id(); }
+  [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }
+  void set_epoch(Epoch epoch) { record_.identity.epoch = epoch; }
+  /// Call for each new echo. `unanswered_time` is the silence that it ended.
+  void set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now);
+  /// Returns for how long the stream may have delivered nothing. Echoes resume as soon as a cut ends, but the stream
+  /// stays in TCP's back-off. A desktop that was cut too replaces its own stream, and the gateway's Close would wait
+  /// there.
+  [[nodiscard]] Duration get_stall_duration(Timestamp now) const;
+  [[nodiscard]] bool is_desktop_attached() const { return is_desktop_attached_; }
+  [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
+  /// Returns whether the desktop should stop using this connection.
+  [[nodiscard]] bool has_failed(Timestamp now) const;
+  /// Returns whether datagrams still arrive although no echo does, as behind an overflowing queue.
+  [[nodiscard]] bool loses_only_echoes(Timestamp now) const;
+  void select_tunnel() { receiver_->select_tunnel(); }
+  [[nodiscard]] bool is_lossy() const { return receiver_ && receiver_->is_lossy(); }
+  [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
+
+  [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const;
+  [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const {
+    return receiver_->get_reordering_deadline(index) + read_delay_;
+  }
+  void release_frames_before(FrameIndex index);
+
+  [[nodiscard]] Timestamp get_feedback_time() const;
+  /// Adds `message` to the datagram that the next send_status writes.
+  void queue_message(const ClientDatagramMessage& message) { encode_value(message, outgoing_messages_); }
+  void queue_peer_message(PeerChannel channel, const ClientToDesktop& message);
+  /// Sets the heartbeat and cursor fields of `status`, and sends it with the feedback and the queued messages.
+  void send_status(ClientStatus status, Timestamp now);
+  /// Returns whether `update` is the newest on this connection.
+  [[nodiscard]] bool accept_cursor(const CursorUpdate& update);
+
+  [[nodiscard]] bool is_record_due(Timestamp now) const;
+  /// Starts a new version of the record, with the current datagram counters.
+  ClientRecord& update_record(Timestamp now);
+  /// The same, for a record that is not sent and so does not postpone the next one.
+  ClientRecord& update_counters();
+  /// Keeps and acknowledges a copy of the gateway's record.
+  void handle_checkpoint(const SignedCheckpoint& checkpoint);
+  [[nodiscard]] std::optional<SignedCheckpoint> take_checkpoint() { return std::exchange(checkpoint_, std::nullopt); }
+  void send_reliable_message(const ClientToDesktop& message);
+  /// Writes the record to the stream.
+  void send_stream_record() { send_record(ClientToGateway{record_}); }
+
+ private:
+  void handle_frame_body(PooledBuffer body, Timestamp now) override;
+  void handle_messages(ByteView encoded_messages, Timestamp arrival_time, Timestamp now) override;
+  void send_datagram(ByteView datagram, bool is_tunnelled) override;
+  [[nodiscard]] bool is_drained() const;
+
+  std::unique_ptr<PathReceiver> receiver_;
+  Delivery delivery_;
+  ByteVector outgoing_messages_;
+  Encoder peer_encoder_;
+  ClientRecord record_;
+  std::optional<Timestamp> record_time_;
+  bool is_desktop_attached_ = false;
+  std::optional<Timestamp> cut_time_;  // The start of a silence after which no echo has shown a desktop.
+  std::uint64_t next_cursor_index_ = 0;
+  std::optional<Traffic> final_sent_;
+  std::optional<Timestamp> overflow_time_;
+  bool is_overflow_unrepaired_ = false;  // No frame has arrived since, so a stalled gateway may still owe its notices.
+  std::optional<Timestamp> datagram_time_;
+  std::optional<Timestamp> tunnel_answer_time_;  // When the gateway last answered a trial of the tunnel.
+  Duration read_delay_{};  // Of the newest datagram. After a pause, a reordered one may be next in the socket.
+  std::optional<SignedCheckpoint> checkpoint_;
+};
+
+}  // namespace vuora

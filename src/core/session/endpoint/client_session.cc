@@ -1,0 +1,336 @@
+#include "core/session/endpoint/client_session.h"
+
+#include "core/session/endpoint/desktop_search.h"
+#include "core/session/endpoint/frame_sequencer.h"
+#include "core/session/endpoint/input_sender.h"
+#include "core/session/endpoint/picture_monitor.h"
+#include "core/session/endpoint/session_base.h"
+
+namespace vuora {
+namespace {
+
+constexpr std::size_t kMaxLostConnectionCount = 8;
+// After SessionEnd, the primary has this long to send its last frames and close.
+constexpr Duration kEndTimeout = 800ms;
+
+class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, private FrameSequencer::Observer {
+ public:
+  ClientStateMachine(const EndpointConfig& config, EndpointIo& io, BufferPool& pool, ClientObserver& observer,
+                     Timestamp now)
+      : SessionBase(config, io, observer, now),
+        observer_(observer),
+        pool_(pool),
+        sequencer_(config.next_frame_index, *this),
+        input_(observer),
+        search_(links_, config.next_frame_index > 0) {}
+
+  void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) override {
+    if (ClientLink* link = find_link(link_id)) {
+      link->open_path(get_token().claims.session_id, datagram_secrets, pool_, now);
+      if (is_udp_blocked_) link->select_tunnel();
+    }
+    SessionBase::handle_link_opened(link_id, datagram_secrets, now);
+  }
+
+  void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) override {
+    ClientLink* link = find_link(link_id);
+    if (link == nullptr || link->get_phase() == LinkPhase::lingering) return;
+    is_udp_blocked_ = arrival.route.is_tunnelled && link->is_tunnelled();
+    ClientLink::Delivery& delivery = link->receive_datagram(arrival, now);
+    for (Decoder decoder(delivery.encoded_messages); !decoder.get_remaining_bytes().empty();) {
+      const auto message = decoder.decode_value<GatewayDatagramMessage>();
+      if (!message) break;
+      std::visit(Overloaded{[&](const ClientEcho& echo) { handle_client_echo(*link, echo, arrival.arrival_time, now); },
+                            [&](const PeerMessage& peer_message) { handle_peer_message(*link, peer_message, now); },
+                            [&](const CursorUpdate& update) { handle_cursor(*link, update, now); },
+                            [&](const LossNotice& notice) { handle_notice(*link, notice, now); }},
+                 *message);
+    }
+    for (PooledBuffer& body : delivery.frame_bodies) handle_frame_body(*link, std::move(body), now);
+    link->finish_if_drained(now);
+    if (link->get_phase() == LinkPhase::finished) request_update(now);
+  }
+
+  std::optional<std::uint64_t> send_input(ByteView payload, Timestamp now) override {
+    check_message_size(payload);
+    if (is_closing()) return std::nullopt;
+    const std::optional<std::uint64_t> index = input_.queue_event(payload, now);
+    send_input_batches(now);
+    return index;
+  }
+
+  [[nodiscard]] SessionStatistics get_statistics() const override {
+    SessionStatistics statistics = add_link_statistics(picture_.get_statistics());
+    statistics.is_tunnelled = primary_ != nullptr && primary_->is_tunnelled();
+    return statistics;
+  }
+
+ private:
+  void handle_role_message(ClientLink& link, const GatewayToClient& message, Timestamp now) override {
+    if (const auto* peer_message = std::get_if<PeerMessage>(&message)) handle_peer_message(link, *peer_message, now);
+    if (const auto* checkpoint = std::get_if<SignedCheckpoint>(&message)) {
+      handovers_.save_open_record(*checkpoint);
+      link.handle_checkpoint(*checkpoint);
+    }
+    // The stream may overtake the datagrams of a frame that is merely unacknowledged.
+    const auto* notice = std::get_if<LossNotice>(&message);
+    if (notice == nullptr) return;
+    if (notice->reason != LossReason::late) handle_notice(link, *notice, now);
+    if (&link == primary_) noticed_end_index_ = std::max(noticed_end_index_, notice->get_end_index());
+  }
+
+  void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
+    const Timestamp send_time = echo.receive_time + echo.hold_time;
+    const Duration unanswered_time = link.get_echoes().has_echoed() ? link.get_echoes().get_unanswered_time() : 0s;
+    if (handle_echo(link, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now)) {
+      if (echo.is_desktop_attached && !link.is_desktop_attached()) links_.cancel_parallel_dials(link);
+      link.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
+    }
+    if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);
+  }
+
+  void handle_activation(ClientLink& link, const ClientEcho& echo, Timestamp now) {
+    link.set_epoch(echo.epoch);
+    request_update(now);
+    if (echo.epoch <= epoch_) {
+      // A restarted desktop repeats an epoch if it chose from an outdated report. No gateway has failed then.
+      link.start_close(echo.epoch == epoch_ ? CloseReason::peer_detached : CloseReason::session_moved, now);
+      return;
+    }
+    if (primary_ != nullptr) {
+      // The final record follows only after the close timeout, which the session may not outlast.
+      handovers_.add_record(update_record(*primary_, now));
+      primary_->start_close(CloseReason::session_moved, now);
+    }
+    primary_ = &link;
+    epoch_ = echo.epoch;
+    noticed_end_index_ = 0;
+    sequencer_.start_epoch(echo.first_frame_index);
+    send_heartbeat(link, now);
+    input_.restart_transmission(link.get_clock().get_min_round_trip());
+    report_state(SessionState::active, "", now);
+  }
+
+  void handle_peer_message(ClientLink& link, const PeerMessage& peer_message, Timestamp now) {
+    const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
+    if (!message) return;
+    std::visit(Overloaded{[&](const AudioMessage& audio) { handle_audio(link, audio, now); },
+                          [&](const DesktopState& state) { handle_desktop_state(link, state, now); },
+                          [&](const InputAcknowledgment& acknowledgment) {
+                            input_.handle_acknowledgment(acknowledgment, now);
+                          },
+                          [&](const LossList& list) {
+                            for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
+                          },
+                          [&](const PathEstimate& path) { path_ = path; },
+                          [&](const SessionEnd& end) { handle_session_end(end, now); }},
+               *message);
+    send_input_batches(now);
+  }
+
+  void handle_desktop_state(ClientLink& link, const DesktopState& state, Timestamp now) {
+    if (!search_.handle_desktop_state(state, now)) return;
+    input_.set_stream_id(state.input_stream_id, now);
+    if (epoch_ > 0 && !has_working_primary()) send_heartbeat(link, now);  // A restarted desktop awaits the report.
+    if (state.is_fleet_full && primary_ == nullptr) report_state(SessionState::refused, kFleetFullCause, now);
+  }
+
+  void handle_session_end(const SessionEnd& end, Timestamp now) {
+    if (!end_) end_deadline_ = now + kEndTimeout;
+    end_ = end;
+    request_close(CloseReason::session_closed, now);
+  }
+
+  void handle_cursor(ClientLink& link, const CursorUpdate& update, Timestamp now) {
+    if (&link != primary_ || !link.accept_cursor(update)) return;
+    // The desktop repeats its newest update on each new primary. A restarted desktop starts from index 0.
+    if (update.index == cursor_index_ && std::ranges::equal(update.payload, cursor_)) return;
+    cursor_index_ = update.index;
+    cursor_.assign(update.payload.begin(), update.payload.end());
+    observer_.handle_cursor(update.payload, now);
+  }
+
+  void handle_notice(const ClientLink& link, const LossNotice& notice, Timestamp now) {
+    if (&link == primary_ || is_closing()) sequencer_.add_notice(notice, now);
+  }
+
+  void handle_frame_body(const ClientLink& link, PooledBuffer body, Timestamp now) {
+    Decoder decoder(body.get_bytes());
+    std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
+    if (&link != primary_ || !descriptor) return;
+    last_frame_time_ = now;
+    const Duration age = link.get_clock().estimate_gateway_time(now) - descriptor->capture_time;
+    descriptor->capture_time = now - std::max(age, Duration{});
+    sequencer_.add_frame({*descriptor, std::move(body), decoder.get_remaining_bytes()}, now);
+  }
+
+  void handle_outcome(FrameOutcome outcome, Timestamp now) override {
+    Duration round_trip{};
+    if (primary_ != nullptr) {
+      primary_->release_frames_before(outcome.index + 1);
+      round_trip = primary_->get_clock().get_min_round_trip();
+      last_gateway_id_ = primary_->get_gateway_id();
+    }
+    outcome.gateway_id = last_gateway_id_;
+    picture_.record_outcome(outcome, round_trip / 2, now);
+    observer_.handle_frame_outcome(outcome, now);
+  }
+
+  [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const override {
+    // A primary that has lost its desktop never had the session's last frames.
+    const bool is_interrupted = primary_ == nullptr || (end_ && !primary_->is_desktop_attached());
+    return is_interrupted ? end_.value_or(SessionEnd{}).interruption_reason
+                          : primary_->explain_missing_frame(index, now);
+  }
+
+  [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const override {
+    return primary_ != nullptr ? primary_->get_reordering_deadline(index) : Timestamp::min();
+  }
+
+  [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->reaches_peer(); }
+
+  void send_status(ClientLink& link, Timestamp now) {
+    ClientStatus status = sequencer_.get_status();
+    status.highest_epoch = epoch_;
+    // The gateway takes the feedback as proof that its count has a copy here.
+    if (link.get_connection_id() != 0) handovers_.save_open_record(link.update_counters());
+    link.send_status(status, now);
+  }
+
+  void send_heartbeat(ClientLink& link, Timestamp now) override {
+    if (link.is_record_due(now)) {
+      link.queue_message(update_record(link, now));
+      // The stream is otherwise idle, so only a write reveals that the gateway's host has restarted.
+      if (link.is_established() && link.get_echoes().is_silent()) link.send_stream_record();
+    }
+    // A silent link carries the report too, because it may be cut only towards the client.
+    if (!has_working_primary()) queue_failure_report(link, now);
+    send_status(link, now);
+  }
+
+  void queue_failure_report(ClientLink& carrier, Timestamp now) {
+    FailureReport report{lost_connection_ids_, path_,
+                         last_frame_time_ ? now - *last_frame_time_ : kPacingLimitLifetime};
+    for (const ClientLink& link : links_) {
+      if (link.has_failed(now)) report.connection_ids.push_back(link.get_connection_id());
+    }
+    if (!report.connection_ids.empty()) carrier.queue_peer_message(PeerChannel::control, report);
+  }
+
+  /// A peer message may fill a datagram, so a due record goes in a datagram of its own.
+  void send_to_desktop(PeerChannel channel, const ClientToDesktop& message, Timestamp now) {
+    primary_->queue_peer_message(channel, message);
+    send_status(*primary_, now);
+    if (primary_->is_record_due(now)) send_heartbeat(*primary_, now);
+  }
+
+  void send_audio_message(const AudioMessage& message, Timestamp now) override {
+    send_to_desktop(PeerChannel::audio, message, now);
+  }
+
+  void send_input_batches(Timestamp now) {
+    if (primary_ == nullptr) return;
+    while (const std::optional<InputBatch> batch = input_.poll_batch(primary_->is_lossy(), now)) {
+      send_to_desktop(PeerChannel::control, *batch, now);
+    }
+  }
+
+  const ClientRecord& update_record(ClientLink& link, Timestamp now) {
+    ClientRecord& record = link.update_record(now);
+    if (&link == primary_ || (primary_ == nullptr && is_closing())) picture_.flush_counts(record, now);
+    return record;
+  }
+
+  void retire_link(ClientLink& link, Timestamp now) override {
+    if (link.get_connection_id() == 0 && &link != primary_) return;
+    if (end_ && (&link == primary_ || primary_ == nullptr)) {
+      sequencer_.settle_frames(end_->end_index, now);
+      announce_end();
+    }
+    hand_over_records(link, now);
+    link.send_stream_record();
+    if (lost_connection_ids_.size() == kMaxLostConnectionCount) {
+      lost_connection_ids_.erase(lost_connection_ids_.begin());
+    }
+    lost_connection_ids_.push_back(link.get_connection_id());
+    if (&link != primary_) return;
+    primary_ = nullptr;
+    sequencer_.end_epoch();
+    report_state(SessionState::connecting, get_enum_name(MoveCause::connection_closed), now);
+  }
+
+  void update_links(Timestamp now) override { search_.choose_gateways(has_working_primary(), now); }
+
+  void hand_over_records(ClientLink& link, Timestamp now) {
+    handovers_.add_record(update_record(link, now));
+    if (const std::optional<SignedCheckpoint> checkpoint = link.take_checkpoint()) handovers_.add_record(*checkpoint);
+  }
+
+  /// An echo is often overdue on a lossy link, so a client whose desktop has the checkpoints waits for silence.
+  void back_up_records(ClientLink& link, Timestamp now) override {
+    const bool is_urgent = is_closing() || !has_working_primary() || link.get_echoes().is_silent();
+    if (is_urgent && link.poll_overdue_echo()) hand_over_records(link, now);
+  }
+
+  void announce_end() {
+    if (std::exchange(is_end_announced_, true)) return;
+    for (ClientLink& link : links_) {
+      if (link.get_connection_id() != 0) link.send_reliable_message(ClientEnd{get_instance_id()});
+    }
+  }
+
+  bool settle_session(CloseReason reason, Timestamp now) override {
+    if (!end_) announce_end();
+    if (primary_ != nullptr) {
+      if (!end_) primary_->start_close(reason, now);
+      if (primary_->is_established() && now >= end_deadline_) primary_->set_finished();
+      return false;
+    }
+    sequencer_.settle_frames(end_ ? end_->end_index : noticed_end_index_, now);
+    announce_end();
+    input_.abandon_events(now);
+    return true;
+  }
+
+  [[nodiscard]] Timestamp get_role_timeout() const override {
+    Timestamp timeout = std::min(sequencer_.get_next_timeout(), input_.get_next_timeout());
+    for (const ClientLink& link : links_) timeout = std::min(timeout, link.get_feedback_time());
+    return timeout;
+  }
+
+  void handle_role_timeout(Timestamp now) override {
+    sequencer_.handle_timeout(now);
+    input_.handle_timeout(now);
+    send_input_batches(now);
+    for (ClientLink& link : links_) {
+      if (now >= link.get_feedback_time()) send_heartbeat(link, now);
+    }
+  }
+
+  ClientObserver& observer_;
+  BufferPool& pool_;
+  FrameSequencer sequencer_;
+  PictureMonitor picture_;
+  InputSender input_;
+  DesktopSearch search_;
+  PathEstimate path_;
+  std::optional<Timestamp> last_frame_time_;
+  GatewayId last_gateway_id_ = 0;
+  std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
+  std::optional<std::uint64_t> cursor_index_;
+  ByteVector cursor_;
+  std::optional<SessionEnd> end_;
+  FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
+  Timestamp end_deadline_ = kNever;
+  bool is_udp_blocked_ = false;  // As the newest datagram shows. It saves a new link the search for its route.
+  bool is_end_announced_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<ClientSession> create_client_session(const EndpointConfig& config, EndpointIo& io, BufferPool& pool,
+                                                     ClientObserver& observer, Timestamp now) {
+  return std::make_unique<ClientStateMachine>(config, io, pool, observer, now);
+}
+
+}  // namespace vuora

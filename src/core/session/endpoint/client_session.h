@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/base/buffer_pool.h"
+#include "core/session/endpoint/endpoint.h"
+#include "core/session/endpoint/endpoint_observer.h"
+
+namespace vuora {
+
+struct FrameOutcome {
+  FrameIndex index = 0;
+  std::optional<LossReason> loss_reason;  // Unset if the frame is to be shown.
+  ByteView payload;                       // For the decoder. A lost frame has one only if it is `late`: decode only.
+  bool is_keyframe = false;
+  Duration age{};  // Since capture, if there is a payload.
+  GatewayId gateway_id = 0;
+};
+
+class ClientObserver : public EndpointObserver {
+ public:
+  /// Called exactly once for each frame index, in increasing order.
+  virtual void handle_frame_outcome(const FrameOutcome& outcome, Timestamp now) = 0;
+  /// Never called with an older update after a newer one.
+  virtual void handle_cursor(ByteView payload, Timestamp now) = 0;
+  /// These input events may or may not have been applied, and are never replayed.
+  virtual void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp now) = 0;
+};
+
+/// The user's end of a session.
+class ClientSession : public Endpoint {
+ public:
+  /// Returns the event's index, or nothing if the bounded queue of unacknowledged events is full.
+  /// Throws InputError over kMaxApplicationMessageSize.
+  virtual std::optional<std::uint64_t> send_input(ByteView payload, Timestamp now) = 0;
+  virtual void send_audio(ByteView payload, Timestamp now) = 0;
+  virtual void renew_token(const Token& token, Timestamp now) = 0;
+  [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
+};
+
+/// The session dials on its first handle_timeout. `io`, `pool` and `observer` must outlive it.
+[[nodiscard]] std::unique_ptr<ClientSession> create_client_session(const EndpointConfig& config, EndpointIo& io,
+                                                                   BufferPool& pool, ClientObserver& observer,
+                                                                   Timestamp now);
+
+}  // namespace vuora

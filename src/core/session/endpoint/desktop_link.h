@@ -1,0 +1,83 @@
+#pragma once
+
+#include "core/protocol/frame.h"
+#include "core/session/endpoint/gateway_link.h"
+#include "core/session/endpoint/loss_map.h"
+#include "core/session/endpoint/peer_messages.h"
+
+namespace vuora {
+
+/// A desktop's stream to one gateway, and what that gateway last reported.
+class DesktopLink final : public GatewayLink {
+ public:
+  using Incoming = GatewayToDesktop;
+  static constexpr Role kRole = Role::desktop;
+
+  /// What the desktop knows of the client connection at this gateway.
+  struct Attachment {
+    AttachedClient client;
+    bool is_replaced = false;                      // A newer client instance exists.
+    std::optional<Timestamp> failure_report_time;  // When the client last reported the connection as failed.
+    std::uint64_t announced_state_version = 0;
+    bool is_end_announced = false;
+    std::optional<std::uint64_t> handed_over_version;  // Of the checkpoint.
+
+    [[nodiscard]] ConnectionId get_connection_id() const { return client.checkpoint.identity.connection_id; }
+  };
+
+  explicit DesktopLink(LinkParameters parameters);
+
+  /// Stores the update. Returns the last checkpoint of a client connection that the gateway no longer has.
+  std::optional<GatewayRecord> handle_update(const SessionUpdate& update);
+  void handle_close(const Close& close, Timestamp now);
+  /// Returns whether the gateway closed the link because it is stopping in order.
+  [[nodiscard]] bool has_gateway_stopped() const { return has_gateway_stopped_; }
+  /// Returns for how long the stream has delivered no echo.
+  [[nodiscard]] Duration get_stall_duration(Timestamp /*now*/) const { return get_echoes().get_unanswered_time(); }
+  void handle_stream_failure(Timestamp /*now*/) { mark_stream_failed(); }
+  void handle_failure_report(const FailureReport& report, Timestamp now);
+
+  [[nodiscard]] std::optional<Attachment>& get_attachment() { return attachment_; }
+  [[nodiscard]] bool has_connection(ConnectionId connection_id) const;
+  [[nodiscard]] Availability get_availability() const { return availability_; }
+  [[nodiscard]] bool has_room() const;
+  /// Returns whether the gateway is responsive and has recent feedback from the current client.
+  [[nodiscard]] bool reaches_peer() const;
+  [[nodiscard]] bool is_reported_failed(Timestamp now) const;
+  /// Returns whether the session could be activated here now.
+  [[nodiscard]] bool is_ready(Timestamp now) const;
+  /// Returns whether the client should connect to this gateway.
+  [[nodiscard]] bool is_candidate() const;
+
+  /// When the link was dialled, or last lacked nothing but a running client. Unset for a retry until then.
+  [[nodiscard]] std::optional<Timestamp> get_usable_time() const { return usable_time_; }
+  void mark_usable(Timestamp now) { usable_time_ = now; }
+  void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
+
+  /// Returns whether a frame would be written without waiting behind many unsent bytes.
+  [[nodiscard]] bool is_writable() const;
+  /// Does nothing unless the link is established.
+  void send_message(const DesktopToGateway& message);
+  void send_peer_message(PeerChannel channel, const DesktopToClient& message);
+  void send_heartbeat(Timestamp now);
+  /// `descriptor.capture_time` is on the desktop's clock. The frame also carries a heartbeat.
+  void send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now);
+  /// Closes the attached client's connection as `replaced` if it belongs to `instance_id`.
+  void detach_client(std::uint64_t instance_id);
+  /// Sends `state` to the attached client, once for each version and connection.
+  void announce_state(const DesktopState& state);
+  /// Sends the remaining losses and SessionEnd to the attached client, once for each connection.
+  void announce_end(const LossMap& losses, const SessionEnd& end);
+
+ private:
+  [[nodiscard]] DesktopHeartbeat create_heartbeat(Timestamp now);
+
+  std::optional<Attachment> attachment_;
+  Availability availability_ = Availability::available;
+  std::optional<Timestamp> usable_time_;
+  bool has_standby_ = false;
+  bool has_gateway_stopped_ = false;
+  Encoder peer_encoder_;
+};
+
+}  // namespace vuora

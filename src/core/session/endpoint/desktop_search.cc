@@ -1,0 +1,64 @@
+#include "core/session/endpoint/desktop_search.h"
+
+namespace vuora {
+namespace {
+
+// A desktop that has a standby activates it within this time.
+constexpr Duration kActivationTimeout = 400ms;
+// The search covers 2 gateways at the start and 4 after a failure, and doubles at this interval up to 16.
+constexpr Duration kWideningInterval = 3s;
+constexpr std::int64_t kMaxWidthExponent = 4;
+
+}  // namespace
+
+bool DesktopSearch::handle_desktop_state(const DesktopState& state, Timestamp now) {
+  const bool is_same_instance = state.instance_id == desktop_.instance_id;
+  if (is_same_instance ? state.version <= desktop_.version : state.epoch < desktop_.epoch) return false;
+  for (const GatewayId gateway_id : state.candidates) {
+    const bool is_new = std::ranges::count(desktop_.candidates, gateway_id) == 0;
+    if (is_new) links_.get_ranking().clear_failures({.gateway_id = gateway_id}, now);
+  }
+  desktop_ = state;
+  return true;
+}
+
+void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
+  for (const GatewayId gateway_id : desktop_.candidates) links_.require_gateway(gateway_id, now);
+  if (has_working_primary) {
+    has_been_active_ = true;
+    search_start_time_.reset();
+    links_.get_ranking().set_preferred_gateway(std::nullopt);
+    return;
+  }
+  if (!search_start_time_) {
+    search_start_time_ = now;
+    links_.restart_search(now);
+  }
+  const Duration dial_timeout = has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout;
+  const auto is_viable = [&](const ClientLink& link) {
+    const LinkParameters& parameters = link.get_parameters();
+    return link.is_responsive() || (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
+  };
+  const std::size_t search_width = compute_search_width(now - *search_start_time_);
+  if (search_width == 0) {
+    // The standby may be dead too, and a released gateway is not dialled again for seconds.
+    for (ClientLink& link : links_) link.mark_needed(now);
+  }
+  links_.require_ranked_links(search_width, nullptr, is_viable, now);
+  const bool is_overdue = has_been_active_ || now > *search_start_time_ + kFirstDialRepeatDelay;
+  const auto is_working = [&](const ClientLink& link) { return link.reaches_peer() || link.loses_only_echoes(now); };
+  if (is_overdue && links_.find_link(is_working) == nullptr) links_.repeat_slow_dials(now);
+}
+
+std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {
+  if (links_.find_link(&ClientLink::reaches_peer) != nullptr) {
+    if (desktop_.is_fleet_full) return 2;
+    if (has_been_active_ && search_duration < kActivationTimeout) return 0;
+  }
+  // A new client may be the successor of one that was streaming, so it does not wait long for a dead gateway.
+  if (!has_been_active_ && search_duration < kUrgentReadyTimeout) return 1;
+  const std::int64_t exponent = (has_been_active_ ? 2 : 1) + (search_duration / kWideningInterval);
+  return std::size_t{1} << std::min(exponent, kMaxWidthExponent);
+}
+
+}  // namespace vuora

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "core/session/endpoint/client_link.h"
+#include "core/session/endpoint/link_set.h"
+
+namespace vuora {
+
+/// The client's choice of gateways: the desktop's candidates, and a widening search while it has no working primary.
+class DesktopSearch {
+ public:
+  /// `has_been_active` is true for a client that knows that it restarted.
+  DesktopSearch(LinkSet<ClientLink>& links, bool has_been_active) : links_(links), has_been_active_(has_been_active) {}
+
+  /// Returns false, and changes nothing, if a newer state has already arrived through another gateway.
+  bool handle_desktop_state(const DesktopState& state, Timestamp now);
+  /// Dials and marks the links that the client needs.
+  void choose_gateways(bool has_working_primary, Timestamp now);
+
+ private:
+  [[nodiscard]] std::size_t compute_search_width(Duration search_duration) const;
+
+  LinkSet<ClientLink>& links_;
+  DesktopState desktop_;
+  bool has_been_active_;
+  std::optional<Timestamp> search_start_time_;
+};
+
+}  // namespace vuora

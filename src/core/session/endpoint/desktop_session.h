@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/session/endpoint/endpoint.h"
+#include "core/session/endpoint/endpoint_observer.h"
+
+namespace vuora {
+
+class DesktopObserver : public EndpointObserver {
+ public:
+  virtual void handle_rate_target(PayloadRate target, Timestamp now) = 0;
+  /// The first grant also tells the application to start capturing.
+  virtual void handle_keyframe_grant(const KeyframeGrant& grant, Timestamp now) = 0;
+  /// Frames that the desktop or a gateway discarded.
+  virtual void handle_frames_lost(const LossNotice& notice, Timestamp now) = 0;
+  /// Called exactly once for each event, in order.
+  virtual void handle_input(ByteView payload, Timestamp now) = 0;
+  /// The client restarted or was silent for 5 s. The application releases every held key and button.
+  virtual void handle_input_reset(Timestamp now) = 0;
+};
+
+struct EncodedFrame {
+  ByteView payload;  // Empty for a tick that the encoder skipped.
+  Timestamp capture_time;
+  bool is_keyframe = false;
+  std::optional<FrameIndex> reference_index;  // By default, the last frame that was not skipped.
+};
+
+/// The owner of a session: it numbers the frames, chooses the gateway and raises the epoch.
+class DesktopSession : public Endpoint {
+ public:
+  /// Gives the frame the next index and returns it. A frame that cannot be sent is reported lost at both ends.
+  virtual FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) = 0;
+  [[nodiscard]] virtual FrameIndex get_next_frame_index() const = 0;
+
+  /// The newest update is delivered, also across a failover. Throws InputError over kMaxApplicationMessageSize.
+  virtual void send_cursor(ByteView payload, Timestamp now) = 0;
+  virtual void send_audio(ByteView payload, Timestamp now) = 0;
+  virtual void renew_token(const Token& token, Timestamp now) = 0;
+  [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
+};
+
+/// The session dials on its first handle_timeout. `io` and `observer` must outlive it.
+[[nodiscard]] std::unique_ptr<DesktopSession> create_desktop_session(const EndpointConfig& config,
+                                                                     EncoderCapabilities encoder, EndpointIo& io,
+                                                                     DesktopObserver& observer, Timestamp now);
+
+}  // namespace vuora

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+
+#include "core/protocol/messages.h"
+#include "core/protocol/token.h"
+
+namespace vuora {
+
+struct EndpointConfig {
+  Token token;
+  std::vector<GatewayAddresses> gateways;      // The known fleet. A gateway's Membership replaces it.
+  std::vector<std::string> seed_addresses;     // Gateways of unknown id, dialled to learn the fleet.
+  std::optional<GatewayId> preferred_gateway;  // Ranked first until the first activation.
+  /// Where a restarted application that kept its own position continues, so that no index repeats or is skipped.
+  std::optional<FrameIndex> next_frame_index;
+  std::uint64_t seed = 0;  // For the instance id and jitter. It must differ on each start.
+  Duration token_age{};    // Since `token` was issued, so that its renewal is requested at half-life.
+  /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host.
+  std::shared_ptr<std::uint8_t> record_region;
+};
+
+/// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.
+VUORA_ENUM(SessionState, connecting, active, refused, closed);
+
+inline constexpr std::string_view kFleetFullCause = "fleet_full";
+
+struct SessionEvent {
+  SessionState state = SessionState::connecting;
+  GatewayId gateway_id = 0;  // When active.
+  Epoch epoch = 0;
+  std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or kFleetFullCause.
+};
+
+/// Counters are cumulative since the session object was created.
+struct SessionStatistics {
+  SessionState state = SessionState::connecting;
+  GatewayId gateway_id = 0;  // When active.
+  Epoch epoch = 0;
+  bool has_standby = false;
+  bool is_tunnelled = false;      // Client only.
+  Duration round_trip{};          // The minimum to the primary gateway.
+  PayloadRate rate_target;        // Desktop only.
+  std::uint64_t frame_count = 0;  // Submitted by a desktop, or shown by a client.
+  PayloadBytes frame_bytes;       // Of those frames.
+  EnumArray<LossReason, std::uint64_t> lost_frame_counts;
+};
+
+/// Callbacks of both roles. They may call the session's submit, send, renew, get and close methods.
+class EndpointObserver {
+ public:
+  virtual ~EndpointObserver() = default;
+
+  virtual void handle_session_event(const SessionEvent& event, Timestamp now) = 0;
+  /// Half of the token's lifetime has passed. Repeats until the application calls renew_token.
+  virtual void handle_token_expiring(Timestamp now) = 0;
+  /// Audio is unreliable and never duplicated. A gap in `index` is a loss.
+  virtual void handle_audio(std::uint64_t index, ByteView payload, Timestamp now) = 0;
+};
+
+/// The largest cursor update, input event or audio message of an application.
+inline constexpr std::size_t kMaxApplicationMessageSize = 1'024;
+
+}  // namespace vuora

@@ -1,0 +1,127 @@
+#include "core/session/endpoint/frame_sequencer.h"
+
+#include <algorithm>
+
+namespace vuora {
+namespace {
+
+// 4 ms covers the error of the clock offset, and the time from the caller's clock reading to the frame's callback.
+constexpr Duration kMaxShownAge = kFrameDeadline - 4ms;
+// Eight times the frames of one deadline at 60 fps.
+constexpr std::size_t kMaxWaitingFrameCount = 128;
+// A long run of lost frames is reported over several calls, so that it cannot block the caller's event loop.
+constexpr std::size_t kMaxOutcomesPerCall = 4'096;
+
+}  // namespace
+
+void FrameSequencer::start_epoch(FrameIndex first_index) {
+  end_epoch();
+  if (!std::exchange(has_position_, true)) next_index_ = first_index;
+  // A restarted desktop may reuse indexes, so no frame of an earlier epoch is a reference.
+  decoded_.reset();
+  last_decoded_index_.reset();
+  has_shown_keyframe_ = false;
+  last_undecodable_index_.reset();
+}
+
+void FrameSequencer::end_epoch() {
+  frames_.clear();
+  notices_ = {};
+}
+
+void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
+  const FrameIndex index = frame.descriptor.index;
+  if (index < next_index_) {
+    last_undecodable_index_ = std::max(last_undecodable_index_.value_or(0), index);
+    return;
+  }
+  frames_.try_emplace(index, std::move(frame));
+  emit_outcomes(now);
+}
+
+void FrameSequencer::add_notice(const LossNotice& notice, Timestamp now) {
+  if (notice.get_end_index() <= next_index_) return;
+  notices_.add_notice(notice);
+  emit_outcomes(now);
+}
+
+void FrameSequencer::settle_frames(FrameIndex end_index, Timestamp now) {
+  settled_end_index_ = end_index;
+  emit_outcomes(now);
+}
+
+void FrameSequencer::handle_timeout(Timestamp now) {
+  if (now >= resume_time_) emit_outcomes(now);
+}
+
+ClientStatus FrameSequencer::get_status() const {
+  return {.next_frame_index = has_position_ ? std::optional(next_index_) : std::nullopt,
+          .last_decoded_index = has_shown_keyframe_ ? last_decoded_index_ : std::nullopt,
+          .last_undecodable_index = last_undecodable_index_};
+}
+
+void FrameSequencer::emit_outcomes(Timestamp now) {
+  if (!has_position_) return;
+  resume_time_ = kNever;
+  std::size_t outcome_count = 0;
+  while (outcome_count < kMaxOutcomesPerCall && emit_next_outcome(now)) ++outcome_count;
+  notices_.erase_before(next_index_);
+  if (outcome_count == kMaxOutcomesPerCall) resume_time_ = now;
+}
+
+bool FrameSequencer::emit_next_outcome(Timestamp now) {
+  if (!frames_.empty() && frames_.begin()->first == next_index_) {
+    const ReceivedFrame frame = std::move(frames_.begin()->second);
+    frames_.erase(frames_.begin());
+    emit_frame(frame, now);
+    return true;
+  }
+  std::optional<LossReason> reason = notices_.find_reason(next_index_);
+  const bool can_wait = next_index_ >= settled_end_index_ && frames_.size() <= kMaxWaitingFrameCount;
+  if (can_wait && !reason) return false;
+  if (can_wait && reason == LossReason::late) {
+    if (!reordering_deadline_) reordering_deadline_ = observer_.get_reordering_deadline(next_index_);
+    if (now < *reordering_deadline_) {
+      resume_time_ = *reordering_deadline_;
+      return false;
+    }
+  }
+  // A `late` notice says only that the frame was sent and not acknowledged by its deadline.
+  if (!reason || reason == LossReason::late) {
+    reason = observer_.explain_missing_frame(next_index_, now);
+    last_undecodable_index_ = next_index_;
+  }
+  emit_outcome({.index = next_index_, .loss_reason = reason}, now);
+  return true;
+}
+
+void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
+  FrameOutcome outcome{.index = next_index_, .is_keyframe = frame.descriptor.is_keyframe()};
+  if (is_decodable(frame.descriptor)) {
+    outcome.payload = frame.payload;
+    outcome.age = now - frame.descriptor.capture_time;
+    if (outcome.age >= kMaxShownAge) outcome.loss_reason = LossReason::late;
+    last_decoded_index_ = next_index_;
+    has_shown_keyframe_ = has_shown_keyframe_ || (outcome.is_keyframe && !outcome.loss_reason);
+  } else {
+    outcome.loss_reason = LossReason::reference_lost;
+    last_undecodable_index_ = next_index_;
+  }
+  emit_outcome(outcome, now);
+}
+
+void FrameSequencer::emit_outcome(const FrameOutcome& outcome, Timestamp now) {
+  decoded_[next_index_ % decoded_.size()] = last_decoded_index_ == next_index_;
+  ++next_index_;
+  reordering_deadline_.reset();
+  observer_.handle_outcome(outcome, now);
+}
+
+bool FrameSequencer::is_decodable(const FrameDescriptor& descriptor) const {
+  const FrameIndex reference_index = descriptor.get_reference_index();
+  if (descriptor.is_keyframe() || reference_index == last_decoded_index_) return true;
+  return reference_index < next_index_ && descriptor.reference_distance <= kMaxReferenceDistance &&
+         decoded_[reference_index % decoded_.size()];
+}
+
+}  // namespace vuora

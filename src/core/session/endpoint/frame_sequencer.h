@@ -1,0 +1,74 @@
+#pragma once
+
+#include <bitset>
+#include <boost/container/flat_map.hpp>
+
+#include "core/protocol/frame.h"
+#include "core/session/endpoint/client_session.h"
+#include "core/session/endpoint/loss_map.h"
+
+namespace vuora {
+
+/// A complete frame at the client.
+struct ReceivedFrame {
+  FrameDescriptor descriptor;  // `capture_time` is on the client's clock.
+  PooledBuffer storage;
+  ByteView payload;  // Points into `storage`.
+};
+
+/// Turns complete frames and loss notices, in any order, into exactly one outcome for each index, in index order.
+/// No timer judges a frame: the gateway repeats a notice for every frame that the client has not acknowledged.
+class FrameSequencer {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void handle_outcome(FrameOutcome outcome, Timestamp now) = 0;
+    /// Returns why frame `index`, which no one is known to have discarded, is not complete.
+    [[nodiscard]] virtual LossReason explain_missing_frame(FrameIndex index, Timestamp now) const = 0;
+    /// Returns until when a reordered fragment of frame `index` may still arrive.
+    [[nodiscard]] virtual Timestamp get_reordering_deadline(FrameIndex index) const = 0;
+  };
+
+  /// Without `next_index`, outcomes begin at the first frame of the first epoch.
+  FrameSequencer(std::optional<FrameIndex> next_index, Observer& observer)
+      : observer_(observer), next_index_(next_index.value_or(0)), has_position_(next_index.has_value()) {}
+
+  /// Frames from `first_index` on follow. The new gateway sends a notice for each earlier index.
+  void start_epoch(FrameIndex first_index);
+  /// Forgets the waiting frames and notices, which the next epoch's notices replace.
+  void end_epoch();
+
+  void add_frame(ReceivedFrame frame, Timestamp now);
+  void add_notice(const LossNotice& notice, Timestamp now);
+  /// Gives every index before `end_index` its outcome without further waiting.
+  void settle_frames(FrameIndex end_index, Timestamp now);
+
+  [[nodiscard]] Timestamp get_next_timeout() const { return resume_time_; }
+  void handle_timeout(Timestamp now);
+
+  /// Only the frame fields are set.
+  [[nodiscard]] ClientStatus get_status() const;
+
+ private:
+  void emit_outcomes(Timestamp now);
+  [[nodiscard]] bool emit_next_outcome(Timestamp now);
+  void emit_frame(const ReceivedFrame& frame, Timestamp now);
+  void emit_outcome(const FrameOutcome& outcome, Timestamp now);
+  [[nodiscard]] bool is_decodable(const FrameDescriptor& descriptor) const;
+
+  Observer& observer_;
+  FrameIndex next_index_;
+  bool has_position_;
+  FrameIndex settled_end_index_ = 0;  // Nothing more arrives for the indexes before this.
+  boost::container::flat_map<FrameIndex, ReceivedFrame> frames_;
+  LossMap notices_;
+  Timestamp resume_time_ = kNever;
+  std::optional<Timestamp> reordering_deadline_;    // Of `next_index_`. Later gaps do not extend it.
+  std::bitset<2 * kMaxReferenceDistance> decoded_;  // Indexed modulo its size.
+  std::optional<FrameIndex> last_decoded_index_;
+  bool has_shown_keyframe_ = false;  // In this epoch. Until then the status names no decoded frame.
+  std::optional<FrameIndex> last_undecodable_index_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,84 @@
+#include "core/session/endpoint/gateway_link.h"
+
+namespace vuora {
+namespace {
+
+// For the handshake, and again for the first echo. It covers a gateway that admits 1,000 sessions at once.
+constexpr Duration kSetupTimeout = 6s;
+// A retry is renewed sooner, so that TCP's SYN back-off does not hide a gateway's return.
+constexpr Duration kRetrySetupTimeout = 3s;
+// Covers the gateway's last frames, which leave within kFrameDeadline, and a stall or a long round trip.
+constexpr Duration kCloseTimeout = 700ms;
+// A gateway accepts handovers for this long after its Close.
+constexpr Duration kLingerTimeout = 900ms;
+// A gateway closes a connection after 10 s of silence, and a partition may swallow that close.
+constexpr Duration kAbandonTimeout = 12s;
+
+}  // namespace
+
+GatewayLink::GatewayLink(LinkParameters parameters)
+    : parameters_(std::move(parameters)),
+      deadline_(parameters_.dial_time + (parameters_.is_retry ? kRetrySetupTimeout : kSetupTimeout)),
+      needed_time_(parameters_.dial_time) {}
+
+bool GatewayLink::is_responsive() const { return is_established() && echoes_.has_echoed() && !echoes_.is_silent(); }
+
+bool GatewayLink::has_expired(Timestamp now) const {
+  return now >= deadline_ || echoes_.get_unanswered_time() >= kAbandonTimeout;
+}
+
+void GatewayLink::mark_opened(Timestamp hello_time) {
+  hello_time_ = hello_time;
+  deadline_ = std::max(deadline_, hello_time + kRetrySetupTimeout);
+}
+
+bool GatewayLink::poll_hello(Timestamp now) {
+  return phase_ == LinkPhase::dialling && now >= hello_time_ && !std::exchange(has_sent_hello_, true);
+}
+
+void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
+  parameters_.target.gateway_id = welcome.gateway_id;
+  connection_id_ = welcome.connection_id;
+  phase_ = LinkPhase::established;
+  welcome_time_ = now;
+  deadline_ = now + kSetupTimeout;
+}
+
+bool GatewayLink::handle_echo(const ClockOffset::Sample& sample, Timestamp now) {
+  if (!sample.is_plausible() || !echoes_.record_echo(sample.local_send_time, now)) return false;
+  clock_.add_sample(sample);
+  is_overdue_polled_ = false;
+  if (is_established()) deadline_ = kNever;
+  return true;
+}
+
+void GatewayLink::start_close(CloseReason reason, Timestamp now) {
+  if (phase_ == LinkPhase::dialling) set_finished();
+  if (is_closing()) return;
+  send_common_message(Close{.reason = reason});
+  set_closing(now + kCloseTimeout);
+}
+
+void GatewayLink::set_closing(Timestamp deadline) {
+  deadline_ = is_closing() ? std::min(deadline_, deadline) : deadline;
+  phase_ = LinkPhase::closing;
+}
+
+void GatewayLink::mark_stream_failed() {
+  has_stream_ = false;
+  set_finished();
+}
+
+void GatewayLink::restrict_to_handovers() {
+  phase_ = LinkPhase::lingering;
+  is_retired_ = true;
+}
+
+bool GatewayLink::start_linger(Timestamp now) {
+  if (!has_stream_ || !has_received_close_) return false;
+  phase_ = LinkPhase::lingering;
+  deadline_ = now + kLingerTimeout;
+  return true;
+}
+
+}  // namespace vuora

@@ -1,0 +1,128 @@
+#include "core/session/endpoint/input_sender.h"
+
+#include <algorithm>
+
+#include "core/repair/repair_policy.h"
+
+namespace vuora {
+namespace {
+
+constexpr std::size_t kLengthPrefixSize = 2;
+constexpr std::size_t kMaxBatchSize = kMaxApplicationMessageSize + kLengthPrefixSize;
+// A batch repeats unacknowledged events up to this size, so the next event repairs a loss before the timer does.
+constexpr std::size_t kMaxRedundantBatchSize = 200;
+// Bounds the burst of a retransmission.
+constexpr std::size_t kWindowSize = 8'000;
+constexpr Duration kRetransmissionMargin = kInputAcknowledgmentInterval + 10ms;
+constexpr int kMaxRetransmissionExponent = 2;
+
+}  // namespace
+
+std::optional<std::uint64_t> InputSender::queue_event(ByteView payload, Timestamp now) {
+  if (events_.size() >= kMaxEventCount) return std::nullopt;
+  events_.push_back({ByteVector(payload.begin(), payload.end()), now, end_offset_});
+  end_offset_ += payload.size() + kLengthPrefixSize;
+  return get_end_index() - 1;
+}
+
+void InputSender::set_stream_id(InputStreamId stream_id, Timestamp now) {
+  if (stream_id_ == stream_id) return;
+  stream_id_ = stream_id;
+  abandon_events_before(sent_end_index_, now);
+}
+
+void InputSender::handle_acknowledgment(const InputAcknowledgment& acknowledgment, Timestamp now) {
+  const std::uint64_t next_index = acknowledgment.next_index;
+  const bool is_progress = next_index > base_index_ || (next_index == base_index_ && has_unreported_gap_);
+  if (acknowledgment.stream_id != stream_id_ || next_index > sent_end_index_ || !is_progress) return;
+  erase_events_before(next_index);
+  has_unreported_gap_ = false;
+  retransmission_count_ = 0;
+  retransmission_time_ = kNever;
+  if (next_send_index_ > base_index_) start_retransmission_timer(now);
+}
+
+void InputSender::restart_transmission(Duration round_trip) {
+  round_trip_ = round_trip;
+  retransmission_count_ = 0;
+  rewind_to_base();
+}
+
+std::optional<InputBatch> InputSender::poll_batch(bool is_path_lossy, Timestamp now) {
+  const bool can_send_event =
+      next_send_index_ < get_end_index() && compute_encoded_size(base_index_, next_send_index_) < kWindowSize;
+  if (!stream_id_ || now >= get_expiry_time() || (!can_send_event && !is_batch_due_)) return std::nullopt;
+
+  std::uint64_t first_index = next_send_index_;
+  std::uint64_t end_index = next_send_index_;
+  while (end_index < get_end_index() && compute_encoded_size(first_index, end_index + 1) <= kMaxBatchSize) ++end_index;
+  while (first_index > base_index_ && compute_encoded_size(first_index - 1, end_index) <= kMaxRedundantBatchSize) {
+    --first_index;
+  }
+  InputBatch batch{*stream_id_, base_index_, first_index};
+  for (std::uint64_t index = first_index; index < end_index; ++index) {
+    batch.events.emplace_back(events_[index - base_index_].payload);
+  }
+
+  duplicate_time_ = is_path_lossy && end_index > sent_end_index_ ? now + kMessageDuplicateDelay : kNever;
+  next_send_index_ = end_index;
+  sent_end_index_ = std::max(sent_end_index_, end_index);
+  is_batch_due_ = false;
+  if (retransmission_time_ == kNever) start_retransmission_timer(now);
+  return batch;
+}
+
+Timestamp InputSender::get_next_timeout() const {
+  return std::min({retransmission_time_, duplicate_time_, get_expiry_time()});
+}
+
+Timestamp InputSender::get_expiry_time() const {
+  return events_.empty() ? kNever : events_.front().queue_time + kInputTimeout;
+}
+
+void InputSender::handle_timeout(Timestamp now) {
+  // Later events depend on the expired one, and the user made them without seeing the screen.
+  if (now >= get_expiry_time()) abandon_events(now);
+  if (now >= duplicate_time_) {
+    duplicate_time_ = kNever;
+    if (next_send_index_ > base_index_) --next_send_index_;
+  }
+  if (now >= retransmission_time_) {
+    retransmission_count_ = std::min(retransmission_count_ + 1, kMaxRetransmissionExponent);
+    rewind_to_base();
+  }
+}
+
+std::size_t InputSender::compute_encoded_size(std::uint64_t first_index, std::uint64_t end_index) const {
+  const auto get_offset = [this](std::uint64_t index) {
+    return index == get_end_index() ? end_offset_ : events_[index - base_index_].start_offset;
+  };
+  return get_offset(end_index) - get_offset(first_index);
+}
+
+void InputSender::start_retransmission_timer(Timestamp now) {
+  retransmission_time_ = now + (round_trip_ + kRetransmissionMargin) * (1 << retransmission_count_);
+}
+
+void InputSender::rewind_to_base() {
+  next_send_index_ = base_index_;
+  is_batch_due_ = has_unreported_gap_;
+  retransmission_time_ = kNever;
+}
+
+void InputSender::erase_events_before(std::uint64_t index) {
+  for (; base_index_ < index; ++base_index_) events_.pop_front();
+  next_send_index_ = std::max(next_send_index_, index);
+  sent_end_index_ = std::max(sent_end_index_, index);
+}
+
+void InputSender::abandon_events_before(std::uint64_t index, Timestamp now) {
+  const std::uint64_t first_index = base_index_;
+  if (index == first_index) return;
+  erase_events_before(index);
+  has_unreported_gap_ = true;
+  rewind_to_base();
+  observer_.handle_input_unconfirmed(first_index, index - first_index, now);
+}
+
+}  // namespace vuora

@@ -1,0 +1,52 @@
+#include "core/session/endpoint/loss_map.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace vuora {
+
+void LossMap::add_range(FrameIndex first_index, FrameIndex end_index, LossReason reason) {
+  while (first_index < end_index) {
+    const auto next = ranges_.upper_bound(first_index);
+    const bool has_next = next != ranges_.end();
+    const FrameIndex gap_end_index = has_next ? std::min(end_index, next->second.first_index) : end_index;
+    if (first_index < gap_end_index) insert_disjoint_range(first_index, gap_end_index, reason);
+    first_index = has_next ? next->first : end_index;
+  }
+  while (ranges_.size() > kMaxRangeCount) {
+    const FrameIndex oldest_index = ranges_.begin()->second.first_index;
+    ranges_.erase(ranges_.begin())->second = {oldest_index, LossReason::unknown};
+  }
+}
+
+void LossMap::insert_disjoint_range(FrameIndex first_index, FrameIndex end_index, LossReason reason) {
+  if (const auto previous = ranges_.find(first_index); previous != ranges_.end() && previous->second.reason == reason) {
+    first_index = previous->second.first_index;
+    ranges_.erase(previous);
+  }
+  ranges_[end_index] = {first_index, reason};
+}
+
+void LossMap::erase_before(FrameIndex index) {
+  const auto oldest = ranges_.erase(ranges_.begin(), ranges_.upper_bound(index));
+  if (oldest != ranges_.end()) oldest->second.first_index = std::max(oldest->second.first_index, index);
+}
+
+std::optional<LossReason> LossMap::find_reason(FrameIndex index) const {
+  const auto range = ranges_.upper_bound(index);
+  if (range == ranges_.end() || range->second.first_index > index) return std::nullopt;
+  return range->second.reason;
+}
+
+std::vector<LossNotice> LossMap::list_notices() const {
+  // A notice holds over two years of frames at 60 fps. A longer range keeps its newest part.
+  constexpr FrameIndex kMaxFrameCount = std::numeric_limits<std::uint32_t>::max();
+  std::vector<LossNotice> notices;
+  for (const auto& [end_index, range] : ranges_) {
+    const FrameIndex frame_count = std::min(end_index - range.first_index, kMaxFrameCount);
+    notices.push_back({end_index - frame_count, static_cast<std::uint32_t>(frame_count), range.reason});
+  }
+  return notices;
+}
+
+}  // namespace vuora

@@ -1,0 +1,117 @@
+#include "core/session/endpoint/placement.h"
+
+namespace vuora {
+namespace {
+
+// How long a new or restarted end waits for a better-ranked gateway than the first that is ready.
+constexpr Duration kStartWaitTimeout = 300ms;
+// A new desktop dials one gateway, and a second only after this long, which saves handshakes at a shift start.
+constexpr Duration kFirstDialTimeout = 1200ms;
+// After this long, a client that has not appeared may be unable to reach the top-ranked gateways.
+constexpr Duration kPeerStartTimeout = 4s;
+// The next standby is dialled at most this long after an activation, when a busy gateway has sent its keyframes.
+constexpr Duration kMinStandbyDelay = 300ms;
+constexpr Duration kStandbyDelaySpread = 500ms;
+constexpr std::size_t kInitialSearchWidth = 2;
+constexpr std::size_t kUrgentSearchWidth = 4;
+
+Duration get_wait_timeout(MoveCause cause) {
+  const bool is_start = cause == MoveCause::session_start || cause == MoveCause::client_changed ||
+                        cause == MoveCause::client_disconnected || cause == MoveCause::desktop_restarted;
+  return is_start ? kStartWaitTimeout : Duration{};
+}
+
+bool is_available(const DesktopLink& link) { return link.get_availability() == Availability::available; }
+
+}  // namespace
+
+Placement::Placement(LinkSet<DesktopLink>& links, std::uint64_t seed)
+    : links_(links), standby_delay_(kMinStandbyDelay + Duration{seed % kStandbyDelaySpread.count()}) {}
+
+Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
+                                               Timestamp now) {
+  mark_usable_links(now);
+  DesktopLink* standby = find_standby(primary, now);
+  DesktopLink* top_link = nullptr;
+  const auto visit_link = [&](DesktopLink& link) {
+    if (!is_viable(link, move_cause, now)) return false;
+    if (top_link == nullptr) top_link = &link;
+    return true;
+  };
+  links_.require_ranked_links(update_search(move_cause, standby != nullptr, now), primary, visit_link, now);
+  if (standby != nullptr && (top_link == nullptr || !top_link->is_ready(now))) standby->mark_needed(now);
+
+  if (move_cause && standby != nullptr) {
+    activation_time_ = now;
+    standby_dial_time_ = now + standby_delay_;
+    return {.destination = choose_destination(*move_cause, top_link, *standby, now), .has_standby = true};
+  }
+  wait_start_time_.reset();
+  const auto has_room = [](const DesktopLink& link) { return link.is_responsive() && link.has_room(); };
+  const bool is_fleet_full = top_link == nullptr && links_.find_link(&DesktopLink::is_responsive) != nullptr &&
+                             links_.find_link(has_room) == nullptr;
+  return {.has_standby = standby != nullptr, .is_fleet_full = is_fleet_full && primary == nullptr};
+}
+
+void Placement::handle_keyframe_grant(Timestamp now) {
+  standby_dial_time_ = std::min(standby_dial_time_, now + (now - activation_time_));
+}
+
+void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - kStartWaitTimeout; }
+
+DesktopLink* Placement::find_standby(const DesktopLink* primary, Timestamp now) const {
+  DesktopLink* standby = nullptr;
+  for (DesktopLink& link : links_) {
+    if (&link == primary || !link.is_ready(now)) continue;
+    if (is_available(link)) return &link;
+    if (standby == nullptr) standby = &link;
+  }
+  return standby;
+}
+
+std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
+  if (!move_cause || has_standby || move_cause == MoveCause::overload) {
+    search_start_time_.reset();
+    return move_cause || now >= standby_dial_time_ ? 1 : 0;
+  }
+  if (!search_start_time_) {
+    search_start_time_ = now;
+    links_.restart_search(now);
+  }
+  const Duration duration = now - *search_start_time_;
+  if (move_cause == MoveCause::session_start && duration < kFirstDialTimeout) return 1;
+  // The desktop cannot see which gateways the client can reach, so none of them counts as failed.
+  if (move_cause == MoveCause::client_report && duration >= kUrgentReadyTimeout) return 2 * kUrgentSearchWidth;
+  if (get_wait_timeout(*move_cause) == Duration{}) return kUrgentSearchWidth;
+  return duration < (move_cause == MoveCause::session_start ? kPeerStartTimeout : kUrgentReadyTimeout)
+             ? kInitialSearchWidth
+             : kUrgentSearchWidth;
+}
+
+void Placement::mark_usable_links(Timestamp now) {
+  const bool is_client_absent = links_.find_link(&DesktopLink::reaches_peer) == nullptr;
+  for (DesktopLink& link : links_) {
+    if (link.is_ready(now) || (is_client_absent && link.is_responsive() && link.has_room())) link.mark_usable(now);
+  }
+}
+
+bool Placement::is_viable(const DesktopLink& link, std::optional<MoveCause> move_cause, Timestamp now) const {
+  if (!link.has_room() || link.get_echoes().is_silent() || link.is_reported_failed(now)) return false;
+  const bool needs_bandwidth = move_cause == MoveCause::session_start || move_cause == MoveCause::overload;
+  const bool is_preferred = link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
+  if (needs_bandwidth && !is_available(link) && !is_preferred) return false;
+  return link.get_usable_time() > now - (move_cause && !needs_bandwidth ? kUrgentReadyTimeout : kReadyTimeout);
+}
+
+DesktopLink* Placement::choose_destination(MoveCause cause, DesktopLink* top_link, DesktopLink& standby,
+                                           Timestamp now) {
+  if (cause == MoveCause::overload) return is_available(standby) ? &standby : nullptr;
+  if (!wait_start_time_) wait_start_time_ = now;
+  if (top_link == nullptr) return &standby;
+  const bool is_preferred = top_link->get_gateway_id() == links_.get_ranking().get_preferred_gateway();
+  const Duration timeout = is_preferred && cause == MoveCause::session_start ? kReadyTimeout : get_wait_timeout(cause);
+  if (now - *wait_start_time_ >= timeout) return &standby;
+  return top_link->is_ready(now) ? top_link : nullptr;
+}
+
+}  // namespace vuora

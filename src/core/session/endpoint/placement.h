@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/session/endpoint/desktop_link.h"
+#include "core/session/endpoint/link_set.h"
+
+namespace vuora {
+
+/// The desktop's choice of gateways: which ones to keep as standbys, and which one to activate.
+class Placement {
+ public:
+  struct Decision {
+    DesktopLink* destination = nullptr;  // The link to activate now, if a move is needed and possible.
+    bool has_standby = false;
+    bool is_fleet_full = false;
+  };
+
+  /// `seed` must be uniformly distributed.
+  Placement(LinkSet<DesktopLink>& links, std::uint64_t seed);
+
+  /// Dials and marks the links that the session needs. `move_cause` is set while it needs another primary.
+  [[nodiscard]] Decision choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
+                                         Timestamp now);
+  /// The wait for the first grant shows how many keyframes the standby's handshakes would compete with.
+  void handle_keyframe_grant(Timestamp now);
+  /// The next choose_gateways takes any ready gateway, without waiting for a better-ranked one.
+  void cancel_wait(Timestamp now);
+
+ private:
+  /// Returns a ready link other than `primary`, on an available gateway if there is one.
+  [[nodiscard]] DesktopLink* find_standby(const DesktopLink* primary, Timestamp now) const;
+  /// Returns how many gateways to try at once.
+  [[nodiscard]] std::size_t update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now);
+  void mark_usable_links(Timestamp now);
+  /// Returns whether `link` is ready, or can be expected to be ready soon.
+  [[nodiscard]] bool is_viable(const DesktopLink& link, std::optional<MoveCause> move_cause, Timestamp now) const;
+  [[nodiscard]] DesktopLink* choose_destination(MoveCause cause, DesktopLink* top_link, DesktopLink& standby,
+                                                Timestamp now);
+
+  LinkSet<DesktopLink>& links_;
+  Duration standby_delay_;
+  Timestamp activation_time_;
+  Timestamp standby_dial_time_ = Timestamp::min();
+  std::optional<Timestamp> search_start_time_;  // Since when a move has been needed without a standby.
+  std::optional<Timestamp> wait_start_time_;    // Since when a move has waited for a better gateway than the standby.
+};
+
+}  // namespace vuora

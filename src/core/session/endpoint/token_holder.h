@@ -1,0 +1,48 @@
+#pragma once
+
+#include <algorithm>
+
+#include "core/protocol/token.h"
+
+namespace vuora {
+
+/// Holds an endpoint's token, and decides when to ask the application for a new one.
+class TokenHolder {
+ public:
+  /// `issue_time` is when the token was issued, on the endpoint's monotonic clock.
+  TokenHolder(const Token& token, Timestamp issue_time) { set_token(token, issue_time); }
+
+  [[nodiscard]] const Token& get_token() const { return token_; }
+
+  void set_token(const Token& token, Timestamp issue_time) {
+    token_ = token;
+    renewal_time_ = issue_time + get_lifetime() / 2;
+  }
+
+  /// Takes a gateway's resumption token or its withdrawal, unless it is for other claims, as before a renewal.
+  void apply_resumption_token(std::string_view text) {
+    const std::optional<Token> token = parse_token(text);
+    if (!token) return;
+    TokenClaims expected_claims = token_.claims;
+    expected_claims.admission_time = token->claims.admission_time;
+    if (token->claims == expected_claims) token_ = *token;
+  }
+
+  /// A gateway has refused the token.
+  void expedite_renewal(Timestamp now) { renewal_time_ = std::min(renewal_time_, now); }
+
+  /// Returns true at half-life, and then at intervals until the token is replaced.
+  [[nodiscard]] bool poll_renewal(Timestamp now) {
+    if (now < renewal_time_) return false;
+    renewal_time_ = now + std::clamp<Duration>(get_lifetime() / 16, 1s, 60s);
+    return true;
+  }
+
+ private:
+  [[nodiscard]] Duration get_lifetime() const { return token_.claims.expiry_time - token_.claims.issue_time; }
+
+  Token token_;
+  Timestamp renewal_time_;
+};
+
+}  // namespace vuora

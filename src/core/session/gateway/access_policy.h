@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "core/protocol/token.h"
+
+namespace vuora {
+
+struct AccessDecision {
+  std::optional<CloseReason> refusal;
+  std::uint32_t weight = 1;  // The token's, unless the broker changed it after the token was issued.
+  /// For a new resumption token. If a current policy gives none, the endpoint's is withdrawn.
+  std::optional<WallTime> admission_time;
+  bool is_policy_current = true;  // False while the gateway may lack some of the broker's decisions.
+};
+
+/// Cluster keys, token expiry and the broker's decisions. Thread-safe; no call waits for I/O.
+/// A shard consults it when a connection opens and once a second afterwards.
+class AccessPolicy {
+ public:
+  virtual ~AccessPolicy() = default;
+
+  [[nodiscard]] virtual std::optional<ClusterKey> find_key(std::uint32_t key_id) const = 0;
+  [[nodiscard]] virtual AccessDecision check_claims(const TokenClaims& claims) const = 0;
+};
+
+}  // namespace vuora

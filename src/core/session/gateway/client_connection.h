@@ -1,0 +1,89 @@
+#pragma once
+
+#include "core/session/gateway/replication_window.h"
+#include "core/session/gateway/shard_context.h"
+
+namespace vuora {
+
+/// One client connection's datagram path, heartbeat echo and ledger records.
+class ClientConnection final : private PathSender::Observer {
+ public:
+  ClientConnection(ShardContext& context, const ConnectionIdentity& identity, std::unique_ptr<LedgerSlot> slot,
+                   const ChannelSecrets& secrets, Timestamp now);
+
+  /// `frame_observer` gets the path's released frames, and must live for as long as the path holds any.
+  void activate_connection(const Activate& request, PathSender::Observer& frame_observer, Timestamp now);
+  void set_desktop_attached(bool is_attached, Timestamp now);
+  void record_desktop_heartbeat(Timestamp now) { desktop_contact_time_ = now; }
+  /// Closes the gateway's record. No datagram is sent afterwards.
+  void close_record();
+
+  void handle_status(const ClientStatus& status, Timestamp arrival_time, Timestamp now);
+  void handle_client_record(const ClientRecord& record);
+
+  /// Queues an urgent message, or records it as discarded if the path's queue is full.
+  void send_message(const GatewayDatagramMessage& message);
+  void record_discard(DiscardCause cause, Traffic traffic);
+  void record_bottleneck(Bottleneck bottleneck) { ++record_.bottleneck_seconds[bottleneck]; }
+
+  /// Brackets the send call of a burst that the path wrote.
+  void write_intent(Traffic traffic) { slot_->write_intent(traffic); }
+  void commit_burst(std::size_t accepted_count, Timestamp return_time);
+
+  /// Returns the state for the desktop, and remembers its record as a checkpoint to be acknowledged.
+  [[nodiscard]] AttachedClient create_checkpoint(Timestamp now);
+  /// Returns whether the client must be given the record now, because no desktop keeps a copy of it.
+  [[nodiscard]] bool poll_client_checkpoint(Timestamp now);
+
+  [[nodiscard]] Timestamp get_next_timeout() const {
+    return std::min({is_echo_held_ ? kNever : echo_time_, client_checkpoint_time_, path_.get_next_timeout()});
+  }
+  void handle_timeout(Timestamp now);
+  /// Makes an echo due now if it is due within `slack`.
+  void advance_echo(Duration slack, Timestamp now) {
+    if (echo_time_ <= now + slack) echo_time_ = now;
+  }
+
+  /// Returns whether the client's address is validated and it has sent a ClientStatus.
+  [[nodiscard]] bool is_attached() const { return has_status_ && path_.get_status().is_validated; }
+  /// Returns whether the client has accepted this connection's epoch and has not moved on to a later one.
+  [[nodiscard]] bool is_epoch_confirmed() const { return status_.highest_epoch == record_.identity.epoch; }
+  [[nodiscard]] Duration get_silence(Timestamp now) const { return now - status_arrival_time_; }
+  [[nodiscard]] const ClientStatus& get_client_status() const { return status_; }
+  [[nodiscard]] const GatewayRecord& get_gateway_record() const { return record_; }
+  [[nodiscard]] const ClientRecord& get_client_record() const { return client_record_; }
+  [[nodiscard]] ReplicationWindow& get_replication_window() { return replication_window_; }
+  [[nodiscard]] PathSender& get_path() { return path_; }
+
+  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+
+ private:
+  void handle_frame_sent(const FrameTransfer& transfer) override { frame_observer_->handle_frame_sent(transfer); }
+  void handle_frame_released(const FrameTransfer& transfer) override {
+    if (transfer.loss_reason) publish_record();  // The path has counted its unsent datagrams as discarded.
+    frame_observer_->handle_frame_released(transfer);
+  }
+  void publish_record();
+  void send_echo(Timestamp now);
+
+  ShardContext& context_;
+  std::unique_ptr<LedgerSlot> slot_;
+  PathSender::Observer* frame_observer_ = nullptr;
+  Timestamp echo_time_ = kNever;
+  Timestamp last_echo_time_;
+  Timestamp status_arrival_time_;
+  FrameIndex first_frame_index_ = 0;
+  bool has_status_ = false;
+  bool is_echo_held_ = false;  // By the replication window.
+  Timestamp client_checkpoint_time_ = kNever;
+  Timestamp last_client_checkpoint_time_ = Timestamp::min();
+  std::int64_t client_checkpoint_count_ = 0;  // The datagrams that the client's last checkpoint counts.
+  std::optional<Timestamp> desktop_contact_time_;
+  ClientStatus status_;
+  GatewayRecord record_;
+  ReplicationWindow replication_window_;
+  PathSender path_;
+  ClientRecord client_record_;
+};
+
+}  // namespace vuora

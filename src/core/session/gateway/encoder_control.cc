@@ -1,0 +1,148 @@
+#include "core/session/gateway/encoder_control.h"
+
+#include "core/scheduler/rate_target.h"
+
+namespace vuora {
+namespace {
+
+/// Spans several keyframes of a storm, and is short against the one-second fairness window.
+constexpr Duration kRateTimeConstant = 250ms;
+/// A light flow's mean over this time stays under this fraction of its share, even just after a full-screen change.
+constexpr Duration kLongRunTimeConstant = 2s;
+constexpr double kLightShareFraction = 0.65;
+/// The longest that the first grant waits for the path's first capacity measurement.
+constexpr Duration kMeasurementTimeout = 500ms;
+/// The same after a move, where the wait counts towards promise 5's limit.
+constexpr Duration kResumeMeasurementTimeout = 150ms;
+/// No frame leaves until the client confirms the epoch, so the first grant comes only this long before that is due.
+constexpr Duration kTypicalAnswerDelay = 50ms;
+/// Without a measurement, a byte budget must fit the slowest link that promise 5 covers.
+constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
+/// An encoder above this fraction of its target may be limited by it.
+constexpr double kTargetLimitedFraction = 0.8;
+/// An encoder that only lags behind a falling target stays under this multiple of it.
+constexpr double kUnresponsiveFactor = 2;
+/// A backlog counts as demand over this time. A shorter one would move a stall's debt to the overloaded flows.
+constexpr Duration kBacklogDrainDuration = 4s;
+constexpr double kUrgentTargetFraction = 0.75;
+/// The mean offered rate reaches this fraction of the share within one update of an overload's start.
+constexpr double kStarvingShareFraction = 0.25;
+
+}  // namespace
+
+EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connection, const Activate& request,
+                               Timestamp now)
+    : context_(context),
+      connection_(connection),
+      capabilities_(request.encoder),
+      has_moved_(request.epoch > 1),
+      measurement_deadline_(now + (request.epoch == 1 ? kMeasurementTimeout : kResumeMeasurementTimeout)),
+      first_grant_time_(now + std::min(connection.get_path().get_status().min_round_trip - kTypicalAnswerDelay,
+                                       kResumeMeasurementTimeout)),
+      admission_(context.core.get_uplink(), request.encoder.obeys_targets, request.last_keyframe_size) {}
+
+bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
+  const FrameDescriptor& descriptor = frame.descriptor;
+  const PayloadBytes size{static_cast<std::int64_t>(frame.body.size())};
+  const bool is_granted = (descriptor.is_keyframe() || descriptor.get_reference_index() == granted_reference_index_) &&
+                          admission_.record_recovery_frame(size, descriptor.is_keyframe(), frame.enqueue_time);
+  (is_granted ? granted_size_ : unsolicited_size_) += wire_size;
+  return is_granted;
+}
+
+void EncoderControl::update_offered_rates(Duration interval) {
+  // The means cover only the time since the first frame, so that a new flow's overload is known at once.
+  const auto update_mean = [&](WireRate& mean, WireRate sample, Duration time_constant = kRateTimeConstant) {
+    const Duration window = interval + std::min(measured_duration_, time_constant);
+    mean = mean + (sample - mean) * (to_seconds(interval) / to_seconds(window));
+  };
+  const bool has_started = measured_duration_ > 0ns || unsolicited_size_.count > 0;
+  latest_rate_ = (unsolicited_size_ + granted_size_) / interval;
+  update_mean(long_run_rate_, latest_rate_, kLongRunTimeConstant);
+  update_mean(unsolicited_rate_, std::exchange(unsolicited_size_, {}) / interval);
+  update_mean(granted_rate_, std::exchange(granted_size_, {}) / interval);
+  update_mean(mean_target_rate_, announced_target_rate_);
+  const WireBytes probe_size = connection_.get_gateway_record().transport.probes.wire_bytes;
+  update_mean(probe_rate_, (probe_size - std::exchange(probe_size_, probe_size)) / interval);
+  if (has_started) measured_duration_ += interval;
+}
+
+bool EncoderControl::is_light(WireRate share) const {
+  return measured_duration_ >= kRateTimeConstant && get_offered_rate() < share &&
+         long_run_rate_ < share * kLightShareFraction;
+}
+
+bool EncoderControl::is_target_limited() const {
+  return capabilities_.obeys_targets && unsolicited_rate_ > mean_target_rate_ * kTargetLimitedFraction;
+}
+
+bool EncoderControl::is_unresponsive() const {
+  return !capabilities_.obeys_targets || unsolicited_rate_ > mean_target_rate_ * kUnresponsiveFactor;
+}
+
+FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlog) const {
+  const WireRate path_rate = connection_.get_path().get_status().drain_rate;
+  const auto add_other_traffic = [&](WireRate rate) {
+    return std::min(path_rate, rate + probe_rate_ + backlog / kBacklogDrainDuration);
+  };
+  // A stall cuts the adaptive encoders' targets at once, which raises the other flows' shares before any mean shows it.
+  return {.rate = is_target_limited() ? path_rate : add_other_traffic(get_offered_rate()),
+          .weight = weight,
+          .offered_rate = add_other_traffic(capabilities_.obeys_targets ? latest_rate_ : get_offered_rate())};
+}
+
+void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {
+  target_rate_ = compute_rate_target(context_.core.get_uplink().get_fair_share(weight),
+                                     connection_.get_path().get_status().sustainable_rate, queue_delay);
+}
+
+bool EncoderControl::has_urgent_rate_target() const {
+  return capabilities_.obeys_targets && target_rate_ < announced_target_rate_ * kUrgentTargetFraction &&
+         target_rate_ < get_offered_rate() * 2;
+}
+
+PayloadRate EncoderControl::take_rate_target() {
+  announced_target_rate_ = target_rate_;
+  return get_rate_target();
+}
+
+Timestamp EncoderControl::get_grant_time() const {
+  const bool is_measured = connection_.get_path().get_status().is_measured;
+  return std::max(admission_.get_poll_time(), is_measured ? first_grant_time_ : measurement_deadline_);
+}
+
+std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
+                                                        Duration send_budget) {
+  const bool is_rate_assumed = capabilities_.obeys_targets && !connection_.get_path().get_status().is_measured;
+  const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
+  // Until the client confirms this epoch, its status describes the previous one.
+  const std::optional<FrameIndex> decoded_index =
+      connection_.is_epoch_confirmed() ? connection_.get_client_status().last_decoded_index : std::nullopt;
+  const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
+                                  .send_budget = send_budget,
+                                  .link_queue_delay = connection_.get_path().get_status().queue_delay,
+                                  .session_count = context_.core.get_active_session_count(),
+                                  .is_overloaded = forecast.is_overloaded,
+                                  .is_resuming = has_moved_ && !decoded_index,
+                                  .is_starving = forecast.is_uplink_limited &&
+                                                 unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
+                                                 queue.drains_before_answer(forecast)};
+  std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
+  if (!budget) return std::nullopt;
+  if (!decoded_index) {
+    // Whatever made the previous keyframe late or incomplete, a smaller one is less exposed to it.
+    budget = std::min(*budget, max_first_keyframe_budget_);
+    max_first_keyframe_budget_ = std::max(*budget / 2, kMinKeyframeBudget);
+  }
+  const bool has_reference =
+      capabilities_.supports_reference_recovery && decoded_index && queue.is_decodable(*decoded_index);
+  granted_reference_index_ = has_reference ? decoded_index : std::nullopt;
+  ++context_.counters.keyframe_grant_count;
+  return KeyframeGrant{.byte_budget = *budget, .reference_index = granted_reference_index_};
+}
+
+PayloadRate EncoderControl::convert_to_payload_rate(WireRate rate) const {
+  return {rate.bytes_per_second * connection_.get_path().get_status().payload_fraction};
+}
+
+}  // namespace vuora

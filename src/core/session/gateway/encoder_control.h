@@ -1,0 +1,72 @@
+#pragma once
+
+#include "core/scheduler/frame_queue.h"
+#include "core/scheduler/keyframe_admission.h"
+#include "core/session/gateway/client_connection.h"
+
+namespace vuora {
+
+/// Measures what one flow's encoder offers, and steers it with rate targets and keyframe grants.
+class EncoderControl {
+ public:
+  EncoderControl(ShardContext& context, ClientConnection& connection, const Activate& request, Timestamp now);
+
+  /// Records an arriving frame, and returns whether it answers a grant.
+  bool record_frame(const Frame& frame, WireBytes wire_size);
+  /// Folds the frames of the last `interval` into the offered rates.
+  void update_offered_rates(Duration interval);
+  /// Returns the rate that the flow would use if the uplink did not limit it.
+  [[nodiscard]] FlowDemand compute_demand(std::uint32_t weight, WireBytes backlog) const;
+
+  void update_rate_target(std::uint32_t weight, Duration queue_delay);
+  /// Returns whether the target has fallen too far since take_rate_target to wait for the next regular update.
+  [[nodiscard]] bool has_urgent_rate_target() const;
+  [[nodiscard]] PayloadRate take_rate_target();
+  [[nodiscard]] PayloadRate get_rate_target() const { return convert_to_payload_rate(target_rate_); }
+
+  /// Returns a grant if one is due. Call it at get_grant_time for as long as `queue` needs recovery.
+  [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
+                                                        Duration send_budget);
+  [[nodiscard]] Timestamp get_grant_time() const;
+  [[nodiscard]] const KeyframeAdmission& get_admission() const { return admission_; }
+  [[nodiscard]] std::optional<Duration> compute_queue_delay_limit(WireRate rate, Timestamp now) const {
+    return admission_.compute_queue_delay_limit(convert_to_payload_rate(rate), now);
+  }
+
+  [[nodiscard]] WireRate get_offered_rate() const { return unsolicited_rate_ + granted_rate_; }
+  /// Returns whether the encoder has offered a small part of `share` for some seconds, and is under it now.
+  [[nodiscard]] bool is_light(WireRate share) const;
+  /// Returns the offered rate without the frames that the gateway asked for.
+  [[nodiscard]] WireRate get_unsolicited_rate() const { return unsolicited_rate_; }
+  /// Returns whether the encoder produces about as much as its target allows, and so may be held back by it.
+  [[nodiscard]] bool is_target_limited() const;
+  /// Returns whether the encoder ignores its target, by its own declaration or by far exceeding it.
+  [[nodiscard]] bool is_unresponsive() const;
+
+ private:
+  [[nodiscard]] PayloadRate convert_to_payload_rate(WireRate rate) const;
+
+  ShardContext& context_;
+  ClientConnection& connection_;
+  EncoderCapabilities capabilities_;
+  bool has_moved_;
+  WireBytes unsolicited_size_;
+  WireBytes granted_size_;
+  Duration measured_duration_{};
+  WireRate unsolicited_rate_;
+  WireRate granted_rate_;
+  WireRate latest_rate_;  // Of all frames in the last interval of update_offered_rates.
+  WireRate long_run_rate_;
+  WireRate target_rate_;
+  WireBytes probe_size_;  // Cumulative.
+  WireRate probe_rate_;
+  WireRate mean_target_rate_;
+  WireRate announced_target_rate_;
+  Timestamp measurement_deadline_;
+  Timestamp first_grant_time_;
+  PayloadBytes max_first_keyframe_budget_ = kMaxFrameSize;  // Applies until the epoch has shown a keyframe.
+  std::optional<FrameIndex> granted_reference_index_;
+  KeyframeAdmission admission_;
+};
+
+}  // namespace vuora

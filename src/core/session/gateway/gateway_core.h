@@ -1,0 +1,59 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "core/ledger/ledger_sink.h"
+#include "core/scheduler/shared_uplink.h"
+#include "core/session/gateway/access_policy.h"
+#include "core/session/gateway/gateway_core_config.h"
+#include "core/session/gateway/gateway_status.h"
+
+namespace vuora {
+
+/// The state that the shards of one gateway share. Sans-I/O and thread-safe.
+class GatewayCore {
+ public:
+  GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& policy, LedgerSink& ledger, Timestamp now);
+
+  /// Replaces the fleet list that the gateway gives to its peers. An empty list is ignored.
+  void set_membership(std::vector<GatewayAddresses> gateways);
+  /// Refuses new sessions, and asks the active ones to move, a few at a time.
+  void start_drain();
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  [[nodiscard]] std::size_t get_active_session_count() const { return active_session_count_; }
+
+  /// The socket steering program repeats this function: xor of both halves, multiply, shift, modulo.
+  [[nodiscard]] std::size_t get_shard_index(SessionId session_id) const;
+  static constexpr std::uint32_t kShardHashMultiplier = 0x9e3779b1;
+  static constexpr std::uint32_t kShardHashShift = 16;
+
+  /// Takes one of the `max_sessions` slots. Returns false if the gateway is full or draining.
+  [[nodiscard]] bool acquire_session_slot();
+  void release_session_slot() { --active_session_count_; }
+  [[nodiscard]] Availability get_availability() const;
+  /// Returns whether the caller may ask one session to leave a gateway that has stayed congested.
+  [[nodiscard]] bool acquire_overload_move(Timestamp now);
+
+  [[nodiscard]] std::uint64_t get_membership_digest() const { return membership_digest_; }
+  [[nodiscard]] Membership get_membership(Role role) const;
+
+  [[nodiscard]] const GatewayCoreConfig& get_config() const { return config_; }
+  [[nodiscard]] const AccessPolicy& get_policy() const { return policy_; }
+  [[nodiscard]] LedgerSink& get_ledger() { return ledger_; }
+  [[nodiscard]] SharedUplink& get_uplink() { return uplink_; }
+
+ private:
+  SharedUplink uplink_;
+  GatewayCoreConfig config_;
+  const AccessPolicy& policy_;
+  LedgerSink& ledger_;
+  std::atomic<std::size_t> active_session_count_ = 0;
+  std::atomic<bool> is_draining_ = false;
+  std::atomic<Timestamp> next_overload_move_time_;
+  std::atomic<std::uint64_t> membership_digest_ = 0;
+  mutable std::mutex membership_mutex_;
+  std::vector<GatewayAddresses> gateways_;
+};
+
+}  // namespace vuora

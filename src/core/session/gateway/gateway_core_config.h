@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/protocol/types.h"
+#include "core/scheduler/scheduler_config.h"
+#include "core/transport/transport_config.h"
+
+namespace vuora {
+
+inline constexpr std::size_t kMaxShardCount = 16;
+
+struct GatewayCoreConfig {
+  GatewayId gateway_id = 0;
+  std::size_t max_sessions = 1'000;
+  std::size_t shard_count = 1;
+  SchedulerConfig scheduler;
+  TransportConfig transport;
+
+  /// Returns the limit on client connections, and so on ledger slots: primaries, standbys and closing connections.
+  [[nodiscard]] std::size_t get_max_connections() const { return (max_sessions * 4) + 1'024; }
+};
+
+}  // namespace vuora

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <span>
+
+#include "core/transport/path_sender.h"
+
+namespace vuora {
+
+/// Names one authenticated TCP connection within a shard. Never reused.
+using StreamId = std::uint64_t;
+
+struct OutgoingBurst {
+  Burst burst;
+  StreamId stream_id = 0;          // The client's stream, which carries the burst if its route is tunnelled.
+  std::size_t accepted_count = 0;  // Set by send_bursts: the leading datagrams that the kernel accepted.
+};
+
+/// The outputs of a GatewayShard. A worker thread implements them with sockets, and the simulator in memory.
+/// No method calls back into the shard.
+class GatewayIo {
+ public:
+  virtual ~GatewayIo() = default;
+
+  /// Sends the bursts in order, and returns the time after the send call returned.
+  virtual Timestamp send_bursts(std::span<OutgoingBurst> bursts) = 0;
+  virtual void send_stream_message(StreamId stream_id, ByteView message) = 0;
+  /// Returns whether the stream would take a tunnelled burst without queueing it behind unsent bytes.
+  [[nodiscard]] virtual bool is_stream_writable(StreamId stream_id) = 0;
+  /// Closes the stream after the messages sent so far. The shard gets no further event for it.
+  virtual void close_stream(StreamId stream_id) = 0;
+};
+
+}  // namespace vuora

@@ -1,0 +1,248 @@
+#include "core/session/gateway/gateway_shard.h"
+
+#include "core/protocol/datagram_prefix.h"
+#include "core/session/gateway/gateway_limits.h"
+#include "core/session/gateway/gateway_session.h"
+
+namespace vuora {
+namespace {
+
+/// A batch stays in the L2 cache between sealing and the kernel's copy.
+constexpr std::size_t kBatchBufferSize = 3 * kMaxBurstSize;
+constexpr Duration kDemandInterval = 50ms;
+constexpr Duration kPrefetchListLifetime = 500ms;
+constexpr Duration kTraceInterval = 10ms;
+
+/// For one session. Each client connection costs a ledger slot and a stored record. Redialling ends stay well below it.
+constexpr int kMaxConnectionsPerSecond = 32;
+/// Timers fire this much later at the earliest, so that time advances even when one is always due.
+constexpr Duration kMinTimerDelay = 20us;
+
+void add_counters(const GatewayCounters& part, GatewayCounters& total) {
+  total.received_frame_count += part.received_frame_count;
+  total.discarded_frame_counts += part.discarded_frame_counts;
+  total.keyframe_grant_count += part.keyframe_grant_count;
+  total.activation_counts += part.activation_counts;
+  total.slow_resume_count += part.slow_resume_count;
+  total.rejection_counts += part.rejection_counts;
+  std::ranges::transform(total.queue_delay_counts, part.queue_delay_counts, total.queue_delay_counts.begin(),
+                         std::plus{});
+  total.queue_delay_sum += part.queue_delay_sum;
+}
+
+}  // namespace
+
+GatewayShard::GatewayShard(GatewayCore& core, std::size_t shard_index, GatewayIo& io, BufferPool& pool,
+                           GatewayTracer* tracer, std::uint64_t seed, Timestamp now)
+    : context_{.core = core, .io = io, .pool = pool, .tracer = tracer, .random = std::mt19937_64(seed)},
+      shard_index_(shard_index),
+      scheduler_(core.get_uplink(), shard_index),
+      batch_buffer_(kBatchBufferSize),
+      demand_time_(now),
+      trace_time_(tracer != nullptr && shard_index == 0 ? now : kNever),
+      scheduled_time_(now) {}
+
+GatewayShard::~GatewayShard() = default;
+
+FlowId GatewayShard::find_or_create_session(SessionId session_id, Timestamp now) {
+  const auto [position, is_new] = session_flow_ids_.try_emplace(session_id, slots_.size());
+  if (!is_new) return position->second;
+  if (free_flow_ids_.empty()) {
+    slots_.emplace_back();
+    wake_times_.emplace_back();
+  } else {
+    position->second = free_flow_ids_.back();
+    free_flow_ids_.pop_back();
+  }
+  slots_[position->second].session = std::make_unique<GatewaySession>(context_, session_id, position->second, now);
+  return position->second;
+}
+
+GatewaySession& GatewayShard::modify_session(FlowId flow_id) {
+  SessionSlot& slot = slots_[flow_id];
+  if (!std::exchange(slot.is_changed, true)) {
+    slot.hot_memory.prefetch_ranges();
+    changed_flow_ids_.push_back(flow_id);
+  }
+  return *slot.session;
+}
+
+void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& claims,
+                                        const ChannelSecrets& datagram_secrets, Timestamp now) {
+  if (now >= connection_count_reset_time_) {
+    connection_counts_.clear();
+    connection_count_reset_time_ = now + 1s;
+  }
+  // A refused token must not use up the allowance of the session's valid ones.
+  const bool is_over_rate = !context_.core.get_policy().check_claims(claims).refusal &&
+                            ++connection_counts_[claims.session_id] > kMaxConnectionsPerSecond;
+  if (is_over_rate || context_.stream_flow_ids.size() >= 2 * context_.core.get_config().get_max_connections()) {
+    context_.count_rejection(Rejection::connection_limit);
+    context_.io.close_stream(stream_id);
+    return;
+  }
+  modify_session(find_or_create_session(claims.session_id, now))
+      .handle_stream_opened(stream_id, claims, datagram_secrets, now);
+}
+
+void GatewayShard::prepare_stream_input(StreamId stream_id) {
+  const auto position = context_.stream_flow_ids.find(stream_id);
+  if (position != context_.stream_flow_ids.end()) modify_session(position->second);
+}
+
+void GatewayShard::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
+  const auto position = context_.stream_flow_ids.find(stream_id);
+  if (position == context_.stream_flow_ids.end()) return;
+  modify_session(position->second).handle_stream_message(stream_id, std::move(message), now);
+}
+
+void GatewayShard::handle_stream_closed(StreamId stream_id, Timestamp now) {
+  const auto position = context_.stream_flow_ids.find(stream_id);
+  if (position != context_.stream_flow_ids.end()) modify_session(position->second).handle_stream_closed(stream_id, now);
+}
+
+std::optional<FlowId> GatewayShard::find_flow_id(ByteView datagram) const {
+  const std::optional<SessionId> session_id = read_session_id(datagram);
+  const auto position = session_id ? session_flow_ids_.find(*session_id) : session_flow_ids_.end();
+  return position == session_flow_ids_.end() ? std::nullopt : std::optional(position->second);
+}
+
+void GatewayShard::prepare_datagram_input(ByteView datagram) {
+  if (const std::optional<FlowId> flow_id = find_flow_id(datagram)) {
+    slots_[*flow_id].feedback_memory.prefetch_ranges();
+    modify_session(*flow_id);
+  }
+}
+
+void GatewayShard::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
+  if (const std::optional<FlowId> flow_id = find_flow_id(arrival.bytes)) {
+    modify_session(*flow_id).handle_datagram(arrival, now);
+  } else {
+    context_.count_rejection(read_session_id(arrival.bytes) ? Rejection::unknown_session : Rejection::invalid_datagram);
+  }
+}
+
+Timestamp GatewayShard::run_cycle(Timestamp now) {
+  scheduler_.synchronize_uplink(scheduled_time_, now);
+  fire_timers(now);
+  refresh_changed_sessions(now);
+  now = send_batch(now);
+  refresh_changed_sessions(now);
+  scheduler_.synchronize_uplink(scheduled_time_, now);
+
+  const Timestamp turn_time = scheduler_.get_next_turn_time(now);
+  has_ready_turn_ = has_ready_turn_ && turn_time == now;
+
+  if (now >= demand_time_ + kDemandInterval || (is_empty() && !demands_.empty())) publish_demands(now);
+  if (now >= trace_time_) {
+    context_.tracer->record_uplink(context_.core.get_uplink().get_status(), now);
+    trace_time_ = now + kTraceInterval;
+  }
+  // An active session's checkpoint timer also keeps the demands current.
+  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, find_next_timer_time(), trace_time_});
+  return scheduled_time_;
+}
+
+void GatewayShard::fire_timers(Timestamp now) {
+  while (find_next_timer_time() <= now) modify_session(timers_.pop());
+}
+
+Timestamp GatewayShard::find_next_timer_time() {
+  while (!timers_.empty() && timers_.top().key < wake_times_[timers_.top().id]) {
+    const FlowId flow_id = timers_.pop();
+    timers_.lower_key(flow_id, wake_times_[flow_id]);
+  }
+  return timers_.empty() ? kNever : timers_.top().key;
+}
+
+void GatewayShard::refresh_changed_sessions(Timestamp now) {
+  for (const FlowId flow_id : changed_flow_ids_) {
+    SessionSlot& slot = slots_[flow_id];
+    slot.is_changed = false;
+    const SessionSchedule schedule = slot.session->advance_session(now);
+    if (slot.session->is_empty()) {
+      session_flow_ids_.erase(slot.session->get_id());
+      slot.session.reset();
+      scheduler_.remove_flow(flow_id);
+      timers_.erase(flow_id);
+      free_flow_ids_.push_back(flow_id);
+    } else {
+      if (now >= slot.prefetch_expiry_time) {
+        slot.prefetch_expiry_time = now + kPrefetchListLifetime;
+        slot.session->list_hot_memory(slot.hot_memory = {}, slot.feedback_memory = {});
+      }
+      scheduler_.update_flow(flow_id, schedule.flow);
+      wake_times_[flow_id] = schedule.wake_time;
+      timers_.lower_key(flow_id, std::max(schedule.wake_time, now + kMinTimerDelay));
+    }
+  }
+  changed_flow_ids_.clear();
+}
+
+Timestamp GatewayShard::send_batch(Timestamp now) {
+  batch_.clear();
+  batch_sessions_.clear();
+  MutableByteView free_space = batch_buffer_;
+  while (free_space.size() >= kMaxBurstSize && batch_.size() < kMaxBatchBurstCount) {
+    const std::optional<Turn> turn = scheduler_.take_turn();
+    if (!turn) break;
+    GatewaySession& session = modify_session(turn->flow_id);
+    const OutgoingBurst outgoing = session.write_burst(turn->is_urgent, free_space.first(kMaxBurstSize), now);
+    if (outgoing.burst.bytes.empty()) continue;
+    const WireBytes size = outgoing.burst.traffic.wire_bytes;
+    scheduler_.charge_turn(*turn, size, session.get_backlog() > size);
+    free_space = free_space.subspan(outgoing.burst.bytes.size());
+    batch_.push_back(outgoing);
+    batch_sessions_.push_back(&session);
+  }
+  // The balance that accrues during the send does not count, or a backlogged shard would never sleep.
+  has_ready_turn_ = scheduler_.has_balance_left() || scheduler_.get_next_turn_time(now) == now;
+  if (batch_.empty()) return now;
+  const Timestamp return_time = context_.io.send_bursts(batch_);
+  for (std::size_t index = 0; index < batch_.size(); ++index) {
+    batch_sessions_[index]->commit_burst(batch_[index].accepted_count, return_time);
+  }
+  return return_time;
+}
+
+void GatewayShard::publish_demands(Timestamp now) {
+  const Duration interval = now - std::exchange(demand_time_, now);
+  demands_.clear();
+  ShardLoad load;
+  for (const SessionSlot& slot : slots_) {
+    VideoFlow* const flow = slot.session ? slot.session->get_flow() : nullptr;
+    if (flow == nullptr) continue;
+    demands_.push_back(flow->update_demand(interval));
+    load.offered_rate = load.offered_rate + flow->get_encoder().get_offered_rate();
+    if (flow->is_delayed_outside_queue()) ++load.delayed_flow_count;
+  }
+  context_.core.get_uplink().set_demands(shard_index_, demands_, load);
+}
+
+void GatewayShard::check_access(std::optional<SessionId> session_id, Timestamp now) {
+  for (const auto& [id, flow_id] : session_flow_ids_) {
+    if (session_id.value_or(id) == id) modify_session(flow_id).check_access(now);
+  }
+}
+
+void GatewayShard::close_sessions(Timestamp now) {
+  for (FlowId flow_id = 0; flow_id < slots_.size(); ++flow_id) {
+    if (slots_[flow_id].session) modify_session(flow_id).close_session(CloseReason::gateway_stopping, now);
+  }
+}
+
+bool GatewayShard::is_empty() const { return session_flow_ids_.empty(); }
+
+void GatewayShard::collect_status(GatewayStatus& status, Timestamp /*now*/) const {
+  status.availability = context_.core.get_availability();
+  status.uplink = context_.core.get_uplink().get_status();
+  add_counters(context_.counters, status.counters);
+  for (const SessionSlot& slot : slots_) {
+    if (!slot.session || slot.session->is_empty()) continue;
+    const SessionStatus& session = status.sessions.emplace_back(slot.session->get_status());
+    ++(session.epoch != 0 ? status.active_session_count : status.standby_session_count);
+    if (session.epoch != 0 && !session.has_standby) ++status.missing_standby_count;
+  }
+}
+
+}  // namespace vuora

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "core/scheduler/flow_scheduler.h"
+#include "core/session/gateway/shard_context.h"
+
+namespace vuora {
+
+class GatewaySession;
+
+/// The sessions of one gateway thread. Sans-I/O and not thread-safe.
+/// The driver delivers all pending input, calls run_cycle, and waits for more input or the time that it returned.
+class GatewayShard {
+ public:
+  /// `tracer` may be null. `seed` makes connection ids, so it must differ on each start.
+  GatewayShard(GatewayCore& core, std::size_t shard_index, GatewayIo& io, BufferPool& pool, GatewayTracer* tracer,
+               std::uint64_t seed, Timestamp now);
+  ~GatewayShard();
+
+  /// Adds a connection whose handshake proved `claims`.
+  void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& datagram_secrets,
+                            Timestamp now);
+  /// Optional. Starts loading the session's state, so that its cache misses overlap the caller's read.
+  void prepare_stream_input(StreamId stream_id);
+  void handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now);
+  void handle_stream_closed(StreamId stream_id, Timestamp now);
+  /// Optional. Does the same for a datagram, which lets the misses of a batch overlap.
+  void prepare_datagram_input(ByteView datagram);
+  void handle_datagram(const DatagramArrival& arrival, Timestamp now);
+
+  /// Fires timers and sends what is due. Returns when to call it again, which may be at once. An early call is
+  /// harmless.
+  [[nodiscard]] Timestamp run_cycle(Timestamp now);
+  /// Returns whether the last cycle stopped only because its batch was full.
+  [[nodiscard]] bool has_ready_turn() const { return has_ready_turn_; }
+
+  /// Applies the access policy to one session, or to all if `session_id` is unset.
+  void check_access(std::optional<SessionId> session_id, Timestamp now);
+  /// Starts an orderly close of every connection. It completes within a second, when is_empty returns true.
+  void close_sessions(Timestamp now);
+  [[nodiscard]] bool is_empty() const;
+
+  [[nodiscard]] std::uint64_t count_rejected_datagrams() const {
+    const auto& counts = context_.counters.rejection_counts;
+    return counts[Rejection::invalid_datagram] + counts[Rejection::unknown_session];
+  }
+  /// Adds this shard's sessions and counters to `status`, and sets its gateway-wide fields.
+  void collect_status(GatewayStatus& status, Timestamp now) const;
+
+ private:
+  struct SessionSlot {
+    std::unique_ptr<GatewaySession> session;
+    bool is_changed = false;
+    Timestamp prefetch_expiry_time;
+    PrefetchList hot_memory;
+    PrefetchList feedback_memory;
+  };
+
+  [[nodiscard]] FlowId find_or_create_session(SessionId session_id, Timestamp now);
+  [[nodiscard]] std::optional<FlowId> find_flow_id(ByteView datagram) const;
+  /// Returns the session, and schedules its state to be read again before the next batch.
+  GatewaySession& modify_session(FlowId flow_id);
+  void refresh_changed_sessions(Timestamp now);
+  void fire_timers(Timestamp now);
+  /// Requeues the timers that were postponed until the earliest one is current.
+  [[nodiscard]] Timestamp find_next_timer_time();
+  void publish_demands(Timestamp now);
+  /// Returns the time after the batch was sent.
+  Timestamp send_batch(Timestamp now);
+
+  ShardContext context_;
+  std::size_t shard_index_;
+  FlowScheduler scheduler_;
+  std::vector<SessionSlot> slots_;  // By FlowId.
+  std::vector<FlowId> free_flow_ids_;
+  std::vector<FlowId> changed_flow_ids_;
+  boost::unordered_flat_map<SessionId, FlowId> session_flow_ids_;
+  IndexedQueue<Timestamp> timers_;                               // A key can be earlier than the session's wake time.
+  std::vector<Timestamp> wake_times_;                            // By FlowId.
+  boost::unordered_flat_map<SessionId, int> connection_counts_;  // Opened in the second before the reset time.
+  Timestamp connection_count_reset_time_;
+  ByteVector batch_buffer_;
+  std::vector<OutgoingBurst> batch_;
+  std::vector<GatewaySession*> batch_sessions_;
+  std::vector<FlowDemand> demands_;
+  Timestamp demand_time_;
+  Timestamp trace_time_;
+  Timestamp scheduled_time_;
+  bool has_ready_turn_ = false;
+};
+
+}  // namespace vuora

@@ -1,0 +1,148 @@
+#include "core/session/gateway/peer_stream.h"
+
+namespace vuora {
+namespace {
+
+/// Per channel and direction: twice the highest Opus rate. The depth admits the messages that a stall delays.
+constexpr WireRate kMessageRateLimit = WireRate::from_mbps(1);
+constexpr Duration kMessageLimitDepth = 250ms;
+/// A fifth of the time for which a restarted gateway accepts a resumption token.
+constexpr Duration kResumptionTokenInterval = 1min;
+constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kReceiptPollInterval = 25ms;
+constexpr std::size_t kMaxPendingReceiptCount = 8;
+
+}  // namespace
+
+PeerStream::PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims, Timestamp now)
+    : context_(context),
+      stream_id_(stream_id),
+      activity_time_(now),
+      claims_(std::move(claims)),
+      message_limits_(kEnumSize<PeerChannel>, TokenBucket(kMessageRateLimit, kMessageLimitDepth, now)) {
+  context_.stream_flow_ids[stream_id] = flow_id;
+}
+
+PeerStream::~PeerStream() { context_.stream_flow_ids.erase(stream_id_); }
+
+void PeerStream::send_message(const GatewayToDesktop& message) {
+  if (is_open_) context_.io.send_stream_message(stream_id_, context_.encoder.encode_message(message));
+}
+
+void PeerStream::send_message(const GatewayToClient& message) {
+  if (is_open_) context_.io.send_stream_message(stream_id_, context_.encoder.encode_message(message));
+}
+
+void PeerStream::close_stream() {
+  if (std::exchange(is_open_, false)) context_.io.close_stream(stream_id_);
+}
+
+void PeerStream::handle_hello(const Hello& hello, Timestamp now) {
+  instance_id_ = hello.instance_id;
+  has_hello_ = true;
+  hello_age_ = hello.instance_age;
+  instance_start_time_ = std::min(instance_start_time_, now - std::max(hello.instance_age, 0ns));
+  membership_digest_ = hello.membership_digest;
+}
+
+void PeerStream::handle_renewal(const TokenRenewal& renewal) {
+  const AccessPolicy& policy = context_.core.get_policy();
+  const std::optional<Token> token = parse_token(renewal.token);
+  const std::optional<ClusterKey> key = token ? policy.find_key(token->claims.key_id) : std::nullopt;
+  if (!token || !key || !verify_token(*key, *token) || token->claims.session_id != claims_.session_id ||
+      token->claims.role != claims_.role || token->claims.account != claims_.account ||
+      policy.check_claims(token->claims).refusal) {
+    context_.count_rejection(Rejection::access_denied);
+    return;
+  }
+  claims_ = token->claims;
+  resumption_token_time_ = {};
+}
+
+void PeerStream::send_checkpoint(const GatewayRecord& record) {
+  if (const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims_.key_id)) {
+    send_message(GatewayToClient{sign_checkpoint(*key, record)});
+  }
+}
+
+void PeerStream::handle_handover(const LedgerHandover& handover, Timestamp now) {
+  std::vector<GatewayRecord> gateway_records = handover.gateway_records;
+  bool is_authentic = (claims_.role == Role::desktop || gateway_records.empty()) &&
+                      handover.signed_checkpoints.size() <= LedgerHandover::kMaxRecordCount;
+  for (const SignedCheckpoint& checkpoint : handover.signed_checkpoints) {
+    const std::optional<ClusterKey> key = context_.core.get_policy().find_key(checkpoint.key_id);
+    if (!key) continue;  // A rotation has removed it, which must not block the other records.
+    is_authentic = is_authentic && verify_checkpoint(*key, checkpoint);
+    gateway_records.push_back(checkpoint.record);
+  }
+  const auto are_valid = [&](const auto& records) {
+    return records.size() <= LedgerHandover::kMaxRecordCount && std::ranges::all_of(records, [&](const auto& record) {
+             return record.identity.session_id == claims_.session_id;
+           });
+  };
+  if (!is_authentic || !are_valid(gateway_records) || !are_valid(handover.client_records)) {
+    context_.count_rejection(Rejection::invalid_stream_message);
+    return;
+  }
+  // Without a receipt, the endpoint keeps the records and repeats the handover.
+  if (pending_receipts_.size() == kMaxPendingReceiptCount) return;
+  const std::optional<std::uint64_t> ticket =
+      context_.core.get_ledger().store_handover(gateway_records, handover.client_records, claims_.account);
+  if (!ticket) return;
+  pending_receipts_.emplace_back(*ticket, LedgerReceipt{handover.handover_id});
+  poll_receipt(now);
+}
+
+void PeerStream::poll_receipt(Timestamp now) {
+  while (!pending_receipts_.empty() && context_.core.get_ledger().is_durable(pending_receipts_.front().first)) {
+    send_common_message(pending_receipts_.front().second);
+    pending_receipts_.erase(pending_receipts_.begin());
+  }
+  receipt_poll_time_ = pending_receipts_.empty() ? kNever : now + kReceiptPollInterval;
+}
+
+void PeerStream::send_membership() {
+  const std::uint64_t digest = context_.core.get_membership_digest();
+  if (digest == 0 || digest == membership_digest_) return;
+  Membership membership = context_.core.get_membership(claims_.role);
+  membership_digest_ = membership.digest;
+  send_common_message(std::move(membership));
+}
+
+bool PeerStream::admit_message(PeerChannel channel, std::size_t size, Timestamp now) {
+  TokenBucket& limit = message_limits_[static_cast<std::size_t>(channel)];
+  if (limit.get_ready_time() > now) {
+    context_.count_rejection(Rejection::message_rate_limit);
+    return false;
+  }
+  limit.charge_bytes(compute_wire_size(size, IpVersion::v6), now);
+  return true;
+}
+
+std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
+  if (now - activity_time_ > kIdleTimeout) return CloseReason::idle_timeout;
+  const AccessDecision decision = context_.core.get_policy().check_claims(claims_);
+  if (decision.refusal) context_.count_rejection(Rejection::access_denied);
+  weight_ = std::clamp(decision.weight, 1U, kMaxWeight);
+  if (decision.admission_time && has_hello_ && now >= resumption_token_time_) {
+    resumption_token_time_ = now + kResumptionTokenInterval;
+    send_token(decision.admission_time);
+  } else if (!decision.admission_time && decision.is_policy_current && claims_.admission_time) {
+    send_token(std::nullopt);
+  }
+  is_policy_current_ = decision.is_policy_current;
+  return decision.refusal;
+}
+
+bool PeerStream::may_join_peer(const PeerStream& other) const {
+  return is_policy_current_ || claims_.admission_time >= other.claims_.issue_time;
+}
+
+void PeerStream::send_token(std::optional<WallTime> admission_time) {
+  claims_.admission_time = admission_time;
+  if (const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims_.key_id)) {
+    send_common_message(TokenRenewal{format_token(issue_token(*key, claims_))});
+  }
+}
+
+}  // namespace vuora

@@ -1,0 +1,77 @@
+#include "core/session/gateway/repeated_messages.h"
+
+namespace vuora {
+namespace {
+
+/// More ranges than 60 fps produces before the idle timeout closes a silent client.
+constexpr std::size_t kMaxNoticeCount = 1'024;
+/// Fits one datagram. The client reports outcomes in order, so it needs the oldest ones first.
+constexpr std::size_t kMaxNoticesPerSend = 48;
+
+/// A recovery frame waits at the client for the notices before it, so a lost one is repeated well within its deadline.
+constexpr Duration kMaxNoticeInterval = 40ms;
+/// Admits a 1,000 Hz pointer.
+constexpr WireRate kCursorRateLimit = WireRate::from_mbps(1.2);
+constexpr Duration kCursorLimitDepth = 20ms;
+/// Duplicates of larger updates, such as cursor images, could exhaust the rate limit.
+constexpr std::size_t kMaxDuplicatedCursorSize = 100;
+
+}  // namespace
+
+void LossNoticeSender::add_notice(const LossNotice& notice, Timestamp send_time) {
+  if (get_unacknowledged_notices().size() == kMaxNoticeCount) notices_.erase(notices_.begin());
+  const auto position = std::ranges::upper_bound(notices_, notice.first_index, {}, &LossNotice::first_index);
+  LossNotice* const previous = position == notices_.begin() ? nullptr : &*std::prev(position);
+  if (previous != nullptr && previous->reason == notice.reason && previous->get_end_index() == notice.first_index) {
+    previous->frame_count += notice.frame_count;
+  } else {
+    notices_.insert(position, notice);
+  }
+  send_time_ = std::min(send_time_, send_time);
+}
+
+void LossNoticeSender::send_notices(Timestamp now) {
+  if (get_send_time() == kNever) return;
+  const std::span<const LossNotice> notices = get_unacknowledged_notices();
+  const std::size_t max_count = connection_.get_replication_window().is_open(now) ? kMaxNoticesPerSend : 0;
+  for (const LossNotice& notice : notices.first(std::min(notices.size(), max_count))) {
+    connection_.send_message(notice);
+  }
+  const Duration interval = std::min(connection_.get_path().get_status().retransmission_timeout, kMaxNoticeInterval);
+  send_time_ = notices.empty() ? kNever : now + interval;
+}
+
+std::span<const LossNotice> LossNoticeSender::get_unacknowledged_notices() {
+  const FrameIndex next_index = connection_.get_client_status().next_frame_index.value_or(0);
+  std::erase_if(notices_, [&](const LossNotice& notice) { return notice.get_end_index() <= next_index; });
+  return notices_;
+}
+
+CursorSender::CursorSender(ClientConnection& connection, Timestamp now)
+    : connection_(connection), rate_limit_(kCursorRateLimit, kCursorLimitDepth, now) {}
+
+bool CursorSender::set_cursor(const CursorUpdate& update, Timestamp now) {
+  const bool is_limited = !is_sent_ && rate_limit_.get_ready_time() > now;
+  if (!is_sent_) {
+    connection_.record_discard(DiscardCause::superseded,
+                               connection_.get_path().compute_message_traffic(payload_.size()));
+  }
+  index_ = update.index;
+  payload_.assign(update.payload.begin(), update.payload.end());
+  is_sent_ = false;
+  send_time_ = std::max(now, rate_limit_.get_ready_time());
+  return !is_limited;
+}
+
+void CursorSender::send_cursor(Timestamp now) {
+  const PathSender& path = connection_.get_path();
+  send_time_ = now + path.get_status().retransmission_timeout;
+  if (!connection_.get_replication_window().is_open(now)) return;
+  if (!is_sent_ && path.is_lossy() && payload_.size() <= kMaxDuplicatedCursorSize)
+    send_time_ = now + kMessageDuplicateDelay;
+  is_sent_ = true;
+  rate_limit_.charge_bytes(path.compute_message_traffic(payload_.size()).wire_bytes, now);
+  connection_.send_message(CursorUpdate{.index = index_, .payload = payload_});
+}
+
+}  // namespace vuora

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <random>
+
+#include "core/base/prefetch.h"
+#include "core/protocol/codec.h"
+#include "core/scheduler/flow_scheduler.h"
+#include "core/session/gateway/gateway_core.h"
+#include "core/session/gateway/gateway_io.h"
+#include "core/session/gateway/gateway_tracer.h"
+
+namespace vuora {
+
+/// What the sessions of one shard share.
+struct ShardContext {
+  GatewayCore& core;
+  GatewayIo& io;
+  BufferPool& pool;
+  GatewayTracer* tracer = nullptr;
+  std::mt19937_64 random;
+  Encoder encoder;
+  GatewayCounters counters;
+  boost::unordered_flat_map<StreamId, FlowId> stream_flow_ids;
+
+  void count_rejection(Rejection rejection) { ++counters.rejection_counts[rejection]; }
+};
+
+}  // namespace vuora

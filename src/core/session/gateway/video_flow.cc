@@ -1,0 +1,332 @@
+#include "core/session/gateway/video_flow.h"
+
+namespace vuora {
+namespace {
+
+/// Covers a datagram's last burst on the access link, and the client's own margin.
+constexpr Duration kDeadlineMargin = 8ms;
+/// A frame leaves the queue within 250 ms even if its timer fires 20 ms late. Longer lateness is a stall.
+constexpr Duration kMaxSendBudget = kFrameDeadline - 20ms;
+/// A smaller backlog leaves in one turn, so it does not slow the other flows for long enough to count.
+constexpr WireBytes kMinCountedBacklog{8'000};
+/// Promise 5's 2 s, less the time that the ends take to detect a fault.
+constexpr Duration kSlowResumeDuration = 1400ms;
+/// A notice that holds no later frame back waits this long, so that a run of discards shares one datagram.
+constexpr Duration kNoticeBatchDelay = 70ms;
+constexpr std::size_t kMaxDesktopNoticeCount = 32;
+/// The mean rate of an encoder that is overloaded over a second dips to this fraction of its share within that second.
+constexpr double kNearOverloadFraction = 0.7;
+/// With more jitter, the capacity estimate of a flow that the uplink limits can be a tenth of its link.
+constexpr Duration kMaxJitterOfUntestedEstimate = 400us;
+constexpr Duration kLimitingQueueDelay = 60ms;
+constexpr Duration kLimitingClientSilence = 500ms;
+
+DiscardCause get_discard_cause(LossReason reason) {
+  return parse_enum<DiscardCause>(get_enum_name(reason)).value_or(DiscardCause::connection_closed);
+}
+
+}  // namespace
+
+VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
+                     Timestamp now)
+    : context_(context),
+      desktop_(desktop),
+      connection_(connection),
+      next_frame_index_(request.first_frame_index),
+      current_frame_index_(request.first_frame_index),
+      current_enqueue_time_(now),
+      notices_(connection),
+      cursor_(connection, now),
+      encoder_(context, connection, request, now),
+      first_frame_index_(request.first_frame_index),
+      resume_deadline_(now + kSlowResumeDuration),
+      queue_(request.first_frame_index, *this) {
+  connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
+  connection_.activate_connection(request, *this, now);
+  if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
+  encoder_.update_rate_target(desktop_.get_weight(), 0ms);
+}
+
+bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now) {
+  Decoder decoder(body);
+  std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
+  if (!descriptor || descriptor->index < next_frame_index_ || descriptor->index > Decoder::kMaxMagnitude) return false;
+  next_frame_index_ = descriptor->index + 1;
+  const bool repeats_resume = descriptor->is_keyframe() && current_frame_index_ > newest_keyframe_index_ &&
+                              !connection_.get_client_status().last_decoded_index;
+  if (descriptor->is_keyframe()) newest_keyframe_index_ = descriptor->index;
+  ++context_.counters.received_frame_count;
+  bottleneck_signals_.has_frames = true;
+  descriptor->capture_time = std::min(descriptor->capture_time, now);
+  ingest_delay_ = now - descriptor->capture_time;
+  min_ingest_delay_ = std::min(min_ingest_delay_, ingest_delay_);
+  Frame frame{.descriptor = *descriptor,
+              .storage = std::move(storage),
+              .body = body,
+              .enqueue_time = now,
+              .send_deadline = descriptor->capture_time + get_send_budget()};
+  if (std::cmp_greater(decoder.get_remaining_bytes().size(), kMaxFrameSize.count)) {
+    context_.count_rejection(Rejection::frame_too_large);
+    handle_frame_discarded(frame, LossReason::frame_too_large, now);
+    return true;
+  }
+  const WireBytes size = connection_.get_path().estimate_frame_size(body.size());
+  const bool is_granted = encoder_.record_frame(frame, size);
+  if (is_granted) {
+    keyframe_monitor_.record_granted_frame(descriptor->index);
+    connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
+  }
+  if (is_granted && repeats_resume) {
+    // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
+    queue_.discard_frames(LossReason::superseded, now);
+    abandon_started_frame(current_frame_index_, LossReason::superseded, now);
+  }
+  queue_.push_frame(std::move(frame), size, is_granted, get_forecast(now));
+  return true;
+}
+
+void VideoFlow::handle_cursor(const CursorUpdate& update, Timestamp now) {
+  if (!cursor_.set_cursor(update, now)) context_.count_rejection(Rejection::message_rate_limit);
+}
+
+void VideoFlow::handle_client_status(Timestamp now) {
+  const ClientStatus& status = connection_.get_client_status();
+  if (status.last_decoded_index >= first_frame_index_ && now < resume_deadline_) resume_deadline_ = kNever;
+  if (!status.last_undecodable_index || !queue_.is_decodable(*status.last_undecodable_index)) return;
+  bottleneck_signals_.has_network_loss = true;
+  queue_.invalidate_frame(*status.last_undecodable_index, now);
+  if (!queue_.needs_recovery() || encoder_.get_grant_time() > now) {
+    context_.count_rejection(Rejection::keyframe_request_coalesced);
+  }
+}
+
+void VideoFlow::advance_flow(Timestamp now) {
+  PathSender& path = connection_.get_path();
+  if (keyframe_monitor_.poll_oversized_keyframe(path, now)) {
+    // A flow that the uplink limits is owed its share, so it keeps sending until the next keyframe arrives.
+    if (!get_forecast(now).is_uplink_limited) {
+      abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
+    } else if (path.get_status().jitter < kMaxJitterOfUntestedEstimate) {
+      oversized_index_ = current_frame_index_;
+    }
+  }
+  queue_.expire_frames(now);
+  report_losses(now);
+  if (!queue_.is_empty() && path.can_start_frame()) {
+    if (std::optional<Frame> frame = queue_.pop_frame(now)) {
+      // The client shows a recovery frame only once it knows why the frames before it were lost.
+      if (frame->descriptor.reference_distance != 1) notices_.send_notices(now);
+      current_frame_index_ = frame->descriptor.index;
+      keyframe_monitor_.record_start(*frame, path, now);
+      current_enqueue_time_ = frame->enqueue_time;
+      path.start_frame(std::move(*frame), context_.core.get_uplink().get_fair_share(desktop_.get_weight()), now);
+    }
+    report_losses(now);
+  }
+  const ServiceForecast forecast = get_forecast(now);
+  const WireBytes backlog = forecast.started_size + queue_.get_size();
+  const Duration queue_delay = backlog / forecast.rate;
+  bottleneck_signals_.has_queueing = bottleneck_signals_.has_queueing || queue_delay > kLimitingQueueDelay;
+  set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
+  encoder_.update_rate_target(desktop_.get_weight(), queue_delay);
+  if (needs_grant() && now >= encoder_.get_grant_time()) {
+    if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
+  }
+  if (now >= notices_.get_send_time()) notices_.send_notices(now);
+  if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
+}
+
+Timestamp VideoFlow::get_next_timeout() const {
+  return std::min({queue_.get_next_deadline(), notices_.get_send_time(), cursor_.get_send_time(),
+                   needs_grant() ? encoder_.get_grant_time() : kNever});
+}
+
+std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp now) {
+  queue_.discard_frames(reason, now);
+  connection_.get_path().release_frames(reason, now);
+  report_losses(now);
+  send_desktop_notices();
+  set_backlogged_weight(0);
+  return notices_.get_unacknowledged_notices();
+}
+
+void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) {
+  const PathSender& path = connection_.get_path();
+  connection_.record_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.body.size()));
+  bottleneck_signals_.has_queueing = bottleneck_signals_.has_queueing || reason == LossReason::shed;
+  handle_frame_released({.descriptor = frame.descriptor,
+                         .enqueue_time = frame.enqueue_time,
+                         .dequeue_time = now,
+                         .pacing_rate = path.get_status().pacing_rate,
+                         .capacity_estimate = path.get_status().estimate.capacity,
+                         .loss_reason = reason});
+}
+
+void VideoFlow::abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) {
+  if (index == oversized_index_) reason = LossReason::keyframe_too_large;
+  connection_.get_path().abandon_frame(index, reason, get_discard_cause(reason), now);
+}
+
+void VideoFlow::trace_frame(const FrameTransfer& transfer) {
+  if (context_.tracer != nullptr) context_.tracer->record_frame(desktop_.get_claims().session_id, transfer);
+}
+
+void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
+  if (transfer.loss_reason) trace_frame(transfer);
+  GatewayCounters& counters = context_.counters;
+  if (transfer.loss_reason) ++counters.discarded_frame_counts[*transfer.loss_reason];
+  // A fragment that the client reported lost may still arrive, reordered or as a duplicate.
+  if (transfer.loss_reason && transfer.loss_reason != LossReason::network_loss &&
+      transfer.loss_reason != LossReason::client_socket_overflow) {
+    unreported_losses_.push_back(
+        {.first_index = transfer.descriptor.index, .frame_count = 1, .reason = *transfer.loss_reason});
+    return;
+  }
+  // Only the client knows whether an unacknowledged frame arrived. The notice tells it that no more of it will.
+  if (!transfer.is_acknowledged) {
+    notices_.add_notice({transfer.descriptor.index, 1, LossReason::late}, transfer.dequeue_time);
+  }
+  const Duration queue_delay = transfer.dequeue_time - transfer.enqueue_time;
+  ++counters.queue_delay_counts[std::ranges::lower_bound(kQueueDelayBounds, queue_delay) - kQueueDelayBounds.begin()];
+  counters.queue_delay_sum += queue_delay;
+}
+
+void VideoFlow::report_losses(Timestamp now) {
+  // Invalidating a frame appends the losses of its dependents.
+  while (!unreported_losses_.empty()) {
+    const auto oldest = std::ranges::min_element(unreported_losses_, {}, &LossNotice::first_index);
+    const LossNotice notice = *oldest;
+    unreported_losses_.erase(oldest);
+    notices_.add_notice(notice, notice.first_index < current_frame_index_ ? now : now + kNoticeBatchDelay);
+    desktop_notices_.push_back(notice);
+    queue_.invalidate_frame(notice.first_index, now);
+  }
+  if (desktop_notices_.size() >= kMaxDesktopNoticeCount) send_desktop_notices();
+}
+
+void VideoFlow::send_desktop_notices() {
+  for (const LossNotice& notice : desktop_notices_) desktop_.send_common_message(notice);
+  desktop_notices_.clear();
+}
+
+void VideoFlow::set_backlogged_weight(std::uint32_t weight) {
+  if (weight == backlogged_weight_) return;
+  context_.core.get_uplink().add_backlogged_weight(std::int64_t{weight} - std::exchange(backlogged_weight_, weight));
+}
+
+bool VideoFlow::needs_grant() const {
+  // An epoch resumes at a keyframe that is shown. One that arrived late was only decoded.
+  const ClientStatus& client = connection_.get_client_status();
+  return queue_.needs_recovery() || (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
+}
+
+WireBytes VideoFlow::get_started_size() const {
+  return connection_.get_path().get_demand(context_.core.get_uplink().get_max_turn_size()).bulk_size;
+}
+
+ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
+  const WireRate path_rate = connection_.get_path().get_status().drain_rate;
+  const WireRate rate = std::min(context_.core.get_uplink().get_service_rate(desktop_.get_weight()), path_rate);
+  return {.now = now,
+          .started_size = get_started_size(),
+          .rate = rate,
+          .is_uplink_limited = path_rate > rate,
+          .is_overloaded = encoder_.get_unsolicited_rate() > rate,
+          .queue_delay_limit = encoder_.compute_queue_delay_limit(rate, now),
+          .answer_time = now + encoder_.get_admission().get_answer_delay_bound()};
+}
+
+bool VideoFlow::is_shedding(Timestamp now) const {
+  return (queue_.needs_recovery() || encoder_.get_admission().is_recurring(now)) &&
+         encoder_.get_offered_rate() > get_forecast(now).rate;
+}
+
+PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
+  const KeyframeAdmission& admission = encoder_.get_admission();
+  if (queue_.is_empty() && !admission.is_recurring(now)) return {};
+  const ServiceForecast forecast = get_forecast(now);
+  const bool is_shed_soon = admission.is_recurring(now) || queue_.get_size() / forecast.rate > kLimitingQueueDelay / 2;
+  const bool is_near_overload =
+      encoder_.get_unsolicited_rate() > forecast.rate * (admission.is_recurring(now) ? kNearOverloadFraction : 1);
+  return is_near_overload && is_shed_soon ? admission.get_budget() : PayloadBytes{};
+}
+
+void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
+  constexpr Duration kPathBurstDuration = 4ms;
+  constexpr double kMaxSlowPathRatio = 1.6;
+  constexpr Duration kMaxLookaheadGain = 25ms;
+  constexpr Duration kForecastError = 10ms;
+  const SharedUplink& uplink = context_.core.get_uplink();
+  const PathStatus& path = connection_.get_path().get_status();
+  const WireRate share = uplink.get_fair_share(state.weight);
+  state.backlog = started_size + queue_.get_size();
+  state.exceeds_share = encoder_.get_offered_rate() > share;
+  state.is_light = uplink.is_overloaded() && encoder_.is_light(uplink.get_storm_share(state.weight));
+  if (state.exceeds_share && !connection_.get_path().can_start_frame()) {
+    // A frame near its deadline uses the lookahead. The client's clock bound can add a one-way delay to its age.
+    const Timestamp finish_time = now + started_size / share;
+    const Timestamp deadline = queue_.get_started_deadline();
+    state.is_speculative = finish_time - kMaxLookaheadGain > deadline;
+    if (finish_time + kForecastError + (path.min_round_trip / 2) > deadline) state.backlog = started_size;
+  }
+  // A path that is little faster than the share cannot make up for a late turn, so each burst ranks as a frame.
+  if (path.drain_rate < uplink.get_service_rate(state.weight) * kMaxSlowPathRatio) {
+    state.backlog = std::min(state.backlog, path.drain_rate * kPathBurstDuration);
+    state.is_speculative = false;
+  }
+}
+
+Duration VideoFlow::get_send_budget() const {
+  const PathStatus& path = connection_.get_path().get_status();
+  const Duration one_way_delay = (path.min_round_trip / 2) + path.queue_delay;
+  return std::min(kFrameDeadline - kDeadlineMargin - std::clamp(one_way_delay, 0ns, kFrameDeadline * 3 / 4),
+                  kMaxSendBudget);
+}
+
+FlowDemand VideoFlow::update_demand(Duration interval) {
+  encoder_.update_offered_rates(interval);
+  connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
+  FlowDemand demand = encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size());
+  demand.has_queued_frame = !queue_.is_empty();
+  return demand;
+}
+
+bool VideoFlow::is_delayed_outside_queue() const {
+  constexpr Duration kMaxNormalDelay = 30ms;
+  return ingest_delay_ - min_ingest_delay_ + connection_.get_path().get_status().queue_delay > kMaxNormalDelay;
+}
+
+Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {
+  if (connection_.get_gateway_record().transport.confirmed.overflowed != overflowed_traffic_ ||
+      connection_.get_silence(now) > kLimitingClientSilence) {
+    return Bottleneck::client;
+  }
+  if (bottleneck_signals_.has_network_loss) return Bottleneck::access_link;
+  if (bottleneck_signals_.has_queueing || encoder_.is_target_limited()) {
+    return get_forecast(now).is_uplink_limited ? Bottleneck::uplink_share : Bottleneck::access_link;
+  }
+  return bottleneck_signals_.has_frames ? Bottleneck::encoder : Bottleneck::none;
+}
+
+void VideoFlow::update_bottleneck(Timestamp now) {
+  bottleneck_ = find_bottleneck(now);
+  connection_.record_bottleneck(bottleneck_);
+  bottleneck_signals_ = {};
+  overflowed_traffic_ = connection_.get_gateway_record().transport.confirmed.overflowed;
+  if (now >= resume_deadline_) {
+    ++context_.counters.slow_resume_count;
+    resume_deadline_ = kNever;
+  }
+}
+
+void VideoFlow::collect_status(SessionStatus& status) const {
+  const SharedUplink& uplink = context_.core.get_uplink();
+  status.bottleneck = bottleneck_;
+  status.fair_share = std::min(uplink.get_fair_share(desktop_.get_weight()), status.path.drain_rate);
+  status.offered_rate = encoder_.get_offered_rate();
+  status.rate_target = encoder_.get_rate_target();
+  status.backlog = get_started_size() + queue_.get_size();
+  status.debt = uplink.get_flow_debt(backlogged_weight_);
+}
+
+}  // namespace vuora

@@ -1,0 +1,70 @@
+#include "core/transport/gateway_datagram_codec.h"
+
+#include "core/base/prefetch.h"
+
+namespace vuora {
+
+GatewayDatagramCodec::GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets)
+    : session_id_(session_id),
+      send_cipher_(secrets.send, kDatagramKeyUpdateShift),
+      receive_cipher_(secrets.receive, kDatagramKeyUpdateShift) {}
+
+void GatewayDatagramCodec::seal_datagram(DatagramType type, IpVersion ip_version, Traffic sent_before,
+                                         const FragmentHeader* fragment, ByteView payload, MutableByteView output) {
+  const std::uint8_t flag = ip_version == IpVersion::v6 ? GatewayHeader::kIpv6Flag : 0;
+  const GatewayHeader header{.type_and_flag = static_cast<std::uint8_t>(static_cast<std::uint8_t>(type) | flag),
+                             .session_id = session_id_,
+                             .nonce = static_cast<std::uint32_t>(send_nonce_),
+                             .sequence = static_cast<std::uint32_t>(sent_before.datagram_count),
+                             .wire_offset = static_cast<std::uint32_t>(sent_before.wire_bytes.count)};
+  std::memcpy(output.data(), &header, sizeof(header));
+  std::size_t header_size = sizeof(header);
+  if (fragment != nullptr) {
+    std::memcpy(&output[header_size], fragment, sizeof(*fragment));
+    header_size += sizeof(*fragment);
+  }
+  send_cipher_.seal_message(send_nonce_++, output.first(header_size), payload, &output[header_size]);
+}
+
+void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame,
+                                          MutableByteView output) {
+  const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
+  for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
+    const std::size_t index = burst.first_fragment_index + offset;
+    const FragmentHeader header = frame.get_header(index);
+    const ByteView payload = frame.get_payload(index);
+    if (offset + 2 < burst.datagram_count) prefetch_bytes(payload.data() + payload.size(), payload.size());
+    seal_datagram(burst.type, burst.ip_version, sent_before, &header, payload,
+                  output.subspan(offset * burst.datagram_size));
+  }
+}
+
+void GatewayDatagramCodec::seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payload,
+                                              MutableByteView output) {
+  const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
+  for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
+    seal_datagram(burst.type, burst.ip_version, sent_before, nullptr, payload,
+                  output.subspan(offset * burst.datagram_size));
+  }
+}
+
+std::optional<ClientDatagram> GatewayDatagramCodec::open_datagram(MutableByteView datagram) {
+  if (datagram.size() < kClientOverhead) return std::nullopt;
+  const auto header = load_header<ClientHeader>(datagram);
+  if (header.type != DatagramType::feedback && header.type != DatagramType::client_messages) return std::nullopt;
+  const std::int64_t nonce = expand_counter(header.nonce, highest_receive_nonce_);
+  const std::int64_t age = highest_receive_nonce_ - nonce;
+  if (age >= kReplayWindowSize || (age >= 0 && received_nonces_[age])) return std::nullopt;
+  const MutableByteView sealed = datagram.subspan(sizeof(header));
+  if (!receive_cipher_.open_message(nonce, datagram.first(sizeof(header)), sealed, sealed.data())) return std::nullopt;
+
+  if (age < 0) {
+    received_nonces_ <<= -age;
+    highest_receive_nonce_ = nonce;
+  }
+  received_nonces_[highest_receive_nonce_ - nonce] = true;
+  return ClientDatagram{
+      .type = header.type, .payload = sealed.first(sealed.size() - kAeadTagSize), .is_newest = age < 0};
+}
+
+}  // namespace vuora

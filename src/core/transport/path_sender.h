@@ -1,0 +1,150 @@
+#pragma once
+
+#include "core/congestion/path_pacer.h"
+#include "core/congestion/round_trip_estimator.h"
+#include "core/protocol/messages.h"
+#include "core/transport/datagram_arrival.h"
+#include "core/transport/gateway_datagram_codec.h"
+#include "core/transport/message_queue.h"
+#include "core/transport/mtu_discovery.h"
+#include "core/transport/outgoing_frames.h"
+#include "core/transport/path_validator.h"
+#include "core/transport/tail_loss_timer.h"
+#include "core/transport/transport_config.h"
+
+namespace vuora {
+
+/// `urgent` is messages, path challenges and pings. `bulk` is repairs, then frame data and parity, then probes.
+enum class TrafficClass : std::uint8_t { urgent, bulk };
+
+struct PathDemand {
+  Timestamp urgent_time = kNever;  // When the pacer permits the pending urgent datagram; kNever if there is none.
+  Timestamp bulk_time = kNever;    // The same for bulk traffic; also kNever while the in-flight limit blocks it.
+  WireBytes bulk_size;             // All pending fragments, or else the pending probe, whether or not it may leave yet.
+};
+
+/// Datagrams of `segment_size` bytes each, except that the last may be shorter.
+struct Burst {
+  ByteView bytes;
+  std::uint16_t segment_size = 0;
+  Traffic traffic;
+  Route route;
+};
+
+/// The gateway's end of one connection's datagram path: sealing, pacing, feedback, repair and probing.
+/// Sans-I/O and not thread-safe. The scheduler decides when it may write a burst.
+class PathSender final : private SentHistory::Listener {
+ public:
+  /// Callbacks must not call the sender's non-const methods, except queue_message.
+  using Observer = FrameTransferObserver;
+
+  /// Updates `counters`, which must outlive the sender.
+  PathSender(const TransportConfig& config, SessionId session_id, const ChannelSecrets& secrets,
+             TransportCounters& counters, BufferPool& pool, Observer& observer, std::uint64_t seed, Timestamp now);
+  PathSender(const PathSender&) = delete;
+  PathSender& operator=(const PathSender&) = delete;
+
+  /// Starts capacity and MTU probing from `carried`, which is untrusted. A standby sends only urgent traffic.
+  void activate_path(const PathEstimate& carried, Timestamp now);
+
+  /// Sets whether the encoder ignores its rate target, so that only the pacer can keep the flow within its link.
+  void set_unresponsive(bool is_unresponsive) { is_unresponsive_ = is_unresponsive; }
+  /// `size` is that of the keyframes of an encoder that ignores byte budgets, and otherwise 0.
+  void set_fixed_keyframe_size(PayloadBytes size);
+
+  /// Processes the feedback in a datagram, and returns its encoded messages, which may be empty.
+  /// Returns nothing if it is malformed, forged or replayed, or acknowledges a number that was never sent.
+  [[nodiscard]] std::optional<ByteView> handle_datagram(const DatagramArrival& arrival, Timestamp now);
+
+  /// Queues an encoded message for the next urgent datagram, which is not retransmitted.
+  /// Returns false if the bounded message queue is full.
+  bool queue_message(ByteView message);
+
+  /// Returns whether every data and parity fragment of the frames started so far has been sent once.
+  [[nodiscard]] bool can_start_frame() const;
+  void start_frame(Frame frame, WireRate uplink_share, Timestamp now);
+  /// Releases a started frame with `reason`, and records its unsent fragments under `cause`. Ignores an unknown
+  /// `index`.
+  void abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now);
+  /// Releases every frame. One with unsent fragments gets `reason`.
+  void release_frames(LossReason reason, Timestamp now);
+  /// Starts the calls of Observer::handle_frame_sent.
+  void enable_send_reports() { frames_.enable_send_reports(); }
+
+  /// Returns the datagrams that a frame body or a message of `size` bytes takes now, without repair.
+  [[nodiscard]] Traffic compute_frame_traffic(std::size_t size) const;
+  [[nodiscard]] Traffic compute_message_traffic(std::size_t size) const;
+  [[nodiscard]] bool is_lossy() const { return frames_.get_repair_policy().is_path_lossy(); }
+  /// Returns the expected wire size of a frame body of `size` bytes, with repair. `size` must be positive.
+  [[nodiscard]] WireBytes estimate_frame_size(std::size_t size) const;
+
+  /// `max_burst_size` is the most that the scheduler grants in one turn.
+  [[nodiscard]] PathDemand get_demand(WireBytes max_burst_size) const;
+
+  /// Seals one burst into `output`, which has kMaxBurstSize bytes. The burst is within `max_size`, or is a single
+  /// datagram. It is empty if nothing may be sent. Otherwise commit_burst is the next non-const call.
+  [[nodiscard]] Burst write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output,
+                                  Timestamp now);
+  /// Records the first `accepted_count` datagrams as sent, and charges the pacer at `return_time`, when the send call
+  /// returned. The others are discarded as `send_buffer_full`, and their content is sent again after a short delay.
+  void commit_burst(std::size_t accepted_count, Timestamp return_time);
+
+  [[nodiscard]] Timestamp get_next_timeout() const;
+  void handle_timeout(Timestamp now);
+
+  [[nodiscard]] const PathStatus& get_status() const { return status_; }
+
+  /// `feedback_list` gets the memory that only feedback touches.
+  void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+
+ private:
+  void handle_delivery(const SentBurst& datagrams) override;
+  void handle_loss(const SentBurst& datagram, DropCause cause) override;
+  [[nodiscard]] bool is_replaced(const SentBurst& datagram) const override;
+
+  void handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now);
+  void switch_route(const Route& route, Timestamp now);
+  void expire_frames(Timestamp now);
+  void start_probe(Timestamp now);
+  void handle_tail_timeout(Timestamp now);
+  void adapt_burst_duration(const FeedbackDigest& digest);
+  void update_status();
+
+  [[nodiscard]] WireBytes get_window_room() const;
+  [[nodiscard]] std::optional<SentBurst> plan_urgent_burst(Timestamp now) const;
+  [[nodiscard]] std::optional<SentBurst> plan_bulk_burst(WireBytes max_size, Timestamp now) const;
+  [[nodiscard]] std::optional<SentBurst> plan_probe_burst() const;
+  [[nodiscard]] DatagramType select_datagram_type(BurstKind kind) const;
+  [[nodiscard]] ByteView get_control_payload(const SentBurst& burst) const;
+  void consume_content(const SentBurst& burst);
+
+  TransportCounters& counters_;
+  PathStatus status_;
+  PathPacer pacer_;
+  WireBytes in_flight_limit_;
+  std::uint16_t pending_probe_count_ = 0;
+  Timestamp probe_time_ = kNever;
+  Timestamp pacing_expiry_time_ = kNever;
+  Timestamp frame_start_time_ = Timestamp::min();
+  Timestamp smoothing_time_ = Timestamp::min();  // When the smoothing rate permits the next burst.
+  Timestamp retry_time_ = Timestamp::min();      // After the kernel refused datagrams.
+  TailLossTimer tail_timer_{history_, round_trip_, status_};
+  std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
+  bool is_active_ = false;
+  bool is_unresponsive_ = false;
+  bool is_link_limited_ = false;
+  bool is_ping_pending_ = false;
+  DatagramType lazy_type_ = DatagramType::lazy_fragment;  // For the newest frame.
+  SentBurst written_burst_;                               // Between write_burst and commit_burst.
+  GatewayDatagramCodec codec_;
+  SentHistory history_;
+  MessageQueue messages_;
+  MtuDiscovery mtu_;
+  OutgoingFrames frames_;
+  PathValidator validator_;
+  RoundTripEstimator round_trip_;
+  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{10s};
+  std::unique_ptr<CongestionController> controller_;
+};
+
+}  // namespace vuora

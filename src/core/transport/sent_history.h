@@ -1,0 +1,110 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <vector>
+
+#include "core/congestion/congestion_controller.h"
+#include "core/repair/loss_model.h"
+#include "core/transport/feedback.h"
+
+namespace vuora {
+
+enum class BurstKind : std::uint8_t { fragments, repairs, messages, challenge, ping, capacity_probe, mtu_probe };
+
+/// Datagrams of equal size with consecutive sequence numbers, from one send call.
+struct SentBurst {
+  std::int64_t first_sequence = 0;
+  Timestamp send_time;
+  Timestamp return_time;
+  std::int64_t frame_serial = 0;  // Counts the frames that the sender has started.
+  std::uint32_t train_id = 0;
+  std::uint16_t first_fragment_index = 0;
+  std::uint16_t datagram_count = 1;
+  std::uint16_t datagram_size = 0;
+  BurstKind kind = BurstKind::ping;
+  IpVersion ip_version = IpVersion::v4;
+  DatagramType type = DatagramType::probe;
+
+  [[nodiscard]] bool has_fragments() const { return kind == BurstKind::fragments || kind == BurstKind::repairs; }
+  [[nodiscard]] bool is_probe() const { return kind == BurstKind::capacity_probe || kind == BurstKind::mtu_probe; }
+  [[nodiscard]] bool elicits_feedback() const { return kind != BurstKind::messages && kind != BurstKind::challenge; }
+  [[nodiscard]] std::int64_t get_end_sequence() const { return first_sequence + datagram_count; }
+  [[nodiscard]] Traffic get_traffic() const {
+    return {datagram_count, compute_wire_size(datagram_size, ip_version) * datagram_count};
+  }
+
+  /// Returns the datagrams from `sequence` up to but excluding `end_sequence`.
+  [[nodiscard]] SentBurst get_slice(std::int64_t sequence, std::int64_t end_sequence) const {
+    SentBurst slice = *this;
+    slice.first_sequence = sequence;
+    slice.first_fragment_index = static_cast<std::uint16_t>(first_fragment_index + sequence - first_sequence);
+    slice.datagram_count = static_cast<std::uint16_t>(end_sequence - sequence);
+    return slice;
+  }
+};
+
+/// What one feedback datagram says about the path.
+struct FeedbackDigest {
+  boost::container::static_vector<DeliverySample, Feedback::kMaxArrivalCount> samples;
+  bool ends_train = false;
+  LossSample losses;         // Newly covered datagrams, and those newly lost in the network, except MTU probes.
+  int tail_loss_count = 0;   // Bursts whose first datagrams arrived and whose last did not.
+  int other_loss_count = 0;  // Other bursts with a gap.
+};
+
+/// The gateway's record of unreported and missing datagrams. It matches feedback to them, and records as `recovered`
+/// each lost datagram whose content the client got another way.
+class SentHistory {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// A datagram that was reported lost may still be delivered afterwards.
+    virtual void handle_delivery(const SentBurst& datagrams) = 0;
+    virtual void handle_loss(const SentBurst& datagram, DropCause cause) = 0;
+    [[nodiscard]] virtual bool is_replaced(const SentBurst& datagram) const = 0;
+  };
+
+  SentHistory(TransportCounters& counters, Listener& listener) : counters_(counters), listener_(listener) {}
+
+  /// `burst` starts at the next sequence number.
+  void record_burst(const SentBurst& burst);
+  /// Returns whether `feedback` is consistent in itself, with earlier feedback and with what was sent.
+  [[nodiscard]] bool is_plausible(const Feedback& feedback) const;
+  /// `feedback` must be plausible.
+  [[nodiscard]] FeedbackDigest apply_feedback(const Feedback& feedback);
+
+  [[nodiscard]] std::span<const SentBurst> get_unreported_bursts() const { return bursts_; }
+  /// Returns the oldest unreported burst that elicits feedback, or null.
+  [[nodiscard]] const SentBurst* find_oldest_eliciting_burst() const {
+    const auto oldest = std::ranges::find_if(bursts_, &SentBurst::elicits_feedback);
+    return oldest != bursts_.end() ? &*oldest : nullptr;
+  }
+  [[nodiscard]] WireBytes get_in_flight_size() const {
+    return (counters_.sent - counters_.confirmed.covered).wire_bytes;
+  }
+
+ private:
+  class GapCursor;
+  class SampleBuilder;
+
+  struct MissingDatagram {
+    SentBurst datagram;
+    std::optional<DropCause> cause;  // Unset while it may be reordered.
+    bool is_recovered = false;
+  };
+
+  void review_missing(GapCursor& cursor, FeedbackDigest& digest);
+  void cover_burst(const SentBurst& burst, GapCursor& cursor, SampleBuilder& samples, FeedbackDigest& digest);
+  void declare_loss(MissingDatagram& missing, std::optional<DropCause> cause, FeedbackDigest& digest);
+  void record_recoveries();
+
+  TransportCounters& counters_;
+  Listener& listener_;
+  std::int64_t loss_end_sequence_ = -1;   // Follows the datagram that was last declared lost in the network.
+  std::vector<SentBurst> bursts_;         // Beyond the highest sequence number reported, oldest first.
+  std::vector<MissingDatagram> missing_;  // In the gaps of the newest feedback, oldest first.
+};
+
+}  // namespace vuora

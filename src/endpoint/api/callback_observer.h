@@ -1,0 +1,112 @@
+#pragma once
+
+// Observers that forward a session's events to the callbacks of the C API.
+
+#include <functional>
+
+#include "core/session/endpoint/client_session.h"
+#include "core/session/endpoint/desktop_session.h"
+#include "vuora/vuora.h"
+
+namespace vuora {
+
+[[nodiscard]] inline std::uint64_t convert_to_bits_per_second(PayloadRate rate) {
+  return static_cast<std::uint64_t>(rate.bytes_per_second * 8);
+}
+
+/// `name` views a whole string literal, so it ends with NUL.
+[[nodiscard]] inline const char* convert_name(std::string_view name) { return name.empty() ? "" : name.data(); }
+
+[[nodiscard]] constexpr vuora_state convert_state(SessionState state) { return static_cast<vuora_state>(state); }
+
+static_assert(convert_state(SessionState::connecting) == VUORA_STATE_CONNECTING &&
+              convert_state(SessionState::active) == VUORA_STATE_ACTIVE &&
+              convert_state(SessionState::refused) == VUORA_STATE_REFUSED &&
+              convert_state(SessionState::closed) == VUORA_STATE_CLOSED);
+
+template <typename Observer, typename Config>
+class CallbackObserver : public Observer {
+ public:
+  /// `handle_close` runs before the application learns that the session has closed.
+  CallbackObserver(const Config& config, std::function<void()> handle_close)
+      : config_(config), handle_close_(std::move(handle_close)) {}
+
+  void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override {
+    if (event.state == SessionState::closed) handle_close_();
+    const vuora_session_event converted_event{.state = convert_state(event.state),
+                                              .gateway_id = event.gateway_id,
+                                              .epoch = event.epoch,
+                                              .cause = convert_name(event.cause)};
+    invoke_callback(config_.session.handle_event, &converted_event);
+  }
+
+  void handle_token_expiring(Timestamp /*now*/) override { invoke_callback(config_.session.handle_token_expiring); }
+
+  void handle_audio(std::uint64_t index, ByteView payload, Timestamp /*now*/) override {
+    invoke_callback(config_.session.handle_audio, index, payload.data(), payload.size());
+  }
+
+ protected:
+  [[nodiscard]] const Config& get_config() const { return config_; }
+
+  void invoke_callback(auto* callback, auto... arguments) const {
+    if (callback != nullptr) callback(config_.session.user_data, arguments...);
+  }
+
+ private:
+  Config config_;
+  std::function<void()> handle_close_;
+};
+
+class DesktopCallbackObserver final : public CallbackObserver<DesktopObserver, vuora_desktop_config> {
+ public:
+  using CallbackObserver::CallbackObserver;
+
+  void handle_rate_target(PayloadRate target, Timestamp /*now*/) override {
+    invoke_callback(get_config().handle_rate_target, convert_to_bits_per_second(target));
+  }
+
+  void handle_keyframe_grant(const KeyframeGrant& grant, Timestamp /*now*/) override {
+    const vuora_keyframe_grant converted_grant{.byte_budget = static_cast<std::size_t>(grant.byte_budget.count),
+                                               .has_reference = grant.reference_index.has_value(),
+                                               .reference_index = grant.reference_index.value_or(0)};
+    invoke_callback(get_config().handle_keyframe_grant, &converted_grant);
+  }
+
+  void handle_frames_lost(const LossNotice& notice, Timestamp /*now*/) override {
+    invoke_callback(get_config().handle_frames_lost, notice.first_index, notice.frame_count,
+                    convert_name(get_enum_name(notice.reason)));
+  }
+
+  void handle_input(ByteView payload, Timestamp /*now*/) override {
+    invoke_callback(get_config().handle_input, payload.data(), payload.size());
+  }
+
+  void handle_input_reset(Timestamp /*now*/) override { invoke_callback(get_config().handle_input_reset); }
+};
+
+class ClientCallbackObserver final : public CallbackObserver<ClientObserver, vuora_client_config> {
+ public:
+  using CallbackObserver::CallbackObserver;
+
+  void handle_frame_outcome(const FrameOutcome& outcome, Timestamp /*now*/) override {
+    const vuora_frame_outcome converted_outcome{
+        .index = outcome.index,
+        .loss_reason = outcome.loss_reason ? convert_name(get_enum_name(*outcome.loss_reason)) : nullptr,
+        .data = outcome.payload.data(),
+        .size = outcome.payload.size(),
+        .is_keyframe = outcome.is_keyframe,
+        .age_ns = outcome.age.count()};
+    invoke_callback(get_config().handle_frame, &converted_outcome);
+  }
+
+  void handle_cursor(ByteView payload, Timestamp /*now*/) override {
+    invoke_callback(get_config().handle_cursor, payload.data(), payload.size());
+  }
+
+  void handle_input_unconfirmed(std::uint64_t first_index, std::uint64_t event_count, Timestamp /*now*/) override {
+    invoke_callback(get_config().handle_input_unconfirmed, first_index, event_count);
+  }
+};
+
+}  // namespace vuora

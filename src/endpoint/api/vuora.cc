@@ -1,0 +1,228 @@
+#include "vuora/vuora.h"
+
+#include <mutex>
+
+#include "core/base/error.h"
+#include "endpoint/api/callback_observer.h"
+#include "endpoint/api/session_thread.h"
+#include "endpoint/state_file.h"
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
+
+using namespace vuora;
+
+static_assert(VUORA_MAX_FRAME_SIZE == kMaxFrameSize.count && VUORA_MAX_MESSAGE_SIZE == kMaxApplicationMessageSize);
+
+struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
+  std::unique_ptr<EndpointObserver> observer;
+  std::variant<DesktopSession*, ClientSession*> endpoint;  // The loop owns it, so only a task may use it.
+  SessionStatistics final_statistics{.state = SessionState::closed};
+  SessionThread thread;
+};
+
+namespace {
+
+thread_local std::string last_error;
+
+struct StatusError : std::runtime_error {
+  StatusError(vuora_status error_status, const char* message) : std::runtime_error(message), status(error_status) {}
+
+  vuora_status status;
+};
+
+vuora_status convert_exceptions(const auto& function) noexcept {
+  try {
+    function();
+    return VUORA_OK;
+  } catch (const std::exception& error) {
+    last_error = error.what();
+    if (const auto* status_error = dynamic_cast<const StatusError*>(&error)) return status_error->status;
+    return dynamic_cast<const InputError*>(&error) != nullptr ? VUORA_ERROR_INVALID_ARGUMENT : VUORA_ERROR_SYSTEM;
+  }
+}
+
+template <typename Value>
+Value* require_pointer(Value* pointer, std::string_view name) {
+  if (pointer == nullptr) throw InputError(std::string(name) + " must not be NULL");
+  return pointer;
+}
+
+ByteView view_data(const void* data, std::size_t size) {
+  return {static_cast<const std::uint8_t*>(size > 0 ? require_pointer(data, "data") : data), size};
+}
+
+Token convert_token(const char* text) {
+  std::optional<Token> token = parse_token(require_pointer(text, "token"));
+  if (!token) throw InputError("token is malformed; expected the output of `vuora token`");
+  return std::move(*token);
+}
+
+std::filesystem::path choose_state_path(const EndpointConfig& config) {
+  const std::filesystem::path directory = create_state_directory();
+  static std::once_flag cleanup_flag;
+  std::call_once(cleanup_flag, remove_abandoned_state_files, directory);
+  return directory / format_state_file_name(config);
+}
+
+EndpointConfig convert_config(const vuora_session_config& config, Role role) {
+  EndpointConfig result{.token = convert_token(config.token), .seed = generate_random<std::uint64_t>()};
+  if (result.token.claims.role != role) {
+    throw InputError("token must have the role " + std::string(get_enum_name(role)) + ", got " +
+                     std::string(get_enum_name(result.token.claims.role)));
+  }
+  result.token_age = std::max(get_wall_time() - result.token.claims.issue_time, 0ns);
+  for (const char* address :
+       std::span(require_pointer(config.gateway_addresses, "gateway_addresses"), config.gateway_count)) {
+    std::ignore = split_address(require_pointer(address, "a gateway address"));
+    result.seed_addresses.emplace_back(address);
+  }
+  result.record_region = open_state_file(config.state_file != nullptr ? config.state_file : choose_state_path(result),
+                                         result.token.claims.session_id);
+  return result;
+}
+
+/// Runs `function(endpoint, now)` on the session's thread. Its parameter type selects the roles that it accepts.
+template <typename Function>
+vuora_status call_endpoint(vuora_session* session, const Function& function) {
+  const auto task = [&](Timestamp now) {
+    const auto call_function = [&]<typename Session>(Session* endpoint) {
+      if constexpr (std::invocable<Function, Session&, Timestamp>) {
+        if (endpoint->is_closed()) throw StatusError(VUORA_ERROR_CLOSED, "the session is closed");
+        function(*endpoint, now);
+      } else {
+        throw InputError("this function belongs to the session's other role");
+      }
+    };
+    std::visit(call_function, session->endpoint);
+  };
+  return convert_exceptions([&] {
+    if (!require_pointer(session, "session")->thread.run_task(task)) {
+      throw StatusError(VUORA_ERROR_CLOSED, "the session is closed");
+    }
+  });
+}
+
+/// Returns false if the session's thread has ended.
+bool read_statistics(vuora_session& session, SessionStatistics& statistics) {
+  return session.thread.run_task([&](Timestamp /*now*/) {
+    statistics = std::visit([](const auto* endpoint) { return endpoint->get_statistics(); }, session.endpoint);
+  });
+}
+
+/// `create_endpoint(io, pool, observer, now)` returns the role's session.
+template <typename Observer>
+vuora_status open_session(const auto* config, vuora_session** handle, const auto& create_endpoint) {
+  const vuora_status status = convert_exceptions([&] {
+    auto owner = std::make_unique<vuora_session>();
+    vuora_session* session = *require_pointer(handle, "session") = owner.get();
+    auto observer = std::make_unique<Observer>(*require_pointer(config, "config"),
+                                               [session] { read_statistics(*session, session->final_statistics); });
+    EndpointLoop& loop = session->thread.get_loop();
+    loop.add_endpoint([&](EndpointIo& io, Timestamp now) {
+      auto endpoint = create_endpoint(io, loop.get_pool(), *observer, now);
+      session->endpoint = endpoint.get();
+      return endpoint;
+    });
+    session->observer = std::move(observer);
+    session->thread.start_thread([session](const std::string& message) {
+      last_error = message;
+      session->observer->handle_session_event({.state = SessionState::closed, .cause = "system_error"}, {});
+    });
+    std::ignore = owner.release();
+  });
+  if (status != VUORA_OK && handle != nullptr) *handle = nullptr;
+  return status;
+}
+
+}  // namespace
+
+const char* vuora_get_version() { return VUORA_VERSION; }
+
+int64_t vuora_get_time_ns() { return get_monotonic_time().time_since_epoch().count(); }
+
+const char* vuora_get_last_error() { return last_error.c_str(); }
+
+vuora_status vuora_open_desktop(const vuora_desktop_config* config, vuora_session** session) {
+  return open_session<DesktopCallbackObserver>(
+      config, session, [&](EndpointIo& io, BufferPool& /*pool*/, DesktopObserver& observer, Timestamp now) {
+        const EncoderCapabilities encoder{.obeys_targets = !config->ignores_targets,
+                                          .supports_reference_recovery = config->supports_reference_recovery};
+        return create_desktop_session(convert_config(config->session, Role::desktop), encoder, io, observer, now);
+      });
+}
+
+vuora_status vuora_open_client(const vuora_client_config* config, vuora_session** session) {
+  return open_session<ClientCallbackObserver>(
+      config, session, [&](EndpointIo& io, BufferPool& pool, ClientObserver& observer, Timestamp now) {
+        return create_client_session(convert_config(config->session, Role::client), io, pool, observer, now);
+      });
+}
+
+vuora_status vuora_destroy_session(vuora_session* session) {
+  return convert_exceptions([&] {
+    if (session == nullptr) return;
+    if (session->thread.is_current_thread()) throw InputError("a callback must not call vuora_destroy_session");
+    session->thread.join_thread();
+    delete session;
+  });
+}
+
+vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index) {
+  return call_endpoint(session, [&](DesktopSession& desktop, Timestamp now) {
+    require_pointer(frame, "frame");
+    const Timestamp capture_time = frame->capture_time_ns == 0 ? now : Timestamp{Duration{frame->capture_time_ns}};
+    // A frame's deadline would be wrong with another clock's time.
+    if (capture_time < Timestamp{} || capture_time > now + kFrameDeadline) {
+      throw InputError("capture_time_ns must come from vuora_get_time_ns, got " +
+                       std::to_string(frame->capture_time_ns));
+    }
+    EncodedFrame encoded_frame{.payload = view_data(frame->data, frame->size),
+                               .capture_time = capture_time,
+                               .is_keyframe = frame->is_keyframe};
+    if (frame->has_reference) encoded_frame.reference_index = frame->reference_index;
+    const FrameIndex frame_index = desktop.submit_frame(encoded_frame, now);
+    if (index != nullptr) *index = frame_index;
+  });
+}
+
+vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size) {
+  return call_endpoint(
+      session, [&](DesktopSession& desktop, Timestamp now) { desktop.send_cursor(view_data(data, size), now); });
+}
+
+vuora_status vuora_send_input(vuora_session* session, const void* data, size_t size, uint64_t* index) {
+  return call_endpoint(session, [&](ClientSession& client, Timestamp now) {
+    const std::optional<std::uint64_t> event_index = client.send_input(view_data(data, size), now);
+    if (!event_index) throw StatusError(VUORA_ERROR_QUEUE_FULL, "the queue of unacknowledged input events is full");
+    if (index != nullptr) *index = *event_index;
+  });
+}
+
+vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size) {
+  return call_endpoint(session,
+                       [&](auto& endpoint, Timestamp now) { endpoint.send_audio(view_data(data, size), now); });
+}
+
+vuora_status vuora_renew_token(vuora_session* session, const char* token) {
+  return call_endpoint(session,
+                       [&](auto& endpoint, Timestamp now) { endpoint.renew_token(convert_token(token), now); });
+}
+
+vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* statistics) {
+  return convert_exceptions([&] {
+    SessionStatistics source;
+    if (!read_statistics(*require_pointer(session, "session"), source)) source = session->final_statistics;
+    *require_pointer(statistics, "statistics") = {
+        .state = convert_state(source.state),
+        .gateway_id = source.gateway_id,
+        .epoch = source.epoch,
+        .has_standby = source.has_standby,
+        .is_tunnelled = source.is_tunnelled,
+        .round_trip_ns = source.round_trip.count(),
+        .rate_target_bits_per_second = convert_to_bits_per_second(source.rate_target),
+        .frame_count = source.frame_count,
+        .frame_bytes = static_cast<std::uint64_t>(source.frame_bytes.count)};
+    for (const std::uint64_t count : source.lost_frame_counts.values) statistics->lost_frame_count += count;
+  });
+}

@@ -1,0 +1,27 @@
+#pragma once
+
+// What the key file and the policy table mean for a token. Sans-I/O.
+
+#include "core/session/gateway/access_policy.h"
+#include "gateway/admin/policy_table.h"
+
+namespace vuora {
+
+struct KeyState {
+  ClusterKey key;
+  std::optional<WallTime> rotation_time;  // Unset for a key from the key file.
+  WallTime retirement_time = WallTime::max();
+};
+
+/// Returns every key, with the one that signs new tokens first: the newest rotation, or else the file's first key.
+/// A rotation retires the keys of earlier rotations and of the file.
+[[nodiscard]] std::vector<KeyState> derive_key_states(const std::vector<ClusterKey>& file_keys,
+                                                      const PolicyTable& table);
+
+/// Returns null if no key has `key_id`.
+[[nodiscard]] const KeyState* find_key_state(const std::vector<KeyState>& keys, std::uint32_t key_id);
+
+[[nodiscard]] AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeyState>& keys,
+                                           const PolicyTable& table, WallTime now);
+
+}  // namespace vuora

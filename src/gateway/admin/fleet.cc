@@ -1,0 +1,121 @@
+#include "gateway/admin/fleet.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+#include <thread>
+
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+/// A silent gateway occupies a thread for its 1 s timeout, so this many of them delay a broadcast by a second.
+constexpr std::size_t kMaxConcurrentCalls = 64;
+/// Covers 1,000 gateways in five batches.
+constexpr std::size_t kBatchGrowthFactor = 8;
+/// As many as an endpoint still dials.
+constexpr std::size_t kMaxFormerMemberCount = 16;
+
+GatewayId get_member_id(const FleetMember& member) { return member.addresses.gateway_id; }
+
+}  // namespace
+
+std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call) {
+  std::atomic<std::size_t> next_index = 0;
+  std::atomic<std::size_t> success_count = 0;
+  const auto run_calls = [&] {
+    for (std::size_t index = next_index++; index < members.size(); index = next_index++) {
+      try {
+        call(members[index]);
+        ++success_count;
+      } catch (const std::exception& error) {
+        spdlog::debug("the call to gateway {} failed: {}", get_member_id(members[index]), error.what());
+      }
+    }
+  };
+  std::vector<std::jthread> threads;
+  while (threads.size() + 1 < std::min(members.size(), kMaxConcurrentCalls)) threads.emplace_back(run_calls);
+  run_calls();
+  threads.clear();
+  return success_count;
+}
+
+Fleet::Fleet(FleetMember local_member) : local_member_(std::move(local_member)) { set_members({}); }
+
+void Fleet::set_members(std::vector<FleetMember> members) {
+  if (std::ranges::count(members, get_local_id(), get_member_id) == 0) members.push_back(local_member_);
+  std::ranges::sort(members, {}, get_member_id);
+  const std::scoped_lock lock(mutex_);
+  former_members_.insert(former_members_.begin(), std::move_iterator(members_.begin()),
+                         std::move_iterator(members_.end()));
+  members_ = std::move(members);
+  std::erase_if(former_members_, [this](const FleetMember& member) {
+    return std::ranges::binary_search(members_, get_member_id(member), {}, get_member_id);
+  });
+  former_members_.resize(std::min(former_members_.size(), kMaxFormerMemberCount));
+  change_time_ = get_wall_time();
+}
+
+void Fleet::set_current(bool is_current) {
+  is_current_ = is_current;
+  if (is_current) is_complete_ = true;
+}
+
+std::vector<FleetMember> Fleet::get_members() const {
+  const std::scoped_lock lock(mutex_);
+  return members_;
+}
+
+std::size_t Fleet::get_member_count() const {
+  const std::scoped_lock lock(mutex_);
+  return members_.size();
+}
+
+std::set<GatewayId> Fleet::get_peer_ids() const {
+  const std::scoped_lock lock(mutex_);
+  std::set<GatewayId> ids;
+  std::ranges::transform(members_, std::inserter(ids, ids.end()), get_member_id);
+  ids.erase(get_local_id());
+  return ids;
+}
+
+WallTime Fleet::get_change_time() const {
+  const std::scoped_lock lock(mutex_);
+  return change_time_;
+}
+
+std::vector<FleetMember> Fleet::sample_peers(std::size_t max_count) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::uint32_t> indexes(members_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::shuffle(indexes, std::minstd_rand(generate_random<std::uint32_t>()));
+  std::vector<FleetMember> sample;
+  for (const std::uint32_t index : indexes) {
+    if (sample.size() == max_count) break;
+    if (get_member_id(members_[index]) != get_local_id()) sample.push_back(members_[index]);
+  }
+  return sample;
+}
+
+std::optional<FleetMember> Fleet::sample_unlisted_peer() const {
+  const std::scoped_lock lock(mutex_);
+  if (is_current_ || former_members_.empty()) return std::nullopt;
+  return former_members_[generate_random<std::uint32_t>() % former_members_.size()];
+}
+
+bool Fleet::call_any_peer(const MemberCall& call) const {
+  const std::vector<FleetMember> peers = sample_peers();
+  std::span remaining(peers);
+  for (std::size_t batch_size = 1; !remaining.empty(); batch_size *= kBatchGrowthFactor) {
+    const std::span batch = remaining.first(std::min(batch_size, remaining.size()));
+    if (call_members(batch, call) > 0) return true;
+    remaining = remaining.subspan(batch.size());
+  }
+  return false;
+}
+
+}  // namespace vuora

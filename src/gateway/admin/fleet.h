@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <set>
+
+#include "gateway/directory/fleet_member.h"
+
+namespace vuora {
+
+/// A blocking call to one gateway. It reports failure by an exception.
+using MemberCall = std::function<void(const FleetMember&)>;
+
+/// Calls each of `members`, on temporary threads. Returns the number of calls that succeeded.
+std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call);
+
+/// The current fleet list, which always includes the local gateway. Thread-safe.
+class Fleet {
+ public:
+  explicit Fleet(FleetMember local_member);
+
+  void set_members(std::vector<FleetMember> members);
+  /// Records whether the list is the configuration's, or follows the directory at present.
+  void set_current(bool is_current);
+  /// Returns whether the list has ever been current.
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
+  [[nodiscard]] bool is_alone() const { return is_complete() && get_member_count() == 1; }
+
+  [[nodiscard]] GatewayId get_local_id() const { return local_member_.addresses.gateway_id; }
+  /// Returns the members in id order.
+  [[nodiscard]] std::vector<FleetMember> get_members() const;
+  [[nodiscard]] std::size_t get_member_count() const;
+  [[nodiscard]] std::set<GatewayId> get_peer_ids() const;
+  [[nodiscard]] WallTime get_change_time() const;
+  /// Returns up to `max_count` other members, chosen and ordered at random.
+  [[nodiscard]] std::vector<FleetMember> sample_peers(std::size_t max_count = SIZE_MAX) const;
+  /// While the list is not current, returns a random one of the members that left last. It may have restarted with an
+  /// empty disk, and can then neither register nor find a peer.
+  [[nodiscard]] std::optional<FleetMember> sample_unlisted_peer() const;
+
+  /// Calls random peers, in batches of growing size, until a call succeeds. Returns whether one did.
+  bool call_any_peer(const MemberCall& call) const;
+
+ private:
+  FleetMember local_member_;
+  mutable std::mutex mutex_;
+  std::vector<FleetMember> members_;
+  std::vector<FleetMember> former_members_;  // The latest departure first.
+  WallTime change_time_;
+  std::atomic<bool> is_current_ = false;
+  std::atomic<bool> is_complete_ = false;
+};
+
+}  // namespace vuora

@@ -1,0 +1,167 @@
+#include "gateway/admin/metrics.h"
+
+#include <prometheus/text_serializer.h>
+
+#include "core/ledger/traffic_states.h"
+
+namespace vuora {
+namespace {
+
+using prometheus::ClientMetric;
+using prometheus::MetricType;
+
+class MetricList {
+ public:
+  /// A name that ends with _total is a counter, and any other a gauge.
+  prometheus::MetricFamily& add_family(const std::string& name, const char* help) {
+    const MetricType type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
+    return families_.emplace_back(prometheus::MetricFamily{"vuora_" + name, help, type});
+  }
+
+  /// Adds a series to the newest family.
+  void add_series(std::vector<ClientMetric::Label> labels, auto value) {
+    const auto number = static_cast<double>(value);
+    families_.back().metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
+  }
+
+  void add_value(const std::string& name, const char* help, auto value) {
+    add_family(name, help);
+    add_series({}, value);
+  }
+
+  template <typename Enum, typename Value>
+  void add_values(const std::string& name, const char* help, const char* label, const EnumArray<Enum, Value>& values) {
+    add_family(name, help);
+    for (const Enum key : kEnumValues<Enum>) add_series({{label, std::string(get_enum_name(key))}}, values[key]);
+  }
+
+  [[nodiscard]] std::string format_text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_session_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
+  const GatewayStatus& status = snapshot.status;
+  EnumArray<Availability, int> availability;
+  availability[status.availability] = 1;
+  metrics.add_values("availability", "1 for the gateway's current state.", "state", availability);
+  metrics.add_value("max_sessions", "Limit on active sessions.", snapshot.config.max_sessions);
+  metrics.add_value("active_sessions", "Sessions whose primary is this gateway.", status.active_session_count);
+  metrics.add_value("standby_sessions", "Sessions whose standby is this gateway.", status.standby_session_count);
+  metrics.add_value("sessions_without_standby", "Active sessions with no live standby.", status.missing_standby_count);
+  metrics.add_values("activations_total", "Sessions that started on or moved to this gateway.", "cause",
+                     status.counters.activation_counts);
+  metrics.add_value("slow_resumes_total", "Activations after which the client decoded no frame for 1.4 s.",
+                    status.counters.slow_resume_count);
+  metrics.add_values("rejections_total", "Input that was refused or limited.", "reason",
+                     status.counters.rejection_counts);
+}
+
+void add_uplink_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
+  const UplinkStatus& uplink = snapshot.status.uplink;
+  metrics.add_value("uplink_capacity_bytes_per_second", "Configured wire rate of the uplink.",
+                    snapshot.config.scheduler.uplink_rate.bytes_per_second);
+  metrics.add_value("uplink_offered_bytes_per_second", "Wire rate that the sessions offer.",
+                    uplink.offered_rate.bytes_per_second);
+  metrics.add_value("fair_share_bytes_per_second", "Max-min fair wire rate per unit of weight.",
+                    uplink.share_per_weight.bytes_per_second);
+  metrics.add_value("uplink_sent_bytes_total", "Wire bytes charged to the uplink pacer.", uplink.sent.count);
+  metrics.add_value("debt_bytes", "Missed link time that is being repaid, in wire bytes.", uplink.debt.count);
+  metrics.add_value("forgiven_debt_bytes_total", "Debt beyond the 50 ms cap.", uplink.forgiven_debt.count);
+}
+
+void add_queue_delay_histogram(MetricList& metrics, const GatewayCounters& counters) {
+  ClientMetric::Histogram histogram{.sample_sum = to_seconds(counters.queue_delay_sum)};
+  for (std::size_t index = 0; index < counters.queue_delay_counts.size(); ++index) {
+    histogram.sample_count += counters.queue_delay_counts[index];
+    // The serializer appends the +Inf bucket.
+    if (index < kQueueDelayBounds.size()) {
+      histogram.bucket.push_back({histogram.sample_count, to_seconds(kQueueDelayBounds[index])});
+    }
+  }
+  auto& family = metrics.add_family("queue_delay_seconds", "Time that sent frames spent in the gateway's queue.");
+  family.type = MetricType::Histogram;
+  family.metric.push_back({.histogram = histogram});
+}
+
+void add_frame_metrics(MetricList& metrics, const GatewayCounters& counters, const LedgerTotals& ledger) {
+  metrics.add_value("received_frames_total", "Frames received from desktops.", counters.received_frame_count);
+  metrics.add_values("discarded_frames_total", "Frames that the gateway discarded.", "reason",
+                     counters.discarded_frame_counts);
+  metrics.add_value("keyframe_grants_total", "Recovery frames granted.", counters.keyframe_grant_count);
+  metrics.add_value("shown_frames_total", "Frames that clients reported as shown.", ledger.shown_frame_count);
+  metrics.add_values("lost_frames_total", "Frames that clients reported as lost.", "reason", ledger.lost_frame_counts);
+  metrics.add_value("smooth_seconds_total", "Session-seconds with a picture at most 150 ms old.",
+                    ledger.smooth_seconds);
+  metrics.add_value("unsmooth_seconds_total", "All other session-seconds.", ledger.unsmooth_seconds);
+  metrics.add_values("bottleneck_seconds_total", "Session-seconds by what limited the picture.", "bottleneck",
+                     ledger.bottleneck_seconds);
+}
+
+void add_traffic_metrics(MetricList& metrics, const LedgerTotals& ledger) {
+  const auto add_states = [&](const char* name, const char* help, const auto& get_value) {
+    metrics.add_family(name, help);
+    for (const auto& [state, cause, traffic] : list_traffic_states(ledger)) {
+      metrics.add_series({{"state", std::string(state)}, {"cause", std::string(cause)}}, get_value(traffic));
+    }
+  };
+  add_states("ledger_datagrams", "Datagrams since the start. A gauge, because a late acknowledgment corrects a loss.",
+             [](Traffic traffic) { return traffic.datagram_count; });
+  add_states("ledger_wire_bytes", "Wire bytes of vuora_ledger_datagrams.",
+             [](Traffic traffic) { return traffic.wire_bytes.count; });
+  metrics.add_value("ledger_incomplete_records", "Ended records that may lack their tail.",
+                    ledger.incomplete_record_count);
+}
+
+void add_storage_metrics(MetricList& metrics, const LedgerHealth& health) {
+  metrics.add_value("ledger_free_slots", "Connections that the ledger can still open.",
+                    health.slot_count - health.used_slot_count);
+  metrics.add_value("ledger_unsaved_entries", "Entries that are only in memory.", health.unsaved_entry_count);
+  metrics.add_value("ledger_skipped_snapshots_total", "Per-minute entries omitted at a full backlog.",
+                    health.skipped_snapshot_count);
+  metrics.add_value("ledger_refused_handovers_total", "Records of other gateways refused at a full backlog.",
+                    health.refused_handover_count);
+  metrics.add_value("ledger_disk_errors_total", "Failed operations on the log.", health.disk.error_count);
+  metrics.add_value("ledger_disk_backlog_seconds", "Age of the oldest entry that waits for the disk.",
+                    to_seconds(health.disk_backlog_age));
+  metrics.add_value("ledger_log_bytes", "Size of the log.", health.log_bytes);
+  metrics.add_value("ledger_torn_segments_total", "Log files that end in an incomplete write.",
+                    health.torn_segment_count);
+  metrics.add_value("ledger_corrupt_segments_total", "Log files with a checksum mismatch.",
+                    health.corrupt_segment_count);
+  metrics.add_value("ledger_restored_entries_total", "Entries downloaded from the archive.",
+                    health.restored_entry_count);
+  metrics.add_value("archive_errors_total", "Failed operations on the archive.", health.archive.error_count);
+  metrics.add_value("archive_backlog_bytes", "Log bytes that wait for the archive.", health.archive_backlog_bytes);
+  metrics.add_value("archive_backlog_seconds", "Time since the archive last held the whole log.",
+                    to_seconds(health.archive_backlog_age));
+}
+
+void add_fleet_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
+  metrics.add_value("gateway_id", "The gateway_id setting.", snapshot.config.gateway_id);
+  metrics.add_value("fleet_members", "Gateways in this gateway's list.", snapshot.member_count);
+  metrics.add_value("directory_connected", "0 while the registration or the watch in etcd fails.",
+                    snapshot.is_directory_connected);
+  metrics.add_value("policy_synchronized", "0 while the gateway catches up and refuses every token.",
+                    snapshot.is_policy_synchronized);
+  metrics.add_value("policy_entries", "Entries in the policy table.", snapshot.policy_entry_count);
+  metrics.add_value("policy_reconciliation_age_seconds", "Time since the policy table was compared with a peer's.",
+                    to_seconds(snapshot.policy_reconciliation_age));
+}
+
+}  // namespace
+
+std::string format_metrics(const GatewaySnapshot& snapshot) {
+  MetricList metrics;
+  add_session_metrics(metrics, snapshot);
+  add_uplink_metrics(metrics, snapshot);
+  add_queue_delay_histogram(metrics, snapshot.status.counters);
+  add_frame_metrics(metrics, snapshot.status.counters, snapshot.ledger);
+  add_traffic_metrics(metrics, snapshot.ledger);
+  add_storage_metrics(metrics, snapshot.ledger_health);
+  add_fleet_metrics(metrics, snapshot);
+  return metrics.format_text();
+}
+
+}  // namespace vuora

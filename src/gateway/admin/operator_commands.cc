@@ -1,0 +1,99 @@
+#include "gateway/admin/operator_commands.h"
+
+#include <fmt/core.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "platform/io/clock.h"
+#include "platform/io/file.h"
+#include "platform/io/key_file.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kDrainPollInterval = 250ms;
+
+void print_tokens(Json tokens, const TokenOutput& output) {
+  if (!output.directory.empty()) {
+    create_directories_durably(output.directory);
+    for (Json& token : tokens) {
+      const std::filesystem::path path = output.directory / (token.at("role").get<std::string>() + ".token");
+      write_file_atomically(path, token.at("token").get<std::string>() + "\n");
+      token.erase("token");
+      token["token_file"] = path.string();
+    }
+  }
+  print_json_rows(std::cout, output.format, tokens);
+}
+
+}  // namespace
+
+void append_cluster_key(const std::filesystem::path& key_file) {
+  fmt::print("added key {} to {}\n", append_generated_key(key_file), key_file.string());
+}
+
+void issue_tokens_offline(const std::filesystem::path& key_file, const TokenRequest& request,
+                          const TokenOutput& output) {
+  print_tokens(issue_session_tokens(read_key_file(key_file).front(), request, get_wall_time()), output);
+}
+
+void request_tokens(AdminClient& client, const TokenRequest& request, const TokenOutput& output) {
+  Json body{{"session_id", request.session_id}, {"account", request.account}, {"lifetime_s", request.lifetime_s}};
+  if (request.role) body["role"] = get_enum_name(*request.role);
+  if (request.weight) body["weight"] = *request.weight;
+  print_tokens(client.send_post("/v1/tokens", body), output);
+}
+
+void request_token_renewal(AdminClient& client, const std::filesystem::path& token_file, std::int64_t lifetime_s,
+                           const TokenOutput& output) {
+  const Json body{{"token", read_secret_file(token_file)}, {"lifetime_s", lifetime_s}};
+  print_tokens(Json::array({client.send_post("/v1/tokens/renew", body)}), output);
+}
+
+void request_session_change(AdminClient& client, SessionId session_id, std::string_view action,
+                            std::optional<std::uint32_t> weight, TableFormat format) {
+  const Json body = weight ? Json{{"weight", *weight}} : Json::object();
+  print_json_rows(std::cout, format, client.send_post(fmt::format("/v1/sessions/{}/{}", session_id, action), body));
+}
+
+void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format) {
+  const Json body = overlap_s ? Json{{"overlap_s", *overlap_s}} : Json::object();
+  print_json_rows(std::cout, format, client.send_post("/v1/keys/rotate", body));
+}
+
+void print_keys(AdminClient& client, TableFormat format) {
+  print_json_rows(std::cout, format, client.send_get("/v1/keys"));
+}
+
+void print_status(AdminClient& client, const StatusQuery& query, TableFormat format) {
+  std::string path = "/v1/fleet";
+  if (query.gateway_id) path = fmt::format("/v1/gateways/{}", *query.gateway_id);
+  if (query.session_id) path = fmt::format("/v1/sessions/{}", *query.session_id);
+  if (query.minute_count) path += fmt::format("?minutes={}", *query.minute_count);
+  print_json_report(std::cout, format, client.send_get(path), query.table_name);
+}
+
+void drain_gateway(AdminClient& client, std::optional<GatewayId> gateway_id, Duration timeout, TableFormat format) {
+  const std::string path = "/v1/gateways/" + (gateway_id ? std::to_string(*gateway_id) : "local");
+  const Timestamp deadline = get_monotonic_time() + timeout;
+  Json status = client.send_post(path + "/drain", Json::object());
+  const std::size_t initial_session_count = status.at("active_sessions");
+  while (status.at("active_sessions") > 0) {
+    if (get_monotonic_time() >= deadline) {
+      throw std::runtime_error(
+          fmt::format("{} sessions are still active after {} s, and the drain continues; check `vuora status` for room",
+                      status["active_sessions"].dump(), to_seconds(timeout)));
+    }
+    std::this_thread::sleep_for(kDrainPollInterval);
+    status = client.send_get(path);
+  }
+  print_json_rows(std::cout, format,
+                  {{"gateway_id", status["gateway_id"]},
+                   {"state", status["state"]},
+                   {"initial_sessions", initial_session_count},
+                   {"active_sessions", status["active_sessions"]}});
+}
+
+}  // namespace vuora

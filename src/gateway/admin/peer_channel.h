@@ -1,0 +1,63 @@
+#pragma once
+
+// Calls between gateways: one request and one reply per TLS connection. The pre-shared key is derived from a key of
+// the key file under a label of its own, so no session token opens this port, and a wiped gateway still can.
+
+#include <variant>
+
+#include "core/ledger/ledger_entry.h"
+#include "gateway/admin/policy_store.h"
+#include "platform/io/tls_acceptor.h"
+
+namespace vuora {
+
+/// The peer merges the entries, and replies once they are on its disk.
+struct PolicyPush {
+  std::vector<PolicyEntry> entries;
+};
+
+/// The peer replies with its digests, and with the entries of each bucket whose digest differs.
+struct PolicyPull {
+  PolicyTable::Digests digests{};
+  bool is_synchronized = false;
+};
+
+VUORA_ENUM(GatewayOperation, get_summary, get_details, get_session, start_drain);
+
+/// The peer replies with JSON, so that releases can add fields during a rolling upgrade.
+struct GatewayRequest {
+  GatewayOperation operation = GatewayOperation::get_summary;
+  SessionId session_id = 0;
+};
+
+using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest>;
+
+struct PeerReply {
+  std::string error;  // Empty on success.
+  std::string json;
+  std::optional<PolicyTable::Digests> digests;
+  std::vector<PolicyEntry> entries;
+  std::vector<LedgerEntry> ledger_entries;  // For get_session.
+  bool is_synchronized = false;             // For PolicyPull, as is the next.
+  bool had_empty_disk = false;
+};
+
+/// Blocks for at most a second per step. Throws std::exception if the call fails or the peer reports an error.
+PeerReply call_peer(const std::string& peer_address, const PolicyStore& policy, const PeerRequest& request);
+
+/// Answers calls one at a time, on a thread of its own.
+class PeerServer {
+ public:
+  using RequestHandler = std::function<PeerReply(const PeerRequest&)>;
+
+  /// An exception from `handle_request` becomes the reply's error.
+  PeerServer(const std::string& bind_address, const PolicyStore& policy, RequestHandler handle_request);
+
+ private:
+  void serve_connection(AcceptedConnection connection) const;
+
+  RequestHandler handle_request_;
+  TlsAcceptor acceptor_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "gateway/admin/policy_store.h"
+
+namespace vuora {
+
+/// Merges the archive's copy of the policy table into `policy`, and writes back the buckets that differ. The copy holds
+/// rotated keys, so it is encrypted, once for each key of the key file.
+/// Returns the gateways that have stored a synchronized table there: none if the archive is new, wiped or damaged.
+/// Throws ArchiveError. Several gateways and threads may call it at once.
+std::set<GatewayId> reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id);
+
+}  // namespace vuora

@@ -1,0 +1,227 @@
+#include "gateway/admin/policy_replicator.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "gateway/admin/policy_archive.h"
+#include "gateway/archive/sql_connection.h"
+#include "platform/http/http_types.h"
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kReconciliationInterval = 1s;
+/// After a change, gateways reconcile faster, in case its origin died before the broadcast. The number of informed
+/// gateways doubles each round, so 1,000 take about 12 rounds.
+constexpr Duration kFastReconciliationInterval = 200ms;
+constexpr Duration kFastModeDuration = 3s;
+/// After a failed attempt, this many peers are tried at once: with half the fleet down, 99.6% of retries succeed.
+constexpr std::size_t kRetryPeerCount = 8;
+/// A catch-up round ends once this many peers have answered that they are catching up too. About as many gateways of
+/// the fleet, drawn for each round, try every peer regardless, and the others get the result from them.
+constexpr std::size_t kCatchUpSampleSize = 8;
+/// The interval between catch-up rounds for each member. A fleet of any size then makes under 3,500 calls a second.
+constexpr Duration kCatchUpIntervalPerMember = 5ms;
+/// Finds an archive that was wiped or restored.
+constexpr Duration kArchiveInterval = 1min;
+/// A gateway whose table has changed waits this long for each member, so the fleet connects about once in this time.
+constexpr Duration kFleetArchiveInterval = 250ms;
+/// After this long without a peer's answer, a gateway polls the archive for the fleet's changes.
+constexpr Duration kIsolationTimeout = 2s;
+/// Entries older than this come from a bulk repair, which must not become a burst of tasks for the workers.
+constexpr Duration kMaxEnforcedEntryAge = 5s;
+
+Duration compute_upload_interval(const Fleet& fleet) {
+  return std::min<Duration>(kFleetArchiveInterval * fleet.get_member_count(), kArchiveInterval);
+}
+
+}  // namespace
+
+PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static,
+                                   std::string archive_location, PolicyEnforcer enforce_policy)
+    : policy_(policy),
+      fleet_(fleet),
+      archive_location_(std::move(archive_location)),
+      enforce_policy_(std::move(enforce_policy)),
+      progress_{.previous_peer_ids = policy.get_previous_peer_ids(),
+                .is_membership_static = is_membership_static,
+                .is_archive_shared = is_postgres_uri(archive_location_)},
+      reconciliation_time_(get_monotonic_time()),
+      archive_backoff_(generate_random<std::uint64_t>()) {
+  if (catch_up_table() && !policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
+  if (!policy_.is_synchronized()) {
+    spdlog::info("new sessions are refused until the policy table is current; no answer yet from gateways [{}]",
+                 fmt::join(progress_.list_missing_peers(), ", "));
+  }
+  save_table();
+  // The random phase spreads the connections of gateways that start together.
+  archive_attempt_time_ = get_monotonic_time() - generate_random_delay(compute_upload_interval(fleet_));
+  task_.emplace("vuora-policy", [this] { return run_iteration(); });
+  archive_task_.emplace("policy-archive", [this] { return run_archive_iteration(); });
+}
+
+bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
+  merge_entries({&entry, 1});
+  enforce_entries({&entry, 1});
+  {
+    const std::scoped_lock lock(pending_mutex_);
+    pending_entries_.push_back(entry);
+  }
+  task_->request_iteration();
+  policy_.save_table();
+  const auto push_entry = [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, PolicyPush{{entry}}); };
+  const bool is_alone = fleet_.is_alone();
+  const bool is_replicated = fleet_.call_any_peer(push_entry);
+  const bool is_archived = reconcile_with_archive();
+  if (is_replicated || (is_alone && is_archived)) return is_archived;
+  throw HttpError(kHttpUnavailable,
+                  fmt::format("gateway {} applied the change, but {}", fleet_.get_local_id(),
+                              is_alone ? "has the only copy; repeat the request when the archive is available"
+                                       : "no other gateway confirmed it; repeat the request on another gateway"));
+}
+
+void PolicyReplicator::broadcast_entries() {
+  const std::scoped_lock broadcast_lock(broadcast_mutex_);
+  std::unique_lock pending_lock(pending_mutex_);
+  if (pending_entries_.empty()) return;
+  const PeerRequest push = PolicyPush{std::exchange(pending_entries_, {})};
+  pending_lock.unlock();
+  call_members(fleet_.sample_peers(), [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, push); });
+}
+
+PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
+  merge_entries(push.entries);
+  enforce_entries(push.entries);
+  policy_.save_table();
+  return {};
+}
+
+PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
+  // Without the directory, a wiped gateway knows no peer, but its peers still reconcile with it.
+  if (pull.is_synchronized && pull.digests == policy_.get_digests()) policy_.mark_synchronized();
+  const bool is_synchronized = policy_.is_synchronized();  // Read before the entries that it vouches for.
+  return {.digests = policy_.get_digests(),
+          .entries = copy_differing_buckets(pull.digests),
+          .is_synchronized = is_synchronized,
+          .had_empty_disk = !policy_.get_previous_peer_ids()};
+}
+
+Duration PolicyReplicator::get_reconciliation_age() const { return get_monotonic_time() - reconciliation_time_.load(); }
+
+Duration PolicyReplicator::run_iteration() {
+  broadcast_entries();
+  const Timestamp now = get_monotonic_time();
+  if (!policy_.is_synchronized() && now >= catch_up_time_ + kCatchUpIntervalPerMember * fleet_.get_member_count()) {
+    catch_up_table();
+    save_table();
+  }
+  const Duration interval = now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
+  if (now >= attempt_time_ + interval) {
+    attempt_time_ = now;
+    policy_.expire_entries();
+    std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
+    if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
+    has_attempt_failed_ = call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); }) == 0;
+    if (!has_attempt_failed_ || fleet_.is_alone()) reconciliation_time_ = now;
+    save_table();
+  }
+  return kFastReconciliationInterval;
+}
+
+void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
+  const bool was_synchronized = policy_.is_synchronized();
+  const PeerReply reply = call_peer(peer.peer_address, policy_, PolicyPull{policy_.get_digests(), was_synchronized});
+  merge_entries(reply.entries);
+  if (reply.is_synchronized) {
+    policy_.mark_synchronized();
+  } else {
+    const std::scoped_lock lock(progress_mutex_);
+    progress_.is_peer_empty[peer.addresses.gateway_id] = reply.had_empty_disk;
+  }
+  std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
+  if (!entries.empty()) call_peer(peer.peer_address, policy_, PolicyPush{std::move(entries)});
+}
+
+bool PolicyReplicator::catch_up_table() {
+  catch_up_time_ = get_monotonic_time();
+  progress_.is_membership_known = fleet_.is_complete();
+  progress_.peer_ids = fleet_.get_peer_ids();
+  const bool tries_every_peer = generate_random<std::uint32_t>() % fleet_.get_member_count() <= kCatchUpSampleSize;
+  std::atomic<std::size_t> answer_count = 0;
+  const bool has_ended_early = fleet_.call_any_peer([&](const FleetMember& peer) {
+    const auto has_round_ended = [&] {
+      return policy_.is_synchronized() || (!tries_every_peer && answer_count >= kCatchUpSampleSize);
+    };
+    if (has_round_ended()) return;
+    reconcile_with_peer(peer);
+    ++answer_count;
+    if (!has_round_ended()) throw std::runtime_error("it is catching up too");
+  });
+  if (!has_ended_early) judge_progress();
+  return !has_ended_early;
+}
+
+void PolicyReplicator::judge_progress() {
+  const std::scoped_lock lock(progress_mutex_);
+  if (progress_.is_sufficient()) policy_.mark_synchronized();
+}
+
+void PolicyReplicator::save_table() {
+  disk_health_.run_operation([this] {
+    const bool is_synchronized = policy_.is_synchronized();
+    policy_.save_table();
+    const WallTime change_time = fleet_.get_change_time();
+    if (!is_synchronized || !fleet_.is_complete() || change_time == saved_change_time_) return;
+    policy_.save_peer_ids(fleet_.get_peer_ids());
+    saved_change_time_ = change_time;
+  });
+}
+
+Duration PolicyReplicator::run_archive_iteration() {
+  const Timestamp now = get_monotonic_time();
+  const bool is_synchronized = policy_.is_synchronized();
+  const PolicyTable::Digests digests = policy_.get_digests();
+  const Duration interval = digests == archived_digests_ ? kArchiveInterval : compute_upload_interval(fleet_);
+  if (!is_synchronized || get_reconciliation_age() > kIsolationTimeout || now >= archive_attempt_time_ + interval) {
+    archive_attempt_time_ = now;
+    archived_digests_ = reconcile_with_archive() && is_synchronized ? std::optional(digests) : std::nullopt;
+    if (!archived_digests_)
+      return kReconciliationInterval + archive_backoff_.choose_retry_delay(fleet_.get_member_count(), now);
+  }
+  return kReconciliationInterval;
+}
+
+bool PolicyReplicator::reconcile_with_archive() {
+  return archive_health_.run_operation([this] {
+    std::set<GatewayId> writer_ids = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
+    const std::scoped_lock lock(progress_mutex_);
+    progress_.archive_writer_ids = std::move(writer_ids);
+  });
+}
+
+void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {
+  if (policy_.merge_entries(entries)) fast_mode_end_time_ = get_monotonic_time() + kFastModeDuration;
+}
+
+void PolicyReplicator::enforce_entries(std::span<const PolicyEntry> entries) const {
+  const WallTime min_time = get_wall_time() - kMaxEnforcedEntryAge;
+  for (const PolicyEntry& entry : entries) {
+    if (entry.get_time() < min_time) continue;
+    enforce_policy_(entry.kind == PolicyKind::key_rotation ? std::nullopt : std::optional(entry.subject_id));
+  }
+}
+
+std::vector<PolicyEntry> PolicyReplicator::copy_differing_buckets(const PolicyTable::Digests& peer_digests) const {
+  const PolicyTable::Digests digests = policy_.get_digests();
+  std::vector<PolicyEntry> entries;
+  for (std::size_t index = 0; index < digests.size(); ++index) {
+    if (digests[index] != peer_digests[index]) {
+      std::ranges::copy(policy_.copy_bucket(index), std::back_inserter(entries));
+    }
+  }
+  return entries;
+}
+
+}  // namespace vuora

@@ -1,0 +1,55 @@
+#include "gateway/admin/request_fields.h"
+
+#include <fmt/format.h>
+
+#include "core/base/error.h"
+#include "core/base/parse_number.h"
+
+namespace vuora {
+
+using nlohmann::json;
+
+RequestFields::RequestFields(const HttpRequest& request, std::initializer_list<std::string_view> valid_names)
+    : fields_(request.body.empty() ? json::object() : json::parse(request.body, nullptr, false)) {
+  if (!fields_.is_object()) throw InputError("the request body must be a JSON object");
+  for (const auto& [name, value] : fields_.items()) {
+    if (std::ranges::count(valid_names, name) == 0) {
+      throw InputError(
+          fmt::format("unknown field {:?}; the valid fields are [{}]", name, fmt::join(valid_names, ", ")));
+    }
+    if (value.is_structured()) throw InputError(name + " must not be an array or an object");
+  }
+}
+
+std::optional<std::string> RequestFields::read_string(const std::string& name) const {
+  const json value = fields_.value(name, json());
+  if (value.is_null()) return std::nullopt;
+  if (!value.is_string()) throw InputError(name + " must be a string");
+  return value.get<std::string>();
+}
+
+std::optional<std::uint64_t> RequestFields::read_integer(const std::string& name, std::uint64_t minimum,
+                                                         std::uint64_t maximum) const {
+  const json value = fields_.value(name, json());
+  if (value.is_null()) return std::nullopt;
+  return parse_parameter(name, value.is_string() ? value.get<std::string>() : value.dump(), minimum, maximum);
+}
+
+void RequestFields::require_field(const std::string& name) const {
+  if (fields_.value(name, json()).is_null()) throw InputError(name + " is required");
+}
+
+std::uint64_t parse_parameter(std::string_view name, std::string_view text, std::uint64_t minimum,
+                              std::uint64_t maximum) {
+  const std::optional<std::uint64_t> value = parse_number<std::uint64_t>(text);
+  if (value >= minimum && value <= maximum) return *value;
+  throw InputError(fmt::format("{} must be an integer from {} to {}, got {:.24}", name, minimum, maximum, text));
+}
+
+HttpRoute create_json_route(std::function<Json(const HttpRequest&)> handle_request) {
+  return {[handle_request = std::move(handle_request)](const HttpRequest& request) {
+    return HttpResponse{kHttpOk, format_json(handle_request(request)) + "\n"};
+  }};
+}
+
+}  // namespace vuora

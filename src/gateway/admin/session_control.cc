@@ -1,0 +1,153 @@
+#include "gateway/admin/session_control.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/base/error.h"
+#include "gateway/admin/request_fields.h"
+#include "gateway/admin/token_request.h"
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+static_assert(PolicyTable::kSessionRetention > kMaxTokenLifetime);
+
+/// About 250 MB of memory. Revocations may exceed it by a tenth.
+constexpr std::size_t kMaxEntryCount = 2'000'000;
+/// Keeps the random ids of rotated keys apart from the small ids in key files.
+constexpr std::uint32_t kRotatedKeyIdBit = 1U << 30;
+
+/// A gateway that may lack a revocation or a key rotation must sign no token.
+void require_synchronized(const PolicyStore& policy) {
+  if (policy.is_synchronized()) return;
+  throw HttpError(kHttpUnavailable, "this gateway has not received the fleet's policy table yet; use another gateway");
+}
+
+std::int64_t read_lifetime(const RequestFields& fields) {
+  return static_cast<std::int64_t>(
+      fields.read_integer("lifetime_s", 1, kMaxTokenLifetime.count()).value_or(kDefaultTokenLifetime.count()));
+}
+
+}  // namespace
+
+HttpRoutes SessionControl::create_routes() {
+  const auto create_change_route = [this](PolicyKind kind) {
+    return create_json_route(std::bind_front(&SessionControl::change_session, this, kind));
+  };
+  return {
+      {"POST /v1/tokens", create_json_route(std::bind_front(&SessionControl::issue_tokens, this))},
+      {"POST /v1/tokens/renew", create_json_route(std::bind_front(&SessionControl::renew_token, this))},
+      {"POST /v1/sessions/{id}/weight", create_change_route(PolicyKind::session_weight)},
+      {"POST /v1/sessions/{id}/end", create_change_route(PolicyKind::session_end)},
+      {"POST /v1/sessions/{id}/revoke", create_change_route(PolicyKind::session_revocation)},
+      {"POST /v1/keys/rotate", create_json_route(std::bind_front(&SessionControl::rotate_key, this))},
+      {"GET /v1/keys", create_json_route([this](const HttpRequest&) { return list_keys(); })},
+  };
+}
+
+Json SessionControl::issue_tokens(const HttpRequest& request) const {
+  require_synchronized(policy_);
+  const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s"});
+  fields.require_field("session_id");
+  TokenRequest tokens{.session_id = *fields.read_integer("session_id", 0, UINT64_MAX),
+                      .account = fields.read_string("account").value_or(""),
+                      .weight = fields.read_integer("weight", 1, kMaxWeight),
+                      .lifetime_s = read_lifetime(fields)};
+  if (const std::optional<std::string> role = fields.read_string("role")) {
+    tokens.role = parse_enum<Role>(*role);
+    if (!tokens.role) throw InputError(R"(role must be "desktop" or "client")");
+  }
+  if (policy_.find_entry(PolicyKind::session_revocation, tokens.session_id)) {
+    throw HttpError(kHttpForbidden, fmt::format("session {} is revoked; use a new session_id", tokens.session_id));
+  }
+  const std::optional<PolicyEntry> weight_change = policy_.find_entry(PolicyKind::session_weight, tokens.session_id);
+  const std::optional<PolicyEntry> end = policy_.find_entry(PolicyKind::session_end, tokens.session_id);
+  if (!tokens.weight && weight_change && (!end || end->time_ns < weight_change->time_ns)) {
+    tokens.weight = weight_change->weight;
+  }
+  return issue_session_tokens(policy_.get_key_states().front().key, tokens, get_time_after_entries(tokens.session_id));
+}
+
+Json SessionControl::renew_token(const HttpRequest& request) const {
+  require_synchronized(policy_);
+  const RequestFields fields(request, {"token", "lifetime_s"});
+  fields.require_field("token");
+  const std::optional<Token> token = parse_token(*fields.read_string("token"));
+  if (!token) throw InputError("token is not a session token");
+  const std::optional<ClusterKey> key = policy_.find_key(token->claims.key_id);
+  if (!key || !verify_token(*key, *token)) throw HttpError(kHttpForbidden, "token was not issued by this fleet");
+  const AccessDecision decision = policy_.check_claims(token->claims);
+  if (decision.refusal) {
+    throw HttpError(kHttpForbidden, fmt::format("token is refused: {}", get_enum_name(*decision.refusal)));
+  }
+  const WallTime now = get_wall_time();
+  TokenClaims claims = token->claims;
+  claims.weight = decision.weight;
+  claims.admission_time.reset();
+  claims.expiry_time = compute_expiry_time(now, read_lifetime(fields));
+  // Backdated, so that a decision that has not yet reached this gateway applies to the new token too. Endpoints derive
+  // the half-life from `issue_time`, so it moves back by at most a quarter of the lifetime.
+  claims.issue_time = std::max(claims.issue_time, now - ((claims.expiry_time - now) / 4));
+  return describe_token(issue_token(policy_.get_key_states().front().key, claims));
+}
+
+Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request) {
+  PolicyEntry entry{.kind = kind, .subject_id = parse_parameter("the session id", request.path_parameter)};
+  entry.time_ns = get_time_after_entries(entry.subject_id).time_since_epoch().count();
+  Json result{{"session_id", entry.subject_id}, {"change", get_enum_name(kind)}};
+  if (kind == PolicyKind::session_weight) {
+    const RequestFields fields(request, {"weight"});
+    fields.require_field("weight");
+    result["weight"] = entry.weight = *fields.read_integer("weight", 1, kMaxWeight);
+  } else {
+    std::ignore = RequestFields(request, {});
+  }
+  const std::size_t limit = kind == PolicyKind::session_revocation ? kMaxEntryCount * 11 / 10 : kMaxEntryCount;
+  if (policy_.get_entry_count() >= limit) {
+    throw HttpError(kHttpUnavailable, fmt::format("the policy table has reached its limit of {} entries", limit));
+  }
+  spdlog::info("applying {}", format_json(result));
+  result["archived"] = replicator_.commit_entry(entry);
+  result["time"] = format_wall_time(entry.get_time());
+  return result;
+}
+
+Json SessionControl::rotate_key(const HttpRequest& request) {
+  const RequestFields fields(request, {"overlap_s"});
+  const auto overlap_s = fields.read_integer("overlap_s", 0, kMaxTokenLifetime.count());
+  const WallTime previous_time = policy_.get_key_states().front().rotation_time.value_or(WallTime{});
+  const PolicyEntry entry{.kind = PolicyKind::key_rotation,
+                          .subject_id = kRotatedKeyIdBit | (generate_random<std::uint32_t>() % kRotatedKeyIdBit),
+                          .time_ns = std::max(get_wall_time(), previous_time + 1ns).time_since_epoch().count(),
+                          .overlap_s = static_cast<std::uint32_t>(overlap_s.value_or(kMaxTokenLifetime.count())),
+                          .secret = generate_random<Secret>()};
+  spdlog::info("rotating to key {}; earlier keys retire in {} s", entry.subject_id, entry.overlap_s);
+  replicator_.commit_entry(entry);
+  replicator_.broadcast_entries();  // The caller's next token must be valid on every gateway.
+  return list_keys();
+}
+
+Json SessionControl::list_keys() const {
+  const WallTime now = get_wall_time();
+  Json keys = Json::array();
+  for (const auto& [key, rotation_time, retirement_time] : policy_.get_key_states()) {
+    const char* validity = retirement_time > now ? "accepted" : "retired";
+    keys.push_back({{"key_id", key.key_id},
+                    {"source", rotation_time ? "rotation" : "key_file"},
+                    {"state", keys.empty() ? "signing" : validity},
+                    {"retirement_time", nullptr}});
+    if (retirement_time != WallTime::max()) keys.back()["retirement_time"] = format_wall_time(retirement_time);
+  }
+  return keys;
+}
+
+WallTime SessionControl::get_time_after_entries(SessionId session_id) const {
+  WallTime time = get_wall_time();
+  for (const PolicyKind kind : {PolicyKind::session_weight, PolicyKind::session_end}) {
+    if (const auto entry = policy_.find_entry(kind, session_id)) time = std::max(time, entry->get_time() + 1ns);
+  }
+  return time;
+}
+
+}  // namespace vuora

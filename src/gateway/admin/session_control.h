@@ -1,0 +1,30 @@
+#pragma once
+
+#include "gateway/admin/json_table.h"
+#include "gateway/admin/policy_replicator.h"
+#include "platform/http/http_server.h"
+
+namespace vuora {
+
+/// The broker's part of the admin API: tokens, weights, ending and revoking sessions, and key rotation. Thread-safe.
+class SessionControl {
+ public:
+  SessionControl(const PolicyStore& policy, PolicyReplicator& replicator) : policy_(policy), replicator_(replicator) {}
+
+  /// The routes refer to this object.
+  [[nodiscard]] HttpRoutes create_routes();
+
+ private:
+  [[nodiscard]] Json issue_tokens(const HttpRequest& request) const;
+  [[nodiscard]] Json renew_token(const HttpRequest& request) const;
+  Json change_session(PolicyKind kind, const HttpRequest& request);
+  Json rotate_key(const HttpRequest& request);
+  [[nodiscard]] Json list_keys() const;
+  /// Returns the current time, raised if necessary to follow the session's entries from gateways with faster clocks.
+  [[nodiscard]] WallTime get_time_after_entries(SessionId session_id) const;
+
+  const PolicyStore& policy_;
+  PolicyReplicator& replicator_;
+};
+
+}  // namespace vuora

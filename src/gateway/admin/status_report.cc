@@ -1,0 +1,194 @@
+#include "gateway/admin/status_report.h"
+
+#include <nlohmann/json.hpp>
+
+#include "core/ledger/traffic_states.h"
+
+namespace vuora {
+namespace {
+
+/// The lowest video rate of a session, below which placement passes over a gateway.
+constexpr double kMinSessionMbps = 4;
+
+constexpr EnumArray<Bottleneck, std::string_view> kBottleneckExplanations{{
+    "The desktop sent no frame in the last second.",
+    "The network carries all that the encoder produces: if the picture is bad, check the desktop.",
+    "The session's share of the gateway's uplink limits the picture: add a gateway or raise the weight.",
+    "The user's access link limits the picture: see its capacity, loss and queue delay.",
+    "The client limits the picture: the device does not read its socket fast enough.",
+}};
+
+Json describe_session_status(const SessionStatus& session) {
+  const LedgerTotals totals =
+      derive_totals({.gateway = GatewayCopy{session.gateway_record}, .client = session.client_record});
+  return {{"session_id", session.session_id},
+          {"account", session.account},
+          {"role", session.epoch != 0 ? "primary" : "standby"},
+          {"epoch", session.epoch},
+          {"weight", session.weight},
+          {"bottleneck", get_enum_name(session.bottleneck)},
+          {"offered_mbps", session.offered_rate.to_mbps()},
+          {"target_mbps", session.rate_target.to_mbps()},
+          {"share_mbps", session.fair_share.to_mbps()},
+          {"link_mbps", session.path.estimate.capacity.to_mbps()},
+          {"shown_frames", totals.shown_frame_count},
+          {"lost_frames", sum_causes(totals.lost_frame_counts)}};
+}
+
+Json describe_minute(const MinuteTotals& minute) {
+  const LedgerTotals& totals = minute.totals;
+  const std::int64_t lost_frame_count = sum_causes(totals.lost_frame_counts);
+  const LossReason main_reason = std::ranges::max(kEnumValues<LossReason>, {},
+                                                  [&](LossReason reason) { return totals.lost_frame_counts[reason]; });
+  Json row{{"time", format_wall_time(minute.minute)}, {"bottleneck", get_enum_name(totals.get_main_bottleneck())}};
+  for (const Bottleneck bottleneck : kEnumValues<Bottleneck>) {
+    if (bottleneck == Bottleneck::none) continue;
+    row[std::string(get_enum_name(bottleneck)) + "_s"] = totals.bottleneck_seconds[bottleneck];
+  }
+  row.update({{"smooth_s", totals.smooth_seconds},
+              {"unsmooth_s", totals.unsmooth_seconds},
+              {"shown_frames", totals.shown_frame_count},
+              {"lost_frames", lost_frame_count},
+              {"main_loss_reason", lost_frame_count > 0 ? Json(get_enum_name(main_reason)) : Json()},
+              {"moves", sum_causes(totals.move_counts) - totals.move_counts[MoveCause::session_start]}});
+  return row;
+}
+
+/// Returns how many of the largest `capacities` can be removed while at least one remains and they cover `demand`.
+std::size_t count_spare_capacities(std::vector<double> capacities, double demand) {
+  std::erase(capacities, 0.0);
+  std::ranges::sort(capacities);
+  for (std::size_t index = 0; index < capacities.size(); ++index) {
+    demand -= capacities[index];
+    if (demand <= 0) return capacities.size() - index - 1;
+  }
+  return 0;
+}
+
+}  // namespace
+
+Json summarize_gateway(const GatewaySnapshot& snapshot) {
+  const GatewayStatus& status = snapshot.status;
+  return {{"gateway_id", snapshot.config.gateway_id},
+          {"state", snapshot.is_policy_synchronized ? get_enum_name(status.availability) : kCatchingUpState},
+          {"active_sessions", status.active_session_count},
+          {"max_sessions", snapshot.config.max_sessions},
+          {"standby_sessions", status.standby_session_count},
+          {"missing_standbys", status.missing_standby_count},
+          {"offered_mbps", status.uplink.offered_rate.to_mbps()},
+          {"pacing_mbps", status.uplink.pacing_rate.to_mbps()},
+          {"share_mbps", status.uplink.share_per_weight.to_mbps()}};
+}
+
+Json describe_gateway(const GatewaySnapshot& snapshot) {
+  const LedgerHealth& health = snapshot.ledger_health;
+  Json report = summarize_gateway(snapshot);
+  report.update({{"debt_bytes", snapshot.status.uplink.debt.count},
+                 {"forgiven_debt_bytes", snapshot.status.uplink.forgiven_debt.count},
+                 {"shown_frames", snapshot.ledger.shown_frame_count},
+                 {"lost_frames", sum_causes(snapshot.ledger.lost_frame_counts)},
+                 {"fleet_members", snapshot.member_count},
+                 {"directory_connected", snapshot.is_directory_connected},
+                 {"policy_entries", snapshot.policy_entry_count},
+                 {"disk_error", health.disk.current_error},
+                 {"archive_error", health.archive.current_error},
+                 {"archive_backlog_s", to_seconds(health.archive_backlog_age)},
+                 {"sessions", Json::array()},
+                 {"ledger", Json::array()}});
+  std::map<SessionId, Json> sessions;
+  for (const SessionStatus& session : snapshot.status.sessions) {
+    sessions[session.session_id] = describe_session_status(session);
+  }
+  for (auto& [session_id, row] : sessions) report["sessions"].push_back(std::move(row));
+  for (const TrafficState& state : list_traffic_states(snapshot.ledger)) {
+    if (state.is_unused_cause()) continue;
+    report["ledger"].push_back({{"state", state.state},
+                                {"cause", state.cause},
+                                {"datagram_count", state.traffic.datagram_count},
+                                {"wire_bytes", state.traffic.wire_bytes.count}});
+  }
+  return report;
+}
+
+Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id) {
+  const auto session = std::ranges::find(snapshot.status.sessions, session_id, &SessionStatus::session_id);
+  if (session == snapshot.status.sessions.end()) return nullptr;
+  const PathStatus& path = session->path;
+  Json row{{"gateway_id", snapshot.config.gateway_id}};
+  row.update(describe_session_status(*session));
+  row.update({{"desktop_attached", session->is_desktop_attached},
+              {"client_attached", session->is_client_attached},
+              {"has_standby", session->has_standby},
+              {"transport", path.route.is_tunnelled ? "tcp" : "udp"},
+              {"round_trip_ms", to_milliseconds(path.smoothed_round_trip)},
+              {"link_queue_ms", to_milliseconds(path.queue_delay)},
+              {"link_loss_percent", path.estimate.loss_per_million / 1e4},
+              {"backlog_bytes", session->backlog.count},
+              {"debt_bytes", session->debt.count},
+              {"sent_wire_bytes", session->gateway_record.transport.sent.wire_bytes.count}});
+  return row;
+}
+
+Json describe_fleet(const std::vector<Json>& summaries) {
+  std::vector<GatewayLoad> loads;
+  std::size_t session_count = 0;
+  std::size_t missing_standby_count = 0;
+  for (const Json& summary : summaries) {
+    if (summary.contains("error")) continue;
+    GatewayLoad& load = loads.emplace_back(GatewayLoad{summary.at("active_sessions"), 0, summary.at("offered_mbps")});
+    const std::string state = summary.at("state");
+    if (state != get_enum_name(Availability::draining) && state != kCatchingUpState) {
+      load.max_sessions = summary.at("max_sessions");
+      load.pacing_mbps = summary.at("pacing_mbps");
+    }
+    session_count += load.active_session_count;
+    missing_standby_count += summary.at("missing_standbys").get<std::size_t>();
+  }
+  return {{"reachable_gateways", loads.size()},
+          {"unreachable_gateways", summaries.size() - loads.size()},
+          {"active_sessions", session_count},
+          {"missing_standbys", missing_standby_count},
+          {"tolerated_gateway_failures", count_tolerated_failures(loads)},
+          {"gateways", summaries}};
+}
+
+Json describe_session(SessionId session_id, const std::vector<Json>& connections,
+                      const std::vector<MinuteTotals>& history) {
+  Json report{{"session_id", session_id}, {"explanation", "The session is not active on any reachable gateway."}};
+  Json gateways = Json::array();
+  for (const Json& connection : connections) {
+    if (connection.is_null()) continue;
+    // A gateway that was cut off may still hold an older epoch.
+    if (connection.value("epoch", Epoch{}) > report.value("epoch", Epoch{})) report.update(connection);
+    Json& row = gateways.emplace_back();
+    for (const char* name : {"gateway_id", "role", "desktop_attached", "client_attached", "error"}) {
+      if (connection.contains(name)) row[name] = connection[name];
+    }
+  }
+  report.erase("role");
+  Json minutes = Json::array();
+  std::ranges::transform(history, std::back_inserter(minutes), describe_minute);
+  if (const auto bottleneck = parse_enum<Bottleneck>(report.value("bottleneck", ""))) {
+    report["explanation"] = report["client_attached"] ? kBottleneckExplanations[*bottleneck] : "No client is attached.";
+    minutes.push_back({{"time", "now"}, {"bottleneck", get_enum_name(*bottleneck)}});
+  }
+  report.update({{"history", minutes}, {"gateways", gateways}});
+  return report;
+}
+
+std::size_t count_tolerated_failures(const std::vector<GatewayLoad>& gateways) {
+  std::vector<double> slot_counts;
+  std::vector<double> pacing_rates;
+  double session_count = 0;
+  double offered_mbps = 0;
+  for (const GatewayLoad& gateway : gateways) {
+    slot_counts.push_back(static_cast<double>(gateway.max_sessions));
+    pacing_rates.push_back(gateway.pacing_mbps);
+    session_count += static_cast<double>(gateway.active_session_count);
+    offered_mbps += gateway.offered_mbps;
+  }
+  return std::min(count_spare_capacities(slot_counts, session_count),
+                  count_spare_capacities(pacing_rates, std::min(offered_mbps, session_count * kMinSessionMbps)));
+}
+
+}  // namespace vuora

@@ -1,0 +1,38 @@
+#pragma once
+
+// The JSON documents of the status routes. Each is an object of scalars and of tables, which are arrays of flat
+// objects.
+
+#include "core/ledger/connection_history.h"
+#include "gateway/admin/gateway_snapshot.h"
+#include "gateway/admin/json_table.h"
+
+namespace vuora {
+
+/// Replaces the Availability as the `state` of a gateway that refuses every token.
+inline constexpr std::string_view kCatchingUpState = "catching_up";
+
+/// Returns the gateway's row in the fleet's table.
+[[nodiscard]] Json summarize_gateway(const GatewaySnapshot& snapshot);
+[[nodiscard]] Json describe_gateway(const GatewaySnapshot& snapshot);
+/// Returns the session's state on one gateway, or null if it has no connection there.
+[[nodiscard]] Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id);
+
+/// `summaries` holds each gateway's summary, or only its `gateway_id` and an `error`.
+[[nodiscard]] Json describe_fleet(const std::vector<Json>& summaries);
+/// `connections` holds each gateway's result of describe_connection, or only its `gateway_id` and an `error`.
+[[nodiscard]] Json describe_session(SessionId session_id, const std::vector<Json>& connections,
+                                    const std::vector<MinuteTotals>& history);
+
+struct GatewayLoad {
+  std::size_t active_session_count = 0;
+  std::size_t max_sessions = 0;  // 0 for a gateway that is draining, as is `pacing_mbps`.
+  double offered_mbps = 0;
+  double pacing_mbps = 0;
+};
+
+/// Returns how many gateways, whichever they are, can fail while the others have a slot for every session, and uplink
+/// for the offered load or for 4 Mbps per session, whichever is less.
+[[nodiscard]] std::size_t count_tolerated_failures(const std::vector<GatewayLoad>& gateways);
+
+}  // namespace vuora

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "gateway/admin/fleet.h"
+#include "gateway/admin/peer_channel.h"
+#include "gateway/admin/status_report.h"
+#include "gateway/archive/ledger_service.h"
+#include "platform/http/http_server.h"
+
+namespace vuora {
+
+/// The local gateway as the status routes see it. Every method is thread-safe.
+class ManagedGateway {
+ public:
+  virtual ~ManagedGateway() = default;
+
+  [[nodiscard]] virtual GatewaySnapshot take_snapshot() = 0;
+  virtual void start_drain() = 0;
+  [[nodiscard]] virtual bool is_draining() const = 0;
+};
+
+/// The operator's part of the admin API: health, metrics, status and drain. It forwards a request for another gateway
+/// over the peer port, so one admin address serves the whole fleet. Thread-safe.
+class StatusService {
+ public:
+  StatusService(ManagedGateway& gateway, const Fleet& fleet, const PolicyStore& policy, const LedgerService& ledger)
+      : gateway_(gateway), fleet_(fleet), policy_(policy), ledger_(ledger) {}
+
+  // The routes refer to this object.
+  [[nodiscard]] HttpRoutes create_monitoring_routes(bool are_metrics_public) const;
+  [[nodiscard]] HttpRoutes create_status_routes() const;
+
+  [[nodiscard]] PeerReply handle_request(const GatewayRequest& request) const;
+  /// Asks the peers whether one of them can take a session.
+  [[nodiscard]] bool has_available_peer() const;
+
+ private:
+  struct FleetReplies {
+    std::vector<Json> documents;  // Each member's reply, or its `gateway_id` and an `error`.
+    std::vector<LedgerEntry> ledger_entries;
+  };
+
+  [[nodiscard]] PeerReply call_member(const FleetMember& member, const GatewayRequest& request) const;
+  [[nodiscard]] Json call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const;
+  [[nodiscard]] FleetReplies call_all_members(const GatewayRequest& request) const;
+  [[nodiscard]] Json get_session_report(const HttpRequest& request) const;
+
+  ManagedGateway& gateway_;
+  const Fleet& fleet_;
+  const PolicyStore& policy_;
+  const LedgerService& ledger_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,123 @@
+#include "gateway/archive/archive_schema.h"
+
+#include <fmt/core.h>
+
+#include <bit>
+
+#include "core/ledger/archive.h"
+#include "core/protocol/codec.h"
+
+namespace vuora {
+namespace {
+
+constexpr std::int64_t kSchemaVersion = 1;
+
+/// `ledger_connections` has the best records of each connection, and `ledger_minutes` its cumulative records by minute.
+/// `ledger_uploads` names the connections that a gateway uploaded, and `ledger_watermarks` the size of each log file.
+constexpr std::array kTables{
+    "ledger_schema (version BIGINT PRIMARY KEY)",
+    R"(ledger_connections (
+         session_id BIGINT, connection_id BIGINT, account BYTEA NOT NULL, gateway_id BIGINT NOT NULL,
+         first_minute BIGINT NOT NULL, last_minute BIGINT NOT NULL,
+         gateway_record BYTEA NOT NULL, client_record BYTEA NOT NULL,
+         PRIMARY KEY (session_id, connection_id)))",
+    R"(ledger_minutes (
+         session_id BIGINT, connection_id BIGINT, minute BIGINT,
+         gateway_record BYTEA NOT NULL, client_record BYTEA NOT NULL,
+         PRIMARY KEY (session_id, connection_id, minute)))",
+    R"(ledger_uploads (
+         uploader_id BIGINT, day_start_minute BIGINT, session_id BIGINT, connection_id BIGINT,
+         PRIMARY KEY (uploader_id, day_start_minute, session_id, connection_id)))",
+    R"(ledger_watermarks (
+         uploader_id BIGINT, segment_id BIGINT, size BIGINT NOT NULL,
+         start_minute BIGINT NOT NULL, end_minute BIGINT NOT NULL,
+         PRIMARY KEY (uploader_id, segment_id)))",
+};
+
+constexpr std::array kIndexes{
+    "ledger_connections_by_account ON ledger_connections (account, last_minute, first_minute)",
+    "ledger_connections_by_gateway ON ledger_connections (gateway_id, last_minute, first_minute)",
+    "ledger_connections_by_time ON ledger_connections (last_minute, first_minute)",
+};
+
+/// Each number is its byte count, then its significant bytes in big-endian order. That preserves the order of ranks.
+void append_rank(const RecordRank& rank, ByteVector& output) {
+  for (const std::uint64_t number : rank) {
+    const auto byte_count = static_cast<std::uint8_t>((std::bit_width(number) + 7) / 8);
+    output.push_back(byte_count);
+    for (unsigned index = byte_count; index-- > 0;) output.push_back(static_cast<std::uint8_t>(number >> (8 * index)));
+  }
+}
+
+ByteView skip_rank(ByteView bytes) {
+  for (std::size_t index = 0; index < RecordRank{}.size() && !bytes.empty(); ++index) {
+    bytes = bytes.subspan(std::min<std::size_t>(bytes.front() + 1, bytes.size()));
+  }
+  return bytes;
+}
+
+template <typename Record>
+ByteVector encode_record(const std::optional<Record>& record) {
+  ByteVector bytes;
+  if (!record) return bytes;
+  bytes.reserve(sizeof(Record) / 2);
+  append_rank(compute_rank(*record), bytes);
+  encode_value(kRecordFormatVersion, bytes);
+  encode_value(*record, bytes);
+  return bytes;
+}
+
+template <typename Record>
+std::optional<Record> decode_record(ByteView bytes) {
+  if (bytes.empty()) return std::nullopt;
+  Decoder decoder(skip_rank(bytes));
+  const auto version = decoder.decode_value<std::uint8_t>();
+  auto record = Decoder(decoder.get_remaining_bytes(), version.value_or(0)).decode_value<Record>();
+  if (!version || *version > kRecordFormatVersion || !record) {
+    throw ArchiveError("archive: a record is damaged, or needs a later release");
+  }
+  return record;
+}
+
+}  // namespace
+
+bool has_archive_schema(SqlConnection& connection) {
+  bool has_schema = false;
+  connection.execute_statement(std::string(connection.get_dialect().find_schema), {},
+                               [&](const SqlRow&) { has_schema = true; });
+  if (!has_schema) return false;
+  connection.execute_statement("SELECT version FROM ledger_schema", {}, [](const SqlRow& row) {
+    if (row.get_integer(0) == kSchemaVersion) return;
+    throw ArchiveError(fmt::format("archive: the schema has version {}, and this release supports version {}",
+                                   row.get_integer(0), kSchemaVersion));
+  });
+  return true;
+}
+
+void create_archive_schema(SqlConnection& connection) {
+  const SqlDialect& dialect = connection.get_dialect();
+  const auto execute_sql = [&](std::string_view sql) { connection.execute_statement(std::string(sql), {}, {}); };
+  execute_sql(dialect.begin_write);
+  execute_sql(dialect.lock_schema);
+  if (!has_archive_schema(connection)) {
+    for (const char* table : kTables) execute_sql(fmt::format("CREATE TABLE {} {}", table, dialect.table_options));
+    for (const char* index : kIndexes) execute_sql(fmt::format("CREATE INDEX {}", index));
+    execute_sql(fmt::format("INSERT INTO ledger_schema VALUES ({})", kSchemaVersion));
+  }
+  execute_sql("COMMIT");
+}
+
+SqlValue encode_column(const std::optional<GatewayCopy>& copy) { return encode_record(copy); }
+
+SqlValue encode_column(const std::optional<ClientRecord>& record) { return encode_record(record); }
+
+Minute decode_minute(const SqlRow& row, int column) { return Minute{std::chrono::minutes{row.get_integer(column)}}; }
+
+LedgerEntry decode_entry(const SqlRow& row, std::string_view account) {
+  return {.time = decode_minute(row, 0),
+          .account = std::string(account),
+          .gateway = decode_record<GatewayCopy>(row.get_bytes(1)),
+          .client = decode_record<ClientRecord>(row.get_bytes(2))};
+}
+
+}  // namespace vuora

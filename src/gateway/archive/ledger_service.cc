@@ -1,0 +1,181 @@
+#include "gateway/archive/ledger_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "core/ledger/ledger.h"
+#include "gateway/archive/file_storage.h"
+#include "gateway/archive/ledger_query.h"
+#include "gateway/archive/shared_memory.h"
+#include "gateway/archive/sql_archive.h"
+#include "platform/io/clock.h"
+#include "platform/io/periodic_task.h"
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+/// How long a stop waits for the archive. Entries that it does not upload are in the log for the next start.
+constexpr Duration kStopTimeout = 3s;
+constexpr Duration kStatusQueryTimeout = 2s;
+/// While expired connections remain, one batch is deleted at the shorter interval.
+constexpr Duration kExpiryInterval = 10min;
+constexpr Duration kExpiryBatchInterval = 1s;
+constexpr Duration kHealthLogInterval = 5s;
+
+LedgerTime read_clocks() { return {get_monotonic_time(), get_wall_time()}; }
+
+/// Starts a thread that calls `run_step`, and then again at the time that it returned.
+std::unique_ptr<PeriodicTask> start_periodic_thread(const std::string& name,
+                                                    std::function<Timestamp(LedgerTime)> run_step) {
+  return std::make_unique<PeriodicTask>("ledger-" + name, [run_step = std::move(run_step)] {
+    const Timestamp next_time = run_step(read_clocks());
+    return next_time - get_monotonic_time();
+  });
+}
+
+void log_status_change(std::string_view resource, const ErrorStatus& previous, const ErrorStatus& current) {
+  if (previous.current_error.empty() && !current.current_error.empty()) {
+    spdlog::error("ledger {} is failing: {}", resource, current.current_error);
+  } else if (!previous.current_error.empty() && current.current_error.empty()) {
+    spdlog::info("ledger {} has recovered", resource);
+  }
+}
+
+LedgerQuery create_session_query(const std::filesystem::path& data_directory, SessionId session_id,
+                                 WallTime start_time) {
+  return {.sources = {"", {data_directory}, kStatusQueryTimeout, start_time - 2min},
+          .filter = {.session_id = session_id, .minutes = {floor_to_minute(start_time)}, .needs_every_minute = true},
+          .group_by = {GroupColumn::minute},
+          .now = get_wall_time()};
+}
+
+}  // namespace
+
+struct LedgerService::Components {
+  explicit Components(LedgerServiceConfig service_config)
+      : config(std::move(service_config)),
+        memory(SharedMemory::open_for_writing(get_ledger_directory(config.data_directory),
+                                              compute_slot_region_size(config.slot_count))),
+        storage(get_ledger_directory(config.data_directory)),
+        ledger(
+            {config.gateway_id, config.log_retention, generate_random<std::uint64_t>()}, memory.get_region(), storage,
+            [this] { return connect_archive(); }, read_clocks()) {}
+
+  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
+    const auto is_cancelled = [this] { return get_monotonic_time() >= stop_deadline.load(); };
+    if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
+    return std::make_shared<SqlArchive>(config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled});
+  }
+
+  [[nodiscard]] Timestamp delete_expired_connections(Duration retention, LedgerTime now) const {
+    try {
+      if (connect_archive()->delete_connections(config.gateway_id, floor_to_minute(now.wall - retention))) {
+        return now.monotonic + kExpiryBatchInterval;
+      }
+    } catch (const ArchiveError& error) {
+      spdlog::warn("cannot apply the archive's retention: {}", error.what());
+    }
+    return now.monotonic + kExpiryInterval;
+  }
+
+  void log_health_changes(Timestamp now) {
+    const LedgerHealth previous = std::exchange(logged_health, ledger.get_health(now));
+    log_status_change("disk", previous.disk, logged_health.disk);
+    log_status_change("archive", previous.archive, logged_health.archive);
+    if (logged_health.torn_segment_count > previous.torn_segment_count ||
+        logged_health.corrupt_segment_count > previous.corrupt_segment_count) {
+      spdlog::warn("ledger log has {} torn and {} corrupt files; their intact entries are kept",
+                   logged_health.torn_segment_count, logged_health.corrupt_segment_count);
+    }
+  }
+
+  LedgerServiceConfig config;
+  SharedMemory memory;
+  FileStorage storage;
+  std::atomic<Timestamp> stop_deadline = kNever;
+  Ledger ledger;
+  LedgerHealth logged_health;
+  std::map<LedgerTask, std::unique_ptr<PeriodicTask>> task_threads;
+  std::unique_ptr<PeriodicTask> health_thread;
+  std::unique_ptr<PeriodicTask> expiry_thread;
+};
+
+LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(std::make_unique<Components>(config)) {
+  SharedMemory::remove_stale_files();
+  Components& components = *components_;
+  for (const LedgerTask task : kEnumValues<LedgerTask>) {
+    components.task_threads[task] =
+        start_periodic_thread(std::string(get_enum_name(task)),
+                              [&components, task](LedgerTime now) { return components.ledger.run_task(task, now); });
+  }
+  components.health_thread = start_periodic_thread("health", [&components](LedgerTime now) {
+    components.log_health_changes(now.monotonic);
+    return now.monotonic + kHealthLogInterval;
+  });
+  if (!config.archive_retention) return;
+  components.expiry_thread =
+      start_periodic_thread("expiry", [&components, retention = *config.archive_retention](LedgerTime now) {
+        return components.delete_expired_connections(retention, now);
+      });
+}
+
+LedgerService::~LedgerService() {
+  components_->stop_deadline = get_monotonic_time() + kStopTimeout;
+  components_->health_thread = {};
+  for (const LedgerTask task : kEnumValues<LedgerTask>) {
+    components_->task_threads[task] = {};
+    components_->ledger.flush_task(task, read_clocks());
+  }
+  components_->log_health_changes(get_monotonic_time());
+  // Otherwise the slots hold the only copy of some records, which the next start recovers.
+  if (components_->logged_health.unsaved_entry_count == 0) components_->memory.remove_file();
+}
+
+LedgerSink& LedgerService::get_sink() { return components_->ledger.get_sink(); }
+
+LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }
+
+LedgerHealth LedgerService::get_health() const { return components_->ledger.get_health(get_monotonic_time()); }
+
+std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_id, WallTime start_time) const {
+  const LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
+  std::vector<LedgerEntry> entries;
+  visit_ledger(query.sources, query.filter, [&](const ConnectionHistory& history) {
+    for (const auto& [minute, entry] : history.get_entries()) entries.push_back(entry);
+  });
+  return entries;
+}
+
+SessionHistory LedgerService::read_session_history(SessionId session_id, WallTime start_time,
+                                                   std::span<const LedgerEntry> peer_entries) const {
+  LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
+  query.sources.archive = components_->config.archive;
+  query.sources.peer_entries = peer_entries;
+  SessionHistory history;
+  LedgerGroups groups;
+  try {
+    groups = run_ledger_query(query);
+  } catch (const ArchiveError& error) {
+    history.archive_error = error.what();
+    query.sources.archive.clear();
+    groups = run_ledger_query(query);
+  }
+  for (const auto& [key, totals] : groups) history.minutes.push_back({key.minute, totals});
+  return history;
+}
+
+void release_shared_memory(const std::filesystem::path& data_directory) {
+  SharedMemory::remove_stale_files();
+  const std::filesystem::path directory = get_ledger_directory(data_directory);
+  if (const auto memory = SharedMemory::open_for_reading(directory); !memory || memory->has_running_writer()) return;
+  const SharedMemory memory = SharedMemory::open_for_writing(directory, compute_slot_region_size(0));
+  FileStorage storage(directory);
+  const LedgerTime now = read_clocks();
+  Ledger ledger({.seed = generate_random<std::uint64_t>()}, memory.get_region(), storage, {}, now);
+  ledger.flush_task(LedgerTask::write_log, now);
+  const LedgerHealth health = ledger.get_health(now.monotonic);
+  if (health.unsaved_entry_count > 0) throw StorageError(health.disk.current_error);
+  memory.remove_file();
+}
+
+}  // namespace vuora

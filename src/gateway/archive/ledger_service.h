@@ -1,0 +1,59 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/ledger/connection_history.h"
+#include "core/ledger/ledger_config.h"
+#include "core/ledger/ledger_health.h"
+#include "core/ledger/ledger_sink.h"
+
+namespace vuora {
+
+struct LedgerServiceConfig {
+  GatewayId gateway_id = 0;
+  std::size_t slot_count = 0;            // The limit on connections.
+  std::filesystem::path data_directory;  // The ledger creates and locks its subdirectory `ledger`.
+  /// The path of an SQLite file, or a postgresql:// URI without a password.
+  std::string archive;
+  Duration log_retention = LedgerConfig{}.log_retention;
+  /// Bounds the archive's size: the gateway deletes connections that ended this long ago. Off by default, because
+  /// deleted history cannot settle a dispute. Set it when policy limits retention. See journal/ledger-storage.md.
+  std::optional<Duration> archive_retention;
+};
+
+struct SessionHistory {
+  std::vector<MinuteTotals> minutes;
+  std::string archive_error;  // If not empty, `minutes` lacks what only the archive holds.
+};
+
+/// A gateway's ledger on shared memory, log files and an SQL archive, with its background threads. Thread-safe.
+class LedgerService {
+ public:
+  /// Recovers the records of a crashed predecessor. Does not wait for the archive.
+  /// Throws if `config` is invalid, or if the data directory cannot be created or is in use.
+  explicit LedgerService(const LedgerServiceConfig& config);
+  /// Writes the log, and makes one attempt to upload it. Every LedgerSlot must be destroyed first.
+  ~LedgerService();
+
+  [[nodiscard]] LedgerSink& get_sink();
+  /// Returns the current sum over the connections that this process opened. Performs no I/O, nor does get_health.
+  [[nodiscard]] LedgerTotals get_totals() const;
+  [[nodiscard]] LedgerHealth get_health() const;
+
+  /// Returns the entries in this gateway's log that the session's minutes from `start_time` on need.
+  [[nodiscard]] std::vector<LedgerEntry> read_session_entries(SessionId session_id, WallTime start_time) const;
+  /// Returns those minutes, merged from this gateway's log, `peer_entries` and the archive if it is available.
+  /// Both methods block on I/O.
+  [[nodiscard]] SessionHistory read_session_history(SessionId session_id, WallTime start_time,
+                                                    std::span<const LedgerEntry> peer_entries = {}) const;
+
+ private:
+  struct Components;
+  std::unique_ptr<Components> components_;
+};
+
+/// Moves the records in a killed gateway's shared memory to its log, and deletes the shared memory.
+/// Does nothing if there is none, or if the gateway is running.
+void release_shared_memory(const std::filesystem::path& data_directory);
+
+}  // namespace vuora

@@ -1,0 +1,197 @@
+#include "gateway/archive/postgres_connection.h"
+
+#include <fmt/core.h>
+#include <libpq-fe.h>
+#include <poll.h>
+
+#include <boost/algorithm/string/trim_all.hpp>
+#include <boost/endian/buffers.hpp>
+#include <boost/endian/conversion.hpp>
+
+#include "core/base/error.h"
+#include "core/ledger/archive.h"
+#include "platform/io/clock.h"
+
+namespace vuora {
+namespace {
+
+constexpr Oid kByteaOid = 17;
+constexpr Oid kBigintOid = 20;
+constexpr int kBinaryFormat = 1;
+constexpr std::chrono::milliseconds kCancellationPollInterval = 100ms;
+
+using ConnectionSettings = std::map<std::string, std::string>;
+
+/// libpq's parse errors are not reported, because they quote the URI with any password in it.
+std::optional<ConnectionSettings> parse_settings(const std::string& text) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(PQconninfoParse(text.c_str(), nullptr),
+                                                                             PQconninfoFree);
+  if (!options) return std::nullopt;
+  ConnectionSettings settings;
+  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
+    if (option->val != nullptr) settings[option->keyword] = option->val;
+  }
+  return settings;
+}
+
+/// Returns null to keep libpq's choice. libpq ignores sslmode on a Unix socket.
+const char* choose_default_ssl_mode(const std::string& uri) {
+  ConnectionSettings settings = parse_settings(uri).value();
+  const std::string& host = settings[settings.contains("hostaddr") ? "hostaddr" : "host"];
+  const bool is_loopback = host == "localhost" || host == "127.0.0.1" || host == "::1";
+  return is_loopback || std::getenv("PGSSLMODE") != nullptr ? nullptr : "verify-full";
+}
+
+std::string number_placeholders(std::string_view sql) {
+  std::string result;
+  int placeholder_count = 0;
+  for (const char character : sql) {
+    result += character == '?' ? '$' : character;
+    if (character == '?') result += std::to_string(++placeholder_count);
+  }
+  return result;
+}
+
+class PostgresRow final : public SqlRow {
+ public:
+  explicit PostgresRow(const PGresult* result) : result_(result) {}
+
+  [[nodiscard]] std::int64_t get_integer(int column) const override {
+    const ByteView bytes = get_bytes(column);
+    if (bytes.size() != sizeof(std::int64_t)) {
+      throw ArchiveError(fmt::format("archive: column {} is not a BIGINT", PQfname(result_, column)));
+    }
+    return boost::endian::load_big_s64(bytes.data());
+  }
+
+  [[nodiscard]] ByteView get_bytes(int column) const override {
+    return view_as_bytes({PQgetvalue(result_, 0, column), static_cast<std::size_t>(PQgetlength(result_, 0, column))});
+  }
+
+ private:
+  const PGresult* result_;
+};
+
+/// Uses libpq's asynchronous calls, because its blocking ones wait forever for a stopped server.
+class PostgresConnection final : public SqlConnection {
+ public:
+  PostgresConnection(const std::string& uri, SqlOptions options) : options_(std::move(options)) {
+    // The URI overrides the settings before it.
+    const auto keywords = std::to_array<const char*>(
+        {"sslmode", "target_session_attrs", "connect_timeout", "application_name", "dbname", nullptr});
+    // Of several hosts, libpq would take the first that answers, even a read-only standby.
+    const auto values =
+        std::to_array<const char*>({choose_default_ssl_mode(uri), options_.is_writer ? "read-write" : nullptr, "3",
+                                    "vuora", uri.c_str(), nullptr});
+    connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 1));
+    check_call(PQstatus(connection_.get()) == CONNECTION_OK && PQsetnonblocking(connection_.get(), 1) == 0);
+    PQsetErrorVerbosity(connection_.get(), PQERRORS_TERSE);  // The details can quote a row.
+    PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
+  }
+
+  [[nodiscard]] const SqlDialect& get_dialect() const override {
+    static constexpr SqlDialect kDialect{
+        // At a stricter default level, one of two gateways that update the same row would fail.
+        .begin_write = "BEGIN ISOLATION LEVEL READ COMMITTED",
+        .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('ledger_schema'))",
+        .find_schema =
+            "SELECT 1 FROM pg_tables WHERE tablename = 'ledger_schema' AND schemaname = ANY (current_schemas(false))",
+        .match_connections = "{}",
+        .table_options = "",
+        .least = "LEAST",
+        .greatest = "GREATEST"};
+    return kDialect;
+  }
+
+  void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,
+                         const SqlRowVisitor& visit_row) override {
+    send_statement(number_placeholders(sql), parameters);
+    while (const Result result = receive_result()) {
+      const ExecStatusType status = PQresultStatus(result.get());
+      check_call(status == PGRES_SINGLE_TUPLE || status == PGRES_TUPLES_OK || status == PGRES_COMMAND_OK);
+      if (status == PGRES_SINGLE_TUPLE && visit_row) visit_row(PostgresRow(result.get()));
+    }
+  }
+
+ private:
+  using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
+
+  void send_statement(const std::string& sql, std::span<const SqlValue> parameters) {
+    std::vector<boost::endian::big_int64_buf_t> integers;
+    integers.reserve(parameters.size());
+    std::vector<Oid> types;
+    std::vector<const char*> values;
+    std::vector<int> sizes;
+    for (const SqlValue& parameter : parameters) {
+      const auto* integer = std::get_if<std::int64_t>(&parameter);
+      const ByteView bytes = integer != nullptr ? ByteView(integers.emplace_back(*integer).data(), sizeof(*integer))
+                                                : ByteView(std::get<ByteVector>(parameter));
+      types.push_back(integer != nullptr ? kBigintOid : kByteaOid);
+      values.push_back(bytes.empty() ? "" : view_as_text(bytes).data());  // A null pointer would send NULL.
+      sizes.push_back(static_cast<int>(bytes.size()));
+    }
+    const std::vector<int> formats(parameters.size(), kBinaryFormat);
+    check_call(PQsendQueryParams(connection_.get(), sql.c_str(), static_cast<int>(parameters.size()), types.data(),
+                                 values.data(), sizes.data(), formats.data(), kBinaryFormat) == 1);
+    check_call(PQsetSingleRowMode(connection_.get()) == 1);
+    while (const int flush_result = PQflush(connection_.get())) {
+      check_call(flush_result == 1);
+      wait_for_socket(POLLIN | POLLOUT);
+    }
+  }
+
+  Result receive_result() {
+    while (PQisBusy(connection_.get()) == 1) wait_for_socket(POLLIN);
+    return {PQgetResult(connection_.get()), PQclear};
+  }
+
+  void wait_for_socket(std::int16_t events) {
+    pollfd request{.fd = PQsocket(connection_.get()), .events = events};
+    const Timestamp deadline = get_monotonic_time() + options_.timeout;
+    while (::poll(&request, 1, kCancellationPollInterval.count()) <= 0) {
+      if (options_.is_cancelled()) throw ArchiveError("archive: cancelled while waiting for the server");
+      if (get_monotonic_time() >= deadline) {
+        throw ArchiveError(fmt::format("archive: the server did not answer within {} s", to_seconds(options_.timeout)));
+      }
+    }
+    check_call(PQconsumeInput(connection_.get()) == 1);
+  }
+
+  void check_call(bool has_succeeded) const {
+    if (has_succeeded) return;
+    // A failed connection has a line for each host and attempt, and the last one may hold the cause.
+    throw ArchiveError("archive: " + boost::trim_fill_copy(std::string(PQerrorMessage(connection_.get())), " "));
+  }
+
+  SqlOptions options_;
+  std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
+};
+
+}  // namespace
+
+bool is_postgres_connection_string(const std::string& text) { return parse_settings(text).has_value(); }
+
+void validate_postgres_uri(const std::string& uri) {
+  const std::optional<ConnectionSettings> settings = parse_settings(uri);
+  if (!settings) {
+    throw InputError("archive is not a valid URI of the form postgresql://USER@HOST:PORT/DATABASE?KEYWORD=VALUE");
+  }
+  if (settings->contains("password") || settings->contains("sslpassword")) {
+    throw InputError(
+        "the archive URI must not contain a password: use its passfile parameter, PGPASSFILE or PGPASSWORD");
+  }
+}
+
+std::unique_ptr<SqlConnection> open_postgres_connection(const std::string& uri, const SqlOptions& options) {
+  auto connection = std::make_unique<PostgresConnection>(uri, options);
+  if (!options.is_writer) return connection;
+  // A gateway that dies silently within a transaction would otherwise keep the row locks that its successor needs.
+  connection->execute_statement("SET idle_in_transaction_session_timeout = '15s'", {}, {});
+  // With `off`, a server crash loses commits that it has confirmed.
+  connection->execute_statement(
+      "SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off'", {},
+      {});
+  return connection;
+}
+
+}  // namespace vuora

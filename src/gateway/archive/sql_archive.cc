@@ -1,0 +1,244 @@
+#include "gateway/archive/sql_archive.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "gateway/archive/archive_schema.h"
+
+namespace vuora {
+namespace {
+
+/// Well within both databases' limits on parameters, which are 32,766 and 65,535.
+constexpr std::size_t kMaxRowsPerStatement = 128;
+/// A history with every minute of a shift takes about 400 KB.
+constexpr std::size_t kMaxFullHistoriesPerStatement = 16;
+
+template <typename... Value>
+SqlValues encode_row(const Value&... values) {
+  SqlValues row;
+  row.reserve(sizeof...(values));
+  (row.push_back(encode_column(values)), ...);
+  return row;
+}
+
+std::string repeat_list_item(std::string_view item, std::size_t count) {
+  return fmt::to_string(fmt::join(std::vector(count, item), ","));
+}
+
+Minute floor_to_day(Minute minute) { return std::chrono::floor<std::chrono::days>(minute); }
+
+std::string format_record_merge(const SqlDialect& dialect) {
+  return fmt::format(R"(gateway_record = {0}(existing.gateway_record, excluded.gateway_record),
+                        client_record = {0}(existing.client_record, excluded.client_record))",
+                     dialect.greatest);
+}
+
+}  // namespace
+
+SqlArchive::SqlArchive(const std::string& location, const SqlOptions& options)
+    : connection_(open_sql_connection(location, options)), has_schema_(has_archive_schema(*connection_)) {
+  if (has_schema_ || !options.is_writer) return;
+  create_archive_schema(*connection_);
+  has_schema_ = true;
+}
+
+void SqlArchive::execute_sql(std::string_view sql, const SqlValues& parameters, const SqlRowVisitor& visit_row) {
+  connection_->execute_statement(std::string(sql), parameters, visit_row);
+}
+
+void SqlArchive::insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action) {
+  for (std::size_t first_index = 0; first_index < rows.size(); first_index += kMaxRowsPerStatement) {
+    const auto chunk = std::span(rows).subspan(first_index, std::min(kMaxRowsPerStatement, rows.size() - first_index));
+    const std::string placeholders = fmt::format("({})", repeat_list_item("?", chunk.front().size()));
+    SqlValues parameters;
+    for (SqlValues& row : chunk) std::ranges::move(row, std::back_inserter(parameters));
+    execute_sql(fmt::format("INSERT INTO {} AS existing VALUES {} ON CONFLICT {}", table,
+                            repeat_list_item(placeholders, chunk.size()), conflict_action),
+                parameters);
+  }
+}
+
+Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
+  Watermarks watermarks;
+  execute_sql("SELECT segment_id, size, start_minute, end_minute FROM ledger_watermarks WHERE uploader_id = ?",
+              encode_row(uploader_id), [&](const SqlRow& row) {
+                watermarks[SegmentId{Duration{row.get_integer(0)}}] = {static_cast<std::size_t>(row.get_integer(1)),
+                                                                       {decode_minute(row, 2), decode_minute(row, 3)}};
+              });
+  return watermarks;
+}
+
+void SqlArchive::visit_watermarks(SegmentId first_id,
+                                  const std::function<void(SegmentId id, std::size_t size)>& visit_watermark) {
+  if (!has_schema_) return;
+  execute_sql("SELECT segment_id, size FROM ledger_watermarks WHERE segment_id >= ?",
+              SqlValues{first_id.time_since_epoch().count()}, [&](const SqlRow& row) {
+                visit_watermark(SegmentId{Duration{row.get_integer(0)}}, static_cast<std::size_t>(row.get_integer(1)));
+              });
+}
+
+void SqlArchive::write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                             const Watermarks& watermarks) {
+  // PostgreSQL refuses two updates of a row in one statement. Key order also keeps gateways from deadlocking.
+  LedgerContents contents;
+  for (const LedgerEntry& entry : entries) contents[entry.get_key()].add_entry(entry);
+  execute_sql(connection_->get_dialect().begin_write);
+  write_connections(contents);
+  write_minutes(uploader_id, contents);
+  for (const auto& [id, watermark] : watermarks) {
+    const auto segment_id = static_cast<std::uint64_t>(id.time_since_epoch().count());
+    execute_sql("DELETE FROM ledger_watermarks WHERE uploader_id = ? AND segment_id = ?",
+                encode_row(uploader_id, segment_id));
+    if (watermark.size == 0) continue;
+    execute_sql("INSERT INTO ledger_watermarks VALUES (?, ?, ?, ?, ?)",
+                encode_row(uploader_id, segment_id, watermark.size, watermark.minutes.start, watermark.minutes.end));
+  }
+  execute_sql("COMMIT");
+}
+
+void SqlArchive::write_connections(const LedgerContents& contents) {
+  std::vector<SqlValues> rows;
+  for (const auto& [key, history] : contents) {
+    const LedgerEntry latest = history.get_latest_entry(WallTime::min());
+    rows.push_back(encode_row(key.first, key.second, latest.account, latest.get_identity().gateway_id,
+                              history.get_entries().begin()->first, latest.get_minute(), latest.gateway,
+                              latest.client));
+  }
+  const SqlDialect& dialect = connection_->get_dialect();
+  const std::string conflict_action = fmt::format(
+      R"((session_id, connection_id) DO UPDATE SET
+         account = CASE WHEN {0} THEN excluded.account ELSE existing.account END,
+         gateway_id = CASE WHEN {0} THEN excluded.gateway_id ELSE existing.gateway_id END,
+         first_minute = {1}(existing.first_minute, excluded.first_minute),
+         last_minute = {2}(existing.last_minute, excluded.last_minute), {3})",
+      "excluded.gateway_record > existing.gateway_record", dialect.least, dialect.greatest,
+      format_record_merge(dialect));
+  insert_rows("ledger_connections", std::move(rows), conflict_action);
+}
+
+void SqlArchive::write_minutes(GatewayId uploader_id, const LedgerContents& contents) {
+  std::vector<SqlValues> minute_rows;
+  std::vector<SqlValues> upload_rows;
+  for (const auto& [key, history] : contents) {
+    for (const auto& [minute, entry] : history.get_entries()) {
+      minute_rows.push_back(encode_row(key.first, key.second, minute, entry.gateway, entry.client));
+      upload_rows.push_back(encode_row(uploader_id, floor_to_day(minute), key.first, key.second));
+    }
+  }
+  insert_rows("ledger_minutes", std::move(minute_rows),
+              "(session_id, connection_id, minute) DO UPDATE SET " + format_record_merge(connection_->get_dialect()));
+  insert_rows("ledger_uploads", std::move(upload_rows), "DO NOTHING");
+}
+
+std::vector<LedgerEntry> SqlArchive::read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) {
+  std::vector<LedgerEntry> entries;
+  if (minutes.start >= minutes.end) return entries;
+  execute_sql(R"(SELECT m.minute, m.gateway_record, m.client_record, c.account
+                 FROM (SELECT DISTINCT session_id, connection_id FROM ledger_uploads
+                       WHERE uploader_id = ? AND day_start_minute >= ? AND day_start_minute < ?) AS u
+                 JOIN ledger_connections AS c USING (session_id, connection_id)
+                 JOIN ledger_minutes AS m USING (session_id, connection_id)
+                 WHERE m.minute >= ? AND m.minute < ?)",
+              encode_row(uploader_id, floor_to_day(minutes.start), minutes.end, minutes.start, minutes.end),
+              [&](const SqlRow& row) { entries.push_back(decode_entry(row, view_as_text(row.get_bytes(3)))); });
+  return entries;
+}
+
+void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
+                                 ConnectionPartition partition) {
+  if (!has_schema_) return;
+  std::string conditions = "TRUE";
+  SqlValues parameters;
+  const auto add_condition = [&](std::string_view condition, const auto& value) {
+    conditions.append(" AND ").append(condition);
+    parameters.push_back(encode_column(value));
+  };
+  if (partition.count > 1) add_condition(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
+  if (filter.session_id) add_condition("session_id = ?", *filter.session_id);
+  if (filter.account) add_condition("account = ?", *filter.account);
+  if (filter.gateway_id) add_condition("gateway_id = ?", *filter.gateway_id);
+  if (filter.minutes.start != Minute::min()) add_condition("last_minute >= ?", filter.minutes.start);
+  if (filter.minutes.end != Minute::max()) add_condition("first_minute < ?", filter.minutes.end);
+  const std::string sql =
+      "SELECT last_minute, gateway_record, client_record, account, first_minute FROM ledger_connections WHERE " +
+      fmt::format(fmt::runtime(connection_->get_dialect().match_connections), conditions);
+
+  std::vector<ConnectionHistory> partial_histories;
+  execute_sql(sql, parameters, [&](const SqlRow& row) {
+    ConnectionHistory history;
+    history.add_entry(decode_entry(row, view_as_text(row.get_bytes(3))));
+    if (filter.needs_every_minute || !filter.minutes.contains(decode_minute(row, 0)) ||
+        !filter.minutes.contains(decode_minute(row, 4))) {
+      partial_histories.push_back(std::move(history));
+    } else {
+      visit_history(history);
+    }
+  });
+  visit_partial_histories(std::move(partial_histories), filter, visit_history);
+}
+
+void SqlArchive::visit_partial_histories(std::vector<ConnectionHistory> partial_histories, const LedgerFilter& filter,
+                                         const HistoryVisitor& visit_history) {
+  const auto [start, end] = filter.minutes;
+  const std::size_t chunk_size = filter.needs_every_minute ? kMaxFullHistoriesPerStatement : kMaxRowsPerStatement;
+  while (!partial_histories.empty()) {
+    const auto chunk = std::span(partial_histories).last(std::min(chunk_size, partial_histories.size()));
+    if (filter.needs_every_minute) {
+      read_minutes(start, end, chunk);
+    } else {
+      // The counters are cumulative, so the entries on both sides of each boundary determine the sum.
+      read_minutes(start, start, chunk);
+      read_minutes(end, end, chunk);
+    }
+    std::ranges::for_each(chunk, visit_history);
+    partial_histories.resize(partial_histories.size() - chunk.size());
+  }
+}
+
+void SqlArchive::read_minutes(Minute first, Minute last, std::span<ConnectionHistory> histories) {
+  SqlValues parameters;
+  for (std::size_t index = 0; index < histories.size(); ++index) {
+    const auto [session_id, connection_id] = histories[index].get_key();
+    std::ranges::move(encode_row(index, session_id, connection_id), std::back_inserter(parameters));
+  }
+  std::ranges::move(encode_row(first, first, last), std::back_inserter(parameters));
+  const std::string sql = fmt::format(
+      R"(WITH requested (history_index, session_id, connection_id) AS (VALUES {}),
+         bounds AS MATERIALIZED (
+           SELECT r.*, COALESCE((SELECT minute FROM ledger_minutes
+                                 WHERE session_id = r.session_id AND connection_id = r.connection_id AND minute < ?
+                                 ORDER BY minute DESC LIMIT 1), ?) AS first_minute
+           FROM requested AS r)
+         SELECT m.minute, m.gateway_record, m.client_record, b.history_index
+         FROM bounds AS b CROSS JOIN ledger_minutes AS m
+         WHERE m.session_id = b.session_id AND m.connection_id = b.connection_id
+           AND m.minute BETWEEN b.first_minute AND ?)",
+      repeat_list_item("(?,?,?)", histories.size()));
+  execute_sql(sql, parameters, [&](const SqlRow& row) {
+    ConnectionHistory& history = histories[row.get_integer(3)];
+    history.add_entry(decode_entry(row, history.get_entries().rbegin()->second.account));
+  });
+}
+
+bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end) {
+  std::vector<ConnectionKey> keys;
+  execute_sql("SELECT session_id, connection_id FROM ledger_connections WHERE last_minute < ? LIMIT ?",
+              encode_row(end, kMaxRowsPerStatement),
+              [&](const SqlRow& row) { keys.emplace_back(row.get_integer(0), row.get_integer(1)); });
+  std::ranges::sort(keys);
+  execute_sql(connection_->get_dialect().begin_write);
+  for (const auto& [session_id, connection_id] : keys) {
+    for (const char* table : {"ledger_connections", "ledger_minutes"}) {
+      execute_sql(fmt::format("DELETE FROM {} WHERE session_id = ? AND connection_id = ?", table),
+                  encode_row(session_id, connection_id));
+    }
+  }
+  execute_sql(R"(DELETE FROM ledger_uploads AS u WHERE uploader_id = ? AND day_start_minute < ? AND NOT EXISTS (
+                   SELECT 1 FROM ledger_connections WHERE session_id = u.session_id AND connection_id = u.connection_id))",
+              encode_row(uploader_id, end));
+  execute_sql("COMMIT");
+  return !keys.empty();
+}
+
+}  // namespace vuora

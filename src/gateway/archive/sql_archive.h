@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/ledger/archive.h"
+#include "gateway/archive/ledger_filter.h"
+#include "gateway/archive/sql_connection.h"
+
+namespace vuora {
+
+/// The archive in SQLite or PostgreSQL. After an ArchiveError, the instance must be destroyed.
+class SqlArchive final : public Archive {
+ public:
+  SqlArchive(const std::string& location, const SqlOptions& options);
+
+  [[nodiscard]] Watermarks read_watermarks(GatewayId uploader_id) override;
+  void write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                   const Watermarks& watermarks) override;
+  [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
+
+  /// Visits every gateway's watermarks.
+  void visit_watermarks(SegmentId first_id, const std::function<void(SegmentId id, std::size_t size)>& visit_watermark);
+  /// Visits each connection of `partition` that matches `filter` once.
+  void visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
+                       ConnectionPartition partition = {});
+
+  /// Deletes a bounded number of the connections whose last entry is before `end`. Returns false if there were none.
+  bool delete_connections(GatewayId uploader_id, Minute end);
+
+ private:
+  void execute_sql(std::string_view sql, const SqlValues& parameters = {}, const SqlRowVisitor& visit_row = {});
+  void insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action);
+  void write_connections(const LedgerContents& contents);
+  void write_minutes(GatewayId uploader_id, const LedgerContents& contents);
+  /// Adds the entries that `filter` needs to histories that have only their last one, and visits them.
+  void visit_partial_histories(std::vector<ConnectionHistory> partial_histories, const LedgerFilter& filter,
+                               const HistoryVisitor& visit_history);
+  /// Adds the entries from the last one before `first` through `last`.
+  void read_minutes(Minute first, Minute last, std::span<ConnectionHistory> histories);
+
+  std::unique_ptr<SqlConnection> connection_;
+  bool has_schema_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "core/base/bytes.h"
+#include "core/base/time.h"
+
+namespace vuora {
+
+using SqlValue = std::variant<std::int64_t, ByteVector>;
+using SqlValues = std::vector<SqlValue>;
+
+/// A result row whose columns are BIGINT or BYTEA, and not null.
+class SqlRow {
+ public:
+  virtual ~SqlRow() = default;
+  [[nodiscard]] virtual std::int64_t get_integer(int column) const = 0;
+  [[nodiscard]] virtual ByteView get_bytes(int column) const = 0;
+};
+
+using SqlRowVisitor = std::function<void(const SqlRow&)>;
+
+/// The SQL that differs between the databases.
+struct SqlDialect {
+  std::string_view begin_write;
+  std::string_view lock_schema;        // Serializes schema creation within a write transaction.
+  std::string_view find_schema;        // Returns a row if the table ledger_schema exists.
+  std::string_view match_connections;  // A condition on ledger_connections that is equivalent to the one in `{}`.
+  std::string_view table_options;
+  std::string_view least;
+  std::string_view greatest;
+};
+
+/// Not thread-safe. Closing the connection rolls back an open transaction.
+class SqlConnection {
+ public:
+  virtual ~SqlConnection() = default;
+  [[nodiscard]] virtual const SqlDialect& get_dialect() const = 0;
+  /// Runs one statement, with a parameter for each `?`. `visit_row` may be empty, and must not use the connection.
+  /// Throws ArchiveError, after which the connection must be closed.
+  virtual void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,
+                                 const SqlRowVisitor& visit_row) = 0;
+};
+
+struct SqlOptions {
+  bool is_writer = false;  // A writer creates a missing file and schema.
+  /// The longest wait for a lock, or for a server that sends nothing.
+  Duration timeout = 30s;
+  /// Polled during each wait, which it ends early.
+  std::function<bool()> is_cancelled = [] { return false; };
+};
+
+[[nodiscard]] bool is_postgres_uri(std::string_view location);
+/// Returns false for any URI, and for libpq's `keyword=value` form.
+[[nodiscard]] bool is_sqlite_path(const std::string& location);
+/// Throws InputError, without quoting `location`, if it is malformed or holds a password.
+void validate_archive_location(const std::string& location);
+/// `location` is an SQLite path or a PostgreSQL URI. Throws ArchiveError if the connection fails.
+[[nodiscard]] std::unique_ptr<SqlConnection> open_sql_connection(const std::string& location,
+                                                                 const SqlOptions& options);
+
+}  // namespace vuora

@@ -1,0 +1,264 @@
+#include "gateway/directory/etcd_client.h"
+
+#include <fmt/core.h>
+#include <openssl/evp.h>
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "platform/io/clock.h"
+#include "platform/io/file.h"
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+using nlohmann::json;
+
+/// Short enough that a lease outlives one unanswered renewal.
+constexpr Duration kCallTimeout = 1s;
+/// For an authentication, which costs etcd a bcrypt hash, and for a listing. A whole fleet makes these calls after an
+/// outage, and etcd's work on one that has timed out is wasted.
+constexpr Duration kLongCallTimeout = 15s;
+/// By default, etcd sends a progress notification on a watch that was quiet for 10 to 20 minutes.
+constexpr Duration kWatchTimeout = 25min;
+/// etcd puts at most 1,000 revisions in one watch response.
+constexpr std::size_t kMaxWatchResponseSize = 16'000'000;
+/// More changes than this within kBurstWindow cost etcd more in separate responses than a new watch does.
+constexpr std::size_t kBurstChangeCount = 16;
+constexpr Duration kBurstWindow = 1s;
+
+std::string encode_base64(std::string_view text) {
+  ByteVector output(((text.size() + 2) / 3 * 4) + 1);
+  output.resize(EVP_EncodeBlock(output.data(), view_as_bytes(text).data(), static_cast<int>(text.size())));
+  return std::string(view_as_text(output));
+}
+
+std::string decode_base64(const std::string& text) {
+  ByteVector output(text.size());
+  const std::ptrdiff_t size = EVP_DecodeBlock(output.data(), view_as_bytes(text).data(), static_cast<int>(text.size()));
+  output.resize(std::max<std::ptrdiff_t>(size - std::ranges::count(text, '='), 0));  // `size` includes the padding.
+  return std::string(view_as_text(output));
+}
+
+json create_key_range(const std::string& prefix) {
+  std::string range_end = prefix;
+  ++range_end.back();
+  return {{"key", encode_base64(prefix)}, {"range_end", encode_base64(range_end)}};
+}
+
+std::int64_t parse_revision(const json& text) { return std::stoll(text.get<std::string>()); }
+
+json parse_watch_events(std::string_view line) {
+  json response = json::parse(line);
+  json& result = response["result"];
+  if (result.is_null() || result.value("canceled", false) || result.contains("compact_revision")) {
+    // Besides compaction, the usual cause of a cancellation is an expired authentication token.
+    throw HttpError(result.is_null() ? kHttpUnavailable : kHttpUnauthorized,
+                    fmt::format("etcd ended the watch: {:.300}", line));
+  }
+  return std::move(result["events"]);
+}
+
+}  // namespace
+
+/// How much of etcd's history has been read.
+class EtcdClient::History {
+ public:
+  /// The latest write of a key. Lease ids are unique, so no other history of the cluster contains it.
+  struct Write {
+    std::int64_t revision = 0;
+    std::string encoded_key;
+    LeaseId lease_id;
+
+    auto operator<=>(const Write&) const = default;
+  };
+
+  History(std::size_t prefix_size, std::int64_t revision) : prefix_size_(prefix_size), revision_(revision) {}
+
+  static Write parse_write(const json& key_value) {
+    return {parse_revision(key_value.at("mod_revision")), key_value.at("key"), key_value.value("lease", "")};
+  }
+
+  /// Records a key of a listing or of a watch event, and adds it to `entries`.
+  void read_entry(const json& key_value, bool is_deleted, EtcdEntries& entries) {
+    const std::string key = decode_base64(key_value.at("key")).substr(prefix_size_);
+    const Write& write = writes_[key] = parse_write(key_value);
+    revision_ = std::max(revision_, write.revision);
+    if (is_deleted) writes_.erase(key);
+    entries[key] = is_deleted ? std::nullopt : std::optional(decode_base64(key_value.value("value", "")));
+  }
+
+  [[nodiscard]] std::int64_t get_revision() const { return revision_; }
+
+  /// Returns a revision of 0 if no key exists.
+  [[nodiscard]] Write find_newest_write() const {
+    return writes_.empty() ? Write{} : std::ranges::max(std::views::values(writes_));
+  }
+
+ private:
+  std::size_t prefix_size_;
+  std::int64_t revision_;
+  std::map<std::string, Write> writes_;
+};
+
+/// The connections to one etcd member, and their authentication token.
+class EtcdClient::Endpoint {
+ public:
+  Endpoint(const std::string& url, const EtcdConfig& config)
+      : call_client(url, config.tls, kCallTimeout, kCallTimeout),
+        watch_client(url, config.tls, kCallTimeout, kWatchTimeout),
+        long_call_client(url, config.tls, kCallTimeout, kLongCallTimeout) {
+    if (config.user.empty()) return;
+    credentials_ = json{{"name", config.user}, {"password", read_secret_file(config.password_file)}}.dump();
+  }
+
+  json call_method(const std::string& path, const json& request) { return call_method(call_client, path, request); }
+
+  json call_method(HttpClient& client, const std::string& path, const json& request,
+                   const decltype(HttpCall::receive_data)& receive_data = {}) {
+    // A member that has lost its leader then fails the call, instead of serving stale data or blocking.
+    HttpCall call{"POST", path, request.dump(), {{"Grpc-Metadata-Hasleader", "true"}}, receive_data};
+    if (!credentials_.empty()) call.headers["Authorization"] = get_token();
+    try {
+      return parse_response(path, client.send_request(call));
+    } catch (const HttpError& error) {
+      const std::scoped_lock lock(token_mutex_);
+      if (error.status_code != kHttpUnavailable) token_.clear();
+      throw;
+    }
+  }
+
+  /// Precedes a long call, so that a silent member fails within kCallTimeout.
+  void require_response() { call_client.send_request({"GET", "/version"}); }
+
+  HttpClient call_client;
+  HttpClient watch_client;
+  HttpClient long_call_client;
+
+ private:
+  static json parse_response(const std::string& path, const HttpResponse& response) {
+    if (response.status_code == kHttpOk) return response.body.empty() ? json() : json::parse(response.body);
+    throw HttpError(response.status_code,
+                    fmt::format("etcd answered {} with status {}: {:.300}", path, response.status_code, response.body));
+  }
+
+  std::string get_token() {
+    const std::scoped_lock lock(token_mutex_);
+    if (!token_.empty()) return token_;
+    require_response();
+    const HttpCall call{"POST", "/v3/auth/authenticate", credentials_};
+    token_ = parse_response(call.path, long_call_client.send_request(call)).at("token");
+    return token_;
+  }
+
+  std::string credentials_;
+  std::mutex token_mutex_;
+  std::string token_;
+};
+
+// A random first endpoint spreads a fleet over the members.
+EtcdClient::EtcdClient(const EtcdConfig& config)
+    : key_prefix_(config.key_prefix), endpoint_index_(generate_random<std::uint16_t>()) {
+  for (const std::string& url : config.endpoints) endpoints_.push_back(std::make_unique<Endpoint>(url, config));
+}
+
+EtcdClient::~EtcdClient() = default;
+
+void EtcdClient::select_next_endpoint() {
+  ++endpoint_index_;
+  cancel_long_calls();
+}
+
+LeaseId EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
+  return get_endpoint().call_method("/v3/lease/grant", {{"TTL", time_to_live.count()}}).at("ID");
+}
+
+bool EtcdClient::renew_lease(const LeaseId& lease_id) {
+  // An expired lease has a TTL of 0, and the API omits zero values.
+  return get_endpoint().call_method("/v3/lease/keepalive", {{"ID", lease_id}}).at("result").contains("TTL");
+}
+
+void EtcdClient::revoke_lease(const LeaseId& lease_id) {
+  get_endpoint().call_method("/v3/lease/revoke", {{"ID", lease_id}});
+}
+
+bool EtcdClient::claim_key(const std::string& key, const std::string& value, const LeaseId& lease_id) {
+  const json entry{{"key", encode_base64(key_prefix_ + key)}, {"value", encode_base64(value)}, {"lease", lease_id}};
+  const auto put_if = [&](const json& condition) {
+    const json transaction{{"compare", json::array({condition})}, {"success", json::array({{{"request_put", entry}}})}};
+    return get_endpoint().call_method("/v3/kv/txn", transaction).value("succeeded", false);
+  };
+  return put_if({{"key", entry["key"]}, {"target", "CREATE"}, {"create_revision", 0}}) ||
+         put_if({{"key", entry["key"]}, {"target", "VALUE"}, {"value", entry["value"]}});
+}
+
+EtcdEntries EtcdClient::list_entries() {
+  Endpoint& endpoint = get_endpoint();
+  endpoint.require_response();
+  json listing = endpoint.call_method(endpoint.long_call_client, "/v3/kv/range", create_key_range(key_prefix_));
+  auto history = std::make_unique<History>(key_prefix_.size(), parse_revision(listing.at("header").at("revision")));
+  EtcdEntries entries;
+  for (const json& key_value : listing["kvs"]) history->read_entry(key_value, false, entries);
+  history_ = std::move(history);
+  return entries;
+}
+
+bool EtcdClient::verify_history() {
+  // A wiped or restored cluster reuses revisions, and a watch from one of them would miss changes without an error.
+  const History::Write newest_write = history_->find_newest_write();
+  json range = create_key_range(key_prefix_);
+  range["revision"] = history_->get_revision();
+  range["min_mod_revision"] = newest_write.revision;
+  try {
+    Endpoint& endpoint = get_endpoint();
+    const json key_values = endpoint.call_method(endpoint.long_call_client, "/v3/kv/range", range)["kvs"];
+    return key_values.size() == 1 && History::parse_write(key_values.front()) == newest_write;
+  } catch (const HttpError& error) {
+    if (error.status_code != kHttpBadRequest) throw;
+    return false;  // The revision is compacted, or in the future.
+  }
+}
+
+void EtcdClient::watch_entries(const EntryHandler& handle_changes) {
+  json range = create_key_range(key_prefix_);
+  range["start_revision"] = history_->get_revision() + 1;
+  range["progress_notify"] = true;
+
+  Timestamp window_end_time;
+  std::size_t window_change_count = 0;
+  const auto handle_response = [&](std::string_view line) {
+    EtcdEntries entries;
+    for (const json& event : parse_watch_events(line)) {
+      history_->read_entry(event.at("kv"), event.value("type", "PUT") == "DELETE", entries);
+    }
+    handle_changes(entries);
+    if (const Timestamp now = get_monotonic_time(); now >= window_end_time) {
+      window_end_time = now + kBurstWindow;
+      window_change_count = 0;
+    }
+    window_change_count += entries.size();
+  };
+  std::string input;
+  Endpoint& endpoint = get_endpoint();
+  endpoint.call_method(endpoint.watch_client, "/v3/watch", {{"create_request", range}}, [&](std::string_view data) {
+    for (std::size_t end = data.find('\n'); end != std::string_view::npos; end = data.find('\n')) {
+      handle_response(std::exchange(input, {}).append(data, 0, end));
+      data.remove_prefix(end + 1);
+    }
+    input += data;
+    if (input.size() > kMaxWatchResponseSize) throw std::runtime_error("a watch response of etcd exceeds 16 MB");
+    return window_change_count <= kBurstChangeCount;
+  });
+  if (window_change_count <= kBurstChangeCount) throw std::runtime_error("etcd closed the watch");
+}
+
+void EtcdClient::cancel_long_calls() {
+  for (const auto& endpoint : endpoints_) {
+    endpoint->watch_client.cancel_request();
+    endpoint->long_call_client.cancel_request();
+  }
+}
+
+}  // namespace vuora

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "gateway/directory/etcd_config.h"
+
+namespace vuora {
+
+/// Values by key, without the key prefix. An unset value is a deletion.
+using EtcdEntries = std::map<std::string, std::optional<std::string>>;
+using LeaseId = std::string;  // etcd's JSON API represents a 64-bit integer as decimal text.
+
+/// The calls of etcd's v3 JSON API that the directory needs, on keys under the configured prefix. Each call uses the
+/// current endpoint and throws std::exception if it fails. One thread may list and watch while another holds a lease.
+class EtcdClient {
+ public:
+  using EntryHandler = std::function<void(const EtcdEntries&)>;
+
+  explicit EtcdClient(const EtcdConfig& config);
+  ~EtcdClient();
+
+  [[nodiscard]] std::size_t get_endpoint_count() const { return endpoints_.size(); }
+  /// Also cancels the watch, which could not tell a silent endpoint from an unchanged directory.
+  void select_next_endpoint();
+
+  [[nodiscard]] LeaseId grant_lease(std::chrono::seconds time_to_live);
+  /// Returns false if the lease no longer exists.
+  [[nodiscard]] bool renew_lease(const LeaseId& lease_id);
+  void revoke_lease(const LeaseId& lease_id);
+  /// Stores the entry under the lease. Returns false, and stores nothing, if the key has another value.
+  [[nodiscard]] bool claim_key(const std::string& key, const std::string& value, const LeaseId& lease_id);
+
+  /// Returns all entries. The next watch continues from them.
+  [[nodiscard]] EtcdEntries list_entries();
+  /// Returns false if a watch cannot continue without a listing: etcd was compacted, wiped or restored since.
+  [[nodiscard]] bool verify_history();
+  /// Passes on each change after the last listing or watch. Returns in a burst of changes: etcd sends the rest to a
+  /// later watch in one response, at a fifth of the cost.
+  void watch_entries(const EntryHandler& handle_changes);
+  /// Makes a listing, a watch or an authentication in progress fail.
+  void cancel_long_calls();
+
+ private:
+  class Endpoint;
+  class History;
+
+  [[nodiscard]] Endpoint& get_endpoint() const { return *endpoints_[endpoint_index_ % endpoints_.size()]; }
+
+  std::string key_prefix_;
+  std::vector<std::unique_ptr<Endpoint>> endpoints_;
+  std::atomic<std::size_t> endpoint_index_;
+  std::unique_ptr<History> history_;
+};
+
+}  // namespace vuora

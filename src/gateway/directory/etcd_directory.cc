@@ -1,0 +1,195 @@
+#include "gateway/directory/etcd_directory.h"
+
+#include <spdlog/spdlog.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/parse_number.h"
+#include "platform/io/clock.h"
+#include "platform/io/file.h"
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+/// etcd deletes expired leases every 0.5 s, so a crashed gateway leaves within 3.5 s. Two renewals may fail.
+constexpr std::chrono::seconds kLeaseTimeToLive = 3s;
+constexpr Duration kRenewalInterval = 1s;
+/// The least time between two watches. With up to 0.5 s of jitter, a crash in a burst is still known within 5 s.
+constexpr Duration kWatchPause = 500ms;
+/// The cache serves only a start during an outage of etcd. A fleet of 1,000 writes it within 30 s of a change: at once,
+/// that is 120 MB and 2,000 syncs for each change, on disks that gateways and etcd may share.
+constexpr Duration kCacheDelayPerMember = 30ms;
+
+MemberChanges parse_entries(const EtcdEntries& entries) {
+  MemberChanges changes;
+  for (const auto& [key, value] : entries) {
+    const std::optional<GatewayId> gateway_id = parse_number<GatewayId>(key);
+    if (!gateway_id) continue;
+    std::optional<FleetMember>& member = changes[*gateway_id];
+    if (!value) continue;
+    try {
+      member = parse_member(nlohmann::ordered_json::parse(*value));
+      member->addresses.gateway_id = *gateway_id;
+    } catch (const std::exception& error) {
+      spdlog::warn("ignoring the invalid directory entry of gateway {}: {}", key, error.what());
+    }
+  }
+  return changes;
+}
+
+std::vector<FleetMember> read_cached_members(const std::filesystem::path& cache_file) {
+  std::vector<FleetMember> members;
+  if (!exists(cache_file)) return members;
+  try {
+    for (const auto& entry : nlohmann::ordered_json::parse(read_file(cache_file))) {
+      members.push_back(parse_member(entry));
+    }
+  } catch (const std::exception& error) {
+    spdlog::warn("ignoring the invalid directory cache {}: {}", cache_file.string(), error.what());
+  }
+  return members;
+}
+
+std::runtime_error create_duplicate_id_error(GatewayId gateway_id) {
+  return std::runtime_error(fmt::format("gateway_id {} is registered in etcd with other addresses", gateway_id));
+}
+
+}  // namespace
+
+EtcdDirectory::EtcdDirectory(const EtcdConfig& config, const FleetMember& local_member,
+                             const std::vector<FleetMember>& static_members, std::filesystem::path cache_file)
+    : local_member_(local_member),
+      cache_file_(std::move(cache_file)),
+      client_(config),
+      grant_backoff_(generate_random<std::uint64_t>()),
+      watch_backoff_(generate_random<std::uint64_t>()),
+      view_(local_member, read_cached_members(cache_file_), static_members) {
+  MemberChanges listing;
+  try_endpoints([&] {
+    listing = parse_entries(client_.list_entries());
+    apply_listing(listing);
+  });
+  const GatewayId local_id = local_member.addresses.gateway_id;
+  if (listing[local_id].value_or(local_member) != local_member) throw create_duplicate_id_error(local_id);
+  const auto run_watch = [this] {
+    Duration delay{};
+    if (watch_health_.run_operation([&] { delay = watch_directory(); })) return delay;
+    is_history_verified_ = false;
+    return kWatchPause + watch_backoff_.choose_retry_delay(get_member_count(), get_monotonic_time());
+  };
+  watch_task_.emplace("vuora-watch", run_watch, [this] { client_.cancel_long_calls(); });
+}
+
+EtcdDirectory::~EtcdDirectory() {
+  is_stopping_ = true;
+  watch_task_.reset();
+  registration_task_.reset();
+  if (lease_id_ && registration_health_.is_healthy()) {
+    registration_health_.run_operation([this] { client_.revoke_lease(*lease_id_); });
+  }
+  if (cache_write_time_ != kNever) write_cache();
+}
+
+void EtcdDirectory::start_registration() {
+  const auto run_renewal = [this] {
+    try_endpoints([this] { renew_registration(); });
+    return kRenewalInterval;
+  };
+  registration_task_.emplace("vuora-lease", run_renewal, [this] { client_.cancel_long_calls(); });
+}
+
+void EtcdDirectory::try_endpoints(const std::function<void()>& call) {
+  for (std::size_t attempt = 0; attempt < client_.get_endpoint_count(); ++attempt) {
+    if (registration_health_.run_operation(call) || is_stopping_) return;
+    client_.select_next_endpoint();
+  }
+}
+
+bool EtcdDirectory::renew_lease() {
+  if (lease_id_ && client_.renew_lease(*lease_id_)) return true;
+  // Each expiry and each registration is sent to every gateway, so prompt registrations would sustain an overload.
+  const Timestamp now = get_monotonic_time();
+  const auto delay_grant = [&] { next_grant_time_ = now + grant_backoff_.choose_retry_delay(get_member_count(), now); };
+  if (std::exchange(lease_id_, std::nullopt)) {
+    is_history_verified_ = false;
+    client_.cancel_long_calls();
+    delay_grant();
+  }
+  if (next_grant_time_ >= now + kRenewalInterval) return false;
+  delay_grant();
+  is_key_claimed_ = false;
+  lease_id_ = client_.grant_lease(kLeaseTimeToLive);
+  return true;
+}
+
+void EtcdDirectory::renew_registration() {
+  if (!renew_lease()) return;
+  // The watch reports a key that was deleted while its lease stayed alive.
+  if (is_key_missing_.exchange(false)) is_key_claimed_ = false;
+  if (is_key_claimed_) return;
+  const GatewayId local_id = local_member_.addresses.gateway_id;
+  is_key_claimed_ = client_.claim_key(std::to_string(local_id), describe_member(local_member_).dump(), *lease_id_);
+  if (!is_key_claimed_) throw create_duplicate_id_error(local_id);
+}
+
+Duration EtcdDirectory::watch_directory() {
+  try {
+    const bool was_verified = is_history_verified_.exchange(true);
+    if (!has_listing_) {
+      apply_listing(parse_entries(client_.list_entries()));
+    } else if (!was_verified && !client_.verify_history()) {
+      spdlog::info("etcd no longer has the last watched revision, so the directory will be listed again");
+      has_listing_ = false;
+      return watch_backoff_.choose_full_delay(get_member_count());
+    }
+    client_.watch_entries(std::bind_front(&EtcdDirectory::apply_changes, this));
+  } catch (const std::exception&) {
+    if (!is_stopping_) throw;
+  }
+  return kWatchPause + generate_random_delay(kWatchPause);
+}
+
+void EtcdDirectory::apply_listing(const MemberChanges& listing) {
+  const std::scoped_lock lock(view_mutex_);
+  view_.apply_listing(listing, get_monotonic_time());
+  is_key_missing_ = !view_.is_local_member_registered();
+  has_listing_ = true;
+}
+
+void EtcdDirectory::apply_changes(const EtcdEntries& entries) {
+  watch_health_.record_success();
+  const MemberChanges changes = parse_entries(entries);
+  const std::scoped_lock lock(view_mutex_);
+  view_.apply_changes(changes, get_monotonic_time());
+  if (changes.contains(local_member_.addresses.gateway_id)) is_key_missing_ = !view_.is_local_member_registered();
+}
+
+void EtcdDirectory::poll_members(const std::function<void(const std::vector<FleetMember>&)>& apply_members) {
+  const Timestamp now = get_monotonic_time();
+  std::unique_lock lock(view_mutex_);
+  const std::optional<std::vector<FleetMember>> members = view_.poll_members(now);
+  lock.unlock();
+  if (members) {
+    apply_members(*members);
+    const Duration delay = generate_random_delay(kCacheDelayPerMember * members->size());
+    // Rounding down makes a small fleet write at once.
+    if (cache_write_time_ == kNever) cache_write_time_ = now + std::chrono::floor<std::chrono::seconds>(delay);
+  }
+  if (now >= cache_write_time_) write_cache();
+}
+
+void EtcdDirectory::write_cache() {
+  cache_write_time_ = kNever;
+  std::unique_lock lock(view_mutex_);
+  const std::vector<FleetMember> members = view_.list_members();
+  lock.unlock();
+  cache_health_.run_operation([&] { write_file_atomically(cache_file_, describe_members(members).dump()); });
+}
+
+std::size_t EtcdDirectory::get_member_count() {
+  const std::scoped_lock lock(view_mutex_);
+  return view_.get_member_count();
+}
+
+}  // namespace vuora

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <mutex>
+
+#include "gateway/directory/etcd_client.h"
+#include "gateway/directory/membership_view.h"
+#include "gateway/directory/operation_health.h"
+#include "platform/io/periodic_task.h"
+
+namespace vuora {
+
+/// The fleet's membership in etcd, with a cache on disk. One thread renews the local gateway's lease, and another
+/// watches the directory. journal/directory.md has the load that each call puts on etcd.
+class EtcdDirectory {
+ public:
+  /// Reads the cache and tries each endpoint once. An outage of etcd is no error.
+  /// Throws InputError if `config` is invalid, and std::runtime_error if another gateway has the local id.
+  EtcdDirectory(const EtcdConfig& config, const FleetMember& local_member,
+                const std::vector<FleetMember>& static_members, std::filesystem::path cache_file);
+  /// Removes the registration, and brings the cache up to date.
+  ~EtcdDirectory();
+
+  /// Adds the local gateway to the directory, and adds it again whenever the directory loses it.
+  void start_registration();
+
+  /// If the list has changed, passes it to `apply_members`. Writes the cache when that is due.
+  void poll_members(const std::function<void(const std::vector<FleetMember>&)>& apply_members);
+
+  /// Returns whether the registration and the watch both work. Thread-safe.
+  [[nodiscard]] bool is_connected() const {
+    return has_listing_ && registration_health_.is_healthy() && watch_health_.is_healthy();
+  }
+
+ private:
+  /// Runs `call` on each endpoint in turn until it succeeds.
+  void try_endpoints(const std::function<void()>& call);
+  void renew_registration();
+  /// Returns whether the gateway has a lease. It has none while it backs off.
+  bool renew_lease();
+  /// Returns the delay until the next call.
+  Duration watch_directory();
+  void apply_listing(const MemberChanges& listing);
+  void apply_changes(const EtcdEntries& entries);
+  void write_cache();
+  [[nodiscard]] std::size_t get_member_count();
+
+  FleetMember local_member_;
+  std::filesystem::path cache_file_;
+  EtcdClient client_;
+  std::optional<LeaseId> lease_id_;
+  FleetBackoff grant_backoff_;
+  Timestamp next_grant_time_;
+  bool is_key_claimed_ = false;
+  std::atomic<bool> is_key_missing_ = false;
+  std::atomic<bool> is_stopping_ = false;
+
+  std::atomic<bool> has_listing_ = false;         // One that the watch can continue from.
+  std::atomic<bool> is_history_verified_ = true;  // Cleared by each sign that etcd may have lost data.
+  FleetBackoff watch_backoff_;
+  Timestamp cache_write_time_ = kNever;
+
+  std::mutex view_mutex_;
+  MembershipView view_;
+
+  OperationHealth registration_health_{"registration in etcd"};
+  OperationHealth watch_health_{"watching etcd"};
+  OperationHealth cache_health_{"writing the directory cache"};
+  std::optional<PeriodicTask> registration_task_;
+  std::optional<PeriodicTask> watch_task_;
+};
+
+}  // namespace vuora

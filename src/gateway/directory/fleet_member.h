@@ -1,0 +1,23 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "core/protocol/messages.h"
+
+namespace vuora {
+
+/// The advertised addresses of one gateway.
+struct FleetMember {
+  GatewayAddresses addresses;
+  std::string peer_address;  // host:port, TCP, for other gateways.
+
+  bool operator==(const FleetMember&) const = default;
+};
+
+// The JSON form is the same in etcd, in the cache and in the admin API.
+[[nodiscard]] nlohmann::ordered_json describe_member(const FleetMember& member);
+[[nodiscard]] nlohmann::ordered_json describe_members(const std::vector<FleetMember>& members);
+/// Throws std::exception if a field is missing or an address is not host:port.
+[[nodiscard]] FleetMember parse_member(const nlohmann::ordered_json& description);
+
+}  // namespace vuora

@@ -1,0 +1,197 @@
+#include "platform/http/http_server.h"
+
+#include <fmt/core.h>
+#include <httplib.h>
+#include <openssl/crypto.h>
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "core/base/error.h"
+#include "platform/io/address.h"
+#include "platform/io/file.h"
+#include "platform/io/process_settings.h"
+#include "platform/io/socket_option.h"
+
+namespace vuora {
+namespace {
+
+/// Further connections wait in the kernel's listen queue.
+constexpr std::size_t kMaxConnectionCount = 64;
+/// The largest valid request is a token renewal of a few hundred bytes.
+constexpr std::size_t kMaxBodySize = 16'384;
+/// Bounds how long an idle connection occupies a thread and delays shutdown.
+constexpr std::chrono::seconds kSocketTimeout = 2s;
+constexpr std::size_t kMinTokenSize = 16;
+
+/// Runs each connection on a new thread, so that an idle server has none and a slow client delays no other.
+class ConnectionThreads final : public httplib::TaskQueue {
+ public:
+  void enqueue(std::function<void()> serve_connection) override {
+    const auto is_finished = [](const auto& task) { return task.wait_for(0s) == std::future_status::ready; };
+    while (std::erase_if(tasks_, is_finished) == 0 && tasks_.size() >= kMaxConnectionCount) tasks_.back().wait_for(5ms);
+    tasks_.push_back(std::async(std::launch::async, std::move(serve_connection)));
+  }
+
+  void shutdown() override { tasks_.clear(); }
+
+ private:
+  std::vector<std::future<void>> tasks_;
+};
+
+std::unique_ptr<httplib::Server> create_server(const HttpServerConfig& config) {
+  if (config.certificate_file.empty()) return std::make_unique<httplib::Server>();
+  auto server = std::make_unique<httplib::SSLServer>(config.certificate_file.c_str(), config.private_key_file.c_str());
+  // Loading does not detect a key of another algorithm than the certificate's.
+  if (!server->is_valid() || SSL_CTX_check_private_key(server->ssl_context()) != 1) {
+    throw InputError(fmt::format("cannot load the PEM certificate {} with the private key {}",
+                                 config.certificate_file.string(), config.private_key_file.string()));
+  }
+  return server;
+}
+
+/// Returns the expected Authorization header, which is empty without a `token_file`.
+std::string read_authorization(const std::filesystem::path& token_file) {
+  if (token_file.empty()) return "";
+  const std::string token = read_secret_file(token_file);
+  if (token.size() < kMinTokenSize) {
+    throw InputError(
+        fmt::format("the token in {} must have at least {} characters", token_file.string(), kMinTokenSize));
+  }
+  return "Bearer " + token;
+}
+
+/// Returns the key of the request's route, and the value of {id}.
+std::pair<std::string, std::string> split_route(const httplib::Request& request) {
+  std::string key = request.method + " " + request.path;
+  for (std::size_t start = key.find('/') + 1; start != 0; start = key.find('/', start) + 1) {
+    if (std::isdigit(static_cast<unsigned char>(key[start])) == 0) continue;
+    const std::string parameter = key.substr(start, key.find('/', start) - start);
+    return {key.replace(start, parameter.size(), "{id}"), parameter};
+  }
+  return {key, ""};
+}
+
+HttpResponse create_error_response(int status_code, const char* message) {
+  const nlohmann::json body{{"error", message}};
+  return {status_code, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n"};
+}
+
+/// Writes the result of `compute_response`, if it has one, or its exception. Returns whether it wrote anything.
+bool write_response(httplib::Response& output, const std::function<std::optional<HttpResponse>()>& compute_response) {
+  std::optional<HttpResponse> response;
+  try {
+    response = compute_response();
+  } catch (const HttpError& error) {
+    response = create_error_response(error.status_code, error.what());
+  } catch (const InputError& error) {
+    response = create_error_response(kHttpBadRequest, error.what());
+  } catch (const std::exception& error) {
+    response = create_error_response(kHttpInternalError, error.what());
+  }
+  if (!response) return false;
+  output.status = response->status_code;
+  output.set_content(response->body, response->content_type);
+  if (output.status == kHttpUnauthorized) output.set_header("WWW-Authenticate", "Bearer");
+  return true;
+}
+
+}  // namespace
+
+class HttpServer::Listener {
+ public:
+  Listener(const HttpServerConfig& config, HttpRoutes routes)
+      : routes_(std::move(routes)),
+        authorization_(read_authorization(config.token_file)),
+        server_(create_server(config)) {
+    configure_server();
+    bind_socket(config.bind_address);
+    thread_ = std::async(std::launch::async, [this] {
+      set_thread_name("http");
+      server_->listen_after_bind();
+    });
+  }
+
+  ~Listener() {
+    // httplib ignores a stop that precedes the start of its accept loop.
+    while (!server_->is_running()) {
+      if (thread_.wait_for(1ms) == std::future_status::ready) return;
+    }
+    server_->stop();
+  }
+
+ private:
+  void configure_server() {
+    server_->new_task_queue = [] { return new ConnectionThreads; };
+    server_->set_keep_alive_max_count(1).set_keep_alive_timeout(kSocketTimeout.count());
+    server_->set_read_timeout(kSocketTimeout).set_write_timeout(kSocketTimeout);
+    server_->set_payload_max_length(kMaxBodySize).set_tcp_nodelay(true);
+    // Runs before the body is read, so only an authorized request for a known route reaches the handler below.
+    server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
+      const bool is_handled = write_response(response, [&] {
+        check_headers(request);
+        return request.has_header("Content-Length") ? std::nullopt : std::optional(dispatch_request(request));
+      });
+      return is_handled ? httplib::Server::HandlerResponse::Handled : httplib::Server::HandlerResponse::Unhandled;
+    });
+    const auto handle_request = [this](const httplib::Request& request, httplib::Response& response) {
+      write_response(response, [&] { return dispatch_request(request); });
+    };
+    server_->Get(".*", handle_request).Post(".*", handle_request);
+  }
+
+  void bind_socket(const std::string& address) {
+    // Replaces httplib's SO_REUSEPORT, under which two gateways would share one port unnoticed.
+    server_->set_socket_options([this](int socket) {
+      set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+      socket_ = socket;
+    });
+    const auto [host, port] = split_address(format_address(resolve_address(address)));
+    check_system_call(server_->bind_to_port(host, port) ? 0 : -1, "bind " + address);
+    check_system_call(::listen(socket_, SOMAXCONN), "listen on " + address);  // httplib's backlog is 5.
+  }
+
+  void check_headers(const httplib::Request& request) const {
+    const auto route = routes_.find(split_route(request).first);
+    if (route == routes_.end() || request.path.find('{') != std::string::npos) {
+      throw HttpError(kHttpNotFound, "no route matches this method and path");
+    }
+    if (!route->second.is_public) authorize_request(request);
+    // httplib does not apply kMaxBodySize to chunked or compressed bodies.
+    if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding")) {
+      throw InputError("the body must have a Content-Length, and no Transfer-Encoding or Content-Encoding");
+    }
+  }
+
+  void authorize_request(const httplib::Request& request) const {
+    const std::string header = request.get_header_value("Authorization");
+    if (authorization_.empty() || header.size() != authorization_.size() ||
+        CRYPTO_memcmp(header.data(), authorization_.data(), header.size()) != 0) {
+      throw HttpError(kHttpUnauthorized, "the bearer token is missing or wrong");
+    }
+  }
+
+  [[nodiscard]] HttpResponse dispatch_request(const httplib::Request& request) const {
+    const auto [key, path_parameter] = split_route(request);
+    return routes_.at(key).handle_request(
+        {path_parameter, {request.params.begin(), request.params.end()}, request.body});
+  }
+
+  HttpRoutes routes_;
+  std::string authorization_;
+  std::unique_ptr<httplib::Server> server_;
+  int socket_ = -1;
+  std::future<void> thread_;
+};
+
+void validate_server_files(const HttpServerConfig& config) {
+  read_authorization(config.token_file);
+  create_server(config);
+}
+
+HttpServer::HttpServer(const HttpServerConfig& config, HttpRoutes routes)
+    : listener_(std::make_unique<Listener>(config, std::move(routes))) {}
+
+HttpServer::~HttpServer() = default;
+
+}  // namespace vuora

@@ -1,0 +1,61 @@
+#pragma once
+
+#include "core/protocol/stream_record.h"
+#include "platform/io/file_descriptor.h"
+
+namespace vuora {
+
+/// Records over a non-blocking TCP socket whose handshake is complete. The caller's event loop watches the socket and
+/// bounds get_unsent_size. Not thread-safe.
+class RecordStream {
+ public:
+  RecordStream(FileDescriptor socket, const ChannelSecrets& secrets, std::size_t max_body_size, BufferPool& pool);
+
+  [[nodiscard]] int get_socket() const { return socket_.get(); }
+
+  /// Seals `message` followed by `payload` straight into the output queue.
+  void queue_message(ByteView message, ByteView payload = {});
+  void queue_datagram(ByteView datagram);
+  /// Sends until the queue is empty or the socket is full. If the connection is broken, it discards the queue, and
+  /// receive_records reports the failure after the peer's last records.
+  void flush_output();
+  [[nodiscard]] std::size_t get_unsent_size() const { return unsent_size_; }
+  /// Removes the queued records of which no byte is sent, and returns their number. All must be datagrams.
+  std::size_t discard_unsent_datagrams();
+
+  /// Reads once into `scratch`, and calls `handle_record(StreamRecord)`, which must not destroy the stream, for each
+  /// completed record. Returns whether the read filled `scratch`, in which case more input may be waiting.
+  template <typename Handler>
+  bool receive_records(MutableByteView scratch, Handler handle_record) {
+    ByteView input = receive_bytes(scratch);
+    const bool is_full = input.size() == scratch.size();
+    last_read_size_ = input.size();
+    while (std::optional<StreamRecord> record = reader_.read_record(input)) handle_record(std::move(*record));
+    return is_full && !has_failed();
+  }
+
+  [[nodiscard]] std::size_t get_last_read_size() const { return last_read_size_; }
+
+  /// Returns whether receive_records met the end of the stream, a socket error or an invalid record.
+  [[nodiscard]] bool has_failed() const { return has_ended_ || has_invalid_record(); }
+  [[nodiscard]] bool has_invalid_record() const { return reader_.has_failed(); }
+
+  void list_hot_memory(PrefetchList& list) const { reader_.list_hot_memory(list); }
+
+ private:
+  [[nodiscard]] MutableByteView append_buffer(std::size_t size);
+  void remove_sent_bytes(std::size_t size);
+  [[nodiscard]] ByteView receive_bytes(MutableByteView scratch);
+
+  FileDescriptor socket_;
+  BufferPool* pool_;
+  RecordWriter writer_;
+  RecordReader reader_;
+  std::vector<PooledBuffer> output_queue_;
+  std::size_t output_offset_ = 0;  // The bytes of the first buffer that are already sent.
+  std::size_t unsent_size_ = 0;
+  std::size_t last_read_size_ = 0;
+  bool has_ended_ = false;
+};
+
+}  // namespace vuora

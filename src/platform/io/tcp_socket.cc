@@ -1,0 +1,67 @@
+#include "platform/io/tcp_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+
+#include <algorithm>
+
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/socket_option.h"
+
+namespace vuora {
+namespace {
+
+FileDescriptor open_tcp_socket(int family) {
+  FileDescriptor socket(
+      check_system_call(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open TCP socket"));
+  set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
+  return socket;
+}
+
+/// Where BBR is the system's default, it paces each frame and so delays it (journal/endpoint-loop.md).
+/// An unprivileged process may select CUBIC only if the system allows it, but Reno always.
+void select_unpaced_congestion_control([[maybe_unused]] int socket) {
+#ifdef __linux__
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+  }
+#endif
+}
+
+}  // namespace
+
+FileDescriptor open_tcp_listener(const SocketAddress& address) {
+  sockaddr_storage storage{};
+  const socklen_t length = encode_sockaddr(address, storage);
+  FileDescriptor socket = open_tcp_socket(storage.ss_family);
+  set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  const std::string operation = "listen on TCP address " + format_address(address);
+  check_system_call(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&storage), length), operation);
+  check_system_call(::listen(socket.get(), SOMAXCONN), operation);
+  return socket;
+}
+
+FileDescriptor start_tcp_connect(const SocketAddress& address) {
+  sockaddr_storage storage{};
+  const socklen_t length = encode_sockaddr(address, storage);
+  FileDescriptor socket = open_tcp_socket(storage.ss_family);
+  select_unpaced_congestion_control(socket.get());
+  const std::string operation = "connect to " + format_address(address);
+  const int result = ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&storage), length);
+  if (result < 0 && errno != EINPROGRESS) check_system_call(result, operation);
+  return socket;
+}
+
+bool wait_for_socket(int socket, short events, Timestamp deadline) {
+  pollfd request{.fd = socket, .events = events};
+  while (true) {
+    const Duration timeout = std::clamp<Duration>(deadline - get_monotonic_time(), 0s, 1h);
+    const auto timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
+    if (::poll(&request, 1, timeout_ms) > 0) return true;
+    if (timeout_ms == 0) return false;
+  }
+}
+
+}  // namespace vuora

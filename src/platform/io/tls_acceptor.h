@@ -1,0 +1,51 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/base/socket_address.h"
+#include "core/protocol/token.h"
+#include "platform/io/file_descriptor.h"
+
+namespace vuora {
+
+struct AcceptedConnection {
+  FileDescriptor socket;  // Non-blocking, with TCP_NODELAY. No byte after the handshake has been read.
+  SocketAddress peer_address;
+  TokenClaims claims;
+  ConnectionSecrets secrets;
+};
+
+struct HandshakeCounters {
+  std::uint64_t failed_count = 0;
+  std::uint64_t timeout_count = 0;
+  std::uint64_t evicted_count = 0;  // Closed, oldest first, to keep the pending handshakes within their limit.
+};
+
+struct HandshakeLimits {
+  /// Allows three retransmissions on a lossy link.
+  Duration timeout = 5s;
+  /// Holds a full gateway's primary and standby connections at once.
+  std::size_t max_pending_count = 2'048;
+};
+
+/// Listens for one role's connections and runs their TLS handshakes on a thread of its own.
+class TlsAcceptor {
+ public:
+  using KeyFinder = std::function<std::optional<ClusterKey>(std::uint32_t key_id)>;
+  using ConnectionHandler = std::function<void(AcceptedConnection)>;
+
+  /// Refuses tokens of another role. Both callbacks run on the acceptor's thread. Throws if `address` cannot be bound.
+  TlsAcceptor(const SocketAddress& address, Role role, KeyFinder find_key, ConnectionHandler handle_connection,
+              HandshakeLimits limits = {});
+  ~TlsAcceptor();
+
+  [[nodiscard]] SocketAddress get_address() const;
+  [[nodiscard]] HandshakeCounters get_counters() const;
+
+ private:
+  class Listener;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/base/socket_address.h"
+#include "core/protocol/token.h"
+#include "platform/io/file_descriptor.h"
+
+struct ssl_st;
+
+namespace vuora {
+
+/// The ALPN name of the protocol version.
+inline constexpr std::string_view kProtocolName = "vuora/1";
+
+VUORA_ENUM(HandshakeStatus, in_progress, complete, connection_closed, authentication_failed, version_mismatch);
+
+/// Either side of a TLS 1.3 handshake with an external pre-shared key and X25519. It only authenticates the peers and
+/// exports secrets. Stream records follow it on the socket, which it does not own.
+class TlsHandshake {
+ public:
+  /// Returns the cluster key for unauthenticated `claims`, or nothing to refuse them. It must not throw.
+  using KeySelector = std::function<std::optional<ClusterKey>(const TokenClaims& claims)>;
+
+  /// The connecting side.
+  TlsHandshake(int socket, Token token, std::string_view protocol_name = kProtocolName);
+  /// The accepting side.
+  TlsHandshake(int socket, KeySelector select_key);
+  TlsHandshake(const TlsHandshake&) = delete;
+  TlsHandshake& operator=(const TlsHandshake&) = delete;
+
+  /// Call once the non-blocking socket is connected, then whenever it is readable while the result is `in_progress`.
+  /// Reads no byte beyond the handshake, and never raises SIGPIPE.
+  [[nodiscard]] HandshakeStatus advance_handshake();
+
+  /// These two are valid once the handshake is complete.
+  [[nodiscard]] ConnectionSecrets export_secrets() const;
+  [[nodiscard]] const TokenClaims& get_claims() const { return token_.claims; }
+
+ private:
+  struct Callbacks;
+
+  explicit TlsHandshake(int socket);
+  [[nodiscard]] HandshakeStatus classify_result(int result) const;
+  [[nodiscard]] bool send_output();
+
+  int socket_;
+  Token token_;
+  ByteVector identity_;
+  KeySelector select_key_;
+  std::unique_ptr<ssl_st, void (*)(ssl_st*)> ssl_;
+};
+
+struct TlsConnection {
+  FileDescriptor socket;  // Non-blocking.
+  ConnectionSecrets secrets;
+};
+
+/// Connects and runs the handshake, blocking for at most `timeout`. Throws std::runtime_error with the cause.
+[[nodiscard]] TlsConnection connect_tls(const SocketAddress& address, const Token& token, Duration timeout,
+                                        std::string_view protocol_name = kProtocolName);
+
+}  // namespace vuora

@@ -1,0 +1,253 @@
+#include "platform/io/udp_socket.h"
+
+#include <netinet/in.h>
+#include <netinet/udp.h>
+
+// Needs struct timespec from the headers above.
+#include <linux/errqueue.h>
+#include <linux/sock_diag.h>
+
+#include <cstring>
+
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+#include "platform/io/socket_option.h"
+
+namespace vuora {
+namespace {
+
+/// Another peer's ICMP error fails one call even when the error queue had no room for it, so a call is repeated.
+constexpr int kMaxSendAttempts = 3;
+
+void set_buffer_size(int socket, int privileged_option, int option, int size) {
+  if (::setsockopt(socket, SOL_SOCKET, privileged_option, &size, sizeof(size)) != 0) {
+    set_socket_option(socket, SOL_SOCKET, option, size);
+  }
+}
+
+template <typename Value>
+Value read_control_value(const cmsghdr* control) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+  return value;
+}
+
+template <typename Value>
+void append_control_value(msghdr& header, int level, int type, const Value& value) {
+  auto* control = reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+  header.msg_controllen += CMSG_SPACE(sizeof(value));
+}
+
+void append_source_address(msghdr& header, const SocketAddress& source) {
+  if (source.ip_version == IpVersion::v4) {
+    in_pktinfo information{};
+    std::memcpy(&information.ipi_spec_dst, source.ip.data(), sizeof(in_addr));
+    append_control_value(header, IPPROTO_IP, IP_PKTINFO, information);
+  } else {
+    in6_pktinfo information{};
+    std::memcpy(&information.ipi6_addr, source.ip.data(), sizeof(in6_addr));
+    append_control_value(header, IPPROTO_IPV6, IPV6_PKTINFO, information);
+  }
+}
+
+/// Simultaneous readings of both clocks. The kernel stamps datagrams with the wall clock.
+struct ClockPair {
+  Timestamp monotonic_time;
+  WallTime wall_time;
+};
+
+ClockPair read_clock_pair() {
+  constexpr Duration kMaxReadInterval = 20us;  // A longer one means that the thread was preempted between the reads.
+  while (true) {
+    const Timestamp start_time = get_monotonic_time();
+    const WallTime wall_time = get_wall_time();
+    const Timestamp end_time = get_monotonic_time();
+    if (end_time - start_time < kMaxReadInterval) return {end_time, wall_time};
+  }
+}
+
+Timestamp convert_kernel_time(timespec kernel_time, const ClockPair& clocks) {
+  constexpr Duration kMaxAge = 60s;  // A negative or greater age means that the wall clock was stepped.
+  const Duration age = clocks.wall_time - WallTime{(kernel_time.tv_sec * 1s) + Duration{kernel_time.tv_nsec}};
+  return age < 0ns || age > kMaxAge ? clocks.monotonic_time : clocks.monotonic_time - age;
+}
+
+ReceivedSegments parse_message(mmsghdr& message, const ClockPair& clocks) {
+  msghdr& header = message.msg_hdr;
+  ReceivedSegments result{.bytes = {static_cast<std::uint8_t*>(header.msg_iov->iov_base), message.msg_len},
+                          .segment_size = message.msg_len,
+                          .source = decode_sockaddr(*static_cast<const sockaddr_storage*>(header.msg_name)),
+                          .arrival_time = clocks.monotonic_time};
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == SOL_UDP && control->cmsg_type == UDP_GRO) {
+      result.segment_size = read_control_value<int>(control);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_TIMESTAMPNS) {
+      result.arrival_time = convert_kernel_time(read_control_value<timespec>(control), clocks);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SO_RXQ_OVFL) {
+      result.drop_count = read_control_value<std::uint32_t>(control);
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+void configure_udp_socket(int socket, IpVersion ip_version, const UdpSocketOptions& options) {
+  set_buffer_size(socket, SO_RCVBUFFORCE, SO_RCVBUF, options.receive_buffer_bytes);
+  set_buffer_size(socket, SO_SNDBUFFORCE, SO_SNDBUF, options.send_buffer_bytes);
+  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set_socket_option(socket, SOL_SOCKET, SO_RXQ_OVFL, 1);
+  set_socket_option<int>(socket, SOL_SOCKET, SO_REUSEPORT, options.reuse_port);
+  set_socket_option<int>(socket, SOL_UDP, UDP_GRO, options.enable_gro);
+  // An IPv6 socket also carries IPv4, so it takes the options of both levels.
+  set_socket_option(socket, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_PROBE);
+  set_socket_option<int>(socket, IPPROTO_IP, IP_RECVERR, options.report_errors);
+  if (ip_version == IpVersion::v6) {
+    set_socket_option(socket, IPPROTO_IPV6, IPV6_MTU_DISCOVER, IPV6_PMTUDISC_PROBE);
+    set_socket_option<int>(socket, IPPROTO_IPV6, IPV6_RECVERR, options.report_errors);
+  }
+}
+
+FileDescriptor open_udp_socket(const SocketAddress& address, const UdpSocketOptions& options) {
+  sockaddr_storage storage{};
+  const socklen_t length = encode_sockaddr(address, storage);
+  FileDescriptor socket(
+      check_system_call(::socket(storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open UDP socket"));
+  configure_udp_socket(socket.get(), address.ip_version, options);
+  const std::string operation = "bind UDP address " + format_address(address);
+  check_system_call(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&storage), length), operation);
+  return socket;
+}
+
+SocketBufferSizes get_buffer_sizes(int socket) {
+  // The kernel doubles the requested size to cover its own bookkeeping.
+  return {.receive_bytes = get_socket_option<int>(socket, SOL_SOCKET, SO_RCVBUF) / 2,
+          .send_bytes = get_socket_option<int>(socket, SOL_SOCKET, SO_SNDBUF) / 2};
+}
+
+std::uint32_t get_socket_drop_count(int socket) {
+  using MemoryInfo = std::array<std::uint32_t, SK_MEMINFO_VARS>;
+  return get_socket_option<MemoryInfo>(socket, SOL_SOCKET, SO_MEMINFO)[SK_MEMINFO_DROPS];
+}
+
+std::size_t drain_error_queue(int socket) {
+  std::size_t icmp_error_count = 0;
+  while (true) {
+    alignas(cmsghdr) std::array<char, 256> control_buffer{};
+    msghdr header{.msg_control = control_buffer.data(), .msg_controllen = control_buffer.size()};
+    if (::recvmsg(socket, &header, MSG_ERRQUEUE | MSG_DONTWAIT) < 0) return icmp_error_count;
+    for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr; control = CMSG_NXTHDR(&header, control)) {
+      const bool is_error = (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_RECVERR) ||
+                            (control->cmsg_level == IPPROTO_IPV6 && control->cmsg_type == IPV6_RECVERR);
+      if (is_error && read_control_value<sock_extended_err>(control).ee_origin != SO_EE_ORIGIN_LOCAL) {
+        ++icmp_error_count;
+      }
+    }
+  }
+}
+
+UdpReceiver::UdpReceiver(std::size_t batch_size, std::size_t buffer_size)
+    : storage_(batch_size * buffer_size), slots_(batch_size), headers_(batch_size) {
+  for (std::size_t index = 0; index < batch_size; ++index) {
+    Slot& slot = slots_[index];
+    slot.buffer = {.iov_base = &storage_[index * buffer_size], .iov_len = buffer_size};
+    headers_[index].msg_hdr = {.msg_name = &slot.source,
+                               .msg_namelen = sizeof(slot.source),
+                               .msg_iov = &slot.buffer,
+                               .msg_iovlen = 1,
+                               .msg_control = slot.control.data(),
+                               .msg_controllen = sizeof(slot.control)};
+  }
+}
+
+std::span<const ReceivedSegments> UdpReceiver::receive_batch(int socket) {
+  const auto receive_messages = [&] {
+    return ::recvmmsg(socket, headers_.data(), headers_.size(), MSG_DONTWAIT, nullptr);
+  };
+  int message_count = receive_messages();
+  if (message_count < 0 && errno != EAGAIN) message_count = receive_messages();
+  results_.clear();
+  if (message_count <= 0) return results_;
+  const ClockPair clocks = read_clock_pair();
+  for (mmsghdr& message : std::span(headers_).first(message_count)) {
+    results_.push_back(parse_message(message, clocks));
+    message.msg_hdr.msg_namelen = sizeof(Slot::source);
+    message.msg_hdr.msg_controllen = sizeof(Slot::control);
+  }
+  return results_;
+}
+
+void UdpSender::send_batch(int socket, std::span<OutgoingSegments> batch) {
+  while (!batch.empty()) {
+    build_messages(batch);
+    batch = send_messages(socket, batch);
+    if (batch.empty()) return;
+    // An invalid destination also gives EINVAL, so GSO stays off only if the same datagrams are accepted without it.
+    is_gso_enabled_ = false;
+    build_messages(batch.first(1));
+    send_messages(socket, batch.first(1));
+    is_gso_enabled_ = batch.front().accepted_count == 0;
+    batch = batch.subspan(1);
+  }
+}
+
+void UdpSender::build_messages(std::span<OutgoingSegments> batch) {
+  slots_.clear();
+  for (OutgoingSegments& segments : batch) {
+    segments.accepted_count = 0;
+    const std::size_t message_size = is_gso_enabled_ ? segments.bytes.size() : segments.segment_size;
+    for (std::size_t index = 0; index < count_segments(segments.bytes.size(), message_size); ++index) {
+      const ByteView bytes = get_segment(segments.bytes, message_size, index);
+      slots_.push_back({.owner = &segments, .buffer = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}});
+    }
+  }
+  headers_.clear();
+  for (Slot& slot : slots_) {
+    msghdr header{.msg_name = &slot.destination,
+                  .msg_namelen = encode_sockaddr(slot.owner->destination, slot.destination),
+                  .msg_iov = &slot.buffer,
+                  .msg_iovlen = 1,
+                  .msg_control = slot.control.data()};
+    const OutgoingSegments& segments = *slot.owner;
+    if (slot.buffer.iov_len > segments.segment_size) {
+      append_control_value(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(segments.segment_size));
+    }
+    if (segments.source != nullptr && segments.source->ip_version == segments.destination.ip_version) {
+      append_source_address(header, *segments.source);
+    }
+    headers_.push_back({.msg_hdr = header});
+  }
+}
+
+std::span<OutgoingSegments> UdpSender::send_messages(int socket, std::span<OutgoingSegments> batch) {
+  int failed_attempt_count = 0;
+  for (std::size_t index = 0; index < slots_.size();) {
+    const int sent_count = send_call_(socket, &headers_[index], headers_.size() - index, MSG_DONTWAIT);
+    if (sent_count > 0) {
+      for (const Slot& slot : std::span(slots_).subspan(index, sent_count)) {
+        slot.owner->accepted_count += count_segments(slot.buffer.iov_len, slot.owner->segment_size);
+      }
+      index += sent_count;
+      failed_attempt_count = 0;
+      continue;
+    }
+    OutgoingSegments* const failed_segments = slots_[index].owner;
+    if (errno == EAGAIN || errno == ENOBUFS) break;
+    if ((errno == EIO || errno == EINVAL) && slots_[index].buffer.iov_len > failed_segments->segment_size) {
+      return batch.subspan(failed_segments - batch.data());
+    }
+    const std::size_t drained_count = drain_error_queue(socket);
+    icmp_error_count_ += drained_count;
+    if (drained_count == 0 && ++failed_attempt_count == kMaxSendAttempts) {
+      while (index < slots_.size() && slots_[index].owner == failed_segments) ++index;
+      failed_attempt_count = 0;
+    }
+  }
+  return {};
+}
+
+}  // namespace vuora

@@ -1,0 +1,82 @@
+#include "core/ledger/connection_history.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "core/ledger/random_entries.h"
+
+namespace vuora {
+namespace {
+
+ConnectionHistory make_history(const std::vector<LedgerEntry>& entries) {
+  ConnectionHistory history;
+  for (const LedgerEntry& entry : entries) history.add_entry(entry);
+  return history;
+}
+
+void expect_invariants(const LedgerTotals& totals) {
+  using Counters = std::array<std::int64_t, sizeof(LedgerTotals) / sizeof(std::int64_t)>;
+  EXPECT_GE(std::ranges::min(std::bit_cast<Counters>(totals)), 0);
+  EXPECT_EQ(totals.sent,
+            totals.delivered + sum_causes(totals.recovered) + sum_causes(totals.dropped) + totals.in_flight);
+}
+
+TEST(ConnectionHistoryTest, ArbitraryRecordsKeepTheInvariantsInAnyMergeOrder) {
+  for (std::uint64_t seed = 0; seed < 5'000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    std::vector<LedgerEntry> entries(1 + (seed % 12));
+    std::ranges::generate(entries, [&] { return draw_entry(random); });
+    const ConnectionHistory history = make_history(entries);
+    std::ranges::shuffle(entries, random);
+    EXPECT_EQ(make_history(entries).get_entries(), history.get_entries());
+
+    LedgerTotals sum;
+    for (const auto& [minute, totals] : history.compute_minute_totals()) {
+      expect_invariants(totals);
+      sum += totals;
+    }
+    EXPECT_EQ(sum, derive_totals(history.get_latest_entry()));
+    EXPECT_EQ(sum.in_flight, Traffic{});
+  }
+}
+
+TEST(ConnectionHistoryTest, HandoverCannotOutrankTheGatewaysFinalRecord) {
+  const LedgerEntry final_entry = make_entry(make_closed_record(100), RecordOrigin::final);
+  const LedgerEntry handover = make_entry(make_closed_record(999), RecordOrigin::handover);
+  EXPECT_EQ(make_history({final_entry, handover}).get_latest_entry(), final_entry);
+}
+
+TEST(ConnectionHistoryTest, HandoverWithAHigherVersionCannotEraseTraffic) {
+  GatewayRecord forged_record = make_closed_record(1);
+  forged_record.version = 1'000'000;
+  const ConnectionHistory history = make_history(
+      {make_entry(make_gateway_record(100), RecordOrigin::live), make_entry(forged_record, RecordOrigin::handover)});
+  EXPECT_EQ(derive_totals(history.get_latest_entry()).sent, make_traffic(100));
+}
+
+TEST(ConnectionHistoryTest, LiveRecordEndsWhenItIsNoLongerRefreshed) {
+  const ConnectionHistory history = make_history({make_entry(make_gateway_record(100), RecordOrigin::live)});
+  EXPECT_EQ(derive_totals(history.get_latest_entry(kFirstMinute + 2min)).in_flight, make_traffic(100));
+  const LedgerTotals totals = derive_totals(history.get_latest_entry(kFirstMinute + 4min));
+  EXPECT_EQ(totals.dropped[DropCause::unknown], make_traffic(100));
+  EXPECT_EQ(totals.incomplete_record_count, 1);
+}
+
+TEST(ConnectionHistoryTest, LateAcknowledgmentCorrectsThePreviousMinute) {
+  const std::vector<MinuteTotals> minutes =
+      make_history(
+          {make_entry(make_gateway_record(100, make_counters(95, 90)), RecordOrigin::live),
+           make_entry(make_gateway_record(200, make_counters(200, 198)), RecordOrigin::final, kFirstMinute + 1min)})
+          .compute_minute_totals();
+  ASSERT_EQ(minutes.size(), 2);
+  EXPECT_EQ(minutes[0].totals.delivered, make_traffic(90));
+  EXPECT_EQ(minutes[0].totals.dropped[DropCause::network_loss], make_traffic(2));
+  EXPECT_EQ(minutes[0].totals.move_counts[MoveCause::session_start], 1);
+  EXPECT_EQ(minutes[1].totals, (LedgerTotals{.sent = make_traffic(108), .delivered = make_traffic(108)}));
+}
+
+}  // namespace
+}  // namespace vuora

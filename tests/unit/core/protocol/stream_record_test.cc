@@ -1,0 +1,100 @@
+#include "core/protocol/stream_record.h"
+
+#include <gtest/gtest.h>
+
+#include "support/random_bytes.h"
+
+namespace vuora {
+namespace {
+
+constexpr Secret kRecordSecret{4, 5, 6};
+constexpr std::size_t kMaxBodySize = 70'000;
+
+class StreamRecordTest : public testing::Test {
+ protected:
+  using Records = std::vector<std::pair<RecordType, ByteVector>>;
+
+  void write_record(RecordType type, std::size_t size) {
+    const ByteView body = written_.emplace_back(type, generate_bytes(size, generator_)).second;
+    const std::size_t offset = stream_.size();
+    if (type == RecordType::message) {
+      stream_.resize(offset + RecordWriter::get_message_record_size(size));
+      const std::size_t message_size = generator_() % (size + 1);
+      writer_.write_message(body.first(message_size), body.subspan(message_size), std::span(stream_).subspan(offset));
+    } else {
+      stream_.resize(offset + kRecordHeaderSize + size);
+      RecordWriter::write_datagram(body, std::span(stream_).subspan(offset));
+    }
+  }
+
+  Records read_records(std::size_t max_read_size = 1'000) {
+    RecordReader reader(kRecordSecret, kMaxBodySize, pool_);
+    Records records;
+    for (ByteView remaining = stream_; !remaining.empty();) {
+      ByteView input = remaining.first(std::min(remaining.size(), 1 + (generator_() % max_read_size)));
+      remaining = remaining.subspan(input.size());
+      while (const auto record = reader.read_record(input)) {
+        const ByteView body = record->body.get_bytes();
+        records.emplace_back(record->type, ByteVector(body.begin(), body.end()));
+      }
+    }
+    has_failed_ = reader.has_failed();
+    return records;
+  }
+
+  std::mt19937 generator_{1};
+  BufferPool pool_;
+  RecordWriter writer_{kRecordSecret};
+  ByteVector stream_;
+  Records written_;
+  bool has_failed_ = false;
+};
+
+TEST_F(StreamRecordTest, ReadsRecordsHoweverReadsSplitThem) {
+  for (const std::size_t size : {1, 15, 16, 17, 1'200, 4'097, 70'000, 0}) {
+    write_record(RecordType::message, size);
+    write_record(RecordType::datagram, size);
+  }
+  for (const std::size_t max_read_size : {1, 7, 300, 1'000, 5'000, 1'000'000}) {
+    EXPECT_EQ(read_records(max_read_size), written_) << "max_read_size " << max_read_size;
+    EXPECT_FALSE(has_failed_);
+  }
+}
+
+TEST_F(StreamRecordTest, ContinuesAcrossKeyUpdate) {
+  for (int count = 0; count < 66'000; ++count) write_record(RecordType::message, 1);
+  EXPECT_EQ(read_records(), written_);
+}
+
+TEST_F(StreamRecordTest, DeliversNothingAfterModifiedByte) {
+  write_record(RecordType::message, 20);
+  const std::size_t record_size = stream_.size();
+  write_record(RecordType::message, kMaxBodySize);
+  for (std::size_t index = 0; index < record_size; ++index) {
+    stream_[index] ^= 0x80;
+    EXPECT_TRUE(read_records().empty() && has_failed_) << "index " << index;
+    stream_[index] ^= 0x80;
+  }
+}
+
+TEST_F(StreamRecordTest, RefusesReplayedRecord) {
+  write_record(RecordType::message, 20);
+  const ByteVector record = stream_;
+  stream_.insert(stream_.end(), record.begin(), record.end());
+  EXPECT_EQ(read_records(), written_);
+  EXPECT_TRUE(has_failed_);
+}
+
+TEST_F(StreamRecordTest, RefusesOversizedRecordFromItsHeader) {
+  write_record(RecordType::message, kMaxBodySize + 1);
+  stream_.resize(kRecordHeaderSize);
+  EXPECT_TRUE(read_records().empty() && has_failed_);
+}
+
+TEST_F(StreamRecordTest, RefusesMessageShorterThanTag) {
+  stream_ = {0x40, 0, 0, 0, kAeadTagSize - 1};
+  EXPECT_TRUE(read_records().empty() && has_failed_);
+}
+
+}  // namespace
+}  // namespace vuora

@@ -1,0 +1,62 @@
+#include "core/protocol/token.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/error.h"
+
+namespace vuora {
+namespace {
+
+constexpr ClusterKey kKey{.key_id = 7, .secret = {1, 2, 3}};
+
+TokenClaims create_claims() {
+  return {.session_id = 42,
+          .account = "acme",
+          .weight = 3,
+          .issue_time = WallTime{std::chrono::years{55}},
+          .expiry_time = WallTime{std::chrono::years{100}}};
+}
+
+TEST(TokenTest, ParsesItsTextWithSurroundingWhiteSpace) {
+  const Token token = issue_token(kKey, create_claims());
+  const Token parsed = parse_token("\xEF\xBB\xBF " + format_token(token) + "\r\n").value_or(Token{});
+  EXPECT_EQ(parsed.claims, token.claims);
+  EXPECT_EQ(parsed.claims.key_id, kKey.key_id);
+  EXPECT_TRUE(verify_token(kKey, parsed));
+  EXPECT_FALSE(verify_token({.key_id = kKey.key_id, .secret = {9}}, parsed));
+}
+
+TEST(TokenTest, RefusesEveryModificationAndTruncation) {
+  const std::string text = format_token(issue_token(kKey, create_claims()));
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    std::string modified = text;
+    modified[index] = text[index] == '0' ? '1' : '0';
+    const std::optional<Token> token = parse_token(modified);
+    EXPECT_FALSE(token && verify_token(kKey, *token)) << "index " << index;
+    EXPECT_FALSE(parse_token(text.substr(0, index))) << "index " << index;
+  }
+}
+
+TEST(TokenTest, AuthenticatesTheAdmissionTime) {
+  Token token = issue_token(kKey, create_claims());
+  token.claims.admission_time = token.claims.issue_time + 1h;
+  EXPECT_FALSE(verify_token(kKey, token));
+  const Token parsed = parse_token(format_token(issue_token(kKey, token.claims))).value_or(Token{});
+  EXPECT_EQ(parsed.claims, token.claims);
+  EXPECT_TRUE(verify_token(kKey, parsed));
+}
+
+TEST(TokenTest, RefusesClaimsOutOfRange) {
+  std::vector<TokenClaims> invalid_claims(4, create_claims());
+  invalid_claims[0].weight = 0;
+  invalid_claims[1].weight = kMaxWeight + 1;
+  invalid_claims[2].account.resize(kMaxAccountSize + 1, 'a');
+  invalid_claims[3].expiry_time = invalid_claims[3].issue_time - 1s;
+  for (const TokenClaims& claims : invalid_claims) {
+    EXPECT_THROW(std::ignore = issue_token(kKey, claims), InputError);
+    EXPECT_FALSE(decode_claims(encode_claims(claims)));
+  }
+}
+
+}  // namespace
+}  // namespace vuora

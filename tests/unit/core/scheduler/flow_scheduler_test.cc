@@ -1,0 +1,167 @@
+#include "core/scheduler/flow_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace vuora {
+namespace {
+
+/// Drives one scheduler per shard on a 1 Gbps uplink. The parameter is the shard count.
+class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
+ protected:
+  struct ModelFlow {
+    std::size_t shard_index = 0;
+    std::uint32_t weight = 1;
+    WireBytes backlog;
+    WireBytes sent;
+    bool is_speculative = false;
+    bool exceeds_share = false;
+  };
+
+  void SetUp() override {
+    for (std::size_t index = 0; index < GetParam(); ++index) schedulers_.emplace_back(uplink_, index);
+  }
+
+  FlowId add_flow(std::uint32_t weight, WireBytes backlog = {1'000'000'000'000}) {
+    // Most flows are on shard 0, so that equal shard rates would be unfair.
+    flows_.push_back(
+        {.shard_index = random_() % 2 == 0 ? 0 : random_() % GetParam(), .weight = weight, .backlog = backlog});
+    schedulers_[flows_.back().shard_index].synchronize_uplink(now_, now_);
+    update_flow(flows_.size() - 1);
+    return flows_.size() - 1;
+  }
+
+  void update_flow(FlowId flow_id, FlowActivity activity = FlowActivity::ready) {
+    const ModelFlow& flow = flows_[flow_id];
+    schedulers_[flow.shard_index].update_flow(flow_id,
+                                              {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
+                                               .is_speculative = flow.is_speculative,
+                                               .exceeds_share = flow.exceeds_share,
+                                               .weight = flow.weight,
+                                               .backlog = flow.backlog});
+  }
+
+  void run_for(Duration duration) {
+    for (ModelFlow& flow : flows_) flow.sent = {};
+    for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += 25us) {
+      FlowScheduler& scheduler = schedulers_[random_() % GetParam()];
+      scheduler.synchronize_uplink(now_, now_);
+      std::vector<FlowId> served_flow_ids;
+      while (const std::optional<Turn> turn = scheduler.take_turn()) {
+        ModelFlow& flow = flows_[turn->flow_id];
+        const WireBytes size = std::min(flow.backlog, uplink_.get_max_turn_size());
+        flow.backlog -= size;
+        flow.sent += size;
+        scheduler.charge_turn(*turn, size, flow.backlog.count > 0);
+        served_flow_ids.push_back(turn->flow_id);
+      }
+      for (const FlowId flow_id : served_flow_ids) update_flow(flow_id);
+      scheduler.synchronize_uplink(now_, now_);
+    }
+  }
+
+  Timestamp now_{1s};
+  SharedUplink uplink_{{.uplink_rate = WireRate::from_mbps(1'000)}, GetParam(), now_};
+  std::mt19937 random_{11};
+  std::vector<FlowScheduler> schedulers_;
+  std::vector<ModelFlow> flows_;
+};
+
+TEST_P(FlowSchedulerTest, SplitsPacingRateByWeightInEverySecond) {
+  std::uint32_t total_weight = 0;
+  for (const std::uint32_t weight : {1, 1, 1, 1, 2, 3, 3, 6, 20}) {
+    add_flow(weight);
+    total_weight += weight;
+  }
+  for (int second = 0; second < 3; ++second) {
+    run_for(1s);
+    for (const ModelFlow& flow : flows_) {
+      const double expected_mbps = 960.0 * flow.weight / total_weight;
+      EXPECT_NEAR((flow.sent / Duration{1s}).to_mbps(), expected_mbps, expected_mbps * 0.02);
+    }
+  }
+}
+
+TEST_P(FlowSchedulerTest, DebtSplitWithStaleDemandsStarvesNoLightFlow) {
+  const WireRate offered_rate = WireRate::from_mbps(200);
+  uplink_.set_demands(0, std::vector<FlowDemand>(10, {.rate = offered_rate, .offered_rate = offered_rate}), {});
+  for (int index = 0; index < 13; ++index) flows_[add_flow(1)].exceeds_share = true;
+  run_for(100ms);
+  now_ += 40ms;
+  run_for(50ms);
+  const FlowId light_flow_id = add_flow(1, WireBytes{100'000});
+  run_for(40ms);  // Each of its four turns waits 4 ms for a lookahead, and 4 ms for the turns that were due earlier.
+  EXPECT_EQ(flows_[light_flow_id].backlog.count, 0);
+}
+
+TEST_P(FlowSchedulerTest, SmallFrameOvertakesBackloggedFlows) {
+  for (int index = 0; index < 50; ++index) add_flow(1);
+  for (int trial = 0; trial < 50; ++trial) {
+    run_for(7ms);
+    const FlowId light_flow_id = add_flow(1, WireBytes{10'000});
+    run_for(700us);
+    ASSERT_EQ(flows_[light_flow_id].backlog.count, 0);
+  }
+}
+
+TEST_P(FlowSchedulerTest, OverloadedFlowMakesUpBriefHoldByItsPath) {
+  const FlowId held_flow_id = add_flow(1);
+  const FlowId other_flow_id = add_flow(1);
+  flows_[held_flow_id].exceeds_share = true;
+  run_for(10ms);
+  WireBytes deficit;
+  for (int hold_index = 0; hold_index < 50; ++hold_index) {
+    for (const auto& [activity, duration] : {std::pair{FlowActivity::path_held, 1ms}, {FlowActivity::ready, 5ms}}) {
+      update_flow(held_flow_id, activity);
+      run_for(duration);
+      deficit += flows_[other_flow_id].sent - flows_[held_flow_id].sent;
+    }
+  }
+  EXPECT_LT(deficit.count, 200'000);
+}
+
+TEST_P(FlowSchedulerTest, FlowHeldByItsPathEarnsNoLastingCredit) {
+  const FlowId held_flow_id = add_flow(1);
+  const FlowId other_flow_id = add_flow(1);
+  update_flow(held_flow_id, FlowActivity::path_held);
+  run_for(1s);
+  EXPECT_EQ(flows_[held_flow_id].sent.count, 0);
+  update_flow(held_flow_id);
+  run_for(100ms);
+  EXPECT_NEAR(flows_[held_flow_id].sent.count, flows_[other_flow_id].sent.count, 100'000);
+}
+
+TEST_P(FlowSchedulerTest, UrgentTrafficGoesFirstWhileBalanceIsSpent) {
+  const FlowId flow_id = add_flow(1);
+  run_for(100ms);
+  FlowScheduler& scheduler = schedulers_[flows_[flow_id].shard_index];
+  scheduler.update_flow(flow_id, {.activity = FlowActivity::ready, .has_urgent_traffic = true});
+  EXPECT_TRUE(scheduler.take_turn().value_or(Turn{}).is_urgent);
+}
+
+TEST_P(FlowSchedulerTest, KeepsDebtWhileSocketsAreReadAfterStall) {
+  const Timestamp scheduled_time = now_;
+  now_ += 40ms;
+  schedulers_[0].synchronize_uplink(scheduled_time, now_);
+  run_for(1ms);
+  add_flow(1);
+  run_for(1ms);
+  EXPECT_NEAR(to_milliseconds(uplink_.get_status().debt / uplink_.get_pacing_rate()), 40, 2);
+}
+
+TEST_P(FlowSchedulerTest, SpeculativeFrameLeavesCreditForTheNextFrame) {
+  for (int index = 0; index < 10; ++index) add_flow(1);
+  flows_[0].is_speculative = true;
+  run_for(50ms);
+  EXPECT_NEAR(flows_[1].sent.count - flows_[0].sent.count, 72'000, 32'000);
+  const WireBytes deficit = flows_[1].sent - flows_[0].sent;
+  flows_[0].is_speculative = false;
+  run_for(50ms);
+  EXPECT_NEAR(flows_[0].sent.count - flows_[1].sent.count, deficit.count, 32'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, FlowSchedulerTest, testing::Values(1, 2, 4));
+
+}  // namespace
+}  // namespace vuora

@@ -1,0 +1,158 @@
+#include "core/session/endpoint/fake_fleet.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "core/base/overloaded.h"
+#include "core/protocol/codec.h"
+
+namespace vuora {
+namespace {
+
+void close_connections(FakeGateway& gateway, const Close& close) {
+  if (gateway.client && gateway.client->checkpoint.identity.epoch != 0) {
+    GatewayRecord& record = gateway.client->checkpoint;
+    record.is_closed = true;
+    gateway.outbox.emplace_back(FinalCheckpoint{record});
+    // The client reconnects as a standby.
+    record = {
+        .identity = {.connection_id = record.identity.connection_id + 100, .gateway_id = record.identity.gateway_id}};
+  }
+  gateway.outbox.emplace_back(close);
+}
+
+void answer_session_end(FakeGateway& gateway, const PeerMessage& peer_message) {
+  const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>().value();
+  const auto* end = std::get_if<SessionEnd>(&message);
+  if (end == nullptr) return;
+  gateway.end_index = end->end_index;
+  const ClientToDesktop answer = ClientEnd{gateway.client.value().instance_id};
+  gateway.outbox.emplace_back(PeerMessage{PeerChannel::reliable, gateway.encoder.encode_message(answer)});
+}
+
+}  // namespace
+
+FakeFleet::FakeFleet(GatewayId gateway_count) : gateways_(gateway_count) {
+  for (GatewayId gateway_id = 0; gateway_id < gateway_count; ++gateway_id) {
+    gateways_[gateway_id].client = {
+        .instance_id = 1, .checkpoint = {.identity = {.connection_id = gateway_id + 1, .gateway_id = gateway_id}}};
+  }
+}
+
+std::vector<GatewayAddresses> FakeFleet::list_addresses() const {
+  std::vector<GatewayAddresses> addresses;
+  for (GatewayId gateway_id = 0; gateway_id < gateways_.size(); ++gateway_id) {
+    addresses.push_back({gateway_id, std::to_string(gateway_id)});
+  }
+  return addresses;
+}
+
+void FakeFleet::run_session(DesktopSession& session, Duration duration) {
+  for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+    if (now_ >= session.get_next_timeout()) session.handle_timeout(now_);
+    for (GatewayId gateway_id = 0; gateway_id < gateways_.size(); ++gateway_id) run_gateway(gateway_id, session);
+  }
+}
+
+void FakeFleet::open_link(LinkId link_id, const std::string& address, const Token& /*token*/) {
+  FakeGateway& gateway = get_gateway(std::stoi(address));
+  ++gateway.dial_count;
+  if (gateway.link_id != 0) return;  // A parallel dial is never answered.
+  gateway.link_id = link_id;
+  gateway.is_handshake_complete = false;
+  gateway.heartbeat_time.reset();
+}
+
+void FakeFleet::close_link(LinkId link_id) {
+  if (find_gateway_id(link_id) == gateways_.size()) return;
+  FakeGateway& gateway = get_gateway(find_gateway_id(link_id));
+  gateway.link_id = 0;
+  gateway.inbox.clear();
+  gateway.outbox.clear();
+}
+
+void FakeFleet::send_stream_message(LinkId link_id, ByteView message, ByteView payload) {
+  ByteVector& record = get_gateway(find_gateway_id(link_id)).inbox.emplace_back(message.begin(), message.end());
+  record.insert(record.end(), payload.begin(), payload.end());
+}
+
+std::size_t FakeFleet::get_unsent_size(LinkId link_id) const {
+  std::size_t size = 0;
+  for (const ByteVector& record : gateways_.at(find_gateway_id(link_id)).inbox) size += record.size();
+  return size;
+}
+
+void FakeFleet::send_datagram(LinkId /*link_id*/, ByteView /*datagram*/, bool /*is_tunnelled*/) {
+  throw std::logic_error("a desktop must not send a datagram");
+}
+
+GatewayId FakeFleet::find_gateway_id(LinkId link_id) const {
+  return static_cast<GatewayId>(std::ranges::find(gateways_, link_id, &FakeGateway::link_id) - gateways_.begin());
+}
+
+void FakeFleet::run_gateway(GatewayId gateway_id, DesktopSession& session) {
+  FakeGateway& gateway = get_gateway(gateway_id);
+  const LinkId link_id = gateway.link_id;
+  if (link_id == 0 || gateway.is_paused) return;
+  if (gateway.link_error) {
+    session.handle_link_failed(link_id, *gateway.link_error, now_);
+    return;
+  }
+  if (!std::exchange(gateway.is_handshake_complete, true)) session.handle_link_opened(link_id, {}, now_);
+  for (const ByteVector& record : std::exchange(gateway.inbox, {})) handle_record(gateway_id, record);
+  for (const GatewayToDesktop& message : std::exchange(gateway.outbox, {})) {
+    if (gateway.link_id == link_id) session.handle_stream_message(link_id, Encoder().encode_message(message), now_);
+  }
+}
+
+void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
+  FakeGateway& gateway = get_gateway(gateway_id);
+  Decoder decoder(record);
+  const Overloaded handle_message{[&](const Hello& /*hello*/) {
+                                    gateway.outbox.emplace_back(Welcome{gateway_id});
+                                    gateway.outbox.emplace_back(Membership{1, list_addresses()});
+                                  },
+                                  [&](const DesktopHeartbeat& heartbeat) {
+                                    gateway.heartbeat_time = heartbeat.desktop_time;
+                                    send_update(gateway);
+                                  },
+                                  [&](const FrameHeader& header) {
+                                    gateway.heartbeat_time = header.heartbeat.desktop_time;
+                                    gateway.frames.push_back(decoder.decode_value<FrameDescriptor>().value());
+                                    send_update(gateway);
+                                  },
+                                  [&](const Activate& activation) {
+                                    gateway.activations.push_back(activation);
+                                    if (gateway.availability != Availability::full) {
+                                      gateway.client.value().checkpoint.identity.epoch = activation.epoch;
+                                    }
+                                    send_update(gateway);
+                                  },
+                                  [&](const LedgerHandover& handover) {
+                                    std::ranges::copy(handover.gateway_records,
+                                                      std::back_inserter(gateway.stored_records));
+                                    gateway.outbox.emplace_back(LedgerReceipt{handover.handover_id});
+                                  },
+                                  [&](const DetachClient& detachment) {
+                                    gateway.detachments.push_back(detachment);
+                                    gateway.client.reset();
+                                  },
+                                  [&](const LossNotice& notice) { gateway.notices.push_back(notice); },
+                                  [&](const PeerMessage& message) { answer_session_end(gateway, message); },
+                                  [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
+                                  [&](const Close& close) { close_connections(gateway, close); },
+                                  [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};
+  std::visit(handle_message, decoder.decode_value<DesktopToGateway>().value());
+}
+
+void FakeFleet::send_update(FakeGateway& gateway) const {
+  SessionUpdate update{.echoed_desktop_time = gateway.heartbeat_time,
+                       .gateway_time = now_ + kClockOffset,
+                       .availability = gateway.availability,
+                       .answered_epoch = gateway.activations.empty() ? 0 : gateway.activations.back().epoch,
+                       .client = gateway.client};
+  if (update.client) update.client->instance_age += now_.time_since_epoch();
+  gateway.outbox.emplace_back(update);
+}
+
+}  // namespace vuora

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "core/protocol/codec.h"
+#include "core/protocol/frame.h"
+#include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/peer_messages.h"
+
+namespace vuora {
+
+/// One gateway as a desktop sees it, with a client attached.
+struct FakeGateway {
+  bool is_paused = false;
+  std::optional<LinkError> link_error;
+  Availability availability = Availability::available;
+  std::optional<AttachedClient> client;  // `instance_age` is the age at time 0.
+  std::deque<GatewayToDesktop> outbox;
+  Encoder encoder;  // Owns the payload of a PeerMessage in `outbox`.
+
+  int dial_count = 0;
+  std::vector<Activate> activations;
+  std::vector<FrameDescriptor> frames;
+  std::vector<LossNotice> notices;
+  std::vector<std::uint64_t> cursor_indexes;
+  std::vector<GatewayRecord> stored_records;
+  std::vector<DetachClient> detachments;
+  std::optional<FrameIndex> end_index;
+  int renewal_count = 0;
+
+  LinkId link_id = 0;
+  bool is_handshake_complete = false;
+  std::deque<ByteVector> inbox;
+  std::optional<Timestamp> heartbeat_time;
+};
+
+/// Drives a DesktopSession on a virtual clock. A gateway's address is its id in decimal.
+class FakeFleet : public EndpointIo {
+ public:
+  static constexpr Duration kClockOffset = 500s;
+
+  explicit FakeFleet(GatewayId gateway_count);
+
+  [[nodiscard]] FakeGateway& get_gateway(GatewayId gateway_id) { return gateways_.at(gateway_id); }
+  [[nodiscard]] std::vector<GatewayAddresses> list_addresses() const;
+  [[nodiscard]] Timestamp get_time() const { return now_; }
+  /// Advances the clock without running the session.
+  void skip_time(Duration duration) { now_ += duration; }
+  void run_session(DesktopSession& session, Duration duration);
+
+  void open_link(LinkId link_id, const std::string& address, const Token& token) override;
+  void close_link(LinkId link_id) override;
+  void send_stream_message(LinkId link_id, ByteView message, ByteView payload) override;
+  [[nodiscard]] std::size_t get_unsent_size(LinkId link_id) const override;
+  void send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) override;
+
+ private:
+  [[nodiscard]] GatewayId find_gateway_id(LinkId link_id) const;
+  void run_gateway(GatewayId gateway_id, DesktopSession& session);
+  void handle_record(GatewayId gateway_id, ByteView record);
+  void send_update(FakeGateway& gateway) const;
+
+  std::vector<FakeGateway> gateways_;
+  Timestamp now_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,193 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "core/base/error.h"
+#include "gateway/admin/policy_store.h"
+#include "platform/io/clock.h"
+#include "platform/io/file.h"
+#include "platform/io/key_file.h"
+#include "platform/text/text_file.h"
+#include "support/temporary_directory.h"
+
+namespace vuora {
+namespace {
+
+constexpr WallTime kStartTime{500'000h};
+constexpr SessionId kSessionId = 7;
+
+PolicyEntry create_entry(PolicyKind kind, std::uint64_t subject_id, WallTime time, std::uint32_t weight = 0) {
+  return {.kind = kind, .subject_id = subject_id, .time_ns = time.time_since_epoch().count(), .weight = weight};
+}
+
+TEST(PolicyTableTest, ConvergesInAnyMergeOrder) {
+  std::mt19937 random(1);
+  std::vector<PolicyEntry> entries;
+  while (entries.size() < 2'000) {
+    entries.push_back(create_entry(kEnumValues<PolicyKind>[random() % kEnumSize<PolicyKind>], random() % 100,
+                                   kStartTime + std::chrono::seconds(random() % 3), random() % 3));
+  }
+  std::array<PolicyTable, 2> tables;
+  for (PolicyTable& table : tables) {
+    std::ranges::shuffle(entries, random);
+    for (const PolicyEntry& entry : entries) table.merge_entry(entry);
+    for (const PolicyEntry& entry : entries) ASSERT_FALSE(table.merge_entry(entry));
+  }
+  for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) {
+    EXPECT_EQ(tables[0].copy_bucket(index), tables[1].copy_bucket(index));
+    EXPECT_EQ(tables[0].get_digests()[index], PolicyTable::compute_digest(tables[1].copy_bucket(index)));
+  }
+}
+
+TEST(PolicyTableTest, ExpiresSessionEntriesAndKeepsKeys) {
+  const PolicyEntry revocation = create_entry(PolicyKind::session_revocation, kSessionId, kStartTime);
+  PolicyTable table;
+  table.merge_entry(create_entry(PolicyKind::key_rotation, 2, kStartTime));
+  const PolicyTable::Digests key_digests = table.get_digests();
+  table.merge_entry(revocation);
+
+  table.expire_entries(kStartTime + PolicyTable::kSessionRetention);
+  EXPECT_EQ(table.get_entry_count(), 2U);
+  table.expire_entries(kStartTime + PolicyTable::kSessionRetention + 1h);
+  EXPECT_EQ(table.get_digests(), key_digests);
+  EXPECT_FALSE(table.merge_entry(revocation));
+
+  table.expire_entries(kStartTime);  // The wall clock was wrong, and steps back.
+  EXPECT_TRUE(table.merge_entry(revocation));
+}
+
+class AccessRulesTest : public testing::Test {
+ protected:
+  AccessDecision decide_at(Duration age, Duration issue_delay = {}, std::uint32_t key_id = 1) {
+    const TokenClaims claims{.key_id = key_id,
+                             .session_id = kSessionId,
+                             .weight = 2,
+                             .issue_time = kStartTime + issue_delay,
+                             .expiry_time = kStartTime + 12h};
+    return decide_access(claims, derive_keys(), table, kStartTime + age);
+  }
+
+  [[nodiscard]] std::vector<KeyState> derive_keys() const { return derive_key_states({{.key_id = 1}}, table); }
+
+  void rotate_key(std::uint32_t key_id, Duration delay, std::uint32_t overlap_s) {
+    PolicyEntry entry = create_entry(PolicyKind::key_rotation, key_id, kStartTime + delay);
+    entry.overlap_s = overlap_s;
+    entry.secret.emplace();
+    table.merge_entry(entry);
+  }
+
+  PolicyTable table;
+};
+
+TEST_F(AccessRulesTest, RefusesExpiredTokensAndRemovedKeys) {
+  EXPECT_EQ(decide_at(12h - 1ns).refusal, std::nullopt);
+  EXPECT_EQ(decide_at(12h).refusal, CloseReason::token_expired);
+  EXPECT_EQ(decide_at(0s, 0s, 9).refusal, CloseReason::key_retired);
+}
+
+TEST_F(AccessRulesTest, AppliesWeightAndEndOnlyToEarlierTokens) {
+  table.merge_entry(create_entry(PolicyKind::session_weight, kSessionId, kStartTime + 1s, 5));
+  EXPECT_EQ(decide_at(1h).weight, 5U);
+  EXPECT_EQ(decide_at(1h, 2s).weight, 2U);
+  table.merge_entry(create_entry(PolicyKind::session_end, kSessionId, kStartTime + 1s));
+  EXPECT_EQ(decide_at(1h).refusal, CloseReason::session_ended);
+  EXPECT_EQ(decide_at(1h, 2s).refusal, std::nullopt);
+}
+
+TEST_F(AccessRulesTest, RevokesOneSessionWhateverTheIssuersClock) {
+  table.merge_entry(create_entry(PolicyKind::session_revocation, kSessionId + 1, kStartTime));
+  EXPECT_EQ(decide_at(1h).refusal, std::nullopt);
+  table.merge_entry(create_entry(PolicyKind::session_revocation, kSessionId, kStartTime));
+  EXPECT_EQ(decide_at(1h, 2h).refusal, CloseReason::session_revoked);
+}
+
+TEST_F(AccessRulesTest, RetiresAKeyAtTheEarliestTimeThatALaterRotationSets) {
+  rotate_key(30, 10s, 100);
+  rotate_key(20, 20s, 1'000);
+  EXPECT_EQ(derive_keys().front().key.key_id, 20U);
+  EXPECT_EQ(decide_at(109s).refusal, std::nullopt);
+  EXPECT_EQ(decide_at(110s).refusal, CloseReason::key_retired);
+  EXPECT_EQ(decide_at(1'019s, 0s, 30).refusal, std::nullopt);
+
+  rotate_key(25, 30s, 0);
+  for (const std::uint32_t key_id : {1, 20, 30}) {
+    EXPECT_EQ(decide_at(30s, 0s, key_id).refusal, CloseReason::key_retired);
+  }
+  EXPECT_EQ(decide_at(11h, 0s, 25).refusal, std::nullopt);
+}
+
+TEST_F(AccessRulesTest, SaturatesTheRetirementTime) {
+  rotate_key(20, WallTime::max() - kStartTime, 100);
+  EXPECT_EQ(derive_keys().back().retirement_time, WallTime::max());
+}
+
+class PolicyStoreTest : public testing::Test {
+ protected:
+  PolicyStoreTest() { write_key_file(key_file, {generate_cluster_key(1)}); }
+
+  TemporaryDirectory directory;
+  std::filesystem::path key_file = directory.get_path() / "cluster.key";
+  std::filesystem::path table_directory = directory.get_path() / "policy";
+  PolicyEntry entry = create_entry(PolicyKind::session_revocation, kSessionId, get_wall_time());
+};
+
+TEST_F(PolicyStoreTest, EnforcesAnUnsavedEntryAndSavesItOnceTheDiskWorks) {
+  PolicyStore store(key_file, table_directory);
+  store.mark_synchronized();
+  store.merge_entries({&entry, 1});
+  std::filesystem::remove(table_directory);
+  EXPECT_THROW(store.save_table(), std::system_error);
+  EXPECT_EQ(store.check_claims({.key_id = 1, .session_id = kSessionId}).refusal, CloseReason::session_revoked);
+
+  create_directory(table_directory);
+  store.save_table();
+  EXPECT_EQ(PolicyStore(key_file, table_directory).find_entry(entry.kind, kSessionId), entry);
+}
+
+TEST_F(PolicyStoreTest, AcceptsOnlyRecentResumptionTokensWhileCatchingUpAndIssuesNone) {
+  PolicyStore store(key_file, table_directory);
+  TokenClaims claims{.key_id = 1, .session_id = kSessionId, .expiry_time = get_wall_time() + 1h};
+  EXPECT_EQ(store.check_claims(claims).refusal, CloseReason::gateway_not_ready);
+  claims.admission_time = get_wall_time() - 10min;
+  EXPECT_EQ(store.check_claims(claims).refusal, CloseReason::gateway_not_ready);
+  claims.admission_time = get_wall_time() - 1min;
+  EXPECT_EQ(store.check_claims(claims).refusal, std::nullopt);
+  EXPECT_EQ(store.check_claims(claims).admission_time, std::nullopt);
+
+  store.merge_entries({&entry, 1});
+  EXPECT_EQ(store.check_claims(claims).refusal, CloseReason::session_revoked);
+  store.mark_synchronized();
+  EXPECT_EQ(store.check_claims(claims).admission_time, std::nullopt);
+  ++claims.session_id;
+  EXPECT_GT(store.check_claims(claims).admission_time, claims.admission_time);
+}
+
+TEST_F(PolicyStoreTest, RefusesAFileWithAnyChangedByteOrMissingTail) {
+  PolicyStore store(key_file, table_directory);
+  store.merge_entries({&entry, 1});
+  store.save_table();
+  const std::filesystem::path path = *std::filesystem::directory_iterator(table_directory);
+  const std::string content = read_file(path);
+  for (std::size_t index = 0; index < content.size(); ++index) {
+    std::string changed = content;
+    changed[index] ^= 1;
+    for (const std::string& damaged : {changed, content.substr(0, index)}) {
+      write_text_file(path, damaged);
+      EXPECT_THROW(PolicyStore(key_file, table_directory), InputError) << index;
+    }
+  }
+}
+
+TEST_F(PolicyStoreTest, RefusesADamagedListOfPeers) {
+  for (const std::set<GatewayId>& ids : {std::set<GatewayId>{}, {0, 12}}) {
+    PolicyStore(key_file, table_directory).save_peer_ids(ids);
+    EXPECT_EQ(PolicyStore(key_file, table_directory).get_previous_peer_ids(), ids);
+  }
+  for (const char* damaged : {"", "0 1", "0 x 12\n", "-1\n", "99999999999\n"}) {
+    write_text_file(table_directory / "synchronized", damaged);
+    EXPECT_THROW(PolicyStore(key_file, table_directory), InputError) << damaged;
+  }
+}
+
+}  // namespace
+}  // namespace vuora

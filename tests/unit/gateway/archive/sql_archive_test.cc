@@ -1,0 +1,222 @@
+#include "gateway/archive/sql_archive.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "core/base/error.h"
+#include "core/ledger/memory_archive.h"
+#include "core/ledger/random_entries.h"
+#include "gateway/archive/ledger_query.h"
+#include "gateway/archive/test_postgres.h"
+
+namespace vuora {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class SqlArchiveTest : public testing::TestWithParam<std::string> {
+ protected:
+  static void TearDownTestSuite() { postgres_.reset(); }
+
+  void SetUp() override {
+    if (GetParam() == "sqlite") return;
+    if (!postgres_) postgres_ = std::make_unique<TestPostgres>();
+    location_ = postgres_->get_uri();
+    execute_sql("DROP SCHEMA public CASCADE");
+    execute_sql("CREATE SCHEMA public");
+  }
+
+  [[nodiscard]] SqlArchive connect_writer() const { return {location_, {.is_writer = true}}; }
+  void execute_sql(const std::string& sql) const { open_sql_connection(location_, {})->execute_statement(sql, {}, {}); }
+
+  /// Writes 10 minutes. In each, 100 datagrams are sent and 2 are lost. Every second minute, 3 arrive late.
+  void write_connection(const ConnectionIdentity& identity, const std::string& account) const {
+    std::vector<LedgerEntry> entries;
+    for (std::int64_t count = 1; count <= 10; ++count) {
+      const bool is_last = count == 10;
+      const std::int64_t late_count = is_last || count % 2 == 0 ? 0 : 3;
+      const GatewayRecord record =
+          make_gateway_record(count * 100, make_counters(count * 100, (count * 98) - late_count), identity);
+      entries.push_back(
+          make_entry(record, is_last ? RecordOrigin::final : RecordOrigin::live, kFirstMinute + ((count - 1) * 1min)));
+      entries.back().account = account;
+    }
+    connect_writer().write_batch(identity.gateway_id, entries, {});
+  }
+
+  [[nodiscard]] LedgerTotals query_totals(const LedgerFilter& filter,
+                                          const std::set<GroupColumn>& group_by = {}) const {
+    LedgerTotals sum;
+    for (const auto& [key, totals] : run_ledger_query({{location_}, filter, group_by})) sum += totals;
+    return sum;
+  }
+
+  static inline std::unique_ptr<TestPostgres> postgres_;
+  TemporaryDirectory directory_;
+  std::string location_ = directory_.get_path() / "archive.db";
+};
+
+INSTANTIATE_TEST_SUITE_P(, SqlArchiveTest, testing::Values("sqlite", "postgres"),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(SqlArchiveTest, ConcurrentGatewaysMergeAsTheInMemoryModelDoes) {
+  MemoryArchive model;
+  std::vector<std::future<void>> uploads;
+  for (GatewayId gateway_id = 0; gateway_id < 6; ++gateway_id) {
+    std::mt19937_64 random(gateway_id);
+    std::vector<LedgerEntry> entries(400);
+    for (LedgerEntry& entry : entries) {
+      entry = draw_entry(random, {.connection_id = ~(random() % 8), .session_id = random() % 4 << 62});
+      entry.account = std::string("'; -- \xff\0?", 9);
+    }
+    model.write_batch(gateway_id, entries, {});
+    uploads.push_back(
+        std::async(std::launch::async, [=, this] { connect_writer().write_batch(gateway_id, entries, {}); }));
+  }
+  for (std::future<void>& upload : uploads) upload.get();
+
+  const MinuteRange minutes{kFirstMinute + 2min, kFirstMinute + 8min};
+  EXPECT_THAT(connect_writer().read_uploaded_entries(3, minutes),
+              testing::UnorderedElementsAreArray(model.read_uploaded_entries(3, minutes)));
+  EXPECT_TRUE(connect_writer().read_uploaded_entries(9, minutes).empty());
+  EXPECT_EQ(sum_contents(read_stopped_ledgers({location_})), sum_contents(model.get_contents()));
+}
+
+TEST_P(SqlArchiveTest, ReplacesAndDeletesWatermarksByGateway) {
+  const Watermark watermark{100, {kFirstMinute, kFirstMinute + 5min}};
+  SqlArchive archive = connect_writer();
+  archive.write_batch(1, {}, {{SegmentId{1s}, {.size = 5}}, {SegmentId{2s}, watermark}});
+  archive.write_batch(2, {}, {{SegmentId{2s}, {.size = 7}}});
+  archive.write_batch(1, {}, {{SegmentId{1s}, watermark}, {SegmentId{2s}, {}}});
+  EXPECT_EQ(archive.read_watermarks(1), (Watermarks{{SegmentId{1s}, watermark}}));
+  EXPECT_EQ(archive.read_watermarks(2), (Watermarks{{SegmentId{2s}, {.size = 7}}}));
+}
+
+TEST_P(SqlArchiveTest, HandoverCannotOverwriteAnotherSessionsRecord) {
+  ConnectionIdentity other_session = kIdentity;
+  ++other_session.session_id;
+  connect_writer().write_batch(1, {make_entry(make_gateway_record(10), RecordOrigin::live)}, {});
+  connect_writer().write_batch(2, {make_entry(make_closed_record(999, other_session), RecordOrigin::handover)}, {});
+  EXPECT_EQ(query_totals({.session_id = kIdentity.session_id}).sent, make_traffic(10));
+}
+
+TEST_P(SqlArchiveTest, FiltersByAccountSessionAndGateway) {
+  write_connection({.connection_id = 1, .session_id = 1, .gateway_id = 1}, "acme");
+  write_connection({.connection_id = 2, .session_id = 1, .gateway_id = 2}, "acme");
+  write_connection({.connection_id = 3, .session_id = 2, .gateway_id = 2}, "");
+  EXPECT_EQ(query_totals({}).sent, make_traffic(3'000));
+  EXPECT_EQ(query_totals({.account = ""}).sent, make_traffic(1'000));
+  EXPECT_EQ(query_totals({.session_id = 1}).sent, make_traffic(2'000));
+  EXPECT_EQ(query_totals({.account = "acme", .gateway_id = 2}).sent, make_traffic(1'000));
+  EXPECT_EQ(query_totals({.account = "%"}), LedgerTotals{});
+  EXPECT_THROW(
+      std::ignore = run_ledger_query({.sources = {location_}, .group_by = {GroupColumn::minute}, .max_group_count = 9}),
+      InputError);
+}
+
+TEST_P(SqlArchiveTest, ParallelVisitorsSeeEachConnectionOnce) {
+  std::vector<LedgerEntry> entries;
+  for (std::int64_t id = -10; id < 10; ++id) {  // SQL stores the upper half of the ids as negative numbers.
+    const ConnectionIdentity identity{static_cast<ConnectionId>(id), 7, 1, 1};
+    entries.push_back(make_entry(make_gateway_record(10, make_counters(10, 10), identity), RecordOrigin::final));
+  }
+  connect_writer().write_batch(1, {entries.begin(), entries.end() - 3}, {});
+  std::atomic<std::size_t> visit_count = 0;
+  const std::vector<HistoryVisitor> visitors(4, [&](const ConnectionHistory&) { ++visit_count; });
+  visit_ledger_in_parallel({.archive = location_, .peer_entries = std::span(entries).subspan(3)}, {}, visitors);
+  EXPECT_EQ(visit_count, entries.size());
+}
+
+TEST_P(SqlArchiveTest, TimeRangeEqualsTheSumOfItsMinutes) {
+  write_connection(kIdentity, "acme");
+  const LedgerGroups all_minutes = run_ledger_query({.sources = {location_}, .group_by = {GroupColumn::minute}});
+  ASSERT_EQ(all_minutes.size(), 10);
+  for (Minute start = kFirstMinute - 1min; start <= kFirstMinute + 10min; start += 1min) {
+    for (Minute end = start + 1min; end <= kFirstMinute + 11min; end += 3min) {
+      const MinuteRange range{start, end};
+      LedgerTotals expected_totals;
+      for (const auto& [key, totals] : all_minutes) {
+        expected_totals += range.contains(key.minute) ? totals : LedgerTotals{};
+      }
+      ASSERT_EQ(query_totals({.minutes = range}), expected_totals);
+      ASSERT_EQ(query_totals({.minutes = range}, {GroupColumn::minute}), expected_totals);
+    }
+  }
+}
+
+TEST_P(SqlArchiveTest, RetentionDeletesOnlyConnectionsThatEndedBeforeTheLimit) {
+  write_connection(kIdentity, "acme");
+  EXPECT_FALSE(connect_writer().delete_connections(1, kFirstMinute + 9min));
+  EXPECT_EQ(query_totals({}, {GroupColumn::minute}).sent, make_traffic(1'000));
+  EXPECT_TRUE(connect_writer().delete_connections(1, kFirstMinute + 10min));
+  for (const std::string table : {"ledger_connections", "ledger_minutes", "ledger_uploads"}) {
+    open_sql_connection(location_, {})->execute_statement("SELECT 1 FROM " + table, {}, [&](const SqlRow&) {
+      ADD_FAILURE() << table << " has a row";
+    });
+  }
+}
+
+TEST_P(SqlArchiveTest, RefusesTheSchemaOfALaterRelease) {
+  write_connection(kIdentity, "acme");
+  execute_sql("UPDATE ledger_schema SET version = 2");
+  EXPECT_THAT([&] { return connect_writer(); }, ThrowsMessage<ArchiveError>(HasSubstr("version 2")));
+}
+
+TEST_P(SqlArchiveTest, BlockedWriteEndsAtTheTimeoutOrOnCancellationAndCommitsNothing) {
+  write_connection(kIdentity, "acme");
+  auto blocker = open_sql_connection(location_, {});
+  blocker->execute_statement("BEGIN", {}, {});
+  blocker->execute_statement("UPDATE ledger_connections SET gateway_id = 5", {}, {});
+  const auto write_entry = [&](const SqlOptions& options) {
+    SqlArchive(location_, options)
+        .write_batch(1, {make_entry(make_closed_record(5'000), RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
+  };
+  EXPECT_THROW(write_entry({.timeout = 50ms}), ArchiveError);
+  EXPECT_THROW(write_entry({.timeout = 1h, .is_cancelled = [] { return true; }}), ArchiveError);
+  blocker.reset();
+  EXPECT_EQ(query_totals({}).sent, make_traffic(1'000));
+  EXPECT_TRUE(connect_writer().read_watermarks(1).empty());
+}
+
+TEST(PostgresConnectionTest, WriterDoesNotDependOnTheServersDefaults) {
+  const TestPostgres postgres;
+  const auto administrator = open_sql_connection(postgres.get_uri(), {});
+  const auto set_default = [&](const std::string& setting) {
+    administrator->execute_statement("ALTER ROLE vuora SET " + setting, {}, {});
+  };
+  set_default("synchronous_commit = off");
+  set_default("default_transaction_isolation = serializable");
+  const auto connect_writer = [&] { return open_sql_connection(postgres.get_uri(), {.is_writer = true}); };
+  const auto writer = connect_writer();
+  writer->execute_statement(std::string(writer->get_dialect().begin_write), {}, {});
+  std::string settings;
+  writer->execute_statement(
+      "SELECT (current_setting('synchronous_commit') || ', ' || current_setting('transaction_isolation'))::BYTEA", {},
+      [&](const SqlRow& row) { settings = view_as_text(row.get_bytes(0)); });
+  EXPECT_EQ(settings, "local, read committed");
+
+  set_default("default_transaction_read_only = on");
+  EXPECT_THAT(connect_writer, ThrowsMessage<ArchiveError>(HasSubstr("session is read-only")));
+}
+
+TEST(PostgresConnectionTest, ReportsTheFailureOfEveryHost) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path();
+  EXPECT_THAT([&] { return open_sql_connection("postgresql:///db?host=" + path + "/first," + path + "/second", {}); },
+              ThrowsMessage<ArchiveError>(AllOf(HasSubstr("/second"), Not(HasSubstr("\n")))));
+}
+
+TEST(ArchiveLocationTest, RefusesAPasswordWithoutQuotingIt) {
+  for (const char* location :
+       {"postgresql://vuora:hunter2@localhost/db", "postgres://localhost/db?password=hunter2",
+        "postgresql://vuora:hunter2@[/db", "mysql://vuora:hunter2@localhost", "host=localhost password=hunter2"}) {
+    EXPECT_THAT([&] { validate_archive_location(location); },
+                ThrowsMessage<InputError>(testing::Not(HasSubstr("hunter2"))));
+  }
+  EXPECT_NO_THROW(validate_archive_location("runs/seed=3/archive.db"));
+}
+
+}  // namespace
+}  // namespace vuora

@@ -1,0 +1,54 @@
+// Each tests/fixtures/ledger-vN is the output of a two-gateway run in which gateway 0 was killed before it had uploaded
+// its log. Never regenerate one: add a directory for each new format.
+
+#include <gtest/gtest.h>
+
+#include "core/protocol/codec.h"
+#include "gateway/archive/ledger_query.h"
+#include "gateway/archive/ledger_service.h"
+#include "support/temporary_directory.h"
+
+namespace vuora {
+namespace {
+
+using LedgerFixtureTest = testing::TestWithParam<int>;
+
+TEST_P(LedgerFixtureTest, GatewayCompletesTheArchiveFromTheLog) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& root = directory.get_path();
+  std::filesystem::copy("tests/fixtures/ledger-v" + std::to_string(GetParam()), root,
+                        std::filesystem::copy_options::recursive);
+  const auto read_minutes = [](const LedgerSources& sources) {
+    return run_ledger_query({.sources = sources, .group_by = {GroupColumn::minute, GroupColumn::gateway}});
+  };
+  const LedgerGroups log_minutes = read_minutes({.data_directories = {root / "gateway-0", root / "gateway-1"}});
+  ASSERT_EQ(log_minutes.size(), 4);
+  ASSERT_NE(read_minutes({root / "archive.sqlite"}), log_minutes);
+
+  std::ignore =
+      LedgerService({.slot_count = 1, .data_directory = root / "gateway-0", .archive = root / "archive.sqlite"});
+
+  EXPECT_EQ(read_minutes({root / "archive.sqlite"}), log_minutes);
+}
+
+INSTANTIATE_TEST_SUITE_P(FormatVersions, LedgerFixtureTest, testing::Range(1, kRecordFormatVersion + 1));
+
+VUORA_ENUM(OldCause, first, second);
+VUORA_ENUM(NewCause, first, second, third);
+
+template <typename Cause>
+struct StoredCounters {
+  EnumArray<Cause, int> counts;
+  int following_member = 0;
+};
+
+TEST(StoredFormatTest, CountersStayReadableAfterTheirEnumerationGrows) {
+  ByteVector bytes;
+  encode_value(StoredCounters<OldCause>{{{1, 2}}, 9}, bytes);
+  const auto counters = Decoder(bytes).decode_value<StoredCounters<NewCause>>().value();
+  EXPECT_EQ(counters.counts.values, (std::array{1, 2, 0}));
+  EXPECT_EQ(counters.following_member, 9);
+}
+
+}  // namespace
+}  // namespace vuora

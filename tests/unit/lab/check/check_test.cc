@@ -1,0 +1,203 @@
+// Exit codes, measurements and exported tables.
+
+#include "lab/check/check.h"
+
+#include <nlohmann/json.hpp>
+
+#include "lab/check/export.h"
+#include "lab/check/synthetic_run.h"
+#include "support/input_error.h"
+
+namespace vuora {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class CheckTest : public testing::Test {
+ protected:
+  CheckTest() { run_.add_stream({}); }
+
+  int check_rows() {
+    run_.write_run();
+    return check_run(run_.get_path(), output_).exit_code;
+  }
+
+  nlohmann::json read_summary() {
+    check_rows();
+    return nlohmann::json::parse(read_text_file(run_.get_path() / "summary.json"));
+  }
+
+  std::string export_rows(std::string_view table_name) {
+    run_.write_run();
+    std::ostringstream output;
+    export_table(run_.get_path(), table_name, output);
+    return output.str();
+  }
+
+  SyntheticRun run_{SyntheticRun::format_group("=a", 1) +
+                    "[[events]]\nat_s = 2\naction = 'pause_clients'\ngroup = '=a'\nduration_s = 1\n"
+                    "[[events]]\nat_s = 4\naction = 'pause_gateway'\ngateway = 0\nduration_s = 0.04\n"};
+  std::ostringstream output_;
+};
+
+TEST_F(CheckTest, ReportsBrokenPromiseWithExample) {
+  EXPECT_EQ(check_rows(), 0);
+  run_.get_rows<OutcomeRow>()[7].checksum = 5;
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  EXPECT_THAT(output_.str(),
+              HasSubstr("promise 1, checksum: broken in 1 of 300 cases; first: session 0 (=a): frame 7"));
+  EXPECT_EQ(read_summary()["promises"][0]["verdict"], "broken");
+}
+
+TEST_F(CheckTest, ToleratesOccasionalLatenessAndDeliberatePause) {
+  for (Duration time = 0s; time < 6s; time += 50ms) run_.add_row(RigDelayRow{.time = time, .lateness = 8ms});
+  run_.add_row(RigDelayRow{.time = 5s, .lateness = 200ms});
+  run_.add_row(RigDelayRow{.role = ProcessRole::client, .time = 3s, .lateness = 1s});
+  EXPECT_EQ(check_rows(), 0);
+}
+
+TEST_F(CheckTest, MarksOverloadedRigInvalidButNeverHidesWrongFrame) {
+  run_.add_row(RigDelayRow{.time = 3s, .lateness = 1s});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+  run_.get_rows<OutcomeRow>()[7].checksum = 5;
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+}
+
+TEST_F(CheckTest, AttributesFailureToRigOnlyIfItsDelayCoincides) {
+  run_.get_rows<OutcomeRow>().back().time = 6260ms;
+  run_.add_row(RigDelayRow{.role = ProcessRole::client, .time = 5s, .lateness = 100ms});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<RigDelayRow>().back().time = 6260ms;
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
+TEST_F(CheckTest, AttributesFailureOnlyToHostsOfItsSessionAndGateway) {
+  run_.get_rows<OutcomeRow>().back().time = 6260ms;
+  run_.add_row(SessionHostRow{.host_index = 1});
+  run_.add_row(GatewayHostRow{.host_index = 2});
+  for (const std::uint32_t host_index : {0, 1, 2}) {
+    run_.get_rows<HostLoadRow>() = {{.host_index = host_index, .start_time = 0s, .end_time = 7s}};
+    EXPECT_EQ(check_rows(), host_index == 0 ? kExitPromiseBroken : kExitRunInvalid) << host_index;
+  }
+}
+
+TEST_F(CheckTest, DoesNotAttributeFailureToOverloadedProcessOfOtherSessions) {
+  run_.get_rows<OutcomeRow>().back().time = 6260ms;
+  run_.add_row(RigDelayRow{.role = ProcessRole::desktop, .index = 1, .time = 6260ms, .lateness = 1s});
+  EXPECT_EQ(run_.find_broken_clauses(), "show_deadline");
+  run_.add_row(SessionHostRow{.process_index = 1});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
+TEST_F(CheckTest, AttributesLateSendToHostOnlyWhileItLacksCpuTime) {
+  run_.get_rows<SendRow>().back().dequeue_time = 6300ms;
+  run_.add_row(HostLoadRow{.start_time = 1s, .end_time = 2s, .idle_percent = 0});
+  run_.add_row(HostLoadRow{.start_time = 6s, .end_time = 7s, .idle_percent = 50});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back().steal_percent = 30;
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+  run_.get_rows<HostLoadRow>().back() = {.start_time = 6s, .end_time = 7s, .idle_percent = 5};
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
+TEST_F(CheckTest, AttributesMissingButNotRepeatedOutcomeToOverloadedRig) {
+  run_.get_rows<OutcomeRow>().pop_back();
+  run_.add_row(RigDelayRow{.time = 3s, .lateness = 1s});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<RigDelayRow>().back().time = 6s;
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+  OutcomeRow repeated = run_.get_rows<OutcomeRow>().back();
+  repeated.is_shown = repeated.is_decoded = false;
+  run_.add_row(repeated);
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+}
+
+TEST_F(CheckTest, AttributesFalseLossReasonOnlyToLongAndRecentCpuShortage) {
+  OutcomeRow& outcome = run_.get_rows<OutcomeRow>().back();
+  outcome.is_shown = outcome.is_decoded = false;
+  outcome.reason = LossReason::no_gateway;
+  run_.add_row(HostLoadRow{.start_time = 5s, .end_time = 5250ms});
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back() = {.start_time = 1s, .end_time = 3s};
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back() = {.host_index = 1, .start_time = 3s, .end_time = 5s};
+  EXPECT_EQ(check_rows(), kExitPromiseBroken);
+  run_.get_rows<HostLoadRow>().back().host_index = 0;
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
+TEST_F(CheckTest, MarksRelayOverflowInvalid) {
+  run_.get_rows<WireRow>().pop_back();
+  run_.add_row(RigDelayRow{.overflow_count = 1});
+  EXPECT_EQ(check_rows(), kExitRunInvalid);
+}
+
+TEST_F(CheckTest, MarksUnfinishedRunInvalid) {
+  create_run_directory(run_.get_path() / "s.toml", run_.get_path(), RunKind::real);
+  EXPECT_EQ(check_run(run_.get_path(), output_).exit_code, kExitRunInvalid);
+}
+
+TEST_F(CheckTest, RejectsRowOfUnknownSession) {
+  run_.add_row(WireRow{.session_id = 1});
+  EXPECT_THAT([&] { check_rows(); }, throws_input_error("table wire is damaged: session_id must be less than 1"));
+}
+
+TEST_F(CheckTest, MeasuresFreezeAndCountsUnshownFramesAsInfinite) {
+  // Frames 194 to 203 are lost, so the picture captured at 3.86 s stays until 4.106 s, and is too old from 4.02 s.
+  for (OutcomeRow& outcome : std::span(run_.get_rows<OutcomeRow>()).subspan(194, 10)) outcome.is_shown = false;
+  run_.add_row(ProcessRow{.cpu_s = 0.012, .max_rss_bytes = 5'000'000});
+  const nlohmann::json summary = read_summary();
+  EXPECT_EQ(summary["frame_delay"][0]["frames"], 250);
+  EXPECT_EQ(summary["frame_delay"][0]["p90_ms"], 16);
+  EXPECT_EQ(summary["figures"]["light_p99_ms"], "inf");
+  EXPECT_EQ(summary["picture"][0]["shown_fps"], 48);
+  EXPECT_EQ(summary["picture"][0]["freezes"], 1);
+  EXPECT_EQ(summary["picture"][0]["oldest_picture_ms"], 236);
+  EXPECT_EQ(summary["figures"]["smooth_percent"], 80);
+  EXPECT_EQ(summary["traffic"][0]["overhead_percent"], 50);
+  EXPECT_DOUBLE_EQ(summary["figures"]["gbps_per_core"], 1);  // 12 megabits in 12 ms of CPU time.
+  EXPECT_EQ(summary["gateways"][0]["rss_mb"], 5);
+}
+
+TEST_F(CheckTest, MeasuresDebtRepayment) {
+  run_.add_row(UplinkRow{.time = 4050ms, .status = {.debt = {48'000'000}}});
+  run_.add_row(UplinkRow{.time = 5040ms});
+  const nlohmann::json stall = read_summary()["stalls"][0];
+  EXPECT_EQ(stall["debt_mb"], 48);
+  EXPECT_EQ(stall["repayment_ms"], 1'000);
+}
+
+TEST_F(CheckTest, ExportsEveryTable) {
+  run_.get_rows<SendRow>()[0].first_send_time = kNoTime;
+  run_.add_row(RelayDropRow{.datagram_count = 1, .wire_bytes = 70});
+  run_.add_row(RelayDropRow{.datagram_count = 2, .wire_bytes = 200});
+  run_.add_row(ProcessRow{.cpu_s = 0.5, .max_rss_bytes = 9});
+  for (const auto& [table_name, first_row] :
+       std::map<std::string, std::string>{{"sessions", "0,'=a,1,"},
+                                          {"captured", "0,0,0,2500,1,-1,1000,"},
+                                          {"outcomes", "0,0,26000000,shown,,0,1000,"},
+                                          {"wire", "0,0,0,1,1000\n"},
+                                          {"relay_drops", "0,0,uplink_queue,3,270\n"},
+                                          {"sends", "0,0,0,0,,16000000,16000000,100,"},
+                                          {"ledger", "0,0,0,sent,,1,1000,"},
+                                          {"events", "2000000000,pause_clients,,'=a,"},
+                                          {"processes", "gateway,0,0.5,9\n"}}) {
+    const std::string text = export_rows(table_name);
+    EXPECT_THAT(text.substr(text.find('\n') + 1, 100), StartsWith(first_row)) << table_name;
+  }
+  EXPECT_THAT([&] { export_rows("frames"); }, throws_input_error("TABLE must be one of sessions, captured"));
+}
+
+TEST_F(CheckTest, ExportsReplacedCursorUpdateWithArrivalOfNewerOne) {
+  for (std::int64_t index = 0; index < 3; ++index) {
+    run_.add_row(MessageRow{.message_index = index, .time = index * 1ns});
+  }
+  run_.add_row(MessageRow{.stage = MessageStage::received, .message_index = 1, .time = 9ns});
+  EXPECT_EQ(export_rows("messages"),
+            "session_id,channel,message_index,sent_ns,received_ns,received_count,unconfirmed\n"
+            "0,cursor,0,0,9,0,0\n0,cursor,1,1,9,1,0\n0,cursor,2,2,,0,0\n");
+}
+
+}  // namespace
+}  // namespace vuora
