@@ -37,7 +37,8 @@ class EventReader {
       : scenario_(scenario),
         traces_(traces),
         current_groups_(scenario.groups),
-        is_gateway_running_(scenario.cluster.gateway_count, true) {}
+        is_gateway_running_(scenario.cluster.gateway_count, true),
+        current_uplinks_(scenario.cluster.gateway_count, {scenario.cluster.scheduler.uplink_rate}) {}
 
   Event read_event(TomlTable& table, Duration time) {
     Event event{.time = time, .action = table.read_enum<Action>("action").value_or(Action::set_trace)};
@@ -74,6 +75,14 @@ class EventReader {
         event.direction = table.read_enum<PartitionDirection>("direction").value_or(event.direction);
         event.duration = read_duration(table);
         break;
+      case Action::set_uplink:
+        read_uplink_change(table, event);
+        break;
+      case Action::set_ingest:
+        event.gateway = read_gateway(table);
+        table.require_keys({"loss_percent"});
+        event.loss_percent = table.read_number("loss_percent", 0, 100).value_or(0);
+        break;
       case Action::stop_service:
         read_service_outage(table, event);
         break;
@@ -83,6 +92,11 @@ class EventReader {
   }
 
  private:
+  struct Uplink {
+    WireRate capacity;
+    double loss_percent = 0;
+  };
+
   static Duration read_duration(TomlTable& table) {
     table.require_keys({"duration_s"});
     return read_seconds(table, "duration_s", 0, kMaxScenarioSeconds).value_or(0s);
@@ -142,6 +156,18 @@ class EventReader {
     if (is_start) event.wipe = table.read_boolean("wipe").value_or(false);
   }
 
+  /// A key that the event omits keeps its current value.
+  void read_uplink_change(TomlTable& table, Event& event) {
+    const GatewayId gateway = read_gateway(table);
+    if (!table.has_key("loss_percent")) table.require_keys({"capacity_mbps"});
+    Uplink& uplink = current_uplinks_[gateway];
+    uplink.capacity = read_wire_rate(table, "capacity_mbps").value_or(uplink.capacity);
+    uplink.loss_percent = table.read_number("loss_percent", 0, 100).value_or(uplink.loss_percent);
+    event.gateway = gateway;
+    event.uplink_capacity = uplink.capacity;
+    event.loss_percent = uplink.loss_percent;
+  }
+
   void read_service_outage(TomlTable& table, Event& event) const {
     if (scenario_.cluster.services != ServiceMode::external) {
       table.reject_key("action", R"("stop_service" requires cluster.services = "external")");
@@ -156,6 +182,7 @@ class EventReader {
   TraceCache& traces_;
   std::vector<Group> current_groups_;
   std::vector<bool> is_gateway_running_;
+  std::vector<Uplink> current_uplinks_;
 };
 
 }  // namespace

@@ -31,6 +31,7 @@ ClusterSettings read_cluster(TomlTable table) {
   cluster.transport.estimator = table.read_enum<EstimatorKind>("estimator").value_or(cluster.transport.estimator);
   cluster.transport.repair = table.read_enum<RepairMode>("repair").value_or(cluster.transport.repair);
   cluster.thread_count = table.read_integer("thread_count", 1, kMaxShardCount);
+  cluster.gateway_core_count = table.read_integer("gateway_core_count", 1, 1'024);
   cluster.ip_version = table.read_boolean("ipv6").value_or(false) ? IpVersion::v6 : IpVersion::v4;
   table.reject_unknown_keys();
   return cluster;
@@ -57,6 +58,7 @@ void read_session_keys(TomlTable& table, Group& group, const Scenario& scenario)
   group.cursor_hz = table.read_number("cursor_hz", 0, kMaxMessageHz).value_or(group.cursor_hz);
   group.input_hz = table.read_number("input_hz", 0, kMaxMessageHz).value_or(group.input_hz);
   group.audio_hz = table.read_number("audio_hz", 0, kMaxMessageHz).value_or(group.audio_hz);
+  group.channel_rate = PayloadRate::from_mbps(table.read_number("channel_mbps", 0, 100'000).value_or(0));
   if (const auto kilobytes = table.read_number("receive_buffer_kb", 2, 1'000'000)) {
     group.receive_buffer_bytes = static_cast<int>(*kilobytes * 1'000);
   }

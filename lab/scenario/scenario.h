@@ -40,6 +40,9 @@ struct LinkSettings {
   WireRate capacity = WireRate::from_mbps(100);  // The mean, if there is a trace.
   std::shared_ptr<const CapacityTrace> capacity_trace;
   WireRate upstream_capacity = WireRate::from_mbps(20);
+  std::optional<WireRate> policer_rate;  // Of a token bucket that drops and never queues.
+  WireBytes policer_burst_size{64'000};
+  WireBytes shaper_burst_size;  // What an idle link passes at once.
   int cross_traffic_flows = 0;
   int sessions_per_link = 1;
   Duration delay = 10ms;
@@ -75,13 +78,14 @@ struct Group {
   double cursor_hz = 0;
   double input_hz = 0;
   double audio_hz = 0;
+  PayloadRate channel_rate;  // What each end offers on a reliable channel.
   int receive_buffer_bytes = 2'000'000;
   Duration clock_offset{};
   LinkSettings link;
 };
 
 VUORA_ENUM(Action, set_trace, force_keyframe, set_link, rebind, pause_clients, restart_clients, restart_desktops,
-           pause_gateway, kill_gateway, start_gateway, drain_gateway, partition, stop_service);
+           pause_gateway, kill_gateway, start_gateway, drain_gateway, partition, stop_service, set_uplink, set_ingest);
 VUORA_ENUM(PartitionSide, all, clients, desktops);
 VUORA_ENUM(PartitionDirection, both, in, out);
 VUORA_ENUM(Service, directory, archive);
@@ -97,7 +101,9 @@ struct Event {
   std::shared_ptr<const FrameTrace> trace;
   double size_scale = 1;
   PayloadBytes keyframe_size;
-  LinkSettings link;  // The group's complete settings from this event on.
+  LinkSettings link;         // The group's complete settings from this event on.
+  WireRate uplink_capacity;  // Of the gateway's real uplink from this `set_uplink` on.
+  double loss_percent = 0;   // From this `set_uplink` or `set_ingest` on.
   bool silent = false;
   bool wipe = false;
   PartitionSide side = PartitionSide::all;
@@ -112,6 +118,7 @@ struct ClusterSettings {
   Duration uplink_queue_duration = 20ms;
   std::size_t max_sessions = 1'000;
   std::optional<std::size_t> thread_count;  // Per gateway.
+  std::optional<std::size_t> gateway_core_count;
   ServiceMode services = ServiceMode::embedded;
   IpVersion ip_version = IpVersion::v4;
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "core/base/error.h"
 #include "lab/scenario/trace_reader.h"
 
@@ -25,6 +27,10 @@ std::shared_ptr<const Trace> read_cached_trace(TomlTable& table, std::string_vie
 
 void read_count(TomlTable& table, std::string_view key, int minimum, int maximum, int& count) {
   count = static_cast<int>(table.read_integer(key, minimum, maximum).value_or(count));
+}
+
+void read_burst_size(TomlTable& table, std::string_view key, double minimum, WireBytes& size) {
+  if (const auto kilobytes = table.read_number(key, minimum, 1'000'000)) size = {std::llround(*kilobytes * 1'000)};
 }
 
 void read_capacity(TomlTable& table, LinkSettings& link, TraceCache& traces) {
@@ -68,6 +74,9 @@ std::shared_ptr<const CapacityTrace> TraceCache::read_capacity_trace_key(TomlTab
 LinkSettings read_link_keys(TomlTable& table, LinkSettings link, TraceCache& traces) {
   read_capacity(table, link, traces);
   link.upstream_capacity = read_wire_rate(table, "upstream_mbps").value_or(link.upstream_capacity);
+  if (const std::optional<WireRate> rate = read_wire_rate(table, "policer_mbps")) link.policer_rate = rate;
+  read_burst_size(table, "policer_burst_kb", 1.6, link.policer_burst_size);
+  read_burst_size(table, "shaper_burst_kb", 0, link.shaper_burst_size);
   read_count(table, "cross_traffic_flows", 0, 100, link.cross_traffic_flows);
   read_count(table, "sessions_per_link", 1, 1'000'000, link.sessions_per_link);
   link.delay = read_milliseconds(table, "delay_ms", 0, 10'000).value_or(link.delay);

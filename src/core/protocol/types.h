@@ -36,7 +36,7 @@ VUORA_ENUM(LossReason, reference_lost, deadline_expired, shed, superseded, late,
 
 /// Why the desktop raised the epoch.
 VUORA_ENUM(MoveCause, session_start, connection_closed, gateway_silent, client_report, drain, overload, client_changed,
-           desktop_restarted, client_disconnected);
+           desktop_restarted, client_disconnected, gateway_degraded, rebalance);
 
 /// Why a connection was closed or refused.
 VUORA_ENUM(CloseReason, session_closed, session_ended, session_revoked, token_expired, key_retired, replaced,
@@ -44,7 +44,7 @@ VUORA_ENUM(CloseReason, session_closed, session_ended, session_revoked, token_ex
            gateway_not_ready);
 
 /// Whether a gateway takes another session. `congested` takes one, but a desktop prefers a gateway that is `available`.
-VUORA_ENUM(Availability, available, congested, full, draining);
+VUORA_ENUM(Availability, available, congested, full, draining, degraded);
 
 /// What limits a session's picture.
 VUORA_ENUM(Bottleneck, none, encoder, uplink_share, access_link, client);
