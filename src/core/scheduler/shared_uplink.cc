@@ -36,10 +36,6 @@ constexpr double kGuaranteedFraction = 0.97;
 /// put them over the tolerance of their shares.
 constexpr double kMaxRepaidShareFraction = 0.04;
 
-constexpr double kMaxGrantFraction = 0.5;
-/// Low enough for any host. It also keeps a few slow access links from delaying a small gateway's grants.
-constexpr WireRate kMinAdaptedGrantRate = WireRate::from_mbps(1'000);
-
 /// Returns the 5 ms burst ceiling, less the urgent overdraft and two turns of at least a datagram for each shard.
 Duration compute_max_burst(WireRate uplink_rate, WireBytes max_turn_size, std::size_t shard_count) {
   const Duration turn_duration = std::max(max_turn_size, kMinLookahead) / uplink_rate;
@@ -70,10 +66,9 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       head_tags_(shard_count, kNoFinishTag),
       report_time_(now),
       debt_start_time_(now),
-      grant_update_time_(now),
-      shard_demands_(shard_count) {
+      shard_demands_(shard_count),
+      grant_pacer_(get_pacing_rate(), shard_count, now) {
   share_per_weight_ = storm_share_per_weight_ = max_repayment_rate_ = get_pacing_rate();
-  grant_rate_ = get_pacing_rate() * kMaxGrantFraction;
 }
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
@@ -133,21 +128,13 @@ void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDema
           ? get_pacing_rate()
           : sum_backlogged_shares(merged_demands_, offered_share_per_weight_) * kMaxRepaidShareFraction;
   offered_rate_ = total.offered_rate;
-  adapt_grant_rate(total.delayed_flow_count * 4 > merged_demands_.size());
+  grant_pacer_.adapt_grant_rate(get_pacing_rate(), total.delayed_flow_count * 4 > merged_demands_.size());
 }
 
 WireRate SharedUplink::limit_to_measured_service(WireRate level) {
   if (kind_ != SchedulerKind::fair) return level;  // The baselines' tags are not amounts of service.
   const std::scoped_lock lock(pacer_mutex_);
   return service_meter_.limit_level(level, virtual_time_, sent_, report_time_);
-}
-
-/// When many flows are delayed together, a host or a link that they share is slower than the uplink. Keyframes granted
-/// at the full rate would then expire and be asked for again, without end.
-void SharedUplink::adapt_grant_rate(bool is_congested) {
-  const double factor = std::pow(is_congested ? 0.75 : 1.2, 1.0 / static_cast<double>(shard_demands_.size()));
-  grant_rate_ =
-      std::min(std::max(get_grant_rate() * factor, kMinAdaptedGrantRate), get_pacing_rate() * kMaxGrantFraction);
 }
 
 WireRate SharedUplink::get_fair_share(std::uint32_t weight) const {
@@ -172,24 +159,6 @@ WireBytes SharedUplink::get_turn_size(std::uint32_t weight) const {
 WireBytes SharedUplink::get_flow_debt(std::uint32_t backlogged_weight) const {
   if (backlogged_weight == 0) return {};
   return get_status().debt * backlogged_weight / std::max<std::int64_t>(backlogged_weight_, backlogged_weight);
-}
-
-GrantTicket SharedUplink::reserve_grant(WireBytes size, Timestamp now) {
-  const std::scoped_lock lock(pacer_mutex_);
-  advance_grants(now);
-  return {std::exchange(reserved_grant_size_, reserved_grant_size_ + size)};
-}
-
-Timestamp SharedUplink::get_grant_time(GrantTicket ticket, Timestamp now) {
-  const std::scoped_lock lock(pacer_mutex_);
-  advance_grants(now);
-  return now + (ticket.position - released_grant_size_) / get_grant_rate();
-}
-
-void SharedUplink::advance_grants(Timestamp now) {
-  if (now <= grant_update_time_) return;
-  const Duration interval = now - std::exchange(grant_update_time_, now);
-  released_grant_size_ = std::min(released_grant_size_ + get_grant_rate() * interval, reserved_grant_size_);
 }
 
 UplinkStatus SharedUplink::get_status() const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/scheduler/fair_queuing_clock.h"
+#include "core/scheduler/grant_pacer.h"
 #include "core/scheduler/max_min.h"
 #include "core/scheduler/service_meter.h"
 #include "core/scheduler/uplink_pacer.h"
@@ -22,10 +23,6 @@ struct ShardReport {
 struct ShardLoad {
   WireRate offered_rate;
   std::size_t delayed_flow_count = 0;  // Flows whose frames wait outside the gateway's queue.
-};
-
-struct GrantTicket {
-  WireBytes position;  // The cumulative size of the earlier reservations.
 };
 
 struct SendPermit {
@@ -61,11 +58,14 @@ class SharedUplink {
   /// Returns the part of the debt that is owed to a flow with `backlogged_weight`.
   [[nodiscard]] WireBytes get_flow_debt(std::uint32_t backlogged_weight) const;
 
-  /// Queues the grant of a keyframe of `size`. Reservations are served in order, so none starves.
-  [[nodiscard]] GrantTicket reserve_grant(WireBytes size, Timestamp now);
-  /// Returns when the grant is due at the current grant rate.
-  [[nodiscard]] Timestamp get_grant_time(GrantTicket ticket, Timestamp now);
-  [[nodiscard]] WireRate get_grant_rate() const { return grant_rate_; }
+  [[nodiscard]] GrantPacer& get_grant_pacer() { return grant_pacer_; }
+  [[nodiscard]] GrantTicket reserve_grant(WireBytes size, Timestamp now) {
+    return grant_pacer_.reserve_grant(size, now);
+  }
+  [[nodiscard]] Timestamp get_grant_time(GrantTicket ticket, Timestamp now) {
+    return grant_pacer_.get_grant_time(ticket, now);
+  }
+  [[nodiscard]] WireRate get_grant_rate() const { return grant_pacer_.get_grant_rate(); }
 
   [[nodiscard]] SchedulerKind get_kind() const { return kind_; }
   [[nodiscard]] WireRate get_pacing_rate() const { return pacer_.get_pacing_rate(); }
@@ -81,8 +81,6 @@ class SharedUplink {
   /// Returns FairQueuingClock::is_debt_split.
   [[nodiscard]] bool update_debt_split();
   [[nodiscard]] WireRate limit_to_measured_service(WireRate level);
-  void adapt_grant_rate(bool is_congested);
-  void advance_grants(Timestamp now);
 
   SchedulerKind kind_;
   WireBytes max_turn_size_;
@@ -91,7 +89,6 @@ class SharedUplink {
   std::atomic<WireRate> storm_share_per_weight_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<WireRate> max_repayment_rate_;
-  std::atomic<WireRate> grant_rate_;
   alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;
 
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
@@ -104,14 +101,13 @@ class SharedUplink {
   Timestamp report_time_;
   Timestamp debt_start_time_;
   Timestamp ingest_end_time_ = Timestamp::min();
-  Timestamp grant_update_time_;
-  WireBytes reserved_grant_size_;
-  WireBytes released_grant_size_;
   WireBytes sent_;
 
   std::mutex demand_mutex_;  // Guards the members below.
   std::vector<ShardDemands> shard_demands_;
   std::vector<FlowDemand> merged_demands_;
+
+  GrantPacer grant_pacer_;
 };
 
 }  // namespace vuora

@@ -82,6 +82,7 @@ void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& c
     return;
   }
   modify_session(find_or_create_session(claims.session_id, now))
+      .get_peers()
       .handle_stream_opened(stream_id, claims, datagram_secrets, now);
 }
 
@@ -98,7 +99,8 @@ void GatewayShard::handle_stream_message(StreamId stream_id, PooledBuffer messag
 
 void GatewayShard::handle_stream_closed(StreamId stream_id, Timestamp now) {
   const auto position = context_.stream_flow_ids.find(stream_id);
-  if (position != context_.stream_flow_ids.end()) modify_session(position->second).handle_stream_closed(stream_id, now);
+  if (position != context_.stream_flow_ids.end())
+    modify_session(position->second).get_peers().handle_stream_closed(stream_id, now);
 }
 
 std::optional<FlowId> GatewayShard::find_flow_id(ByteView datagram) const {
@@ -221,13 +223,13 @@ void GatewayShard::publish_demands(Timestamp now) {
 
 void GatewayShard::check_access(std::optional<SessionId> session_id, Timestamp now) {
   for (const auto& [id, flow_id] : session_flow_ids_) {
-    if (session_id.value_or(id) == id) modify_session(flow_id).check_access(now);
+    if (session_id.value_or(id) == id) modify_session(flow_id).get_peers().check_access(now);
   }
 }
 
 void GatewayShard::close_sessions(Timestamp now) {
   for (FlowId flow_id = 0; flow_id < slots_.size(); ++flow_id) {
-    if (slots_[flow_id].session) modify_session(flow_id).close_session(CloseReason::gateway_stopping, now);
+    if (slots_[flow_id].session) modify_session(flow_id).get_peers().close_peers(CloseReason::gateway_stopping, now);
   }
 }
 

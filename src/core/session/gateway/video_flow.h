@@ -49,6 +49,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] bool is_delayed_outside_queue() const;
   [[nodiscard]] WireBytes get_queued_size() const { return queue_.get_size(); }
   [[nodiscard]] Timestamp get_current_enqueue_time() const { return current_enqueue_time_; }
+  /// Returns whether a SessionUpdate must not wait for its regular time.
+  [[nodiscard]] bool has_urgent_update() const { return encoder_.has_urgent_rate_target(); }
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
   void list_hot_memory(PrefetchList& list) const {
     list.add_range(this, sizeof(*this) - sizeof(ReferenceTracker) + sizeof(FrameIndex));

@@ -1,82 +1,51 @@
-// GatewaySession's attaching, checking and closing of connections.
-
-#include "core/session/gateway/gateway_session.h"
+#include "core/session/gateway/session_peers.h"
 
 namespace vuora {
 namespace {
 
-constexpr Duration kPeriodicCheckInterval = 1s;
+/// How long a closing desktop's frames may take to get their outcomes.
+constexpr Duration kQueueDrainTimeout = kFrameDeadline + 50ms;
 /// How long a closed peer may take to send its final records.
 constexpr Duration kFinalRecordTimeout = 900ms;
 constexpr Duration kQueueDrainPollInterval = 10ms;
 
-/// Urgent datagrams pass every session's video, so a burst of them is spread out. The message limits sum to less.
-constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
-constexpr Duration kUrgentLimitDepth = 4ms;
-
-LossReason get_loss_reason(CloseReason reason, Role closing_role, bool has_requested_move) {
-  switch (reason) {
-    case CloseReason::session_moved:
-      return has_requested_move ? LossReason::session_moved : LossReason::gateway_failed;
-    case CloseReason::gateway_stopping:
-      return LossReason::session_moved;
-    case CloseReason::replaced:
-      return closing_role == Role::client ? LossReason::client_restarted : LossReason::desktop_restarted;
-    case CloseReason::session_closed:
-    case CloseReason::session_ended:
-    case CloseReason::session_revoked:
-      return LossReason::session_closed;
-    default:
-      return LossReason::connection_lost;
-  }
-}
-
 }  // namespace
 
-GatewaySession::GatewaySession(ShardContext& context, SessionId session_id, FlowId flow_id, Timestamp now)
-    : context_(context),
-      maintenance_time_(now),
-      urgent_limit_(kUrgentPeakRate, kUrgentLimitDepth, now),
-      last_update_time_(now),
-      periodic_check_time_(now + Duration{context.random() % kPeriodicCheckInterval.count()}),
-      session_id_(session_id),
-      flow_id_(flow_id) {}
-
-GatewaySession::Peer& GatewaySession::get_peer(StreamId stream_id) {
+SessionPeer& SessionPeers::get_peer(StreamId stream_id) {
   if (desktop_ != nullptr && desktop_->stream.get_id() == stream_id) return *desktop_;
   return **std::ranges::find(peers_, stream_id, [](const auto& peer) { return peer->stream.get_id(); });
 }
 
-void GatewaySession::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& secrets,
-                                          Timestamp now) {
+void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& secrets,
+                                        Timestamp now) {
   maintenance_time_ = now;
   if (peers_.size() == peers_.capacity()) {
     context_.count_rejection(Rejection::connection_limit);
     context_.io.close_stream(stream_id);
     return;
   }
-  Peer& peer =
-      *peers_.emplace_back(new Peer{.stream = {context_, stream_id, flow_id_, claims, now}, .secrets = secrets});
+  SessionPeer& peer =
+      *peers_.emplace_back(new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, now}, .secrets = secrets});
   if (const std::optional<CloseReason> refusal = peer.stream.check_access(now)) close_peer(peer, *refusal, now);
 }
 
-void GatewaySession::handle_stream_closed(StreamId stream_id, Timestamp now) {
-  Peer& peer = get_peer(stream_id);
+void SessionPeers::handle_stream_closed(StreamId stream_id, Timestamp now) {
+  SessionPeer& peer = get_peer(stream_id);
   peer.stream.mark_closed_by_peer();
   close_peer(peer, CloseReason::peer_detached, now);
 }
 
-void GatewaySession::attach_peer(Peer& peer, const Hello& hello, Timestamp now) {
+void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp now) {
   peer.stream.handle_hello(hello, now);
   const bool is_desktop = peer.stream.get_claims().role == Role::desktop;
-  if (Peer* const other = is_desktop ? client_ : desktop_) {
+  if (SessionPeer* const other = is_desktop ? client_ : desktop_) {
     if (!peer.stream.may_join_peer(other->stream)) {
       close_peer(peer, CloseReason::gateway_not_ready, now);
       return;
     }
     if (!other->stream.may_join_peer(peer.stream)) close_peer(*other, CloseReason::gateway_not_ready, now);
   }
-  Peer* const current = is_desktop ? desktop_ : client_;
+  SessionPeer* const current = is_desktop ? desktop_ : client_;
   if (current != nullptr && !replace_peer(*current, peer, now)) return;
   if (!is_desktop && !open_connection(peer, now)) return;
   (is_desktop ? desktop_ : client_) = &peer;
@@ -92,10 +61,10 @@ void GatewaySession::attach_peer(Peer& peer, const Hello& hello, Timestamp now) 
     if (other->connection && other.get() != client_)
       peer.stream.send_message(FinalCheckpoint{other->connection->get_gateway_record()});
   }
-  send_session_update(now);
+  observer_.handle_desktop_attached(now);
 }
 
-bool GatewaySession::replace_peer(Peer& current, Peer& peer, Timestamp now) {
+bool SessionPeers::replace_peer(SessionPeer& current, SessionPeer& peer, Timestamp now) {
   // `replaced` is final, so only an instance that has proven to be running can cause it.
   CloseReason reason = CloseReason::peer_detached;
   if (current.stream.get_instance_id() != peer.stream.get_instance_id()) {
@@ -117,7 +86,7 @@ bool GatewaySession::replace_peer(Peer& current, Peer& peer, Timestamp now) {
   return true;
 }
 
-bool GatewaySession::open_connection(Peer& peer, Timestamp now) {
+bool SessionPeers::open_connection(SessionPeer& peer, Timestamp now) {
   const ConnectionIdentity identity{.connection_id = context_.random(),
                                     .session_id = session_id_,
                                     .gateway_id = context_.core.get_config().gateway_id};
@@ -132,13 +101,21 @@ bool GatewaySession::open_connection(Peer& peer, Timestamp now) {
   return true;
 }
 
-void GatewaySession::close_session(CloseReason reason, Timestamp now) {
+void SessionPeers::handle_close_request(SessionPeer& peer, CloseReason reason, Timestamp now) {
+  if (&peer == desktop_ && observer_.is_active() && reason == CloseReason::session_closed) {
+    peer.close_time = std::min(peer.close_time, now + kQueueDrainTimeout);
+  } else {
+    close_peer(peer, reason, now);
+  }
+}
+
+void SessionPeers::close_peers(CloseReason reason, Timestamp now) {
   // The client goes first, so that the desktop gets the final checkpoint.
   if (client_ != nullptr) close_peer(*client_, reason, now);
   for (const auto& peer : peers_) close_peer(*peer, reason, now);
 }
 
-void GatewaySession::close_peer(Peer& peer, CloseReason reason, Timestamp now) {
+void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp now) {
   maintenance_time_ = now;
   if (std::exchange(peer.state, PeerState::closing) == PeerState::closing) return;
   peer.accepts_handovers = (&peer == client_ || &peer == desktop_) && is_orderly_close(reason);
@@ -152,10 +129,10 @@ void GatewaySession::close_peer(Peer& peer, CloseReason reason, Timestamp now) {
   if (!peer.accepts_handovers) peer.stream.close_stream();
 }
 
-void GatewaySession::detach_desktop(CloseReason reason, Timestamp now) {
+void SessionPeers::detach_desktop(CloseReason reason, Timestamp now) {
   const bool ends_session = reason == CloseReason::session_closed || reason == CloseReason::session_ended ||
                             reason == CloseReason::session_revoked;
-  if (client_ != nullptr && (flow_ || ends_session)) {
+  if (client_ != nullptr && (observer_.is_active() || ends_session)) {
     client_->state = PeerState::closing;
     client_->accepts_handovers = is_orderly_close(reason);
     detach_client(ends_session || reason == CloseReason::session_moved ? reason : CloseReason::peer_detached,
@@ -163,20 +140,11 @@ void GatewaySession::detach_desktop(CloseReason reason, Timestamp now) {
   }
   if (connection_ != nullptr) connection_->set_desktop_attached(false, now);
   desktop_ = nullptr;
-  heartbeat_.reset();
-  answered_epoch_ = 0;
-  update_time_ = kNever;
+  observer_.handle_desktop_detached();
 }
 
-void GatewaySession::detach_client(CloseReason reason, Role closing_role, Timestamp now) {
-  if (flow_) {
-    for (const LossNotice& notice :
-         flow_->close_flow(get_loss_reason(reason, closing_role, has_requested_move_), now)) {
-      client_->stream.send_common_message(notice);
-    }
-    flow_.reset();
-    context_.core.release_session_slot();
-  }
+void SessionPeers::detach_client(CloseReason reason, Role closing_role, Timestamp now) {
+  observer_.handle_client_detaching(reason, closing_role, now);
   connection_->close_record();
   const GatewayRecord& record = connection_->get_gateway_record();
   client_->stream.send_checkpoint(record);
@@ -184,19 +152,15 @@ void GatewaySession::detach_client(CloseReason reason, Role closing_role, Timest
   client_->close_time = now + kFinalRecordTimeout;
   client_ = nullptr;
   connection_ = nullptr;
-  if (desktop_ != nullptr) {
-    desktop_->stream.send_message(FinalCheckpoint{record});
-    update_time_ = now;
-  }
+  if (desktop_ != nullptr) desktop_->stream.send_message(FinalCheckpoint{record});
 }
 
-void GatewaySession::maintain_peers(Timestamp now) {
-  if (now >= periodic_check_time_) run_periodic_checks(now);
+void SessionPeers::maintain_peers(Timestamp now) {
   if (desktop_ != nullptr && desktop_->close_time != kNever &&
-      (now >= desktop_->close_time || !flow_ || flow_->is_settled())) {
+      (now >= desktop_->close_time || observer_.is_settled())) {
     close_peer(*desktop_, CloseReason::session_closed, now);
   }
-  maintenance_time_ = periodic_check_time_;
+  maintenance_time_ = kNever;
   for (const auto& peer : peers_) {
     peer->stream.poll_receipt(now);
     if (now >= peer->close_time) peer->stream.close_stream();
@@ -209,38 +173,25 @@ void GatewaySession::maintain_peers(Timestamp now) {
                peers_.end());
 }
 
-void GatewaySession::check_access(Timestamp now) {
+void SessionPeers::check_access(Timestamp now) {
   for (const auto& peer : peers_) {
     if (peer->state == PeerState::closing) continue;
     if (const std::optional<CloseReason> refusal = peer->stream.check_access(now)) close_peer(*peer, *refusal, now);
   }
 }
 
-void GatewaySession::run_periodic_checks(Timestamp now) {
-  periodic_check_time_ = std::max(periodic_check_time_, now - kPeriodicCheckInterval / 2) + kPeriodicCheckInterval;
-  check_access(now);
+void SessionPeers::send_membership() {
   for (const auto& peer : peers_) {
     if (peer->state == PeerState::attached) peer->stream.send_membership();
   }
-  if (!flow_) return;
-  flow_->update_bottleneck(now);
-  if (context_.core.is_draining()) {
-    // The sessions' checks have random phases, which spreads the moves and their keyframes over one interval.
-    desktop_->stream.send_message(MoveRequest{MoveCause::drain});
-    has_requested_move_ = true;
-  } else if (context_.core.acquire_overload_move(now)) {
-    desktop_->stream.send_message(MoveRequest{MoveCause::overload});
-    has_requested_move_ = true;
-  }
 }
 
-SessionStatus GatewaySession::get_status() const {
+SessionStatus SessionPeers::get_status() const {
   const PeerStream& stream = (desktop_ != nullptr ? desktop_ : peers_.front().get())->stream;
   SessionStatus status{.session_id = session_id_,
                        .account = stream.get_claims().account,
                        .weight = stream.get_weight(),
-                       .is_desktop_attached = desktop_ != nullptr,
-                       .has_standby = heartbeat_ && heartbeat_->has_standby};
+                       .is_desktop_attached = desktop_ != nullptr};
   if (connection_ != nullptr) {
     status.is_client_attached = connection_->is_attached();
     status.path = connection_->get_path().get_status();
@@ -248,7 +199,6 @@ SessionStatus GatewaySession::get_status() const {
     status.client_record = connection_->get_client_record();
     status.epoch = status.gateway_record.identity.epoch;
   }
-  if (flow_) flow_->collect_status(status);
   return status;
 }
 

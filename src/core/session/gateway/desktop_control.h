@@ -1,0 +1,53 @@
+#pragma once
+
+#include "core/session/gateway/session_peers.h"
+#include "core/session/gateway/video_flow.h"
+
+namespace vuora {
+
+/// The gateway's side of the control protocol with one session's desktop: heartbeats, session updates, activation and
+/// move requests. It owns the video flow, which exists while this gateway is the primary.
+class DesktopControl final : public SessionPeers::Observer {
+ public:
+  /// `peers` is not used before the constructor returns.
+  DesktopControl(ShardContext& context, SessionPeers* peers, Timestamp now)
+      : context_(context), peers_(*peers), last_update_time_(now) {}
+
+  void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
+  void activate_flow(const Activate& request, Timestamp now);
+  /// Asks the desktop to move if the gateway is draining or overloaded. Call it once a second.
+  void request_move_if_needed(Timestamp now);
+
+  /// Sends a SessionUpdate if one is due.
+  void poll_update(Timestamp now) {
+    if (now >= update_time_ || (flow_ && flow_->has_urgent_update())) send_update(now);
+  }
+  /// Makes the next SessionUpdate due at `time` at the latest, if a desktop is attached.
+  void request_update(Timestamp time) {
+    if (peers_.get_desktop() != nullptr) update_time_ = std::min(update_time_, time);
+  }
+  [[nodiscard]] Timestamp get_update_time() const { return update_time_; }
+
+  /// Returns null on a standby.
+  [[nodiscard]] VideoFlow* get_flow() const { return flow_.get(); }
+  [[nodiscard]] bool has_standby() const { return heartbeat_ && heartbeat_->has_standby; }
+
+ private:
+  [[nodiscard]] bool is_active() const override { return flow_ != nullptr; }
+  [[nodiscard]] bool is_settled() const override { return !flow_ || flow_->is_settled(); }
+  void handle_desktop_attached(Timestamp now) override { send_update(now); }
+  void handle_desktop_detached() override;
+  void handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) override;
+  void send_update(Timestamp now);
+
+  ShardContext& context_;
+  SessionPeers& peers_;
+  std::unique_ptr<VideoFlow> flow_;
+  Timestamp update_time_ = kNever;
+  Timestamp last_update_time_;
+  std::optional<DesktopHeartbeat> heartbeat_;
+  Epoch answered_epoch_ = 0;
+  bool has_requested_move_ = false;
+};
+
+}  // namespace vuora

@@ -1,0 +1,200 @@
+#include "core/session/gateway/gateway_session.h"
+
+#include "core/base/overloaded.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kPeriodicCheckInterval = 1s;
+
+/// An update or echo that is due this soon goes with the frame that has just arrived, which saves a wake-up.
+constexpr Duration kTimerSlack = 20ms;
+/// An echo that goes with a cursor update also shares its datagram.
+constexpr Duration kCursorEchoSlack = 2 * kTimerSlack;
+
+/// Excludes a frame's body. It holds the largest LedgerHandover, whose decoded lists are ten times their encoding.
+constexpr std::size_t kMaxDecodedSize = 16'384;
+
+}  // namespace
+
+GatewaySession::GatewaySession(ShardContext& context, SessionId session_id, FlowId flow_id, Timestamp now)
+    : context_(context),
+      periodic_check_time_(now + Duration{context.random() % kPeriodicCheckInterval.count()}),
+      control_(context, &peers_, now),
+      peers_(context, control_, session_id, flow_id, now),
+      sender_(context, peers_, now),
+      forwarder_(peers_) {}
+
+void GatewaySession::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
+  SessionPeer& peer = peers_.get_peer(stream_id);
+  if (!peer.stream.is_open()) return;
+  peer.stream.record_activity(now);
+  const bool is_valid = peer.stream.get_claims().role == Role::desktop
+                            ? handle_desktop_message(peer, std::move(message), now)
+                            : handle_client_message(peer, message.get_bytes(), now);
+  if (!is_valid) {
+    context_.count_rejection(Rejection::invalid_stream_message);
+    peers_.close_peer(peer, CloseReason::protocol_error, now);
+  }
+}
+
+template <typename Variant>
+bool GatewaySession::handle_common_message(SessionPeer& peer, const Variant& message, std::size_t size, Timestamp now) {
+  if (peer.state == PeerState::closing &&
+      !(peer.accepts_handovers && std::holds_alternative<LedgerHandover>(message))) {
+    return true;
+  }
+  if (std::holds_alternative<Hello>(message) != (peer.state == PeerState::awaiting_hello)) return false;
+  if (const auto* peer_message = std::get_if<PeerMessage>(&message))
+    return forwarder_.forward_message(peer, *peer_message, now);
+  peers_.request_maintenance(now);
+  const auto is_admitted = [&] { return peer.stream.admit_message(PeerChannel::control, size, now); };
+  std::visit(Overloaded{[&](const Hello& hello) { peers_.attach_peer(peer, hello, now); },
+                        [&](const Close& request) { peers_.handle_close_request(peer, request.reason, now); },
+                        [&](const TokenRenewal& renewal) {
+                          if (is_admitted()) peer.stream.handle_renewal(renewal);
+                        },
+                        [&](const LedgerHandover& handover) {
+                          if (is_admitted()) peer.stream.handle_handover(handover, now);
+                        },
+                        [](const auto&) {}},
+             message);
+  return true;
+}
+
+bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer record, Timestamp now) {
+  const std::size_t size = record.get_bytes().size();
+  const std::size_t head_size = std::min(size, kMaxDecodedSize);
+  Decoder decoder(record.get_bytes().first(head_size));
+  const std::optional<DesktopToGateway> message = decoder.decode_value<DesktopToGateway>();
+  if (!message) return false;
+  if (&peer != peers_.get_desktop()) return handle_common_message(peer, *message, size, now);
+  const ByteView body = record.get_bytes().subspan(head_size - decoder.get_remaining_bytes().size());
+  VideoFlow* const flow = get_flow();
+  const ClientConnection* const connection = peers_.get_connection();
+  bool is_valid = true;
+  // Without a flow, the desktop has not yet learned that its client left. It reports those frames itself.
+  std::visit(Overloaded{[&](const FrameHeader& header) {
+                          control_.handle_heartbeat(header.heartbeat, now);
+                          coalesce_timers(kTimerSlack, now);
+                          is_valid = flow == nullptr || flow->handle_frame(std::move(record), body, now);
+                        },
+                        [&](const CursorUpdate& update) {
+                          is_valid = update.payload.size() <= kMaxMessagePayloadSize;
+                          if (is_valid && flow != nullptr) flow->handle_cursor(update, now);
+                          coalesce_timers(kCursorEchoSlack, now);
+                        },
+                        [&](const LossNotice& notice) {
+                          if (flow != nullptr) flow->handle_desktop_loss(notice, now);
+                        },
+                        [&](const DesktopHeartbeat& heartbeat) { control_.handle_heartbeat(heartbeat, now); },
+                        [&](const Activate& request) { control_.activate_flow(request, now); },
+                        [&](const DetachClient& request) {
+                          if (connection != nullptr &&
+                              connection->get_gateway_record().identity.connection_id == request.connection_id) {
+                            peers_.close_peer(*peers_.get_client(), request.reason, now);
+                          }
+                        },
+                        [&](const auto&) { is_valid = handle_common_message(peer, *message, size, now); }},
+             *message);
+  return is_valid;
+}
+
+bool GatewaySession::handle_client_message(SessionPeer& peer, ByteView record, Timestamp now) {
+  const std::optional<ClientToGateway> message = Decoder(record).decode_value<ClientToGateway>();
+  if (!message) return false;
+  if (const auto* receipt = std::get_if<CheckpointReceipt>(&*message); receipt != nullptr && peer.connection) {
+    peer.connection->get_replication_window().acknowledge_count(receipt->sent_count);
+    return true;
+  }
+  const auto* client_record = std::get_if<ClientRecord>(&*message);
+  if (client_record == nullptr || !peer.connection) return handle_common_message(peer, *message, record.size(), now);
+  peer.connection->handle_client_record(*client_record);
+  return true;
+}
+
+void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp now) {
+  ClientConnection* const connection = peers_.get_connection();
+  if (connection == nullptr) {
+    context_.count_rejection(Rejection::unknown_session);
+    return;
+  }
+  const bool was_attached = connection->is_attached();
+  const std::optional<ByteView> messages = connection->get_path().handle_datagram(arrival, now);
+  if (!messages) {
+    context_.count_rejection(Rejection::invalid_datagram);
+    return;
+  }
+  peers_.get_client()->stream.record_activity(now);
+  bool is_valid = true;
+  for (Decoder decoder(*messages); is_valid && !decoder.get_remaining_bytes().empty();) {
+    const std::optional<ClientDatagramMessage> message = decoder.decode_value<ClientDatagramMessage>();
+    is_valid = message.has_value();
+    if (!message) break;
+    std::visit(
+        Overloaded{[&](const ClientStatus& status) { connection->handle_status(status, arrival.arrival_time, now); },
+                   [&](const PeerMessage& peer_message) {
+                     is_valid = forwarder_.forward_message(*peers_.get_client(), peer_message, now);
+                   },
+                   [&](const ClientRecord& record) { connection->handle_client_record(record); }},
+        *message);
+  }
+  if (!is_valid) context_.count_rejection(Rejection::invalid_datagram);
+  if (VideoFlow* const flow = get_flow()) flow->handle_client_status(now);
+  if (!was_attached && connection->is_attached()) control_.request_update(now);
+}
+
+void GatewaySession::coalesce_timers(Duration echo_slack, Timestamp now) {
+  if (get_flow() == nullptr) return;
+  if (control_.get_update_time() <= now + kTimerSlack) control_.request_update(now);
+  peers_.get_connection()->advance_echo(echo_slack, now);
+}
+
+SessionSchedule GatewaySession::advance_session(Timestamp now) {
+  if (now >= periodic_check_time_) run_periodic_checks(now);
+  if (now >= peers_.get_maintenance_time()) peers_.maintain_peers(now);
+  if (ClientConnection* const connection = peers_.get_connection()) {
+    connection->handle_timeout(now);
+    if (connection->poll_client_checkpoint(now)) {
+      peers_.get_client()->stream.send_checkpoint(connection->get_gateway_record());
+    }
+  }
+  if (VideoFlow* const flow = get_flow()) flow->advance_flow(now);
+  control_.poll_update(now);
+  SessionSchedule schedule = sender_.compute_schedule(get_flow(), now);
+  schedule.wake_time =
+      std::min({schedule.wake_time, periodic_check_time_, peers_.get_maintenance_time(), control_.get_update_time()});
+  return schedule;
+}
+
+void GatewaySession::run_periodic_checks(Timestamp now) {
+  periodic_check_time_ = std::max(periodic_check_time_, now - kPeriodicCheckInterval / 2) + kPeriodicCheckInterval;
+  peers_.check_access(now);
+  peers_.send_membership();
+  if (VideoFlow* const flow = get_flow()) flow->update_bottleneck(now);
+  control_.request_move_if_needed(now);
+}
+
+void GatewaySession::commit_burst(std::size_t accepted_count, Timestamp return_time) {
+  peers_.get_connection()->commit_burst(accepted_count, return_time);
+  // A standby's heartbeats are too far apart to copy its record off this host within promise 4's 100 ms.
+  if (get_flow() == nullptr) control_.request_update(return_time + kCheckpointInterval);
+}
+
+SessionStatus GatewaySession::get_status() const {
+  SessionStatus status = peers_.get_status();
+  status.has_standby = control_.has_standby();
+  if (const VideoFlow* const flow = get_flow()) flow->collect_status(status);
+  return status;
+}
+
+void GatewaySession::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
+  list.add_object(*this);
+  if (peers_.get_desktop() != nullptr) list.add_object(*peers_.get_desktop());
+  if (const VideoFlow* const flow = get_flow()) flow->list_hot_memory(list);
+  if (peers_.get_client() == nullptr) return;
+  list.add_object(peers_.get_client()->stream);
+  peers_.get_connection()->list_hot_memory(list, feedback_list);
+}
+
+}  // namespace vuora

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "core/session/gateway/client_connection.h"
+#include "core/session/gateway/peer_stream.h"
+
+namespace vuora {
+
+enum class PeerState : std::uint8_t { awaiting_hello, attached, closing };
+
+/// One connection of a session's desktop or client.
+struct SessionPeer {
+  PeerStream stream;
+  ChannelSecrets secrets;
+  PeerState state = PeerState::awaiting_hello;
+  bool accepts_handovers = false;  // While closing, if an endpoint asked for the close.
+  Timestamp close_time = kNever;   // When a draining desktop, or a peer that owes its final records, is closed.
+  std::unique_ptr<ClientConnection> connection;
+};
+
+/// Attaches, checks and closes the connections of one session. It pairs the newest desktop with the newest client.
+class SessionPeers {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    /// Returns whether this gateway is the session's primary.
+    [[nodiscard]] virtual bool is_active() const = 0;
+    /// Returns whether the client has reported an outcome for every frame.
+    [[nodiscard]] virtual bool is_settled() const = 0;
+    virtual void handle_desktop_attached(Timestamp now) = 0;
+    virtual void handle_desktop_detached() = 0;
+    /// Called while the client is still attached. The connection of `closing_role` caused the detachment.
+    virtual void handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) = 0;
+  };
+
+  SessionPeers(ShardContext& context, Observer& observer, SessionId session_id, FlowId flow_id, Timestamp now)
+      : maintenance_time_(now), context_(context), observer_(observer), session_id_(session_id), flow_id_(flow_id) {}
+
+  void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& secrets,
+                            Timestamp now);
+  void handle_stream_closed(StreamId stream_id, Timestamp now);
+  void attach_peer(SessionPeer& peer, const Hello& hello, Timestamp now);
+  /// A desktop that closes an active session stays attached until its frames have their outcomes.
+  void handle_close_request(SessionPeer& peer, CloseReason reason, Timestamp now);
+  void close_peer(SessionPeer& peer, CloseReason reason, Timestamp now);
+  void close_peers(CloseReason reason, Timestamp now);
+  /// Closes the connections that the access policy refuses.
+  void check_access(Timestamp now);
+  /// Sends the fleet list to each attached peer whose copy is outdated.
+  void send_membership();
+
+  /// Sends due receipts, and removes closed connections. Call it at get_maintenance_time.
+  void maintain_peers(Timestamp now);
+  void request_maintenance(Timestamp now) { maintenance_time_ = now; }
+  [[nodiscard]] Timestamp get_maintenance_time() const { return maintenance_time_; }
+
+  [[nodiscard]] SessionPeer& get_peer(StreamId stream_id);
+  /// These return null unless that end is attached.
+  [[nodiscard]] SessionPeer* get_desktop() const { return desktop_; }
+  [[nodiscard]] SessionPeer* get_client() const { return client_; }
+  [[nodiscard]] ClientConnection* get_connection() const { return connection_; }
+  [[nodiscard]] bool is_empty() const { return peers_.empty(); }
+  [[nodiscard]] SessionId get_session_id() const { return session_id_; }
+  /// Returns the status without the fields of the video flow. The session must not be empty.
+  [[nodiscard]] SessionStatus get_status() const;
+
+ private:
+  /// Closes one of two peers in the same role, or asks `peer` to repeat its Hello. Returns whether `peer` may attach.
+  [[nodiscard]] bool replace_peer(SessionPeer& current, SessionPeer& peer, Timestamp now);
+  [[nodiscard]] bool open_connection(SessionPeer& peer, Timestamp now);
+  void detach_desktop(CloseReason reason, Timestamp now);
+  void detach_client(CloseReason reason, Role closing_role, Timestamp now);
+
+  SessionPeer* desktop_ = nullptr;
+  SessionPeer* client_ = nullptr;
+  ClientConnection* connection_ = nullptr;  // Of `client_`.
+  Timestamp maintenance_time_;
+  ShardContext& context_;
+  Observer& observer_;
+  boost::container::static_vector<std::unique_ptr<SessionPeer>, 8> peers_;
+  SessionId session_id_;
+  FlowId flow_id_;
+};
+
+}  // namespace vuora

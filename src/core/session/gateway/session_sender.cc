@@ -1,0 +1,68 @@
+#include "core/session/gateway/session_sender.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kTunnelPollInterval = 1ms;
+
+/// Urgent datagrams pass every session's video, so a burst of them is spread out. The message limits sum to less.
+constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
+constexpr Duration kUrgentLimitDepth = 4ms;
+
+}  // namespace
+
+SessionSender::SessionSender(ShardContext& context, const SessionPeers& peers, Timestamp now)
+    : context_(context), peers_(peers), urgent_limit_(kUrgentPeakRate, kUrgentLimitDepth, now) {}
+
+SessionSchedule SessionSender::compute_schedule(const VideoFlow* flow, Timestamp now) {
+  ClientConnection* const connection = peers_.get_connection();
+  SessionSchedule schedule;
+  const auto wake_at = [&](Timestamp time) { schedule.wake_time = std::min(schedule.wake_time, time); };
+  backlog_ = {};
+  if (connection == nullptr) return schedule;
+
+  const PathDemand demand = connection->get_path().get_demand(get_turn_size(flow));
+  wake_at(connection->get_next_timeout());
+  const bool is_window_open = connection->get_replication_window().is_open(now);
+  const Timestamp urgent_time = is_window_open ? std::max(demand.urgent_time, urgent_limit_.get_ready_time()) : kNever;
+  schedule.flow.has_urgent_traffic = urgent_time <= now;
+  if (!schedule.flow.has_urgent_traffic) wake_at(urgent_time);
+  if (flow == nullptr) return schedule;
+
+  wake_at(flow->get_next_timeout());
+  schedule.flow.weight = peers_.get_desktop()->stream.get_weight();
+  if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
+    schedule.flow.activity = flow->is_shedding(now) ? FlowActivity::shedding : FlowActivity::idle;
+  } else if (!connection->is_epoch_confirmed() || !is_window_open) {
+    schedule.flow.activity = FlowActivity::path_held;  // Until a message from one of the ends arrives.
+  } else if (demand.bulk_time > now) {
+    schedule.flow.activity = FlowActivity::path_held;
+    wake_at(demand.bulk_time);
+  } else if (connection->get_path().get_status().route.is_tunnelled &&
+             !context_.io.is_stream_writable(peers_.get_client()->stream.get_id())) {
+    schedule.flow.activity = FlowActivity::path_held;
+    wake_at(now + kTunnelPollInterval);
+  } else {
+    schedule.flow.activity = FlowActivity::ready;
+    schedule.flow.enqueue_time = flow->get_current_enqueue_time();
+    backlog_ = demand.bulk_size + flow->get_queued_size();
+    flow->rank_flow(schedule.flow, demand.bulk_size, now);
+  }
+  return schedule;
+}
+
+WireBytes SessionSender::get_turn_size(const VideoFlow* flow) const {
+  return context_.core.get_uplink().get_turn_size(flow != nullptr ? peers_.get_desktop()->stream.get_weight() : 1);
+}
+
+OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, MutableByteView output, Timestamp now) {
+  ClientConnection* const connection = peers_.get_connection();
+  if (connection == nullptr || !connection->get_replication_window().is_open(now)) return {};
+  const Burst burst = connection->get_path().write_burst(is_urgent ? TrafficClass::urgent : TrafficClass::bulk,
+                                                         get_turn_size(flow), output, now);
+  if (!burst.bytes.empty()) connection->write_intent(burst.traffic);
+  if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
+  return {.burst = burst, .stream_id = peers_.get_client()->stream.get_id()};
+}
+
+}  // namespace vuora

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/session/gateway/session_peers.h"
+#include "core/session/gateway/video_flow.h"
+
+namespace vuora {
+
+struct SessionSchedule {
+  FlowState flow;
+  Timestamp wake_time = kNever;
+};
+
+/// Connects one session's datagram path to the scheduler: it reports what the path could send, and writes its turns.
+/// `flow` is null on a standby.
+class SessionSender {
+ public:
+  SessionSender(ShardContext& context, const SessionPeers& peers, Timestamp now);
+
+  [[nodiscard]] SessionSchedule compute_schedule(const VideoFlow* flow, Timestamp now);
+  /// Writes the burst of one turn, and its ledger intent.
+  [[nodiscard]] OutgoingBurst write_burst(const VideoFlow* flow, bool is_urgent, MutableByteView output, Timestamp now);
+  /// Returns the bulk traffic that was pending at the last compute_schedule.
+  [[nodiscard]] WireBytes get_backlog() const { return backlog_; }
+
+ private:
+  [[nodiscard]] WireBytes get_turn_size(const VideoFlow* flow) const;
+
+  ShardContext& context_;
+  const SessionPeers& peers_;
+  WireBytes backlog_;
+  TokenBucket urgent_limit_;
+};
+
+}  // namespace vuora
