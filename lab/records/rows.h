@@ -1,11 +1,12 @@
 #pragma once
 
 // The rows of a run's tables. Times count from the scenario's time 0. Every row is a trivially copyable aggregate.
+// Rows are stored raw, and released runs must stay readable: a new member may only take the place of padding, which is
+// zero in older files. Anything else needs a new table.
 
 #include <cstring>
 
 #include "core/protocol/ledger_records.h"
-#include "core/scheduler/uplink_status.h"
 #include "lab/scenario/scenario.h"
 
 namespace vuora {
@@ -23,6 +24,9 @@ struct CapturedRow {
   std::uint64_t checksum = 0;
   float target_mbps = 0;  // The rate target that the encoder was obeying.
   bool is_keyframe = false;
+  /// The tick is empty because the screen did not change. Any other empty tick was skipped for lack of a grant, credit
+  /// or rate, and makes the picture on the client's screen age.
+  bool is_static = false;
 };
 
 struct OutcomeRow {
@@ -47,7 +51,7 @@ struct WireRow {
 };
 
 VUORA_ENUM(RelayDropCause, uplink_queue, link_queue, random_loss, mtu, udp_blocked, partition, stale_address,
-           client_absent);
+           client_absent, policer, uplink_loss);
 
 /// Rows with the same session, gateway and cause add up.
 struct RelayDropRow {
@@ -89,11 +93,38 @@ struct MessageRow {
   Duration time{};
 };
 
+/// `down` is from the desktop to the client.
+VUORA_ENUM(ChannelDirection, down, up);
+/// `reset`: the session told this end's application that the stream is broken, so its unread bytes may be lost.
+VUORA_ENUM(ChannelStage, written, read, reset);
+
+/// One end's progress in one direction of a reliable channel.
+struct ChannelRow {
+  static constexpr std::string_view kTableName = "channels";
+  std::uint32_t session_id = 0;
+  ChannelDirection direction = ChannelDirection::down;
+  ChannelStage stage = ChannelStage::written;
+  bool is_corrupt = false;      // Bytes read since the previous row differ from those written at their offset.
+  std::uint64_t stream_id = 0;  // Both ends know it. A stream that replaces another has a new one.
+  Duration time{};
+  std::int64_t byte_count = 0;  // Cumulative: what the session accepted from the writer, or gave to the reader.
+};
+
+/// The stored part of the scheduler's UplinkStatus.
+struct UplinkSample {
+  WireRate pacing_rate;
+  WireRate share_per_weight;
+  WireRate offered_rate;
+  WireBytes debt;
+  WireBytes forgiven_debt;  // Cumulative.
+  WireBytes sent;           // Cumulative.
+};
+
 struct UplinkRow {
   static constexpr std::string_view kTableName = "uplink";
   GatewayId gateway = 0;
   Duration time{};
-  UplinkStatus status;
+  UplinkSample status;
 };
 
 /// `state` and `cause` are NUL-terminated names, so that the checker shares no type with the ledger.
@@ -150,5 +181,10 @@ struct HostLoadRow {
   double idle_percent = 0;
   double steal_percent = 0;  // Of the time in which the cores had work: what the hypervisor gave to others.
 };
+
+static_assert(sizeof(CapturedRow) == 48 && sizeof(OutcomeRow) == 40 && sizeof(WireRow) == 24 &&
+                  sizeof(RelayDropRow) == 32 && sizeof(SendRow) == 64 && sizeof(MessageRow) == 24 &&
+                  sizeof(ChannelRow) == 32 && sizeof(UplinkRow) == 64 && sizeof(EventRow) == 24,
+              "the size of a stored row changed, so released runs would no longer open");
 
 }  // namespace vuora

@@ -42,7 +42,14 @@ void TableTracer::record_frame(SessionId session_id, const FrameTransfer& transf
 
 void TableTracer::record_uplink(const UplinkStatus& status, Timestamp now) {
   if (!load_start_time() || now < *start_time_) return;
-  uplink_writer_.append_row({.gateway = gateway_id_, .time = now - *start_time_, .status = status});
+  uplink_writer_.append_row({.gateway = gateway_id_,
+                             .time = now - *start_time_,
+                             .status = {.pacing_rate = status.pacing_rate,
+                                        .share_per_weight = status.share_per_weight,
+                                        .offered_rate = status.offered_rate,
+                                        .debt = status.debt,
+                                        .forgiven_debt = status.forgiven_debt,
+                                        .sent = status.sent}});
 }
 
 bool TableTracer::load_start_time() {
