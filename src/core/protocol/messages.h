@@ -9,6 +9,9 @@
 #include <vector>
 
 #include "core/base/bytes.h"
+#include "core/protocol/flow_control.h"
+#include "core/protocol/forwarded_messages.h"
+#include "core/protocol/rate_messages.h"
 #include "core/protocol/signed_checkpoint.h"
 
 namespace vuora {
@@ -81,58 +84,7 @@ struct Close {
   return reason == CloseReason::session_closed || reason == CloseReason::standby_released;
 }
 
-// Messages that the gateway forwards between the ends.
-
-/// Newest wins. The gateway repeats the newest update until ClientStatus acknowledges it.
-struct CursorUpdate {
-  std::uint64_t index = 0;
-  ByteView payload;
-};
-
-/// `reliable` uses the client's stream. The others use datagrams, ahead of video, each with its own rate limit.
-VUORA_ENUM(PeerChannel, reliable, control, audio);
-
-/// Opaque to the gateway, which forwards it whenever both ends are attached, also as a standby.
-struct PeerMessage {
-  PeerChannel channel = PeerChannel::reliable;
-  ByteView payload;
-};
-
-/// Frames `first_index` to `first_index + frame_count - 1` will not arrive. The desktop sends its own in index order
-/// with its frames. The gateway repeats these and its own to the client until ClientStatus passes them, and copies
-/// its own to the desktop.
-struct LossNotice {
-  FrameIndex first_index = 0;
-  std::uint32_t frame_count = 0;
-  LossReason reason = LossReason::unknown;
-
-  [[nodiscard]] FrameIndex get_end_index() const { return first_index + frame_count; }
-  bool operator==(const LossNotice&) const = default;
-};
-
 // Desktop and gateway.
-
-/// Promise 3 limits the pacing rate 3 s after a link's last change, so no older evidence may permit a rate.
-inline constexpr Duration kPacingLimitLifetime = 2800ms;
-
-/// A pacing rate that keeps promise 3 until `expiry_time`, which is on the clock of the node that holds the limit.
-struct PacingLimit {
-  WireRate rate;
-  Timestamp expiry_time;
-};
-
-/// What a gateway has learned of the client's access link. The desktop carries it to the next gateway.
-struct PathEstimate {
-  WireRate capacity;  // 0 until measured.
-  std::uint16_t max_datagram_size = 0;
-  std::uint32_t loss_per_million = 0;
-  PacingLimit pacing_limit;  // In a message, on the gateway's clock.
-};
-
-struct EncoderCapabilities {
-  bool obeys_targets = true;                 // Follows rate targets and keyframe byte budgets.
-  bool supports_reference_recovery = false;  // Can predict from an acknowledged frame.
-};
 
 /// A standby answers at once with SessionUpdate. A primary sends one at least every kCheckpointInterval.
 struct DesktopHeartbeat {
@@ -187,17 +139,12 @@ struct SessionUpdate {
   /// Unless 0, the desktop grants keyframes of this budget itself while the next update is overdue. A stall expires an
   /// overloaded flow's queue, and the gateway then finds a keyframe waiting in place of having to ask for one.
   PayloadBytes stall_budget;
+  FlowControl flow_control;
 };
 
 /// The closed record of a client connection. The desktop hands it to another gateway, which makes a second copy.
 struct FinalCheckpoint {
   GatewayRecord record;
-};
-
-/// Permits one recovery frame: predicted from `reference_index` if that is set, and otherwise a keyframe.
-struct KeyframeGrant {
-  PayloadBytes byte_budget;
-  std::optional<FrameIndex> reference_index;
 };
 
 /// Asks the desktop to move the session. An `overload` move needs a destination that is `available`.

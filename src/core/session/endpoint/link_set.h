@@ -105,6 +105,15 @@ class LinkSet {
     }
   }
 
+  /// Returns whether the echo is newer than every earlier one on `link`.
+  bool handle_echo(Link& link, const ClockOffset::Sample& sample, Timestamp now) {
+    const bool was_silent = link.get_echoes().is_silent();
+    if (!link.handle_echo(sample, now)) return false;
+    if (was_silent && !link.get_echoes().is_silent()) cancel_parallel_dials(link);
+    record_answer(link, now);
+    return true;
+  }
+
   /// Cancels the other links to the gateway of `opened`, where a second Hello would replace the first connection.
   void cancel_parallel_dials(const Link& opened) {
     for (Link& link : *this) {

@@ -1,11 +1,7 @@
 #pragma once
 
-#include "core/base/error.h"
-#include "core/base/overloaded.h"
 #include "core/session/endpoint/audio_channel.h"
-#include "core/session/endpoint/handover_queue.h"
-#include "core/session/endpoint/link_set.h"
-#include "core/session/endpoint/token_holder.h"
+#include "core/session/endpoint/session_connections.h"
 
 namespace vuora {
 
@@ -16,367 +12,33 @@ inline void check_message_size(ByteView payload) {
                    std::to_string(payload.size()));
 }
 
-/// The part of a session that both roles share: link life cycle, heartbeats, tokens, audio, ledger handover and close.
-/// `Interface` is DesktopSession or ClientSession. Links are added and removed only in update_session, so an observer's
-/// callback may call the session's application methods.
+/// The traffic between the two ends of a session that is the same in both directions.
 template <typename Interface, typename Link>
-class SessionBase : public Interface {
+class SessionBase : public SessionConnections<Interface, Link> {
  public:
-  void handle_link_opened(LinkId link_id, const ChannelSecrets& /*datagram_secrets*/, Timestamp now) override {
-    Link* link = find_link(link_id);
-    if (link == nullptr) return;
-    links_.mark_opened(*link, now);
-    links_.record_answer(*link, now);
-    send_due_hellos(now);
-  }
-
-  void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) final {
-    Link* link = find_link(link_id);
-    if (link == nullptr) return;
-    if (!link->is_closing()) links_.record_failure(*link);
-    const bool was_dialling = link->get_phase() == LinkPhase::dialling;
-    link->handle_stream_failure(now);
-    if (was_dialling && links_.find_link(&Link::is_established) == nullptr) {
-      const bool is_refusal = error == LinkError::authentication_failed || error == LinkError::version_mismatch;
-      report_state(is_refusal ? SessionState::refused : SessionState::connecting, get_enum_name(error), now);
-    }
-    update_session(now);
-  }
-
-  void handle_stream_message(LinkId link_id, ByteView bytes, Timestamp now) final {
-    Link* link = find_link(link_id);
-    if (link == nullptr) return;
-    if (const auto message = Decoder(bytes).decode_value<typename Link::Incoming>()) {
-      if (link->get_phase() == LinkPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message)) return;
-      std::visit(Overloaded{[&](const HelloRequest& /*request*/) {
-                              if (!handover_deadline_)
-                                send_hello(*link, now);  // A closed session must not displace its successor.
-                            },
-                            [&](const Welcome& welcome) { handle_welcome(*link, welcome, now); },
-                            [&](const Close& close) { handle_close(*link, close, now); },
-                            [&](const Membership& membership) { handle_membership(membership); },
-                            [&](const TokenRenewal& renewal) { token_.apply_resumption_token(renewal.token); },
-                            [&](const LedgerReceipt& receipt) {
-                              handovers_.handle_receipt(link->get_gateway_id(), link->get_handover_cursor(), receipt,
-                                                        now);
-                            },
-                            [&](const auto& /*other*/) { handle_role_message(*link, *message, now); }},
-                 *message);
-    } else {
-      links_.record_failure(*link);
-      link->start_close(CloseReason::protocol_error, now);
-    }
-    update_session(now);
-  }
-
-  [[nodiscard]] Timestamp get_next_timeout() const final {
-    if (is_closed()) return kNever;
-    Timestamp timeout = std::min(update_time_, get_role_timeout());
-    for (const Link& link : links_) timeout = std::min(timeout, get_heartbeat_time(link));
-    return timeout;
-  }
-
-  void handle_timeout(Timestamp now) final {
-    if (is_closed()) return;
-    handle_role_timeout(now);
-    for (Link& link : links_) {
-      if (now >= get_heartbeat_time(link)) send_heartbeat(link, now);
-    }
-    if (token_.poll_renewal(now)) observer_.handle_token_expiring(now);
-    update_session(now);
-  }
-
-  void close_session(Timestamp now) final { request_close(CloseReason::session_closed, now); }
-  [[nodiscard]] bool is_closed() const final { return event_.state == SessionState::closed; }
-
   void send_audio(ByteView payload, Timestamp now) final {
     check_message_size(payload);
     const AudioMessage message = audio_.create_message(payload);
-    if (primary_ != nullptr) send_audio_message(message, now);
-  }
-
-  void renew_token(const Token& token, Timestamp now) final {
-    const TokenClaims& claims = get_token().claims;
-    if (token.claims.session_id != claims.session_id || token.claims.role != claims.role) {
-      throw InputError("the renewed token must be a " + std::string(get_enum_name(claims.role)) +
-                       " token for session " + std::to_string(claims.session_id));
-    }
-    token_.set_token(token, now);
-    token_renewal_time_ = now;
-    for (Link& link : links_) {
-      if (link.is_established()) link.send_common_message(TokenRenewal{format_token(token)});
-    }
+    if (this->primary_ != nullptr) send_audio_message(message, now);
   }
 
  protected:
   SessionBase(const EndpointConfig& config, EndpointIo& io, EndpointObserver& observer, Timestamp now)
-      : observer_(observer),
-        instance_id_(std::mt19937_64(config.seed)()),
-        start_time_(now),
-        update_time_(now),
-        token_(config.token, now - config.token_age),
-        audio_(static_cast<std::uint32_t>(instance_id_)),
-        links_(config, io, token_.get_token()),
-        handovers_(config.token.claims.session_id, config.record_region) {
-    if (config.gateways.empty() && config.seed_addresses.empty()) {
-      throw InputError("a session needs at least one gateway address");
-    }
-  }
+      : SessionConnections<Interface, Link>(config, io, observer, now),
+        observer_(observer),
+        audio_(static_cast<std::uint32_t>(this->get_instance_id())) {}
 
-  /// Handles the stream messages that only this role receives.
-  virtual void handle_role_message(Link& link, const typename Link::Incoming& message, Timestamp now) = 0;
-  virtual void send_heartbeat(Link& link, Timestamp now) = 0;
   /// Called only while there is a primary.
   virtual void send_audio_message(const AudioMessage& message, Timestamp now) = 0;
-  /// Called before a finished link is removed. It must reset `primary_` if that is `link`.
-  virtual void retire_link(Link& link, Timestamp now) = 0;
-  /// Queues the records of a link whose gateway may have failed, so that they do not depend on this process alone.
-  virtual void back_up_records(Link& link, Timestamp now) = 0;
-  /// Applies the role's policy to the links, and marks those that it needs.
-  virtual void update_links(Timestamp now) = 0;
-  /// Replaces update_links once the session is closing. Returns whether the frame outcomes are settled.
-  virtual bool settle_session(CloseReason reason, Timestamp now) = 0;
-  [[nodiscard]] virtual Timestamp get_role_timeout() const = 0;
-  virtual void handle_role_timeout(Timestamp now) = 0;
-
-  [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
-  [[nodiscard]] const Token& get_token() const { return token_.get_token(); }
-  [[nodiscard]] bool is_closing() const { return close_reason_.has_value(); }
-
-  [[nodiscard]] Link* find_link(LinkId link_id) const {
-    return links_.find_link([&](const Link& link) {
-      return link.get_parameters().id == link_id && link.get_phase() != LinkPhase::finished;
-    });
-  }
-
-  void request_update(Timestamp now) { update_time_ = now; }
-
-  void request_close(CloseReason reason, Timestamp now) {
-    if (is_closing()) return;
-    close_reason_ = reason;
-    settle_deadline_ = now + kSettleTimeout;
-    close_deadline_ = now + kMaxCloseDuration - kUrgentUpdateInterval;
-    request_update(now);
-  }
-
-  /// Returns whether the echo is newer than every earlier one on `link`.
-  bool handle_echo(Link& link, const ClockOffset::Sample& sample, Timestamp now) {
-    const bool was_silent = link.get_echoes().is_silent();
-    if (!link.handle_echo(sample, now)) return false;
-    if (was_silent && !link.get_echoes().is_silent()) links_.cancel_parallel_dials(link);
-    links_.record_answer(link, now);
-    return true;
-  }
 
   void handle_audio(const Link& link, const AudioMessage& message, Timestamp now) {
-    if (&link == primary_ && audio_.accept_message(message))
+    if (&link == this->primary_ && audio_.accept_message(message))
       observer_.handle_audio(message.index, message.payload, now);
   }
 
-  /// Notifies the observer, unless the event repeats the previous one.
-  void report_state(SessionState state, std::string_view cause, Timestamp now) {
-    if (is_closing() && state != SessionState::closed) return;
-    if (state == event_.state && cause == event_.cause && epoch_ == event_.epoch) return;
-    event_ = {state, primary_ != nullptr ? primary_->get_gateway_id() : 0, epoch_, cause};
-    observer_.handle_session_event(event_, now);
-  }
-
-  /// Returns `statistics` with the fields that describe the connection set.
-  [[nodiscard]] SessionStatistics add_link_statistics(SessionStatistics statistics) const {
-    statistics.state = event_.state;
-    statistics.gateway_id = event_.gateway_id;
-    statistics.epoch = epoch_;
-    statistics.has_standby =
-        links_.find_link([&](const Link& link) { return &link != primary_ && link.reaches_peer(); }) != nullptr;
-    if (primary_ != nullptr) statistics.round_trip = primary_->get_clock().get_min_round_trip();
-    return statistics;
-  }
-
  private:
-  // The resolution of dial, release and close timers, which need no timer of their own.
-  static constexpr Duration kUpdateInterval = 100ms;
-  static constexpr Duration kUrgentUpdateInterval = 25ms;
-  // The rest is for the links' own close and linger timeouts.
-  static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
-  // Covers a handshake, a handover and a disk sync on a long path.
-  static constexpr Duration kLastHandoverTimeout = 1s;
-  // Two gateways that work, if the ranking starts with the failed primary and standby.
-  static constexpr std::size_t kLastHandoverDialCount = 4;
-
-  void send_hello(Link& link, Timestamp now) {
-    link.send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
-  }
-
-  void send_due_hellos(Timestamp now) {
-    for (Link& link : links_) {
-      if (!link.poll_hello(now)) continue;
-      links_.cancel_parallel_dials(link);
-      send_hello(link, now);
-    }
-  }
-
-  void handle_welcome(Link& link, const Welcome& welcome, Timestamp now) {
-    const std::optional<GatewayId> expected_id = link.get_parameters().target.gateway_id;
-    if (link.get_phase() != LinkPhase::dialling || expected_id.value_or(welcome.gateway_id) != welcome.gateway_id) {
-      links_.record_failure(link);
-      link.set_finished();
-      return;
-    }
-    link.handle_welcome(welcome, now);
-    links_.record_answer(link, now);
-    if (handover_deadline_) {
-      link.restrict_to_handovers();
-      return;
-    }
-    // A seed address may name the same gateway, where a second Hello would replace this connection.
-    for (Link& other : links_) {
-      const GatewayId other_id = other.get_parameters().target.gateway_id.value_or(welcome.gateway_id);
-      if (&other != &link && other_id == welcome.gateway_id) other.set_finished();
-    }
-    if (token_renewal_time_ >= link.get_parameters().dial_time) {
-      link.send_common_message(TokenRenewal{format_token(get_token())});
-    }
-    send_heartbeat(link, now);
-  }
-
-  void handle_membership(const Membership& membership) {
-    if (std::exchange(membership_digest_, membership.digest) == membership.digest) return;
-    links_.get_ranking().set_gateways(membership.gateways);
-  }
-
-  void handle_close(Link& link, const Close& close, Timestamp now) {
-    const bool is_answer = link.is_closing();
-    if (is_orderly_close(close.reason)) link.mark_close_received();
-    link.handle_close(close, now);
-    if (is_answer) return;
-    links_.record_failure(link);
-    switch (close.reason) {
-      case CloseReason::session_closed:
-      case CloseReason::session_ended:
-      case CloseReason::session_revoked:
-      case CloseReason::replaced:
-        request_close(close.reason, now);
-        break;
-      case CloseReason::token_expired:
-      case CloseReason::key_retired:
-        token_.expedite_renewal(now);
-        [[fallthrough]];
-      case CloseReason::gateway_not_ready:
-        if (primary_ == nullptr) report_state(SessionState::refused, get_enum_name(close.reason), now);
-        break;
-      case CloseReason::session_moved:
-      case CloseReason::peer_detached:
-      case CloseReason::idle_timeout:
-        links_.get_ranking().clear_failures(link.get_parameters().target, now);
-        break;
-      default:
-        break;
-    }
-  }
-
-  [[nodiscard]] Timestamp get_heartbeat_time(const Link& link) const {
-    if (link.get_phase() == LinkPhase::dialling || link.get_phase() > LinkPhase::closing) return kNever;
-    const Duration interval = &link == primary_ ? kPrimaryHeartbeatInterval : kStandbyHeartbeatInterval;
-    const bool is_probing = is_any_echo_overdue_ || !link.get_echoes().has_echoed();
-    return link.get_echoes().get_last_heartbeat_time() + (is_probing ? kProbeHeartbeatInterval : interval);
-  }
-
-  void update_session(Timestamp now) {
-    send_due_hellos(now);
-    remove_finished_links(now);
-    if (close_reason_) {
-      continue_close(*close_reason_, now);
-    } else {
-      update_links(now);
-      links_.release_standbys(primary_, now);
-    }
-    send_handovers(now);
-    if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
-    is_any_echo_overdue_ = links_.find_link([](const Link& link) {
-      return link.is_established() && link.get_echoes().has_echoed() && link.get_echoes().is_overdue();
-    }) != nullptr;
-    const bool is_urgent = primary_ == nullptr || primary_->is_closing() || is_closing();
-    update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
-  }
-
-  void remove_finished_links(Timestamp now) {
-    for (Link& link : links_) {
-      if (link.get_phase() != LinkPhase::finished && !link.has_expired(now)) continue;
-      if (!link.is_closing()) links_.record_failure(link);
-      link.set_finished();
-      if (link.mark_retired()) {
-        retire_link(link, now);
-        if (is_closing() && link.start_linger(now)) continue;
-      }
-      link.close_sockets();
-    }
-    links_.erase_finished_links();
-  }
-
-  void continue_close(CloseReason reason, Timestamp now) {
-    if (handover_deadline_) return;
-    if (now < settle_deadline_) {
-      if (!settle_session(reason, now)) return;
-      settle_deadline_ = now;
-    }
-    // Releasing a standby leaves the other end connected to it, for the handover of its own records.
-    for (Link& link : links_) link.start_close(&link == primary_ ? reason : CloseReason::standby_released, now);
-    remove_finished_links(now);
-  }
-
-  /// The streams stay open until every connection's final records are stored, because each needs two gateways.
-  void finish_close(CloseReason reason, Timestamp now) {
-    const auto is_pending = [this](Link& link) {
-      return link.get_phase() != LinkPhase::lingering || !handovers_.is_confirmed(link.get_handover_cursor());
-    };
-    if (!handover_deadline_) {
-      if (std::any_of(links_.begin(), links_.end(), is_pending)) return;
-      handover_deadline_ = std::min(now + kLastHandoverTimeout, close_deadline_);
-      // The connected gateways have failed or were too few. After any other reason, no gateway admits this endpoint.
-      if (!handovers_.is_empty() && reason == CloseReason::session_closed) {
-        links_.require_ranked_links(kLastHandoverDialCount, nullptr, [](const Link& /*link*/) { return true; }, now);
-      }
-    }
-    if (now < handover_deadline_ && !handovers_.is_empty() && std::any_of(links_.begin(), links_.end(), is_pending))
-      return;
-    for (Link& link : links_) link.set_finished();
-    remove_finished_links(now);
-    handovers_.erase_stored_records();
-    report_state(SessionState::closed, get_enum_name(reason), now);
-  }
-
-  void send_handovers(Timestamp now) {
-    for (Link& link : links_) {
-      if (link.is_established() || link.get_phase() == LinkPhase::closing) back_up_records(link, now);
-    }
-    for (Link& link : links_) {
-      if (!link.is_responsive() && link.get_phase() != LinkPhase::lingering) continue;
-      if (const auto handover = handovers_.poll_handover(link.get_handover_cursor(), now)) {
-        link.send_common_message(*handover);
-      }
-    }
-  }
-
   EndpointObserver& observer_;
-  std::uint64_t instance_id_;
-  Timestamp start_time_;
-  Timestamp update_time_;
-  TokenHolder token_;
-  std::optional<Timestamp> token_renewal_time_;
   AudioChannel audio_;
-  std::uint64_t membership_digest_ = 0;
-  bool is_any_echo_overdue_ = false;
-  SessionEvent event_;
-  std::optional<CloseReason> close_reason_;
-  Timestamp settle_deadline_ = kNever;
-  Timestamp close_deadline_ = kNever;
-  std::optional<Timestamp> handover_deadline_;  // Set once every connection is closed.
-
- protected:
-  LinkSet<Link> links_;
-  Link* primary_ = nullptr;
-  Epoch epoch_ = 0;
-  HandoverQueue handovers_;
 };
 
 }  // namespace vuora

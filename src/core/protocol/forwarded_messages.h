@@ -1,0 +1,37 @@
+#pragma once
+
+// Messages that the gateway forwards between the two ends of a session.
+
+#include "core/base/bytes.h"
+#include "core/protocol/types.h"
+
+namespace vuora {
+
+/// Newest wins. The gateway repeats the newest update until ClientStatus acknowledges it.
+struct CursorUpdate {
+  std::uint64_t index = 0;
+  ByteView payload;
+};
+
+/// `reliable` uses the client's stream. The others use datagrams, ahead of video, each with its own rate limit.
+VUORA_ENUM(PeerChannel, reliable, control, audio);
+
+/// Opaque to the gateway, which forwards it whenever both ends are attached, also as a standby.
+struct PeerMessage {
+  PeerChannel channel = PeerChannel::reliable;
+  ByteView payload;
+};
+
+/// Frames `first_index` to `first_index + frame_count - 1` will not arrive. The desktop sends its own in index order
+/// with its frames. The gateway repeats these and its own to the client until ClientStatus passes them, and copies
+/// its own to the desktop.
+struct LossNotice {
+  FrameIndex first_index = 0;
+  std::uint32_t frame_count = 0;
+  LossReason reason = LossReason::unknown;
+
+  [[nodiscard]] FrameIndex get_end_index() const { return first_index + frame_count; }
+  bool operator==(const LossNotice&) const = default;
+};
+
+}  // namespace vuora

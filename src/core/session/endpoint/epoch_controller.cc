@@ -1,0 +1,207 @@
+#include "core/session/endpoint/epoch_controller.h"
+
+#include "core/base/overloaded.h"
+
+namespace vuora {
+namespace {
+
+// How long a session looks for an available gateway after an `overload` request.
+constexpr Duration kOverloadSearchTimeout = 2s;
+// How long a restarted desktop waits for the client's copy of the path estimate before it activates a gateway without
+// it.
+constexpr Duration kPathWaitTimeout = 500ms;
+// A primary that closes later than this after losing its client did not cause that loss.
+constexpr Duration kMaxStopDelay = 20ms;
+
+}  // namespace
+
+EpochController::EpochController(LinkSet<DesktopLink>& links, HandoverQueue& handovers, Observer& observer,
+                                 std::uint64_t instance_id, MoveCause start_cause, Timestamp now)
+    : links_(links),
+      handovers_(handovers),
+      observer_(observer),
+      instance_id_(instance_id),
+      creation_time_(now),
+      placement_(links, instance_id),
+      move_cause_(start_cause) {}
+
+void EpochController::handle_gateway_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now) {
+  std::visit(
+      Overloaded{[&](const SessionUpdate& update) { handle_update(link, update, now); },
+                 [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(link, checkpoint.record, now); },
+                 [&](const MoveRequest& request) { handle_move_request(link, request, now); },
+                 [](const auto& /*other*/) {}},
+      message);
+}
+
+void EpochController::handle_client_end(std::uint64_t instance_id) {
+  if (client_ && client_->id == instance_id) client_->has_ended = true;
+}
+
+void EpochController::continue_client_search(Timestamp now) {
+  announce_state(placement_.choose_gateways(primary_, find_move_cause(now), now).is_fleet_full);
+}
+
+void EpochController::handle_update(DesktopLink& link, const SessionUpdate& update, Timestamp now) {
+  if (update.echoed_desktop_time) {
+    links_.handle_echo(link, {*update.echoed_desktop_time, update.gateway_time, update.gateway_time, now}, now);
+  }
+  if (const auto last_checkpoint = link.handle_update(update)) handovers_.add_record(*last_checkpoint);
+  if (update.client) handovers_.save_open_record(update.client->checkpoint);
+  if (!update.client || !link.is_established() || !link.get_echoes().has_echoed()) return;
+  // Until an echo is prompt, a delayed update looks current, and a dead client in it looks younger than its
+  // successor.
+  const bool is_known_client = client_ && client_->id == update.client->instance_id;
+  if (!is_known_client && link.get_clock().get_min_round_trip() > kFrameDeadline) {
+    hand_over_checkpoint(link);
+    link.get_attachment().reset();
+    return;
+  }
+
+  // The update may have waited in a socket buffer, so its durations count from when the gateway wrote it.
+  const Timestamp update_time = now - (link.get_clock().get_earliest_gateway_time(now) - update.gateway_time);
+  identify_client(link, {update.client->instance_id, update_time - update.client->instance_age}, now);
+  if (epoch_ == 0 && update.client->highest_epoch > 0) {
+    move_cause_ = MoveCause::desktop_restarted;
+    if (!path_wait_deadline_) path_wait_deadline_ = now + kPathWaitTimeout;
+  }
+  highest_client_epoch_ = std::max(highest_client_epoch_, update.client->highest_epoch);
+  const auto& identity = update.client->checkpoint.identity;
+  if (&link != primary_ || update.answered_epoch != epoch_ || identity.connection_id != active_connection_id_) return;
+  if (identity.epoch != epoch_) {
+    end_epoch(move_cause_, now);  // The gateway refused the activation.
+    return;
+  }
+  observer_.handle_state(SessionState::active, get_enum_name(move_cause_), now);
+  observer_.handle_primary_update(update, update_time, now);
+}
+
+void EpochController::identify_client(DesktopLink& link, const ClientInstance& instance, Timestamp now) {
+  if (!client_) client_ = instance;
+  if (instance.id == client_->id) {
+    client_->start_time = std::min(client_->start_time, instance.start_time);
+  } else if (instance.start_time < client_->start_time) {
+    link.detach_client(instance.id);
+  } else {
+    for (DesktopLink& other : links_) other.detach_client(client_->id);
+    client_ = instance;
+    observer_.handle_client_change(now);
+    if (epoch_ > 0) end_epoch(MoveCause::client_changed, now);
+  }
+}
+
+void EpochController::handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record, Timestamp now) {
+  handovers_.add_record(record);
+  if (link.has_connection(record.identity.connection_id)) link.get_attachment().reset();
+  if (&link == primary_ && link.is_established() && record.identity.connection_id == active_connection_id_) {
+    end_epoch(MoveCause::client_disconnected, now);
+    disconnect_time_ = now;
+  }
+}
+
+void EpochController::handle_failure_report(const FailureReport& report, Timestamp now) {
+  for (DesktopLink& link : links_) link.handle_failure_report(report, now);
+  // Only the client that had the connection can report it, so no restarted client is about to return there.
+  if (primary_ == nullptr && std::ranges::count(report.connection_ids, active_connection_id_) > 0 && epoch_ > 0) {
+    placement_.cancel_wait(now);
+  }
+  path_wait_deadline_ = now;
+}
+
+void EpochController::handle_move_request(const DesktopLink& link, const MoveRequest& request, Timestamp now) {
+  if (&link != primary_) return;
+  pending_move_ = {request.cause, request.cause == MoveCause::overload ? now + kOverloadSearchTimeout : kNever};
+}
+
+void EpochController::retire_link(DesktopLink& link, Timestamp now) {
+  hand_over_checkpoint(link);
+  // A gateway that stops closes the client's connection just before the desktop's.
+  const bool was_primary = move_cause_ == MoveCause::client_disconnected && now < disconnect_time_ + kMaxStopDelay &&
+                           link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
+  if (&link != primary_ && !was_primary) return;
+  end_epoch(link.has_gateway_stopped() ? MoveCause::drain : MoveCause::connection_closed, now);
+}
+
+void EpochController::back_up_records(DesktopLink& link) {
+  if (link.poll_overdue_echo()) hand_over_checkpoint(link);
+}
+
+void EpochController::hand_over_checkpoint(DesktopLink& link) {
+  std::optional<DesktopLink::Attachment>& attachment = link.get_attachment();
+  if (!attachment) return;
+  const GatewayRecord& record = attachment->client.checkpoint;
+  if (std::exchange(attachment->handed_over_version, record.version) != record.version) handovers_.add_record(record);
+}
+
+void EpochController::update_links(Timestamp now) {
+  if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
+  const std::optional<MoveCause> cause = find_move_cause(now);
+  const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
+  const bool is_overdue =
+      epoch_ > 0 || move_cause_ != MoveCause::session_start || now > creation_time_ + kFirstDialRepeatDelay;
+  const auto is_usable = [this](const DesktopLink& link) {
+    return link.is_responsive() && (&link == primary_ || link.has_room());
+  };
+  if (is_overdue && links_.find_link(is_usable) == nullptr) links_.repeat_slow_dials(now);
+  if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
+  if (cause && decision.destination != nullptr) move_session(*decision.destination, *cause, now);
+  if (decision.is_fleet_full) observer_.handle_state(SessionState::refused, kFleetFullCause, now);
+  announce_state(primary_ == nullptr && (decision.is_fleet_full || state_.is_fleet_full));
+}
+
+std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
+  if (primary_ == nullptr) return move_cause_;
+  if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
+  if (primary_->get_echoes().is_silent()) return MoveCause::gateway_silent;
+  if (pending_move_ && now < pending_move_->expiry_time) return pending_move_->cause;
+  // The client may be cut off from every connected gateway, and then needs another one to report through.
+  if (!primary_->reaches_peer()) return MoveCause::client_report;
+  return std::nullopt;
+}
+
+void EpochController::move_session(DesktopLink& destination, MoveCause cause, Timestamp now) {
+  const auto& attachment = destination.get_attachment();
+  if (!attachment || now < path_wait_deadline_) return;
+  if (primary_ != nullptr) {
+    // Silence starts the search at once, but counts only after another gateway has kept echoing.
+    if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
+    if (cause == MoveCause::client_report && !primary_->is_reported_failed(now)) return;
+    links_.record_failure(*primary_);
+    primary_->start_close(CloseReason::session_moved, now);
+    end_epoch(cause, now);
+  }
+  primary_ = &destination;
+  epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
+  active_connection_id_ = attachment->get_connection_id();
+  links_.get_ranking().set_preferred_gateway(std::nullopt);
+  destination.send_heartbeat(now);  // Its acknowledgment opens the replication window for the activation's echo.
+  observer_.handle_epoch_start(destination, {.epoch = epoch_, .cause = cause, .connection_id = active_connection_id_},
+                               now);
+}
+
+void EpochController::end_epoch(MoveCause cause, Timestamp now) {
+  // A gateway that only lost its client is the first choice when the client returns.
+  if (primary_ != nullptr && primary_->is_established()) {
+    links_.get_ranking().set_preferred_gateway(primary_->get_gateway_id());
+  }
+  primary_ = nullptr;
+  move_cause_ = cause;
+  pending_move_.reset();
+  observer_.handle_epoch_end();
+  observer_.handle_state(SessionState::connecting, get_enum_name(cause), now);
+}
+
+void EpochController::announce_state(bool is_fleet_full) {
+  DesktopState state{instance_id_, std::max(epoch_, highest_client_epoch_), state_.version,
+                     observer_.get_input_stream_id(), is_fleet_full};
+  for (const DesktopLink& link : links_) {
+    if (&link == primary_ || link.is_candidate()) state.candidates.push_back(link.get_gateway_id());
+  }
+  if (state != state_) {
+    state_ = std::move(state);
+    ++state_.version;
+  }
+  for (DesktopLink& link : links_) link.announce_state(state_);
+}
+
+}  // namespace vuora

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "core/session/endpoint/placement.h"
+
+namespace vuora {
+
+/// Decides when a desktop's session starts an epoch, with which client and on which gateway, and when the epoch ends.
+class EpochController {
+ public:
+  class Observer {
+   public:
+    virtual void handle_state(SessionState state, std::string_view cause, Timestamp now) = 0;
+    /// `link` is the new primary, and has a client. The observer completes `activation` and sends it.
+    virtual void handle_epoch_start(DesktopLink& link, Activate activation, Timestamp now) = 0;
+    virtual void handle_epoch_end() = 0;
+    /// A newer client instance has replaced the previous one.
+    virtual void handle_client_change(Timestamp now) = 0;
+    /// `update` has a client, and is from the current epoch. The gateway wrote it at `update_time`, on the local clock.
+    virtual void handle_primary_update(const SessionUpdate& update, Timestamp update_time, Timestamp now) = 0;
+    [[nodiscard]] virtual InputStreamId get_input_stream_id() const = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  struct ClientInstance {
+    std::uint64_t id = 0;
+    Timestamp start_time;
+    bool has_ended = false;
+  };
+
+  EpochController(LinkSet<DesktopLink>& links, HandoverQueue& handovers, Observer& observer, std::uint64_t instance_id,
+                  MoveCause start_cause, Timestamp now);
+
+  /// Ignores the messages that do not concern the choice of a gateway or the ledger.
+  void handle_gateway_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now);
+  void handle_failure_report(const FailureReport& report, Timestamp now);
+  void handle_client_end(std::uint64_t instance_id);
+  void handle_keyframe_grant(Timestamp now) { placement_.handle_keyframe_grant(now); }
+
+  /// Dials and marks the links that the session needs, and moves the session if it must and can.
+  void update_links(Timestamp now);
+  /// Replaces update_links in a closing session that still needs its client. It activates no gateway.
+  void continue_client_search(Timestamp now);
+  /// Call before a finished link is removed.
+  void retire_link(DesktopLink& link, Timestamp now);
+  /// Queues the checkpoint of `link` for another gateway, if its own may have failed.
+  void back_up_records(DesktopLink& link);
+
+  /// Returns the cause of the current epoch, or of the next one while there is no primary.
+  [[nodiscard]] MoveCause get_move_cause() const { return move_cause_; }
+  [[nodiscard]] const std::optional<ClientInstance>& get_client() const { return client_; }
+
+ private:
+  struct PendingMove {
+    MoveCause cause = MoveCause::drain;
+    Timestamp expiry_time;
+  };
+
+  void handle_update(DesktopLink& link, const SessionUpdate& update, Timestamp now);
+  /// Keeps the youngest client instance, and detaches every other one.
+  void identify_client(DesktopLink& link, const ClientInstance& instance, Timestamp now);
+  void handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record, Timestamp now);
+  void handle_move_request(const DesktopLink& link, const MoveRequest& request, Timestamp now);
+  void hand_over_checkpoint(DesktopLink& link);
+  /// Returns why the session needs another primary, if it does.
+  [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
+  void move_session(DesktopLink& destination, MoveCause cause, Timestamp now);
+  void end_epoch(MoveCause cause, Timestamp now);
+  void announce_state(bool is_fleet_full);
+
+  LinkSet<DesktopLink>& links_;
+  HandoverQueue& handovers_;
+  Observer& observer_;
+  std::uint64_t instance_id_;
+  Timestamp creation_time_;
+  Placement placement_;
+  DesktopLink* primary_ = nullptr;
+  Epoch epoch_ = 0;
+  MoveCause move_cause_;
+  Timestamp disconnect_time_;  // When a primary last lost its client.
+  std::optional<PendingMove> pending_move_;
+  ConnectionId active_connection_id_ = 0;
+  std::optional<ClientInstance> client_;
+  Epoch highest_client_epoch_ = 0;
+  std::optional<Timestamp> path_wait_deadline_;
+  DesktopState state_;
+};
+
+}  // namespace vuora
