@@ -24,9 +24,10 @@ struct CapturedRow {
   std::uint64_t checksum = 0;
   float target_mbps = 0;  // The rate target that the encoder was obeying.
   bool is_keyframe = false;
-  /// The tick is empty because the screen did not change. Any other empty tick was skipped for lack of a grant, credit
-  /// or rate, and makes the picture on the client's screen age.
-  bool is_static = false;
+  /// The screen changed, but the tick is empty for lack of a grant, credit or rate. Other empty ticks are static.
+  bool is_skipped = false;
+
+  [[nodiscard]] bool is_static() const { return size_bytes == 0 && !is_skipped; }
 };
 
 struct OutcomeRow {
