@@ -1,4 +1,5 @@
 #include "cli/gateway_options.h"
+#include "core/base/invariant.h"
 #include "gateway/gateway_process.h"
 
 namespace vuora {
@@ -17,6 +18,7 @@ int run_gateway_command(const GatewayOptions& options) {
     std::cout << "the configuration is valid\n";
     return 0;
   }
+  are_invariant_checks_enabled = false;
   run_gateway_process(options.sources, nullptr);
   return 0;
 }

@@ -54,6 +54,31 @@ ReceiveCounters choose_receive_counters(ReceiveCounters feedback, const ReceiveC
   return is_possible && is_newer ? reported : feedback;
 }
 
+/// Returns the traffic after the highest sequence number that the client has `covered`. It is the gateway's own count
+/// if there is one. An endpoint's copy gets the difference, so that a forged count cannot unbalance an account.
+Traffic count_uncovered(const GatewayCopy& gateway, Traffic sent, Traffic covered) {
+  const TransportCounters& transport = gateway.record.transport;
+  if (!transport.unreported.value || gateway.origin == RecordOrigin::handover) return sent - covered;
+  const Traffic unreported = clamp_to_subset(*transport.unreported.value, kMaxTraffic);
+  const Traffic covered_after_feedback = covered - clamp_to_subset(transport.confirmed.covered, covered);
+  return unreported - clamp_to_subset(covered_after_feedback, unreported);
+}
+
+void derive_kinds(const TransportCounters& transport, LedgerTotals& totals) {
+  Traffic& unclassified = totals.sent_by_kind[TrafficKind::unclassified] = totals.sent;
+  const auto classify_traffic = [&](TrafficKind kind, Traffic traffic) {
+    const Traffic part = clamp_to_subset(traffic, unclassified);
+    totals.sent_by_kind[kind] += part;
+    unclassified -= part;
+  };
+  classify_traffic(TrafficKind::video, transport.video.value);
+  classify_traffic(TrafficKind::repair, transport.retransmitted);
+  classify_traffic(TrafficKind::repair, transport.parity);
+  classify_traffic(TrafficKind::probe, transport.probes);
+  classify_traffic(TrafficKind::message, transport.messages.value);
+  classify_traffic(TrafficKind::channel, transport.channels.value);
+}
+
 void derive_states(const GatewayCopy& gateway, const ClientRecord& client, LedgerTotals& totals) {
   const TransportCounters& transport = gateway.record.transport;
   const Traffic recorded_sent = clamp_to_subset(transport.sent, kMaxTraffic);
@@ -72,7 +97,7 @@ void derive_states(const GatewayCopy& gateway, const ClientRecord& client, Ledge
   const Traffic unsettled = clamp_to_subset(counters.unsettled.value, missing);
   loss[DropCause::network_loss] = missing - unsettled;
   (is_open && !client.is_closed ? totals.in_flight : loss[DropCause::unknown]) =
-      totals.sent - counters.covered + unsettled;
+      count_uncovered(gateway, totals.sent, counters.covered) + unsettled;
   for (const DropCause cause : kEnumValues<DropCause>) {
     totals.recovered[cause] = clamp_to_subset(transport.recovered[cause], loss[cause]);
     totals.dropped[cause] = loss[cause] - totals.recovered[cause];
@@ -126,6 +151,7 @@ LedgerTotals derive_totals(const LedgerEntry& entry) {
   const ClientRecord client = entry.client.value_or(ClientRecord{});
   LedgerTotals totals;
   derive_states(gateway, client, totals);
+  derive_kinds(gateway.record.transport, totals);
   derive_quality(gateway.record, client, totals);
   return totals;
 }

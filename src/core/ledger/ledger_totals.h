@@ -4,10 +4,15 @@
 
 namespace vuora {
 
+/// What a sent datagram carried. `repair` is retransmissions and parity. `unclassified` is a tail that only the
+/// client's record covers, and the video and messages of a record before format 3.
+VUORA_ENUM(TrafficKind, video, repair, probe, message, channel, unclassified);
+
 /// The states of promise 4 and the quality counters, for one connection or a sum of several. No counter is negative,
 /// and `sent = delivered + recovered + dropped + in_flight`. Every member consists of std::int64_t counters.
 struct LedgerTotals {
   Traffic sent;
+  EnumArray<TrafficKind, Traffic> sent_by_kind;
   Traffic delivered;
   EnumArray<DropCause, Traffic> recovered;
   EnumArray<DropCause, Traffic> dropped;

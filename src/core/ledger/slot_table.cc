@@ -1,22 +1,32 @@
 #include "core/ledger/slot_table.h"
 
 #include <algorithm>
+#include "core/ledger/log_storage.h"
 
 namespace vuora {
 namespace {
 
-/// Slots hold records in their in-memory representation. Increment this when that changes and the sizes do not.
-constexpr std::uint64_t kLayoutVersion = 1;
-constexpr std::uint64_t kLayoutId =
-    (kLayoutVersion << 48) | (sizeof(SharedSlot) << 32) | (sizeof(GatewayRecord) << 16) | sizeof(ClientRecord);
-
 /// An intent has 26 bits for wire bytes and 14 for datagrams. One send call carries at most 64 KB.
 constexpr std::int64_t kIntentByteLimit = std::int64_t{1} << 26;
+
+std::optional<LedgerEntry> convert_to_entry(const SlotContents& slot, Minute minute, RecordOrigin origin) {
+  if (slot.generation % 2 == 0) return std::nullopt;
+  const auto tag = static_cast<std::int64_t>(slot.intent_tag);
+  const Traffic intent{tag / kIntentByteLimit, {tag % kIntentByteLimit}};
+  return LedgerEntry{
+      .time = minute,
+      .account = {slot.account.characters.data(), std::min<std::size_t>(slot.account.size, kMaxAccountSize)},
+      .gateway = GatewayCopy{slot.gateway, origin, intent},
+      .client = slot.client};
+}
+
+/// A new region has the id 0.
+bool is_current_layout(std::uint64_t layout_id) { return layout_id == 0 || layout_id == encode_layout_id({}); }
 
 }  // namespace
 
 void SharedSlot::open_slot(const ConnectionIdentity& identity, std::string_view account) {
-  Account stored_account;
+  SlotAccount stored_account;
   stored_account.size = account.copy(stored_account.characters.data(), kMaxAccountSize);
   account_.write_value(stored_account);
   gateway_record_.write_value({.identity = identity});
@@ -34,17 +44,12 @@ void SharedSlot::write_intent(Traffic traffic) {
 std::optional<LedgerEntry> SharedSlot::read_entry(Minute minute, RecordOrigin origin) const {
   const std::uint64_t generation = generation_;
   if (generation % 2 == 0) return std::nullopt;
-  const Account account = account_.read_snapshot().value;
+  const SlotAccount account = account_.read_snapshot().value;
   // Read first, so that it cannot cover a datagram that the copy of the gateway's record lacks.
   const std::optional<ClientRecord> client = client_record_.read_snapshot().value;
   const auto gateway = gateway_record_.read_snapshot();
   if (generation_ != generation) return std::nullopt;
-  const auto tag = static_cast<std::int64_t>(gateway.tag);
-  const Traffic intent{tag / kIntentByteLimit, {tag % kIntentByteLimit}};
-  return LedgerEntry{.time = minute,
-                     .account = {account.characters.data(), account.size},
-                     .gateway = GatewayCopy{gateway.value, origin, intent},
-                     .client = client};
+  return convert_to_entry({generation, gateway.value, gateway.tag, client, account}, minute, origin);
 }
 
 struct SlotTable::Header {
@@ -55,8 +60,8 @@ struct SlotTable::Header {
 SlotTable::SlotTable(MutableByteView region)
     : header_(reinterpret_cast<Header*>(region.data())),
       slots_(reinterpret_cast<SharedSlot*>(header_ + 1), (region.size() - sizeof(Header)) / sizeof(SharedSlot)) {
-  if (header_->layout_id != kLayoutId && header_->layout_id != 0) std::ranges::fill(region.subspan(sizeof(Header)), 0);
-  header_->layout_id = kLayoutId;
+  if (!is_current_layout(header_->layout_id)) throw StorageError("the counter slots have another release's layout");
+  header_->layout_id = encode_layout_id({});
 }
 
 std::size_t SlotTable::compute_region_size(std::size_t slot_count) {
@@ -65,13 +70,37 @@ std::size_t SlotTable::compute_region_size(std::size_t slot_count) {
 
 std::vector<LedgerEntry> SlotTable::read_entries(ByteView region, RecordOrigin origin) {
   const auto* header = reinterpret_cast<const Header*>(region.data());
-  if (region.size() < sizeof(Header) || header->layout_id != kLayoutId) return {};
-  const std::size_t slot_count = (region.size() - sizeof(Header)) / sizeof(SharedSlot);
+  if (region.size() < sizeof(Header)) return {};
+  const ByteView slots = region.subspan(sizeof(Header));
   std::vector<LedgerEntry> entries;
-  for (const SharedSlot& slot : std::span(reinterpret_cast<const SharedSlot*>(header + 1), slot_count)) {
-    if (auto entry = slot.read_entry(header->minute, origin)) entries.push_back(std::move(*entry));
+  if (is_current_layout(header->layout_id)) {
+    for (const SharedSlot& slot :
+         std::span(reinterpret_cast<const SharedSlot*>(slots.data()), slots.size() / sizeof(SharedSlot))) {
+      if (auto entry = slot.read_entry(header->minute, origin)) entries.push_back(std::move(*entry));
+    }
+  } else {
+    for (const SlotContents& slot : read_slots_with_layout(slots, decode_layout_id(header->layout_id))) {
+      if (auto entry = convert_to_entry(slot, header->minute, origin)) entries.push_back(std::move(*entry));
+    }
   }
   return entries;
+}
+
+std::optional<ByteVector> SlotTable::upgrade_region(ByteView region) {
+  const auto* header = reinterpret_cast<const Header*>(region.data());
+  if (region.size() < sizeof(Header) || is_current_layout(header->layout_id)) return std::nullopt;
+  const std::vector<LedgerEntry> entries = read_entries(region, RecordOrigin::final);
+  ByteVector upgraded(compute_region_size(entries.size()));
+  SlotTable table(upgraded);
+  table.set_minute(header->minute);
+  for (auto slot = table.get_slots().begin(); const LedgerEntry& entry : entries) {
+    slot->open_slot(entry.get_identity(), entry.account);
+    slot->write_gateway_record(entry.gateway.value().record);
+    slot->write_intent(entry.gateway.value().intent);
+    if (entry.client) slot->write_client_record(*entry.client);
+    ++slot;
+  }
+  return upgraded;
 }
 
 Minute SlotTable::get_minute() const { return header_->minute; }

@@ -2,8 +2,7 @@
 
 #include "core/base/double_buffer.h"
 #include "core/base/prefetch.h"
-#include "core/ledger/ledger_entry.h"
-#include "core/protocol/token.h"
+#include "core/ledger/slot_layout.h"
 
 namespace vuora {
 
@@ -22,26 +21,23 @@ class SharedSlot {
   [[nodiscard]] std::optional<LedgerEntry> read_entry(Minute minute, RecordOrigin origin) const;
 
  private:
-  struct Account {
-    std::uint64_t size = 0;
-    std::array<char, kMaxAccountSize> characters{};
-  };
-
   std::atomic<std::uint64_t> generation_;       // Odd while the slot is in use.
   DoubleBuffer<GatewayRecord> gateway_record_;  // Its tag is the intent.
   DoubleBuffer<std::optional<ClientRecord>> client_record_;
-  DoubleBuffer<Account> account_;
+  DoubleBuffer<SlotAccount> account_;
 };
 
 /// Lays out a memory region as a header and an array of slots.
 class SlotTable {
  public:
-  /// Keeps the slots that an earlier table left in `region`, unless it had another layout.
+  /// Keeps the slots that an earlier table left in `region`. Throws StorageError if they have another layout.
   explicit SlotTable(MutableByteView region);
 
   [[nodiscard]] static std::size_t compute_region_size(std::size_t slot_count);
   /// Returns an entry for each used slot of a region that another table may be writing.
   [[nodiscard]] static std::vector<LedgerEntry> read_entries(ByteView region, RecordOrigin origin);
+  /// Returns the slots of an earlier release's `region` in the current layout, or nothing if they have that layout.
+  [[nodiscard]] static std::optional<ByteVector> upgrade_region(ByteView region);
 
   [[nodiscard]] std::span<SharedSlot> get_slots() const { return slots_; }
   /// The minute that the slots' contents belong to.

@@ -39,7 +39,24 @@ struct ConnectionIdentity {
 };
 
 /// The version of the records' encoding. Logs and archives store it with each record.
-inline constexpr std::uint8_t kRecordFormatVersion = 2;
+inline constexpr std::uint8_t kRecordFormatVersion = 3;
+
+/// Determines which fields and counters the records of a release have.
+struct RecordLayout {
+  std::uint8_t format_version = kRecordFormatVersion;
+  std::uint8_t drop_cause_count = kEnumSize<DropCause>;
+  std::uint8_t discard_cause_count = kEnumSize<DiscardCause>;
+  std::uint8_t bottleneck_count = kEnumSize<Bottleneck>;
+  std::uint8_t loss_reason_count = kEnumSize<LossReason>;
+
+  bool operator==(const RecordLayout&) const = default;
+};
+
+inline constexpr RecordLayout kFormat2Layout{.format_version = 2,
+                                             .drop_cause_count = 3,
+                                             .discard_cause_count = 9,
+                                             .bottleneck_count = 5,
+                                             .loss_reason_count = 18};
 
 /// A field that encodings before format version `Version` lack.
 template <int Version, typename Value>
@@ -67,9 +84,16 @@ struct TransportCounters {
   ReceiveCounters confirmed;                // From the client's newest feedback.
   EnumArray<DropCause, Traffic> recovered;  // Lost, then replaced by a retransmission or parity.
   EnumArray<DiscardCause, Traffic> discarded;
-  Traffic retransmitted;  // Part of `sent`, as are the next two.
+  /// Each datagram of `sent` is in exactly one of the next six counters.
+  Traffic retransmitted;
   Traffic parity;
   Traffic probes;
+  AddedField<3, Traffic> video;     // The first transmission of a frame's data.
+  AddedField<3, Traffic> messages;  // Cursor, audio, heartbeats and other control messages.
+  AddedField<3, Traffic> channels;  // Data of reliable channels.
+  /// The datagrams in the sender's history that no feedback has covered. It is counted apart from `sent` and
+  /// `confirmed`, so an error in any of the three unbalances the ledger. Unset once the history has overflowed.
+  AddedField<3, std::optional<Traffic>> unreported;
 
   bool operator==(const TransportCounters&) const = default;
 };

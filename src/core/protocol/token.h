@@ -9,13 +9,15 @@
 namespace vuora {
 
 inline constexpr std::size_t kMaxAccountSize = 64;
+/// The range of TokenClaims::max_rate. Its lower end is the slowest link on which a picture is promised.
+inline constexpr WireRate kMinRateLimit = WireRate::from_mbps(0.5);
+inline constexpr WireRate kMaxRateLimit = WireRate::from_mbps(100'000);
 
 struct ClusterKey {
   std::uint32_t key_id = 0;
   Secret secret{};
 };
 
-/// The TLS PSK identity.
 struct TokenClaims {
   std::uint32_t key_id = 0;
   SessionId session_id = 0;
@@ -26,6 +28,8 @@ struct TokenClaims {
   WallTime expiry_time;
   /// Set only in a resumption token: when a gateway with a current policy table last accepted the other claims.
   std::optional<WallTime> admission_time;
+  /// The most that a gateway sends to the session's client.
+  std::optional<WireRate> max_rate;
 
   bool operator==(const TokenClaims&) const = default;
 };
@@ -33,16 +37,25 @@ struct TokenClaims {
 struct Token {
   TokenClaims claims;
   Secret pre_shared_key{};
+  /// The claims, encrypted with the cluster key. Empty if the issuer predates sealed claims.
+  ByteVector sealed_claims;
 };
 
-/// Sets `claims.key_id` and derives the pre-shared key. Throws InputError if a claim is out of range.
+/// Sets `claims.key_id`, seals the claims and derives the pre-shared key. Throws InputError if a claim is out of range.
 [[nodiscard]] Token issue_token(const ClusterKey& key, TokenClaims claims);
 /// Returns whether `key` issued `token`, in constant time.
 [[nodiscard]] bool verify_token(const ClusterKey& key, const Token& token);
 
+/// Returns the TLS PSK identity, which crosses the network unencrypted.
+[[nodiscard]] ByteVector encode_identity(const Token& token);
+/// Returns the claims that route a connection: `key_id`, `session_id` and `role`. They are not authenticated.
+[[nodiscard]] std::optional<TokenClaims> decode_public_claims(ByteView identity);
+/// Returns the token that `identity` stands for. The peer has yet to prove that it has the pre-shared key.
+[[nodiscard]] std::optional<Token> open_identity(const ClusterKey& key, ByteView identity);
+
 [[nodiscard]] ByteVector encode_claims(const TokenClaims& claims);
-/// Returns nothing if `identity` is malformed or a claim is out of range. The result is not authenticated.
-[[nodiscard]] std::optional<TokenClaims> decode_claims(ByteView identity);
+/// Returns nothing if `bytes` is malformed or a claim is out of range. The result is not authenticated.
+[[nodiscard]] std::optional<TokenClaims> decode_claims(ByteView bytes);
 
 /// The text contains the pre-shared key. parse_token ignores white space around it.
 [[nodiscard]] std::string format_token(const Token& token);

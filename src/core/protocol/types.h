@@ -46,7 +46,9 @@ VUORA_ENUM(CloseReason, session_closed, session_ended, session_revoked, token_ex
 /// Whether a gateway takes another session. `congested` takes one, but a desktop prefers a gateway that is `available`.
 VUORA_ENUM(Availability, available, congested, full, draining, degraded);
 
-/// What limits a session's picture.
-VUORA_ENUM(Bottleneck, none, encoder, uplink_share, access_link, client);
+/// What limits a session's picture. `uplink_share` is a share of the configured uplink. `gateway_uplink` is an uplink
+/// that loses traffic or carries less than configured. `cross_traffic` is another program's queue on the access link.
+VUORA_ENUM(Bottleneck, none, encoder, uplink_share, access_link, client, gateway_uplink, gateway_cpu, cross_traffic,
+           token_limit);
 
 }  // namespace vuora

@@ -94,7 +94,8 @@ void add_frame_metrics(MetricList& metrics, const GatewayCounters& counters, con
   metrics.add_values("lost_frames_total", "Frames that clients reported as lost.", "reason", ledger.lost_frame_counts);
   metrics.add_value("smooth_seconds_total", "Session-seconds with a picture at most 150 ms old.",
                     ledger.smooth_seconds);
-  metrics.add_value("unsmooth_seconds_total", "All other session-seconds.", ledger.unsmooth_seconds);
+  metrics.add_value("unsmooth_seconds_total", "Session-seconds with an older picture, while the client ran.",
+                    ledger.unsmooth_seconds);
   metrics.add_values("bottleneck_seconds_total", "Session-seconds by what limited the picture.", "bottleneck",
                      ledger.bottleneck_seconds);
 }
@@ -110,6 +111,9 @@ void add_traffic_metrics(MetricList& metrics, const LedgerTotals& ledger) {
              [](Traffic traffic) { return traffic.datagram_count; });
   add_states("ledger_wire_bytes", "Wire bytes of vuora_ledger_datagrams.",
              [](Traffic traffic) { return traffic.wire_bytes.count; });
+  EnumArray<TrafficKind, std::int64_t> sent_bytes;
+  for (const TrafficKind kind : kEnumValues<TrafficKind>) sent_bytes[kind] = ledger.sent_by_kind[kind].wire_bytes.count;
+  metrics.add_values("sent_wire_bytes_total", "Wire bytes sent to clients, by what they carried.", "kind", sent_bytes);
   metrics.add_value("ledger_incomplete_records", "Ended records that may lack their tail.",
                     ledger.incomplete_record_count);
 }

@@ -10,13 +10,31 @@ namespace {
 /// The lowest video rate of a session, below which placement passes over a gateway.
 constexpr double kMinSessionMbps = 4;
 
-constexpr EnumArray<Bottleneck, std::string_view> kBottleneckExplanations{{
-    "The desktop sent no frame in the last second.",
-    "The network carries all that the encoder produces: if the picture is bad, check the desktop.",
-    "The session's share of the gateway's uplink limits the picture: add a gateway or raise the weight.",
-    "The user's access link limits the picture: see its capacity, loss and queue delay.",
-    "The client limits the picture: the device does not read its socket fast enough.",
-}};
+std::string_view explain_bottleneck(Bottleneck bottleneck) {
+  switch (bottleneck) {
+    case Bottleneck::none:
+      break;
+    case Bottleneck::encoder:
+      return "The network carries all that the encoder produces: if the picture is bad, check the desktop.";
+    case Bottleneck::uplink_share:
+      return "The session's share of the gateway's uplink limits the picture: add a gateway or raise the weight.";
+    case Bottleneck::access_link:
+      return "The user's access link limits the picture: see its capacity, loss and queue delay.";
+    case Bottleneck::client:
+      return "The client limits the picture: the device does not read its socket fast enough.";
+    case Bottleneck::gateway_uplink:
+      return "The gateway's uplink loses traffic or carries less than uplink_mbps: check its interface and switch "
+             "port.";
+    case Bottleneck::gateway_cpu:
+      return "The gateway lacks CPU time: give it more cores, or add a gateway.";
+    case Bottleneck::cross_traffic:
+      return "Another program fills the queue of the user's access link: stop its download, or enable fair queuing in "
+             "the router.";
+    case Bottleneck::token_limit:
+      return "The token's max_mbps limits the picture: issue tokens with a higher limit.";
+  }
+  return "The desktop sent no frame in the last second.";
+}
 
 Json describe_session_status(const SessionStatus& session) {
   const LedgerTotals totals =
@@ -169,7 +187,7 @@ Json describe_session(SessionId session_id, const std::vector<Json>& connections
   Json minutes = Json::array();
   std::ranges::transform(history, std::back_inserter(minutes), describe_minute);
   if (const auto bottleneck = parse_enum<Bottleneck>(report.value("bottleneck", ""))) {
-    report["explanation"] = report["client_attached"] ? kBottleneckExplanations[*bottleneck] : "No client is attached.";
+    report["explanation"] = report["client_attached"] ? explain_bottleneck(*bottleneck) : "No client is attached.";
     minutes.push_back({{"time", "now"}, {"bottleneck", get_enum_name(*bottleneck)}});
   }
   report.update({{"history", minutes}, {"gateways", gateways}});

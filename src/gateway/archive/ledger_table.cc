@@ -40,6 +40,7 @@ class RowBuilder {
       add_causes("recovered", totals.recovered);
       add_causes("bottleneck_seconds", totals.bottleneck_seconds);
     }
+    add_causes("sent", totals.sent_by_kind, "by_kind");
     return cells_;
   }
 
@@ -78,7 +79,8 @@ class RowBuilder {
   }
 
   template <typename Cause, typename Value>
-  void add_causes(std::string_view name, const EnumArray<Cause, Value>& by_cause) {
+  void add_causes(std::string_view name, const EnumArray<Cause, Value>& by_cause,
+                  std::string_view list_suffix = "by_cause") {
     std::string list;
     for (const Cause cause : kEnumValues<Cause>) {
       if (!is_compact_) {
@@ -88,7 +90,7 @@ class RowBuilder {
             fmt::format("{}{}={}", list.empty() ? "" : ",", get_enum_name(cause), get_compact_value(by_cause[cause]));
       }
     }
-    if (is_compact_) add_cell({name, "by_cause"}, list.empty() ? Cell() : Cell(std::move(list)));
+    if (is_compact_) add_cell({name, list_suffix}, list.empty() ? Cell() : Cell(std::move(list)));
   }
 
   bool is_compact_;

@@ -8,6 +8,7 @@
 #include <array>
 
 #include "core/base/error.h"
+#include "core/ledger/slot_table.h"
 #include "platform/io/file.h"
 
 namespace vuora {
@@ -70,6 +71,26 @@ bool is_stale_file(const fs::path& path) {
   return (error ? error == std::errc::no_such_file_or_directory : target != path) && !is_locked(file);
 }
 
+FileDescriptor open_locked_file(const fs::path& path, const fs::path& ledger_directory) {
+  FileDescriptor file = open_file(path, O_RDWR | O_NOFOLLOW, path.native());
+  struct flock lock{.l_type = F_WRLCK};
+  if (::fcntl(file.get(), F_OFD_SETLK, &lock) < 0) {
+    throw InputError(fmt::format("{} is in use by another gateway", ledger_directory.string()));
+  }
+  return file;
+}
+
+/// Replaces a file that has an earlier release's layout, and returns whether it did. A crash leaves either file whole.
+bool upgrade_slot_file(const fs::path& path) {
+  const std::string content = read_file(path);
+  const std::optional<ByteVector> region =
+      SlotTable::upgrade_region(view_as_bytes(content).subspan(std::min(kHeaderSize, content.size())));
+  if (!region) return false;
+  write_file_atomically(path, content.substr(0, kHeaderSize).append(view_as_text(*region)));
+  fs::permissions(path, fs::perms{kFileMode});
+  return true;
+}
+
 }  // namespace
 
 SharedMemory::SharedMemory(FileDescriptor file, fs::path file_path, fs::path link_path, int protection)
@@ -92,11 +113,8 @@ SharedMemory SharedMemory::open_for_writing(const fs::path& ledger_directory, st
   const fs::path link_path = fs::canonical(ledger_directory) / kLinkName;
   const std::optional<fs::path> existing_path = resolve_link(link_path);
   const fs::path path = existing_path ? *existing_path : create_linked_file(link_path);
-  FileDescriptor file = open_file(path, O_RDWR | O_NOFOLLOW, path.native());
-  struct flock lock{.l_type = F_WRLCK};
-  if (::fcntl(file.get(), F_OFD_SETLK, &lock) < 0) {
-    throw InputError(fmt::format("{} is in use by another gateway", ledger_directory.string()));
-  }
+  FileDescriptor file = open_locked_file(path, ledger_directory);
+  if (upgrade_slot_file(path)) file = open_locked_file(path, ledger_directory);
   // Allocating now turns a full /dev/shm into an error at start, and not a SIGBUS in a sending thread.
   check_system_call(::fallocate(file.get(), 0, 0, static_cast<off_t>(kHeaderSize + size)), path.native());
   check_system_call(::pwrite(file.get(), link_path.c_str(), link_path.native().size() + 1, 0), path.native());

@@ -16,6 +16,7 @@ namespace vuora {
 class SharedMemory {
  public:
   /// Locks and maps the directory's file with at least `size` bytes, or a new, zeroed one.
+  /// Converts the slots of an earlier release, and throws StorageError for those of a later one.
   /// Throws InputError if a running gateway holds the lock.
   [[nodiscard]] static SharedMemory open_for_writing(const std::filesystem::path& ledger_directory, std::size_t size);
   /// Returns nothing if the directory has no file.

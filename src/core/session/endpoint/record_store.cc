@@ -8,27 +8,32 @@
 namespace vuora {
 namespace {
 
-/// The checksum detects a slot that a power loss tore, and a file with other content or another format version.
+/// The checksum detects a slot that a power loss tore, or a file with other content, and identifies the format version.
 struct EncodedRecord {
   std::uint32_t checksum = 0;
   std::uint32_t size = 0;
   std::array<std::uint8_t, 592> bytes{};
 
-  [[nodiscard]] std::uint32_t compute_checksum() const {
+  [[nodiscard]] std::uint32_t compute_checksum(std::uint8_t format_version) const {
     boost::crc_32_type crc;
-    crc.process_byte(kRecordFormatVersion);
+    crc.process_byte(format_version);
     crc.process_bytes(bytes.data(), size);
     return crc.checksum();
   }
 
   [[nodiscard]] std::optional<EndpointRecord> decode_record() const {
-    if (size > bytes.size() || checksum != compute_checksum()) return std::nullopt;
-    return Decoder(std::span(bytes).first(size)).decode_value<EndpointRecord>();
+    for (std::uint8_t version = kRecordFormatVersion; version > 0 && size <= bytes.size(); --version) {
+      if (checksum == compute_checksum(version)) {
+        return Decoder(std::span(bytes).first(size), version).decode_value<EndpointRecord>();
+      }
+    }
+    return std::nullopt;
   }
 };
 
-// An integer's encoding is at most a quarter longer than the integer.
-static_assert(sizeof(EncodedRecord::bytes) >= sizeof(EndpointRecord) * 5 / 4);
+// The encoding of a counter under 2^55 is no longer than the counter, so only a forged record does not fit. The margin
+// is for the identifiers and the array sizes.
+static_assert(sizeof(EncodedRecord::bytes) >= sizeof(EndpointRecord) + 16);
 
 ConnectionIdentity get_record_identity(const EndpointRecord& record) {
   return std::visit(Overloaded{[](const SignedCheckpoint& checkpoint) { return checkpoint.record.identity; },
@@ -61,6 +66,8 @@ std::vector<EndpointRecord> RecordStore::load_records(SessionId session_id) {
 
 void RecordStore::save_record(const EndpointRecord& record) {
   if (!region_) return;
+  const ByteView bytes = encoder_.encode_message(record);
+  if (bytes.size() > sizeof(EncodedRecord::bytes)) return;
   auto used = std::ranges::find(used_slots_, get_record_key(record), &UsedSlot::key);
   if (used == used_slots_.end()) {
     if (free_slots_.empty()) {
@@ -70,10 +77,9 @@ void RecordStore::save_record(const EndpointRecord& record) {
     used = used_slots_.insert(used_slots_.end(), {get_record_key(record), free_slots_.back()});
     free_slots_.pop_back();
   }
-  const ByteView bytes = encoder_.encode_message(record);
   EncodedRecord encoded{.size = static_cast<std::uint32_t>(bytes.size())};
   std::ranges::copy(bytes, encoded.bytes.begin());
-  encoded.checksum = encoded.compute_checksum();
+  encoded.checksum = encoded.compute_checksum(kRecordFormatVersion);
   used->slot->write_value(encoded);
 }
 

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "core/ledger/log_storage.h"
 #include "core/ledger/test_records.h"
 
 namespace vuora {
@@ -42,11 +43,33 @@ TEST(SlotTableTest, ReusedSlotKeepsNothingOfThePreviousConnection) {
   EXPECT_EQ(slot.read_entry(kFirstMinute, RecordOrigin::live), make_entry(make_gateway_record(0), RecordOrigin::live));
 }
 
-TEST(SlotTableTest, IgnoresARegionWithAnotherLayout) {
-  ByteVector region(SlotTable::compute_region_size(4), 0xff);
-  EXPECT_TRUE(SlotTable::read_entries(region, RecordOrigin::final).empty());
-  EXPECT_EQ(SlotTable(region).get_slots().size(), 4);
-  EXPECT_TRUE(SlotTable::read_entries(region, RecordOrigin::final).empty());
+TEST(SlotTableTest, KeepsAndRefusesTheRegionOfALaterRelease) {
+  const ByteVector original(SlotTable::compute_region_size(4), 0xff);
+  ByteVector region = original;
+  EXPECT_THROW(std::ignore = SlotTable::read_entries(region, RecordOrigin::final), StorageError);
+  EXPECT_THROW(std::ignore = SlotTable::upgrade_region(region), StorageError);
+  EXPECT_THROW(SlotTable{region}, StorageError);
+  EXPECT_EQ(region, original);
+}
+
+// The next release that adds a counter reads today's slots this way.
+TEST(SlotTableTest, LayoutIdDescribesTheCurrentSlots) {
+  ByteVector region(SlotTable::compute_region_size(2));
+  const std::span<SharedSlot> slots = SlotTable(region).get_slots();
+  GatewayRecord record = make_gateway_record(9, make_counters(7, 6));
+  record.transport.unreported.value = make_traffic(2);
+  record.bottleneck_seconds.values.back() = 4;
+  slots[1].open_slot(kIdentity, "acme");
+  slots[1].write_gateway_record(record);
+  slots[1].write_client_record(make_client_record(7, 6));
+
+  const std::vector<SlotContents> contents =
+      read_slots_with_layout(ByteView(region).last(slots.size_bytes()), decode_layout_id(encode_layout_id({})));
+
+  ASSERT_EQ(contents.size(), 2);
+  EXPECT_EQ(contents[1].gateway, record);
+  EXPECT_EQ(contents[1].client, make_client_record(7, 6));
+  EXPECT_STREQ(contents[1].account.characters.data(), "acme");
 }
 
 }  // namespace

@@ -47,14 +47,48 @@ TEST(TokenTest, AuthenticatesTheAdmissionTime) {
 }
 
 TEST(TokenTest, RefusesClaimsOutOfRange) {
-  std::vector<TokenClaims> invalid_claims(4, create_claims());
+  std::vector<TokenClaims> invalid_claims(5, create_claims());
   invalid_claims[0].weight = 0;
   invalid_claims[1].weight = kMaxWeight + 1;
   invalid_claims[2].account.resize(kMaxAccountSize + 1, 'a');
   invalid_claims[3].expiry_time = invalid_claims[3].issue_time - 1s;
+  invalid_claims[4].max_rate = kMinRateLimit / 2;
   for (const TokenClaims& claims : invalid_claims) {
     EXPECT_THROW(std::ignore = issue_token(kKey, claims), InputError);
     EXPECT_FALSE(decode_claims(encode_claims(claims)));
+  }
+}
+
+TEST(TokenTest, IdentityHidesTheAccountAndItsSize) {
+  TokenClaims claims = create_claims();
+  const ByteVector identity = encode_identity(issue_token(kKey, claims));
+  EXPECT_EQ(view_as_text(identity).find("acme"), std::string_view::npos);
+  EXPECT_EQ(decode_public_claims(identity), (TokenClaims{.key_id = 7, .session_id = 42}));
+  EXPECT_FALSE(open_identity({.key_id = kKey.key_id, .secret = {9}}, identity));
+  claims.account.resize(kMaxAccountSize, 'a');
+  EXPECT_EQ(encode_identity(issue_token(kKey, claims)).size(), identity.size());
+}
+
+TEST(TokenTest, IdentityCarriesTheLargestClaims) {
+  const ClusterKey key{.key_id = ~0U};
+  const Token token = issue_token(key, {.session_id = ~SessionId{},
+                                        .account = std::string(kMaxAccountSize, 'a'),
+                                        .weight = kMaxWeight,
+                                        .issue_time = WallTime::max(),
+                                        .expiry_time = WallTime::max(),
+                                        .admission_time = WallTime::max(),
+                                        .max_rate = kMaxRateLimit});
+  const Token opened = open_identity(key, encode_identity(parse_token(format_token(token)).value())).value();
+  EXPECT_EQ(opened.claims, token.claims);
+  EXPECT_EQ(opened.pre_shared_key, token.pre_shared_key);
+}
+
+TEST(TokenTest, RefusesEveryModifiedIdentity) {
+  const ByteVector identity = encode_identity(issue_token(kKey, create_claims()));
+  for (std::size_t index = 0; index < identity.size(); ++index) {
+    ByteVector modified = identity;
+    modified[index] ^= 1;
+    EXPECT_FALSE(open_identity(kKey, modified)) << "index " << index;
   }
 }
 

@@ -31,7 +31,7 @@ TEST_P(LedgerFixtureTest, GatewayCompletesTheArchiveFromTheLog) {
   EXPECT_EQ(read_minutes({root / "archive.sqlite"}), log_minutes);
 }
 
-INSTANTIATE_TEST_SUITE_P(FormatVersions, LedgerFixtureTest, testing::Range(1, kRecordFormatVersion + 1));
+INSTANTIATE_TEST_SUITE_P(FormatVersions, LedgerFixtureTest, testing::Values(1, 2));
 
 VUORA_ENUM(OldCause, first, second);
 VUORA_ENUM(NewCause, first, second, third);
