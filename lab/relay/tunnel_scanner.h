@@ -33,25 +33,31 @@ class TunnelScanner {
   /// complete.
   void scan_bytes(ByteView bytes, std::invocable<std::size_t> auto handle_datagram) {
     while (!bytes.empty()) {
-      const bool is_in_header = record_offset_ < kRecordHeaderSize;
-      const std::size_t end_offset = kRecordHeaderSize + (is_in_header ? 0 : get_body_size());
+      const std::size_t end_offset = record_offset_ < kTlsHeaderSize ? kTlsHeaderSize : get_tls_record_size();
       const std::size_t size = std::min(bytes.size(), end_offset - record_offset_);
-      if (is_in_header) std::ranges::copy(bytes.first(size), &header_[record_offset_]);
+      if (record_offset_ < kRecordHeaderSize) {
+        std::copy_n(bytes.data(), std::min(size, kRecordHeaderSize - record_offset_), &header_[record_offset_]);
+      }
       bytes = bytes.subspan(size);
       record_offset_ += size;
-      if (record_offset_ != kRecordHeaderSize + get_body_size()) continue;
-      if (RecordType{header_[0]} == RecordType::datagram) handle_datagram(get_body_size());
+      if (record_offset_ != get_tls_record_size()) continue;
+      if (is_datagram_record()) handle_datagram(record_offset_ - kRecordHeaderSize);
       record_offset_ = 0;
     }
   }
 
  private:
-  [[nodiscard]] std::size_t get_body_size() const {
-    const bool is_tls_record = RecordType{header_[0]} < RecordType::message;
-    return is_tls_record ? boost::endian::load_big_u16(&header_[3]) : boost::endian::load_big_u32(&header_[1]);
+  [[nodiscard]] std::size_t get_tls_record_size() const {
+    return kTlsHeaderSize + boost::endian::load_big_u16(&header_[3]);
   }
 
-  std::array<std::uint8_t, kRecordHeaderSize> header_{};
+  /// The ciphertext of another TLS record matches with a probability of 2^-40.
+  [[nodiscard]] bool is_datagram_record() const {
+    return get_tls_record_size() >= kRecordHeaderSize &&
+           header_ == encode_record_header(RecordType::datagram, get_tls_record_size() - kRecordHeaderSize);
+  }
+
+  RecordHeader header_{};
   std::size_t record_offset_ = 0;
   Timestamp last_arrival_time_;
 };

@@ -2,11 +2,12 @@
 
 #include <utility>
 
+#include "core/protocol/stream_record.h"
+
 namespace vuora {
 namespace {
 
 // From RFC 8446.
-constexpr std::size_t kTlsHeaderSize = 5;
 constexpr std::size_t kVersionSize = 2;
 constexpr std::size_t kRandomSize = 32;
 constexpr std::size_t kHandshakeContentType = 22;

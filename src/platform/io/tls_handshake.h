@@ -12,7 +12,7 @@ struct ssl_st;
 namespace vuora {
 
 /// The ALPN name of the protocol version.
-inline constexpr std::string_view kProtocolName = "vuora/1";
+inline constexpr std::string_view kProtocolName = "vuora/2";
 
 VUORA_ENUM(HandshakeStatus, in_progress, complete, connection_closed, authentication_failed, version_mismatch);
 

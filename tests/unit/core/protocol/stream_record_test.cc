@@ -51,13 +51,37 @@ class StreamRecordTest : public testing::Test {
 };
 
 TEST_F(StreamRecordTest, ReadsRecordsHoweverReadsSplitThem) {
-  for (const std::size_t size : {1, 15, 16, 17, 1'200, 4'097, 70'000, 0}) {
+  for (const std::size_t size : {1, 15, 16, 17, 1'200, 4'097, 16'379, 16'380, 70'000, 0}) {
     write_record(RecordType::message, size);
-    write_record(RecordType::datagram, size);
+    write_record(RecordType::datagram, size % 16'000);
   }
   for (const std::size_t max_read_size : {1, 7, 300, 1'000, 5'000, 1'000'000}) {
     EXPECT_EQ(read_records(max_read_size), written_) << "max_read_size " << max_read_size;
     EXPECT_FALSE(has_failed_);
+  }
+}
+
+TEST_F(StreamRecordTest, WritesOnlyValidTls13Records) {
+  for (const std::size_t base_size : {0, 16'340, 32'720}) {
+    for (std::size_t size = base_size; size < base_size + 80; ++size) write_record(RecordType::message, size);
+    write_record(RecordType::datagram, 1'200);
+  }
+  for (ByteView bytes = stream_; !bytes.empty();) {
+    ASSERT_EQ(view_as_text(bytes.first(3)), "\x17\x03\x03");
+    const std::size_t fragment_size = (bytes[3] * 256) + bytes[4];
+    ASSERT_GE(fragment_size, 17U);
+    ASSERT_LE(fragment_size, std::min<std::size_t>(16'384 + 17, bytes.size() - 5));
+    bytes = bytes.subspan(5 + fragment_size);
+  }
+  EXPECT_EQ(read_records(), written_);
+}
+
+TEST_F(StreamRecordTest, RefusesModifiedHeaderOfLaterFragment) {
+  write_record(RecordType::message, 20'000);
+  for (std::uint8_t& byte : std::span(stream_).subspan(kTlsHeaderSize + 16'384, kTlsHeaderSize)) {
+    byte ^= 1;
+    EXPECT_TRUE(read_records().empty() && has_failed_);
+    byte ^= 1;
   }
 }
 
@@ -92,7 +116,7 @@ TEST_F(StreamRecordTest, RefusesOversizedRecordFromItsHeader) {
 }
 
 TEST_F(StreamRecordTest, RefusesMessageShorterThanTag) {
-  stream_ = {0x40, 0, 0, 0, kAeadTagSize - 1};
+  std::ranges::copy(encode_record_header(RecordType::message, kAeadTagSize - 1), std::back_inserter(stream_));
   EXPECT_TRUE(read_records().empty() && has_failed_);
 }
 

@@ -90,7 +90,7 @@ TEST(TlsTest, RefusesAndCountsInvalidTokens) {
 
 TEST(TlsTest, RefusesAndCountsOtherProtocols) {
   const TestAcceptor acceptor;
-  EXPECT_THAT([&] { return connect_tls(acceptor.get_address(), issue_test_token(), kTestTimeout, "vuora/2"); },
+  EXPECT_THAT([&] { return connect_tls(acceptor.get_address(), issue_test_token(), kTestTimeout, "vuora/1"); },
               ThrowsMessage<std::runtime_error>(HasSubstr("version_mismatch")));
   const FileDescriptor socket = connect_and_send(acceptor.get_address(), "GET / HTTP/1.1\r\n\r\n");
   EXPECT_TRUE(wait_until([&] { return acceptor.get_counters().failed_count == 2; }));
