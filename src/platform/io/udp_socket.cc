@@ -11,6 +11,7 @@
 
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
+#include "platform/io/clock_pair.h"
 #include "platform/io/socket_option.h"
 
 namespace vuora {
@@ -54,22 +55,7 @@ void append_source_address(msghdr& header, const SocketAddress& source) {
   }
 }
 
-/// Simultaneous readings of both clocks. The kernel stamps datagrams with the wall clock.
-struct ClockPair {
-  Timestamp monotonic_time;
-  WallTime wall_time;
-};
-
-ClockPair read_clock_pair() {
-  constexpr Duration kMaxReadInterval = 20us;  // A longer one means that the thread was preempted between the reads.
-  while (true) {
-    const Timestamp start_time = get_monotonic_time();
-    const WallTime wall_time = get_wall_time();
-    const Timestamp end_time = get_monotonic_time();
-    if (end_time - start_time < kMaxReadInterval) return {end_time, wall_time};
-  }
-}
-
+/// The kernel stamps datagrams with the wall clock.
 Timestamp convert_kernel_time(timespec kernel_time, const ClockPair& clocks) {
   constexpr Duration kMaxAge = 60s;  // A negative or greater age means that the wall clock was stepped.
   const Duration age = clocks.wall_time - WallTime{(kernel_time.tv_sec * 1s) + Duration{kernel_time.tv_nsec}};
@@ -172,7 +158,7 @@ std::span<const ReceivedSegments> UdpReceiver::receive_batch(int socket) {
   if (message_count < 0 && errno != EAGAIN) message_count = receive_messages();
   results_.clear();
   if (message_count <= 0) return results_;
-  const ClockPair clocks = read_clock_pair();
+  const ClockPair clocks = read_clock_pair(get_monotonic_time, get_wall_time);
   for (mmsghdr& message : std::span(headers_).first(message_count)) {
     results_.push_back(parse_message(message, clocks));
     message.msg_hdr.msg_namelen = sizeof(Slot::source);
@@ -182,31 +168,67 @@ std::span<const ReceivedSegments> UdpReceiver::receive_batch(int socket) {
 }
 
 void UdpSender::send_batch(int socket, std::span<OutgoingSegments> batch) {
-  while (!batch.empty()) {
-    build_messages(batch);
-    batch = send_messages(socket, batch);
-    if (batch.empty()) return;
-    // An invalid destination also gives EINVAL, so GSO stays off only if the same datagrams are accepted without it.
-    is_gso_enabled_ = false;
-    build_messages(batch.first(1));
-    send_messages(socket, batch.first(1));
-    is_gso_enabled_ = batch.front().accepted_count == 0;
-    batch = batch.subspan(1);
+  if (overflow_sockets_ && !overflow_sockets_->is_empty()) overflow_sockets_->close_idle_sockets(get_monotonic_time());
+  batch_messages_.slots.clear();
+  for (OutgoingSegments& segments : batch) {
+    segments.accepted_count = 0;
+    batch_messages_.add_message(segments, segments.bytes);
+  }
+  batch_messages_.build_headers();
+  for (std::size_t index = send_messages(socket, batch_messages_, 0); index < batch.size();
+       index = send_messages(socket, batch_messages_, index + 1)) {
+    retry_segments(socket, batch[index], errno);
   }
 }
 
-void UdpSender::build_messages(std::span<OutgoingSegments> batch) {
-  slots_.clear();
-  for (OutgoingSegments& segments : batch) {
-    segments.accepted_count = 0;
-    const std::size_t message_size = is_gso_enabled_ ? segments.bytes.size() : segments.segment_size;
-    for (std::size_t index = 0; index < count_segments(segments.bytes.size(), message_size); ++index) {
-      const ByteView bytes = get_segment(segments.bytes, message_size, index);
-      slots_.push_back({.owner = &segments, .buffer = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}});
+void UdpSender::retry_segments(int socket, OutgoingSegments& segments, int error_number) {
+  const std::size_t datagram_count = count_segments(segments.bytes.size(), segments.segment_size);
+  bool uses_gso = datagram_count > 1;
+  for (int failed_attempt_count = 0; error_number != ENOBUFS; error_number = errno) {
+    if (error_number == EAGAIN) {
+      if (!overflow_sockets_) return;
+      const int overflow_socket =
+          overflow_sockets_->find_or_open_socket(segments.destination, get_monotonic_time()).value_or(socket);
+      if (std::exchange(socket, overflow_socket) == overflow_socket) return;
+    } else if (uses_gso && (error_number == EIO || error_number == EINVAL)) {
+      uses_gso = false;
+    } else {
+      const std::size_t drained_count = drain_error_queue(socket);
+      icmp_error_count_ += drained_count;
+      if (drained_count == 0 && ++failed_attempt_count == kMaxSendAttempts) return;
     }
+    retry_messages_.slots.clear();
+    if (uses_gso) {
+      retry_messages_.add_message(segments, segments.bytes);
+    } else {
+      for (std::size_t index = segments.accepted_count; index < datagram_count; ++index) {
+        retry_messages_.add_message(segments, get_segment(segments.bytes, segments.segment_size, index));
+      }
+    }
+    retry_messages_.build_headers();
+    if (send_messages(socket, retry_messages_, 0) == retry_messages_.slots.size()) return;
   }
-  headers_.clear();
-  for (Slot& slot : slots_) {
+}
+
+std::size_t UdpSender::send_messages(int socket, MessageList& messages, std::size_t index) {
+  while (index < messages.slots.size()) {
+    const int sent_count = send_call_(socket, &messages.headers[index], messages.headers.size() - index, MSG_DONTWAIT);
+    if (sent_count <= 0) break;
+    for (const Slot& slot : std::span(messages.slots).subspan(index, sent_count)) {
+      slot.owner->accepted_count += count_segments(slot.buffer.iov_len, slot.owner->segment_size);
+    }
+    index += sent_count;
+  }
+  return index;
+}
+
+void UdpSender::MessageList::add_message(OutgoingSegments& owner, ByteView bytes) {
+  slots.push_back({.owner = &owner, .buffer = {const_cast<std::uint8_t*>(bytes.data()), bytes.size()}});
+}
+
+void UdpSender::MessageList::build_headers() {
+  headers.clear();
+  for (Slot& slot : slots) {
     msghdr header{.msg_name = &slot.destination,
                   .msg_namelen = encode_sockaddr(slot.owner->destination, slot.destination),
                   .msg_iov = &slot.buffer,
@@ -219,35 +241,8 @@ void UdpSender::build_messages(std::span<OutgoingSegments> batch) {
     if (segments.source != nullptr && segments.source->ip_version == segments.destination.ip_version) {
       append_source_address(header, *segments.source);
     }
-    headers_.push_back({.msg_hdr = header});
+    headers.push_back({.msg_hdr = header});
   }
-}
-
-std::span<OutgoingSegments> UdpSender::send_messages(int socket, std::span<OutgoingSegments> batch) {
-  int failed_attempt_count = 0;
-  for (std::size_t index = 0; index < slots_.size();) {
-    const int sent_count = send_call_(socket, &headers_[index], headers_.size() - index, MSG_DONTWAIT);
-    if (sent_count > 0) {
-      for (const Slot& slot : std::span(slots_).subspan(index, sent_count)) {
-        slot.owner->accepted_count += count_segments(slot.buffer.iov_len, slot.owner->segment_size);
-      }
-      index += sent_count;
-      failed_attempt_count = 0;
-      continue;
-    }
-    OutgoingSegments* const failed_segments = slots_[index].owner;
-    if (errno == EAGAIN || errno == ENOBUFS) break;
-    if ((errno == EIO || errno == EINVAL) && slots_[index].buffer.iov_len > failed_segments->segment_size) {
-      return batch.subspan(failed_segments - batch.data());
-    }
-    const std::size_t drained_count = drain_error_queue(socket);
-    icmp_error_count_ += drained_count;
-    if (drained_count == 0 && ++failed_attempt_count == kMaxSendAttempts) {
-      while (index < slots_.size() && slots_[index].owner == failed_segments) ++index;
-      failed_attempt_count = 0;
-    }
-  }
-  return {};
 }
 
 }  // namespace vuora

@@ -11,6 +11,7 @@
 #include "core/base/bytes.h"
 #include "core/base/socket_address.h"
 #include "platform/io/file_descriptor.h"
+#include "platform/io/overflow_sockets.h"
 
 namespace vuora {
 
@@ -102,7 +103,10 @@ class UdpSender {
 
   explicit UdpSender(SendCall send_call = ::sendmmsg) : send_call_(std::move(send_call)) {}
 
-  /// A failure for one destination does not affect the others. If the device refuses GSO, it stays off from then on.
+  /// Makes send_batch use OverflowSockets while the buffer of `socket` is full. It must then be given no other socket.
+  void enable_overflow_sockets(int socket) { overflow_sockets_.emplace(socket); }
+
+  /// A failure for one destination does not affect the others. An element whose route refuses GSO is sent without it.
   void send_batch(int socket, std::span<OutgoingSegments> batch);
 
   /// Returns the ICMP errors that send_batch drained.
@@ -116,15 +120,25 @@ class UdpSender {
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
-  void build_messages(std::span<OutgoingSegments> batch);
-  /// Returns the rest of `batch` from the first element whose segmentation may have been refused.
-  std::span<OutgoingSegments> send_messages(int socket, std::span<OutgoingSegments> batch);
+  /// The argument of sendmmsg, with the memory that it points to.
+  struct MessageList {
+    void add_message(OutgoingSegments& owner, ByteView bytes);
+    void build_headers();
+
+    std::vector<Slot> slots;
+    std::vector<mmsghdr> headers;
+  };
+
+  /// Sends `messages` from `index` on. Returns their number, or the index of the first failure with errno set.
+  std::size_t send_messages(int socket, MessageList& messages, std::size_t index);
+  /// Sends what it can of an element that the kernel has refused with `error_number`.
+  void retry_segments(int socket, OutgoingSegments& segments, int error_number);
 
   SendCall send_call_;
-  bool is_gso_enabled_ = true;
   std::uint64_t icmp_error_count_ = 0;
-  std::vector<Slot> slots_;
-  std::vector<mmsghdr> headers_;
+  MessageList batch_messages_;  // One for each element of the batch.
+  MessageList retry_messages_;
+  std::optional<OverflowSockets> overflow_sockets_;
 };
 
 }  // namespace vuora

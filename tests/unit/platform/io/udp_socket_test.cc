@@ -50,15 +50,15 @@ class UdpSocketTest : public testing::Test {
 };
 
 TEST_F(UdpSocketTest, ContinuesAfterPartialAcceptance) {
-  const UdpSender sender(
+  UdpSender sender(
       [](int socket, mmsghdr* messages, unsigned, int flags) { return ::sendmmsg(socket, messages, 1, flags); });
-  EXPECT_THAT(send_batch(sender), ElementsAre(3, 3, 3));
+  EXPECT_THAT(send_batch(std::move(sender)), ElementsAre(3, 3, 3));
   EXPECT_THAT(receive_numbers(), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8));
 }
 
 TEST_F(UdpSocketTest, SendsEachDatagramOnceWhenGsoStartsToFailAndBufferFills) {
   int accepted_message_count = 0;
-  const UdpSender sender([&](int socket, mmsghdr* messages, unsigned, int flags) {
+  UdpSender sender([&](int socket, mmsghdr* messages, unsigned, int flags) {
     const bool refuses_gso = accepted_message_count >= 1 && messages->msg_hdr.msg_controllen != 0;
     if (refuses_gso || accepted_message_count == 6) {
       errno = refuses_gso ? EIO : EAGAIN;
@@ -67,7 +67,7 @@ TEST_F(UdpSocketTest, SendsEachDatagramOnceWhenGsoStartsToFailAndBufferFills) {
     ++accepted_message_count;
     return ::sendmmsg(socket, messages, 1, flags);
   });
-  EXPECT_THAT(send_batch(sender), ElementsAre(3, 3, 2));
+  EXPECT_THAT(send_batch(std::move(sender)), ElementsAre(3, 3, 2));
   EXPECT_THAT(receive_numbers(), ElementsAre(0, 1, 2, 3, 4, 5, 6, 7));
 }
 
@@ -85,6 +85,57 @@ TEST_F(UdpSocketTest, InvalidDestinationDoesNotDisableGso) {
     return ::sendmmsg(socket, messages, count, flags);
   }));
   EXPECT_EQ(last_message_count, 2U);
+}
+
+TEST_F(UdpSocketTest, RouteThatRefusesGsoDoesNotDisableItForOthers) {
+  std::vector<std::size_t> message_sizes;
+  UdpSender sender([&](int socket, mmsghdr* messages, unsigned, int flags) {
+    const iovec& buffer = *messages->msg_hdr.msg_iov;
+    if (buffer.iov_base == bytes_.data() && buffer.iov_len > kSegmentSize) {
+      errno = EIO;
+      return -1;
+    }
+    message_sizes.push_back(buffer.iov_len / kSegmentSize);
+    return ::sendmmsg(socket, messages, 1, flags);
+  });
+  for (int count = 0; count < 2; ++count) sender.send_batch(sender_.get(), batch_);
+  EXPECT_THAT(message_sizes, ElementsAre(1, 1, 1, 3, 3, 1, 1, 1, 3, 3));
+}
+
+TEST_F(UdpSocketTest, QueueDropOnOneRouteDoesNotAffectOthers) {
+  UdpSender sender([&](int socket, mmsghdr* messages, unsigned, int flags) {
+    errno = ENOBUFS;
+    return messages->msg_hdr.msg_iov->iov_base == bytes_.data() ? -1 : ::sendmmsg(socket, messages, 1, flags);
+  });
+  EXPECT_THAT(send_batch(std::move(sender)), ElementsAre(0, 3, 3));
+}
+
+TEST_F(UdpSocketTest, SendsWithSameAddressAndDscpWhileSharedBufferIsFull) {
+  constexpr int kTrafficClass = 34 << 2;
+  sender_ = open_udp_socket(loopback_, {.reuse_port = true});
+  set_socket_option(sender_.get(), IPPROTO_IP, IP_TOS, kTrafficClass);
+  UdpSender sender([&](int socket, mmsghdr* messages, unsigned, int flags) {
+    EXPECT_EQ(get_local_address(socket), get_local_address(sender_.get()));
+    EXPECT_EQ(get_socket_option<int>(socket, IPPROTO_IP, IP_TOS), kTrafficClass);
+    const bool is_full = socket == sender_.get() || messages->msg_hdr.msg_iov->iov_base == bytes_.data();
+    errno = EAGAIN;
+    return is_full ? -1 : ::sendmmsg(socket, messages, 1, flags);
+  });
+  sender.enable_overflow_sockets(sender_.get());
+  EXPECT_THAT(send_batch(std::move(sender)), ElementsAre(0, 3, 3));
+  EXPECT_THAT(receive_numbers(), ElementsAre(3, 4, 5, 6, 7, 8));
+}
+
+TEST_F(UdpSocketTest, KeepsOneOverflowSocketForEachDestinationUntilItIsIdle) {
+  sender_ = open_udp_socket(loopback_, {.reuse_port = true});
+  OverflowSockets sockets(sender_.get());
+  const std::optional<int> first_socket = sockets.find_or_open_socket({.port = 1}, Timestamp{1s});
+  EXPECT_NE(sockets.find_or_open_socket({.port = 2}, Timestamp{1s}), first_socket);
+  EXPECT_EQ(sockets.find_or_open_socket({.port = 1}, Timestamp{9s}), first_socket);
+  sockets.close_idle_sockets(Timestamp{10s});
+  EXPECT_FALSE(sockets.is_empty());
+  sockets.close_idle_sockets(Timestamp{20s});
+  EXPECT_TRUE(sockets.is_empty());
 }
 
 TEST_F(UdpSocketTest, IcmpErrorOfOnePeerDoesNotAffectOthers) {
