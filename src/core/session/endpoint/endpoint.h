@@ -19,6 +19,9 @@ class EndpointIo {
   /// Connects to `address` (host:port) and runs the handshake. For a client it also opens a UDP socket to `address`.
   /// There is no timeout: the endpoint closes a link that takes too long.
   virtual void open_link(LinkId link_id, const std::string& address, const Token& token) = 0;
+  /// Resolves the host names of `addresses` in the background and in order, so that a later open_link to one of them
+  /// does not wait for DNS. Replaces the previous list.
+  virtual void prefetch_addresses(std::span<const std::string> /*addresses*/) {}
   /// Closes the link after the messages sent so far. The endpoint gets no further event for it.
   virtual void close_link(LinkId link_id) = 0;
   /// Sends one record whose plaintext is `message` followed by `payload`.
@@ -28,7 +31,9 @@ class EndpointIo {
   virtual void send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) = 0;
 };
 
-VUORA_ENUM(LinkError, unreachable, authentication_failed, version_mismatch, connection_closed);
+VUORA_ENUM(LinkError, unreachable, authentication_failed, version_mismatch, connection_closed, name_not_resolved,
+           connect_timeout, handshake_timeout, proxy_invalid, proxy_unreachable, proxy_authentication_failed,
+           proxy_refused, proxy_timeout);
 
 /// Only a desktop whose client has yet to confirm its last frames takes more than about 2 s.
 inline constexpr Duration kMaxCloseDuration = 10s;
@@ -42,6 +47,8 @@ class Endpoint {
   virtual void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) = 0;
   /// The link's stream is gone, whether or not it had opened. Its datagrams are delivered until close_link.
   virtual void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) = 0;
+  /// The link is slow to open, and `error` names the step that has not completed. The attempt continues.
+  virtual void handle_link_stalled(LinkId /*link_id*/, LinkError /*error*/, Timestamp /*now*/) {}
   virtual void handle_stream_message(LinkId link_id, ByteView message, Timestamp now) = 0;
   virtual void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) = 0;
 
