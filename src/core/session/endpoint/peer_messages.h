@@ -2,29 +2,14 @@
 
 // The end-to-end messages between a desktop and its client. Each is the payload of one PeerMessage.
 
-#include "core/protocol/messages.h"
+#include "core/session/endpoint/placement_messages.h"
 
 namespace vuora {
-
-/// Names one run of input events. The desktop starts a new one whenever it releases the held keys.
-using InputStreamId = std::uint32_t;
 
 /// After this long without contact, the desktop releases held keys and the client abandons unacknowledged input.
 inline constexpr Duration kInputTimeout = 5s;
 /// Each acknowledgment costs the gateway a datagram, so a 1 kHz mouse gets one for every 20 events.
 inline constexpr Duration kInputAcknowledgmentInterval = 20ms;
-
-/// Sent reliably through every gateway that has the client, on attachment and on each change.
-struct DesktopState {
-  std::uint64_t instance_id = 0;
-  Epoch epoch = 0;
-  std::uint64_t version = 0;
-  InputStreamId input_stream_id = 0;
-  bool is_fleet_full = false;
-  std::vector<GatewayId> candidates;  // The gateways that the client should be connected to.
-
-  bool operator==(const DesktopState&) const = default;
-};
 
 /// Consecutive input events, which the client repeats until they are acknowledged.
 struct InputBatch {
@@ -44,13 +29,6 @@ struct AudioMessage {
   std::uint32_t source_id = 0;  // Differs on each start of the sender.
   std::uint64_t index = 0;
   ByteView payload;
-};
-
-/// Connections that the client has lost or that no longer echo. Repeated while the client has no working primary.
-struct FailureReport {
-  std::vector<ConnectionId> connection_ids;
-  PathEstimate path;    // The last one that a desktop sent, which a restarted desktop needs.
-  Duration path_age{};  // Since the last frame arrived, until when the desktop kept `path` current.
 };
 
 /// The losses that the client has not acknowledged when the desktop closes. SessionEnd follows the last list.
