@@ -168,6 +168,8 @@ struct ClientStatus {
   std::optional<FrameIndex> last_decoded_index;  // The newest frame given to the decoder.
   /// The newest frame that the client lost by its own verdict. The gateway grants a recovery frame unless one follows.
   std::optional<FrameIndex> last_undecodable_index;
+  /// Set while the newest frame with a payload was decoded but not shown.
+  std::optional<FrameIndex> newest_late_index;
   std::uint64_t next_cursor_index = 0;  // One past the newest CursorUpdate received on this connection.
   bool is_echo_overdue = false;         // A primary echoes this status at once, as a standby does.
 };

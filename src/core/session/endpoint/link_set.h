@@ -33,6 +33,14 @@ class LinkSet {
   [[nodiscard]] bool is_empty() const { return links_.empty(); }
   [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
 
+  /// Replaces the fleet, and resolves its host names, so that a failover does not wait for DNS.
+  void set_gateways(std::span<const GatewayAddresses> gateways) {
+    ranking_.set_gateways(gateways);
+    std::vector<std::string> addresses;
+    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) addresses.push_back(entry.target.address);
+    io_.prefetch_addresses(addresses);
+  }
+
   /// Returns the oldest link that satisfies `predicate`, or null.
   [[nodiscard]] Link* find_link(std::predicate<const Link&> auto predicate) const {
     for (Link& link : *this) {

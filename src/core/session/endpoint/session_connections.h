@@ -35,6 +35,13 @@ class SessionConnections : public Interface {
     update_session(now);
   }
 
+  void handle_link_stalled(LinkId link_id, LinkError error, Timestamp now) final {
+    const bool is_unconnected = find_link(link_id) != nullptr && links_.find_link(&Link::is_established) == nullptr;
+    if (is_unconnected && event_.state != SessionState::refused) {
+      report_state(SessionState::connecting, get_enum_name(error), now);
+    }
+  }
+
   void handle_stream_message(LinkId link_id, ByteView bytes, Timestamp now) final {
     Link* link = find_link(link_id);
     if (link == nullptr) return;
@@ -214,7 +221,7 @@ class SessionConnections : public Interface {
 
   void handle_membership(const Membership& membership) {
     if (std::exchange(membership_digest_, membership.digest) == membership.digest) return;
-    links_.get_ranking().set_gateways(membership.gateways);
+    links_.set_gateways(membership.gateways);
   }
 
   void handle_close(Link& link, const Close& close, Timestamp now) {
