@@ -17,6 +17,7 @@ AccessLink::DatagramResult AccessLink::send_datagram(WireBytes size, Timestamp a
   if (settings.block_udp) return {RelayDropCause::udp_blocked};
   if ((size - kEthernetOverhead).count > settings.mtu) return {RelayDropCause::mtu};
   run_cross_traffic(settings, arrival_time);
+  if (!queue_.pass_policer(size, arrival_time)) return {RelayDropCause::policer};
   if (!queue_.can_accept(size, arrival_time)) return {RelayDropCause::link_queue};
   const Timestamp departure_time = queue_.push_packet(size, arrival_time);
   if (departure_time == kNever) return {RelayDropCause::link_queue};
@@ -34,8 +35,9 @@ std::optional<Timestamp> AccessLink::send_segment(WireBytes size, Timestamp arri
   run_cross_traffic(settings, arrival_time);
   const Timestamp departure_time = queue_.push_packet(size, arrival_time);
   if (departure_time == kNever) return kNever;
+  const Timestamp policer_time = queue_.wait_for_policer(size, arrival_time);
   if (impairment_.draw_loss(settings)) return std::nullopt;
-  return add_delay(settings, departure_time);
+  return std::max(add_delay(settings, departure_time), policer_time + settings.delay);
 }
 
 void AccessLink::run_cross_traffic(const LinkSettings& settings, Timestamp end_time) {

@@ -5,7 +5,7 @@
 
 namespace vuora {
 
-/// One direction of an access link: a queue, then random loss, then delay.
+/// One direction of an access link: a policer, a queue, random loss and delay, in that order.
 class AccessLink {
  public:
   struct DatagramResult {
@@ -20,12 +20,14 @@ class AccessLink {
       : schedule_(&schedule), is_upstream_(is_upstream), queue_(schedule, is_upstream), impairment_(impairment) {}
 
   DatagramResult send_datagram(WireBytes size, Timestamp arrival_time);
-  /// Sends one TCP segment, which waits in place of overflowing the queue. Returns nothing if it is lost.
+  /// Sends one TCP segment, which the policer and a full queue only delay. Returns nothing if it is lost at random.
   std::optional<Timestamp> send_segment(WireBytes size, Timestamp arrival_time);
   /// Returns whether a TCP retransmission at `time` is lost.
   bool draw_retransmission_loss(Timestamp time) {
     return impairment_.draw_event(schedule_->get_settings(time).loss_percent);
   }
+  /// Returns whether a packet on its way to this link is lost on an uplink with `loss_percent`.
+  bool draw_uplink_loss(double loss_percent) { return impairment_.draw_event(loss_percent); }
 
  private:
   void run_cross_traffic(const LinkSettings& settings, Timestamp end_time);

@@ -28,8 +28,9 @@ void BulkFlow::handle_next_report(const LinkSettings& settings, LinkQueue& queue
     }
   }
   while (static_cast<double>(reports_.size() + 1) <= window_) {
-    const bool is_queued = queue.can_accept(kPacketSize, now);
-    const Timestamp departure_time = is_queued ? queue.push_packet(kPacketSize, now) : queue.get_finish_time();
+    const bool is_queued = queue.pass_policer(kPacketSize, now) && queue.can_accept(kPacketSize, now);
+    const Timestamp departure_time =
+        is_queued ? queue.push_packet(kPacketSize, now) : std::max(queue.get_finish_time(), now);
     const Timestamp report_time = departure_time == kNever ? kNever : departure_time + 2 * settings.delay;
     reports_.push_back({report_time, now, !is_queued || impairment_.draw_loss(settings)});
   }

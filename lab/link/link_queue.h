@@ -13,6 +13,10 @@ class LinkQueue {
   /// `schedule` must outlive the queue.
   LinkQueue(const LinkSchedule& schedule, bool is_upstream) : schedule_(&schedule), is_upstream_(is_upstream) {}
 
+  /// Takes the tokens for `size` from the policer in front of the queue. Returns false if it has too few.
+  [[nodiscard]] bool pass_policer(WireBytes size, Timestamp arrival_time);
+  /// Takes the tokens in any case, and returns when the policer has them.
+  Timestamp wait_for_policer(WireBytes size, Timestamp arrival_time);
   /// Returns whether `size` fits at `arrival_time`. An empty queue accepts any one packet.
   [[nodiscard]] bool can_accept(WireBytes size, Timestamp arrival_time);
   /// Queues a packet, whether or not it fits. Returns when it has left, or kNever if the link stays out.
@@ -27,11 +31,14 @@ class LinkQueue {
   };
 
   void remove_departed_packets(Timestamp time);
+  void refill_shaper(Timestamp time);
 
   const LinkSchedule* schedule_;
   bool is_upstream_;
   LinkSchedule::CapacityInterval interval_;  // The last one that a packet used.
   Timestamp finish_time_ = Timestamp::min();
+  Timestamp policer_empty_time_ = Timestamp::min();  // The policer's tokens have accrued since this time.
+  WireBytes shaper_tokens_;
   WireBytes queued_size_;
   std::deque<QueuedPacket> packets_;
 };

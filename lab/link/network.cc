@@ -6,6 +6,7 @@
 
 #include "core/base/buffer_pool.h"
 #include "lab/link/access_link.h"
+#include "lab/link/ingest_sender.h"
 #include "lab/link/partition_schedule.h"
 #include "lab/records/table_writer.h"
 #include "platform/io/udp_socket.h"
@@ -13,16 +14,7 @@
 namespace vuora {
 namespace {
 
-/// TCP over Ethernet and IPv4, with the timestamp option.
-constexpr std::size_t kTcpSegmentSize = 1'448;
-constexpr std::size_t kTcpOverhead = 32 + 20 + 38;
-/// Linux's TCP_RTO_MIN and TCP_TIMEOUT_INIT.
-constexpr Duration kMinRetransmissionTimeout = 200ms;
-constexpr Duration kSynRetransmissionTimeout = 1s;
-/// Linux's tcp_retries2. A stream that exceeds it delivers nothing more.
-constexpr int kMaxRetransmissionCount = 15;
-/// Ten segments, TCP's initial window.
-constexpr std::size_t kMinStreamWindow = 10 * kTcpSegmentSize;
+constexpr std::size_t kMinStreamWindow = kTcpInitialSegmentCount * kTcpSegmentSize;
 /// Stands for the socket buffers that fill while a desktop's connection is partitioned.
 constexpr std::size_t kDesktopStreamWindow = 256'000;
 
@@ -44,6 +36,10 @@ class ScenarioNetwork final : public Network {
         drop_table_(config_.run_directory, config_.part_name) {
     for (std::size_t group_index = 0; group_index < scenario.groups.size(); ++group_index) {
       schedules_.emplace_back(scenario, group_index, config_.start_time);
+    }
+    for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
+      uplink_losses_.emplace_back(scenario, Action::set_uplink, gateway, config_.start_time);
+      ingest_losses_.emplace_back(scenario, Action::set_ingest, gateway, config_.start_time);
     }
     for (auto& links : links_.values) links.resize(scenario.sessions.size());
   }
@@ -96,7 +92,11 @@ class ScenarioNetwork final : public Network {
       remaining_size -= size;
       Timestamp arrival_time = burst.finish_time;
       if (header.direction == Direction::from_gateway) {
-        arrival_time -= remaining_size / scenario_.cluster.scheduler.uplink_rate;
+        arrival_time = (*config_.uplinks)[header.gateway].compute_start_time(remaining_size, burst.finish_time);
+      }
+      if (draw_uplink_loss(header, arrival_time)) {
+        record_drop(header, datagram.size(), RelayDropCause::uplink_loss, arrival_time);
+        continue;
       }
       const auto result = link.send_datagram(size, arrival_time);
       if (header.direction == Direction::to_gateway) {
@@ -199,6 +199,8 @@ class ScenarioNetwork final : public Network {
     bool operator==(const Stream&) const = default;
   };
 
+  using IngestKey = std::tuple<SessionId, GatewayId, Direction>;
+
   template <typename Row>
   [[nodiscard]] Row build_row(const PacketHeader& header, std::size_t size, Timestamp time) const {
     const std::size_t datagram_count = count_segments(size, get_segment_size(header, size));
@@ -223,6 +225,12 @@ class ScenarioNetwork final : public Network {
       link = std::make_unique<AccessLink>(get_schedule(header), is_upstream, Impairment(seed));
     }
     return *link;
+  }
+
+  bool draw_uplink_loss(const PacketHeader& header, Timestamp time) {
+    if (header.direction == Direction::to_gateway) return false;
+    const double loss_percent = uplink_losses_[header.gateway].get_loss_percent(time);
+    return loss_percent > 0 && get_link(header).draw_uplink_loss(loss_percent);
   }
 
   void queue_packet(const PacketHeader& header, ByteView bytes, const Chunks& chunks) {
@@ -262,6 +270,8 @@ class ScenarioNetwork final : public Network {
       due_time = retransmit_segment(header, send_time, kMinRetransmissionTimeout);
     } else if (header.peer_role == Role::client) {
       due_time = send_segments(header, bytes, send_time);
+    } else if (ingest_losses_[header.gateway].get_loss_percent(send_time) > 0) {
+      due_time = cross_lossy_ingest(header, bytes.size(), send_time);
     }
     if (header.peer_role == Role::client) stream.window_size = compute_stream_window(header, send_time);
     ++stream.packet_count;
@@ -270,12 +280,27 @@ class ScenarioNetwork final : public Network {
     queue_packet(header, bytes, {{bytes.size(), stream.last_due_time}});
   }
 
+  /// Returns when `size` bytes of a desktop's stream have arrived.
+  Timestamp cross_lossy_ingest(const PacketHeader& header, std::size_t size, Timestamp time) {
+    const IngestKey key{header.session_id, header.gateway, header.direction};
+    std::unique_ptr<IngestSender>& sender = ingest_senders_[key];
+    if (!sender) {
+      const std::size_t seed = boost::hash_value(std::pair(scenario_.seed, key));
+      sender = std::make_unique<IngestSender>(ingest_losses_[header.gateway], Impairment(seed));
+    }
+    if (header.kind == PacketKind::stream_open) return sender->send_syn(time);
+    return sender->send_segments(std::max<std::size_t>(count_segments(size, kTcpSegmentSize), 1), time);
+  }
+
   /// Returns the window at which a loss-based sender would fill its part of the link's queue.
   [[nodiscard]] std::size_t compute_stream_window(const PacketHeader& header, Timestamp time) const {
     const LinkSettings& link = get_schedule(header).get_settings(time);
-    const WireBytes size = header.direction == Direction::to_gateway
-                               ? link.upstream_capacity * (link.delay + link.queue_duration)
-                               : link.capacity * link.delay + link.queue_size / link.sessions_per_link;
+    WireBytes size = header.direction == Direction::to_gateway
+                         ? link.upstream_capacity * (link.delay + link.queue_duration)
+                         : link.capacity * link.delay + link.queue_size / link.sessions_per_link;
+    if (link.policer_rate && header.direction == Direction::from_gateway) {
+      size = std::min(size, *link.policer_rate * link.delay + link.policer_burst_size / link.sessions_per_link);
+    }
     return std::max(static_cast<std::size_t>(size.count), kMinStreamWindow);
   }
 
@@ -289,7 +314,8 @@ class ScenarioNetwork final : public Network {
     Timestamp due_time = time;
     for (std::size_t index = 0; index < count_segments(bytes.size(), kTcpSegmentSize); ++index) {
       const WireBytes size = compute_stream_wire_size(get_segment(bytes, kTcpSegmentSize, index).size());
-      const std::optional<Timestamp> arrival_time = get_link(header).send_segment(size, time);
+      const std::optional<Timestamp> arrival_time =
+          draw_uplink_loss(header, time) ? std::nullopt : get_link(header).send_segment(size, time);
       due_time = std::max(due_time, arrival_time ? *arrival_time : retransmit_segment(header, time, first_timeout));
     }
     return due_time;
@@ -305,8 +331,8 @@ class ScenarioNetwork final : public Network {
       time = std::max(time + timeout, recovery_time);
       timeout = std::max(2 * timeout, kMinRetransmissionTimeout);
       const bool is_client = header.peer_role == Role::client;
-      if (partitions_.is_blocked(header, time) || (is_client && get_link(header).draw_retransmission_loss(time)))
-        continue;
+      if (partitions_.is_blocked(header, time)) continue;
+      if (is_client && (draw_uplink_loss(header, time) || get_link(header).draw_retransmission_loss(time))) continue;
       if (starts_timer) recovery_time = time;
       return is_client ? time + get_schedule(header).get_settings(time).delay : time;
     }
@@ -323,7 +349,10 @@ class ScenarioNetwork final : public Network {
   const Scenario& scenario_;
   NetworkConfig config_;
   PartitionSchedule partitions_;
-  std::vector<LinkSchedule> schedules_;  // By group.
+  std::vector<LinkSchedule> schedules_;      // By group.
+  std::vector<LossSchedule> uplink_losses_;  // By gateway.
+  std::vector<LossSchedule> ingest_losses_;  // By gateway.
+  boost::unordered_flat_map<IngestKey, std::unique_ptr<IngestSender>> ingest_senders_;
   /// Created on first use. Downstream links are indexed by SessionPlan::link_index, and upstream links by session.
   EnumArray<Direction, std::vector<std::unique_ptr<AccessLink>>> links_;
   EnumArray<Direction, boost::unordered_flat_map<std::uint64_t, Stream>> streams_;

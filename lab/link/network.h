@@ -22,7 +22,7 @@ struct NetworkConfig {
 /// The network between the gateways and their peers: uplinks, access links and partitions. The relay and the simulator
 /// share it. Sans-I/O apart from its tables, seeded by the scenario, and not thread-safe.
 ///
-/// It applies `set_link`, `rebind` and `partition` by itself, at their scheduled times, but writes no EventRow.
+/// It applies `set_link`, `set_uplink`, `set_ingest`, `rebind` and `partition` by itself, but writes no EventRow.
 /// A silent `kill_gateway` is a full partition until that gateway's next `start_gateway`.
 /// A stream loses nothing and keeps its order: a loss or a partition delays it as TCP's retransmissions would.
 class Network {

@@ -13,21 +13,22 @@ constexpr std::size_t kMaxIdleIntervalCount = 4'096;
 
 UplinkQueue::Admission UplinkQueue::admit_burst(WireBytes burst_size, WireBytes datagram_size, Timestamp arrival_time) {
   const std::scoped_lock lock(mutex_);
-  const Timestamp latest_start_time = arrival_time + queue_duration_;
+  const Timestamp scaled_time = clock_.to_scaled_time(arrival_time);
+  const Timestamp latest_start_time = scaled_time + queue_duration_;
   Duration idle_duration{};
-  auto interval = find_idle_interval(arrival_time);
+  auto interval = find_idle_interval(scaled_time);
   if (interval->start_time > latest_start_time) return {.finish_time = arrival_time};
   for (; interval != idle_intervals_.end() && interval->start_time <= latest_start_time; ++interval) {
-    idle_duration += std::min(interval->end_time, latest_start_time) - std::max(interval->start_time, arrival_time);
+    idle_duration += std::min(interval->end_time, latest_start_time) - std::max(interval->start_time, scaled_time);
   }
   const std::int64_t datagram_count = ((rate_ * idle_duration).count / datagram_size.count) + 1;
   const WireBytes size = std::min(burst_size, datagram_size * datagram_count);
-  return {size, reserve_link_time(size / rate_, arrival_time)};
+  return {size, clock_.to_reference_time(reserve_link_time(size / rate_, scaled_time))};
 }
 
 Timestamp UplinkQueue::admit_stream_bytes(WireBytes size, Timestamp arrival_time) {
   const std::scoped_lock lock(mutex_);
-  return reserve_link_time(size / rate_, arrival_time);
+  return clock_.to_reference_time(reserve_link_time(size / rate_, clock_.to_scaled_time(arrival_time)));
 }
 
 std::deque<UplinkQueue::Interval>::iterator UplinkQueue::find_idle_interval(Timestamp time) {
@@ -49,10 +50,16 @@ Timestamp UplinkQueue::reserve_link_time(Duration duration, Timestamp arrival_ti
   return interval->start_time;
 }
 
-std::shared_ptr<UplinkQueues> create_uplink_queues(const ClusterSettings& cluster) {
+std::shared_ptr<UplinkQueues> create_uplink_queues(const Scenario& scenario, Timestamp start_time) {
+  const ClusterSettings& cluster = scenario.cluster;
   auto uplinks = std::make_shared<UplinkQueues>();
   for (GatewayId gateway = 0; gateway < cluster.gateway_count; ++gateway) {
-    uplinks->emplace_back(cluster.scheduler.uplink_rate, cluster.uplink_queue_duration);
+    ScaledClock clock;
+    for (const Event& event : scenario.events) {
+      if (event.action != Action::set_uplink || event.gateway != gateway) continue;
+      clock.set_speed(start_time + event.time, event.uplink_capacity / cluster.scheduler.uplink_rate);
+    }
+    uplinks->emplace_back(cluster.scheduler.uplink_rate, cluster.uplink_queue_duration, std::move(clock));
   }
   return uplinks;
 }

@@ -3,11 +3,12 @@
 #include <deque>
 #include <mutex>
 
+#include "lab/link/scaled_clock.h"
 #include "lab/scenario/scenario.h"
 
 namespace vuora {
 
-/// One gateway's uplink: a drop-tail queue at a constant rate. Thread-safe.
+/// One gateway's uplink: a drop-tail queue with a constant size in bytes. Thread-safe.
 /// Relay threads report arrivals slightly out of order, so the queue tracks the link's idle intervals. A late report
 /// uses the link time that was idle at its arrival, and so causes no delay or drop that a real link would not.
 class UplinkQueue {
@@ -17,12 +18,18 @@ class UplinkQueue {
     Timestamp finish_time;  // When the last of them has left.
   };
 
-  UplinkQueue(WireRate rate, Duration queue_duration) : rate_(rate), queue_duration_(queue_duration) {}
+  /// `rate` and `queue_duration` apply on `clock`, so a clock at half speed halves the capacity.
+  UplinkQueue(WireRate rate, Duration queue_duration, ScaledClock clock = {})
+      : rate_(rate), queue_duration_(queue_duration), clock_(std::move(clock)) {}
 
   /// Accepts all of `burst_size`, or the multiple of `datagram_size` that fits the queue.
   Admission admit_burst(WireBytes burst_size, WireBytes datagram_size, Timestamp arrival_time);
   /// Accepts `size` even if the queue is full, and returns when it has left.
   Timestamp admit_stream_bytes(WireBytes size, Timestamp arrival_time);
+  /// Returns when the link began to send the `size` that has left at `finish_time`.
+  [[nodiscard]] Timestamp compute_start_time(WireBytes size, Timestamp finish_time) const {
+    return clock_.to_reference_time(clock_.to_scaled_time(finish_time) - size / rate_);
+  }
 
  private:
   struct Interval {
@@ -35,13 +42,15 @@ class UplinkQueue {
 
   WireRate rate_;
   Duration queue_duration_;
+  ScaledClock clock_;
   std::mutex mutex_;
-  std::deque<Interval> idle_intervals_{{Timestamp::min(), kNever}};
+  std::deque<Interval> idle_intervals_{{Timestamp::min(), kNever}};  // On `clock_`.
 };
 
 /// Indexed by gateway.
 using UplinkQueues = std::deque<UplinkQueue>;
 
-[[nodiscard]] std::shared_ptr<UplinkQueues> create_uplink_queues(const ClusterSettings& cluster);
+/// `start_time` is the scenario's time 0.
+[[nodiscard]] std::shared_ptr<UplinkQueues> create_uplink_queues(const Scenario& scenario, Timestamp start_time);
 
 }  // namespace vuora

@@ -59,7 +59,7 @@ Relay::Relay(const Scenario& scenario, RelayConfig config, const ClusterKey& key
 Relay::~Relay() = default;
 
 void Relay::start_threads(Timestamp start_time) {
-  const std::shared_ptr<UplinkQueues> uplinks = create_uplink_queues(state_->scenario.cluster);
+  const std::shared_ptr<UplinkQueues> uplinks = create_uplink_queues(state_->scenario, start_time);
   for (RelayShard& shard : state_->shards) {
     state_->threads.push_back(start_thread(
         [=, &shard](const std::stop_token& stop_token) { shard.run_loop(stop_token, start_time, uplinks); }));

@@ -32,7 +32,9 @@ std::set<GatewayId> find_relayed_gateways(const Scenario& scenario) {
   std::set<GatewayId> gateways;
   for (const Event& event : scenario.events) {
     const bool is_partition = event.action == Action::partition && event.side != PartitionSide::clients;
-    if (is_partition || (event.silent && !has_blackhole)) gateways.insert(event.gateway.value());
+    if (is_partition || event.action == Action::set_ingest || (event.silent && !has_blackhole)) {
+      gateways.insert(event.gateway.value());
+    }
   }
   return gateways;
 }

@@ -66,6 +66,7 @@ void ProcessFaultInjector::apply_event(std::uint32_t event_index) {
     case Action::set_link:
     case Action::set_uplink:
     case Action::set_ingest:
+    case Action::slew_clock:
     case Action::rebind:
       record_event({event.time, kNoTime, event_index});
       break;

@@ -1,9 +1,10 @@
 #include "lab/runner/host_load_monitor.h"
 
-#include <sched.h>
-
+#include <algorithm>
 #include <fstream>
 #include <sstream>
+
+#include "lab/runner/core_allocation.h"
 
 namespace vuora {
 namespace {
@@ -36,8 +37,7 @@ void HostLoadMonitor::sample_load(Duration scenario_time) {
 }
 
 HostLoadMonitor::CpuTicks HostLoadMonitor::read_cpu_ticks() {
-  cpu_set_t cores;
-  check_system_call(::sched_getaffinity(0, sizeof(cores), &cores), "sched_getaffinity");
+  const CoreIds cores = get_thread_affinity();
   std::ifstream file("/proc/stat");
   std::string line;
   if (!std::getline(file, line)) throw std::runtime_error("cannot read /proc/stat");  // The sum of all cores.
@@ -47,7 +47,7 @@ HostLoadMonitor::CpuTicks HostLoadMonitor::read_cpu_ticks() {
     std::istringstream fields(line.substr(3));
     for (std::int64_t& value : values) fields >> value;
     const auto [core, user, nice, system, idle, io_wait, irq, soft_irq, steal] = values;
-    if (!CPU_ISSET(core, &cores)) continue;
+    if (!std::ranges::binary_search(cores, core)) continue;
     ticks.busy_count += user + nice + system + irq + soft_irq;
     ticks.idle_count += idle + io_wait;
     ticks.steal_count += steal;

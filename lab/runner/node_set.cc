@@ -18,8 +18,9 @@ int get_nice_increment(ProcessRole role) {
 
 }  // namespace
 
-NodeSet::NodeSet(std::filesystem::path run_directory, std::string_view part_name)
+NodeSet::NodeSet(std::filesystem::path run_directory, std::string_view part_name, const CoreAllocation& cores)
     : run_directory_(std::move(run_directory)),
+      cores_(cores),
       program_(std::filesystem::read_symlink("/proc/self/exe")),
       process_table_(run_directory_, part_name) {}
 
@@ -34,6 +35,7 @@ void NodeSet::start_node(NodeId id) {
     options.arguments.push_back("--restart-count=" + std::to_string(node.start_count));
   }
   if (has_priorities_) options.nice_increment = get_nice_increment(id.role);
+  const ScopedAffinity affinity(id.role == ProcessRole::gateway ? cores_.gateway_cores.at(id.index) : cores_.rig_cores);
   node.process = std::make_unique<ChildProcess>(std::move(options));
   node.stop_signal = 0;
   ++node.start_count;

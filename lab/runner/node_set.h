@@ -4,6 +4,7 @@
 
 #include "lab/process/child_process.h"
 #include "lab/records/table_writer.h"
+#include "lab/runner/core_allocation.h"
 #include "lab/runner/run_plan.h"
 
 namespace vuora {
@@ -11,7 +12,8 @@ namespace vuora {
 /// The node processes of one host. Writes a ProcessRow when one exits. Use it from one thread, which must outlive it.
 class NodeSet {
  public:
-  NodeSet(std::filesystem::path run_directory, std::string_view part_name);
+  /// `cores` must outlive the set.
+  NodeSet(std::filesystem::path run_directory, std::string_view part_name, const CoreAllocation& cores);
 
   /// Makes the nodes that start from now on compete for cores by role.
   void enable_priorities() { has_priorities_ = true; }
@@ -42,6 +44,7 @@ class NodeSet {
   void send_signal(NodeId id, int signal_number);
 
   std::filesystem::path run_directory_;
+  const CoreAllocation& cores_;
   std::filesystem::path program_;
   TableWriter<ProcessRow> process_table_;
   std::map<NodeId, Node> nodes_;

@@ -174,7 +174,7 @@ void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
 HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count, std::uint32_t core_count) {
   HostPlacement placement;
   for (GatewayId gateway = 0; gateway < scenario.cluster.gateway_count; ++gateway) {
-    placement.gateway_hosts.push_back(gateway % host_count);
+    placement.gateway_hosts.push_back(get_gateway_host(gateway, host_count));
   }
   std::vector<PayloadRate> group_rates(scenario.groups.size());
   std::ranges::transform(scenario.groups, group_rates.begin(), compute_initial_rate);

@@ -16,6 +16,10 @@ struct HostPlacement {
   Duration wake_interval{};            // See RelayConfig.
 };
 
+[[nodiscard]] inline std::uint32_t get_gateway_host(GatewayId gateway, std::uint32_t host_count) {
+  return gateway % host_count;
+}
+
 /// Unless there are spare hosts, a session runs beside its initial gateway, so its video stays on loopback.
 /// The process and thread counts follow from the offered load, within `core_count` for each host.
 [[nodiscard]] HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_count,

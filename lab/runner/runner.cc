@@ -47,21 +47,32 @@ struct HostSettings {
   std::uint32_t core_count = 1;  // The first host's applies.
 };
 
+std::uint32_t count_hosts(const RunOptions& options) { return std::max<std::size_t>(options.hosts.size(), 1); }
+
 SocketAddress get_coordination_address(const RunOptions& options) {
   if (options.host_index == 0) return get_shared_bind_address(options, options.coordination_port);
   return resolve_address(fmt::format("{}:{}", options.hosts.front(), options.coordination_port));
 }
 
+CoreAllocation allocate_host_cores(const RunOptions& options, const ClusterSettings& cluster) {
+  std::vector<GatewayId> gateways;
+  for (GatewayId gateway = 0; gateway < cluster.gateway_count; ++gateway) {
+    if (get_gateway_host(gateway, count_hosts(options)) == options.host_index) gateways.push_back(gateway);
+  }
+  return allocate_cores(get_thread_affinity(), gateways, cluster.gateway_core_count);
+}
+
 /// One host's part of a run.
 class Run {
  public:
-  Run(const RunOptions& options, const Scenario& scenario, const ClusterKey& key)
+  Run(const RunOptions& options, const Scenario& scenario, const ClusterKey& key, const CoreAllocation& cores)
       : options_(options),
         scenario_(scenario),
+        cores_(cores),
         directory_(fs::canonical(options.output_directory)),
         cleanup_(std::in_place, list_data_directories(directory_, scenario.cluster.gateway_count)),
         hosts_(options.host_index, get_host_count(), get_coordination_address(options), key),
-        nodes_(directory_, fmt::format("runner-{}", options.host_index)) {
+        nodes_(directory_, fmt::format("runner-{}", options.host_index), cores) {
     fs::create_directories(directory_ / kNodesDirectoryName);
     fs::create_directories(directory_ / kLogsDirectoryName);
     write_key_file(get_key_path(directory_), {key});
@@ -83,7 +94,7 @@ class Run {
   }
 
  private:
-  [[nodiscard]] std::uint32_t get_host_count() const { return std::max<std::size_t>(options_.hosts.size(), 1); }
+  [[nodiscard]] std::uint32_t get_host_count() const { return count_hosts(options_); }
 
   [[nodiscard]] std::string get_archive(std::uint32_t host_index) const {
     if (!services_.empty()) return services_.at(Service::archive).get_urls().front();
@@ -140,6 +151,7 @@ class Run {
     if (!services_.empty()) services.etcd_urls = services_.at(Service::directory).get_urls();
     for (const NodeId id : ids) {
       if (id.role == ProcessRole::gateway) {
+        const ScopedAffinity affinity(cores_.gateway_cores.at(id.index));  // It decides the default thread count.
         write_gateway_config(directory_, scenario_.cluster, plan_, services, id.index);
       }
       nodes_.start_node(id);
@@ -220,6 +232,7 @@ class Run {
 
   const RunOptions& options_;
   const Scenario& scenario_;
+  const CoreAllocation& cores_;
   fs::path directory_;
   std::optional<CleanupProcess> cleanup_;
   HostGroup hosts_;
@@ -243,10 +256,14 @@ void validate_hosts(const RunOptions& options) {
 
 int run_scenario(const RunOptions& options) {
   validate_hosts(options);
+  const CoreAllocation cores = allocate_host_cores(options, load_scenario(options.scenario_path).cluster);
   const ClusterKey key = options.key_file.empty() ? generate_cluster_key(1) : read_key_file(options.key_file).front();
   const Scenario scenario = create_run_directory(options.scenario_path, options.output_directory, RunKind::real);
   raise_descriptor_limit();
-  Run(options, scenario, key).execute_phases();
+  {
+    const ScopedAffinity affinity(cores.rig_cores);
+    Run(options, scenario, key, cores).execute_phases();
+  }
   if (options.host_index > 0) return 0;
   finish_run_directory(options.output_directory);
   return check_run(options.output_directory, std::cout).exit_code;

@@ -3,12 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+#include <map>
 
 namespace vuora {
 namespace {
 
 /// Bounds the expanded events, which every process of a run holds, to about 25 MB.
 constexpr std::int64_t kMaxEventCount = 100'000;
+/// chrony's default `maxslewrate`.
+constexpr double kDefaultSlewRatePpm = 83'333;
 
 struct Occurrence {
   Duration time{};
@@ -82,6 +86,9 @@ class EventReader {
         event.gateway = read_gateway(table);
         table.require_keys({"loss_percent"});
         event.loss_percent = table.read_number("loss_percent", 0, 100).value_or(0);
+        break;
+      case Action::slew_clock:
+        read_clock_slew(table, event);
         break;
       case Action::stop_service:
         read_service_outage(table, event);
@@ -168,6 +175,23 @@ class EventReader {
     event.loss_percent = uplink.loss_percent;
   }
 
+  void read_clock_slew(TomlTable& table, Event& event) {
+    const std::size_t group_index = read_group_index(table);
+    table.require_keys({"role", "offset_ms"});
+    event.group_index = group_index;
+    event.clock_role = table.read_enum<Role>("role").value_or(event.clock_role);
+    const double offset_s = to_seconds(read_milliseconds(table, "offset_ms", -60'000, 60'000).value_or(0s));
+    const double rate = table.read_number("rate_ppm", 1, 500'000).value_or(kDefaultSlewRatePpm) * 1e-6;
+    event.clock_speed = 1 + std::copysign(rate, offset_s);
+    event.duration = from_seconds(std::abs(offset_s) / rate);
+    Duration& end_time = slew_end_times_[{group_index, event.clock_role}];
+    if (event.time < end_time) {
+      table.reject_key("at_s", fmt::format("must be at least {:g}, when the previous slew of this clock ends, got {:g}",
+                                           to_seconds(end_time), to_seconds(event.time)));
+    }
+    end_time = event.time + event.duration;
+  }
+
   void read_service_outage(TomlTable& table, Event& event) const {
     if (scenario_.cluster.services != ServiceMode::external) {
       table.reject_key("action", R"("stop_service" requires cluster.services = "external")");
@@ -183,6 +207,7 @@ class EventReader {
   std::vector<Group> current_groups_;
   std::vector<bool> is_gateway_running_;
   std::vector<Uplink> current_uplinks_;
+  std::map<std::pair<std::size_t, Role>, Duration> slew_end_times_;
 };
 
 }  // namespace

@@ -85,7 +85,8 @@ struct Group {
 };
 
 VUORA_ENUM(Action, set_trace, force_keyframe, set_link, rebind, pause_clients, restart_clients, restart_desktops,
-           pause_gateway, kill_gateway, start_gateway, drain_gateway, partition, stop_service, set_uplink, set_ingest);
+           pause_gateway, kill_gateway, start_gateway, drain_gateway, partition, stop_service, set_uplink, set_ingest,
+           slew_clock);
 VUORA_ENUM(PartitionSide, all, clients, desktops);
 VUORA_ENUM(PartitionDirection, both, in, out);
 VUORA_ENUM(Service, directory, archive);
@@ -101,9 +102,11 @@ struct Event {
   std::shared_ptr<const FrameTrace> trace;
   double size_scale = 1;
   PayloadBytes keyframe_size;
-  LinkSettings link;         // The group's complete settings from this event on.
-  WireRate uplink_capacity;  // Of the gateway's real uplink from this `set_uplink` on.
-  double loss_percent = 0;   // From this `set_uplink` or `set_ingest` on.
+  LinkSettings link;               // The group's complete settings from this event on.
+  WireRate uplink_capacity;        // Of the gateway's real uplink from this `set_uplink` on.
+  double loss_percent = 0;         // From this `set_uplink` or `set_ingest` on.
+  Role clock_role = Role::client;  // The end whose clock `slew_clock` changes.
+  double clock_speed = 1;          // Of that clock, for `duration`.
   bool silent = false;
   bool wipe = false;
   PartitionSide side = PartitionSide::all;

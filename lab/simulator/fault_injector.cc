@@ -33,6 +33,7 @@ void FaultInjector::apply_event(std::uint32_t event_index) {
     case Action::set_link:
     case Action::set_uplink:
     case Action::set_ingest:
+    case Action::slew_clock:
     case Action::rebind:
       break;  // The workload and the link model follow the scenario by themselves, also for partitions.
     case Action::partition:

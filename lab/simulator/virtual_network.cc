@@ -34,7 +34,7 @@ VirtualNetwork::VirtualNetwork(const Scenario& scenario, const std::filesystem::
       links_(create_network(scenario, {.run_directory = run_directory,
                                        .part_name = "relay-0",
                                        .start_time = kVirtualStartTime,
-                                       .uplinks = create_uplink_queues(scenario.cluster)})) {}
+                                       .uplinks = create_uplink_queues(scenario, kVirtualStartTime)})) {}
 
 ChannelSecrets VirtualNetwork::derive_secrets(const PacketHeader& header) const {
   const auto direction = static_cast<std::uint64_t>(header.direction);

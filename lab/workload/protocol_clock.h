@@ -1,27 +1,29 @@
 #pragma once
 
-#include "core/base/time.h"
+#include "lab/link/scaled_clock.h"
 
 namespace vuora {
 
-/// The clock that an endpoint uses in the protocol: the driver's clock with an offset and a rate error.
+/// The clock that an endpoint uses in the protocol: the driver's clock with an offset, a rate error and slews.
 class ProtocolClock {
  public:
-  /// The two clocks differ by exactly `offset` at `origin`, which is a time on the driver's clock.
-  ProtocolClock(Timestamp origin, Duration offset, double drift_ppm)
-      : origin_(origin), offset_(offset), drift_(drift_ppm * 1e-6) {}
+  /// The clock is exactly `offset` ahead of `slewed_clock` at `origin`. The driver's clock is the reference of both.
+  ProtocolClock(Timestamp origin, Duration offset, double drift_ppm, ScaledClock slewed_clock = {})
+      : origin_(origin), offset_(offset), drift_(drift_ppm * 1e-6), slewed_clock_(std::move(slewed_clock)) {}
 
   [[nodiscard]] Timestamp to_protocol_time(Timestamp driver_time) const {
-    return driver_time + offset_ + scale_duration(driver_time - origin_, drift_);
+    const Timestamp slewed_time = slewed_clock_.to_scaled_time(driver_time);
+    return slewed_time + offset_ + scale_duration(slewed_time - origin_, drift_);
   }
 
   /// Returns a driver time at which `protocol_time` has been reached, so that a timer never fires early.
   [[nodiscard]] Timestamp to_driver_time(Timestamp protocol_time) const {
     if (protocol_time == kNever) return kNever;
-    if (drift_ == 0) return protocol_time - offset_;
+    if (drift_ == 0) return slewed_clock_.to_reference_time(protocol_time - offset_);
     constexpr Duration kRoundingMargin = 2ns;
     const Duration elapsed = protocol_time - offset_ - origin_;
-    return origin_ + elapsed - scale_duration(elapsed, drift_ / (1 + drift_)) + kRoundingMargin;
+    return slewed_clock_.to_reference_time(origin_ + elapsed - scale_duration(elapsed, drift_ / (1 + drift_)) +
+                                           kRoundingMargin);
   }
 
  private:
@@ -32,6 +34,7 @@ class ProtocolClock {
   Timestamp origin_;
   Duration offset_;
   double drift_;
+  ScaledClock slewed_clock_;
 };
 
 }  // namespace vuora

@@ -52,6 +52,19 @@ Timestamp SessionScript::get_close_time() const {
   return config.start_time + plan.stop_time + (config.role == Role::desktop ? kDesktopCloseDelay : kClientCloseDelay);
 }
 
+ProtocolClock SessionScript::create_clock() const {
+  ScaledClock slewed_clock;
+  for (const Event& event : scenario.events) {
+    if (event.action == Action::slew_clock && event.group_index == plan.group_index &&
+        event.clock_role == config.role) {
+      slewed_clock.set_speed(config.start_time + event.time, event.clock_speed);
+      slewed_clock.set_speed(config.start_time + event.time + event.duration, 1);
+    }
+  }
+  const Duration offset = config.role == Role::client ? get_group().clock_offset : 0ns;
+  return {config.start_time, offset, config.clock_drift_ppm, std::move(slewed_clock)};
+}
+
 Token SessionScript::create_token(Timestamp now) const {
   const Group& group = get_group();
   const WallTime issue_time = config.start_wall_time + (now - config.start_time);

@@ -2,6 +2,7 @@
 
 #include "core/session/endpoint/endpoint_observer.h"
 #include "lab/records/table_writer.h"
+#include "lab/workload/protocol_clock.h"
 #include "lab/workload/workload.h"
 
 namespace vuora {
@@ -23,6 +24,7 @@ struct SessionScript {
   /// Both times are on the driver's clock.
   [[nodiscard]] Timestamp get_join_time() const;
   [[nodiscard]] Timestamp get_close_time() const;
+  [[nodiscard]] ProtocolClock create_clock() const;
   [[nodiscard]] Token create_token(Timestamp now) const;
   [[nodiscard]] EndpointConfig create_endpoint_config(Timestamp now) const;
 };

@@ -34,7 +34,7 @@ class NetworkTest : public testing::Test {
   Network& get_network() {
     if (!network_) {
       network_ = create_network(scenario_, {directory_.get_path(), "test", kStartTime,
-                                            create_uplink_queues(scenario_.cluster), max_chunk_duration_});
+                                            create_uplink_queues(scenario_, kStartTime), max_chunk_duration_});
     }
     return *network_;
   }
@@ -124,6 +124,58 @@ TEST(UplinkQueueTest, LateReportUsesLinkTimeThatWasIdle) {
   EXPECT_EQ(admission.size.count, 2'000);
   EXPECT_EQ(admission.finish_time, kStartTime + 3ms);
   EXPECT_EQ(queue.admit_stream_bytes({1'000}, kStartTime + 50ms), kStartTime + 52ms);
+}
+
+TEST_F(NetworkTest, PolicerDropsBeyondItsBucketAndNeverQueues) {
+  load_settings("capacity_mbps = 8000, policer_mbps = 8, policer_burst_kb = 3");
+  send_burst(0ms, 5);
+  send_burst(2ms, 5);
+  send_burst(1s, 5);
+  EXPECT_THAT(deliver_all(), match_times_ms({10, 10, 10, 12, 12, 1'010, 1'010, 1'010}));
+  EXPECT_THAT(count_drops(), ElementsAre(Pair(RelayDropCause::policer, 7)));
+}
+
+TEST_F(NetworkTest, PolicerLimitsStreamToItsRate) {
+  load_settings("capacity_mbps = 8000, policer_mbps = 8, policer_burst_kb = 2");
+  for (int index = 0; index < 4; ++index) send_stream_bytes(0ms);
+  const std::vector<double> times = deliver_all();
+  EXPECT_THAT(times, match_times_ms({10, 10, 11, 12}));
+}
+
+TEST_F(NetworkTest, ShaperPassesUnusedCapacityAtOnce) {
+  load_settings("capacity_mbps = 8, shaper_burst_kb = 2.5");
+  send_burst(0ms, 4);
+  send_burst(2'500us, 2);
+  send_burst(1s, 3);
+  EXPECT_THAT(deliver_all(), match_times_ms({10, 10, 10.5, 11.5, 12.5, 13.5, 1'010, 1'010, 1'010.5}));
+}
+
+TEST_F(NetworkTest, ShaperPassesNothingDuringHold) {
+  load_settings("capacity_mbps = 8, shaper_burst_kb = 64, hold_ms = 100, hold_interval_ms = 1000");
+  send_burst(1'010ms);
+  EXPECT_THAT(deliver_all(), match_times_ms({1'110}));
+}
+
+TEST_F(NetworkTest, SlowerUplinkKeepsItsQueueSizeAndRecovers) {
+  load_settings("capacity_mbps = 8000", R"(cluster = {uplink_mbps = 16, uplink_queue_ms = 1.2}
+events = [{at_s = 1, action = 'set_uplink', gateway = 0, capacity_mbps = 2},
+          {at_s = 1.008, action = 'set_uplink', gateway = 0, capacity_mbps = 16}])");
+  send_burst(1s, 5);
+  EXPECT_THAT(deliver_all(), match_times_ms({1'014, 1'018, 1'018.5}));
+  EXPECT_THAT(count_drops(), ElementsAre(Pair(RelayDropCause::uplink_queue, 2)));
+}
+
+TEST_F(NetworkTest, UplinkLossAffectsOnlyWhatItsGatewaySends) {
+  load_settings("", R"(cluster = {gateway_count = 2}
+events = [{at_s = 10, action = 'set_uplink', gateway = 0, loss_percent = 20}])");
+  for (Duration time{}; time < 20s; time += 1ms) {
+    send_burst(time);
+    send_burst(time, 1, {.gateway = 1});
+    send_burst(time, 1, {.direction = Direction::to_gateway});
+  }
+  const std::size_t lost_count = 60'000 - deliver_all().size();
+  EXPECT_NEAR(static_cast<double>(lost_count), 2'000, 150);
+  EXPECT_THAT(count_drops(), ElementsAre(Pair(RelayDropCause::uplink_loss, lost_count)));
 }
 
 TEST_F(NetworkTest, OfficeSharesDownstreamButNotUpstream) {
