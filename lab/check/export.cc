@@ -130,7 +130,7 @@ void export_processes(const ExportContext& context) {
 
 void export_uplink(const ExportContext& context) {
   context.visit_rows<UplinkRow>([&](const UplinkRow& row) {
-    const UplinkStatus& status = row.status;
+    const UplinkSample& status = row.status;
     context.printer.add_row({row.gateway, to_cell(row.time), status.pacing_rate.to_mbps(),
                              status.share_per_weight.to_mbps(), status.offered_rate.to_mbps(), status.debt.count,
                              status.forgiven_debt.count, status.sent.count});
