@@ -1,6 +1,7 @@
 #include "gateway/data_plane.h"
 
 #include <linux/filter.h>
+#include <netinet/in.h>
 #include <spdlog/spdlog.h>
 
 #include <cmath>
@@ -34,6 +35,15 @@ void attach_steering_program(int socket, std::size_t shard_count) {
                     sock_fprog{.len = instructions.size(), .filter = instructions.data()});
 }
 
+void set_dscp(int socket, int dscp) {
+  const int traffic_class = dscp << 2;  // The low two bits are for ECN.
+  // An IPv6 socket uses IP_TOS for its IPv4 peers.
+  set_socket_option(socket, IPPROTO_IP, IP_TOS, traffic_class);
+  if (get_socket_option<int>(socket, SOL_SOCKET, SO_DOMAIN) == AF_INET6) {
+    set_socket_option(socket, IPPROTO_IPV6, IPV6_TCLASS, traffic_class);
+  }
+}
+
 /// Returns one socket per shard, all on `address`.
 std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, std::size_t shard_count) {
   // Without this exclusive bind, a second gateway on the same port would silently join the first one's socket group.
@@ -55,7 +65,7 @@ std::vector<FileDescriptor> open_shard_sockets(const SocketAddress& address, std
 }  // namespace
 
 std::size_t choose_shard_count(WireRate uplink_rate, std::size_t session_count) {
-  const std::size_t max_count = std::clamp<std::size_t>(count_available_cores() / 2, 1, kMaxShardCount);
+  const std::size_t max_count = std::clamp<std::size_t>(count_available_cores(), 1, kMaxShardCount);
   const double needed_count =
       std::max(uplink_rate / kRatePerShard, static_cast<double>(session_count) / kSessionsPerShard);
   return std::min(static_cast<std::size_t>(std::ceil(needed_count)), max_count);
@@ -65,13 +75,15 @@ DataPlane::DataPlane(const DataPlaneConfig& config, const AccessPolicy& policy, 
     : core_(config.core, policy, ledger, get_monotonic_time()) {
   std::vector<std::unique_ptr<Worker>> workers;
   for (FileDescriptor& socket : open_shard_sockets(config.client_bind_address, config.core.shard_count)) {
+    set_dscp(socket.get(), config.dscp);
     const std::size_t shard_index = workers.size();
     workers.push_back(std::make_unique<Worker>(core_, shard_index, std::move(socket),
                                                config.create_tracer ? config.create_tracer(shard_index) : nullptr));
   }
   pool_ = std::make_unique<WorkerPool>(std::move(workers));
   const auto find_key = [&policy](std::uint32_t key_id) { return policy.find_key(key_id); };
-  const auto assign_connection = [this](AcceptedConnection connection) {
+  const auto assign_connection = [this, dscp = config.dscp](AcceptedConnection connection) {
+    if (connection.claims.role == Role::client) set_dscp(connection.socket.get(), dscp);
     Worker& worker = *pool_->get_workers()[core_.get_shard_index(connection.claims.session_id)];
     worker.add_connection(std::move(connection));
   };

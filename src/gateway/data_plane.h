@@ -15,6 +15,7 @@ struct DataPlaneConfig {
   GatewayCoreConfig core;  // One worker runs each shard.
   SocketAddress desktop_bind_address;
   SocketAddress client_bind_address;  // TCP and UDP.
+  int dscp = 0;                       // Marks what is sent to clients.
   /// Optional. Called once for each shard.
   std::function<std::unique_ptr<GatewayTracer>(std::size_t shard_index)> create_tracer;
 };

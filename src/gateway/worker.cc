@@ -49,6 +49,7 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
       is_wildcard_bound_(get_local_address(udp_socket_.get()).ip == SocketAddress{}.ip),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
       read_buffer_(kReadBufferSize) {
+  udp_sender_.enable_overflow_sockets(udp_socket_.get());
   deferrable_epoll_.change_interest(EPOLL_CTL_ADD, udp_socket_.get(), EPOLLIN);
   urgent_epoll_.change_interest(EPOLL_CTL_ADD, task_event_.get_descriptor(), EPOLLIN);
 }

@@ -57,6 +57,9 @@ class Worker final : private GatewayIo {
   Timestamp send_bursts(std::span<OutgoingBurst> bursts) override;
   void send_stream_message(StreamId stream_id, ByteView message) override;
   bool is_stream_writable(StreamId stream_id) override;
+  [[nodiscard]] SocketAddress get_peer_address(StreamId stream_id) override {
+    return find_stream(stream_id)->socket.get_peer_address();
+  }
   void close_stream(StreamId stream_id) override;
 
   std::future<void> post_task(std::packaged_task<void()> task);

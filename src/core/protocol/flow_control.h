@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/protocol/types.h"
+#include "core/protocol/frame.h"
 
 namespace vuora {
 
@@ -10,6 +10,20 @@ struct FlowControl {
   /// Unless 0, the desktop grants keyframes of this budget itself while the next update is overdue. A stall expires an
   /// overloaded flow's queue, and the gateway then finds a keyframe waiting in place of having to ask for one.
   PayloadBytes stall_budget;
+  /// Unless 0, the desktop holds a frame over this size, and sends a FrameOffer in its place.
+  PayloadBytes frame_credit;
+};
+
+/// Describes a frame that the desktop holds. The gateway queues or sheds it as it does any frame, but reads only the
+/// bodies of those that it sends.
+struct FrameOffer {
+  FrameDescriptor descriptor;
+  PayloadBytes size;  // Of the payload.
+};
+
+/// Asks for an offered frame. The desktop sends it as it does any frame, and drops the earlier ones that it holds.
+struct FrameRequest {
+  FrameIndex index = 0;
 };
 
 }  // namespace vuora

@@ -6,6 +6,8 @@
 
 namespace vuora {
 
+class SessionEventSink;
+
 inline constexpr std::size_t kMaxShardCount = 16;
 
 struct GatewayCoreConfig {
@@ -14,6 +16,7 @@ struct GatewayCoreConfig {
   std::size_t shard_count = 1;
   SchedulerConfig scheduler;
   TransportConfig transport;
+  SessionEventSink* event_sink = nullptr;  // Optional.
 
   /// Returns the limit on client connections, and so on ledger slots: primaries, standbys and closing connections.
   [[nodiscard]] std::size_t get_max_connections() const { return (max_sessions * 4) + 1'024; }

@@ -26,6 +26,8 @@ class GatewayIo {
   virtual void send_stream_message(StreamId stream_id, ByteView message) = 0;
   /// Returns whether the stream would take a tunnelled burst without queueing it behind unsent bytes.
   [[nodiscard]] virtual bool is_stream_writable(StreamId stream_id) = 0;
+  /// Only reports use it, so a driver without addresses need not override it.
+  [[nodiscard]] virtual SocketAddress get_peer_address(StreamId /*stream_id*/) { return {}; }
   /// Closes the stream after the messages sent so far. The shard gets no further event for it.
   virtual void close_stream(StreamId stream_id) = 0;
 };

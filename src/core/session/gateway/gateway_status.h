@@ -14,6 +14,7 @@ struct SessionStatus {
   Epoch epoch = 0;  // 0 on a standby.
   bool is_desktop_attached = false;
   bool is_client_attached = false;
+  std::optional<SocketAddress> client_address;  // Of its TCP connection.
   bool has_standby = false;
   Bottleneck bottleneck = Bottleneck::none;  // In the last whole second.
   WireRate fair_share;

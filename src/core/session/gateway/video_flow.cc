@@ -52,6 +52,7 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
   std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
   if (!descriptor || descriptor->index < next_frame_index_ || descriptor->index > Decoder::kMaxMagnitude) return false;
   next_frame_index_ = descriptor->index + 1;
+  is_newest_frame_missing_ = false;
   const bool repeats_resume = descriptor->is_keyframe() && current_frame_index_ > newest_keyframe_index_ &&
                               !connection_.get_client_status().last_decoded_index;
   if (descriptor->is_keyframe()) newest_keyframe_index_ = descriptor->index;
@@ -83,6 +84,13 @@ bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now)
   }
   queue_.push_frame(std::move(frame), size, is_granted, get_forecast(now));
   return true;
+}
+
+void VideoFlow::handle_desktop_loss(const LossNotice& notice, Timestamp now) {
+  notices_.add_notice(notice, now);
+  if (notice.reason != LossReason::encoder_skipped && notice.get_end_index() > next_frame_index_) {
+    is_newest_frame_missing_ = true;
+  }
 }
 
 void VideoFlow::handle_cursor(const CursorUpdate& update, Timestamp now) {
@@ -217,7 +225,11 @@ void VideoFlow::set_backlogged_weight(std::uint32_t weight) {
 bool VideoFlow::needs_grant() const {
   // An epoch resumes at a keyframe that is shown. One that arrived late was only decoded.
   const ClientStatus& client = connection_.get_client_status();
-  return queue_.needs_recovery() || (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
+  // A static screen sends no later frame that would replace a lost or late one.
+  const bool is_picture_stale =
+      is_newest_frame_missing_ || (client.newest_late_index && *client.newest_late_index + 1 >= next_frame_index_);
+  return queue_.needs_recovery() || is_picture_stale ||
+         (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
 }
 
 WireBytes VideoFlow::get_started_size() const {
@@ -239,6 +251,10 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
 bool VideoFlow::is_shedding(Timestamp now) const {
   return (queue_.needs_recovery() || encoder_.get_admission().is_recurring(now)) &&
          encoder_.get_offered_rate() > get_forecast(now).rate;
+}
+
+FlowControl VideoFlow::take_flow_control(Timestamp now) {
+  return {.rate_target = encoder_.take_rate_target(), .stall_budget = get_stall_budget(now)};
 }
 
 PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
@@ -278,8 +294,7 @@ void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp no
 
 Duration VideoFlow::get_send_budget() const {
   const PathStatus& path = connection_.get_path().get_status();
-  const Duration one_way_delay = (path.min_round_trip / 2) + path.queue_delay;
-  return std::min(kFrameDeadline - kDeadlineMargin - std::clamp(one_way_delay, 0ns, kFrameDeadline * 3 / 4),
+  return std::min(kFrameDeadline - kDeadlineMargin - std::clamp(path.queue_delay, 0ns, kFrameDeadline * 3 / 4),
                   kMaxSendBudget);
 }
 

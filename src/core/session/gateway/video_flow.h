@@ -16,7 +16,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
   /// `body` points into `storage`. Returns false if the frame is malformed or out of order.
   [[nodiscard]] bool handle_frame(PooledBuffer storage, ByteView body, Timestamp now);
-  void handle_desktop_loss(const LossNotice& notice, Timestamp now) { notices_.add_notice(notice, now); }
+  void handle_desktop_loss(const LossNotice& notice, Timestamp now);
   void handle_cursor(const CursorUpdate& update, Timestamp now);
   /// Acts on the connection's newest ClientStatus.
   void handle_client_status(Timestamp now);
@@ -41,6 +41,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   void rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const;
   /// See SessionUpdate::stall_budget.
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
+  /// Returns the limits for a SessionUpdate, and remembers them as announced.
+  [[nodiscard]] FlowControl take_flow_control(Timestamp now);
   /// Returns whether the client has reported an outcome for every frame received.
   [[nodiscard]] bool is_settled() const {
     return connection_.get_client_status().next_frame_index >= next_frame_index_;
@@ -85,6 +87,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FrameIndex next_frame_index_;
   FrameIndex current_frame_index_;
   FrameIndex newest_keyframe_index_ = 0;
+  bool is_newest_frame_missing_ = false;  // The desktop lost it.
   KeyframeSizeMonitor keyframe_monitor_;
   std::optional<FrameIndex> oversized_index_;
   Timestamp current_enqueue_time_;
