@@ -47,7 +47,7 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
   bool needs_keyframe = false;
   for (Timestamp send_time = get_session_time(); frame; frame = reader.read_frame()) {
     send_time = std::max(send_time + frame->interval, get_session_time() - kMaxScheduleLag);
-    if (!session.sleep_until(send_time)) return;
+    if (!session.sleep_until(send_time)) break;
     if (session.take_grant() || needs_keyframe) {
       frame = convert_to_keyframe(*frame, keyframe_storage);
       needs_keyframe = frame->type != ClipFrameType::keyframe;
@@ -55,6 +55,7 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
     session.submit_frame(frame->payload, frame->type == ClipFrameType::keyframe, get_session_time());
   }
   session.sleep_until(get_session_time() + kCloseDelay);
+  session.finish_session();
 }
 
 void receive_clip(const SessionOptions& options, const std::string& output_path) {
@@ -65,6 +66,7 @@ void receive_clip(const SessionOptions& options, const std::string& output_path)
   };
   while (session.is_running()) write_frames(MediaSession::kPollInterval);
   write_frames(0s);
+  session.finish_session();
 }
 
 void split_clip(const std::string& input_path, const std::string& output_path) {

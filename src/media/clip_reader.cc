@@ -40,13 +40,17 @@ void ClipReader::open_filter() {
   filter_.reset(filter);
   check_av_call(avcodec_parameters_copy(filter->par_in, stream_->codecpar), error_prefix_);
   check_av_call<InputError>(av_bsf_init(filter), error_prefix_);
+  // A container stores the parameter sets in its header, and the filter inserts them only before an IDR picture.
+  const AVCodecParameters& parameters = *filter->par_out;
+  std::ignore = parser_->parse_access_unit({parameters.extradata, static_cast<std::size_t>(parameters.extradata_size)});
 }
 
 std::optional<ClipFrame> ClipReader::read_frame() {
   while (read_filtered_packet()) {
-    ClipFrame frame = parser_->parse_access_unit({packet_->data, static_cast<std::size_t>(packet_->size)});
-    if (!has_started_ && (packet_->flags & AV_PKT_FLAG_KEY) == 0) continue;
-    if (!std::exchange(has_started_, true)) frame.type = ClipFrameType::keyframe;
+    const bool starts_stream = (packet_->flags & AV_PKT_FLAG_KEY) != 0 && !std::exchange(has_started_, true);
+    ClipFrame frame =
+        parser_->parse_access_unit({packet_->data, static_cast<std::size_t>(packet_->size)}, starts_stream);
+    if (!has_started_) continue;
     frame.interval = compute_interval();
     return frame;
   }

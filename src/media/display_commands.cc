@@ -29,6 +29,7 @@ void send_display(const SessionOptions& options, const std::string& display_name
         encoder.encode_picture(image.pixels, image.row_size, session.get_target_bit_rate(), session.take_grant());
     session.submit_frame(picture.payload, picture.is_keyframe, tick);
   }
+  session.finish_session();
 }
 
 void view_display(const SessionOptions& options) {
@@ -43,6 +44,7 @@ void view_display(const SessionOptions& options) {
     }
     if (newest_picture) window.show_picture(*newest_picture);
   }
+  session.finish_session();
 }
 
 }  // namespace vuora

@@ -1,6 +1,6 @@
 #pragma once
 
-// The input events that `view` sends to `send --display`, encoded by protocol/codec.h.
+// The messages that `view` and `receive` send to `send` as input, encoded by protocol/codec.h.
 
 #include <cstdint>
 #include <variant>
@@ -24,6 +24,11 @@ struct PointerEvent {
 };
 
 using InputEvent = std::variant<KeyEvent, ButtonEvent, PointerEvent>;
+
+/// Asks `send` to close the session. A client's own close leaves the desktop waiting for the next client.
+struct CloseRequest {};
+
+using ViewerMessage = std::variant<InputEvent, CloseRequest>;
 
 /// Applies input on the desktop. Its methods run on the session's thread.
 class InputSink {

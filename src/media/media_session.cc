@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <array>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -29,6 +28,26 @@ std::string read_token(const std::string& path) {
   return token;
 }
 
+std::uint64_t sum_counts(const std::map<std::string_view, std::uint64_t>& counts) {
+  std::uint64_t sum = 0;
+  for (const auto& [name, count] : counts) sum += count;
+  return sum;
+}
+
+std::string_view get_state_name(vuora_state state) {
+  switch (state) {
+    case VUORA_STATE_CONNECTING:
+      return "connecting";
+    case VUORA_STATE_ACTIVE:
+      return "active";
+    case VUORA_STATE_REFUSED:
+      return "refused";
+    case VUORA_STATE_CLOSED:
+      break;
+  }
+  return "closed";
+}
+
 }  // namespace
 
 MediaSession::MediaSession(SessionOptions options)
@@ -39,7 +58,7 @@ MediaSession::MediaSession(SessionOptions options)
 }
 
 bool MediaSession::is_running() const {
-  if (close_cause_ == nullptr) return !has_stop_signal;
+  if (close_cause_ == nullptr) return !has_stop_signal && !has_stop_request_;
   const std::string_view cause = close_cause_.load();
   if (cause != "session_closed") throw std::runtime_error(fmt::format("the session was closed: {}", cause));
   return false;
@@ -62,12 +81,27 @@ void MediaSession::open_session(vuora_client_config config) {
   check_status(vuora_open_client(&config, &handle_));
 }
 
+void MediaSession::finish_session() {
+  close_session();
+  if (frame_count_ > 0 && sum_counts(lost_frame_counts_) >= frame_count_)
+    throw std::runtime_error("every frame was lost");
+}
+
 void MediaSession::close_session() {
-  vuora_statistics statistics{};
-  vuora_get_statistics(handle_, &statistics);
+  if (handle_ == nullptr) return;
   vuora_destroy_session(handle_);
-  fmt::print(stderr, "vuora-media: {} frames, {} bytes, {} frames lost\n", statistics.frame_count,
-             statistics.frame_bytes, statistics.lost_frame_count);
+  handle_ = nullptr;
+  std::string reasons;
+  for (const auto& [reason, count] : lost_frame_counts_) {
+    reasons += fmt::format("{} {} {}", reasons.empty() ? ':' : ',', count, reason);
+  }
+  fmt::print(stderr, "vuora-media: {} frames, {} bytes, {} frames lost{}\n", frame_count_, frame_bytes_,
+             sum_counts(lost_frame_counts_), reasons);
+}
+
+void MediaSession::count_frame(std::size_t size) {
+  ++frame_count_;
+  frame_bytes_ += size;
 }
 
 void MediaSession::check_status(vuora_status status) {
@@ -86,11 +120,11 @@ vuora_session_config MediaSession::create_config() {
 }
 
 void MediaSession::handle_event(const vuora_session_event& event) {
-  static constexpr std::array kStateNames{"connecting", "active", "refused", "closed"};
   const std::string gateway = event.state == VUORA_STATE_ACTIVE ? fmt::format(" on gateway {}", event.gateway_id) : "";
   std::string cause = *event.cause != '\0' ? fmt::format(" ({})", event.cause) : "";
   if (std::string_view(event.cause) == "system_error") cause += fmt::format(": {}", vuora_get_last_error());
-  fmt::print(stderr, "vuora-media: {}{}{}\n", kStateNames.at(event.state), gateway, cause);
+  fmt::print(stderr, "vuora-media: {}{}{}\n", get_state_name(event.state), gateway, cause);
+  if (event.state == VUORA_STATE_ACTIVE) has_been_active_ = true;
   if (event.state == VUORA_STATE_CLOSED) close_cause_ = event.cause;
 }
 

@@ -3,6 +3,7 @@
 #include <vuora/vuora.h>
 
 #include <atomic>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -26,20 +27,29 @@ class MediaSession {
   MediaSession(const MediaSession&) = delete;
   MediaSession& operator=(const MediaSession&) = delete;
 
-  /// Returns false after the session has closed, or after SIGINT or SIGTERM. A second signal ends the process.
-  /// Throws std::runtime_error if the session closed for another reason than the other end's request.
+  /// Returns false after the session has closed, or after request_stop, SIGINT or SIGTERM. A second signal ends the
+  /// process. Throws std::runtime_error if the session closed for another reason than the other end's request.
   [[nodiscard]] bool is_running() const;
   /// Returns is_running, early if that becomes false.
   bool sleep_until(Timestamp time) const;
+  /// Closes the session, and prints the number of frames and the reasons for the lost ones.
+  /// Throws std::runtime_error if there were frames and all of them were lost.
+  void finish_session();
 
  protected:
   explicit MediaSession(SessionOptions options);
-  ~MediaSession() = default;
+  virtual ~MediaSession() = default;
 
   void open_session(vuora_desktop_config config);
   void open_session(vuora_client_config config);
-  /// Waits for the last callback. A derived class calls it in its destructor.
-  void close_session();
+  /// Waits for the last callback. A derived class calls it in its destructor. A second call does nothing.
+  virtual void close_session();
+  [[nodiscard]] bool has_been_active() const { return has_been_active_; }
+  void request_stop() { has_stop_request_ = true; }
+  /// Counts frames whatever their outcome.
+  void count_frame(std::size_t size);
+  /// Only for callbacks.
+  void count_lost_frames(std::string_view reason, std::uint64_t count) { lost_frame_counts_[reason] += count; }
   [[nodiscard]] vuora_session* get_handle() const { return handle_; }
   /// Throws unless `status` is VUORA_OK, or VUORA_ERROR_CLOSED, which is_running reports.
   static void check_status(vuora_status status);
@@ -59,6 +69,11 @@ class MediaSession {
   std::string token_;
   vuora_session* handle_ = nullptr;
   std::atomic<const char*> close_cause_ = nullptr;
+  std::atomic<bool> has_been_active_ = false;
+  std::atomic<bool> has_stop_request_ = false;
+  std::uint64_t frame_count_ = 0;
+  std::uint64_t frame_bytes_ = 0;
+  std::map<std::string_view, std::uint64_t> lost_frame_counts_;  // By reason.
 };
 
 [[nodiscard]] inline Timestamp get_session_time() { return Timestamp{Duration{vuora_get_time_ns()}}; }

@@ -18,13 +18,15 @@ struct DecodableFrame {
 class ReceivingSession final : public MediaSession {
  public:
   explicit ReceivingSession(const SessionOptions& options);
-  ~ReceivingSession();
+  ~ReceivingSession() override { ReceivingSession::close_session(); }
 
   /// Returns the queued frames, after waiting at most `timeout` for one.
   [[nodiscard]] std::vector<DecodableFrame> take_frames(Duration timeout);
-  void send_input(const InputEvent& event);
+  void send_input(const ViewerMessage& message);
 
  private:
+  void close_session() override;
+  void close_desktop();
   void queue_frame(const vuora_frame_outcome& outcome);
 
   std::mutex mutex_;

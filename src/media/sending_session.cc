@@ -13,11 +13,14 @@ SendingSession::SendingSession(const SessionOptions& options, bool obeys_targets
   config.handle_keyframe_grant = [](void* self, const vuora_keyframe_grant* grant) {
     get_session<SendingSession>(self).byte_budget_ = grant->byte_budget;
   };
+  config.handle_frames_lost = [](void* self, std::uint64_t /*first_index*/, std::uint32_t count, const char* reason) {
+    get_session<SendingSession>(self).count_lost_frames(reason, count);
+  };
+  config.handle_input = [](void* self, const std::uint8_t* data, std::size_t size) {
+    const std::optional<ViewerMessage> message = Decoder({data, size}).decode_value<ViewerMessage>();
+    if (message) get_session<SendingSession>(self).handle_message(*message);
+  };
   if (input_sink != nullptr) {
-    config.handle_input = [](void* self, const std::uint8_t* data, std::size_t size) {
-      const std::optional<InputEvent> event = Decoder({data, size}).decode_value<InputEvent>();
-      if (event) get_session<SendingSession>(self).input_sink_->apply_event(*event);
-    };
     config.handle_input_reset = [](void* self) { get_session<SendingSession>(self).input_sink_->release_held_input(); };
   }
   open_session(config);
@@ -38,7 +41,17 @@ void SendingSession::submit_frame(ByteView payload, bool is_keyframe, Timestamp 
                           .size = payload.size(),
                           .capture_time_ns = capture_time.time_since_epoch().count(),
                           .is_keyframe = is_keyframe};
-  check_status(vuora_submit_frame(get_handle(), &frame, nullptr));
+  const vuora_status status = vuora_submit_frame(get_handle(), &frame, nullptr);
+  check_status(status);
+  if (status == VUORA_OK) count_frame(payload.size());
+}
+
+void SendingSession::handle_message(const ViewerMessage& message) {
+  if (std::holds_alternative<CloseRequest>(message)) {
+    request_stop();
+  } else if (input_sink_ != nullptr) {
+    input_sink_->apply_event(std::get<InputEvent>(message));
+  }
 }
 
 }  // namespace vuora

@@ -13,7 +13,7 @@ class SendingSession final : public MediaSession {
  public:
   /// `input_sink` may be null.
   SendingSession(const SessionOptions& options, bool obeys_targets, InputSink* input_sink);
-  ~SendingSession() { close_session(); }
+  ~SendingSession() override { close_session(); }
 
   /// Returns early if the session stops.
   void wait_for_first_grant() const;
@@ -25,6 +25,8 @@ class SendingSession final : public MediaSession {
 
  private:
   static constexpr std::size_t kNoGrant = SIZE_MAX;
+
+  void handle_message(const ViewerMessage& message);
 
   InputSink* input_sink_;
   std::atomic<std::size_t> byte_budget_ = kNoGrant;

@@ -39,7 +39,7 @@ std::string_view take_nal_unit(std::string_view& stream) {
 
 }  // namespace
 
-ClipFrame AccessUnitParser::parse_access_unit(ByteView access_unit) {
+ClipFrame AccessUnitParser::parse_access_unit(ByteView access_unit, bool starts_stream) {
   ClipFrame frame{.payload = access_unit};
   bool has_sequence_parameters = false;
   for (std::string_view stream = view_as_text(access_unit); !stream.empty();) {
@@ -50,6 +50,7 @@ ClipFrame AccessUnitParser::parse_access_unit(ByteView access_unit) {
     if (kind == NalKind::sequence_parameters) has_sequence_parameters = true;
     if (kind == NalKind::sequence_parameters || kind == NalKind::other_parameters) store_parameter_set(nal_unit);
   }
+  if (starts_stream) frame.type = ClipFrameType::keyframe;
   if (frame.type == ClipFrameType::delta || has_sequence_parameters) return frame;
   payload_.clear();
   for (const std::string& nal_unit : parameter_sets_) payload_.append(1, '\0').append(kStartCode).append(nal_unit);

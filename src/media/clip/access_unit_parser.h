@@ -14,7 +14,8 @@ class AccessUnitParser {
   explicit AccessUnitParser(VideoCodec codec) : codec_(codec) {}
 
   /// The result has no interval. Its payload is valid until the next call, and while `access_unit` is.
-  [[nodiscard]] ClipFrame parse_access_unit(ByteView access_unit);
+  /// With `starts_stream` it is a keyframe whatever its picture type, as the first picture of an open GOP must be.
+  [[nodiscard]] ClipFrame parse_access_unit(ByteView access_unit, bool starts_stream = false);
 
  private:
   void store_parameter_set(std::string_view nal_unit);
