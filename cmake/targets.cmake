@@ -12,6 +12,14 @@ function(vuora_add_library directory)
   target_link_libraries(${target} PUBLIC ${ARGN})
 endfunction()
 
+# `mode` is INCLUDE or EXCLUDE. The remaining arguments are the names of source files, without the extension.
+function(vuora_filter_sources target mode)
+  list(JOIN ARGN "|" names)
+  get_target_property(sources ${target} SOURCES)
+  list(FILTER sources ${mode} REGEX "/(${names})\\.cc$")
+  set_target_properties(${target} PROPERTIES SOURCES "${sources}")
+endfunction()
+
 # Defines a program in the build directory. The remaining arguments are the files of its subcommands.
 function(vuora_add_program name description)
   set(main_file "${PROJECT_SOURCE_DIR}/src/cli/main.cc")

@@ -8,8 +8,13 @@ vuora_add_library(core/congestion vuora_core_protocol)
 vuora_add_library(core/transport vuora_core_repair vuora_core_congestion)
 vuora_add_library(core/session/endpoint vuora_core_transport)
 vuora_add_library(platform/io vuora_core_protocol OpenSSL::SSL)
-if(NOT CMAKE_SYSTEM_NAME MATCHES "Linux|Android")
-  set_source_files_properties(platform/io/udp_socket.cc PROPERTIES HEADER_FILE_ONLY ON)  # Omits the Linux fast path.
+if(WIN32)
+  # The other files serve only the gateway and Linux's fast path.
+  vuora_filter_sources(vuora_platform_io INCLUDE address os_windows random record_stream tcp_socket tls_handshake
+                       wake_moderator)
+  target_link_libraries(vuora_platform_io PUBLIC ws2_32 winmm)
+else()
+  vuora_filter_sources(vuora_platform_io EXCLUDE os_windows)
 endif()
 vuora_add_library(endpoint vuora_core_session_endpoint vuora_platform_io)
 add_subdirectory(endpoint/api)

@@ -22,8 +22,7 @@ DatagramSocket::DatagramSocket(const SocketAddress& peer_address, const LinkOpti
       max_queued_size_(2 * static_cast<std::size_t>(options.receive_buffer_bytes)) {  // Linux doubles SO_RCVBUF.
   sockaddr_storage storage{};
   const socklen_t length = encode_sockaddr(peer_address, storage);
-  socket_ = FileDescriptor(
-      check_system_call(::socket(storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open UDP socket"));
+  socket_ = open_nonblocking_socket(storage.ss_family, SOCK_DGRAM);
   set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVBUF, options.receive_buffer_bytes);
 #ifdef __linux__
   uses_fast_path_ = options.use_fast_path;
@@ -44,9 +43,8 @@ DatagramSocket::DatagramSocket(const SocketAddress& peer_address, const LinkOpti
 }
 
 void DatagramSocket::send_datagram(ByteView datagram) const {
-  const auto send_once = [&] { return ::send(socket_.get(), datagram.data(), datagram.size(), 0); };
-  // ECONNREFUSED reports an ICMP error for an earlier datagram.
-  if (send_once() < 0 && errno == ECONNREFUSED) send_once();
+  const auto send_once = [&] { return send_to_socket(socket_.get(), datagram).status; };
+  if (send_once() == TransferStatus::refused) send_once();
 }
 
 void DatagramSocket::receive_datagrams(const Handler& handle_datagram) const {
@@ -87,8 +85,9 @@ std::size_t DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle
 
 std::size_t DatagramSocket::receive_datagram(const Handler& handle_datagram) const {
   std::array<std::uint8_t, kMaxDatagramSize> buffer;
-  const ssize_t size = ::recv(socket_.get(), buffer.data(), buffer.size(), 0);
-  if (size < 0) return errno == ECONNREFUSED ? kMinBufferOverhead : 0;  // Datagrams may follow an ICMP error.
+  const auto [status, size] = receive_from_socket(socket_.get(), buffer);
+  if (status == TransferStatus::refused) return kMinBufferOverhead;  // Datagrams may follow an ICMP error.
+  if (status != TransferStatus::success) return 0;
   const Timestamp now = get_monotonic_time();
   handle_datagram({.bytes = std::span(buffer).first(size), .route = route_, .arrival_time = now}, now);
   return size + kMinBufferOverhead;

@@ -30,9 +30,11 @@ void EndpointDriver::fire_timer() {
 }
 
 void EndpointDriver::open_link(LinkId link_id, const std::string& address, const Token& token) {
-  const auto entry = options_.address_overrides.find(address);
-  const std::string& dialled_address = entry == options_.address_overrides.end() ? address : entry->second;
-  links_.emplace(link_id, open_socket_link(environment_, *this, link_id, dialled_address, token));
+  links_.emplace(link_id, open_socket_link(environment_, *this, link_id, options_.apply_override(address), token));
+}
+
+void EndpointDriver::prefetch_addresses(std::span<const std::string> addresses) {
+  prefetch_ = start_address_prefetch(environment_.context, options_, addresses);
 }
 
 void EndpointDriver::close_link(LinkId link_id) {

@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 
+#include "endpoint/address_prefetch.h"
 #include "endpoint/socket_link.h"
 
 namespace vuora {
@@ -26,6 +27,7 @@ class EndpointDriver final : public EndpointIo, public LinkOwner {
   void fire_timer();
 
   void open_link(LinkId link_id, const std::string& address, const Token& token) override;
+  void prefetch_addresses(std::span<const std::string> addresses) override;
   void close_link(LinkId link_id) override;
   void send_stream_message(LinkId link_id, ByteView message, ByteView payload) override;
   [[nodiscard]] std::size_t get_unsent_size(LinkId link_id) const override;
@@ -43,6 +45,7 @@ class EndpointDriver final : public EndpointIo, public LinkOwner {
   LinkEnvironment& environment_;
   EndpointTimerQueue& timers_;
   LinkOptions options_;
+  std::shared_ptr<AddressPrefetch> prefetch_;
   boost::container::flat_map<LinkId, std::shared_ptr<SocketLink>> links_;
   std::unique_ptr<Endpoint> endpoint_;
   EndpointTimerQueue::iterator timer_;  // The queue's end once the endpoint is closed.

@@ -118,6 +118,7 @@ class EndpointLoop::State {
     });
   }
 
+  std::shared_ptr<void> precise_timers_ = request_precise_timers();
   BufferPool pool_;  // Outlives `context_`, whose pending handlers own links.
   ByteVector stream_scratch_ = ByteVector(kStreamReadSize);
   asio::io_context context_{1};

@@ -5,6 +5,8 @@
 
 #include "core/base/buffer_pool.h"
 #include "core/session/endpoint/endpoint.h"
+#include "endpoint/host_resolver.h"
+#include "endpoint/http_proxy.h"
 
 namespace vuora {
 
@@ -15,6 +17,13 @@ struct LinkOptions {
   bool use_fast_path = true;
   /// An address that is a key is replaced by its value before it is dialled, such as to pass through a relay.
   std::map<std::string, std::string> address_overrides;
+  ProxySettings proxy;
+  std::shared_ptr<HostResolver> resolver = get_system_resolver();
+
+  [[nodiscard]] std::string apply_override(const std::string& address) const {
+    const auto entry = address_overrides.find(address);
+    return entry == address_overrides.end() ? address : entry->second;
+  }
 };
 
 /// Drives any number of endpoints, with their sockets and timers, on the thread that calls run_until_closed.

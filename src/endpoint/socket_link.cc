@@ -1,26 +1,20 @@
 #include "endpoint/socket_link.h"
 
+#include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "core/base/error.h"
 #include "endpoint/datagram_socket.h"
-#include "platform/io/address.h"
 #include "platform/io/clock.h"
+#include "platform/io/os.h"
 #include "platform/io/record_stream.h"
-#include "platform/io/socket_option.h"
-#include "platform/io/tcp_socket.h"
-#include "platform/io/tls_handshake.h"
 
 namespace vuora {
 namespace {
 
 namespace asio = boost::asio;
 using boost::system::error_code;
-using Descriptor = asio::posix::basic_stream_descriptor<asio::io_context::executor_type>;
+using Descriptor = asio::basic_stream_socket<asio::generic::stream_protocol, asio::io_context::executor_type>;
 
 /// Holds the Membership of several thousand gateways.
 constexpr std::size_t kMaxIncomingMessageSize = 2'000'000;
@@ -33,43 +27,29 @@ constexpr int kMaxStreamReadsPerTurn = 4;
 /// How long a closed link waits for the gateway to read its last messages.
 constexpr Duration kLingerTimeout = 1s;
 
-/// Registers a socket with the event loop without owning it.
+/// Registers a socket of any protocol with the event loop, without owning it.
 struct SocketWatcher : Descriptor {
-  using Descriptor::Descriptor;
-  ~SocketWatcher() { release(); }
+  SocketWatcher(asio::io_context& context, int socket) : Descriptor(context, protocol_type(AF_UNSPEC, 0), socket) {}
+  ~SocketWatcher() {
+    error_code ignored_error;
+    release(ignored_error);
+  }
 };
 
-SocketAddress convert_endpoint(const asio::ip::tcp::endpoint& endpoint) {
-  sockaddr_storage storage{};
-  std::memcpy(&storage, endpoint.data(), endpoint.size());
-  return decode_sockaddr(storage);
-}
-
-class AsioLink final : public SocketLink, public std::enable_shared_from_this<AsioLink> {
+class AsioLink final : public SocketLink, private DialObserver, public std::enable_shared_from_this<AsioLink> {
  public:
-  AsioLink(LinkEnvironment& environment, LinkOwner& owner, LinkId link_id, Token token)
-      : environment_(environment), owner_(&owner), link_id_(link_id), token_(std::move(token)) {}
+  AsioLink(LinkEnvironment& environment, LinkOwner& owner, LinkId link_id)
+      : environment_(environment), owner_(&owner), link_id_(link_id) {}
 
-  void resolve_and_connect(const std::string& address_text) {
-    if (owner_ == nullptr) return;
-    try {
-      const HostAndPort address = split_address(address_text);
-      const std::optional<SocketAddress> numeric_address = parse_numeric_address(address);
-      if (!numeric_address) {
-        resolve_host(address);
-        return;
-      }
-      untried_addresses_ = {*numeric_address};
-    } catch (const InputError&) {
-      untried_addresses_.clear();  // A malformed address is unreachable.
-    }
-    connect_next_address();
+  void open_link(const std::string& address, const Token& token) {
+    role_ = token.claims.role;
+    dial_ = start_dial(environment_.context, owner_->get_options(), address, token, *this);
   }
 
   void send_stream_message(ByteView message, ByteView payload) override {
     if (!stream_) return;
     if (stream_->get_unsent_size() > kMaxUnsentSize) {
-      ::shutdown(stream_->get_socket(), SHUT_RDWR);  // read_stream then reports the failure.
+      shut_down_socket(stream_->get_socket(), ShutdownMode::both);  // read_stream then reports the failure.
       return;
     }
     stream_->queue_message(message, payload);
@@ -77,8 +57,8 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   }
 
   void send_datagram(ByteView datagram, bool is_tunnelled) override {
-    if (!is_tunnelled) {
-      if (datagram_socket_) datagram_socket_->send_datagram(datagram);
+    if (!is_tunnelled && datagram_socket_) {
+      datagram_socket_->send_datagram(datagram);
     } else if (stream_ && stream_->get_unsent_size() < kMaxUnsentSizeForDatagram) {
       has_used_tunnel_ = true;
       stream_->queue_datagram(datagram);
@@ -94,7 +74,7 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     owner_ = nullptr;
     datagram_watcher_.reset();
     if (!stream_ || stream_->has_failed()) {
-      resolver_.cancel();
+      dial_.reset();
       stream_watcher_.reset();
       return;
     }
@@ -121,78 +101,33 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     });
   }
 
-  void resolve_host(const HostAndPort& address) {
-    resolver_.async_resolve(address.host, std::to_string(address.port),
-                            [self = shared_from_this()](error_code /*error*/, const auto& results) {
-                              for (const auto& result : results) {
-                                self->untried_addresses_.push_back(convert_endpoint(result.endpoint()));
-                              }
-                              if (self->owner_ != nullptr) self->connect_next_address();
-                            });
+  void handle_dial_stall(LinkError error) override {
+    LinkOwner& owner = *owner_;
+    owner.get_endpoint().handle_link_stalled(link_id_, error, get_monotonic_time());
+    owner.update_timer();
   }
 
-  void connect_next_address() {
-    stream_watcher_.reset();
-    while (!untried_addresses_.empty()) {
-      peer_address_ = untried_addresses_.front();
-      untried_addresses_.erase(untried_addresses_.begin());
-      if (open_sockets()) {
-        wait_until_ready(stream_watcher_, Descriptor::wait_write, &AsioLink::start_handshake);
+  void handle_dial_failure(LinkError error) override {
+    dial_.reset();
+    owner_->handle_link_failure(link_id_, error);
+  }
+
+  void handle_dial_success(DialResult result) override {
+    dial_.reset();
+    peer_address_ = result.peer_address;
+    if (role_ == Role::client && !result.is_proxied) {
+      try {
+        datagram_socket_ = std::make_unique<DatagramSocket>(peer_address_, owner_->get_options());
+      } catch (const std::system_error&) {
+        handle_dial_failure(LinkError::unreachable);
         return;
       }
-    }
-    owner_->handle_link_failure(link_id_, LinkError::unreachable);
-  }
-
-  bool open_sockets() {
-    try {
-      if (token_.claims.role == Role::client) {
-        datagram_socket_ = std::make_unique<DatagramSocket>(peer_address_, owner_->get_options());
-      }
-      handshake_socket_ = start_tcp_connect(peer_address_);
-    } catch (const std::system_error&) {
-      return false;
-    }
-    stream_watcher_ = std::make_unique<SocketWatcher>(environment_.context, handshake_socket_.get());
-    return true;
-  }
-
-  void start_handshake() {
-    if (get_socket_option<int>(handshake_socket_.get(), SOL_SOCKET, SO_ERROR) != 0) {
-      connect_next_address();
-      return;
-    }
-    handshake_ = std::make_unique<TlsHandshake>(handshake_socket_.get(), token_);
-    advance_handshake();
-  }
-
-  void advance_handshake() {
-    switch (handshake_->advance_handshake()) {
-      case HandshakeStatus::in_progress:
-        wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioLink::advance_handshake);
-        break;
-      case HandshakeStatus::complete:
-        start_records();
-        break;
-      case HandshakeStatus::connection_closed:
-        connect_next_address();
-        break;
-      case HandshakeStatus::authentication_failed:
-        owner_->handle_link_failure(link_id_, LinkError::authentication_failed);
-        break;
-      case HandshakeStatus::version_mismatch:
-        owner_->handle_link_failure(link_id_, LinkError::version_mismatch);
-        break;
-    }
-  }
-
-  void start_records() {
-    const ConnectionSecrets secrets = std::exchange(handshake_, nullptr)->export_secrets();
-    stream_ = std::make_unique<RecordStream>(std::move(handshake_socket_), secrets.stream, kMaxIncomingMessageSize,
-                                             environment_.pool);
-    if (datagram_socket_) {
       datagram_watcher_ = std::make_unique<SocketWatcher>(environment_.context, datagram_socket_->get_socket());
     }
+    const ConnectionSecrets& secrets = result.connection.secrets;
+    stream_ = std::make_unique<RecordStream>(std::move(result.connection.socket), secrets.stream,
+                                             kMaxIncomingMessageSize, environment_.pool);
+    stream_watcher_ = std::make_unique<SocketWatcher>(environment_.context, stream_->get_socket());
     wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioLink::read_stream);
     wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioLink::read_datagrams);
     LinkOwner& owner = *owner_;
@@ -206,7 +141,7 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
     if (is_output_blocked_) {
       wait_until_ready(stream_watcher_, Descriptor::wait_write, &AsioLink::write_stream);
     } else if (owner_ == nullptr) {
-      ::shutdown(stream_->get_socket(), SHUT_WR);
+      shut_down_socket(stream_->get_socket(), ShutdownMode::send);
     }
   }
 
@@ -272,16 +207,13 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
   LinkEnvironment& environment_;
   LinkOwner* owner_;  // Null once closed, which any call into the endpoint may cause.
   LinkId link_id_;
-  Token token_;
-  asio::ip::tcp::resolver resolver_{environment_.context};
+  Role role_ = Role::client;
+  std::shared_ptr<Dial> dial_;
   asio::steady_timer linger_timer_{environment_.context};
-  std::vector<SocketAddress> untried_addresses_;
   SocketAddress peer_address_;
-  FileDescriptor handshake_socket_;
-  std::unique_ptr<TlsHandshake> handshake_;
   std::unique_ptr<RecordStream> stream_;
-  std::unique_ptr<DatagramSocket> datagram_socket_;
-  std::unique_ptr<SocketWatcher> stream_watcher_;  // The watchers are destroyed before their sockets.
+  std::unique_ptr<DatagramSocket> datagram_socket_;  // Null behind a proxy, where every datagram is tunnelled.
+  std::unique_ptr<SocketWatcher> stream_watcher_;    // The watchers are destroyed before their sockets.
   std::unique_ptr<SocketWatcher> datagram_watcher_;
   std::uint32_t socket_drop_count_ = 0;
   bool is_output_blocked_ = false;
@@ -292,9 +224,8 @@ class AsioLink final : public SocketLink, public std::enable_shared_from_this<As
 
 std::shared_ptr<SocketLink> open_socket_link(LinkEnvironment& environment, LinkOwner& owner, LinkId link_id,
                                              const std::string& address, const Token& token) {
-  auto link = std::make_shared<AsioLink>(environment, owner, link_id, token);
-  // Posted, because even an immediate failure must not call back into the endpoint.
-  asio::post(environment.context, [link, address] { link->resolve_and_connect(address); });
+  auto link = std::make_shared<AsioLink>(environment, owner, link_id);
+  link->open_link(address, token);
   return link;
 }
 

@@ -1,10 +1,6 @@
 #pragma once
 
-#include "endpoint/endpoint_loop.h"
-
-namespace boost::asio {
-class io_context;  // NOLINT(readability-identifier-naming): Asio names it.
-}
+#include "endpoint/dial.h"
 
 namespace vuora {
 
@@ -30,7 +26,7 @@ class LinkOwner {
   virtual void handle_link_failure(LinkId link_id, LinkError error) = 0;
 };
 
-/// One connection to a gateway: name resolution, the handshake, the record stream and a client's UDP socket.
+/// One connection to a gateway: the dial, the record stream and a client's UDP socket.
 /// The methods have the contracts of their namesakes in EndpointIo.
 class SocketLink {
  public:

@@ -2,12 +2,21 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-add_library(vuora_endpoint_api SHARED session_thread.cc vuora.cc)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_library(vuora_endpoint_api SHARED ${sources})
 target_include_directories(vuora_endpoint_api PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                             $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_definitions(vuora_endpoint_api PRIVATE VUORA_VERSION="${PROJECT_VERSION}")
 target_link_libraries(vuora_endpoint_api PRIVATE vuora_endpoint)
-target_link_options(vuora_endpoint_api PRIVATE "LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map")
+if(WIN32)
+  target_compile_definitions(vuora_endpoint_api PRIVATE VUORA_BUILDING_LIBRARY)
+  target_link_options(vuora_endpoint_api PRIVATE -static)  # The C++ and thread runtimes.
+  set_target_properties(vuora_endpoint_api PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
+else()
+  # A DNS query's thread may outlive the last session, so dlclose must not unmap its code.
+  target_link_options(vuora_endpoint_api PRIVATE LINKER:-z,nodelete
+                      "LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map")
+endif()
 set_target_properties(vuora_endpoint_api PROPERTIES OUTPUT_NAME vuora EXPORT_NAME vuora VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR} LIBRARY_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
 
@@ -16,7 +25,8 @@ write_basic_package_version_file(vuoraConfigVersion.cmake COMPATIBILITY SameMajo
 file(RELATIVE_PATH pkgconfig_to_include "${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig" "${CMAKE_INSTALL_FULL_INCLUDEDIR}")
 configure_file(vuora.pc.in vuora.pc @ONLY)
 
-install(TARGETS vuora_endpoint_api EXPORT vuoraConfig LIBRARY COMPONENT library NAMELINK_COMPONENT development)
+install(TARGETS vuora_endpoint_api EXPORT vuoraConfig LIBRARY COMPONENT library NAMELINK_COMPONENT development
+        RUNTIME COMPONENT library ARCHIVE COMPONENT development)
 install(EXPORT vuoraConfig NAMESPACE vuora:: DESTINATION ${package_directory} COMPONENT development)
 install(FILES "${CMAKE_CURRENT_BINARY_DIR}/vuoraConfigVersion.cmake" DESTINATION ${package_directory}
         COMPONENT development)

@@ -1,8 +1,6 @@
 #include "platform/io/address.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
-#include <netdb.h>
 
 #include <algorithm>
 #include <cstring>
@@ -15,18 +13,21 @@ namespace vuora {
 namespace {
 
 constexpr std::size_t kMappedIpv4Offset = 12;
+constexpr std::size_t kMaxHostSize = 255;
+constexpr std::uint8_t kLoopbackNetwork = 127;
 
-/// Stores the first result of getaddrinfo in `result`, and returns its status.
-int look_up_host(const HostAndPort& address, int flags, SocketAddress& result) {
-  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
+/// Appends the results of getaddrinfo to `results`, and returns its status.
+int look_up_host(const HostAndPort& address, addrinfo hints, std::vector<SocketAddress>& results) {
+  hints.ai_socktype = SOCK_STREAM;
   addrinfo* entries = nullptr;
   const int status = ::getaddrinfo(address.host.c_str(), nullptr, &hints, &entries);
   if (status != 0) return status;
-  sockaddr_storage storage{};
-  std::memcpy(&storage, entries->ai_addr, entries->ai_addrlen);
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    sockaddr_storage storage{};
+    std::memcpy(&storage, entry->ai_addr, entry->ai_addrlen);
+    results.emplace_back(decode_sockaddr(storage)).port = address.port;
+  }
   ::freeaddrinfo(entries);
-  result = decode_sockaddr(storage);
-  result.port = address.port;
   return 0;
 }
 
@@ -39,30 +40,40 @@ HostAndPort split_address(std::string_view text) {
   if (has_brackets) host = host.substr(1, host.size() - 2);
   const std::string_view port_text = text.substr(separator == std::string_view::npos ? text.size() : separator + 1);
   const std::optional<std::uint16_t> port = parse_number<std::uint16_t>(port_text);
-  if (!port || host.empty() || (!has_brackets && host.find(':') != std::string_view::npos)) {
+  const bool is_host_valid = !host.empty() && host.size() <= kMaxHostSize &&
+                             std::ranges::all_of(host, [](unsigned char character) { return character > ' '; });
+  if (!port || !is_host_valid || (!has_brackets && host.find(':') != std::string_view::npos)) {
     throw InputError(fmt::format("address \"{}\" must be host:port or [ipv6]:port, with a port from 0 to 65535", text));
   }
   return {.host = std::string(host), .port = *port};
 }
 
 std::optional<SocketAddress> parse_numeric_address(const HostAndPort& address) {
-  SocketAddress result;
-  if (look_up_host(address, AI_NUMERICHOST, result) != 0) return std::nullopt;
-  return result;
+  std::vector<SocketAddress> results;
+  if (look_up_host(address, {.ai_flags = AI_NUMERICHOST}, results) != 0) return std::nullopt;
+  return results.front();
 }
 
 SocketAddress resolve_address(std::string_view text) {
-  SocketAddress result;
-  const int status = look_up_host(split_address(text), 0, result);
-  if (status != 0) throw InputError(fmt::format("cannot resolve address \"{}\": {}", text, ::gai_strerror(status)));
-  return result;
+  std::vector<SocketAddress> results;
+  const int status = look_up_host(split_address(text), {}, results);
+  if (status != 0)
+    throw std::runtime_error(fmt::format("cannot resolve address \"{}\": {}", text, ::gai_strerror(status)));
+  return results.front();
 }
 
-bool is_loopback_address(std::string_view host_and_port) {
-  const SocketAddress address = resolve_address(host_and_port);
-  return address.ip_version == IpVersion::v4 ? address.ip[0] == IN_LOOPBACKNET
+std::vector<SocketAddress> look_up_addresses(const std::string& host, IpVersion ip_version) {
+  std::vector<SocketAddress> results;
+  look_up_host({.host = host}, {.ai_family = ip_version == IpVersion::v4 ? AF_INET : AF_INET6}, results);
+  return results;
+}
+
+bool is_loopback_address(const SocketAddress& address) {
+  return address.ip_version == IpVersion::v4 ? address.ip[0] == kLoopbackNetwork
                                              : std::ranges::equal(address.ip, in6addr_loopback.s6_addr);
 }
+
+bool is_loopback_address(std::string_view host_and_port) { return is_loopback_address(resolve_address(host_and_port)); }
 
 std::string format_address(const SocketAddress& address) {
   const bool is_ipv4 = address.ip_version == IpVersion::v4;

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include <optional>
 #include <string>
 
 #include "core/base/socket_address.h"
+#include "platform/io/os.h"
 
 namespace vuora {
 
@@ -18,9 +17,13 @@ struct HostAndPort {
 [[nodiscard]] HostAndPort split_address(std::string_view text);
 /// Returns nothing unless the host is an IP address. Never blocks.
 [[nodiscard]] std::optional<SocketAddress> parse_numeric_address(const HostAndPort& address);
-/// Resolves `host:port` or `[ipv6]:port`, which may block on DNS. Throws InputError.
+/// Resolves `host:port` or `[ipv6]:port`, which may block on DNS. Throws InputError if `text` is malformed, and
+/// std::runtime_error if the host does not resolve, which may be temporary.
 [[nodiscard]] SocketAddress resolve_address(std::string_view text);
-/// Returns whether `host_and_port` resolves to a loopback address. Throws InputError if it does not resolve.
+/// Returns the addresses of `host` that have `ip_version`, with port 0, or none on failure. May block on DNS.
+[[nodiscard]] std::vector<SocketAddress> look_up_addresses(const std::string& host, IpVersion ip_version);
+[[nodiscard]] bool is_loopback_address(const SocketAddress& address);
+/// Returns whether `host_and_port` resolves to a loopback address. Throws as resolve_address.
 [[nodiscard]] bool is_loopback_address(std::string_view host_and_port);
 [[nodiscard]] std::string format_address(const SocketAddress& address);
 

@@ -9,12 +9,17 @@
 
 namespace vuora {
 
+/// Returns errno, or on Windows the result of GetLastError.
+[[nodiscard]] std::error_code get_last_system_error();
+/// On Windows, a descriptor is always a socket.
+void close_descriptor(int descriptor);
+
 /// Returns the `result` of a system call. Throws std::system_error, naming `operation`, if it is negative.
 template <typename Result>
 Result check_system_call(Result result, std::string_view operation) {
   if (result >= 0) return result;
-  const int error_number = errno;
-  throw std::system_error(error_number, std::generic_category(), std::string(operation));
+  const std::error_code error = get_last_system_error();
+  throw std::system_error(error, std::string(operation));
 }
 
 /// Owns a file descriptor.
@@ -28,7 +33,7 @@ class FileDescriptor {
     return *this;
   }
   ~FileDescriptor() {
-    if (descriptor_ >= 0) ::close(descriptor_);
+    if (descriptor_ >= 0) close_descriptor(descriptor_);
   }
 
   [[nodiscard]] int get() const { return descriptor_; }

@@ -1,14 +1,8 @@
 #include "platform/io/record_stream.h"
 
-#include <sys/socket.h>
+#include "platform/io/os.h"
 
 namespace vuora {
-namespace {
-
-/// One call takes a whole tunnelled burst.
-constexpr std::size_t kMaxBuffersPerSend = 64;
-
-}  // namespace
 
 RecordStream::RecordStream(FileDescriptor socket, const ChannelSecrets& secrets, std::size_t max_body_size,
                            BufferPool& pool)
@@ -25,22 +19,21 @@ void RecordStream::queue_datagram(ByteView datagram) {
 
 void RecordStream::flush_output() {
   while (unsent_size_ > 0) {
-    boost::container::static_vector<iovec, kMaxBuffersPerSend> buffers;
+    boost::container::static_vector<ByteView, kMaxBuffersPerSend> buffers;
     std::size_t offered_size = 0;
     for (std::size_t index = 0; index < std::min(output_queue_.size(), kMaxBuffersPerSend); ++index) {
       const MutableByteView bytes = output_queue_[index].get_bytes().subspan(index == 0 ? output_offset_ : 0);
-      buffers.push_back({.iov_base = bytes.data(), .iov_len = bytes.size()});
+      buffers.push_back(bytes);
       offered_size += bytes.size();
     }
-    const msghdr header{.msg_iov = buffers.data(), .msg_iovlen = buffers.size()};
-    const ssize_t sent_size = ::sendmsg(socket_.get(), &header, MSG_NOSIGNAL | MSG_DONTWAIT);
-    if (sent_size >= 0) {
-      remove_sent_bytes(sent_size);
-    } else if (errno != EAGAIN) {
-      ::shutdown(socket_.get(), SHUT_RDWR);  // Makes the socket readable, whatever the error was.
+    const TransferResult result = send_to_socket(socket_.get(), {buffers.data(), buffers.size()});
+    if (result.status == TransferStatus::success) {
+      remove_sent_bytes(result.size);
+    } else if (result.status != TransferStatus::would_block) {
+      shut_down_socket(socket_.get(), ShutdownMode::both);  // Makes the socket readable, whatever the error was.
       remove_sent_bytes(unsent_size_);
     }
-    if (std::cmp_less(sent_size, offered_size)) return;
+    if (result.size < offered_size) return;
   }
 }
 
@@ -69,10 +62,9 @@ void RecordStream::remove_sent_bytes(std::size_t size) {
 }
 
 ByteView RecordStream::receive_bytes(MutableByteView scratch) {
-  const ssize_t size = ::recv(socket_.get(), scratch.data(), scratch.size(), MSG_DONTWAIT);
-  if (size > 0) return scratch.first(size);
-  if (size == 0 || errno != EAGAIN) has_ended_ = true;
-  return {};
+  const TransferResult result = receive_from_socket(socket_.get(), scratch);
+  if (result.size == 0 && result.status != TransferStatus::would_block) has_ended_ = true;
+  return scratch.first(result.size);
 }
 
 }  // namespace vuora

@@ -1,9 +1,5 @@
 #include "platform/io/tcp_socket.h"
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <poll.h>
-
 #include <algorithm>
 
 #include "platform/io/address.h"
@@ -14,8 +10,7 @@ namespace vuora {
 namespace {
 
 FileDescriptor open_tcp_socket(int family) {
-  FileDescriptor socket(
-      check_system_call(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open TCP socket"));
+  FileDescriptor socket = open_nonblocking_socket(family, SOCK_STREAM);
   set_socket_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);  // Accepted sockets inherit it.
   return socket;
 }
@@ -43,11 +38,16 @@ FileDescriptor open_tcp_listener(const SocketAddress& address) {
   return socket;
 }
 
+FileDescriptor open_outgoing_tcp_socket(int family) {
+  FileDescriptor socket = open_tcp_socket(family);
+  select_unpaced_congestion_control(socket.get());
+  return socket;
+}
+
 FileDescriptor start_tcp_connect(const SocketAddress& address) {
   sockaddr_storage storage{};
   const socklen_t length = encode_sockaddr(address, storage);
-  FileDescriptor socket = open_tcp_socket(storage.ss_family);
-  select_unpaced_congestion_control(socket.get());
+  FileDescriptor socket = open_outgoing_tcp_socket(storage.ss_family);
   const std::string operation = "connect to " + format_address(address);
   const int result = ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&storage), length);
   if (result < 0 && errno != EINPROGRESS) check_system_call(result, operation);
@@ -55,11 +55,10 @@ FileDescriptor start_tcp_connect(const SocketAddress& address) {
 }
 
 bool wait_for_socket(int socket, short events, Timestamp deadline) {
-  pollfd request{.fd = socket, .events = events};
   while (true) {
     const Duration timeout = std::clamp<Duration>(deadline - get_monotonic_time(), 0s, 1h);
     const auto timeout_ms = static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
-    if (::poll(&request, 1, timeout_ms) > 0) return true;
+    if (poll_socket(socket, events, timeout_ms)) return true;
     if (timeout_ms == 0) return false;
   }
 }

@@ -9,6 +9,9 @@ namespace vuora {
 
 [[nodiscard]] FileDescriptor open_tcp_listener(const SocketAddress& address);
 
+/// Returns a socket that is not connected yet.
+[[nodiscard]] FileDescriptor open_outgoing_tcp_socket(int family);
+
 /// The socket becomes writable when the attempt ends. If it failed, the first send fails.
 [[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address);
 

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
-#include <poll.h>
 
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
@@ -119,6 +118,11 @@ TlsHandshake::TlsHandshake(int socket, KeySelector select_key) : TlsHandshake(so
   SSL_set_accept_state(ssl_.get());
 }
 
+void TlsHandshake::set_server_name(std::string host_name) {
+  if (host_name.size() > 1 && host_name.ends_with('.')) host_name.pop_back();  // RFC 6066, section 3.
+  check_openssl_call(SSL_set_tlsext_host_name(ssl_.get(), host_name.data()) == 1, "set the server name");
+}
+
 HandshakeStatus TlsHandshake::advance_handshake() {
   ERR_clear_error();
   const HandshakeStatus status = classify_result(SSL_do_handshake(ssl_.get()));
@@ -154,9 +158,9 @@ HandshakeStatus TlsHandshake::classify_result(int result) const {
 bool TlsHandshake::send_output() {
   BIO* output = SSL_get_wbio(ssl_.get());
   char* bytes = nullptr;
-  const long size = BIO_get_mem_data(output, &bytes);
+  const auto size = static_cast<std::size_t>(BIO_get_mem_data(output, &bytes));
   // A side sends under 1 KB in all, which the smallest socket buffer holds, so a short send is a failure.
-  const bool has_sent = size == 0 || ::send(socket_, bytes, size, MSG_NOSIGNAL) == size;
+  const bool has_sent = size == 0 || send_to_socket(socket_, view_as_bytes({bytes, size})).size == size;
   BIO_reset(output);
   return has_sent;
 }

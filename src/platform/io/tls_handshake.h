@@ -30,6 +30,9 @@ class TlsHandshake {
   TlsHandshake(const TlsHandshake&) = delete;
   TlsHandshake& operator=(const TlsHandshake&) = delete;
 
+  /// Makes the connecting side send SNI. `host_name` must not be an IP address.
+  void set_server_name(std::string host_name);
+
   /// Call once the non-blocking socket is connected, then whenever it is readable while the result is `in_progress`.
   /// Reads no byte beyond the handshake, and never raises SIGPIPE.
   [[nodiscard]] HandshakeStatus advance_handshake();

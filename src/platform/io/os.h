@@ -1,0 +1,69 @@
+#pragma once
+
+// What libvuora needs from the operating system, beyond Asio and the standard library. os_posix.cc and os_windows.cc
+// implement it, together with the two functions that file_descriptor.h declares.
+
+#ifdef _WIN32
+#include <winsock2.h>
+#include <ws2tcpip.h>
+#else
+#include <arpa/inet.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/socket.h>
+#endif
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+
+#include "core/base/bytes.h"
+#include "platform/io/file_descriptor.h"
+
+namespace vuora {
+
+/// `refused` reports an ICMP error for an earlier datagram, or a stream that the peer has refused.
+enum class TransferStatus : std::uint8_t { success, would_block, refused, failed };
+
+struct TransferResult {
+  TransferStatus status = TransferStatus::success;
+  std::size_t size = 0;
+};
+
+enum class ShutdownMode : std::uint8_t { send, both };
+
+/// One call takes a whole tunnelled burst.
+inline constexpr std::size_t kMaxBuffersPerSend = 64;
+
+/// No child process inherits the socket. Throws std::system_error.
+[[nodiscard]] FileDescriptor open_nonblocking_socket(int family, int type);
+/// Sends the concatenation of at most kMaxBuffersPerSend `buffers`. Never raises SIGPIPE.
+[[nodiscard]] TransferResult send_to_socket(int socket, std::span<const ByteView> buffers);
+[[nodiscard]] inline TransferResult send_to_socket(int socket, ByteView bytes) {
+  return send_to_socket(socket, std::span<const ByteView>(&bytes, 1));
+}
+[[nodiscard]] TransferResult receive_from_socket(int socket, MutableByteView buffer);
+void shut_down_socket(int socket, ShutdownMode mode);
+/// Returns whether `socket` reports one of the poll `events` or an error within `timeout_ms`.
+[[nodiscard]] bool poll_socket(int socket, short events, int timeout_ms);
+
+/// Timeouts have a resolution of 1 ms or better for as long as the result exists.
+[[nodiscard]] std::shared_ptr<void> request_precise_timers();
+/// Runs `task` on a thread that nothing waits for. The library is not unloaded under it. Throws std::system_error.
+void start_detached_thread(std::function<void()> task);
+
+/// Returns $XDG_STATE_HOME or ~/.local/state, and %LOCALAPPDATA% on Windows. Throws InputError if there is none.
+[[nodiscard]] std::filesystem::path get_user_state_directory();
+
+using MappedRegion = std::shared_ptr<std::uint8_t>;
+
+/// Maps `path` for writing, shared. A missing or empty file gets `size` zero bytes. If another mapping holds the file,
+/// that one keeps it, and `path` becomes a copy. When the result is released, the file is removed if `is_disposable`
+/// returns true and no later call has taken it over.
+/// Throws InputError if the file has another size, and std::system_error on any other failure.
+[[nodiscard]] MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
+                                          std::function<bool(const MappedRegion&)> is_disposable);
+
+}  // namespace vuora

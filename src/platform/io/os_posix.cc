@@ -1,0 +1,90 @@
+#include <pwd.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <thread>
+
+#include "core/base/error.h"
+#include "platform/io/file.h"
+#include "platform/io/os.h"
+
+namespace vuora {
+namespace {
+
+TransferResult convert_transfer_result(ssize_t result) {
+  if (result >= 0) return {.size = static_cast<std::size_t>(result)};
+  if (errno == EAGAIN) return {.status = TransferStatus::would_block};
+  return {.status = errno == ECONNREFUSED ? TransferStatus::refused : TransferStatus::failed};
+}
+
+std::filesystem::path find_home_directory() {
+  if (const char* home = std::getenv("HOME"); home != nullptr && *home != '\0') return home;
+  passwd entry{};
+  passwd* result = nullptr;
+  std::array<char, 16'384> buffer;
+  ::getpwuid_r(::geteuid(), &entry, buffer.data(), buffer.size(), &result);
+  if (result == nullptr) throw InputError("the user has no home directory; set XDG_STATE_HOME or state_file");
+  return entry.pw_dir;
+}
+
+/// Returns 0 for a missing file.
+ino_t get_inode(const std::filesystem::path& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+}  // namespace
+
+std::error_code get_last_system_error() { return {errno, std::generic_category()}; }
+
+void close_descriptor(int descriptor) { ::close(descriptor); }
+
+FileDescriptor open_nonblocking_socket(int family, int type) {
+  return FileDescriptor(check_system_call(::socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open socket"));
+}
+
+TransferResult send_to_socket(int socket, std::span<const ByteView> buffers) {
+  constexpr int kFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
+  if (buffers.size() == 1) return convert_transfer_result(::send(socket, buffers[0].data(), buffers[0].size(), kFlags));
+  boost::container::static_vector<iovec, kMaxBuffersPerSend> vectors;
+  for (const ByteView bytes : buffers) vectors.push_back({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return convert_transfer_result(::sendmsg(socket, &header, kFlags));
+}
+
+TransferResult receive_from_socket(int socket, MutableByteView buffer) {
+  return convert_transfer_result(::recv(socket, buffer.data(), buffer.size(), MSG_DONTWAIT));
+}
+
+void shut_down_socket(int socket, ShutdownMode mode) {
+  ::shutdown(socket, mode == ShutdownMode::send ? SHUT_WR : SHUT_RDWR);
+}
+
+bool poll_socket(int socket, short events, int timeout_ms) {
+  pollfd request{.fd = socket, .events = events};
+  return ::poll(&request, 1, timeout_ms) > 0;
+}
+
+std::shared_ptr<void> request_precise_timers() { return nullptr; }
+
+// libvuora is linked with `-z nodelete`.
+void start_detached_thread(std::function<void()> task) { std::thread(std::move(task)).detach(); }
+
+std::filesystem::path get_user_state_directory() {
+  // The XDG Base Directory Specification says to ignore a relative path.
+  const char* state_home = std::getenv("XDG_STATE_HOME");
+  return state_home != nullptr && *state_home == '/' ? state_home : find_home_directory() / ".local/state";
+}
+
+MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
+                            std::function<bool(const MappedRegion&)> is_disposable) {
+  MappedRegion region = map_file(path, size);
+  for (; !region; region = map_file(path, size)) write_file_atomically(path, read_file(path));
+  return {region.get(), [region, is_disposable = std::move(is_disposable), own_path = absolute(path),
+                         inode = get_inode(path)](void* /*start*/) {
+            if (is_disposable(region) && get_inode(own_path) == inode) ::unlink(own_path.c_str());
+          }};
+}
+
+}  // namespace vuora

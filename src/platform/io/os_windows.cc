@@ -1,0 +1,145 @@
+#include "platform/io/os.h"
+
+// Needs winsock2.h, which os.h includes, to come first.
+#include <mmsystem.h>
+
+#include <boost/container/static_vector.hpp>
+#include <thread>
+
+#include "core/base/error.h"
+#include "platform/io/process_settings.h"
+#include "platform/io/random.h"
+
+namespace vuora {
+namespace {
+
+using Handle = std::shared_ptr<void>;
+
+void check_windows_call(bool has_succeeded, std::string_view operation) {
+  check_system_call(has_succeeded ? 0 : -1, operation);
+}
+
+TransferResult convert_transfer_error() {
+  const int error = ::WSAGetLastError();
+  if (error == WSAEWOULDBLOCK) return {.status = TransferStatus::would_block};
+  // An ICMP error on a UDP socket has one of these two codes.
+  return {.status = error == WSAECONNRESET || error == WSAENETRESET ? TransferStatus::refused : TransferStatus::failed};
+}
+
+/// Returns null if another handle has the file open for writing. Others may still read and rename it.
+Handle open_exclusive_file(const std::filesystem::path& path, const std::string& operation) {
+  HANDLE file = ::CreateFileW(path.c_str(), GENERIC_READ | GENERIC_WRITE | DELETE, FILE_SHARE_READ | FILE_SHARE_DELETE,
+                              nullptr, OPEN_ALWAYS, FILE_ATTRIBUTE_NORMAL | FILE_FLAG_OPEN_REPARSE_POINT, nullptr);
+  if (file == INVALID_HANDLE_VALUE && ::GetLastError() == ERROR_SHARING_VIOLATION) return nullptr;
+  check_windows_call(file != INVALID_HANDLE_VALUE, operation);
+  return {file, ::CloseHandle};
+}
+
+/// Windows does not replace a mapped file, so this gives it another name, under which its owner removes it.
+void replace_with_copy(const std::filesystem::path& path, const std::string& operation) {
+  const auto generate_sibling_path = [&] {
+    const std::string infix = std::to_string(generate_random<std::uint64_t>());
+    return std::filesystem::path(path).replace_extension(infix) += path.extension();
+  };
+  const std::filesystem::path copy_path = generate_sibling_path();
+  check_windows_call(::CopyFileW(path.c_str(), copy_path.c_str(), TRUE), operation);
+  check_windows_call(::MoveFileW(path.c_str(), generate_sibling_path().c_str()), operation);
+  check_windows_call(::MoveFileW(copy_path.c_str(), path.c_str()), operation);
+}
+
+std::wstring get_current_path(const Handle& file) {
+  std::wstring path(::GetFinalPathNameByHandleW(file.get(), nullptr, 0, VOLUME_NAME_NONE), L'\0');
+  ::GetFinalPathNameByHandleW(file.get(), path.data(), path.size(), VOLUME_NAME_NONE);
+  return path;
+}
+
+}  // namespace
+
+std::error_code get_last_system_error() { return {static_cast<int>(::GetLastError()), std::system_category()}; }
+
+void close_descriptor(int descriptor) { ::closesocket(descriptor); }
+
+FileDescriptor open_nonblocking_socket(int family, int type) {
+  // Asio has started Winsock. A handle has only 32 significant bits, and INVALID_SOCKET becomes -1.
+  const SOCKET handle = ::WSASocketW(family, type, 0, nullptr, 0, WSA_FLAG_OVERLAPPED | WSA_FLAG_NO_HANDLE_INHERIT);
+  FileDescriptor socket(check_system_call(static_cast<int>(handle), "open socket"));
+  u_long is_nonblocking = 1;
+  check_system_call(::ioctlsocket(handle, FIONBIO, &is_nonblocking), "make socket non-blocking");
+  return socket;
+}
+
+TransferResult send_to_socket(int socket, std::span<const ByteView> buffers) {
+  boost::container::static_vector<WSABUF, kMaxBuffersPerSend> vectors;
+  for (const ByteView bytes : buffers) {
+    vectors.push_back({static_cast<ULONG>(bytes.size()), const_cast<char*>(view_as_text(bytes).data())});
+  }
+  DWORD size = 0;
+  if (::WSASend(socket, vectors.data(), vectors.size(), &size, 0, nullptr, nullptr) != 0) {
+    return convert_transfer_error();
+  }
+  return {.size = size};
+}
+
+TransferResult receive_from_socket(int socket, MutableByteView buffer) {
+  const int size = ::recv(socket, reinterpret_cast<char*>(buffer.data()), static_cast<int>(buffer.size()), 0);
+  if (size >= 0) return {.size = static_cast<std::size_t>(size)};
+  if (::WSAGetLastError() == WSAEMSGSIZE) return {.size = buffer.size()};  // A truncated datagram.
+  return convert_transfer_error();
+}
+
+void shut_down_socket(int socket, ShutdownMode mode) {
+  ::shutdown(socket, mode == ShutdownMode::send ? SD_SEND : SD_BOTH);
+}
+
+bool poll_socket(int socket, short events, int timeout_ms) {
+  WSAPOLLFD request{.fd = static_cast<SOCKET>(socket), .events = events};
+  return ::WSAPoll(&request, 1, timeout_ms) > 0;
+}
+
+std::shared_ptr<void> request_precise_timers() {
+  ::timeBeginPeriod(1);  // The default is 15.6 ms.
+  return {nullptr, [](void* /*pointer*/) { ::timeEndPeriod(1); }};
+}
+
+void start_detached_thread(std::function<void()> task) {
+  static constexpr wchar_t kAddressInModule = 0;
+  HMODULE library = nullptr;
+  check_windows_call(::GetModuleHandleExW(GET_MODULE_HANDLE_EX_FLAG_FROM_ADDRESS | GET_MODULE_HANDLE_EX_FLAG_PIN,
+                                          &kAddressInModule, &library),
+                     "pin the library");
+  std::thread(std::move(task)).detach();
+}
+
+void set_thread_name(const char* /*name*/) {}
+
+std::filesystem::path get_user_state_directory() {
+  const wchar_t* directory = ::_wgetenv(L"LOCALAPPDATA");
+  if (directory == nullptr) throw InputError("LOCALAPPDATA is not set; set it or state_file");
+  return directory;
+}
+
+MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
+                            std::function<bool(const MappedRegion&)> is_disposable) {
+  const std::string operation = "cannot map " + path.string();
+  Handle file = open_exclusive_file(path, operation);
+  for (; !file; file = open_exclusive_file(path, operation)) replace_with_copy(path, operation);
+  LARGE_INTEGER file_size{};
+  check_windows_call(::GetFileSizeEx(file.get(), &file_size), operation);
+  if (file_size.QuadPart != 0 && std::cmp_not_equal(file_size.QuadPart, size)) {
+    throw InputError(operation + ": expected an empty file or one of " + std::to_string(size) + " bytes");
+  }
+  // The mapping extends the file to `size`.
+  const std::unique_ptr<void, decltype(&::CloseHandle)> mapping(
+      ::CreateFileMappingW(file.get(), nullptr, PAGE_READWRITE, 0, size, nullptr), ::CloseHandle);
+  check_windows_call(mapping != nullptr, operation);
+  auto* start = static_cast<std::uint8_t*>(::MapViewOfFile(mapping.get(), FILE_MAP_WRITE, 0, 0, size));
+  check_windows_call(start != nullptr, operation);
+  return {start, [file, is_disposable = std::move(is_disposable), own_path = get_current_path(file)](auto* view) {
+            // The view ends with this statement, because a mapped file cannot be removed.
+            const bool can_remove = is_disposable(MappedRegion(view, ::UnmapViewOfFile));
+            FILE_DISPOSITION_INFO disposition{can_remove || get_current_path(file) != own_path};
+            ::SetFileInformationByHandle(file.get(), FileDispositionInfo, &disposition, sizeof(disposition));
+          }};
+}
+
+}  // namespace vuora
