@@ -54,7 +54,7 @@ std::optional<TokenClaims> read_client_hello_claims(ByteView stream) {
   for (TlsFieldReader extensions = hello.read_vector(2); !extensions.input.empty();) {
     const std::size_t type = extensions.read_integer(2);
     TlsFieldReader extension = extensions.read_vector(2);
-    if (type == kPreSharedKeyExtension) return decode_claims(extension.read_vector(2).read_vector(2).input);
+    if (type == kPreSharedKeyExtension) return decode_public_claims(extension.read_vector(2).read_vector(2).input);
   }
   return std::nullopt;
 }

@@ -59,10 +59,10 @@ struct TlsHandshake::Callbacks {
   static int find_session(SSL* ssl, const std::uint8_t* identity, std::size_t identity_size, SSL_SESSION** session) {
     TlsHandshake& handshake = get_handshake(ssl);
     *session = nullptr;
-    const std::optional<TokenClaims> claims = decode_claims({identity, identity_size});
-    if (!claims) return 1;
-    if (const std::optional<ClusterKey> key = handshake.select_key_(*claims)) {
-      handshake.token_ = issue_token(*key, *claims);
+    const std::optional<TokenClaims> claims = decode_public_claims({identity, identity_size});
+    const std::optional<ClusterKey> key = claims ? handshake.select_key_(*claims) : std::nullopt;
+    if (const std::optional<Token> token = key ? open_identity(*key, {identity, identity_size}) : std::nullopt) {
+      handshake.token_ = *token;
       *session = create_psk_session(ssl, handshake.token_.pre_shared_key);
     }
     return 1;
@@ -105,7 +105,7 @@ TlsHandshake::TlsHandshake(int socket) : socket_(socket), ssl_(nullptr, SSL_free
 
 TlsHandshake::TlsHandshake(int socket, Token token, std::string_view protocol_name) : TlsHandshake(socket) {
   token_ = std::move(token);
-  identity_ = encode_claims(token_.claims);
+  identity_ = encode_identity(token_);
   const std::string protocols = encode_protocol_list(protocol_name);
   check_openssl_call(SSL_set_alpn_protos(ssl_.get(), view_as_bytes(protocols).data(), protocols.size()) == 0,
                      "set the ALPN list");

@@ -80,6 +80,7 @@ TEST(TlsTest, RefusesAndCountsInvalidTokens) {
                             issue_test_token(Role::client, {.key_id = kTestKey.key_id, .secret = {9}}),
                             issue_test_token(Role::client, {.key_id = 4, .secret = kTestKey.secret})};
   tokens[0].claims.session_id += 1;
+  tokens[1].sealed_claims.clear();
   tokens[1].claims.weight = kMaxWeight;
   for (const Token& token : tokens) {
     EXPECT_THAT([&] { return connect_tls(acceptor.get_address(), token, kTestTimeout); },
@@ -139,7 +140,8 @@ TEST(TlsTest, ObserverReadsClaimsOnlyFromCompleteClientHello) {
   ByteVector hello(2'000);
   hello.resize(check_system_call(::recv(sockets[1].get(), hello.data(), hello.size(), 0), "recv"));
   EXPECT_EQ(get_client_hello_size(hello), hello.size());
-  EXPECT_EQ(read_client_hello_claims(hello), issue_test_token().claims);
+  EXPECT_EQ(read_client_hello_claims(hello).value().session_id, issue_test_token().claims.session_id);
+  EXPECT_EQ(view_as_text(hello).find(issue_test_token().claims.account), std::string_view::npos);
   for (std::size_t size = 0; size < hello.size(); ++size) {
     EXPECT_FALSE(read_client_hello_claims(std::span(hello).first(size)));
   }
