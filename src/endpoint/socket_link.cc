@@ -29,7 +29,8 @@ constexpr Duration kLingerTimeout = 1s;
 
 /// Registers a socket of any protocol with the event loop, without owning it.
 struct SocketWatcher : Descriptor {
-  SocketWatcher(asio::io_context& context, int socket) : Descriptor(context, protocol_type(AF_UNSPEC, 0), socket) {}
+  SocketWatcher(asio::io_context& context, native_handle_type socket)
+      : Descriptor(context, protocol_type(AF_UNSPEC, 0), socket) {}
   ~SocketWatcher() {
     error_code ignored_error;
     release(ignored_error);

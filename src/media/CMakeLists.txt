@@ -5,7 +5,7 @@ if(NOT media_FOUND)
   return()
 endif()
 
-vuora_add_library(. vuora_endpoint_api vuora_media_clip PkgConfig::media)
+vuora_add_library(. vuora_endpoint_api vuora_media_clip vuora_platform_io PkgConfig::media)
 vuora_add_program(vuora-media "Real video and a live desktop over Vuora" cli/commands.cc)
 target_link_libraries(vuora-media PRIVATE vuora_media)
 install(TARGETS vuora-media COMPONENT media)
