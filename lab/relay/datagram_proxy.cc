@@ -21,6 +21,12 @@ constexpr std::size_t kMaxBatchCountPerRead = 16;
 /// The size limit of one UDP_SEGMENT send.
 constexpr std::size_t kMaxJoinedSize = 65'507;
 
+/// Gives each access link its own /24 of the loopback network, because a gateway groups its clients by network.
+SocketAddress get_public_address(const SessionPlan& session) {
+  const auto high_byte = static_cast<std::uint8_t>(1 + (session.link_index / 256 % 254));
+  return {.ip = {127, high_byte, static_cast<std::uint8_t>(session.link_index), 1}};
+}
+
 }  // namespace
 
 DatagramProxy::DatagramProxy(const Scenario& scenario, const RelayConfig& config, EventDispatcher& dispatcher,
@@ -47,6 +53,8 @@ ByteView DatagramProxy::deliver_datagrams(const PacketHeader& header, ByteView b
   const PortRoute& port = config_.gateways[header.gateway].ports[Role::client];
   OutgoingSegments segments{bytes, header.segment_size, port.gateway_address};
   if (header.direction == Direction::to_gateway) {
+    const SocketAddress source = get_public_address(scenario_.sessions[header.session_id]);
+    segments.source = &source;
     sender_.send_batch(nat_sockets_[find_or_add_mapping(header)].get(), {&segments, 1});
   } else {
     segments.destination = port.relay_address.value();
@@ -65,13 +73,13 @@ std::uint32_t DatagramProxy::get_overflow_count(Direction direction) const {
 }
 
 void DatagramProxy::open_nat_sockets(EventDispatcher& dispatcher) {
-  SocketAddress address = config_.gateways.front().ports[Role::client].relay_address.value();
-  address.port = 0;
+  const SocketAddress address{.ip_version = scenario_.cluster.ip_version};  // Any address of the loopback device.
   const UdpSocketOptions options{.receive_buffer_bytes = kReceiveBufferBytes, .enable_gro = config_.enable_gro};
   WireBytes missing_size = scenario_.cluster.scheduler.uplink_rate * kBufferedDuration / config_.thread_count;
   while (nat_sockets_.size() < (missing_size.count > 0 ? kMaxNatSocketCount : kMaxMappingCount)) {
     const std::size_t index = nat_sockets_.size();
     const int socket = nat_sockets_.emplace_back(open_udp_socket(address, options)).get();
+    set_socket_option(socket, SOL_SOCKET, SO_BINDTODEVICE, std::to_array("lo"));
     missing_size.count -= get_buffer_sizes(socket).receive_bytes;
     dispatcher.watch_descriptor(socket, EPOLLIN, [this, index](std::uint32_t) { read_nat_socket(index); });
   }

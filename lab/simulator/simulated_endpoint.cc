@@ -54,11 +54,12 @@ void SimulatedEndpoint::reset_links() {
 }
 
 void SimulatedEndpoint::open_link(LinkId link_id, const std::string& address, const Token& token) {
-  const PacketHeader header{.direction = Direction::to_gateway,
-                            .peer_role = role_,
-                            .gateway = static_cast<GatewayId>(std::stoul(address)),
-                            .session_id = session_id_,
-                            .flow_id = network_.allocate_flow_id()};
+  const PacketHeader header{
+      .direction = Direction::to_gateway,
+      .peer_role = role_,
+      .gateway = static_cast<GatewayId>(std::stoul(address)),
+      .session_id = session_id_,
+      .flow_id = network_.allocate_flow_id(process_.get_context().scenario.sessions[session_id_])};
   links_.push_back({.link_id = link_id, .header = header});
   token_ = format_token(token);
   network_.open_stream(header);

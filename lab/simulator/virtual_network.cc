@@ -9,6 +9,9 @@ namespace {
 
 /// A sender's and a receiver's TCP buffers together, after Linux has tuned them for a video stream.
 constexpr std::size_t kStreamBufferSize = 2'000'000;
+/// A flow id starts with the index of the session's access link, which is also the network prefix of its address.
+constexpr int kFlowLinkShift = 40;
+constexpr std::size_t kAddressFlowOffset = 8;
 
 }  // namespace
 
@@ -18,12 +21,13 @@ StreamPacket parse_stream_packet(MutableByteView bytes) {
 
 SocketAddress get_source_address(const PacketHeader& header, IpVersion ip_version) {
   SocketAddress address{.port = static_cast<std::uint16_t>(header.rebind_count + 1), .ip_version = ip_version};
-  boost::endian::store_big_u32(address.ip.data(), static_cast<std::uint32_t>(header.flow_id));
+  boost::endian::store_big_u24(address.ip.data(), header.flow_id >> kFlowLinkShift);
+  boost::endian::store_big_u64(&address.ip[kAddressFlowOffset], header.flow_id);
   return address;
 }
 
 void set_destination_address(PacketHeader& header, const SocketAddress& address) {
-  header.flow_id = boost::endian::load_big_u32(address.ip.data());
+  header.flow_id = boost::endian::load_big_u64(&address.ip[kAddressFlowOffset]);
   header.rebind_count = address.port - 1;
 }
 
@@ -35,6 +39,10 @@ VirtualNetwork::VirtualNetwork(const Scenario& scenario, const std::filesystem::
                                        .part_name = "relay-0",
                                        .start_time = kVirtualStartTime,
                                        .uplinks = create_uplink_queues(scenario, kVirtualStartTime)})) {}
+
+std::uint64_t VirtualNetwork::allocate_flow_id(const SessionPlan& session) {
+  return (session.link_index << kFlowLinkShift) + ++last_flow_id_;
+}
 
 ChannelSecrets VirtualNetwork::derive_secrets(const PacketHeader& header) const {
   const auto direction = static_cast<std::uint64_t>(header.direction);

@@ -20,7 +20,7 @@ struct StreamPacket {
 
 [[nodiscard]] StreamPacket parse_stream_packet(MutableByteView bytes);
 
-/// Returns the public address of the client that sent a datagram.
+/// Returns the public address of the client that sent a datagram. Each access link has its own /24 or /48.
 [[nodiscard]] SocketAddress get_source_address(const PacketHeader& header, IpVersion ip_version);
 /// The inverse: addresses a gateway's datagram to `address`.
 void set_destination_address(PacketHeader& header, const SocketAddress& address);
@@ -31,7 +31,7 @@ class VirtualNetwork {
   VirtualNetwork(const Scenario& scenario, const std::filesystem::path& run_directory, const VirtualClock& clock);
 
   [[nodiscard]] Network& get_links() { return *links_; }
-  [[nodiscard]] std::uint64_t allocate_flow_id() { return ++last_flow_id_; }
+  [[nodiscard]] std::uint64_t allocate_flow_id(const SessionPlan& session);
   /// Returns the datagram secrets of the end that sends in `header.direction`.
   [[nodiscard]] ChannelSecrets derive_secrets(const PacketHeader& header) const;
 
