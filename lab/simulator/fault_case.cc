@@ -3,32 +3,20 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 
-#include "lab/workload/hashing.h"
+#include "lab/simulator/bottleneck_case.h"
+#include "lab/simulator/case_writer.h"
 
 namespace vuora {
 namespace {
 
 constexpr double kFirstEventSeconds = 1.2;
-/// Promise 5's limit, with a margin. The run lasts this long after the last fault has ended.
-constexpr double kRecoverySeconds = 2.5;
-constexpr double kFrameRate = 60;
-constexpr int kTraceFrameCount = 90;
-/// The slowest and lossiest link for which promise 5 holds.
-constexpr double kMinLinkMbps = 4;
-constexpr double kMaxLossPercent = 2;
-/// A keyframe that cannot cross its link breaks promise 5 by definition. This size crosses the slowest link, and a
-/// forced keyframe takes at most kMaxKeyframeDuration on its own link.
-constexpr int kSmallKeyframeBytes = 30'000;
+/// The longest time that a forced keyframe takes on its link.
 constexpr Duration kMaxKeyframeDuration = 120ms;
 
-std::string get_group_name(int index) { return fmt::format("group{}", index); }
-
-/// Writes a scenario in file order. Each statement makes at most one draw, so that no compiler can reorder draws.
-class CaseGenerator {
+class CaseGenerator : private CaseWriter {
  public:
-  explicit CaseGenerator(std::uint64_t seed) : seed_(seed) {}
+  explicit CaseGenerator(std::uint64_t seed) : CaseWriter(seed) {}
 
   FaultCase generate_case() {
     gateways_.resize(draw_integer(1, 4));
@@ -46,11 +34,9 @@ class CaseGenerator {
       }
     }
     for (int remaining = draw_integer(0, 3); remaining > 0; --remaining) add_host_fault();
-    case_.options.clock_drift_ppm = draw_choice({0, -100, 100});
-    text_ += fmt::format("\n# Clock drift: {} ppm\n", case_.options.clock_drift_ppm);
-    case_.files.emplace(kFaultCaseScenarioName, fmt::format("seed = {}\nduration_s = {:.3f}\nwarmup_s = 1\n{}", seed_,
-                                                            end_s_ + kRecoverySeconds, text_));
-    return std::move(case_);
+    options_.clock_drift_ppm = draw_choice({0, -100, 100});
+    write_text(fmt::format("\n# Clock drift: {} ppm\n", options_.clock_drift_ppm));
+    return finish_case(end_s_ + kRecoverySeconds, std::move(options_));
   }
 
  private:
@@ -64,60 +50,17 @@ class CaseGenerator {
     double min_session_mbps = 0;
   };
 
-  [[nodiscard]] bool is_wide() const { return seed_ >= kFirstWideSeed; }
+  [[nodiscard]] bool is_wide() const { return get_seed() >= kFirstWideSeed; }
 
-  double draw_fraction() { return to_unit_interval(derive_seed("fault_case", {seed_, draw_count_++})); }
-  bool draw_boolean(double probability) { return draw_fraction() < probability; }
-  int draw_integer(int minimum, int maximum) {
-    return minimum + static_cast<int>(draw_fraction() * (maximum - minimum + 1));
-  }
-  double draw_log_uniform(double minimum, double maximum) {
-    return std::round(minimum * std::pow(maximum / minimum, draw_fraction()) * 1e3) / 1e3;
-  }
-  template <typename Value>
-  Value draw_choice(std::initializer_list<Value> values) {
-    return values.begin()[draw_integer(0, static_cast<int>(values.size()) - 1)];
-  }
   GatewayId draw_gateway() { return draw_integer(0, static_cast<int>(gateways_.size()) - 1); }
   int draw_group_index() { return draw_integer(0, group_count_ - 1); }
 
-  template <typename Value>
-  Value write_key(std::string_view key, Value value) {
-    if constexpr (std::is_enum_v<Value>) {
-      write_key(key, get_enum_name(value));
-    } else if constexpr (std::is_floating_point_v<Value>) {
-      text_ += fmt::format("{} = {:g}\n", key, value);
-    } else if constexpr (std::is_integral_v<Value>) {
-      text_ += fmt::format("{} = {}\n", key, value);
-    } else {
-      text_ += fmt::format("{} = \"{}\"\n", key, value);
-    }
-    return value;
-  }
-
-  template <typename Value>
-  void write_optional_key(double probability, std::string_view key, Value value) {
-    if (draw_boolean(probability)) write_key(key, value);
-  }
-
-  std::string draw_trace(double mean_mbps) {
-    std::string csv = "timestamp_us,size_bytes,keyframe\n";
-    const double mean_size = PayloadRate::from_mbps(mean_mbps).bytes_per_second / kFrameRate;
-    const bool has_keyframe = draw_boolean(0.3);
-    for (int index = 0; index < kTraceFrameCount; ++index) {
-      const bool is_keyframe = has_keyframe && index == 0;
-      const double size = is_keyframe ? kSmallKeyframeBytes : mean_size * draw_log_uniform(0.25, 2.5);
-      csv += fmt::format("{:.0f},{:.0f},{:d}\n", index * 1e6 / kFrameRate, size, is_keyframe);
-    }
-    return csv;
-  }
-
   void write_group(int index) {
-    text_ += "\n[[groups]]\n";
+    write_text("\n[[groups]]\n");
     const std::string name = write_key("name", get_group_name(index));
     const int session_count = write_key("session_count", draw_integer(1, 3));
     const double mean_mbps = draw_log_uniform(0.3, 16);
-    case_.files[write_key("trace", name + ".csv")] = draw_trace(mean_mbps);
+    write_file_key("trace", name + ".csv", draw_trace(mean_mbps));
     session_count_ += session_count;
     offered_mbps_ += session_count * mean_mbps;
     total_weight_ +=
@@ -147,7 +90,7 @@ class CaseGenerator {
   }
 
   void write_link(int session_count) {
-    text_ += "[groups.link]\n";
+    write_text("[groups.link]\n");
     const int sharing_count = write_key("sessions_per_link", draw_boolean(0.15) ? session_count : 1);
     write_capacity(links_.emplace_back(LinkLimits{sharing_count, draw_log_uniform(kMinLinkMbps, 30)}));
     write_key("delay_ms", draw_log_uniform(1, 40));
@@ -167,7 +110,7 @@ class CaseGenerator {
 
   /// Any one gateway has room for every session, and a share for each that is no less than the slowest link.
   void write_cluster() {
-    text_ += "\n[cluster]\n";
+    write_text("\n[cluster]\n");
     write_key("gateway_count", gateways_.size());
     uplink_mbps_ = std::max(offered_mbps_ * draw_log_uniform(0.4, 8), (total_weight_ + 1) * kMinLinkMbps);
     if (draw_boolean(0.3)) uplink_mbps_ = 10'000;
@@ -176,12 +119,6 @@ class CaseGenerator {
     write_key("thread_count", draw_integer(1, 3));
     write_key("services", has_services_ ? ServiceMode::external : ServiceMode::embedded);
     write_optional_key(0.2, "ipv6", true);
-  }
-
-  Action begin_event(Action action) {
-    text_ += "\n[[events]]\n";
-    write_key("at_s", time_s_);
-    return write_key("action", action);
   }
 
   /// Returns when the event ends.
@@ -209,15 +146,12 @@ class CaseGenerator {
     } else if (gateway.is_running && is_wide()) {
       action = draw_choice({Action::pause_gateway, Action::partition, Action::partition});
     }
-    begin_event(action);
+    begin_event(time_s_, action);
     write_key("gateway", gateway_id);
     gateway.is_running = action != Action::kill_gateway && action != Action::drain_gateway;
     if (action == Action::kill_gateway) write_key("silent", draw_boolean(0.5));
     if (action == Action::start_gateway) write_key("wipe", draw_boolean(0.5));
-    if (action == Action::partition) {
-      write_key("side", draw_choice({PartitionSide::all, PartitionSide::clients, PartitionSide::desktops}));
-      write_key("direction", draw_choice({PartitionDirection::both, PartitionDirection::in, PartitionDirection::out}));
-    }
+    if (action == Action::partition) write_partition_keys();
     const bool has_duration = action == Action::partition || action == Action::pause_gateway;
     const double end_s = has_duration ? write_duration(may_fail || is_wide() ? 5 : 0.3) : time_s_;
     gateway.healthy_since_s = std::max(gateway.healthy_since_s, end_s);
@@ -225,15 +159,15 @@ class CaseGenerator {
 
   void write_other_event() {
     if (has_services_ && draw_boolean(0.4)) {
-      begin_event(Action::stop_service);
+      begin_event(time_s_, Action::stop_service);
       write_key("service", draw_choice({Service::directory, Service::archive}));
       write_key("wipe", draw_boolean(0.3));
       write_duration(4);
       return;
     }
     const Action action =
-        begin_event(draw_choice({Action::set_trace, Action::force_keyframe, Action::set_link, Action::rebind,
-                                 Action::pause_clients, Action::restart_clients, Action::restart_desktops}));
+        begin_event(time_s_, draw_choice({Action::set_trace, Action::force_keyframe, Action::set_link, Action::rebind,
+                                          Action::pause_clients, Action::restart_clients, Action::restart_desktops}));
     const int group_index = draw_group_index();
     const LinkLimits& link = links_[group_index];
     write_key("group", get_group_name(group_index));
@@ -256,19 +190,16 @@ class CaseGenerator {
   }
 
   void add_host_fault() {
-    HostFault& fault = case_.options.host_faults.emplace_back();
+    HostFault& fault = options_.host_faults.emplace_back();
     fault.time = from_seconds(draw_fraction() * end_s_);
     fault.gateway = draw_gateway();
     fault.kind = kEnumValues<HostFaultKind>.at(draw_integer(0, kEnumSize<HostFaultKind> - 1));
     if (fault.kind == HostFaultKind::wall_clock_step) fault.step = from_seconds(draw_integer(-600, 600));
-    text_ += fmt::format("\n# Host fault at {:.3f} s on gateway {}: {} {:+g} s", to_seconds(fault.time), fault.gateway,
-                         get_enum_name(fault.kind), to_seconds(fault.step));
+    write_text(fmt::format("\n# Host fault at {:.3f} s on gateway {}: {} {:+g} s", to_seconds(fault.time),
+                           fault.gateway, get_enum_name(fault.kind), to_seconds(fault.step)));
   }
 
-  std::uint64_t seed_;
-  std::uint64_t draw_count_ = 0;
-  FaultCase case_;
-  std::string text_;
+  SimulationOptions options_;
   std::vector<GatewayState> gateways_;
   std::vector<LinkLimits> links_;  // By group.
   bool has_services_ = false;
@@ -283,6 +214,8 @@ class CaseGenerator {
 
 }  // namespace
 
-FaultCase draw_fault_case(std::uint64_t seed) { return CaseGenerator(seed).generate_case(); }
+FaultCase draw_fault_case(std::uint64_t seed) {
+  return seed >= kFirstBottleneckSeed ? draw_bottleneck_case(seed) : CaseGenerator(seed).generate_case();
+}
 
 }  // namespace vuora

@@ -8,6 +8,8 @@ namespace vuora {
 
 /// Seeds from here on also draw outages of the whole fleet, weights up to 100, ramps and encoder caps.
 inline constexpr std::uint64_t kFirstWideSeed = 1'000'000'000;
+/// Seeds from here on draw every kind of access link, gray failures, and slow uplinks and CPUs.
+inline constexpr std::uint64_t kFirstBottleneckSeed = 2'000'000'000'000;
 
 inline constexpr std::string_view kFaultCaseScenarioName = "scenario.toml";
 

@@ -1,6 +1,6 @@
 #include "lab/simulator/fault_search.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +11,7 @@
 
 #include "core/base/error.h"
 #include "lab/check/check.h"
+#include "lab/check/clause.h"
 #include "lab/simulator/fault_case.h"
 #include "platform/io/file_descriptor.h"
 #include "platform/text/text_file.h"
@@ -21,13 +22,25 @@ namespace {
 namespace fs = std::filesystem;
 
 /// Hundreds of times a seed's usual cost, so that only an endless loop reaches it, under sanitizers too.
-constexpr rlim_t kMaxSeedCpuSeconds = 60;
+constexpr rlim_t kMaxSeedCpuSeconds = 120;
+/// Differs from the exit codes of the sanitizers.
+constexpr int kExitFailuresWritten = 10;
 
 fs::path get_run_directory(const FaultSearchConfig& config, std::uint64_t seed) {
   return config.output_directory / fmt::format("seed-{}", seed);
 }
 
 fs::path get_case_directory(const fs::path& run_directory) { return run_directory / "fault-case"; }
+
+fs::path get_failures_path(const fs::path& run_directory) { return get_case_directory(run_directory) / "failures.txt"; }
+
+std::string_view find_clause_name(std::string_view failure) {
+  const std::string_view subject = failure.substr(0, failure.find(':'));
+  for (const Clause clause : kEnumValues<Clause>) {
+    if (subject.ends_with(get_enum_name(clause))) return get_enum_name(clause);
+  }
+  return "error";
+}
 
 pid_t start_seed_process(const FaultSearchConfig& config, std::uint64_t seed) {
   const fs::path run_directory = get_run_directory(config, seed);
@@ -42,10 +55,17 @@ pid_t start_seed_process(const FaultSearchConfig& config, std::uint64_t seed) {
   const rlimit cpu_limit{.rlim_cur = kMaxSeedCpuSeconds, .rlim_max = kMaxSeedCpuSeconds + 1};
   ::setrlimit(RLIMIT_CPU, &cpu_limit);
   const std::vector<std::string> failures = run_fault_case(seed, run_directory);
-  for (const std::string& failure : failures) fmt::print("seed {}: {}\n", seed, failure);
+  if (!failures.empty())
+    write_text_file(get_failures_path(run_directory), fmt::format("{}\n", fmt::join(failures, "\n")));
   if (failures.empty() && !config.keeps_passing_runs) fs::remove_all(run_directory);
-  std::ignore = std::fflush(stdout);
-  std::_Exit(failures.empty() ? EXIT_SUCCESS : EXIT_FAILURE);
+  std::_Exit(failures.empty() ? EXIT_SUCCESS : kExitFailuresWritten);
+}
+
+/// Returns a line for each failure of a seed whose process ended with `wait_status`.
+std::string read_failures(const fs::path& run_directory, int wait_status) {
+  if (WIFSIGNALED(wait_status)) return fmt::format("ended by SIG{}", sigabbrev_np(WTERMSIG(wait_status)));
+  if (WEXITSTATUS(wait_status) != kExitFailuresWritten) return fmt::format("exited with {}", WEXITSTATUS(wait_status));
+  return read_text_file(get_failures_path(run_directory));
 }
 
 }  // namespace
@@ -64,8 +84,8 @@ std::vector<std::string> run_fault_case(std::uint64_t seed, const fs::path& run_
   }
 }
 
-std::vector<std::uint64_t> search_faults(const FaultSearchConfig& config) {
-  std::vector<std::uint64_t> failing_seeds;
+FaultSearchResult search_faults(const FaultSearchConfig& config) {
+  FaultSearchResult result;
   std::map<pid_t, std::uint64_t> running_seeds;
   for (std::uint64_t started_count = 0; started_count < config.seed_count || !running_seeds.empty();) {
     if (started_count < config.seed_count && running_seeds.size() < config.job_count) {
@@ -76,11 +96,15 @@ std::vector<std::uint64_t> search_faults(const FaultSearchConfig& config) {
     int status = 0;
     const auto entry = running_seeds.extract(check_system_call(::wait(&status), "wait"));
     if (entry.empty() || status == 0) continue;
-    if (WIFSIGNALED(status)) fmt::print("seed {}: ended by SIG{}\n", entry.mapped(), sigabbrev_np(WTERMSIG(status)));
-    failing_seeds.push_back(entry.mapped());
+    const std::uint64_t seed = entry.mapped();
+    result.failing_seeds.insert(seed);
+    std::istringstream failures(read_failures(get_run_directory(config, seed), status));
+    for (std::string failure; std::getline(failures, failure);) {
+      fmt::print("seed {}: {}\n", seed, failure);
+      result.seeds_by_clause[find_clause_name(failure)].insert(seed);
+    }
   }
-  std::ranges::sort(failing_seeds);
-  return failing_seeds;
+  return result;
 }
 
 }  // namespace vuora

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -18,9 +20,14 @@ struct FaultSearchConfig {
   bool keeps_passing_runs = false;
 };
 
+struct FaultSearchResult {
+  std::set<std::uint64_t> failing_seeds;
+  std::map<std::string_view, std::set<std::uint64_t>> seeds_by_clause;  // A crash or an error counts as "error".
+};
+
 /// Runs each seed in a child process, so that a crash or an endless loop is reported as that seed's failure.
-/// Prints the failures, keeps their runs as `output_directory/seed-N`, and returns the failing seeds in order.
+/// Prints the failures, and keeps their runs as `output_directory/seed-N`.
 /// The calling process must have one thread and no other children.
-[[nodiscard]] std::vector<std::uint64_t> search_faults(const FaultSearchConfig& config);
+[[nodiscard]] FaultSearchResult search_faults(const FaultSearchConfig& config);
 
 }  // namespace vuora
