@@ -85,6 +85,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     if (handle_echo(link, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now)) {
       if (echo.is_desktop_attached && !link.is_desktop_attached()) links_.cancel_parallel_dials(link);
       link.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
+      if (&link == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
     if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);
   }
@@ -159,9 +160,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
     if (&link != primary_ || !descriptor) return;
     last_frame_time_ = now;
-    const Duration age = link.get_clock().estimate_gateway_time(now) - descriptor->capture_time;
-    descriptor->capture_time = now - std::max(age, Duration{});
-    sequencer_.add_frame({*descriptor, std::move(body), decoder.get_remaining_bytes()}, now);
+    const ClockOffset& clock = link.get_clock();
+    const Duration queue_delay = std::max(clock.get_unqueued_send_time(now) - descriptor->capture_time, Duration{});
+    const Duration propagation_delay = clock.get_min_round_trip() / 2;
+    descriptor->capture_time = now - queue_delay - propagation_delay;
+    sequencer_.add_frame({*descriptor, std::move(body), decoder.get_remaining_bytes(), propagation_delay}, now);
   }
 
   void handle_outcome(FrameOutcome outcome, Timestamp now) override {
@@ -274,12 +277,15 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   void announce_end() {
     if (std::exchange(is_end_announced_, true)) return;
+    const ClientEnd end{get_instance_id(), sequencer_.get_status().next_frame_index};
     for (ClientLink& link : links_) {
-      if (link.get_connection_id() != 0) link.send_reliable_message(ClientEnd{get_instance_id()});
+      if (link.get_connection_id() != 0) link.send_reliable_message(end);
     }
   }
 
   bool settle_session(CloseReason reason, Timestamp now) override {
+    const bool can_deliver = !end_ && reason == CloseReason::session_closed && has_working_primary();
+    if (can_deliver && input_.has_unacknowledged_events()) return false;
     if (!end_) announce_end();
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);
@@ -299,6 +305,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void handle_role_timeout(Timestamp now) override {
+    picture_.record_activity(now);
     sequencer_.handle_timeout(now);
     input_.handle_timeout(now);
     send_input_batches(now);

@@ -7,50 +7,44 @@ namespace {
 
 // Two clocks diverge by at most 1 part in 5,000: twice the 100 ppm tolerance of a commodity crystal.
 constexpr int kDriftDivisor = 5'000;
-// About 6 s of a primary's echoes.
-constexpr int kMaxAveragedSampleCount = 64;
-// Loss-based flows keep a queue over 70% full, so its mean is 15% above its minimum. Half of that minimum is under
-// three times the mean excess. The rest allows for several flows, which vary the queue less.
-constexpr int kStandingQueueFactor = 6;
-// Always subtracted, because drift alone can look like a standing queue. The client's 1 ms deadline margin covers it.
-constexpr Duration kAssumedUpstreamDelay = 500us;
-// In a longer round trip, a download's queue changes so slowly that it looks like propagation delay for many seconds.
-constexpr Duration kMaxSymmetricRoundTrip = 60ms;
+// A smaller increase of the one-way delay may be jitter. It costs only this much of a frame's deadline.
+constexpr Duration kMinRouteIncrease = 30ms;
+// A session's own queues drain sooner. The count excludes two delayed samples on either side of an outage.
+constexpr Duration kRouteConfirmationTime = 1s;
+constexpr int kRouteConfirmationCount = 4;
 
 }  // namespace
 
-Timestamp ClockOffset::estimate_gateway_time(Timestamp local_time) const {
-  const Duration one_way_delay = min_round_trip_ / 2;
-  const Duration max_uncertainty = std::max(one_way_delay - kAssumedUpstreamDelay, Duration{});
-  // An excess delay in one direction, whichever it is, shows that the fastest sample may not have been symmetric.
-  const bool may_be_symmetric = min_round_trip_ <= kMaxSymmetricRoundTrip && averaged_sample_count_ > 1;
-  const Duration uncertainty =
-      may_be_symmetric ? std::min(kStandingQueueFactor * std::chrono::abs(queue_asymmetry_), max_uncertainty)
-                       : max_uncertainty;
-  return local_time + upper_bound_ - one_way_delay + uncertainty;
+void ClockOffset::add_sample(const Sample& sample) {
+  const Timestamp now = sample.local_receive_time;
+  const Duration lower_bound = sample.gateway_send_time - now;
+  const Duration round_trip = std::max(sample.gateway_receive_time - sample.local_send_time - lower_bound, Duration{});
+  const Duration drift = std::chrono::abs(now - last_sample_time_.value_or(now)) / kDriftDivisor;
+  min_round_trip_ = last_sample_time_ ? std::min(min_round_trip_, round_trip) : round_trip;
+  last_sample_time_ = now;
+
+  // The echo waited at most `queue_delay`. If an earlier sample implies more, a clock has slewed or stepped since.
+  const Duration queue_delay = round_trip - min_round_trip_;
+  lower_bound_ = std::clamp(lower_bound_ - drift, lower_bound, lower_bound + queue_delay);
+  unqueued_offset_ = std::clamp(unqueued_offset_, lower_bound, lower_bound + queue_delay);
+
+  const Duration downstream_delay = unqueued_offset_ - lower_bound;
+  detect_route_change(std::min(downstream_delay, queue_delay - downstream_delay), now);
 }
 
-void ClockOffset::add_sample(const Sample& sample) {
-  const Duration lower_bound = sample.gateway_send_time - sample.local_receive_time;
-  const Duration upper_bound = sample.gateway_receive_time - sample.local_send_time;
-  const Duration round_trip = std::max(upper_bound - lower_bound, Duration{});
-  const Duration elapsed = sample.local_receive_time - last_sample_time_.value_or(sample.local_receive_time);
-  const Duration drift = std::chrono::abs(elapsed) / kDriftDivisor;
-
-  lower_bound_ = std::max(lower_bound_ - drift, lower_bound);
-  upper_bound_ = std::min(upper_bound_ + drift, upper_bound);
-  min_round_trip_ = last_sample_time_ ? std::min(min_round_trip_, round_trip) : round_trip;
-  // Contradictory bounds mean that a clock stepped, as it does when a laptop suspends.
-  if (!last_sample_time_ || lower_bound_ > upper_bound_) {
-    lower_bound_ = lower_bound;
-    upper_bound_ = upper_bound;
+void ClockOffset::detect_route_change(Duration increase, Timestamp now) {
+  if (increase < kMinRouteIncrease) {
+    route_change_.reset();
+    return;
   }
-  last_sample_time_ = sample.local_receive_time;
-
-  const Duration asymmetry = round_trip - min_round_trip_ - 2 * (upper_bound - upper_bound_);
-  averaged_sample_count_ = std::min(averaged_sample_count_ + 1, kMaxAveragedSampleCount);
-  queue_asymmetry_ +=
-      (std::clamp(asymmetry, -min_round_trip_, min_round_trip_) - queue_asymmetry_) / averaged_sample_count_;
+  if (!route_change_) route_change_ = RouteChange{.start_time = now, .increase = increase};
+  route_change_->increase = std::min(route_change_->increase, increase);
+  ++route_change_->sample_count;
+  if (route_change_->sample_count < kRouteConfirmationCount) return;
+  if (now - route_change_->start_time < kRouteConfirmationTime) return;
+  unqueued_offset_ -= route_change_->increase;
+  min_round_trip_ += 2 * route_change_->increase;
+  route_change_.reset();
 }
 
 }  // namespace vuora

@@ -6,8 +6,9 @@
 
 namespace vuora {
 
-/// Bounds a gateway's clock minus the local clock from timestamp echoes.
-/// Queueing and stalls only loosen a sample, so the tightest bounds are kept, and relaxed at the maximum drift rate.
+/// Relates a gateway's clock to the local one, and separates propagation from queue delay, by timestamp echoes.
+/// The lowest delay seen is the propagation delay. A lasting increase in both directions is a longer route, an
+/// increase in one direction is a queue, and opposite changes at a constant round trip are a clock's slew.
 class ClockOffset {
  public:
   struct Sample {
@@ -27,18 +28,27 @@ class ClockOffset {
 
   /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + lower_bound_; }
-  /// Returns the latest possible reading of the gateway's clock at `local_time`, less the likely upstream delay.
-  /// That delay is half the minimum round trip, and shrinks to 0.5 ms when a standing downstream queue may inflate it.
-  [[nodiscard]] Timestamp estimate_gateway_time(Timestamp local_time) const;
+  /// Returns when a datagram left the gateway, on its clock, if it arrives at `local_time` and waited in no queue.
+  [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const { return local_time + unqueued_offset_; }
+  /// Returns the minimum on the current route.
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
 
  private:
+  struct RouteChange {
+    Timestamp start_time;
+    Duration increase{};  // The lowest since `start_time`.
+    int sample_count = 0;
+  };
+
+  /// `increase` is the smaller of a sample's two one-way delays above their minimums.
+  void detect_route_change(Duration increase, Timestamp now);
+
   std::optional<Timestamp> last_sample_time_;
-  Duration lower_bound_{};
-  Duration upper_bound_{};
+  Duration lower_bound_{};  // Of the gateway's clock minus the local one.
+  // The same difference less the downstream propagation delay. An allowance for drift would absorb a lasting queue.
+  Duration unqueued_offset_{};
   Duration min_round_trip_{};
-  Duration queue_asymmetry_{};  // The mean delay above the minimum, downstream minus upstream.
-  int averaged_sample_count_ = 0;
+  std::optional<RouteChange> route_change_;  // Not yet confirmed.
 };
 
 }  // namespace vuora

@@ -13,6 +13,8 @@ namespace {
 
 // How long a closing desktop looks for a client that it reaches nowhere. It finds a running one within promise 5's 2 s.
 constexpr Duration kClientSearchTimeout = 3s;
+// Leaves the time to close the primary and to report the frames without an outcome.
+constexpr Duration kMaxClientSearchDuration = kMaxCloseDuration - 2800ms;
 
 /// Returns the loss reason of the frames that were in transit when the session moved for `cause`.
 LossReason get_interruption_reason(MoveCause cause) {
@@ -138,8 +140,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
                             if (epoch_ == 0) path_.restore_copy(report, now);
                             epochs_.handle_failure_report(report, now);
                           },
-                          [&](const ClientEnd& end) { epochs_.handle_client_end(end.instance_id); }},
+                          [&](const ClientEnd& end) { handle_client_end(end); }},
                *message);
+  }
+
+  void handle_client_end(const ClientEnd& end) {
+    epochs_.handle_client_end(end.instance_id);
+    const bool is_current_client = epochs_.get_client() && epochs_.get_client()->id == end.instance_id;
+    if (is_current_client && end.next_frame_index) frames_.acknowledge_outcomes(*end.next_frame_index);
   }
 
   void handle_keyframe_grant(const DesktopLink& link, const KeyframeGrant& grant, Timestamp now) {
@@ -177,7 +185,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     // Only a gateway that answers can tell that the client is absent.
     const bool is_client_absent = links_.find_link(&DesktopLink::is_responsive) != nullptr &&
                                   links_.find_link(&DesktopLink::reaches_peer) == nullptr;
-    if (!client_search_deadline_ || !is_client_absent) client_search_deadline_ = now + kClientSearchTimeout;
+    close_time_ = std::min(close_time_, now);
+    if (!client_search_deadline_ || !is_client_absent) {
+      client_search_deadline_ = std::min(now + kClientSearchTimeout, close_time_ + kMaxClientSearchDuration);
+    }
     // A restarted desktop may have a client that it has not met yet.
     const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended
                                                  : epochs_.get_move_cause() == MoveCause::desktop_restarted;
@@ -200,6 +211,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       }
     }
     if (primary_ != nullptr) primary_->start_close(reason, now);
+    if (primary_ == nullptr) frames_.report_unconfirmed_frames(now);
     return primary_ == nullptr;
   }
 
@@ -224,6 +236,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   InputReceiver input_;
   EpochController epochs_;
   CarriedPath path_;
+  Timestamp close_time_ = kNever;
   std::optional<Timestamp> client_search_deadline_;
   PayloadRate rate_target_;
   ByteVector cursor_;

@@ -1,5 +1,7 @@
 #include "core/session/endpoint/frame_sender.h"
 
+#include "core/base/invariant.h"
+
 namespace vuora {
 namespace {
 
@@ -66,13 +68,24 @@ void FrameSender::flush_frames(Timestamp now) {
 
 void FrameSender::record_loss(const LossNotice& notice, Timestamp now) {
   losses_.add_notice(notice);
-  statistics_.lost_frame_counts[notice.reason] += notice.frame_count;
+  reported_losses_.add_range(notice.first_index, notice.get_end_index(), LossReason::unknown);
+  if (notice.reason != LossReason::encoder_skipped) statistics_.lost_frame_counts[notice.reason] += notice.frame_count;
   observer_.handle_frames_lost(notice, now);
 }
 
 void FrameSender::acknowledge_outcomes(FrameIndex index) {
   client_next_index_ = std::max(client_next_index_.value_or(0), std::min(index, next_index_));
   losses_.erase_before(*client_next_index_);
+  unconfirmed_index_ = std::max(unconfirmed_index_, *client_next_index_);
+  reported_losses_.erase_before(unconfirmed_index_);
+}
+
+void FrameSender::report_unconfirmed_frames(Timestamp now) {
+  LossMap frames = reported_losses_;
+  frames.add_range(std::exchange(unconfirmed_index_, next_index_), next_index_, LossReason::session_closed);
+  for (const LossNotice& notice : frames.list_notices()) {
+    if (notice.reason == LossReason::session_closed) record_loss(notice, now);
+  }
 }
 
 void FrameSender::handle_timeout(Timestamp now) {
@@ -111,6 +124,7 @@ void FrameSender::send_oldest_frame(Timestamp now) {
 void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<LossReason> loss_reason, ByteView payload,
                              Timestamp now) {
   if (!loss_reason && !has_expired(descriptor, now)) {
+    VUORA_CHECK_INVARIANT(last_sent_index_ < descriptor.index);
     link_->send_frame(descriptor, payload, now);
     last_sent_index_ = descriptor.index;
     return;

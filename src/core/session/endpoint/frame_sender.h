@@ -12,7 +12,8 @@ namespace vuora {
 /// It remembers every loss until the client has passed it, so that the next gateway can report it.
 class FrameSender {
  public:
-  FrameSender(FrameIndex next_index, DesktopObserver& observer) : observer_(observer), next_index_(next_index) {}
+  FrameSender(FrameIndex next_index, DesktopObserver& observer)
+      : observer_(observer), next_index_(next_index), unconfirmed_index_(next_index) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now);
   [[nodiscard]] FrameIndex get_next_index() const { return next_index_; }
@@ -31,6 +32,8 @@ class FrameSender {
   void record_loss(const LossNotice& notice, Timestamp now);
   /// The client has an outcome for every frame before `index`.
   void acknowledge_outcomes(FrameIndex index);
+  /// Reports each frame for which neither the client nor a notice has confirmed an outcome as `session_closed`.
+  void report_unconfirmed_frames(Timestamp now);
   /// Forgets the position of the previous client.
   void reset_client_position() { client_next_index_.reset(); }
   [[nodiscard]] bool has_unacknowledged_frames() const { return client_next_index_.value_or(0) < next_index_; }
@@ -59,6 +62,7 @@ class FrameSender {
   DesktopObserver& observer_;
   DesktopLink* link_ = nullptr;
   FrameIndex next_index_;
+  FrameIndex unconfirmed_index_;  // The first frame of this process that no client is known to have passed.
   std::optional<FrameIndex> last_encoded_index_;
   std::optional<FrameIndex> last_sent_index_;
   // The last frame sent before this epoch. The client may have decoded it, but it is no longer a valid reference.
@@ -69,6 +73,7 @@ class FrameSender {
   std::size_t queued_size_ = 0;
   Timestamp poll_time_;
   LossMap losses_;
+  LossMap reported_losses_;  // Those of `losses_` that the application knows.
   bool is_keyframe_granted_ = false;
   PayloadBytes last_keyframe_size_;
   SessionStatistics statistics_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/invariant.h"
+
 namespace vuora {
 namespace {
 
@@ -22,6 +24,7 @@ void FrameSequencer::start_epoch(FrameIndex first_index) {
   last_decoded_index_.reset();
   has_shown_keyframe_ = false;
   last_undecodable_index_.reset();
+  newest_late_index_.reset();
 }
 
 void FrameSequencer::end_epoch() {
@@ -57,7 +60,8 @@ void FrameSequencer::handle_timeout(Timestamp now) {
 ClientStatus FrameSequencer::get_status() const {
   return {.next_frame_index = has_position_ ? std::optional(next_index_) : std::nullopt,
           .last_decoded_index = has_shown_keyframe_ ? last_decoded_index_ : std::nullopt,
-          .last_undecodable_index = last_undecodable_index_};
+          .last_undecodable_index = last_undecodable_index_,
+          .newest_late_index = newest_late_index_};
 }
 
 void FrameSequencer::emit_outcomes(Timestamp now) {
@@ -100,7 +104,9 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
   if (is_decodable(frame.descriptor)) {
     outcome.payload = frame.payload;
     outcome.age = now - frame.descriptor.capture_time;
-    if (outcome.age >= kMaxShownAge) outcome.loss_reason = LossReason::late;
+    if (outcome.age - frame.propagation_delay >= kMaxShownAge) outcome.loss_reason = LossReason::late;
+    newest_late_index_ = outcome.loss_reason ? std::optional(next_index_) : std::nullopt;
+    VUORA_CHECK_INVARIANT(last_decoded_index_ < next_index_);
     last_decoded_index_ = next_index_;
     has_shown_keyframe_ = has_shown_keyframe_ || (outcome.is_keyframe && !outcome.loss_reason);
   } else {
@@ -111,6 +117,9 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
 }
 
 void FrameSequencer::emit_outcome(const FrameOutcome& outcome, Timestamp now) {
+  VUORA_CHECK_INVARIANT(outcome.index == next_index_);
+  VUORA_CHECK_INVARIANT(frames_.empty() || frames_.begin()->first > next_index_);
+  VUORA_CHECK_INVARIANT(outcome.payload.empty() || outcome.loss_reason.value_or(LossReason::late) == LossReason::late);
   decoded_[next_index_ % decoded_.size()] = last_decoded_index_ == next_index_;
   ++next_index_;
   reordering_deadline_.reset();

@@ -13,7 +13,8 @@ namespace vuora {
 struct ReceivedFrame {
   FrameDescriptor descriptor;  // `capture_time` is on the client's clock.
   PooledBuffer storage;
-  ByteView payload;  // Points into `storage`.
+  ByteView payload;              // Points into `storage`.
+  Duration propagation_delay{};  // The part of its age that does not count towards the deadline.
 };
 
 /// Turns complete frames and loss notices, in any order, into exactly one outcome for each index, in index order.
@@ -69,6 +70,7 @@ class FrameSequencer {
   std::optional<FrameIndex> last_decoded_index_;
   bool has_shown_keyframe_ = false;  // In this epoch. Until then the status names no decoded frame.
   std::optional<FrameIndex> last_undecodable_index_;
+  std::optional<FrameIndex> newest_late_index_;
 };
 
 }  // namespace vuora

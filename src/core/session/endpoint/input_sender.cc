@@ -10,16 +10,27 @@ namespace {
 constexpr std::size_t kLengthPrefixSize = 2;
 constexpr std::size_t kMaxBatchSize = kMaxApplicationMessageSize + kLengthPrefixSize;
 // A batch repeats unacknowledged events up to this size, so the next event repairs a loss before the timer does.
-constexpr std::size_t kMaxRedundantBatchSize = 200;
+constexpr std::size_t kMaxRedundantBatchSize = 300;
 // Bounds the burst of a retransmission.
 constexpr std::size_t kWindowSize = 8'000;
 constexpr Duration kRetransmissionMargin = kInputAcknowledgmentInterval + 10ms;
 constexpr int kMaxRetransmissionExponent = 2;
+// With headers, this stays under the gateway's limit of 1 Mbit/s, beyond which it drops batches.
+constexpr WireRate kMaxInputRate = WireRate::from_mbps(0.8);
+// A batch is charged for at least this time, so a 1 kHz mouse costs the upstream 125 datagrams a second.
+constexpr Duration kMinBatchInterval = 8ms;
+// An event over kMaxKeystrokeSize is refused once the queue holds this much, which takes 0.6 s to send.
+constexpr std::size_t kMaxQueuedInputSize = 64'000;
+constexpr std::size_t kMaxKeystrokeSize = 64;
 
 }  // namespace
 
+InputSender::InputSender(ClientObserver& observer)
+    : observer_(observer), rate_limit_(kMaxInputRate, 4 * kMinBatchInterval, Timestamp::min() + 1s) {}
+
 std::optional<std::uint64_t> InputSender::queue_event(ByteView payload, Timestamp now) {
-  if (events_.size() >= kMaxEventCount) return std::nullopt;
+  const bool is_backlogged = compute_encoded_size(base_index_, get_end_index()) >= kMaxQueuedInputSize;
+  if (events_.size() >= kMaxEventCount || (is_backlogged && payload.size() > kMaxKeystrokeSize)) return std::nullopt;
   events_.push_back({ByteVector(payload.begin(), payload.end()), now, end_offset_});
   end_offset_ += payload.size() + kLengthPrefixSize;
   return get_end_index() - 1;
@@ -36,6 +47,7 @@ void InputSender::handle_acknowledgment(const InputAcknowledgment& acknowledgmen
   const bool is_progress = next_index > base_index_ || (next_index == base_index_ && has_unreported_gap_);
   if (acknowledgment.stream_id != stream_id_ || next_index > sent_end_index_ || !is_progress) return;
   erase_events_before(next_index);
+  progress_time_ = now;
   has_unreported_gap_ = false;
   retransmission_count_ = 0;
   retransmission_time_ = kNever;
@@ -52,6 +64,10 @@ std::optional<InputBatch> InputSender::poll_batch(bool is_path_lossy, Timestamp 
   const bool can_send_event =
       next_send_index_ < get_end_index() && compute_encoded_size(base_index_, next_send_index_) < kWindowSize;
   if (!stream_id_ || now >= get_expiry_time() || (!can_send_event && !is_batch_due_)) return std::nullopt;
+  if (now < rate_limit_.get_ready_time()) {
+    batch_time_ = rate_limit_.get_ready_time();
+    return std::nullopt;
+  }
 
   std::uint64_t first_index = next_send_index_;
   std::uint64_t end_index = next_send_index_;
@@ -64,7 +80,12 @@ std::optional<InputBatch> InputSender::poll_batch(bool is_path_lossy, Timestamp 
     batch.events.emplace_back(events_[index - base_index_].payload);
   }
 
-  duplicate_time_ = is_path_lossy && end_index > sent_end_index_ ? now + kMessageDuplicateDelay : kNever;
+  const WireBytes size{static_cast<std::int64_t>(compute_encoded_size(first_index, end_index))};
+  rate_limit_.charge_bytes(std::max(size, kMaxInputRate * kMinBatchInterval), now);
+  // A duplicate must not delay the next event.
+  const bool can_duplicate = rate_limit_.get_ready_time() <= now - kMinBatchInterval;
+  duplicate_time_ =
+      is_path_lossy && can_duplicate && end_index > sent_end_index_ ? now + kMessageDuplicateDelay : kNever;
   next_send_index_ = end_index;
   sent_end_index_ = std::max(sent_end_index_, end_index);
   is_batch_due_ = false;
@@ -73,16 +94,17 @@ std::optional<InputBatch> InputSender::poll_batch(bool is_path_lossy, Timestamp 
 }
 
 Timestamp InputSender::get_next_timeout() const {
-  return std::min({retransmission_time_, duplicate_time_, get_expiry_time()});
+  return std::min({retransmission_time_, duplicate_time_, batch_time_, get_expiry_time()});
 }
 
 Timestamp InputSender::get_expiry_time() const {
-  return events_.empty() ? kNever : events_.front().queue_time + kInputTimeout;
+  return events_.empty() ? kNever : std::max(events_.front().queue_time, progress_time_) + kInputTimeout;
 }
 
 void InputSender::handle_timeout(Timestamp now) {
   // Later events depend on the expired one, and the user made them without seeing the screen.
   if (now >= get_expiry_time()) abandon_events(now);
+  if (now >= batch_time_) batch_time_ = kNever;
   if (now >= duplicate_time_) {
     duplicate_time_ = kNever;
     if (next_send_index_ > base_index_) --next_send_index_;

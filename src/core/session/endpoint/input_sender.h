@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/base/token_bucket.h"
 #include "core/session/endpoint/client_session.h"
 #include "core/session/endpoint/peer_messages.h"
 
@@ -13,9 +14,9 @@ class InputSender {
   /// Holds kInputTimeout of events from a 1 kHz mouse.
   static constexpr std::size_t kMaxEventCount = 8'192;
 
-  explicit InputSender(ClientObserver& observer) : observer_(observer) {}
+  explicit InputSender(ClientObserver& observer);
 
-  /// Returns the event's index, or nothing if kMaxEventCount events are unacknowledged.
+  /// Returns the event's index, or nothing if the queue is full. Large events leave space for a keystroke.
   std::optional<std::uint64_t> queue_event(ByteView payload, Timestamp now);
   /// Adopts the desktop's stream. Unacknowledged events that were sent on another stream are abandoned.
   void set_stream_id(InputStreamId stream_id, Timestamp now);
@@ -24,6 +25,7 @@ class InputSender {
   void restart_transmission(Duration round_trip);
   /// Reports every unacknowledged event as unconfirmed.
   void abandon_events(Timestamp now) { abandon_events_before(get_end_index(), now); }
+  [[nodiscard]] bool has_unacknowledged_events() const { return !events_.empty(); }
 
   /// Returns the next batch to send, if any. Its events are valid until the next call of another method.
   /// If `is_path_lossy`, the newest event is sent again after a few milliseconds.
@@ -56,6 +58,9 @@ class InputSender {
   std::uint64_t sent_end_index_ = 0;   // One past the newest event ever sent.
   bool has_unreported_gap_ = false;    // The desktop has not yet acknowledged past the abandoned events.
   bool is_batch_due_ = false;
+  TokenBucket rate_limit_;
+  Timestamp batch_time_ = kNever;               // When `rate_limit_` admits the batch that it is delaying.
+  Timestamp progress_time_ = Timestamp::min();  // Of the last acknowledgment of new events.
   Duration round_trip_{};
   int retransmission_count_ = 0;
   Timestamp retransmission_time_ = kNever;

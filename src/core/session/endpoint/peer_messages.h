@@ -48,6 +48,7 @@ struct SessionEnd {
 /// The client has closed the session, or has settled every frame before SessionEnd. It reports no more outcomes.
 struct ClientEnd {
   std::uint64_t instance_id = 0;
+  std::optional<FrameIndex> next_frame_index;  // As in ClientStatus.
 };
 
 using DesktopToClient =

@@ -1,9 +1,33 @@
 #include "core/session/endpoint/picture_monitor.h"
+
 #include "core/protocol/smoothness.h"
 
 namespace vuora {
+namespace {
+
+// A shorter pause is a busy processor, whose freeze the user sees.
+constexpr Duration kMinSuspension = 2s;
+// A laptop needs a few seconds to join its network again. A longer wait for a picture is counted.
+constexpr Duration kResumeTimeout = 10s;
+// Echoes that are further apart may hide an outage.
+constexpr Duration kMaxContactInterval = 1100ms;
+// The notices of an outage's frames arrive within this time of the first echo after it.
+constexpr Duration kMaxNoticeDelay = 1s;
+
+}  // namespace
 
 void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_way_delay, Timestamp now) {
+  record_activity(now);
+  if (outcome.loss_reason == LossReason::encoder_skipped || (outcome.loss_reason && now < resume_deadline_)) return;
+  // A notice has no capture time, so the earliest one that is possible counts.
+  const Timestamp capture_time = outcome.payload.empty() ? known_capture_time_ : now - outcome.age + one_way_delay;
+  stale_time_ = std::min(stale_time_, capture_time + kSmoothPictureAge);
+  known_capture_time_ = capture_time;
+  if (second_end_time_ != kNever) {
+    count_seconds_until(now);
+  } else if (!outcome.payload.empty()) {
+    second_end_time_ = now + 1s;
+  }
   if (outcome.loss_reason) {
     ++unflushed_.lost_frame_counts[*outcome.loss_reason];
     ++statistics_.lost_frame_counts[*outcome.loss_reason];
@@ -12,13 +36,31 @@ void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_wa
   ++unflushed_.shown_frame_count;
   ++statistics_.frame_count;
   statistics_.frame_bytes += PayloadBytes{std::ssize(outcome.payload)};
-  if (second_end_time_ == kNever) second_end_time_ = now + 1s;
-  advance_time(now);
-  stale_time_ = now - outcome.age + one_way_delay + kSmoothPictureAge;
+  stale_time_ = kNever;
+  resume_deadline_ = Timestamp::min();
+}
+
+void PictureMonitor::record_contact(Timestamp now) {
+  record_activity(now);
+  if (now - kMaxContactInterval > std::exchange(last_contact_time_, now)) contact_start_time_ = now;
+  if (now - contact_start_time_ < kMaxNoticeDelay) return;
+  known_capture_time_ = std::max(known_capture_time_, now - kFrameDeadline);
+}
+
+void PictureMonitor::record_activity(Timestamp now) {
+  const Duration pause = now - std::exchange(activity_time_, now).value_or(now);
+  if (pause < kMinSuspension || second_end_time_ == kNever) return;
+  count_seconds_until(now - pause);
+  second_end_time_ = now + 1s;
+  is_second_smooth_ = true;
+  known_capture_time_ = now;
+  stale_time_ = kNever;
+  resume_deadline_ = now + kResumeTimeout;
 }
 
 void PictureMonitor::flush_counts(ClientRecord& record, Timestamp now) {
-  advance_time(now);
+  record_activity(now);
+  if (now >= resume_deadline_) count_seconds_until(stale_time_ == kNever ? known_capture_time_ : now);
   record.shown_frame_count += unflushed_.shown_frame_count;
   record.lost_frame_counts += unflushed_.lost_frame_counts;
   record.observed_seconds += unflushed_.observed_seconds;
@@ -26,13 +68,14 @@ void PictureMonitor::flush_counts(ClientRecord& record, Timestamp now) {
   unflushed_ = {};
 }
 
-void PictureMonitor::advance_time(Timestamp now) {
-  for (; second_end_time_ <= now; second_end_time_ += 1s) {
+void PictureMonitor::count_seconds_until(Timestamp time) {
+  for (; second_end_time_ <= time; second_end_time_ += 1s) {
+    if (second_end_time_ <= resume_deadline_) continue;
     ++unflushed_.observed_seconds;
     if (is_second_smooth_ && second_end_time_ <= stale_time_) ++unflushed_.smooth_seconds;
     is_second_smooth_ = true;
   }
-  if (now > stale_time_) is_second_smooth_ = false;
+  if (time > stale_time_) is_second_smooth_ = false;
 }
 
 }  // namespace vuora

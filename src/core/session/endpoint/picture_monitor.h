@@ -5,10 +5,16 @@
 namespace vuora {
 
 /// Counts a client's frame outcomes and smooth seconds for its ledger records.
-/// A second is smooth if the picture on screen was never more than 150 ms old, beyond the one-way delay.
+/// A picture ages from the capture of a newer one, and a second is smooth if that age stays within kSmoothPictureAge
+/// beyond the one-way delay. A second is counted only once the client knows whether the screen changed in it.
+/// Nothing is counted from a suspension of the client's process until it shows a frame again.
 class PictureMonitor {
  public:
   void record_outcome(const FrameOutcome& outcome, Duration one_way_delay, Timestamp now);
+  /// The primary has answered and has the desktop, so the client would learn of a change of the screen.
+  void record_contact(Timestamp now);
+  /// Call at least once a second while the process runs.
+  void record_activity(Timestamp now);
   /// Adds the counts since the previous call to `record`.
   void flush_counts(ClientRecord& record, Timestamp now);
 
@@ -16,13 +22,19 @@ class PictureMonitor {
   [[nodiscard]] const SessionStatistics& get_statistics() const { return statistics_; }
 
  private:
-  void advance_time(Timestamp now);
+  void count_seconds_until(Timestamp time);
 
   SessionStatistics statistics_;
   ClientRecord unflushed_;
-  Timestamp second_end_time_ = kNever;  // Seconds count from the first frame shown.
-  Timestamp stale_time_ = kNever;       // When the picture on screen becomes too old.
+  Timestamp second_end_time_ = kNever;  // Seconds count from the first frame that is shown or late.
   bool is_second_smooth_ = true;
+  // Capture times include the one-way delay.
+  Timestamp known_capture_time_ = Timestamp::min();  // Every frame captured before this has an outcome.
+  Timestamp stale_time_ = kNever;                    // When the picture becomes too old. kNever while it is current.
+  Timestamp contact_start_time_;                     // Of the current uninterrupted contact.
+  Timestamp last_contact_time_ = Timestamp::min();
+  std::optional<Timestamp> activity_time_;
+  Timestamp resume_deadline_ = Timestamp::min();  // Until then, losses are the result of a suspension.
 };
 
 }  // namespace vuora

@@ -15,30 +15,49 @@ ClockOffset::Sample create_sample(Timestamp send_time, Duration upstream_delay, 
   return {send_time, gateway_time, gateway_time, send_time + upstream_delay + downstream_delay};
 }
 
-TEST(ClockOffsetTest, DoesNotUnderestimateAgeBehindQueueThatNeverEmpties) {
-  ClockOffset clock;
-  Timestamp now;
-  for (int index = 0; index < 100; ++index, now += 100ms) {
-    clock.add_sample(create_sample(now, 10ms, 200ms + 5ms * (index % 10), kOffset));
+/// Adds a sample every 100 ms from `now` for `duration`, and returns the downstream propagation delay that results.
+Duration sample_path(ClockOffset& clock, Timestamp& now, Duration duration, Duration upstream_delay,
+                     Duration downstream_delay) {
+  for (const Timestamp end_time = now + duration; now < end_time; now += 100ms) {
+    clock.add_sample(create_sample(now, upstream_delay, downstream_delay, kOffset));
   }
-
-  EXPECT_GE(clock.estimate_gateway_time(now), now + kOffset);
-  EXPECT_LE(clock.estimate_gateway_time(now), now + kOffset + 10ms);
+  return now + kOffset - clock.get_unqueued_send_time(now);
 }
 
-TEST(ClockOffsetTest, DoesNotUnderestimateAgeBehindLongConstantQueue) {
-  ClockOffset clock;
-  clock.add_sample(create_sample(Timestamp{}, 5ms, 200ms, kOffset));
-
-  EXPECT_GE(clock.estimate_gateway_time(Timestamp{}), Timestamp{kOffset});
-}
-
-TEST(ClockOffsetTest, DoesNotUnderestimateAgeAfterDelayRoseDuringFirstSample) {
+TEST(ClockOffsetTest, FindsDownstreamPropagationDelayOfAsymmetricPath) {
   ClockOffset clock;
   Timestamp now;
-  for (int index = 0; index < 20; ++index, now += 100ms) {
-    clock.add_sample(create_sample(now, index == 0 ? 5ms : 35ms, 35ms, kOffset));
-    EXPECT_GE(clock.estimate_gateway_time(now), now + kOffset);
+  EXPECT_EQ(sample_path(clock, now, 100ms, 20ms, 300ms), 300ms);
+}
+
+TEST(ClockOffsetTest, NeverCountsLastingQueueAsPropagation) {
+  ClockOffset clock;
+  Timestamp now;
+  EXPECT_EQ(sample_path(clock, now, 100ms, 10ms, 10ms), 10ms);
+  EXPECT_EQ(sample_path(clock, now, 1h, 10ms, 310ms), 10ms);
+  EXPECT_EQ(sample_path(clock, now, 1h, 310ms, 10ms), 10ms);
+  EXPECT_EQ(sample_path(clock, now, 900ms, 200ms, 200ms), 10ms);
+}
+
+TEST(ClockOffsetTest, FollowsRouteChanges) {
+  ClockOffset clock;
+  Timestamp now;
+  EXPECT_EQ(sample_path(clock, now, 5s, 10ms, 10ms), 10ms);
+  EXPECT_EQ(sample_path(clock, now, 1100ms, 300ms, 300ms), 300ms);
+  EXPECT_EQ(clock.get_min_round_trip(), 600ms);
+  EXPECT_EQ(sample_path(clock, now, 100ms, 20ms, 20ms), 20ms);
+  EXPECT_EQ(clock.get_min_round_trip(), 40ms);
+}
+
+TEST(ClockOffsetTest, FollowsSlewInEitherDirection) {
+  for (const int slew_ppm : {-83'333, 83'333}) {
+    ClockOffset clock;
+    for (Timestamp now; now < Timestamp{5s}; now += 100ms) {
+      const Duration offset = kOffset + now.time_since_epoch() * slew_ppm / 1'000'000;
+      clock.add_sample(create_sample(now, 300ms, 300ms, offset));
+      ASSERT_EQ(clock.get_unqueued_send_time(now), now + offset - 300ms);
+      ASSERT_EQ(clock.get_earliest_gateway_time(now), now + offset - 300ms);
+    }
   }
 }
 
@@ -51,7 +70,7 @@ TEST(ClockOffsetTest, KeepsValidAndTightBoundsUnderDrift) {
       const Duration offset = kOffset + now.time_since_epoch() * drift_ppm / 1'000'000;
       clock.add_sample(create_sample(now, draw_delay(), draw_delay(), offset));
       ASSERT_LE(clock.get_earliest_gateway_time(now), now + offset);
-      ASSERT_LT(std::chrono::abs(clock.estimate_gateway_time(now) - (now + offset)), 2ms);
+      ASSERT_LT(std::chrono::abs(clock.get_unqueued_send_time(now) - (now + offset - 1ms)), 2ms);
     }
   }
 }
@@ -68,7 +87,7 @@ TEST(ClockOffsetTest, RecoversFromSuspendWithOneSample) {
   clock.add_sample(create_sample(Timestamp{}, 10ms, 10ms, kOffset));
   clock.add_sample(create_sample(Timestamp{100ms}, 10ms, 10ms, kOffset + 4s));
 
-  EXPECT_EQ(clock.estimate_gateway_time(Timestamp{}), Timestamp{kOffset + 4s});
+  EXPECT_EQ(clock.get_unqueued_send_time(Timestamp{}), Timestamp{kOffset + 4s - 10ms});
 }
 
 }  // namespace

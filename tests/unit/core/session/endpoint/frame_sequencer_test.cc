@@ -28,13 +28,15 @@ class FrameSequencerTest : public testing::Test, public FrameSequencer::Observer
   void add_frame(FrameIndex index, std::uint32_t reference_distance, Duration age = 10ms) {
     PooledBuffer storage = pool_.copy_bytes(view_as_bytes("frame"));
     const ByteView payload = storage.get_bytes();
-    sequencer_.add_frame({{index, reference_distance, now_ - age}, std::move(storage), payload}, now_);
+    sequencer_.add_frame({{index, reference_distance, now_ - age}, std::move(storage), payload, propagation_delay_},
+                         now_);
   }
 
   BufferPool pool_;
   FrameSequencer sequencer_{std::nullopt, *this};
   Timestamp now_{1s};
   Timestamp reordering_deadline_;
+  Duration propagation_delay_{};
   std::vector<std::string_view> outcomes_;
 };
 
@@ -64,6 +66,23 @@ TEST_F(FrameSequencerTest, DecodesLateFrameSoThatItsDependentIsShown) {
   add_frame(1, 1, 240ms);
 
   EXPECT_THAT(outcomes_, ElementsAre("late", "shown"));
+}
+
+TEST_F(FrameSequencerTest, ExcludesPropagationDelayFromDeadline) {
+  propagation_delay_ = 300ms;
+  add_frame(0, 0, 540ms);
+  add_frame(1, 1, 550ms);
+
+  EXPECT_THAT(outcomes_, ElementsAre("shown", "late"));
+}
+
+TEST_F(FrameSequencerTest, ReportsLateFrameUntilNewerOneIsShown) {
+  add_frame(0, 0, 250ms);
+  sequencer_.add_notice({1, 1, LossReason::encoder_skipped}, now_);
+  EXPECT_EQ(sequencer_.get_status().newest_late_index, 0);
+
+  add_frame(2, 2);
+  EXPECT_EQ(sequencer_.get_status().newest_late_index, std::nullopt);
 }
 
 TEST_F(FrameSequencerTest, ReportsNoDecodedFrameUntilKeyframeIsShown) {

@@ -40,6 +40,7 @@ class InputTest : public testing::Test {
   }
 
   void send_batch(const InputBatch& batch) {
+    ++batch_count_;
     ByteVector bytes;
     encode_value(batch, bytes);
     ASSERT_LT(bytes.size(), kMaxMessagePayloadSize);
@@ -60,6 +61,7 @@ class InputTest : public testing::Test {
   InputSender sender_{client_};
   Timestamp now_;
   Duration delay_ = 10ms;
+  int batch_count_ = 0;
   unsigned loss_percent_ = 0;
   std::mt19937 generator_{1};
   std::multimap<Timestamp, std::function<void()>> deliveries_;
@@ -122,6 +124,34 @@ TEST_F(InputTest, ReportsEventsInTransitToRestartedDesktop) {
 
   EXPECT_THAT(desktop_.inputs, ElementsAre("reset", "fresh"));
   EXPECT_THAT(client_.unconfirmed_indexes, ElementsAre(0));
+}
+
+TEST_F(InputTest, DeliversEveryAcceptedEventOfLargePasteAndTheNextKeystroke) {
+  delay_ = 400ms;
+  sender_.restart_transmission(2 * delay_);
+  std::vector<std::string> expected_events;
+  for (int index = 0; index < 2'048; ++index) {
+    std::string event = std::to_string(index);
+    event.resize(kMaxApplicationMessageSize);
+    if (sender_.queue_event(view_as_bytes(event), now_)) expected_events.push_back(event);
+  }
+  send_event(expected_events.emplace_back("key"));
+  run_for(8s);
+
+  EXPECT_LT(expected_events.size(), 100);
+  EXPECT_EQ(desktop_.inputs, expected_events);
+  EXPECT_THAT(client_.unconfirmed_indexes, IsEmpty());
+}
+
+TEST_F(InputTest, BatchesEventsOfFastMouse) {
+  for (int index = 0; index < 1'000; ++index) {
+    send_event("move");
+    run_for(1ms);
+  }
+  run_for(25ms);
+
+  EXPECT_EQ(desktop_.inputs.size(), 1'000);
+  EXPECT_LE(batch_count_, 132);
 }
 
 TEST_F(InputTest, RefusesEventsBeyondTheQueueLimit) {
