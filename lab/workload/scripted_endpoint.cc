@@ -8,8 +8,7 @@ ScriptedEndpoint::ScriptedEndpoint(const SessionScript& script, TableWriter<Mess
     : start_time_(script.config.start_time),
       join_time_(script.get_join_time()),
       close_time_(script.get_close_time()),
-      clock_(start_time_, script.config.role == Role::client ? script.get_group().clock_offset : Duration{},
-             script.config.clock_drift_ppm),
+      clock_(script.create_clock()),
       script_(script),
       messages_(script.scenario, script.plan, script.config.role, script.resume_point.next_message_indexes,
                 message_writer) {}

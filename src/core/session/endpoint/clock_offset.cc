@@ -10,7 +10,7 @@ constexpr int kDriftDivisor = 5'000;
 // A smaller increase of the one-way delay may be jitter. It costs only this much of a frame's deadline.
 constexpr Duration kMinRouteIncrease = 30ms;
 // A session's own queues drain sooner. The count excludes two delayed samples on either side of an outage.
-constexpr Duration kRouteConfirmationTime = 1s;
+constexpr Duration kRouteConfirmationTime = 700ms;
 constexpr int kRouteConfirmationCount = 4;
 
 }  // namespace

@@ -36,14 +36,14 @@ TEST(ClockOffsetTest, NeverCountsLastingQueueAsPropagation) {
   EXPECT_EQ(sample_path(clock, now, 100ms, 10ms, 10ms), 10ms);
   EXPECT_EQ(sample_path(clock, now, 1h, 10ms, 310ms), 10ms);
   EXPECT_EQ(sample_path(clock, now, 1h, 310ms, 10ms), 10ms);
-  EXPECT_EQ(sample_path(clock, now, 900ms, 200ms, 200ms), 10ms);
+  EXPECT_EQ(sample_path(clock, now, 600ms, 200ms, 200ms), 10ms);
 }
 
 TEST(ClockOffsetTest, FollowsRouteChanges) {
   ClockOffset clock;
   Timestamp now;
   EXPECT_EQ(sample_path(clock, now, 5s, 10ms, 10ms), 10ms);
-  EXPECT_EQ(sample_path(clock, now, 1100ms, 300ms, 300ms), 300ms);
+  EXPECT_EQ(sample_path(clock, now, 800ms, 300ms, 300ms), 300ms);
   EXPECT_EQ(clock.get_min_round_trip(), 600ms);
   EXPECT_EQ(sample_path(clock, now, 100ms, 20ms, 20ms), 20ms);
   EXPECT_EQ(clock.get_min_round_trip(), 40ms);
