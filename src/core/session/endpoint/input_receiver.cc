@@ -10,8 +10,20 @@ void InputReceiver::handle_batch(const InputBatch& batch, Timestamp now) {
   // The events that the client abandoned may include a key release.
   if (next_index_ && *next_index_ < batch.base_index) observer_.handle_input_reset(now);
   std::uint64_t next_index = std::max(next_index_.value_or(0), batch.base_index);
-  for (; next_index >= batch.first_index && next_index - batch.first_index < batch.events.size(); ++next_index) {
-    observer_.handle_input(batch.events[next_index - batch.first_index], now);
+  for (std::uint64_t index = batch.first_index; const ByteView event : batch.events) {
+    if (index == next_index) {
+      ++next_index;
+      observer_.handle_input(event, now);
+    } else if (index > next_index && reordered_events_.size() < kMaxReorderedEventCount) {
+      reordered_events_.try_emplace(index, event.begin(), event.end());
+    }
+    ++index;
+  }
+  while (!reordered_events_.empty() && reordered_events_.begin()->first <= next_index) {
+    const auto event = reordered_events_.extract(reordered_events_.begin());
+    if (event.key() < next_index) continue;
+    ++next_index;
+    observer_.handle_input(event.mapped(), now);
   }
   next_index_ = next_index;
   acknowledgment_time_ = std::max(now, earliest_acknowledgment_time_);
@@ -25,6 +37,7 @@ void InputReceiver::record_contact(Timestamp time, Timestamp now) {
 void InputReceiver::reset_stream(Timestamp now) {
   ++stream_id_;
   next_index_.reset();
+  reordered_events_.clear();
   contact_time_.reset();
   acknowledgment_time_ = kNever;
   observer_.handle_input_reset(now);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/session/endpoint/desktop_session.h"
 #include "core/session/endpoint/peer_messages.h"
 
@@ -24,11 +26,14 @@ class InputReceiver {
   [[nodiscard]] std::optional<InputAcknowledgment> handle_timeout(Timestamp now);
 
  private:
+  static constexpr std::size_t kMaxReorderedEventCount = 1'024;
+
   void expire_stream(Timestamp now);
 
   DesktopObserver& observer_;
   InputStreamId stream_id_;
   std::optional<std::uint64_t> next_index_;
+  std::map<std::uint64_t, ByteVector> reordered_events_;  // Received before `next_index_`.
   std::optional<Timestamp> contact_time_;
   Timestamp acknowledgment_time_ = kNever;
   Timestamp earliest_acknowledgment_time_ = Timestamp::min();

@@ -132,7 +132,7 @@ TEST_F(InputTest, DeliversEveryAcceptedEventOfLargePasteAndTheNextKeystroke) {
   std::vector<std::string> expected_events;
   for (int index = 0; index < 2'048; ++index) {
     std::string event = std::to_string(index);
-    event.resize(kMaxApplicationMessageSize);
+    event.resize(kMaxApplicationMessageSize, 'x');
     if (sender_.queue_event(view_as_bytes(event), now_)) expected_events.push_back(event);
   }
   send_event(expected_events.emplace_back("key"));
