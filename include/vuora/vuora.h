@@ -18,7 +18,13 @@
 extern "C" {
 #endif
 
+#ifndef _WIN32
 #define VUORA_API __attribute__((visibility("default")))
+#elif defined(VUORA_BUILDING_LIBRARY)
+#define VUORA_API __declspec(dllexport)
+#else
+#define VUORA_API __declspec(dllimport)
+#endif
 
 #define VUORA_MAX_FRAME_SIZE 4000000
 /** The largest cursor update, input event or audio message. */
@@ -61,8 +67,8 @@ typedef struct vuora_session_config {
   void (*handle_audio)(void* user_data, uint64_t index, const uint8_t* data, size_t size);
   /**
    * A 32 KiB file that keeps the ledger's counts if this process crashes together with a gateway's host. It holds no
-   * secret. NULL selects one in $XDG_STATE_HOME/vuora or ~/.local/state/vuora, which a restart with the same session,
-   * account and gateway_addresses finds again.
+   * secret. NULL selects one in $XDG_STATE_HOME/vuora or ~/.local/state/vuora (%LOCALAPPDATA%/vuora on Windows), which
+   * a restart with the same session, account and gateway_addresses finds again.
    */
   const char* state_file;
 } vuora_session_config;

@@ -2,7 +2,7 @@
 
 #include "core/base/prefetch.h"
 
-#ifdef __x86_64__
+#if defined(__x86_64__) && defined(__linux__)
 
 // The header aligns gcm_key_data, as its assembly code requires, only if LINUX is defined.
 #define LINUX

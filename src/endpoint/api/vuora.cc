@@ -23,7 +23,12 @@ struct vuora_session {  // NOLINT(readability-identifier-naming): the C API name
 
 namespace {
 
-thread_local std::string last_error;
+/// Has no destructor, because mingw-w64 would run it after freeing the thread's storage.
+thread_local std::array<char, 1'024> last_error{};
+
+void set_last_error(std::string_view message) {
+  last_error[message.copy(last_error.data(), last_error.size() - 1)] = '\0';
+}
 
 struct StatusError : std::runtime_error {
   StatusError(vuora_status error_status, const char* message) : std::runtime_error(message), status(error_status) {}
@@ -36,7 +41,7 @@ vuora_status convert_exceptions(const auto& function) noexcept {
     function();
     return VUORA_OK;
   } catch (const std::exception& error) {
-    last_error = error.what();
+    set_last_error(error.what());
     if (const auto* status_error = dynamic_cast<const StatusError*>(&error)) return status_error->status;
     return dynamic_cast<const InputError*>(&error) != nullptr ? VUORA_ERROR_INVALID_ARGUMENT : VUORA_ERROR_SYSTEM;
   }
@@ -119,14 +124,19 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
     auto observer = std::make_unique<Observer>(*require_pointer(config, "config"),
                                                [session] { read_statistics(*session, session->final_statistics); });
     EndpointLoop& loop = session->thread.get_loop();
-    loop.add_endpoint([&](EndpointIo& io, Timestamp now) {
-      auto endpoint = create_endpoint(io, loop.get_pool(), *observer, now);
-      session->endpoint = endpoint.get();
-      return endpoint;
-    });
+    LinkOptions options;
+    // A desktop shares a network with the gateways, whatever proxy its host uses for the Internet.
+    if constexpr (std::same_as<Observer, ClientCallbackObserver>) options.proxy = read_proxy_environment();
+    loop.add_endpoint(
+        [&](EndpointIo& io, Timestamp now) {
+          auto endpoint = create_endpoint(io, loop.get_pool(), *observer, now);
+          session->endpoint = endpoint.get();
+          return endpoint;
+        },
+        options);
     session->observer = std::move(observer);
     session->thread.start_thread([session](const std::string& message) {
-      last_error = message;
+      set_last_error(message);
       session->observer->handle_session_event({.state = SessionState::closed, .cause = "system_error"}, {});
     });
     std::ignore = owner.release();
@@ -141,7 +151,7 @@ const char* vuora_get_version() { return VUORA_VERSION; }
 
 int64_t vuora_get_time_ns() { return get_monotonic_time().time_since_epoch().count(); }
 
-const char* vuora_get_last_error() { return last_error.c_str(); }
+const char* vuora_get_last_error() { return last_error.data(); }
 
 vuora_status vuora_open_desktop(const vuora_desktop_config* config, vuora_session** session) {
   return open_session<DesktopCallbackObserver>(
