@@ -11,7 +11,7 @@ namespace vuora {
 namespace {
 
 /// What one host tells the others.
-struct HostAddresses {
+struct AdvertisedAddresses {
   struct Gateway {
     GatewayAddresses addresses;
     std::string peer_address;
@@ -66,7 +66,7 @@ AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, 
                    .control_addresses = std::vector<ControlAddresses>(gateway_count)};
   RelayConfig& relay = plan.run.relay;
   const SocketAddress trunk_bind_address = get_shared_bind_address(options, ports.allocate_address().port);
-  HostAddresses local{.trunk_address = format_advertised_address(options, trunk_bind_address)};
+  AdvertisedAddresses local{.trunk_address = format_advertised_address(options, trunk_bind_address)};
 
   const std::set<GatewayId> relayed_gateways = find_relayed_gateways(scenario);
   for (GatewayId gateway = 0; gateway < gateway_count; ++gateway) {
@@ -85,7 +85,7 @@ AddressPlan plan_addresses(const Scenario& scenario, const RunOptions& options, 
          format_advertised_address(options, control.peer_bind_address)});
   }
 
-  for (const HostAddresses& host : hosts.exchange_values(local)) {
+  for (const AdvertisedAddresses& host : hosts.exchange_values(local)) {
     if (options.hosts.size() > 1) relay.trunk_addresses.push_back(resolve_address(host.trunk_address));
     for (const auto& [addresses, peer_address] : host.gateways) {
       plan.run.gateways.at(addresses.gateway_id) = addresses;
