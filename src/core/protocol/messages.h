@@ -11,6 +11,7 @@
 #include "core/base/bytes.h"
 #include "core/protocol/flow_control.h"
 #include "core/protocol/forwarded_messages.h"
+#include "core/protocol/heartbeat.h"
 #include "core/protocol/rate_messages.h"
 #include "core/protocol/signed_checkpoint.h"
 
@@ -86,16 +87,51 @@ struct Close {
 
 // Desktop and gateway.
 
-/// A standby answers at once with SessionUpdate. A primary sends one at least every kCheckpointInterval.
+/// The time over which stalls and losses make a gray failure.
+inline constexpr Duration kHealthWindow = 2s;
+
+/// Travels with each frame. A desktop that sends no frame answers each SessionUpdate with one.
 struct DesktopHeartbeat {
   Timestamp desktop_time;
   std::uint64_t checkpoint_version = 0;  // Of the newest checkpoint received for the attached client's connection.
   bool has_standby = false;
+  ShortDuration max_echo_delay;  // The gateway sends a SessionUpdate within this time.
+  /// For how much longer than another gateway's this stream stalled within kHealthWindow, without its longest stall.
+  ShortDuration stall_duration;
 };
 
 /// Followed in the same record by the frame's body.
 struct FrameHeader {
   DesktopHeartbeat heartbeat;
+};
+
+/// Asks the desktop to move the session, if another gateway grants a reservation.
+struct MoveRequest {
+  MoveCause cause = MoveCause::drain;
+  WireRate share;  // The session's recent fair share of the uplink.
+  WireRate offered_rate;
+  bool permits_search = false;  // Whether the desktop may dial further gateways after its standby has refused.
+};
+
+/// A desktop acts on a balancing MoveRequest for this long, and asks each gateway once in that time.
+inline constexpr Duration kDestinationSearchTimeout = 2s;
+
+/// Returns whether a move for `cause` is made only for a larger share of an uplink.
+[[nodiscard]] constexpr bool is_balancing_move(MoveCause cause) {
+  return cause == MoveCause::overload || cause == MoveCause::rebalance;
+}
+
+/// Asks a standby to keep a session slot for a planned move, while the primary still streams.
+struct ReservationRequest {
+  MoveRequest move;
+};
+
+inline constexpr Duration kReservationLifetime = 1s;
+/// The transmission time of the keyframe of a planned move, which is most of the gap in the picture.
+inline constexpr Duration kMoveKeyframeDuration = 60ms;
+
+struct ReservationAnswer {
+  std::optional<PayloadBytes> keyframe_budget;  // For the first frame. Unset if the gateway refuses.
 };
 
 /// Makes this gateway the primary. It answers with a SessionUpdate whose `answered_epoch` is `epoch`.
@@ -107,6 +143,7 @@ struct Activate {
   EncoderCapabilities encoder;
   PayloadBytes last_keyframe_size;  // Of the last granted keyframe; 0 if there was none.
   PathEstimate path;
+  bool is_keyframe_next = false;  // The frame at `first_frame_index` follows at once, and needs no grant.
 };
 
 /// Closes a client connection, such as that of a device that a newer one replaced.
@@ -119,18 +156,22 @@ struct DetachClient {
 struct AttachedClient {
   std::uint64_t instance_id = 0;
   Duration instance_age{};
-  Duration silence{};  // Since its last ClientStatus.
+  Duration silence{};      // Since its last ClientStatus.
+  bool is_silent = false;  // The silence is longer than the loss of a few heartbeats explains.
+  ShortDuration round_trip;
   Epoch highest_epoch = 0;
   std::optional<FrameIndex> next_frame_index;
   PathEstimate path;
   GatewayRecord checkpoint;  // `identity.epoch` is nonzero exactly when this gateway is the primary.
 };
 
+/// A change of a ledger record reaches the desktop within this time.
 inline constexpr Duration kCheckpointInterval = 75ms;
 
 /// The heartbeat echo, ledger checkpoint and rate target. Also sent after Welcome and when the client changes.
 struct SessionUpdate {
   std::optional<Timestamp> echoed_desktop_time;
+  Duration hold_time{};  // From the arrival of that heartbeat until `gateway_time`.
   Timestamp gateway_time;
   Availability availability = Availability::available;
   Epoch answered_epoch = 0;  // Of the last Activate. It was refused unless the checkpoint has this epoch.
@@ -147,16 +188,12 @@ struct FinalCheckpoint {
   GatewayRecord record;
 };
 
-/// Asks the desktop to move the session. An `overload` move needs a destination that is `available`.
-struct MoveRequest {
-  MoveCause cause = MoveCause::drain;
-};
-
-using DesktopToGateway = std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat,
-                                      FrameHeader, CursorUpdate, LossNotice, Activate, DetachClient>;
+using DesktopToGateway =
+    std::variant<Hello, Close, TokenRenewal, LedgerHandover, PeerMessage, DesktopHeartbeat, FrameHeader, CursorUpdate,
+                 LossNotice, Activate, DetachClient, ReservationRequest, FrameOffer>;
 using GatewayToDesktop =
     std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, SessionUpdate, FinalCheckpoint, KeyframeGrant,
-                 LossNotice, MoveRequest, HelloRequest, TokenRenewal>;
+                 LossNotice, MoveRequest, HelloRequest, TokenRenewal, ReservationAnswer, FrameRequest>;
 
 // Client and gateway.
 
@@ -171,11 +208,11 @@ struct ClientStatus {
   /// Set while the newest frame with a payload was decoded but not shown.
   std::optional<FrameIndex> newest_late_index;
   std::uint64_t next_cursor_index = 0;  // One past the newest CursorUpdate received on this connection.
-  bool is_echo_overdue = false;         // A primary echoes this status at once, as a standby does.
+  std::optional<EchoRequest> echo_request;
 };
 
-/// A standby echoes each ClientStatus. A primary echoes one every kEchoInterval, and repeats the echo more often
-/// until `ClientStatus::highest_epoch` confirms the activation. It sends no frame before that.
+/// Answers the newest EchoRequest. A new primary repeats it until `ClientStatus::highest_epoch` confirms the
+/// activation.
 struct ClientEcho {
   Timestamp echoed_client_time;
   Timestamp receive_time;  // When that ClientStatus arrived, on the gateway's clock.
@@ -183,9 +220,13 @@ struct ClientEcho {
   Epoch epoch = 0;
   FrameIndex first_frame_index = 0;  // From Activate.
   bool is_desktop_attached = false;
+  bool is_degraded = false;
+  std::uint32_t request_count = 0;  // From the EchoRequest.
+  std::uint32_t lost_request_count = 0;
+  std::uint32_t echo_count = 0;  // On this connection, including this echo.
+  /// Unless 0, the client requests echoes from all its gateways at this interval, and reports a LossComparison.
+  ShortDuration comparison_interval;
 };
-
-inline constexpr Duration kEchoInterval = 100ms;
 
 /// The client holds a SignedCheckpoint that counts this many datagrams as sent.
 struct CheckpointReceipt {

@@ -16,6 +16,12 @@ constexpr Duration kMinBackoffCut = 1s;
 constexpr Duration kReorderTimeout = 20ms;
 // A frame's notice reaches the socket within this time of the overflow that lost it. It may be read much later.
 constexpr Duration kOverflowAttributionTime = 600ms;
+// An echo request that is due within this fraction of its interval goes with a status that is sent anyway.
+constexpr int kRequestSlackDivisor = 8;
+// On a long path, the first datagram follows the Hello by this time, without waiting a round trip for the Welcome.
+constexpr Duration kFirstDatagramDelay = 10ms;
+// The activation's echo is repeated about once for each frame.
+constexpr std::size_t kMaxEarlyFrameCount = 64;
 
 }  // namespace
 
@@ -61,6 +67,19 @@ void ClientLink::handle_stream_failure(Timestamp now) {
   if (may_receive) set_closing(now + kReorderTimeout);
 }
 
+void ClientLink::set_epoch(Epoch epoch) {
+  record_.identity.epoch = epoch;
+  request_time_ = Timestamp::min();
+  for (PooledBuffer& body : std::exchange(early_frame_bodies_, {})) delivery_.frame_bodies.push_back(std::move(body));
+}
+
+void ClientLink::record_gateway_health(const ClientEcho& echo) {
+  is_degraded_ = echo.is_degraded;
+  const Duration interval = echo.comparison_interval.to_duration();
+  requested_comparison_interval_ = interval > 0ns ? std::optional(interval) : std::nullopt;
+  losses_.record_echo(echo, comparison_interval_ && !is_tunnelled());
+}
+
 void ClientLink::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
   is_desktop_attached_ = is_attached;
   if (is_attached) {
@@ -103,7 +122,18 @@ LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) co
 
 void ClientLink::release_frames_before(FrameIndex index) { receiver_->release_frames_before(index); }
 
+Timestamp ClientLink::get_heartbeat_time() const {
+  if (!comparison_interval_ || request_time_ == Timestamp::min()) return request_time_ + get_heartbeat_interval();
+  const Duration interval = *comparison_interval_;
+  const Duration phase = (request_time_.time_since_epoch() % interval + interval) % interval;
+  return request_time_ + std::min(interval - phase, get_heartbeat_interval());
+}
+
 Timestamp ClientLink::get_feedback_time() const {
+  if (get_phase() == LinkPhase::dialling && has_sent_hello() &&
+      get_hello_time() - get_parameters().dial_time > 2 * kLongRoundTrip) {
+    return std::max(receiver_->get_feedback_time(), get_hello_time() + kFirstDatagramDelay);
+  }
   return is_established() || get_phase() == LinkPhase::closing ? receiver_->get_feedback_time() : kNever;
 }
 
@@ -112,14 +142,22 @@ void ClientLink::queue_peer_message(PeerChannel channel, const ClientToDesktop& 
 }
 
 void ClientLink::send_status(ClientStatus status, Timestamp now) {
-  EchoMonitor& echoes = get_echoes();
-  echoes.record_heartbeat(now);
   status.client_time = now;
   status.next_cursor_index = next_cursor_index_;
-  status.is_echo_overdue = echoes.is_overdue();
+  const Duration slack = comparison_interval_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
+  if (get_phase() != LinkPhase::dialling && now + slack >= get_heartbeat_time())
+    status.echo_request = create_echo_request(now);
   queue_message(status);
   receiver_->send_feedback(outgoing_messages_, now);
   outgoing_messages_.clear();
+}
+
+EchoRequest ClientLink::create_echo_request(Timestamp now) {
+  request_time_ = now;
+  get_echoes().record_heartbeat({}, now);
+  return {.request_count = ++request_count_,
+          .round_trip = ShortDuration::from_duration(get_echoes().get_round_trip()),
+          .comparison = requested_comparison_interval_ ? std::optional(losses_.get_comparison()) : std::nullopt};
 }
 
 bool ClientLink::accept_cursor(const CursorUpdate& update) {
@@ -157,7 +195,11 @@ void ClientLink::send_reliable_message(const ClientToDesktop& message) {
 }
 
 void ClientLink::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
-  delivery_.frame_bodies.push_back(std::move(body));
+  if (get_epoch() != 0) {
+    delivery_.frame_bodies.push_back(std::move(body));
+  } else if (early_frame_bodies_.size() < kMaxEarlyFrameCount) {
+    early_frame_bodies_.push_back(std::move(body));
+  }
 }
 
 void ClientLink::handle_messages(ByteView encoded_messages, Timestamp /*arrival_time*/, Timestamp /*now*/) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/session/endpoint/echo_loss_counter.h"
 #include "core/session/endpoint/gateway_link.h"
 #include "core/session/endpoint/peer_messages.h"
 #include "core/transport/path_receiver.h"
@@ -31,7 +32,20 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
 
   [[nodiscard]] ConnectionId get_connection_id() const { return get_welcomed_connection_id(); }
   [[nodiscard]] Epoch get_epoch() const { return record_.identity.epoch; }
-  void set_epoch(Epoch epoch) { record_.identity.epoch = epoch; }
+  /// Adds the frames that overtook the activation's echo to the current Delivery.
+  void set_epoch(Epoch epoch);
+  /// Call for each echo, also a repeated one.
+  void record_gateway_health(const ClientEcho& echo);
+  [[nodiscard]] bool is_degraded() const { return is_degraded_; }
+  /// Returns the interval at which the gateway asks for a comparison with another gateway, if it does.
+  [[nodiscard]] std::optional<Duration> get_requested_comparison_interval() const {
+    return requested_comparison_interval_;
+  }
+  /// Replaces the heartbeat interval. Links with the same interval request their echoes at the same instants.
+  void set_comparison_interval(std::optional<Duration> interval) { comparison_interval_ = interval; }
+  void compare_losses(const ClientLink& reference) {
+    losses_.compare_losses(reference.losses_, reference.get_connection_id());
+  }
   /// Call for each new echo. `unanswered_time` is the silence that it ended.
   void set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now);
   /// Returns for how long the stream may have delivered nothing. Echoes resume as soon as a cut ends, but the stream
@@ -55,6 +69,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   void release_frames_before(FrameIndex index);
 
   [[nodiscard]] Timestamp get_feedback_time() const;
+  [[nodiscard]] Timestamp get_heartbeat_time() const;
   /// Adds `message` to the datagram that the next send_status writes.
   void queue_message(const ClientDatagramMessage& message) { encode_value(message, outgoing_messages_); }
   void queue_peer_message(PeerChannel channel, const ClientToDesktop& message);
@@ -80,9 +95,17 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   void handle_messages(ByteView encoded_messages, Timestamp arrival_time, Timestamp now) override;
   void send_datagram(ByteView datagram, bool is_tunnelled) override;
   [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] EchoRequest create_echo_request(Timestamp now);
 
   std::unique_ptr<PathReceiver> receiver_;
   Delivery delivery_;
+  std::vector<PooledBuffer> early_frame_bodies_;
+  Timestamp request_time_ = Timestamp::min();
+  std::uint32_t request_count_ = 0;
+  EchoLossCounter losses_;
+  std::optional<Duration> requested_comparison_interval_;
+  std::optional<Duration> comparison_interval_;
+  bool is_degraded_ = false;
   ByteVector outgoing_messages_;
   Encoder peer_encoder_;
   ClientRecord record_;

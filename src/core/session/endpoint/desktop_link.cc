@@ -5,10 +5,13 @@
 namespace vuora {
 namespace {
 
-// A standby's client may lose a heartbeat and several probes within this time.
-constexpr Duration kMaxClientSilence = 500ms;
+// The next frame of a 60 fps stream acknowledges a checkpoint within this time, which saves a message.
+constexpr Duration kMinAcknowledgmentInterval = 20ms;
+// The update that follows each echo to the client comes within this time beyond the heartbeat interval, and so serves
+// both ends.
+constexpr Duration kSharedUpdateSlack = 50ms;
 // The client repeats its report with each heartbeat, so the report lapses soon after the connection recovers.
-constexpr Duration kFailureReportLifetime = 450ms;
+constexpr Duration kFailureReportLifetime = 550ms;
 // Beyond this backlog, frames wait in the desktop, where they can expire.
 constexpr std::size_t kMaxUnsentSize = 128'000;
 
@@ -23,7 +26,8 @@ DesktopLink::DesktopLink(LinkParameters parameters) : GatewayLink(std::move(para
   if (!get_parameters().is_retry) usable_time_ = get_parameters().dial_time;
 }
 
-std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& update) {
+std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& update, Timestamp now) {
+  acknowledgment_time_ = std::max(now, last_heartbeat_time_ + kMinAcknowledgmentInterval);
   availability_ = update.availability;
   std::optional<GatewayRecord> last_checkpoint;
   if (attachment_ && !(update.client && has_connection(update.client->checkpoint.identity.connection_id))) {
@@ -52,12 +56,12 @@ bool DesktopLink::has_connection(ConnectionId connection_id) const {
   return attachment_ && attachment_->get_connection_id() == connection_id;
 }
 
-bool DesktopLink::has_room() const {
-  return availability_ == Availability::available || availability_ == Availability::congested;
+bool DesktopLink::has_session_slot() const {
+  return availability_ != Availability::draining && (availability_ != Availability::full || reservation_.is_open());
 }
 
 bool DesktopLink::reaches_peer() const {
-  return is_responsive() && attachment_ && !attachment_->is_replaced && attachment_->client.silence < kMaxClientSilence;
+  return is_responsive() && attachment_ && !attachment_->is_replaced && !attachment_->client.is_silent;
 }
 
 bool DesktopLink::is_reported_failed(Timestamp now) const {
@@ -65,12 +69,13 @@ bool DesktopLink::is_reported_failed(Timestamp now) const {
 }
 
 bool DesktopLink::is_ready(Timestamp now) const {
-  return reaches_peer() && has_room() && !get_echoes().is_overdue() && !is_reported_failed(now);
+  return reaches_peer() && has_session_slot() && !get_echoes().is_overdue() && !is_reported_failed(now);
 }
 
 bool DesktopLink::is_candidate() const {
   const LinkParameters& parameters = get_parameters();
-  return !is_closing() && has_room() && parameters.target.gateway_id && (!parameters.is_retry || is_responsive());
+  return !is_closing() && has_session_slot() && parameters.target.gateway_id &&
+         (!parameters.is_retry || is_responsive());
 }
 
 bool DesktopLink::is_writable() const {
@@ -85,11 +90,25 @@ void DesktopLink::send_peer_message(PeerChannel channel, const DesktopToClient& 
   send_message(PeerMessage{channel, peer_encoder_.encode_message(message)});
 }
 
-void DesktopLink::send_heartbeat(Timestamp now) { send_record(DesktopToGateway{create_heartbeat(now)}); }
+Timestamp DesktopLink::get_probe_time() const {
+  // A degraded gateway has lost its frames, so only probes can show whether its streams still stall.
+  const bool is_probing = get_heartbeat_interval() == kProbeHeartbeatInterval || is_degraded();
+  return is_probing ? last_probe_time_ + kProbeHeartbeatInterval : kNever;
+}
+
+void DesktopLink::send_heartbeat(Timestamp now) {
+  if (now >= get_probe_time()) {
+    send_probe(now);
+  } else {
+    send_record(DesktopToGateway{create_heartbeat(get_heartbeat_interval() + kSharedUpdateSlack, now)});
+  }
+}
+
+void DesktopLink::send_probe(Timestamp now) { send_record(DesktopToGateway{create_heartbeat({}, now)}); }
 
 void DesktopLink::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
   descriptor.capture_time = get_clock().get_earliest_gateway_time(descriptor.capture_time);
-  send_record(FramePrefix{FrameHeader{create_heartbeat(now)}, descriptor}, payload);
+  send_record(FramePrefix{FrameHeader{create_heartbeat(kCheckpointInterval, now)}, descriptor}, payload);
 }
 
 void DesktopLink::detach_client(std::uint64_t instance_id) {
@@ -116,9 +135,16 @@ void DesktopLink::announce_end(const LossMap& losses, const SessionEnd& end) {
   send_peer_message(PeerChannel::reliable, end);
 }
 
-DesktopHeartbeat DesktopLink::create_heartbeat(Timestamp now) {
-  get_echoes().record_heartbeat(now);
-  return {now, attachment_ ? attachment_->client.checkpoint.version : 0, has_standby_};
+DesktopHeartbeat DesktopLink::create_heartbeat(Duration max_echo_delay, Timestamp now) {
+  get_echoes().record_heartbeat(max_echo_delay, now);
+  last_heartbeat_time_ = now;
+  if (max_echo_delay <= kCheckpointInterval) last_probe_time_ = now;
+  acknowledgment_time_ = kNever;
+  return {.desktop_time = now,
+          .checkpoint_version = attachment_ ? attachment_->client.checkpoint.version : 0,
+          .has_standby = has_standby_,
+          .max_echo_delay = ShortDuration::from_duration(max_echo_delay),
+          .stall_duration = ShortDuration::from_duration(reported_stall_duration_)};
 }
 
 }  // namespace vuora

@@ -4,6 +4,7 @@
 #include "core/session/endpoint/gateway_link.h"
 #include "core/session/endpoint/loss_map.h"
 #include "core/session/endpoint/peer_messages.h"
+#include "core/session/endpoint/reservation.h"
 
 namespace vuora {
 
@@ -28,7 +29,7 @@ class DesktopLink final : public GatewayLink {
   explicit DesktopLink(LinkParameters parameters);
 
   /// Stores the update. Returns the last checkpoint of a client connection that the gateway no longer has.
-  std::optional<GatewayRecord> handle_update(const SessionUpdate& update);
+  std::optional<GatewayRecord> handle_update(const SessionUpdate& update, Timestamp now);
   void handle_close(const Close& close, Timestamp now);
   /// Returns whether the gateway closed the link because it is stopping in order.
   [[nodiscard]] bool has_gateway_stopped() const { return has_gateway_stopped_; }
@@ -40,7 +41,9 @@ class DesktopLink final : public GatewayLink {
   [[nodiscard]] std::optional<Attachment>& get_attachment() { return attachment_; }
   [[nodiscard]] bool has_connection(ConnectionId connection_id) const;
   [[nodiscard]] Availability get_availability() const { return availability_; }
-  [[nodiscard]] bool has_room() const;
+  [[nodiscard]] bool is_degraded() const { return availability_ == Availability::degraded; }
+  /// Returns whether the gateway would accept an activation. A degraded one does, because it may be the only one.
+  [[nodiscard]] bool has_session_slot() const;
   /// Returns whether the gateway is responsive and has recent feedback from the current client.
   [[nodiscard]] bool reaches_peer() const;
   [[nodiscard]] bool is_reported_failed(Timestamp now) const;
@@ -54,12 +57,21 @@ class DesktopLink final : public GatewayLink {
   void mark_usable(Timestamp now) { usable_time_ = now; }
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
 
+  /// See DesktopHeartbeat::stall_duration.
+  void set_reported_stall_duration(Duration duration) { reported_stall_duration_ = duration; }
+
+  [[nodiscard]] Reservation& get_reservation() { return reservation_; }
+  [[nodiscard]] const Reservation& get_reservation() const { return reservation_; }
+
   /// Returns whether a frame would be written without waiting behind many unsent bytes.
   [[nodiscard]] bool is_writable() const;
   /// Does nothing unless the link is established.
   void send_message(const DesktopToGateway& message);
   void send_peer_message(PeerChannel channel, const DesktopToClient& message);
+  [[nodiscard]] Timestamp get_heartbeat_time() const { return std::min(acknowledgment_time_, get_probe_time()); }
   void send_heartbeat(Timestamp now);
+  /// Sends a heartbeat that the gateway echoes at once.
+  void send_probe(Timestamp now);
   /// `descriptor.capture_time` is on the desktop's clock. The frame also carries a heartbeat.
   void send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now);
   /// Closes the attached client's connection as `replaced` if it belongs to `instance_id`.
@@ -70,11 +82,17 @@ class DesktopLink final : public GatewayLink {
   void announce_end(const LossMap& losses, const SessionEnd& end);
 
  private:
-  [[nodiscard]] DesktopHeartbeat create_heartbeat(Timestamp now);
+  [[nodiscard]] DesktopHeartbeat create_heartbeat(Duration max_echo_delay, Timestamp now);
+  [[nodiscard]] Timestamp get_probe_time() const;
 
   std::optional<Attachment> attachment_;
   Availability availability_ = Availability::available;
   std::optional<Timestamp> usable_time_;
+  Reservation reservation_;
+  Timestamp last_heartbeat_time_ = Timestamp::min();
+  Timestamp last_probe_time_ = Timestamp::min();
+  Timestamp acknowledgment_time_ = kNever;
+  Duration reported_stall_duration_{};
   bool has_standby_ = false;
   bool has_gateway_stopped_ = false;
   Encoder peer_encoder_;

@@ -22,9 +22,48 @@ bool DesktopSearch::handle_desktop_state(const DesktopState& state, Timestamp no
   return true;
 }
 
+bool DesktopSearch::handle_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
+  link.record_gateway_health(echo);
+  const Timestamp send_time = echo.receive_time + echo.hold_time;
+  const Duration unanswered_time = link.get_echoes().has_echoed() ? link.get_echoes().get_unanswered_time() : 0s;
+  const bool is_new =
+      links_.handle_echo(link, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now);
+  if (is_new) {
+    if (echo.is_desktop_attached && !link.is_desktop_attached()) links_.cancel_parallel_dials(link);
+    link.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
+    round_trip_ = link.get_echoes().get_round_trip();
+  }
+  compare_gateways();
+  return is_new;
+}
+
+void DesktopSearch::compare_gateways() {
+  // TCP hides a tunnel's losses.
+  const auto is_comparable = [](const ClientLink& link) { return link.is_responsive() && !link.is_tunnelled(); };
+  std::optional<Duration> interval;
+  for (ClientLink& link : links_) {
+    const std::optional<Duration> requested_interval = link.get_requested_comparison_interval();
+    if (!requested_interval || !is_comparable(link)) continue;
+    const ClientLink* reference = links_.find_link(
+        [&](const ClientLink& other) { return &other != &link && is_comparable(other) && !other.is_degraded(); });
+    if (reference == nullptr) continue;
+    link.compare_losses(*reference);
+    interval = std::min(interval.value_or(Duration::max()), *requested_interval);
+  }
+  for (ClientLink& link : links_) link.set_comparison_interval(interval);
+}
+
+bool DesktopSearch::needs_early_search() const {
+  const auto is_late_primary = [](const ClientLink& link) {
+    return link.is_established() && link.get_epoch() != 0 &&
+           link.get_echoes().get_unanswered_time() >= kEarlySearchTimeout;
+  };
+  return round_trip_ > kLongRoundTrip && links_.find_link(is_late_primary) != nullptr;
+}
+
 void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
   for (const GatewayId gateway_id : desktop_.candidates) links_.require_gateway(gateway_id, now);
-  if (has_working_primary) {
+  if (has_working_primary && !needs_early_search()) {
     has_been_active_ = true;
     search_start_time_.reset();
     links_.get_ranking().set_preferred_gateway(std::nullopt);
@@ -34,7 +73,8 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
     search_start_time_ = now;
     links_.restart_search(now);
   }
-  const Duration dial_timeout = has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout;
+  const Duration dial_timeout =
+      (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * round_trip_;
   const auto is_viable = [&](const ClientLink& link) {
     const LinkParameters& parameters = link.get_parameters();
     return link.is_responsive() || (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
@@ -53,7 +93,7 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
 std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {
   if (links_.find_link(&ClientLink::reaches_peer) != nullptr) {
     if (desktop_.is_fleet_full) return 2;
-    if (has_been_active_ && search_duration < kActivationTimeout) return 0;
+    if (has_been_active_ && search_duration < kActivationTimeout && round_trip_ <= kLongRoundTrip) return 0;
   }
   // A new client may be the successor of one that was streaming, so it does not wait long for a dead gateway.
   if (!has_been_active_ && search_duration < kUrgentReadyTimeout) return 1;

@@ -13,15 +13,22 @@ class DesktopSearch {
 
   /// Returns false, and changes nothing, if a newer state has already arrived through another gateway.
   bool handle_desktop_state(const DesktopState& state, Timestamp now);
+  /// Returns whether the echo is newer than every earlier one on `link`.
+  bool handle_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now);
   /// Dials and marks the links that the client needs.
   void choose_gateways(bool has_working_primary, Timestamp now);
 
  private:
+  /// Serves the gateways that ask to be compared with another one.
+  void compare_gateways();
+  /// Returns whether the primary is so far away and so late that new connections cannot wait for its failure.
+  [[nodiscard]] bool needs_early_search() const;
   [[nodiscard]] std::size_t compute_search_width(Duration search_duration) const;
 
   LinkSet<ClientLink>& links_;
   DesktopState desktop_;
   bool has_been_active_;
+  Duration round_trip_{};  // To the gateway that echoed last.
   std::optional<Timestamp> search_start_time_;
 };
 

@@ -2,43 +2,75 @@
 
 #include <algorithm>
 
+#include "core/protocol/messages.h"
+
 namespace vuora {
 namespace {
 
-// Longer than a primary's echo interval, so that a healthy gateway is not probed.
-constexpr Duration kOverdueTimeout = 150ms;
+// Longer than the usual jitter, so that a healthy gateway is not probed.
+constexpr Duration kOverdueTimeout = 60ms;
 // A 300 ms stall that begins after a lost echo stays below this.
-constexpr Duration kSilenceTimeout = 550ms;
+constexpr Duration kSilenceTimeout = 520ms;
 // After an outage of the endpoint's own link, a gateway has this long to echo before it counts as failed.
-constexpr Duration kMinOtherEchoDuration = 400ms;
-// A longer gap between the echoes of other gateways is an outage of the endpoint's own link or process.
-constexpr Duration kMaxOtherEchoGap = 300ms;
+constexpr Duration kMinOtherEchoDuration = 280ms;
+// A gap between the answers of other gateways that exceeds a round trip by this much is an outage of the endpoint.
+constexpr Duration kMaxOtherEchoGap = 200ms;
+// Each direction of a stream leaves TCP's back-off at its own time, so an echo this late does not end a silence.
+constexpr Duration kStaleEchoDelay = 1400ms;
 
-// Each direction of a stream leaves TCP's back-off at its own time, so an echo this old does not end a silence.
-constexpr Duration kStaleEchoAge = 1400ms;
-static_assert(kStandbyHeartbeatInterval < kMaxOtherEchoGap && kMaxOtherEchoGap < kMinOtherEchoDuration);
+/// Appends `value`, and removes the oldest element first if `values` is full.
+void append_bounded(auto& values, const auto& value) {
+  if (values.size() == values.capacity()) values.erase(values.begin());
+  values.push_back(value);
+}
 
 }  // namespace
 
-void EchoMonitor::record_heartbeat(Timestamp now) {
-  if (is_awaiting_echo_) unanswered_time_ += std::min(now - last_heartbeat_time_, kStandbyHeartbeatInterval);
-  is_awaiting_echo_ = true;
-  last_heartbeat_time_ = now;
+void EchoMonitor::record_heartbeat(Duration max_echo_delay, Timestamp now) {
+  if (echoed_time_ >= now) return;  // An echo names its heartbeat by time.
+  if (unanswered_heartbeats_.size() == unanswered_heartbeats_.capacity()) unanswered_heartbeats_.pop_back();
+  unanswered_heartbeats_.push_back({now, now + round_trip_ + max_echo_delay});
+  due_time_ = std::min(due_time_, unanswered_heartbeats_.back().due_time);
 }
 
 bool EchoMonitor::record_echo(Timestamp echoed_time, Timestamp now) {
   if (echoed_time_ >= echoed_time || echoed_time > now) return false;
+  advance_time(now);
+  if (has_echoed() && unanswered_time_ > kMaxTimeStep)
+    append_bounded(stalls_, Stall{now - unanswered_time_, unanswered_time_});
   echoed_time_ = echoed_time;
-  is_awaiting_echo_ = false;
-  const Duration age = now - echoed_time;
-  unanswered_time_ = is_silent() && age >= kStaleEchoAge ? std::min(unanswered_time_, age) : Duration{};
-  other_echo_start_time_ = other_echo_end_time_ = now;
+  unanswered_heartbeats_.erase(
+      unanswered_heartbeats_.begin(),
+      std::ranges::upper_bound(unanswered_heartbeats_, echoed_time, {}, &Heartbeat::send_time));
+  due_time_ = kNever;
+  for (const Heartbeat& heartbeat : unanswered_heartbeats_) due_time_ = std::min(due_time_, heartbeat.due_time);
+  const Duration delay = now - echoed_time - round_trip_;
+  unanswered_time_ = is_silent() && delay >= kStaleEchoDelay ? std::min(unanswered_time_, delay) : Duration{};
+  other_echo_time_.reset();
+  other_echo_duration_ = {};
   return true;
 }
 
+void EchoMonitor::record_round_trip(Duration round_trip) {
+  append_bounded(round_trips_, std::max(round_trip, Duration{}));
+  round_trip_ = std::ranges::min(round_trips_);
+}
+
 void EchoMonitor::record_other_echo(Timestamp now) {
-  if (now - other_echo_end_time_ > kMaxOtherEchoGap) other_echo_start_time_ = now;
-  other_echo_end_time_ = now;
+  if (now <= due_time_) return;
+  const Duration gap = now - std::exchange(other_echo_time_, now).value_or(now);
+  other_echo_duration_ = gap > round_trip_ + kMaxOtherEchoGap ? Duration{} : other_echo_duration_ + gap;
+}
+
+void EchoMonitor::advance_time(Timestamp now) {
+  const Timestamp start_time = std::max(due_time_, time_);
+  if (now > start_time) unanswered_time_ += std::min(now - start_time, kMaxTimeStep);
+  time_ = std::max(time_, now);
+}
+
+Timestamp EchoMonitor::get_overdue_time() const {
+  if (due_time_ == kNever || is_overdue()) return kNever;
+  return std::max(due_time_, time_) + kOverdueTimeout - unanswered_time_;
 }
 
 bool EchoMonitor::is_overdue() const { return unanswered_time_ >= kOverdueTimeout; }
@@ -46,7 +78,17 @@ bool EchoMonitor::is_overdue() const { return unanswered_time_ >= kOverdueTimeou
 bool EchoMonitor::is_silent() const { return unanswered_time_ >= kSilenceTimeout; }
 
 bool EchoMonitor::has_failed() const {
-  return has_echoed() && is_silent() && other_echo_end_time_ - other_echo_start_time_ >= kMinOtherEchoDuration;
+  return has_echoed() && is_silent() && other_echo_duration_ >= kMinOtherEchoDuration;
+}
+
+EchoMonitor::StallSummary EchoMonitor::summarize_stalls(Timestamp now) const {
+  StallSummary summary;
+  for (const Stall& stall : stalls_) {
+    if (stall.start_time < now - kHealthWindow) continue;
+    summary.total += stall.duration;
+    summary.longest = std::max(summary.longest, stall.duration);
+  }
+  return summary;
 }
 
 }  // namespace vuora

@@ -1,42 +1,68 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
 
 #include "core/base/time.h"
 
 namespace vuora {
 
-inline constexpr Duration kPrimaryHeartbeatInterval = 100ms;
-inline constexpr Duration kStandbyHeartbeatInterval = 200ms;
-/// Used on all of an endpoint's links while an echo is overdue on any of them.
-inline constexpr Duration kProbeHeartbeatInterval = 50ms;
-
 /// Judges one gateway by the echoes of the endpoint's own heartbeats, which covers both directions of the path.
+/// Every duration counts from when an echo was due, so no verdict depends on the distance to the gateway.
 class EchoMonitor {
  public:
-  void record_heartbeat(Timestamp now);
+  /// advance_time must be called at least this often. A longer interval is a pause of the endpoint's own process.
+  static constexpr Duration kMaxTimeStep = 100ms;
+
+  struct StallSummary {
+    Duration total{};
+    Duration longest{};
+  };
+
+  /// `max_echo_delay` is the time for which the gateway may hold the echo.
+  void record_heartbeat(Duration max_echo_delay, Timestamp now);
   /// Returns false, and changes nothing, unless `echoed_time` is newer than every earlier echo's.
   bool record_echo(Timestamp echoed_time, Timestamp now);
-  /// Records an echo from another gateway, which shows that the endpoint's own link and process work.
+  void record_round_trip(Duration round_trip);
+  /// Records an answer from another gateway, which shows that the endpoint's own link and process work.
   void record_other_echo(Timestamp now);
+  void advance_time(Timestamp now);
 
-  [[nodiscard]] Timestamp get_last_heartbeat_time() const { return last_heartbeat_time_; }
   [[nodiscard]] bool has_echoed() const { return echoed_time_.has_value(); }
-  /// Returns for how long heartbeats have gone unanswered. A pause of the endpoint's process does not count.
+  /// Returns the minimum of the last few samples, which follows a change of route and ignores a stall.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  /// Returns for how long an echo has been due.
   [[nodiscard]] Duration get_unanswered_time() const { return unanswered_time_; }
+  /// Returns when is_overdue will become true unless an echo arrives; kNever if it is true or no echo is expected.
+  [[nodiscard]] Timestamp get_overdue_time() const;
   [[nodiscard]] bool is_overdue() const;
   [[nodiscard]] bool is_silent() const;
   /// Returns whether the gateway is silent although another gateway has kept echoing.
   [[nodiscard]] bool has_failed() const;
+  /// Summarizes the interruptions of the echoes that began and ended within kHealthWindow.
+  [[nodiscard]] StallSummary summarize_stalls(Timestamp now) const;
 
  private:
+  struct Heartbeat {
+    Timestamp send_time;
+    Timestamp due_time;
+  };
+  struct Stall {
+    Timestamp start_time;
+    Duration duration{};
+  };
+
   std::optional<Timestamp> echoed_time_;
-  Timestamp last_heartbeat_time_;
-  bool is_awaiting_echo_ = false;
+  Timestamp due_time_ = kNever;  // The earliest of `unanswered_heartbeats_`.
+  Timestamp time_ = Timestamp::min();
   Duration unanswered_time_{};
-  // The latest uninterrupted run of echoes from other gateways since this gateway's last echo.
-  Timestamp other_echo_start_time_;
-  Timestamp other_echo_end_time_;
+  Duration round_trip_{};
+  // The latest uninterrupted run of answers from other gateways while this gateway's echo was due.
+  std::optional<Timestamp> other_echo_time_;
+  Duration other_echo_duration_{};
+  boost::container::static_vector<Heartbeat, 16> unanswered_heartbeats_;
+  boost::container::static_vector<Duration, 4> round_trips_;
+  boost::container::static_vector<Stall, 8> stalls_;
 };
 
 }  // namespace vuora

@@ -5,8 +5,8 @@
 namespace vuora {
 namespace {
 
-// How long a session looks for an available gateway after an `overload` request.
-constexpr Duration kOverloadSearchTimeout = 2s;
+// How long a planned move waits for its keyframe. It is well within kReservationLifetime.
+constexpr Duration kMoveKeyframeTimeout = 300ms;
 // How long a restarted desktop waits for the client's copy of the path estimate before it activates a gateway without
 // it.
 constexpr Duration kPathWaitTimeout = 500ms;
@@ -30,6 +30,7 @@ void EpochController::handle_gateway_message(DesktopLink& link, const GatewayToD
       Overloaded{[&](const SessionUpdate& update) { handle_update(link, update, now); },
                  [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(link, checkpoint.record, now); },
                  [&](const MoveRequest& request) { handle_move_request(link, request, now); },
+                 [&](const ReservationAnswer& answer) { link.get_reservation().handle_answer(answer, now); },
                  [](const auto& /*other*/) {}},
       message);
 }
@@ -44,9 +45,10 @@ void EpochController::continue_client_search(Timestamp now) {
 
 void EpochController::handle_update(DesktopLink& link, const SessionUpdate& update, Timestamp now) {
   if (update.echoed_desktop_time) {
-    links_.handle_echo(link, {*update.echoed_desktop_time, update.gateway_time, update.gateway_time, now}, now);
+    links_.handle_echo(
+        link, {*update.echoed_desktop_time, update.gateway_time - update.hold_time, update.gateway_time, now}, now);
   }
-  if (const auto last_checkpoint = link.handle_update(update)) handovers_.add_record(*last_checkpoint);
+  if (const auto last_checkpoint = link.handle_update(update, now)) handovers_.add_record(*last_checkpoint);
   if (update.client) handovers_.save_open_record(update.client->checkpoint);
   if (!update.client || !link.is_established() || !link.get_echoes().has_echoed()) return;
   // Until an echo is prompt, a delayed update looks current, and a dead client in it looks younger than its
@@ -65,6 +67,7 @@ void EpochController::handle_update(DesktopLink& link, const SessionUpdate& upda
     move_cause_ = MoveCause::desktop_restarted;
     if (!path_wait_deadline_) path_wait_deadline_ = now + kPathWaitTimeout;
   }
+  placement_.set_client_round_trip(update.client->round_trip.to_duration());
   highest_client_epoch_ = std::max(highest_client_epoch_, update.client->highest_epoch);
   const auto& identity = update.client->checkpoint.identity;
   if (&link != primary_ || update.answered_epoch != epoch_ || identity.connection_id != active_connection_id_) return;
@@ -109,8 +112,9 @@ void EpochController::handle_failure_report(const FailureReport& report, Timesta
 }
 
 void EpochController::handle_move_request(const DesktopLink& link, const MoveRequest& request, Timestamp now) {
-  if (&link != primary_) return;
-  pending_move_ = {request.cause, request.cause == MoveCause::overload ? now + kOverloadSearchTimeout : kNever};
+  if (&link != primary_ || !is_planned_move(request.cause)) return;
+  pending_move_ = {request, is_balancing_move(request.cause) ? now + kDestinationSearchTimeout : kNever};
+  if (request.permits_search) placement_.permit_search(now);
 }
 
 void EpochController::retire_link(DesktopLink& link, Timestamp now) {
@@ -140,11 +144,16 @@ void EpochController::update_links(Timestamp now) {
   const bool is_overdue =
       epoch_ > 0 || move_cause_ != MoveCause::session_start || now > creation_time_ + kFirstDialRepeatDelay;
   const auto is_usable = [this](const DesktopLink& link) {
-    return link.is_responsive() && (&link == primary_ || link.has_room());
+    return link.is_responsive() && (&link == primary_ || link.has_session_slot());
   };
   if (is_overdue && links_.find_link(is_usable) == nullptr) links_.repeat_slow_dials(now);
   if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
-  if (cause && decision.destination != nullptr) move_session(*decision.destination, *cause, now);
+  compare_stalls(now);
+  if (!cause || decision.destination == nullptr) {
+    keyframe_deadline_.reset();
+  } else if (primary_ == nullptr || !is_planned_move(*cause) || prepare_move(*decision.destination, *cause, now)) {
+    move_session(*decision.destination, *cause, false, now);
+  }
   if (decision.is_fleet_full) observer_.handle_state(SessionState::refused, kFleetFullCause, now);
   announce_state(primary_ == nullptr && (decision.is_fleet_full || state_.is_fleet_full));
 }
@@ -152,14 +161,56 @@ void EpochController::update_links(Timestamp now) {
 std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
   if (primary_ == nullptr) return move_cause_;
   if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
-  if (primary_->get_echoes().is_silent()) return MoveCause::gateway_silent;
-  if (pending_move_ && now < pending_move_->expiry_time) return pending_move_->cause;
+  const EchoMonitor& echoes = primary_->get_echoes();
+  if (primary_->is_degraded() && !echoes.has_failed()) return MoveCause::gateway_degraded;
+  if (echoes.is_silent() || (placement_.is_client_distant() && echoes.get_unanswered_time() >= kEarlySearchTimeout)) {
+    return MoveCause::gateway_silent;
+  }
+  if (pending_move_ && now < pending_move_->expiry_time) return pending_move_->request.cause;
   // The client may be cut off from every connected gateway, and then needs another one to report through.
   if (!primary_->reaches_peer()) return MoveCause::client_report;
   return std::nullopt;
 }
 
-void EpochController::move_session(DesktopLink& destination, MoveCause cause, Timestamp now) {
+void EpochController::compare_stalls(Timestamp now) {
+  for (DesktopLink& link : links_) {
+    const EchoMonitor::StallSummary stalls = link.get_echoes().summarize_stalls(now);
+    Duration excess{};
+    for (const DesktopLink& other : links_) {
+      if (stalls.total == stalls.longest || !other.is_responsive()) continue;
+      excess = std::max(excess, stalls.total - stalls.longest - other.get_echoes().summarize_stalls(now).total);
+    }
+    link.set_reported_stall_duration(excess);
+  }
+}
+
+bool EpochController::prepare_move(DesktopLink& destination, MoveCause cause, Timestamp now) {
+  Reservation& reservation = destination.get_reservation();
+  if (reservation.get_state() == Reservation::State::none) {
+    MoveRequest request = pending_move_ ? pending_move_->request : MoveRequest{};
+    request.cause = cause;
+    reservation.record_request(now);
+    destination.send_probe(now);
+    destination.send_message(ReservationRequest{request});
+    keyframe_deadline_.reset();
+  }
+  if (reservation.get_state() != Reservation::State::granted) return false;
+  if (keyframe_deadline_) return now >= *keyframe_deadline_;
+  // The sessions of a degraded gateway leave together, so the destination must stagger their keyframes.
+  if (cause == MoveCause::gateway_degraded) return true;
+  keyframe_deadline_ = now + kMoveKeyframeTimeout;
+  return !observer_.request_move_keyframe(reservation.get_keyframe_budget(), now);
+}
+
+void EpochController::handle_keyframe(Timestamp now) {
+  if (!keyframe_deadline_ || !pending_move_) return;
+  DesktopLink* destination = links_.find_link([now](const DesktopLink& link) {
+    return link.get_reservation().get_state() == Reservation::State::granted && link.is_ready(now);
+  });
+  if (destination != nullptr) move_session(*destination, pending_move_->request.cause, true, now);
+}
+
+void EpochController::move_session(DesktopLink& destination, MoveCause cause, bool is_keyframe_next, Timestamp now) {
   const auto& attachment = destination.get_attachment();
   if (!attachment || now < path_wait_deadline_) return;
   if (primary_ != nullptr) {
@@ -171,12 +222,15 @@ void EpochController::move_session(DesktopLink& destination, MoveCause cause, Ti
     end_epoch(cause, now);
   }
   primary_ = &destination;
+  destination.get_reservation() = {};
   epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
   active_connection_id_ = attachment->get_connection_id();
   links_.get_ranking().set_preferred_gateway(std::nullopt);
-  destination.send_heartbeat(now);  // Its acknowledgment opens the replication window for the activation's echo.
-  observer_.handle_epoch_start(destination, {.epoch = epoch_, .cause = cause, .connection_id = active_connection_id_},
-                               now);
+  destination.send_probe(now);  // Its acknowledgment opens the replication window for the activation's echo.
+  observer_.handle_epoch_start(
+      destination,
+      {.epoch = epoch_, .cause = cause, .connection_id = active_connection_id_, .is_keyframe_next = is_keyframe_next},
+      now);
 }
 
 void EpochController::end_epoch(MoveCause cause, Timestamp now) {
@@ -187,6 +241,7 @@ void EpochController::end_epoch(MoveCause cause, Timestamp now) {
   primary_ = nullptr;
   move_cause_ = cause;
   pending_move_.reset();
+  keyframe_deadline_.reset();
   observer_.handle_epoch_end();
   observer_.handle_state(SessionState::connecting, get_enum_name(cause), now);
 }

@@ -13,6 +13,8 @@ class EpochController {
     /// `link` is the new primary, and has a client. The observer completes `activation` and sends it.
     virtual void handle_epoch_start(DesktopLink& link, Activate activation, Timestamp now) = 0;
     virtual void handle_epoch_end() = 0;
+    /// Asks the encoder for the keyframe at which a planned move takes place. Returns false if it obeys no budget.
+    virtual bool request_move_keyframe(PayloadBytes /*max_budget*/, Timestamp /*now*/) { return false; }
     /// A newer client instance has replaced the previous one.
     virtual void handle_client_change(Timestamp now) = 0;
     /// `update` has a client, and is from the current epoch. The gateway wrote it at `update_time`, on the local clock.
@@ -36,6 +38,8 @@ class EpochController {
   void handle_gateway_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now);
   void handle_failure_report(const FailureReport& report, Timestamp now);
   void handle_client_end(std::uint64_t instance_id);
+  /// Call before a keyframe is sent. It completes a planned move that was waiting for one.
+  void handle_keyframe(Timestamp now);
   void handle_keyframe_grant(Timestamp now) { placement_.handle_keyframe_grant(now); }
 
   /// Dials and marks the links that the session needs, and moves the session if it must and can.
@@ -53,7 +57,7 @@ class EpochController {
 
  private:
   struct PendingMove {
-    MoveCause cause = MoveCause::drain;
+    MoveRequest request;
     Timestamp expiry_time;
   };
 
@@ -65,7 +69,11 @@ class EpochController {
   void hand_over_checkpoint(DesktopLink& link);
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
-  void move_session(DesktopLink& destination, MoveCause cause, Timestamp now);
+  /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.
+  [[nodiscard]] bool prepare_move(DesktopLink& destination, MoveCause cause, Timestamp now);
+  void move_session(DesktopLink& destination, MoveCause cause, bool is_keyframe_next, Timestamp now);
+  /// Sets the stall duration that each link's heartbeats report.
+  void compare_stalls(Timestamp now);
   void end_epoch(MoveCause cause, Timestamp now);
   void announce_state(bool is_fleet_full);
 
@@ -80,6 +88,7 @@ class EpochController {
   MoveCause move_cause_;
   Timestamp disconnect_time_;  // When a primary last lost its client.
   std::optional<PendingMove> pending_move_;
+  std::optional<Timestamp> keyframe_deadline_;  // Set while a planned move waits for its keyframe.
   ConnectionId active_connection_id_ = 0;
   std::optional<ClientInstance> client_;
   Epoch highest_client_epoch_ = 0;

@@ -13,6 +13,8 @@ constexpr Duration kCloseTimeout = 700ms;
 constexpr Duration kLingerTimeout = 900ms;
 // A gateway closes a connection after 10 s of silence, and a partition may swallow that close.
 constexpr Duration kAbandonTimeout = 12s;
+// A Welcome that took longer than a geostationary round trip was retransmitted, or waited in the gateway.
+constexpr Duration kMaxAssumedRoundTrip = 700ms;
 
 }  // namespace
 
@@ -41,12 +43,15 @@ void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
   connection_id_ = welcome.connection_id;
   phase_ = LinkPhase::established;
   welcome_time_ = now;
+  echoes_.record_round_trip(std::min(get_hello_delay(now), kMaxAssumedRoundTrip));
   deadline_ = now + kSetupTimeout;
 }
 
 bool GatewayLink::handle_echo(const ClockOffset::Sample& sample, Timestamp now) {
   if (!sample.is_plausible() || !echoes_.record_echo(sample.local_send_time, now)) return false;
   clock_.add_sample(sample);
+  const Duration hold_time = sample.gateway_send_time - sample.gateway_receive_time;
+  echoes_.record_round_trip(sample.local_receive_time - sample.local_send_time - std::max(hold_time, Duration{}));
   is_overdue_polled_ = false;
   if (is_established()) deadline_ = kNever;
   return true;

@@ -47,6 +47,8 @@ class GatewayLink {
   [[nodiscard]] const EchoMonitor& get_echoes() const { return echoes_; }
   [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
 
+  void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
+
   /// The session releases a link that it has not marked for a while.
   void mark_needed(Timestamp now) { needed_time_ = now; }
   [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
@@ -91,6 +93,9 @@ class GatewayLink {
     if (has_stream_) parameters_.io.send_stream_message(parameters_.id, encoder_.encode_message(message), payload);
   }
 
+  [[nodiscard]] Duration get_heartbeat_interval() const { return heartbeat_interval_; }
+  [[nodiscard]] bool has_sent_hello() const { return has_sent_hello_; }
+  [[nodiscard]] Timestamp get_hello_time() const { return hello_time_; }
   [[nodiscard]] bool has_stream() const { return has_stream_; }
   [[nodiscard]] ConnectionId get_welcomed_connection_id() const { return connection_id_; }
 
@@ -108,6 +113,7 @@ class GatewayLink {
   ConnectionId connection_id_ = 0;
   Timestamp deadline_;
   Timestamp needed_time_;
+  Duration heartbeat_interval_ = kProbeHeartbeatInterval;
   EchoMonitor echoes_;
   ClockOffset clock_;
   Encoder encoder_;

@@ -13,6 +13,8 @@ namespace vuora {
 inline constexpr Duration kReadyTimeout = 2s;
 /// The same during an interruption, which leaves time for two rounds of dialling.
 inline constexpr Duration kUrgentReadyTimeout = 500ms;
+/// Both timeouts grow by the round trips of a client's set-up: TCP, TLS, the Hello and the path challenge.
+inline constexpr int kSetupRoundTripCount = 4;
 
 /// A new session repeats no dial for this long, which spares a gateway the handshakes at a shift start.
 inline constexpr Duration kFirstDialRepeatDelay = 1500ms;

@@ -14,6 +14,8 @@ constexpr Duration kMinStandbyDelay = 300ms;
 constexpr Duration kStandbyDelaySpread = 500ms;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
+// A session that has met this many degraded or refusing gateways assumes that the whole fleet is alike.
+constexpr std::size_t kMaxImpairedGatewayCount = 3;
 
 Duration get_wait_timeout(MoveCause cause) {
   const bool is_start = cause == MoveCause::session_start || cause == MoveCause::client_changed ||
@@ -23,6 +25,12 @@ Duration get_wait_timeout(MoveCause cause) {
 
 bool is_available(const DesktopLink& link) { return link.get_availability() == Availability::available; }
 
+/// Returns whether the session would rather stay on its primary than move to `link` for `cause`.
+bool is_excluded(const DesktopLink& link, std::optional<MoveCause> cause) {
+  return cause && is_planned_move(*cause) &&
+         (link.get_reservation().is_refused() || (link.is_degraded() && cause != MoveCause::drain));
+}
+
 }  // namespace
 
 Placement::Placement(LinkSet<DesktopLink>& links, std::uint64_t seed)
@@ -31,14 +39,20 @@ Placement::Placement(LinkSet<DesktopLink>& links, std::uint64_t seed)
 Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
                                                Timestamp now) {
   mark_usable_links(now);
-  DesktopLink* standby = find_standby(primary, now);
+  DesktopLink* standby = find_standby(primary, move_cause, now);
+  const bool has_standby = standby != nullptr || find_standby(primary, std::nullopt, now) != nullptr;
+  const bool is_balancing = move_cause && is_balancing_move(*move_cause);
   DesktopLink* top_link = nullptr;
+  std::size_t impaired_count = 0;
   const auto visit_link = [&](DesktopLink& link) {
+    const bool is_refused = move_cause == MoveCause::gateway_degraded && link.get_reservation().is_refused();
+    if (link.is_responsive() && (link.is_degraded() || is_refused)) return ++impaired_count >= kMaxImpairedGatewayCount;
+    if (is_balancing && link.get_reservation().is_refused()) return now >= search_deadline_;
     if (!is_viable(link, move_cause, now)) return false;
     if (top_link == nullptr) top_link = &link;
     return true;
   };
-  links_.require_ranked_links(update_search(move_cause, standby != nullptr, now), primary, visit_link, now);
+  links_.require_ranked_links(update_search(move_cause, has_standby, now), primary, visit_link, now);
   if (standby != nullptr && (top_link == nullptr || !top_link->is_ready(now))) standby->mark_needed(now);
 
   if (move_cause && standby != nullptr) {
@@ -47,10 +61,10 @@ Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::
     return {.destination = choose_destination(*move_cause, top_link, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
-  const auto has_room = [](const DesktopLink& link) { return link.is_responsive() && link.has_room(); };
+  const auto has_session_slot = [](const DesktopLink& link) { return link.is_responsive() && link.has_session_slot(); };
   const bool is_fleet_full = top_link == nullptr && links_.find_link(&DesktopLink::is_responsive) != nullptr &&
-                             links_.find_link(has_room) == nullptr;
-  return {.has_standby = standby != nullptr, .is_fleet_full = is_fleet_full && primary == nullptr};
+                             links_.find_link(has_session_slot) == nullptr;
+  return {.has_standby = has_standby, .is_fleet_full = is_fleet_full && primary == nullptr};
 }
 
 void Placement::handle_keyframe_grant(Timestamp now) {
@@ -59,18 +73,21 @@ void Placement::handle_keyframe_grant(Timestamp now) {
 
 void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - kStartWaitTimeout; }
 
-DesktopLink* Placement::find_standby(const DesktopLink* primary, Timestamp now) const {
+DesktopLink* Placement::find_standby(const DesktopLink* primary, std::optional<MoveCause> move_cause,
+                                     Timestamp now) const {
+  const auto get_preference = [](const DesktopLink& link) {
+    return std::tuple(link.get_reservation().is_open(), !link.is_degraded(), is_available(link));
+  };
   DesktopLink* standby = nullptr;
   for (DesktopLink& link : links_) {
-    if (&link == primary || !link.is_ready(now)) continue;
-    if (is_available(link)) return &link;
-    if (standby == nullptr) standby = &link;
+    if (&link == primary || !link.is_ready(now) || is_excluded(link, move_cause)) continue;
+    if (standby == nullptr || get_preference(link) > get_preference(*standby)) standby = &link;
   }
   return standby;
 }
 
 std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
-  if (!move_cause || has_standby || move_cause == MoveCause::overload) {
+  if (!move_cause || has_standby || is_balancing_move(*move_cause)) {
     search_start_time_.reset();
     return move_cause || now >= standby_dial_time_ ? 1 : 0;
   }
@@ -91,25 +108,31 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
 void Placement::mark_usable_links(Timestamp now) {
   const bool is_client_absent = links_.find_link(&DesktopLink::reaches_peer) == nullptr;
   for (DesktopLink& link : links_) {
-    if (link.is_ready(now) || (is_client_absent && link.is_responsive() && link.has_room())) link.mark_usable(now);
+    link.get_reservation().expire_state(now);
+    if (link.is_ready(now) || (is_client_absent && link.is_responsive() && link.has_session_slot()))
+      link.mark_usable(now);
   }
 }
 
 bool Placement::is_viable(const DesktopLink& link, std::optional<MoveCause> move_cause, Timestamp now) const {
-  if (!link.has_room() || link.get_echoes().is_silent() || link.is_reported_failed(now)) return false;
-  const bool needs_bandwidth = move_cause == MoveCause::session_start || move_cause == MoveCause::overload;
+  if (!link.has_session_slot() || link.get_echoes().is_silent() || link.is_reported_failed(now)) return false;
+  const bool needs_bandwidth = move_cause == MoveCause::session_start;
   const bool is_preferred = link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
   if (needs_bandwidth && !is_available(link) && !is_preferred) return false;
-  return link.get_usable_time() > now - (move_cause && !needs_bandwidth ? kUrgentReadyTimeout : kReadyTimeout);
+  const bool is_urgent = move_cause && !needs_bandwidth && !is_balancing_move(*move_cause);
+  return link.get_usable_time() >
+         now - (is_urgent ? kUrgentReadyTimeout : kReadyTimeout) - kSetupRoundTripCount * client_round_trip_;
 }
 
 DesktopLink* Placement::choose_destination(MoveCause cause, DesktopLink* top_link, DesktopLink& standby,
                                            Timestamp now) {
-  if (cause == MoveCause::overload) return is_available(standby) ? &standby : nullptr;
+  if (get_wait_timeout(cause) == Duration{}) return &standby;
   if (!wait_start_time_) wait_start_time_ = now;
   if (top_link == nullptr) return &standby;
   const bool is_preferred = top_link->get_gateway_id() == links_.get_ranking().get_preferred_gateway();
-  const Duration timeout = is_preferred && cause == MoveCause::session_start ? kReadyTimeout : get_wait_timeout(cause);
+  const Duration timeout = (is_preferred || standby.is_degraded()) && cause == MoveCause::session_start
+                               ? kReadyTimeout
+                               : get_wait_timeout(cause);
   if (now - *wait_start_time_ >= timeout) return &standby;
   return top_link->is_ready(now) ? top_link : nullptr;
 }

@@ -5,6 +5,11 @@
 
 namespace vuora {
 
+/// Returns whether the primary keeps streaming during a move for `cause`, until the destination has reserved a slot.
+[[nodiscard]] constexpr bool is_planned_move(MoveCause cause) {
+  return cause == MoveCause::drain || cause == MoveCause::gateway_degraded || is_balancing_move(cause);
+}
+
 /// The desktop's choice of gateways: which ones to keep as standbys, and which one to activate.
 class Placement {
  public:
@@ -24,10 +29,16 @@ class Placement {
   void handle_keyframe_grant(Timestamp now);
   /// The next choose_gateways takes any ready gateway, without waiting for a better-ranked one.
   void cancel_wait(Timestamp now);
+  /// Lets a balancing move dial further gateways for kDestinationSearchTimeout.
+  void permit_search(Timestamp now) { search_deadline_ = now + kDestinationSearchTimeout; }
+  /// A distant client takes longer to connect to each gateway.
+  void set_client_round_trip(Duration round_trip) { client_round_trip_ = round_trip; }
+  [[nodiscard]] bool is_client_distant() const { return client_round_trip_ > kLongRoundTrip; }
 
  private:
-  /// Returns a ready link other than `primary`, on an available gateway if there is one.
-  [[nodiscard]] DesktopLink* find_standby(const DesktopLink* primary, Timestamp now) const;
+  /// Returns the ready link other than `primary` whose gateway is the best destination of a move for `move_cause`.
+  [[nodiscard]] DesktopLink* find_standby(const DesktopLink* primary, std::optional<MoveCause> move_cause,
+                                          Timestamp now) const;
   /// Returns how many gateways to try at once.
   [[nodiscard]] std::size_t update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now);
   void mark_usable_links(Timestamp now);
@@ -38,7 +49,9 @@ class Placement {
 
   LinkSet<DesktopLink>& links_;
   Duration standby_delay_;
+  Duration client_round_trip_{};
   Timestamp activation_time_;
+  Timestamp search_deadline_ = Timestamp::min();
   Timestamp standby_dial_time_ = Timestamp::min();
   std::optional<Timestamp> search_start_time_;  // Since when a move has been needed without a standby.
   std::optional<Timestamp> wait_start_time_;    // Since when a move has waited for a better gateway than the standby.

@@ -71,7 +71,8 @@ class SessionConnections : public Interface {
   [[nodiscard]] Timestamp get_next_timeout() const final {
     if (is_closed()) return kNever;
     Timestamp timeout = std::min(update_time_, get_role_timeout());
-    for (const Link& link : links_) timeout = std::min(timeout, get_heartbeat_time(link));
+    for (const Link& link : links_)
+      timeout = std::min({timeout, get_heartbeat_time(link), link.get_echoes().get_overdue_time()});
     return timeout;
   }
 
@@ -174,7 +175,7 @@ class SessionConnections : public Interface {
 
  private:
   // The resolution of dial, release and close timers, which need no timer of their own.
-  static constexpr Duration kUpdateInterval = 100ms;
+  static constexpr Duration kUpdateInterval = EchoMonitor::kMaxTimeStep;
   static constexpr Duration kUrgentUpdateInterval = 25ms;
   // The rest is for the links' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
@@ -256,12 +257,24 @@ class SessionConnections : public Interface {
 
   [[nodiscard]] Timestamp get_heartbeat_time(const Link& link) const {
     if (link.get_phase() == LinkPhase::dialling || link.get_phase() > LinkPhase::closing) return kNever;
-    const Duration interval = &link == primary_ ? kPrimaryHeartbeatInterval : kStandbyHeartbeatInterval;
-    const bool is_probing = is_any_echo_overdue_ || !link.get_echoes().has_echoed();
-    return link.get_echoes().get_last_heartbeat_time() + (is_probing ? kProbeHeartbeatInterval : interval);
+    return link.get_heartbeat_time();
+  }
+
+  void update_heartbeat_intervals() {
+    const auto is_overdue = [](const Link& link) {
+      return link.is_established() && link.get_echoes().has_echoed() && link.get_echoes().is_overdue();
+    };
+    const bool is_probing = is_closing() || links_.find_link(is_overdue) != nullptr;
+    const bool has_working_primary = primary_ != nullptr && primary_->reaches_peer();
+    for (Link& link : links_) {
+      Duration interval = get_primary_heartbeat_interval(link.get_echoes().get_round_trip());
+      if (has_working_primary && &link != primary_) interval = kStandbyHeartbeatInterval;
+      link.set_heartbeat_interval(is_probing || !link.get_echoes().has_echoed() ? kProbeHeartbeatInterval : interval);
+    }
   }
 
   void update_session(Timestamp now) {
+    for (Link& link : links_) link.get_echoes().advance_time(now);
     send_due_hellos(now);
     remove_finished_links(now);
     if (close_reason_) {
@@ -272,9 +285,7 @@ class SessionConnections : public Interface {
     }
     send_handovers(now);
     if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
-    is_any_echo_overdue_ = links_.find_link([](const Link& link) {
-      return link.is_established() && link.get_echoes().has_echoed() && link.get_echoes().is_overdue();
-    }) != nullptr;
+    update_heartbeat_intervals();
     const bool is_urgent = primary_ == nullptr || primary_->is_closing() || is_closing();
     update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
   }
@@ -344,7 +355,6 @@ class SessionConnections : public Interface {
   TokenHolder token_;
   std::optional<Timestamp> token_renewal_time_;
   std::uint64_t membership_digest_ = 0;
-  bool is_any_echo_overdue_ = false;
   SessionEvent event_;
   std::optional<CloseReason> close_reason_;
   Timestamp settle_deadline_ = kNever;

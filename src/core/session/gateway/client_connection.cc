@@ -3,12 +3,19 @@
 namespace vuora {
 namespace {
 
-/// The echo announces the epoch, and no frame leaves until the client confirms it, so a lost one is repeated soon.
+/// The echo announces the epoch, and the client shows no frame before it, so a lost one is repeated soon.
 constexpr Duration kActivationEchoInterval = 20ms;
-/// A desktop that is silent for this long is looking for another gateway, so its client must look too.
-constexpr Duration kDesktopSilenceTimeout = 550ms;
-/// A working desktop acknowledges a datagram sooner: within a checkpoint interval and a standby's heartbeat interval.
-constexpr Duration kDesktopReplicationTimeout = 300ms;
+/// A desktop whose heartbeat is this late is looking for another gateway, so its client must look too.
+constexpr Duration kDesktopSilenceTimeout = 450ms;
+/// A working desktop acknowledges a datagram sooner: within a checkpoint interval and a round trip.
+constexpr Duration kDesktopReplicationTimeout = 200ms;
+/// Five probes, with which a client follows a lost heartbeat.
+constexpr Duration kClientSilenceMargin = 5 * kProbeHeartbeatInterval;
+/// The echoes of two gateways use a tenth of the access link when one of this size could pass between them.
+constexpr WireBytes kComparisonSpacing{2'600};
+constexpr Duration kMinComparisonInterval = 5ms;
+/// A standby has no estimate of the access link.
+constexpr WireRate kAssumedStandbyCapacity = WireRate::from_mbps(0.5);
 
 }  // namespace
 
@@ -16,7 +23,6 @@ ClientConnection::ClientConnection(ShardContext& context, const ConnectionIdenti
                                    std::unique_ptr<LedgerSlot> slot, const ChannelSecrets& secrets, Timestamp now)
     : context_(context),
       slot_(std::move(slot)),
-      last_echo_time_(now),
       status_arrival_time_(now),
       record_{.identity = identity},
       path_(context.core.get_config().transport, identity.session_id, secrets, record_.transport, context.pool, *this,
@@ -28,6 +34,7 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
                                            Timestamp now) {
   frame_observer_ = &frame_observer;
   first_frame_index_ = request.first_frame_index;
+  status_arrival_time_ = now;
   record_.identity.epoch = request.epoch;
   record_.activation_cause = request.cause;
   publish_record();
@@ -36,8 +43,13 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
 }
 
 void ClientConnection::set_desktop_attached(bool is_attached, Timestamp now) {
-  desktop_contact_time_ = is_attached ? std::optional(now) : std::nullopt;
+  desktop_heartbeat_time_ = is_attached ? std::optional(now) : std::nullopt;
   if (!is_attached) client_checkpoint_time_ = now;
+}
+
+void ClientConnection::handle_desktop_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now) {
+  replication_window_.acknowledge_checkpoint(heartbeat.checkpoint_version);
+  desktop_heartbeat_time_ = now + heartbeat.max_echo_delay.to_duration();
 }
 
 void ClientConnection::close_record() {
@@ -51,9 +63,14 @@ void ClientConnection::handle_status(const ClientStatus& status, Timestamp arriv
   has_status_ = true;
   status_ = status;
   status_arrival_time_ = arrival_time;
+  if (status.echo_request) echoes_.handle_request(*status.echo_request, status.client_time, arrival_time, now);
+}
+
+bool ClientConnection::is_silent(Timestamp now) const {
+  const Duration round_trip = echoes_.get_round_trip().to_duration();
   const Duration interval =
-      record_.identity.epoch == 0 || status.is_echo_overdue ? kActivationEchoInterval : kEchoInterval;
-  echo_time_ = std::min(echo_time_, std::max(now, last_echo_time_ + interval));
+      record_.identity.epoch == 0 ? kStandbyHeartbeatInterval : get_primary_heartbeat_interval(round_trip);
+  return get_silence(now) > interval + round_trip + kClientSilenceMargin;
 }
 
 void ClientConnection::handle_client_record(const ClientRecord& record) {
@@ -82,7 +99,7 @@ void ClientConnection::commit_burst(std::size_t accepted_count, Timestamp return
   publish_record();
   if (accepted_count == 0) return;
   replication_window_.record_send(record_.transport.sent.datagram_count, return_time);
-  if (!desktop_contact_time_ || !is_attached()) {
+  if (!desktop_heartbeat_time_ || !is_attached()) {
     client_checkpoint_time_ =
         std::min(client_checkpoint_time_, std::max(return_time, last_client_checkpoint_time_ + kCheckpointInterval));
   }
@@ -90,8 +107,11 @@ void ClientConnection::commit_burst(std::size_t accepted_count, Timestamp return
 
 AttachedClient ClientConnection::create_checkpoint(Timestamp now) {
   publish_record();
+  checkpoint_version_ = record_.version;
   replication_window_.record_checkpoint(record_.version, record_.transport.sent.datagram_count);
   return {.silence = get_silence(now),
+          .is_silent = is_silent(now),
+          .round_trip = echoes_.get_round_trip(),
           .highest_epoch = status_.highest_epoch,
           .next_frame_index = status_.next_frame_index,
           .path = path_.get_status().estimate,
@@ -113,7 +133,7 @@ bool ClientConnection::poll_client_checkpoint(Timestamp now) {
 
 void ClientConnection::handle_timeout(Timestamp now) {
   if (now >= path_.get_next_timeout()) path_.handle_timeout(now);
-  if (now >= echo_time_) send_echo(now);
+  if (now >= echoes_.get_echo_time()) send_echo(now);
 }
 
 void ClientConnection::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
@@ -129,20 +149,27 @@ void ClientConnection::publish_record() {
 
 void ClientConnection::send_echo(Timestamp now) {
   is_echo_held_ = !replication_window_.is_open(now);
-  if (is_echo_held_) {
-    echo_time_ = now;
-    return;
-  }
-  const bool is_activating = status_.highest_epoch < record_.identity.epoch && get_silence(now) < 1s;
-  echo_time_ = is_activating ? now + kActivationEchoInterval : kNever;
+  if (is_echo_held_) return;
+  echoes_.cancel_echo();
   if (!is_attached()) return;
-  last_echo_time_ = now;
-  send_message(ClientEcho{.echoed_client_time = status_.client_time,
-                          .receive_time = status_arrival_time_,
-                          .hold_time = now - status_arrival_time_,
-                          .epoch = record_.identity.epoch,
-                          .first_frame_index = first_frame_index_,
-                          .is_desktop_attached = desktop_contact_time_ > now - kDesktopSilenceTimeout});
+  if (status_.highest_epoch < record_.identity.epoch && !is_silent(now))
+    echoes_.schedule_echo(now + kActivationEchoInterval);
+  ClientEcho echo = echoes_.create_echo(now);
+  echo.epoch = record_.identity.epoch;
+  echo.first_frame_index = first_frame_index_;
+  const bool is_distant = echoes_.get_round_trip().to_duration() > kLongRoundTrip;
+  echo.is_desktop_attached =
+      desktop_heartbeat_time_ > now - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
+  echo.is_degraded = context_.core.get_health().is_degraded(now);
+  echo.comparison_interval = ShortDuration::from_duration(compute_comparison_interval());
+  send_message(echo);
+}
+
+Duration ClientConnection::compute_comparison_interval() const {
+  const std::optional<Duration> interval = context_.core.get_health().get_comparison_interval();
+  if (!interval) return {};
+  const WireRate capacity = record_.identity.epoch == 0 ? kAssumedStandbyCapacity : path_.get_status().drain_rate;
+  return std::max({*interval, kMinComparisonInterval, kComparisonSpacing / capacity});
 }
 
 }  // namespace vuora

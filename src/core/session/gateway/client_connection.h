@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/session/gateway/echo_responder.h"
 #include "core/session/gateway/replication_window.h"
 #include "core/session/gateway/shard_context.h"
 
@@ -14,7 +15,7 @@ class ClientConnection final : private PathSender::Observer {
   /// `frame_observer` gets the path's released frames, and must live for as long as the path holds any.
   void activate_connection(const Activate& request, PathSender::Observer& frame_observer, Timestamp now);
   void set_desktop_attached(bool is_attached, Timestamp now);
-  void record_desktop_heartbeat(Timestamp now) { desktop_contact_time_ = now; }
+  void handle_desktop_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   /// Closes the gateway's record. No datagram is sent afterwards.
   void close_record();
 
@@ -32,22 +33,27 @@ class ClientConnection final : private PathSender::Observer {
 
   /// Returns the state for the desktop, and remembers its record as a checkpoint to be acknowledged.
   [[nodiscard]] AttachedClient create_checkpoint(Timestamp now);
+  [[nodiscard]] bool has_changed_since_checkpoint() const { return record_.version != checkpoint_version_; }
   /// Returns whether the client must be given the record now, because no desktop keeps a copy of it.
   [[nodiscard]] bool poll_client_checkpoint(Timestamp now);
 
   [[nodiscard]] Timestamp get_next_timeout() const {
-    return std::min({is_echo_held_ ? kNever : echo_time_, client_checkpoint_time_, path_.get_next_timeout()});
+    return std::min(
+        {is_echo_held_ ? kNever : echoes_.get_echo_time(), client_checkpoint_time_, path_.get_next_timeout()});
   }
   void handle_timeout(Timestamp now);
-  /// Makes an echo due now if it is due within `slack`.
-  void advance_echo(Duration slack, Timestamp now) {
-    if (echo_time_ <= now + slack) echo_time_ = now;
-  }
+  void advance_echo(Duration /*slack*/, Timestamp /*now*/) {}
 
-  /// Returns whether the client's address is validated and it has sent a ClientStatus.
-  [[nodiscard]] bool is_attached() const { return has_status_ && path_.get_status().is_validated; }
+  /// Returns whether the client's address is validated and it has requested an echo.
+  [[nodiscard]] bool is_attached() const { return echoes_.get_request_count() > 0 && path_.get_status().is_validated; }
   /// Returns whether the client has accepted this connection's epoch and has not moved on to a later one.
   [[nodiscard]] bool is_epoch_confirmed() const { return status_.highest_epoch == record_.identity.epoch; }
+  /// Frames follow the activation's echo without waiting a round trip for its confirmation.
+  [[nodiscard]] bool may_send_frames(Timestamp now) const {
+    return is_epoch_confirmed() || (status_.highest_epoch < record_.identity.epoch && !is_silent(now));
+  }
+  [[nodiscard]] const EchoResponder& get_echoes() const { return echoes_; }
+  /// Returns the time since the last ClientStatus, or since the activation if that is later.
   [[nodiscard]] Duration get_silence(Timestamp now) const { return now - status_arrival_time_; }
   [[nodiscard]] const ClientStatus& get_client_status() const { return status_; }
   [[nodiscard]] const GatewayRecord& get_gateway_record() const { return record_; }
@@ -65,20 +71,23 @@ class ClientConnection final : private PathSender::Observer {
   }
   void publish_record();
   void send_echo(Timestamp now);
+  /// See AttachedClient::is_silent.
+  [[nodiscard]] bool is_silent(Timestamp now) const;
+  [[nodiscard]] Duration compute_comparison_interval() const;
 
   ShardContext& context_;
   std::unique_ptr<LedgerSlot> slot_;
   PathSender::Observer* frame_observer_ = nullptr;
-  Timestamp echo_time_ = kNever;
-  Timestamp last_echo_time_;
+  EchoResponder echoes_;
+  std::uint64_t checkpoint_version_ = 0;
   Timestamp status_arrival_time_;
   FrameIndex first_frame_index_ = 0;
   bool has_status_ = false;
   bool is_echo_held_ = false;  // By the replication window.
   Timestamp client_checkpoint_time_ = kNever;
   Timestamp last_client_checkpoint_time_ = Timestamp::min();
-  std::int64_t client_checkpoint_count_ = 0;  // The datagrams that the client's last checkpoint counts.
-  std::optional<Timestamp> desktop_contact_time_;
+  std::int64_t client_checkpoint_count_ = 0;         // The datagrams that the client's last checkpoint counts.
+  std::optional<Timestamp> desktop_heartbeat_time_;  // When the next one is due. Unset without a desktop.
   ClientStatus status_;
   GatewayRecord record_;
   ReplicationWindow replication_window_;

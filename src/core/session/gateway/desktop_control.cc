@@ -4,7 +4,7 @@ namespace vuora {
 namespace {
 
 /// Bounds the echoes that a desktop can cause.
-constexpr Duration kMinStandbyUpdateInterval = 5ms;
+constexpr Duration kMinUpdateInterval = 5ms;
 
 LossReason get_loss_reason(CloseReason reason, Role closing_role, bool has_requested_move) {
   switch (reason) {
@@ -28,11 +28,16 @@ LossReason get_loss_reason(CloseReason reason, Role closing_role, bool has_reque
 void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   heartbeat_ = heartbeat;
-  if (connection != nullptr) {
-    connection->get_replication_window().acknowledge_checkpoint(heartbeat.checkpoint_version);
-    connection->record_desktop_heartbeat(now);
-  }
-  if (!flow_) update_time_ = std::min(update_time_, std::max(now, last_update_time_ + kMinStandbyUpdateInterval));
+  heartbeat_arrival_time_ = now;
+  health_.record_heartbeat(heartbeat);
+  if (connection != nullptr) connection->handle_desktop_heartbeat(heartbeat, now);
+  request_update(std::max(now + heartbeat.max_echo_delay.to_duration(), last_update_time_ + kMinUpdateInterval));
+}
+
+void DesktopControl::reserve_slot(const ReservationRequest& request, Timestamp now) {
+  PeerStream& desktop = peers_.get_desktop()->stream;
+  if (flow_ || !desktop.admit_message(PeerChannel::control, sizeof(request), now)) return;
+  desktop.send_message(moves_.reserve_slot(request.move, desktop.get_weight(), now));
 }
 
 void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
@@ -41,7 +46,7 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
   const bool is_valid = !flow_ && connection != nullptr && connection->is_attached() &&
                         connection->get_gateway_record().identity.connection_id == request.connection_id &&
                         request.epoch > connection->get_client_status().highest_epoch;
-  if (is_valid && context_.core.acquire_session_slot()) {
+  if (is_valid && moves_.acquire_slot(request.cause, now)) {
     flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, request, now);
     ++context_.counters.activation_counts[request.cause];
   } else if (is_valid) {
@@ -52,11 +57,22 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
 
 void DesktopControl::request_move_if_needed(Timestamp now) {
   if (!flow_) return;
-  // The sessions' calls have random phases, which spreads the moves and their keyframes over one second.
-  const bool is_draining = context_.core.is_draining();
-  if (!is_draining && !context_.core.acquire_overload_move(now)) return;
-  peers_.get_desktop()->stream.send_message(MoveRequest{is_draining ? MoveCause::drain : MoveCause::overload});
-  has_requested_move_ = true;
+  SessionStatus status = peers_.get_status();
+  flow_->collect_status(status);
+  if (const auto request = moves_.plan_move(status, now)) peers_.get_desktop()->stream.send_message(*request);
+}
+
+void DesktopControl::poll_update(Timestamp now) {
+  ClientConnection* const connection = peers_.get_connection();
+  health_.poll_sample(connection, now);
+  moves_.expire_reservation(now);
+  if (connection != nullptr && connection->has_changed_since_checkpoint() && connection->is_attached()) {
+    // When the client's feedback is too slow to keep the replication window open, checkpoints must do so alone.
+    const bool is_feedback_slow =
+        flow_ && connection->get_echoes().get_round_trip().to_duration() > kCheckpointInterval * 3 / 5;
+    request_update(last_update_time_ + (is_feedback_slow ? kCheckpointInterval / 2 : kCheckpointInterval));
+  }
+  if (now >= update_time_ || (flow_ && flow_->has_urgent_update())) send_update(now);
 }
 
 void DesktopControl::handle_desktop_detached() {
@@ -68,7 +84,8 @@ void DesktopControl::handle_desktop_detached() {
 void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) {
   request_update(now);
   if (!flow_) return;
-  for (const LossNotice& notice : flow_->close_flow(get_loss_reason(reason, closing_role, has_requested_move_), now)) {
+  for (const LossNotice& notice :
+       flow_->close_flow(get_loss_reason(reason, closing_role, moves_.has_requested_move(now)), now)) {
     peers_.get_client()->stream.send_common_message(notice);
   }
   flow_.reset();
@@ -78,8 +95,13 @@ void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_ro
 void DesktopControl::send_update(Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   SessionUpdate update{
-      .gateway_time = now, .availability = context_.core.get_availability(), .answered_epoch = answered_epoch_};
-  if (heartbeat_) update.echoed_desktop_time = heartbeat_->desktop_time;
+      .gateway_time = now, .availability = context_.core.get_availability(now), .answered_epoch = answered_epoch_};
+  if (update.availability == Availability::degraded && !flow_ && !context_.core.has_session_slot())
+    update.availability = Availability::full;
+  if (heartbeat_) {
+    update.echoed_desktop_time = heartbeat_->desktop_time;
+    update.hold_time = now - heartbeat_arrival_time_;
+  }
   if (connection != nullptr && connection->is_attached()) {
     update.client = connection->create_checkpoint(now);
     update.client->instance_id = peers_.get_client()->stream.get_instance_id();
@@ -89,11 +111,8 @@ void DesktopControl::send_update(Timestamp now) {
   update_time_ = kNever;
   if (flow_) {
     flow_->send_desktop_notices();
-    update.rate_target = flow_->get_encoder().take_rate_target();
-    update.stall_budget = flow_->get_stall_budget(now);
-    // When the client's feedback is too slow to keep the replication window open, checkpoints must do so alone.
-    const bool is_feedback_slow = connection->get_path().get_status().smoothed_round_trip > kCheckpointInterval * 3 / 5;
-    update_time_ = now + (is_feedback_slow ? kCheckpointInterval / 2 : kCheckpointInterval);
+    update.flow_control = flow_->take_flow_control(now);
+    if (update.flow_control.stall_budget.count > 0) update_time_ = now + kCheckpointInterval;
   }
   peers_.get_desktop()->stream.send_message(update);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "core/session/gateway/health_sampler.h"
+#include "core/session/gateway/move_planner.h"
 #include "core/session/gateway/session_peers.h"
 #include "core/session/gateway/video_flow.h"
 
@@ -11,17 +13,16 @@ class DesktopControl final : public SessionPeers::Observer {
  public:
   /// `peers` is not used before the constructor returns.
   DesktopControl(ShardContext& context, SessionPeers* peers, Timestamp now)
-      : context_(context), peers_(*peers), last_update_time_(now) {}
+      : context_(context), peers_(*peers), last_update_time_(now), health_(context.core, now), moves_(context.core) {}
 
   void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
+  void reserve_slot(const ReservationRequest& request, Timestamp now);
   void activate_flow(const Activate& request, Timestamp now);
-  /// Asks the desktop to move if the gateway is draining or overloaded. Call it once a second.
+  /// Asks the desktop to move if the gateway is draining or its uplink limits the session. Call it once a second.
   void request_move_if_needed(Timestamp now);
 
   /// Sends a SessionUpdate if one is due.
-  void poll_update(Timestamp now) {
-    if (now >= update_time_ || (flow_ && flow_->has_urgent_update())) send_update(now);
-  }
+  void poll_update(Timestamp now);
   /// Makes the next SessionUpdate due at `time` at the latest, if a desktop is attached.
   void request_update(Timestamp time) {
     if (peers_.get_desktop() != nullptr) update_time_ = std::min(update_time_, time);
@@ -47,7 +48,9 @@ class DesktopControl final : public SessionPeers::Observer {
   Timestamp last_update_time_;
   std::optional<DesktopHeartbeat> heartbeat_;
   Epoch answered_epoch_ = 0;
-  bool has_requested_move_ = false;
+  Timestamp heartbeat_arrival_time_;
+  HealthSampler health_;
+  MovePlanner moves_;
 };
 
 }  // namespace vuora

@@ -5,23 +5,9 @@
 #include "core/protocol/codec.h"
 
 namespace vuora {
-namespace {
-
-/// The lowest rate at which a desktop is usable.
-constexpr WireRate kCongestedShare = WireRate::from_mbps(4);
-/// Longer than a keyframe storm after a failover, which moving sessions would only prolong.
-constexpr Duration kOverloadTimeout = 5s;
-/// Longer than the demand estimate takes to reflect the previous move.
-constexpr Duration kOverloadMoveInterval = 300ms;
-
-}  // namespace
 
 GatewayCore::GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& policy, LedgerSink& ledger, Timestamp now)
-    : uplink_(config.scheduler, config.shard_count, now),
-      config_(config),
-      policy_(policy),
-      ledger_(ledger),
-      next_overload_move_time_(now + kOverloadTimeout) {}
+    : uplink_(config.scheduler, config.shard_count, now), config_(config), policy_(policy), ledger_(ledger) {}
 
 void GatewayCore::set_membership(std::vector<GatewayAddresses> gateways) {
   if (gateways.empty()) return;
@@ -57,19 +43,16 @@ bool GatewayCore::acquire_session_slot() {
   return false;
 }
 
-Availability GatewayCore::get_availability() const {
+Availability GatewayCore::get_availability(Timestamp now) const {
   if (is_draining_) return Availability::draining;
+  if (health_.is_degraded(now)) return Availability::degraded;
   if (active_session_count_ >= config_.max_sessions) return Availability::full;
   return uplink_.get_fair_share(1) < kCongestedShare ? Availability::congested : Availability::available;
 }
 
-bool GatewayCore::acquire_overload_move(Timestamp now) {
-  if (uplink_.get_fair_share(1) >= kCongestedShare) {
-    next_overload_move_time_ = now + kOverloadTimeout;
-    return false;
-  }
-  Timestamp move_time = next_overload_move_time_;
-  return now >= move_time && next_overload_move_time_.compare_exchange_strong(move_time, now + kOverloadMoveInterval);
+UplinkLoad GatewayCore::get_load() const {
+  return {uplink_.get_pacing_rate(), uplink_.get_status().offered_rate, uplink_.get_fair_share(1),
+          active_session_count_};
 }
 
 }  // namespace vuora

@@ -8,6 +8,8 @@
 #include "core/session/gateway/access_policy.h"
 #include "core/session/gateway/gateway_core_config.h"
 #include "core/session/gateway/gateway_status.h"
+#include "core/session/gateway/health_monitor.h"
+#include "core/session/gateway/load_balancer.h"
 
 namespace vuora {
 
@@ -31,9 +33,14 @@ class GatewayCore {
   /// Takes one of the `max_sessions` slots. Returns false if the gateway is full or draining.
   [[nodiscard]] bool acquire_session_slot();
   void release_session_slot() { --active_session_count_; }
-  [[nodiscard]] Availability get_availability() const;
-  /// Returns whether the caller may ask one session to leave a gateway that has stayed congested.
-  [[nodiscard]] bool acquire_overload_move(Timestamp now);
+  [[nodiscard]] bool has_session_slot() const { return !is_draining_ && active_session_count_ < config_.max_sessions; }
+  [[nodiscard]] Availability get_availability(Timestamp now) const;
+  [[nodiscard]] Availability get_availability() const { return get_availability(kNever); }
+  [[nodiscard]] UplinkLoad get_load() const;
+  /// Returns the part of the last kHealthWindow in which the gateway did not run.
+  [[nodiscard]] double get_stall_fraction(Timestamp /*now*/) const { return 0; }
+  [[nodiscard]] HealthMonitor& get_health() { return health_; }
+  [[nodiscard]] LoadBalancer& get_balancer() { return balancer_; }
 
   [[nodiscard]] std::uint64_t get_membership_digest() const { return membership_digest_; }
   [[nodiscard]] Membership get_membership(Role role) const;
@@ -50,7 +57,8 @@ class GatewayCore {
   LedgerSink& ledger_;
   std::atomic<std::size_t> active_session_count_ = 0;
   std::atomic<bool> is_draining_ = false;
-  std::atomic<Timestamp> next_overload_move_time_;
+  HealthMonitor health_;
+  LoadBalancer balancer_;
   std::atomic<std::uint64_t> membership_digest_ = 0;
   mutable std::mutex membership_mutex_;
   std::vector<GatewayAddresses> gateways_;

@@ -235,6 +235,7 @@ TEST_F(DesktopSessionTest, MovesToCongestedGatewayForDrainButNotForOverload) {
   EXPECT_EQ(describe_state(), "active session_start rank 0 epoch 1");
   get_ranked_gateway(0).outbox.emplace_back(MoveRequest{MoveCause::drain});
   run_for(10ms);
+  submit_frames(1);
 
   EXPECT_EQ(describe_state(), "active drain rank 1 epoch 2");
   EXPECT_TRUE(get_ranked_gateway(1).stored_records.back().is_closed);
@@ -244,8 +245,9 @@ TEST_F(DesktopSessionTest, FindsAvailableGatewayForOverloadMove) {
   start_session();
   for (std::size_t rank = 0; rank < 5; ++rank) get_ranked_gateway(rank).availability = Availability::congested;
   run_for(1s);
-  get_ranked_gateway(0).outbox.emplace_back(MoveRequest{MoveCause::overload});
+  get_ranked_gateway(0).outbox.emplace_back(MoveRequest{.cause = MoveCause::overload, .permits_search = true});
   run_for(100ms);
+  submit_frames(1);
 
   EXPECT_EQ(describe_state(), "active overload rank 5 epoch 2");
 }

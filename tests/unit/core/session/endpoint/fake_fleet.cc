@@ -108,40 +108,46 @@ void FakeFleet::run_gateway(GatewayId gateway_id, DesktopSession& session) {
 void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
   FakeGateway& gateway = get_gateway(gateway_id);
   Decoder decoder(record);
-  const Overloaded handle_message{[&](const Hello& /*hello*/) {
-                                    gateway.outbox.emplace_back(Welcome{gateway_id});
-                                    gateway.outbox.emplace_back(Membership{1, list_addresses()});
-                                  },
-                                  [&](const DesktopHeartbeat& heartbeat) {
-                                    gateway.heartbeat_time = heartbeat.desktop_time;
-                                    send_update(gateway);
-                                  },
-                                  [&](const FrameHeader& header) {
-                                    gateway.heartbeat_time = header.heartbeat.desktop_time;
-                                    gateway.frames.push_back(decoder.decode_value<FrameDescriptor>().value());
-                                    send_update(gateway);
-                                  },
-                                  [&](const Activate& activation) {
-                                    gateway.activations.push_back(activation);
-                                    if (gateway.availability != Availability::full) {
-                                      gateway.client.value().checkpoint.identity.epoch = activation.epoch;
-                                    }
-                                    send_update(gateway);
-                                  },
-                                  [&](const LedgerHandover& handover) {
-                                    std::ranges::copy(handover.gateway_records,
-                                                      std::back_inserter(gateway.stored_records));
-                                    gateway.outbox.emplace_back(LedgerReceipt{handover.handover_id});
-                                  },
-                                  [&](const DetachClient& detachment) {
-                                    gateway.detachments.push_back(detachment);
-                                    gateway.client.reset();
-                                  },
-                                  [&](const LossNotice& notice) { gateway.notices.push_back(notice); },
-                                  [&](const PeerMessage& message) { answer_session_end(gateway, message); },
-                                  [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
-                                  [&](const Close& close) { close_connections(gateway, close); },
-                                  [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};
+  const Overloaded handle_message{
+      [&](const Hello& /*hello*/) {
+        gateway.outbox.emplace_back(Welcome{gateway_id});
+        gateway.outbox.emplace_back(Membership{1, list_addresses()});
+      },
+      [&](const DesktopHeartbeat& heartbeat) {
+        gateway.heartbeat_time = heartbeat.desktop_time;
+        send_update(gateway);
+      },
+      [&](const FrameHeader& header) {
+        gateway.heartbeat_time = header.heartbeat.desktop_time;
+        gateway.frames.push_back(decoder.decode_value<FrameDescriptor>().value());
+        send_update(gateway);
+      },
+      [&](const Activate& activation) {
+        gateway.activations.push_back(activation);
+        if (gateway.availability != Availability::full) {
+          gateway.client.value().checkpoint.identity.epoch = activation.epoch;
+        }
+        send_update(gateway);
+      },
+      [&](const ReservationRequest& request) {
+        const bool is_granted =
+            gateway.availability == Availability::available || request.move.cause == MoveCause::drain;
+        gateway.outbox.emplace_back(is_granted ? ReservationAnswer{PayloadBytes{80'000}} : ReservationAnswer{});
+      },
+      [](const FrameOffer& /*offer*/) {},
+      [&](const LedgerHandover& handover) {
+        std::ranges::copy(handover.gateway_records, std::back_inserter(gateway.stored_records));
+        gateway.outbox.emplace_back(LedgerReceipt{handover.handover_id});
+      },
+      [&](const DetachClient& detachment) {
+        gateway.detachments.push_back(detachment);
+        gateway.client.reset();
+      },
+      [&](const LossNotice& notice) { gateway.notices.push_back(notice); },
+      [&](const PeerMessage& message) { answer_session_end(gateway, message); },
+      [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
+      [&](const Close& close) { close_connections(gateway, close); },
+      [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};
   std::visit(handle_message, decoder.decode_value<DesktopToGateway>().value());
 }
 

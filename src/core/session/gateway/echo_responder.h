@@ -1,0 +1,49 @@
+#pragma once
+
+#include "core/protocol/messages.h"
+
+namespace vuora {
+
+/// Counts one client connection's echo requests, and times the echoes.
+class EchoResponder {
+ public:
+  void handle_request(const EchoRequest& request, Timestamp client_time, Timestamp arrival_time, Timestamp now) {
+    if (request.request_count <= echo_.request_count) return;
+    echo_.lost_request_count += request.request_count - echo_.request_count - 1;
+    echo_.request_count = request.request_count;
+    echo_.echoed_client_time = client_time;
+    echo_.receive_time = arrival_time;
+    round_trip_ = request.round_trip;
+    comparison_ = request.comparison.value_or(comparison_);
+    schedule_echo(std::max(now, last_echo_time_ + kMinEchoInterval));
+  }
+
+  void schedule_echo(Timestamp time) { echo_time_ = std::min(echo_time_, time); }
+  void cancel_echo() { echo_time_ = kNever; }
+  [[nodiscard]] Timestamp get_echo_time() const { return echo_time_; }
+
+  /// Returns the next echo, with its times and counts set.
+  [[nodiscard]] ClientEcho create_echo(Timestamp now) {
+    last_echo_time_ = now;
+    echo_.hold_time = now - echo_.receive_time;
+    ++echo_.echo_count;
+    return echo_;
+  }
+
+  [[nodiscard]] std::uint32_t get_request_count() const { return echo_.request_count; }
+  [[nodiscard]] std::uint32_t get_lost_request_count() const { return echo_.lost_request_count; }
+  [[nodiscard]] ShortDuration get_round_trip() const { return round_trip_; }
+  [[nodiscard]] const LossComparison& get_comparison() const { return comparison_; }
+
+ private:
+  /// Requests that a stall or a link has bunched get one echo, whose loss then counts once.
+  static constexpr Duration kMinEchoInterval = 3ms;
+
+  Timestamp echo_time_ = kNever;
+  Timestamp last_echo_time_ = Timestamp::min();
+  ClientEcho echo_;
+  ShortDuration round_trip_;
+  LossComparison comparison_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,91 @@
+#include "core/session/gateway/health_monitor.h"
+
+#include <cmath>
+
+namespace vuora {
+namespace {
+
+/// A gateway stays degraded this long after the last evidence, so that an intermittent fault attracts no sessions.
+constexpr Duration kRecoveryDelay = 10s;
+constexpr Duration kHealthTimeConstant = 500ms;
+/// Bounds one sample, so that a heavy session counts no more than any other one at 60 fps.
+constexpr double kMaxSampleWeight = 20;
+/// Added to the weight of each mean, so that one lost datagram of a few means nothing.
+constexpr double kPriorWeight = 20;
+/// Desktops' streams stall for longer than this at 10% loss, and almost never at 2%.
+constexpr double kDegradedStreamStallFraction = 0.05;
+
+/// Under half of promise 5's 10%, which the mean then passes within one time constant.
+constexpr double kSuspiciousLoss = 0.04;
+/// A comparison that finds no difference lasts this long, so that it sees the next cut of a flapping link.
+constexpr Duration kMinComparisonDuration = kHealthWindow + 500ms;
+/// With this many requests, 10% more loss is significant on links that lose 2% in each direction.
+constexpr double kMinComparedRequestCount = 500;
+/// The interval between the probes of all clients together.
+constexpr Duration kTotalProbeInterval = 1500us;
+/// Equal loss passes this many standard deviations in one of 30,000 tests.
+constexpr double kMinStandardScore = 4;
+/// After these times, a comparison that found excess loss, or did not, is repeated.
+constexpr Duration kConfirmationDelay = 3s;
+constexpr Duration kExplanationLifetime = 30s;
+
+double update_weighted_mean(WeightedFraction& mean, WeightedFraction sample, double decay) {
+  const double scale = kMaxSampleWeight / std::max(sample.weight, kMaxSampleWeight);
+  mean.sum = (mean.sum * decay) + (std::clamp(sample.sum, 0.0, sample.weight) * scale);
+  mean.weight = (mean.weight * decay) + (sample.weight * scale);
+  return mean.sum / (mean.weight + kPriorWeight);
+}
+
+}  // namespace
+
+bool HealthMonitor::Comparison::shows_excess_loss() const {
+  // The ratio excludes the slight bias of a full queue against whichever probe arrives second.
+  const double excess = loss_count - reference_loss_count;
+  return excess > std::max({kMinStandardScore * std::sqrt(loss_count + reference_loss_count),
+                            kSuspiciousLoss * request_count, reference_loss_count});
+}
+
+void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_fraction, Timestamp now) {
+  const std::scoped_lock lock(mutex_);
+  now = std::max(now, sample_time_.value_or(now));
+  const Duration interval = now - std::exchange(sample_time_, now).value_or(now);
+  const double decay = std::exp(-to_seconds(interval) / to_seconds(kHealthTimeConstant));
+  const double stream_stall = update_weighted_mean(stream_stall_, sample.stream_stall, decay);
+  if (process_stall_fraction >= kDegradedStallFraction ||
+      stream_stall - process_stall_fraction >= kDegradedStreamStallFraction) {
+    recovery_time_ = now + kRecoveryDelay;
+  }
+  const double loss = std::max(update_weighted_mean(downstream_loss_, sample.downstream_loss, decay),
+                               update_weighted_mean(upstream_loss_, sample.upstream_loss, decay));
+  update_comparison(sample.comparison, loss, now);
+  is_comparing_ = comparison_.has_value();
+}
+
+void HealthMonitor::update_comparison(const LossComparison& counts, double loss, Timestamp now) {
+  if (!comparison_) {
+    if (now >= comparison_end_time_ + kExplanationLifetime) explained_loss_ = 0;
+    const bool is_due = has_excess_loss_ ? now >= comparison_end_time_ + kConfirmationDelay
+                                         : loss >= kSuspiciousLoss + (2 * explained_loss_);
+    if (is_due) comparison_ = Comparison{.start_time = now, .min_loss = loss};
+    return;
+  }
+  comparison_->min_loss = std::min(comparison_->min_loss, loss);
+  comparison_->request_count += counts.request_count;
+  comparison_->loss_count += counts.loss_count;
+  comparison_->reference_loss_count += counts.reference_loss_count;
+  has_excess_loss_ = comparison_->shows_excess_loss();
+  const bool is_complete =
+      comparison_->request_count >= kMinComparedRequestCount && now >= comparison_->start_time + kMinComparisonDuration;
+  if (!has_excess_loss_ && !is_complete) return;
+  if (has_excess_loss_) recovery_time_ = now + kRecoveryDelay;
+  explained_loss_ = has_excess_loss_ ? 0 : comparison_->min_loss;
+  comparison_end_time_ = now;
+  comparison_.reset();
+}
+
+std::optional<Duration> HealthMonitor::get_comparison_interval() const {
+  if (!is_comparing_) return std::nullopt;
+  return kTotalProbeInterval * session_count_.load();
+}
+
+}  // namespace vuora

@@ -1,0 +1,65 @@
+#include "core/session/gateway/move_planner.h"
+
+namespace vuora {
+namespace {
+
+/// An encoder that its rate target limits offers more than this fraction of its fair share.
+constexpr double kLimitedShareFraction = 0.6;
+/// Longer than the keyframes after a failover take, which moving sessions would only prolong.
+constexpr int kMinLimitedSecondCount = 4;
+/// A session is balanced at most once in this time.
+constexpr Duration kBalancingInterval = 20s;
+/// The sessions of a draining gateway arrive within one second.
+constexpr PayloadBytes kMaxMoveKeyframeBudget{80'000};
+
+}  // namespace
+
+ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uint32_t weight, Timestamp now) {
+  expire_reservation(kNever);
+  // When all gateways stall alike, one of them is the first to become degraded.
+  const bool is_healthy =
+      !core_.get_health().is_degraded(now) && core_.get_stall_fraction(now) < kDegradedStallFraction * 2 / 3;
+  if (!is_healthy && request.cause != MoveCause::drain) return {};
+  const UplinkLoad load = core_.get_load();
+  if (is_balancing_move(request.cause) && !core_.get_balancer().admit_move(request, weight, load, now)) return {};
+  if (!core_.acquire_session_slot()) return {};
+  reservation_expiry_time_ = now + kReservationLifetime;
+  const WireBytes size = core_.get_uplink().get_service_rate(weight) * kMoveKeyframeDuration;
+  return {std::min(PayloadBytes{size.count}, kMaxMoveKeyframeBudget)};
+}
+
+void MovePlanner::expire_reservation(Timestamp now) {
+  if (!reservation_expiry_time_ || now < *reservation_expiry_time_) return;
+  reservation_expiry_time_.reset();
+  core_.release_session_slot();
+}
+
+bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {
+  earliest_balancing_time_ = is_balancing_move(cause) ? now + kBalancingInterval : now;
+  limited_second_count_ = 0;
+  request_time_.reset();
+  return std::exchange(reservation_expiry_time_, std::nullopt) || core_.acquire_session_slot();
+}
+
+std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, Timestamp now) {
+  const UplinkLoad load = core_.get_load();
+  const WireRate share_per_weight = core_.get_balancer().record_load(load, now);
+  const WireRate share = core_.get_uplink().get_fair_share(status.weight);
+  const bool is_limited = share < status.path.drain_rate && status.offered_rate > share * kLimitedShareFraction;
+  limited_second_count_ = std::clamp(limited_second_count_ + (is_limited ? 1 : -1), 0, kMinLimitedSecondCount);
+  // The sessions' calls have random phases, which spreads the moves and their keyframes over one second.
+  if (!core_.is_draining() && (limited_second_count_ < kMinLimitedSecondCount || now < earliest_balancing_time_))
+    return std::nullopt;
+  request_time_ = now;
+  if (core_.is_draining()) return MoveRequest{.cause = MoveCause::drain};
+  return MoveRequest{.cause = share_per_weight < kCongestedShare ? MoveCause::overload : MoveCause::rebalance,
+                     .share = std::min(share_per_weight * status.weight, load.pacing_rate),
+                     .offered_rate = status.offered_rate,
+                     .permits_search = core_.get_balancer().acquire_search(now)};
+}
+
+bool MovePlanner::has_requested_move(Timestamp now) const {
+  return request_time_ > now - kDestinationSearchTimeout - kReservationLifetime;
+}
+
+}  // namespace vuora

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "core/session/gateway/gateway_core.h"
+
+namespace vuora {
+
+/// One session's planned moves at one gateway. As the primary, it asks the session to leave. As a standby, it reserves
+/// the session's slot.
+class MovePlanner {
+ public:
+  explicit MovePlanner(GatewayCore& core) : core_(core) {}
+  MovePlanner(const MovePlanner&) = delete;
+  MovePlanner& operator=(const MovePlanner&) = delete;
+  ~MovePlanner() { expire_reservation(kNever); }
+
+  [[nodiscard]] ReservationAnswer reserve_slot(const MoveRequest& request, std::uint32_t weight, Timestamp now);
+  void expire_reservation(Timestamp now);
+  /// Takes the reserved slot or a free one for an activation, and returns whether there was one. The caller releases
+  /// it.
+  [[nodiscard]] bool acquire_slot(MoveCause cause, Timestamp now);
+
+  /// Returns the request for the desktop of the active session with `status`, if it should move. Call it once a second.
+  [[nodiscard]] std::optional<MoveRequest> plan_move(const SessionStatus& status, Timestamp now);
+  /// Returns whether a move at `now` may be the answer to a request.
+  [[nodiscard]] bool has_requested_move(Timestamp now) const;
+
+ private:
+  GatewayCore& core_;
+  std::optional<Timestamp> reservation_expiry_time_;
+  Timestamp earliest_balancing_time_;
+  std::optional<Timestamp> request_time_;
+  int limited_second_count_ = 0;  // Rises in each second in which the uplink limits the session, and otherwise falls.
+};
+
+}  // namespace vuora
