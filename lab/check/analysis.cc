@@ -1,28 +1,70 @@
 #include "lab/check/analysis.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <utility>
 
 #include "lab/check/burst_checks.h"
+#include "lab/check/channel_checks.h"
 #include "lab/check/frame_checks.h"
 #include "lab/check/ledger_checks.h"
+#include "lab/check/link_rate_check.h"
 #include "lab/check/messages.h"
 #include "lab/check/parallel.h"
+#include "lab/check/picture_checks.h"
+#include "lab/check/promise_limits.h"
 #include "lab/check/share_check.h"
 
 namespace vuora {
 namespace {
 
-Verdict get_verdict(const ClauseResult& result) {
-  if (result.violation_count > 0) return Verdict::broken;
-  return result.inconclusive_count > 0 ? Verdict::inconclusive : Verdict::holds;
+/// The longest bursts, as time at the applicable rate.
+struct BurstStatistics {
+  Duration max_flow_burst{};
+  Duration max_gateway_burst{};
+};
+
+/// The results of the checks that need only one session's records at a time.
+struct SessionResults {
+  ClauseResults clauses;
+  Duration max_burst{};
+  std::vector<std::vector<SessionMove>> moves;  // By session id.
+};
+
+SessionResults check_sessions(const CheckContext& context) {
+  const std::size_t session_count = context.run.sessions.size();
+  SessionResults results{.moves = std::vector<std::vector<SessionMove>>(session_count)};
+  std::vector<ClauseResults> clauses(session_count);
+  std::vector<Duration> max_bursts(session_count);
+  run_for_each_index(session_count, [&](std::size_t index) {
+    const SessionRecords& session = context.run.sessions[index];
+    for (const auto check : {check_frames, check_input, check_channels, check_pictures, check_keyframes}) {
+      check(context, session, clauses[index]);
+    }
+    max_bursts[index] = check_session_bursts(context, session, clauses[index]);
+    results.moves[index] = check_moves(context, session, clauses[index]);
+  });
+  for (const ClauseResults& session_clauses : clauses) {
+    for (const Clause clause : kEnumValues<Clause>) results.clauses[clause].add_cases(session_clauses[clause]);
+  }
+  results.max_burst = std::ranges::max(max_bursts);
+  return results;
 }
 
-void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& analysis) {
+Verdict get_verdict(const ClauseResult& result, bool is_run_valid) {
+  if (result.violation_count > 0) return Verdict::broken;
+  if (result.inconclusive_count > 0 && !is_run_valid) return Verdict::inconclusive;
+  return result.judged_count > result.inconclusive_count ? Verdict::holds : Verdict::not_exercised;
+}
+
+bool is_valid(const CheckContext& context) {
+  return context.run.status.is_finished && context.rig.get_invalidity_reasons().empty();
+}
+
+void decide_verdicts(const CheckContext& context, RunAnalysis& analysis) {
   std::vector<std::string>& failures = analysis.failures;
-  for (const std::string& overload : rig.get_overloads()) failures.push_back("invalid run: " + overload);
-  if (!run.status.is_finished) {
+  for (const std::string& reason : context.rig.get_invalidity_reasons()) failures.push_back("invalid run: " + reason);
+  if (!context.run.status.is_finished) {
     failures.emplace_back("invalid run: it did not finish, so its records are incomplete");
     for (ClauseResult& result : analysis.clauses.values) {
       result.inconclusive_count += std::exchange(result.violation_count, 0);
@@ -30,10 +72,10 @@ void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& a
   }
   for (const Clause clause : kEnumValues<Clause>) {
     const ClauseResult& result = analysis.clauses[clause];
-    const Verdict verdict = get_verdict(result);
-    if (verdict == Verdict::holds) continue;
+    const Verdict verdict = get_verdict(result, is_valid(context));
     PromiseResult& promise = analysis.promises.at(get_promise_number(clause) - 1);
-    promise.verdict = std::max(promise.verdict, verdict);
+    if (verdict != Verdict::holds || exercises_promise(clause)) promise.verdict = std::max(promise.verdict, verdict);
+    if (verdict <= Verdict::holds) continue;
     analysis.verdict = std::max(analysis.verdict, verdict);
     failures.push_back(fmt::format("promise {}, {}: {} in {} of {} cases; first: {}", get_promise_number(clause),
                                    get_enum_name(clause), get_enum_name(verdict),
@@ -43,7 +85,19 @@ void decide_verdicts(const RunRecords& run, const RigHealth& rig, RunAnalysis& a
   if (!failures.empty()) analysis.verdict = std::max(analysis.verdict, Verdict::inconclusive);
 }
 
-ResultTable build_clause_table(const ClauseResults& results) {
+ResultTable build_validity_table(const RigHealth& rig) {
+  ResultTable table{"validity", "Session-seconds left out, because their own desktop, relay or client was late"};
+  for (const ValidityScope& scope : rig.get_scopes()) {
+    if (scope.left_out_seconds == 0) continue;
+    table.add_row({{"scope", scope.name},
+                   {"session_seconds", scope.session_seconds},
+                   {"left_out_seconds", scope.left_out_seconds},
+                   {"percent", compute_percent(scope.left_out_seconds, scope.session_seconds)}});
+  }
+  return table;
+}
+
+ResultTable build_clause_table(const ClauseResults& results, bool is_run_valid) {
   ResultTable table{"clauses", "Cases judged for each clause (for fair_share: windows)"};
   for (const Clause clause : kEnumValues<Clause>) {
     const ClauseResult& result = results[clause];
@@ -53,23 +107,31 @@ ResultTable build_clause_table(const ClauseResults& results) {
                    {"exempt", result.exempt_count},
                    {"violations", result.violation_count},
                    {"inconclusive", result.inconclusive_count},
-                   {"verdict", get_enum_name(get_verdict(result))}});
+                   {"verdict", format_verdict(get_verdict(result, is_run_valid))}});
   }
   return table;
+}
+
+std::optional<double> find_oldest_picture(std::span<const GroupStatistics> groups) {
+  std::optional<double> age;
+  for (const GroupStatistics& group : groups) age = std::max(age, group.session_max_picture_ages.compute_quantile(1));
+  return age;
 }
 
 std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const GroupStatistics> groups,
                                        const ShareStatistics& shares, const BurstStatistics& bursts,
                                        const RigHealth& rig) {
   std::optional<double> light_p99;
-  std::optional<double> oldest_picture;
   std::int64_t smooth_second_count = 0;
   std::int64_t second_count = 0;
+  Duration worst_freeze{};
+  double left_out_seconds = 0;
   for (const GroupStatistics& group : groups) {
     if (group.is_light) light_p99 = std::max(light_p99, group.frame_delays.compute_quantile(0.99));
-    oldest_picture = std::max(oldest_picture, group.session_max_picture_ages.compute_quantile(1));
     smooth_second_count += group.smooth_second_count;
     second_count += group.whole_second_count;
+    worst_freeze = std::max(worst_freeze, group.worst_freeze);
+    left_out_seconds += group.left_out_seconds;
   }
   std::uint64_t prefaulted_bytes = 0;
   for (const HostSettingsRow& host : run.host_settings) prefaulted_bytes += host.prefaulted_bytes;
@@ -77,14 +139,18 @@ std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const Gr
   return {{"light_p99_ms", "p99 frame delay of the worst light group (ms)", light_p99},
           {"smooth_percent", "Smooth seconds (%)", compute_percent(smooth_second_count, second_count)},
           {"gbps_per_core", "Wire Gbps per gateway core", compute_gbps_per_core(run, std::nullopt)},
-          {"oldest_picture_ms", "Oldest picture on a screen (ms)", oldest_picture},
+          {"oldest_picture_ms", "Oldest picture on a screen (ms)", find_oldest_picture(groups)},
+          {"worst_freeze_ms", "Longest freeze of a changing screen (ms)", to_milliseconds(worst_freeze)},
           {"max_share_error_percent", "Largest error of a 1 s share (%)", to_percent(shares.max_error)},
           {"max_share_spread_percent", "Largest spread of 1 s shares by weight (%)", to_percent(shares.max_spread)},
+          {"max_shortfall_percent", "Largest shortfall of a saturated gateway from its pacing rate (%)",
+           to_percent(shares.max_shortfall)},
           {"max_excluded_stall_ms", "Most stall time taken out of a window (ms)",
            to_milliseconds(shares.max_excluded_stall)},
           {"max_flow_burst_ms", "Longest burst of a flow (ms)", to_milliseconds(bursts.max_flow_burst)},
           {"max_gateway_burst_ms", "Longest burst of a gateway (ms)", to_milliseconds(bursts.max_gateway_burst)},
           {"max_rig_lateness_ms", "Worst lateness of the test rig (ms)", to_milliseconds(rig.get_max_lateness())},
+          {"left_out_seconds", "Session-seconds left out for a late test rig", left_out_seconds},
           {"prefaulted_mb", "Memory that the test rig prefaulted (MB)", prefaulted_bytes / 1'000'000},
           {"whole_burst_relays", "Relays that delivered whole bursts",
            std::ranges::count_if(run.host_settings, &HostSettingsRow::delivers_whole_bursts)}};
@@ -93,35 +159,56 @@ std::vector<RunFigure> collect_figures(const RunRecords& run, std::span<const Gr
 }  // namespace
 
 RunAnalysis analyze_run(const RunRecords& run) {
-  const RigHealth rig(run);
+  const CheckContext context(run);
   RunAnalysis analysis;
+  SessionResults sessions;
   ShareStatistics shares;
-  BurstStatistics bursts;
+  Duration max_gateway_burst{};
   ResultTable gateway_table;
   run_in_parallel({
-      [&] { check_frames(run, rig, analysis.clauses); },
-      [&] { check_input(run, analysis.clauses); },
-      [&] { shares = check_shares(run, rig, analysis.clauses); },
-      [&] { bursts = check_bursts(run, rig, analysis.clauses); },
-      [&] { check_ledger(run, rig, analysis.clauses); },
-      [&] { analysis.recoveries = check_resumes(run, rig, analysis.clauses); },
-      [&] { gateway_table = build_gateway_table(run); },
+      [&] { sessions = check_sessions(context); },
+      [&] { shares = check_shares(context, analysis.clauses); },
       [&] {
-        analysis.groups = compute_group_statistics(run);
+        max_gateway_burst = check_gateway_bursts(context, analysis.clauses);
+        check_link_rates(context, analysis.clauses);
+      },
+      [&] { check_ledger(context, analysis.clauses); },
+      [&] {
+        analysis.recoveries = check_resumes(context, analysis.clauses);
+        gateway_table = build_gateway_table(run);
+      },
+      [&] {
+        analysis.groups = compute_group_statistics(run, context.rig);
         analysis.tables = build_group_tables(run.scenario, analysis.groups);
       },
   });
-  decide_verdicts(run, rig, analysis);
-  analysis.figures = collect_figures(run, analysis.groups, shares, bursts, rig);
-  analysis.tables.insert(analysis.tables.end(), {build_link_change_table(run), gateway_table, build_stall_table(run),
-                                                 build_fault_table(analysis.recoveries), build_ledger_table(run),
-                                                 build_clause_table(analysis.clauses)});
+  for (const Clause clause : kEnumValues<Clause>) analysis.clauses[clause].add_cases(sessions.clauses[clause]);
+  decide_verdicts(context, analysis);
+  analysis.figures =
+      collect_figures(run, analysis.groups, shares, {sessions.max_burst, max_gateway_burst}, context.rig);
+  analysis.tables.insert(
+      analysis.tables.end(),
+      {build_channel_table(run), build_link_change_table(run), gateway_table, build_stall_table(run),
+       build_fault_table(analysis.recoveries), build_move_table(run, sessions.moves), build_ledger_table(run),
+       build_validity_table(context.rig), build_clause_table(analysis.clauses, is_valid(context))});
   return analysis;
 }
 
-std::string_view describe_verdict(Verdict verdict) {
-  if (verdict == Verdict::broken) return "A promise is broken.";
-  return verdict == Verdict::inconclusive ? "The run is invalid." : "All five promises hold.";
+std::string describe_verdict(const RunAnalysis& analysis) {
+  if (analysis.verdict == Verdict::broken) return "A promise is broken.";
+  if (analysis.verdict == Verdict::inconclusive) return "The run is invalid.";
+  std::vector<std::size_t> numbers;
+  for (std::size_t index = 0; index < analysis.promises.size(); ++index) {
+    if (analysis.promises.at(index).verdict == Verdict::not_exercised) numbers.push_back(index + 1);
+  }
+  std::string text = numbers.empty() ? "All five promises hold."
+                                     : fmt::format("No promise is broken, but promise {} {} not exercised.",
+                                                   fmt::join(numbers, " and "), numbers.size() == 1 ? "was" : "were");
+  const double oldest_picture_ms = find_oldest_picture(analysis.groups).value_or(0);
+  if (oldest_picture_ms > to_milliseconds(promise::kMaxPictureAge)) {
+    text += fmt::format(" A picture was {:.1f} s old under an exemption from picture_age.", oldest_picture_ms / 1'000);
+  }
+  return text;
 }
 
 }  // namespace vuora

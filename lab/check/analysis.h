@@ -4,12 +4,17 @@
 
 namespace vuora {
 
-/// `inconclusive`: it failed only where the test rig can be the cause.
-VUORA_ENUM(Verdict, holds, inconclusive, broken);
+/// `not_exercised`: no case was judged. `inconclusive`: it failed only where the rig of an invalid run can be the
+/// cause.
+VUORA_ENUM(Verdict, not_exercised, holds, inconclusive, broken);
+
+[[nodiscard]] constexpr std::string_view format_verdict(Verdict verdict) {
+  return verdict == Verdict::not_exercised ? "not exercised" : get_enum_name(verdict);
+}
 
 struct PromiseResult {
   std::string_view statement;
-  Verdict verdict = Verdict::holds;
+  Verdict verdict = Verdict::not_exercised;
 };
 
 /// A measurement of the whole run.
@@ -38,6 +43,6 @@ struct RunAnalysis {
 [[nodiscard]] RunAnalysis analyze_run(const RunRecords& run);
 
 /// Returns the sentence for the verdict on a whole run.
-[[nodiscard]] std::string_view describe_verdict(Verdict verdict);
+[[nodiscard]] std::string describe_verdict(const RunAnalysis& analysis);
 
 }  // namespace vuora

@@ -1,17 +1,15 @@
 #pragma once
 
-#include "lab/check/clause.h"
-#include "lab/check/rig_health.h"
+// Promise 3's ceilings. A burst is measured as time at the applicable rate.
+
+#include "lab/check/check_context.h"
 
 namespace vuora {
 
-/// The longest bursts, as time at the applicable rate. A flow's excludes the one datagram that it may add.
-struct BurstStatistics {
-  Duration max_flow_burst{};
-  Duration max_gateway_burst{};
-};
+/// Judges flow_burst and pacing_rate. Returns the session's longest burst, less the one datagram that it may add.
+Duration check_session_bursts(const CheckContext& context, const SessionRecords& session, ClauseResults& results);
 
-/// Judges promise 3's two burst ceilings and its limit on a flow's pacing rate.
-BurstStatistics check_bursts(const RunRecords& run, const RigHealth& rig, ClauseResults& results);
+/// Judges gateway_burst, and returns the longest burst of any gateway.
+Duration check_gateway_bursts(const CheckContext& context, ClauseResults& results);
 
 }  // namespace vuora

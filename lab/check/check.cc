@@ -14,7 +14,7 @@ namespace {
 
 /// A fleet of 40 gateways fits. summary.json has every row.
 constexpr std::size_t kMaxPrintedRowCount = 48;
-constexpr EnumArray<Verdict, int> kExitCodes{{0, kExitRunInvalid, kExitPromiseBroken}};
+constexpr EnumArray<Verdict, int> kExitCodes{{0, 0, kExitRunInvalid, kExitPromiseBroken}};
 
 void print_rows(std::ostream& output, TableFormat format, const ResultTable& table, std::size_t row_count) {
   TablePrinter printer(output, format, table.column_names);
@@ -49,7 +49,7 @@ ResultTable build_promise_table(const RunAnalysis& analysis) {
   ResultTable table{"promises", "Promises"};
   for (const PromiseResult& promise : analysis.promises) {
     table.add_row({{"promise", table.rows.size() + 1},
-                   {"verdict", get_enum_name(promise.verdict)},
+                   {"verdict", format_verdict(promise.verdict)},
                    {"statement", promise.statement}});
   }
   return table;
@@ -82,7 +82,7 @@ CheckResult check_run(const std::filesystem::path& run_directory, std::ostream& 
   print_table(output, build_figure_table(analysis, &RunFigure::description));
   print_table(output, build_promise_table(analysis));
   for (const std::string& failure : analysis.failures) output << format_cell(failure) << '\n';
-  output << describe_verdict(analysis.verdict) << '\n';
+  output << describe_verdict(analysis) << '\n';
   return {kExitCodes[analysis.verdict], analysis.failures};
 }
 

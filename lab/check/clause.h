@@ -8,10 +8,10 @@
 namespace vuora {
 
 /// The separately judged parts of the promises, in the order of the promises. docs/promises.md defines each.
-VUORA_ENUM(Clause, one_outcome, frame_order, checksum, reference_chain, true_reason, input_order, send_deadline,
-           queue_time, show_deadline, fair_share, flow_burst, pacing_rate, gateway_burst, ledger_balance, ledger_sent,
-           ledger_delivery, ledger_discards, resume_time, resume_keyframe, keyframe_size, failover_cause,
-           session_start);
+VUORA_ENUM(Clause, one_outcome, frame_order, checksum, reference_chain, true_reason, input_order, channel_order,
+           send_deadline, queue_time, show_deadline, screen_refresh, fair_share, flow_burst, pacing_rate, gateway_burst,
+           link_rate, gateway_rate, ledger_balance, ledger_sent, ledger_delivery, ledger_discards, resume_time,
+           resume_keyframe, keyframe_size, failover_cause, session_start, picture_age);
 
 /// Returns the number, from 1, of the promise that `clause` belongs to.
 [[nodiscard]] constexpr std::size_t get_promise_number(Clause clause) {
@@ -21,6 +21,11 @@ VUORA_ENUM(Clause, one_outcome, frame_order, checksum, reference_chain, true_rea
   return clause >= Clause::send_deadline ? 2 : 1;
 }
 
+/// Returns false for the clauses that can break promise 5, but that a run with no fault and no move has cases of too.
+[[nodiscard]] constexpr bool exercises_promise(Clause clause) {
+  return clause != Clause::keyframe_size && clause != Clause::session_start && clause != Clause::picture_age;
+}
+
 /// The checks run on separate threads, and each updates its own clauses, so each has its own cache line.
 struct alignas(64) ClauseResult {
   static constexpr std::size_t kMaxExampleCount = 5;
@@ -28,7 +33,7 @@ struct alignas(64) ClauseResult {
   std::int64_t judged_count = 0;
   std::int64_t exempt_count = 0;  // Cases that the promise does not cover.
   std::int64_t violation_count = 0;
-  std::int64_t inconclusive_count = 0;  // Failed cases that a delay of the test rig can explain.
+  std::int64_t inconclusive_count = 0;  // Failed cases that are left out, because the session's own rig was late.
   std::vector<std::string> examples;    // Of violations, or else of inconclusive cases.
 
   /// Counts one case. `describe_failure` returns its text, and is called only for the first few that fail.
@@ -47,6 +52,20 @@ struct alignas(64) ClauseResult {
       examples.clear();
     }
     if (examples.size() < kMaxExampleCount) examples.push_back(describe_failure());
+  }
+
+  /// Counts the cases of `other` as if they had been judged after this result's own.
+  void add_cases(const ClauseResult& other) {
+    if (violation_count == 0 && other.violation_count > 0) examples.clear();
+    if (violation_count == 0 || other.violation_count > 0) {
+      for (const std::string& example : other.examples) {
+        if (examples.size() < kMaxExampleCount) examples.push_back(example);
+      }
+    }
+    judged_count += other.judged_count;
+    exempt_count += other.exempt_count;
+    violation_count += other.violation_count;
+    inconclusive_count += other.inconclusive_count;
   }
 };
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/split.hpp>
 #include <map>
+#include <sstream>
 
 #include "lab/check/messages.h"
 #include "lab/check/session_table.h"
@@ -43,7 +43,8 @@ void export_sessions(const ExportContext& context) {
 void export_captured(const ExportContext& context) {
   context.visit_rows<CapturedRow>([&](const CapturedRow& row) {
     context.printer.add_row({row.session_id, row.frame_index, to_cell(row.capture_time), row.size_bytes,
-                             row.is_keyframe, row.reference_index, row.checksum, to_cell(row.target_mbps)});
+                             row.is_keyframe, row.reference_index, row.checksum, to_cell(row.target_mbps),
+                             row.is_skipped});
   });
 }
 
@@ -161,6 +162,27 @@ void export_gateway_hosts(const ExportContext& context) {
       [&](const GatewayHostRow& row) { context.printer.add_row({row.gateway, row.host_index}); });
 }
 
+void export_reliable_channels(const ExportContext& context) {
+  context.visit_rows<ChannelRow>([&](const ChannelRow& row) {
+    context.printer.add_row({row.session_id, get_enum_name(row.direction), row.stream_id, get_enum_name(row.stage),
+                             to_cell(row.time), row.byte_count, row.is_corrupt});
+  });
+}
+
+void export_exemptions(const ExportContext& context) {
+  const ExemptionTable table = compute_exemptions(RunRecords(context.run_directory));
+  const auto print_list = [&](const Cell& session_id, const ExemptionList& list) {
+    for (const Exemption& row : list.get_rows()) {
+      context.printer.add_row(
+          {session_id, row.gateway, get_enum_name(row.clause), to_cell(std::max(row.interval.begin, Duration{})),
+           to_cell(row.interval.end < kEndOfTime ? row.interval.end : kNoTime), get_enum_name(row.reason)});
+    }
+  };
+  for (SessionId session_id = 0; session_id < table.sessions.size(); ++session_id)
+    print_list(session_id, table.sessions[session_id]);
+  print_list({}, table.gateways);
+}
+
 struct ExportDefinition {
   std::string_view name;
   void (*export_rows)(const ExportContext&);
@@ -173,7 +195,7 @@ constexpr std::string_view kMessageHeader =
 constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"sessions", export_sessions, "session_id,group,weight,link_index"},
     {"captured", export_captured,
-     "session_id,frame_index,capture_ns,size_bytes,keyframe,reference_index,checksum,target_mbps"},
+     "session_id,frame_index,capture_ns,size_bytes,keyframe,reference_index,checksum,target_mbps,skipped"},
     {"outcomes", export_outcomes, "session_id,frame_index,time_ns,outcome,reason,gateway,checksum,decoded"},
     {"wire", export_wire, "session_id,gateway,time_ns,datagram_count,wire_bytes"},
     {"relay_drops", export_relay_drops, "session_id,gateway,cause,datagram_count,wire_bytes"},
@@ -191,6 +213,8 @@ constexpr auto kExportDefinitions = std::to_array<ExportDefinition>({
     {"host_load", export_host_load, "host,start_ns,end_ns,idle_percent,steal_percent"},
     {"session_hosts", export_session_hosts, "session_id,host,process"},
     {"gateway_hosts", export_gateway_hosts, "gateway,host"},
+    {"channels", export_reliable_channels, "session_id,direction,stream_id,stage,time_ns,byte_count,corrupt"},
+    {"exemptions", export_exemptions, "session_id,gateway,clause,begin_ns,end_ns,reason"},
 });
 
 }  // namespace
@@ -210,7 +234,8 @@ void export_table(const std::filesystem::path& run_directory, std::string_view t
   std::ignore = read_run_status(run_directory);
   const Scenario scenario = load_run_scenario(run_directory);
   std::vector<std::string> column_names;
-  boost::split(column_names, definition->header, [](char character) { return character == ','; });
+  std::istringstream header{std::string(definition->header)};
+  for (std::string name; std::getline(header, name, ',');) column_names.push_back(name);
   TablePrinter printer(output, TableFormat::csv, column_names);
   definition->export_rows({run_directory, scenario, printer});
   printer.finish_table();

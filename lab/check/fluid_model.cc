@@ -12,43 +12,20 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 /// UDP, IPv4 and Ethernet, then the least that any encrypted datagram adds: a type, a session id and an AEAD tag.
 constexpr double kMinDatagramOverhead = 66 + 1 + 8 + 16;
 
-/// A disconnection lasts until the session shows a new frame, or for as long as promise 5 allows.
-IntervalSet find_disconnections(const RunRecords& run, const SessionRecords& session, const Attachment& attachment) {
-  std::vector<Interval> intervals{{-kEndOfTime, attachment.first_keyframe_time},
-                                  {attachment.last_frame_time + kFluidStep, kEndOfTime}};
-  const auto add_with_recovery = [&](Interval outage) {
-    if (!outage.intersects(attachment.interval)) return;
-    const Duration limit = outage.end + promise::kMaxResumeTime;
-    intervals.push_back({outage.begin, std::min(session.find_recovery_time(outage.end), limit)});
-  };
-  for (const Fault& fault : run.gateways[attachment.gateway].faults) {
-    if (fault.permits_failover && fault.event->action != Action::drain_gateway) add_with_recovery(fault.interval);
-  }
-  for (const Fault& fault : run.get_group(session).faults) add_with_recovery(fault.interval);
-  for (const Interval& outage : run.get_group(session).link.get_outages().get_intervals()) {
-    if (outage.get_length() >= promise::kFrameDeadline) add_with_recovery(outage);
-  }
+IntervalSet find_disconnections(const ExemptionList& exemptions, const Attachment& attachment) {
+  using enum ExemptionReason;
+  std::vector<Interval> intervals = exemptions
+                                        .find_intervals(Clause::fair_share, attachment.gateway,
+                                                        {resuming, session_stopped, endpoint_fault, link_outage})
+                                        .get_intervals();
+  intervals.push_back({-kEndOfTime, attachment.interval.begin});
+  intervals.push_back({attachment.interval.end, kEndOfTime});
   return IntervalSet(std::move(intervals));
 }
 
 bool was_started(const FluidFlow& flow, const CapturedRow& frame) {
   return std::ranges::any_of(flow.session->find_sends(frame.frame_index),
                              [](const SendRow& send) { return send.first_send_time != kNoTime; });
-}
-
-/// `capacity` is that of `step`, and `queue` is the link's at its end.
-void update_overshoot(LinkOvershoot& overshoot, const LinkHistory& link, Interval step, double capacity, double queue) {
-  constexpr Duration kDetectionTime = 100ms;
-  const Duration delay = link.get_settings(step.begin).delay;
-  if (capacity + 1 < std::exchange(overshoot.previous_capacity, capacity)) {
-    overshoot.feedback_time = step.begin + (2 * delay) + kDetectionTime;
-  }
-  if (step.end > overshoot.feedback_time) {
-    overshoot.initial_queue = queue;
-  } else if (queue > link.compute_capacity({step.end, step.end + promise::kFrameDeadline - delay})) {
-    overshoot.time = step.end;
-    overshoot.bytes = queue - overshoot.initial_queue;
-  }
 }
 
 std::vector<bool> find_groups_with_shared_links(const Scenario& scenario) {
@@ -87,21 +64,27 @@ double compute_offered_bytes(const CapturedRow& frame) {
   return frame.size_bytes + (datagram_count * kMinDatagramOverhead);
 }
 
-FluidModel::FluidModel(const RunRecords& run)
-    : run_(run), has_shared_links_(find_groups_with_shared_links(run.scenario)) {
-  for (const SessionRecords& session : run.sessions) add_session_flows(session);
+FluidModel::FluidModel(const CheckContext& context)
+    : run_(context.run), has_shared_links_(find_groups_with_shared_links(run_.scenario)) {
+  for (GatewayId gateway = 0; gateway < run_.gateways.size(); ++gateway) {
+    unknown_rate_periods_.push_back(context.exemptions.gateways.find_intervals(Clause::gateway_rate, gateway));
+  }
+  for (const SessionRecords& session : run_.sessions) add_session_flows(session, context.get_exemptions(session));
   history_.fill(std::vector<FlowTotals>(flows_.size()));
 }
 
-void FluidModel::add_session_flows(const SessionRecords& session) {
+void FluidModel::add_session_flows(const SessionRecords& session, const ExemptionList& exemptions) {
   for (const Attachment& attachment : session.attachments) {
     flows_.push_back(
         {.session = &session,
          .attachment = attachment,
          .weight = static_cast<double>(run_.scenario.groups[session.plan.group_index].weight),
-         .disconnections = find_disconnections(run_, session, attachment),
+         .disconnections = find_disconnections(exemptions, attachment),
+         .cross_traffic_periods = exemptions.find_intervals(Clause::fair_share, {}, {ExemptionReason::cross_traffic}),
+         .queue_drains = exemptions.find_intervals(Clause::fair_share, {}, {ExemptionReason::link_queue_draining}),
          .remaining_frames = select_rows(session.captured, attachment.interval, &CapturedRow::capture_time),
-         .remaining_wire = select_rows(session.wire, attachment.interval, &WireRow::time)});
+         .remaining_wire = select_rows(session.wire, attachment.interval, &WireRow::time),
+         .remaining_drops = select_rows(session.drops, attachment.interval, &RelayDropRow::time)});
   }
 }
 
@@ -128,12 +111,17 @@ void FluidModel::run_step() {
   if (get_history_index(step_count_) == 0) select_active_flows(step.begin);
   const std::vector<FlowTotals>& previous_totals = history_[get_history_index(step_count_++)];
   std::vector<double> link_capacities;
-  for (const GroupRecords& group : run_.groups) link_capacities.push_back(group.link.compute_capacity(step));
+  std::vector<double> known_capacities;
+  for (const GroupRecords& group : run_.groups) {
+    link_capacities.push_back(group.link.compute_capacity(step));
+    known_capacities.push_back(group.link.compute_known_capacity(step));
+  }
   for (const std::size_t index : active_flows_) {
     get_current_totals(index) = previous_totals[index];
     read_records(index, step);
     const std::size_t group_index = flows_[index].session->plan.group_index;
     flows_[index].link_allowance = link_capacities[group_index];
+    flows_[index].known_allowance = known_capacities[group_index];
     if (!has_shared_links_[group_index]) drain_link_queue({&index, 1}, step);
   }
   for (const auto& flow_indexes : flows_by_shared_link_) {
@@ -150,8 +138,14 @@ void FluidModel::read_records(std::size_t flow_index, Interval step) {
   for (auto& rows = flow.remaining_wire; !rows.empty() && rows.front().time < step.end; rows = rows.subspan(1)) {
     if (rows.front().gateway == flow.attachment.gateway) sent += rows.front().wire_bytes;
   }
-  totals.sent += sent;
-  flow.link_queue += sent;
+  double overflowed = 0;
+  for (auto& rows = flow.remaining_drops; !rows.empty() && rows.front().time < step.end; rows = rows.subspan(1)) {
+    const RelayDropRow& row = rows.front();
+    if (row.gateway == flow.attachment.gateway && row.cause == RelayDropCause::uplink_queue)
+      overflowed += row.wire_bytes;
+  }
+  totals.sent += sent - overflowed;
+  flow.link_queue = std::max(flow.link_queue + sent - overflowed, 0.0);
   double offered = 0;
   for (auto& rows = flow.remaining_frames; !rows.empty() && rows.front().capture_time < step.end;
        rows = rows.subspan(1)) {
@@ -176,15 +170,16 @@ void FluidModel::drain_link_queue(std::span<const std::size_t> flow_indexes, Int
   double queued = 0;
   for (const std::size_t index : flow_indexes) queued += flows_[index].link_queue;
   const FluidFlow& first_flow = flows_[flow_indexes.front()];
-  const LinkHistory& history = run_.get_group(*first_flow.session).link;
-  const LinkSettings& link = history.get_settings(step.begin);
+  const LinkSettings& link = run_.get_group(*first_flow.session).link.get_settings(step.begin);
+  // Over a window, a bucket absorbs a burst as a queue of its size does.
+  const bool is_policed = link.policer_rate && *link.policer_rate < link.capacity;
+  const WireBytes buffer_size = is_policed ? link.policer_burst_size : link.queue_size + link.shaper_burst_size;
   const double carried = std::min(queued, first_flow.link_allowance);
-  const double retained = std::min(queued - carried, static_cast<double>(link.queue_size.count));
+  const double retained = std::min(queued - carried, static_cast<double>(buffer_size.count));
   for (const std::size_t index : flow_indexes) {
     const double fraction = queued > 0 ? flows_[index].link_queue / queued : 0;
     get_current_totals(index).carried += carried * fraction;
     flows_[index].link_queue = retained * fraction;
-    update_overshoot(flows_[index].overshoot, history, step, first_flow.link_allowance, retained);
   }
 }
 
@@ -195,7 +190,25 @@ void FluidModel::divide_shared_link(std::span<const std::size_t> flow_indexes, I
   demands_.assign(link.cross_traffic_flows, {.bytes = kInfinity});
   for (const std::size_t index : flow_indexes) demands_.push_back({.bytes = flows_[index].queue});
   const double allowance = compute_water_level(demands_, first_flow.link_allowance);
-  for (const std::size_t index : flow_indexes) flows_[index].link_allowance = allowance;
+  const double known_allowance = first_flow.known_allowance < first_flow.link_allowance
+                                     ? compute_water_level(demands_, first_flow.known_allowance)
+                                     : allowance;
+  for (const std::size_t index : flow_indexes) {
+    flows_[index].link_allowance = allowance;
+    flows_[index].known_allowance = known_allowance;
+  }
+}
+
+double FluidModel::compute_gateway_capacity(GatewayId gateway, Interval step) const {
+  if (unknown_rate_periods_[gateway].contains(step.begin)) {
+    double sent = 0;
+    for (const std::size_t index : flows_by_gateway_[gateway])
+      sent += get_totals(index, step_count_ - 1, step_count_).sent;
+    return sent;
+  }
+  const WireRate uplink_rate =
+      std::min(run_.get_uplink_rate(), run_.gateways[gateway].find_uplink_phase(step.begin).capacity);
+  return uplink_rate.bytes_per_second * promise::kPacingFraction * to_seconds(kFluidStep);
 }
 
 void FluidModel::serve_gateway(GatewayId gateway, Interval step) {
@@ -207,17 +220,20 @@ void FluidModel::serve_gateway(GatewayId gateway, Interval step) {
     const FluidFlow& flow = flows_[index];
     demands_.push_back({std::min(flow.queue, flow.link_allowance), flow.weight});
   }
-  const double level = compute_water_level(demands_, run_.get_pacing_rate().bytes_per_second * to_seconds(kFluidStep));
+  const double level = compute_water_level(demands_, compute_gateway_capacity(gateway, step));
   for (const std::size_t index : flow_indexes) {
     FluidFlow& flow = flows_[index];
     FlowTotals& totals = get_current_totals(index);
     const double served = std::min({flow.queue, flow.link_allowance, level * flow.weight});
     totals.served += served;
     totals.served_in_stall += served * stalled_fraction;
+    const double owed = std::min(served, flow.known_allowance);
+    totals.owed += owed;
+    totals.owed_in_stall += owed * stalled_fraction;
     flow.queue -= served;
     if (flow.queue == 0 || !flow.is_connected) continue;
     ++totals.queued_step_count;
-    if (served == flow.link_allowance) ++totals.link_limited_step_count;
+    if (served >= flow.known_allowance) ++totals.link_limited_step_count;
   }
 }
 

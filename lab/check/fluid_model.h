@@ -2,8 +2,8 @@
 
 #include <array>
 
+#include "lab/check/check_context.h"
 #include "lab/check/promise_limits.h"
-#include "lab/check/run_records.h"
 
 namespace vuora {
 
@@ -26,8 +26,10 @@ struct FlowTotals {
   double enqueued = 0;         // In the model: `offered`, and all other traffic that the gateway sent.
   double served = 0;           // By the model.
   double served_in_stall = 0;  // The part of `served` for which the gateway was stalled.
-  double sent = 0;             // By the gateway.
-  double carried = 0;          // What an access link of the true capacity and queue size forwards of `sent`.
+  double owed = 0;             // The part of `served` that fits the capacity of which the gateway can know.
+  double owed_in_stall = 0;
+  double sent = 0;     // By the gateway, less what overflowed the queue of a slower real uplink.
+  double carried = 0;  // What an access link of the true capacity and queue size forwards of `sent`.
   std::int32_t queued_step_count = 0;
   std::int32_t link_limited_step_count = 0;
 
@@ -36,21 +38,13 @@ struct FlowTotals {
             enqueued - other.enqueued,
             served - other.served,
             served_in_stall - other.served_in_stall,
+            owed - other.owed,
+            owed_in_stall - other.owed_in_stall,
             sent - other.sent,
             carried - other.carried,
             queued_step_count - other.queued_step_count,
             link_limited_step_count - other.link_limited_step_count};
   }
-};
-
-/// The bytes that a link's flows sent in excess of a fallen capacity before feedback could tell them of the fall.
-struct LinkOvershoot {
-  double previous_capacity = 0;          // In the previous step.
-  Duration feedback_time = -kEndOfTime;  // Of the latest fall.
-  double initial_queue = 0;              // Before that fall.
-  /// The last step in which the excess made the link's queue longer than the frame deadline, and that excess.
-  Duration time = -kEndOfTime;
-  double bytes = 0;
 };
 
 /// One attachment of a session to a gateway.
@@ -59,23 +53,26 @@ struct FluidFlow {
   Attachment attachment;
   double weight = 1;
   IntervalSet disconnections;  // When a fault keeps it from using any share.
+  IntervalSet cross_traffic_periods;
+  IntervalSet queue_drains;
   std::span<const CapturedRow> remaining_frames;
   std::span<const WireRow> remaining_wire;
+  std::span<const RelayDropRow> remaining_drops;
   /// Of the captured frames that the gateway starts. Wire bytes beyond these are headers, repairs, probes and messages.
   double unsent_frame_bytes = 0;
   bool is_connected = false;  // In the current step.
   double queue = 0;
-  double link_queue = 0;  // Sent, and neither carried nor dropped yet.
-  LinkOvershoot overshoot;
-  double link_allowance = 0;  // In the current step.
+  double link_queue = 0;       // Sent, and neither carried nor dropped yet.
+  double link_allowance = 0;   // In the current step.
+  double known_allowance = 0;  // The part of it of which the gateway can know.
 };
 
 /// An ideal fleet: it serves what the encoders offered, and its overhead, as a fluid, by weighted max-min over each
-/// gateway's pacing rate and each link's true capacity, and drops only what has waited 250 ms. It keeps a little over a
+/// gateway's real rate and each link's true capacity, and drops only what has waited 250 ms. It keeps a little over a
 /// window of history.
 class FluidModel {
  public:
-  explicit FluidModel(const RunRecords& run);
+  explicit FluidModel(const CheckContext& context);
 
   /// Runs the next step. Step `n` starts at the time `n * kFluidStep`.
   void run_step();
@@ -87,6 +84,11 @@ class FluidModel {
   [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_gateway() const { return flows_by_gateway_; }
   [[nodiscard]] const std::vector<std::vector<std::size_t>>& get_flows_by_shared_link() const {
     return flows_by_shared_link_;
+  }
+
+  /// Returns when the scenario leaves open what `gateway` can carry. The model then divides what it did carry.
+  [[nodiscard]] const IntervalSet& get_unknown_rate_periods(GatewayId gateway) const {
+    return unknown_rate_periods_[gateway];
   }
 
   /// Returns a flow's totals from the start of `begin_step` to the start of `end_step`.
@@ -105,15 +107,17 @@ class FluidModel {
     return history_[get_history_index(step_count_)][flow_index];
   }
 
-  void add_session_flows(const SessionRecords& session);
+  void add_session_flows(const SessionRecords& session, const ExemptionList& exemptions);
   void select_active_flows(Duration now);
   void read_records(std::size_t flow_index, Interval step);
   void drain_link_queue(std::span<const std::size_t> flow_indexes, Interval step);
   void divide_shared_link(std::span<const std::size_t> flow_indexes, Interval step);
+  [[nodiscard]] double compute_gateway_capacity(GatewayId gateway, Interval step) const;
   void serve_gateway(GatewayId gateway, Interval step);
 
   const RunRecords& run_;
-  std::vector<bool> has_shared_links_;  // By group.
+  std::vector<bool> has_shared_links_;             // By group.
+  std::vector<IntervalSet> unknown_rate_periods_;  // By gateway.
   std::vector<FluidFlow> flows_;
   std::vector<std::size_t> active_flows_;
   std::vector<std::vector<std::size_t>> flows_by_gateway_;

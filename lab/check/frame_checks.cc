@@ -8,24 +8,15 @@
 namespace vuora {
 namespace {
 
-/// Returns whether the scenario leaves no path from the desktop to the client when the session stops.
-bool is_cut_off_at_stop(const RunRecords& run, const SessionRecords& session) {
-  const Interval stop{session.plan.stop_time, session.plan.stop_time};
-  const GroupRecords& group = run.get_group(session);
-  const auto has_fault_at_stop = [&](const auto& node) {
-    return std::ranges::any_of(
-        node.faults, [&](const Fault& fault) { return fault.permits_failover && fault.interval.intersects(stop); });
-  };
-  const auto is_lasting = [&](Interval outage) { return outage.end > stop.end + promise::kFrameDeadline; };
-  return has_fault_at_stop(group) || std::ranges::all_of(run.gateways, has_fault_at_stop) ||
-         std::ranges::any_of(group.link.get_outages().find_intersecting(stop), is_lasting);
-}
-
 class SessionFrameChecker {
  public:
-  SessionFrameChecker(const RunRecords& run, const SessionRecords& session, const RigHealth& rig,
-                      ClauseResults& results)
-      : run_(run), session_(session), rig_(rig), results_(results), states_(session.captured.size()) {}
+  SessionFrameChecker(const CheckContext& context, const SessionRecords& session, ClauseResults& results)
+      : run_(context.run),
+        session_(session),
+        rig_(context.rig),
+        exemptions_(context.get_exemptions(session)),
+        results_(results),
+        states_(session.captured.size()) {}
 
   void check_session() {
     for (const OutcomeRow& outcome : session_.outcomes) check_outcome(outcome);
@@ -46,17 +37,6 @@ class SessionFrameChecker {
                    fmt::format_string<const Argument&...> problem, const Argument&... arguments) {
     results_[clause].judge_case(is_satisfied,
                                 [&] { return describe_frame(frame_index, fmt::format(problem, arguments...)); });
-  }
-
-  /// Judges `elapsed_time`, which a frame spent in `interval` up to its exit from a gateway, against the deadline.
-  template <typename... Argument>
-  void judge_gateway_time(Clause clause, Interval interval, Duration elapsed_time, const SendRow& send,
-                          fmt::format_string<const Argument&...> problem, const Argument&... arguments) {
-    const Duration excess = elapsed_time - promise::kFrameDeadline;
-    results_[clause].judge_timed_case(
-        excess <= 0s,
-        [&] { return rig_.get_flow_path(session_, send.gateway).explains_gateway_failure(interval, excess); },
-        [&] { return describe_frame(send.frame_index, fmt::format(problem, arguments...)); });
   }
 
   [[nodiscard]] std::string describe_frame(std::int64_t frame_index, std::string_view problem) const {
@@ -113,16 +93,15 @@ class SessionFrameChecker {
   }
 
   void check_show_time(const CapturedRow& frame, const OutcomeRow& outcome) {
-    const Duration age = outcome.time - frame.capture_time;
+    const Interval transit{frame.capture_time, outcome.time};
+    const Duration age = transit.get_length() - run_.get_group(session_).link.find_delay_range(transit).maximum;
     results_[Clause::show_deadline].judge_timed_case(
         age <= promise::kFrameDeadline,
+        [&] { return rig_.explains_failure(session_, transit, age - promise::kFrameDeadline); },
         [&] {
-          return rig_.get_flow_path(session_, outcome.gateway)
-              .explains_failure({frame.capture_time, outcome.time}, age - promise::kFrameDeadline);
-        },
-        [&] {
-          return describe_frame(frame.frame_index, fmt::format("was shown at {:.3f} s, {:.2f} ms after its capture",
-                                                               to_seconds(outcome.time), to_milliseconds(age)));
+          return describe_frame(frame.frame_index,
+                                fmt::format("was shown at {:.3f} s, {:.2f} ms after its capture and the one-way delay",
+                                            to_seconds(outcome.time), to_milliseconds(age)));
         });
     if (session_.find_sends(frame.frame_index).empty() &&
         !run_.gateways[outcome.gateway].may_lack_send_row(frame.capture_time)) {
@@ -131,19 +110,16 @@ class SessionFrameChecker {
   }
 
   void check_outcome_counts() {
-    std::size_t judged_count = states_.size();
-    if (is_cut_off_at_stop(run_, session_)) {
-      while (judged_count > 0 && states_[judged_count - 1].outcome_count == 0) --judged_count;
-    }
-    results_[Clause::one_outcome].exempt_count += std::ssize(std::span(states_).subspan(judged_count));
-    for (const CapturedRow& frame : std::span(session_.captured).first(judged_count)) {
+    const IntervalSet exempt_periods = exemptions_.find_intervals(Clause::one_outcome);
+    for (const CapturedRow& frame : session_.captured) {
       const int count = get_state(frame).outcome_count;
+      if (count == 0 && exempt_periods.contains(frame.capture_time)) {
+        ++results_[Clause::one_outcome].exempt_count;
+        continue;
+      }
       // An overloaded rig can cut a session off at its end, as a partition does.
       results_[Clause::one_outcome].judge_timed_case(
-          count == 1,
-          [&] {
-            return count == 0 && rig_.get_session_path(session_).has_persistent_delay({frame.capture_time, kEndOfTime});
-          },
+          count == 1, [&] { return count == 0 && rig_.is_disturbed(session_, {frame.capture_time, kEndOfTime}); },
           [&] {
             return describe_frame(frame.frame_index, fmt::format("(captured at {:.3f} s) has {} outcomes",
                                                                  to_seconds(frame.capture_time), count));
@@ -159,20 +135,27 @@ class SessionFrameChecker {
     }
     if (send.last_send_time != kNoTime) {
       const Duration age = send.last_send_time - frame->capture_time;
-      judge_gateway_time(Clause::send_deadline, {frame->capture_time, send.last_send_time}, age, send,
-                         "had a datagram leave gateway {} at {:.3f} s, {:.2f} ms after its capture", send.gateway,
-                         to_seconds(send.last_send_time), to_milliseconds(age));
+      judge_frame(Clause::send_deadline, age <= promise::kFrameDeadline, send.frame_index,
+                  "had a datagram leave gateway {} at {:.3f} s, {:.2f} ms after its capture", send.gateway,
+                  to_seconds(send.last_send_time), to_milliseconds(age));
     }
-    // A stopped process cannot discard a frame. It must do so when it runs again.
     const Interval queued{send.enqueue_time, send.dequeue_time};
-    const Duration wait = queued.get_length() - run_.gateways[send.gateway].stalls.compute_overlap(queued);
-    judge_gateway_time(Clause::queue_time, queued, wait, send, "stayed in the queue of gateway {} for {:.2f} ms",
-                       send.gateway, to_milliseconds(wait));
+    Duration wait = queued.get_length();
+    if (wait > promise::kFrameDeadline) {
+      wait -= exemptions_.find_intervals(Clause::queue_time, send.gateway).compute_overlap(queued);
+      if (wait <= promise::kFrameDeadline) {
+        ++results_[Clause::queue_time].exempt_count;
+        return;
+      }
+    }
+    judge_frame(Clause::queue_time, wait <= promise::kFrameDeadline, send.frame_index,
+                "stayed in the queue of gateway {} for {:.2f} ms", send.gateway, to_milliseconds(wait));
   }
 
   const RunRecords& run_;
   const SessionRecords& session_;
   const RigHealth& rig_;
+  const ExemptionList& exemptions_;
   ClauseResults& results_;
   std::vector<FrameState> states_;  // Parallel to `session_.captured`.
   std::int64_t last_decoded_index_ = -1;
@@ -180,8 +163,8 @@ class SessionFrameChecker {
 
 }  // namespace
 
-void check_frames(const RunRecords& run, const RigHealth& rig, ClauseResults& results) {
-  for (const SessionRecords& session : run.sessions) SessionFrameChecker(run, session, rig, results).check_session();
+void check_frames(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
+  SessionFrameChecker(context, session, results).check_session();
 }
 
 }  // namespace vuora

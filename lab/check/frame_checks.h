@@ -1,11 +1,10 @@
 #pragma once
 
-#include "lab/check/clause.h"
-#include "lab/check/rig_health.h"
+#include "lab/check/check_context.h"
 
 namespace vuora {
 
-/// Judges promise 1 for frames, and promise 2.
-void check_frames(const RunRecords& run, const RigHealth& rig, ClauseResults& results);
+/// Judges promise 1 and the deadlines of promise 2 for one session's frames.
+void check_frames(const CheckContext& context, const SessionRecords& session, ClauseResults& results);
 
 }  // namespace vuora

@@ -133,7 +133,8 @@ ResultTable build_fault_table(std::span<const FaultRecovery> recoveries) {
                    {"sessions", recovery.resume_times.get_sample_count()},
                    {"moved", recovery.moved_session_count},
                    {"median_resume_ms", recovery.resume_times.compute_quantile(0.5)},
-                   {"worst_resume_ms", recovery.resume_times.compute_quantile(1)}});
+                   {"worst_resume_ms", recovery.resume_times.compute_quantile(1)},
+                   {"gray", recovery.is_gray}});
   }
   return table;
 }

@@ -2,6 +2,7 @@
 
 #include "core/scheduler/max_min.h"
 #include "lab/check/messages.h"
+#include "lab/check/pictures.h"
 #include "lab/check/promise_limits.h"
 
 namespace vuora {
@@ -10,74 +11,60 @@ namespace {
 /// Ten frames at 60 fps.
 constexpr Duration kMinFreeze = 167ms;
 
-/// Follows the picture on one client's screen.
-class PictureMeter {
- public:
-  /// Until the first frame, the empty screen ages from `start_time`.
-  PictureMeter(Interval measured, Duration start_time, GroupStatistics& statistics)
-      : measured_(measured),
-        statistics_(statistics),
-        origin_time_(start_time),
-        is_second_smooth_(measured.get_length() / 1s, true) {}
-
-  /// `origin_time` is the frame's capture time plus the link's one-way delay.
-  void show_frame(Duration time, Duration origin_time) {
-    end_picture(std::min(time, measured_.end));
-    show_time_ = time;
-    origin_time_ = origin_time;
-  }
-
-  void finish_session() {
-    end_picture(measured_.end);
-    statistics_.whole_second_count += std::ssize(is_second_smooth_);
-    statistics_.smooth_second_count += std::ranges::count(is_second_smooth_, true);
-    statistics_.session_max_picture_ages.add_sample(to_milliseconds(max_age_));
-  }
-
- private:
-  void end_picture(Duration time) {
-    if (time <= measured_.begin || show_time_ >= measured_.end) return;
-    max_age_ = std::max(max_age_, time - origin_time_);
-    if (show_time_ != kNoTime && time - show_time_ > kMinFreeze) ++statistics_.freeze_count;
-    const Duration stale_time = std::max({origin_time_ + promise::kMaxSmoothPictureAge, show_time_, measured_.begin});
-    if (stale_time >= time) return;
-    const auto last_second = std::min((time - 1ns - measured_.begin) / 1s, std::ssize(is_second_smooth_) - 1);
-    for (auto second = (stale_time - measured_.begin) / 1s; second <= last_second; ++second) {
-      is_second_smooth_[second] = false;
+/// The time in `late_periods` adds neither to a picture's age nor to a freeze.
+void add_pictures(std::span<const Picture> pictures, const IntervalSet& late_periods, Interval measured,
+                  GroupStatistics& statistics) {
+  std::vector<bool> is_second_smooth(measured.get_length() / 1s, true);
+  Duration max_age{};
+  for (const Picture& picture : pictures) {
+    if (picture.shown.end <= measured.begin) continue;
+    const Duration frozen_time = picture.get_frozen_time() - late_periods.compute_overlap(picture.shown);
+    // The wait for the first frame is no freeze, but a user who never gets one has the worst of all.
+    if (picture.frame != nullptr || pictures.size() == 1) {
+      statistics.worst_freeze = std::max(statistics.worst_freeze, frozen_time);
     }
+    if (picture.frame != nullptr && frozen_time > kMinFreeze) ++statistics.freeze_count;
+    Interval aging = picture.get_aging_period();
+    aging.begin += late_periods.compute_overlap(aging);
+    max_age = std::max(max_age, aging.get_length());
+    const Duration begin = std::max({aging.begin + promise::kMaxSmoothPictureAge, picture.shown.begin, measured.begin});
+    if (begin >= aging.end) continue;
+    const auto last_second = std::min((aging.end - 1ns - measured.begin) / 1s, std::ssize(is_second_smooth) - 1);
+    for (auto second = (begin - measured.begin) / 1s; second <= last_second; ++second) is_second_smooth[second] = false;
   }
+  statistics.whole_second_count += std::ssize(is_second_smooth);
+  statistics.smooth_second_count += std::ranges::count(is_second_smooth, true);
+  statistics.session_max_picture_ages.add_sample(to_milliseconds(max_age));
+}
 
-  Interval measured_;
-  GroupStatistics& statistics_;
-  Duration show_time_ = kNoTime;
-  Duration origin_time_;
-  Duration max_age_{};
-  std::vector<bool> is_second_smooth_;
-};
-
-void add_frames(const SessionRecords& session, const LinkHistory& link, Interval measured,
-                GroupStatistics& statistics) {
-  const std::span<const CapturedRow> frames = select_rows(session.captured, measured, &CapturedRow::capture_time);
-  for (const CapturedRow& frame : frames) statistics.offered_bytes += frame.size_bytes;
-  PictureMeter picture(measured, session.plan.start_time, statistics);
-  Distribution delays;
+/// A tick of a static screen is no frame.
+void add_frames(const SessionRecords& session, const LinkHistory& link, const IntervalSet& late_periods,
+                Interval measured, GroupStatistics& statistics) {
+  std::vector<Duration> show_times(session.captured.size(), kEndOfTime);
+  std::int64_t shown_count = 0;
   for (const OutcomeRow& outcome : session.outcomes) {
     const CapturedRow* frame = session.find_frame(outcome.frame_index);
-    if (frame == nullptr) continue;
-    const Duration origin_time = frame->capture_time + link.get_settings(frame->capture_time).delay;
-    if (outcome.is_shown) picture.show_frame(outcome.time, origin_time);
-    if (!measured.contains(frame->capture_time)) continue;
+    if (frame == nullptr || frame->is_static() || !measured.contains(frame->capture_time)) continue;
     if (outcome.is_shown) {
-      delays.add_delay(origin_time, outcome.time);
+      show_times[frame - session.captured.data()] = outcome.time;
       statistics.shown_bytes += frame->size_bytes;
-      ++statistics.shown_frame_count;
+      ++shown_count;
     } else {
       ++statistics.lost_frame_counts[outcome.reason];
     }
   }
-  picture.finish_session();
-  statistics.session_fps.add_sample(static_cast<double>(delays.get_sample_count()) / to_seconds(measured.get_length()));
-  while (delays.get_sample_count() < frames.size()) delays.add_delay(0s, kEndOfTime);
+  statistics.shown_frame_count += shown_count;
+  statistics.session_fps.add_sample(static_cast<double>(shown_count) / to_seconds(measured.get_length()));
+  Distribution delays;
+  for (const CapturedRow& frame : select_rows(session.captured, measured, &CapturedRow::capture_time)) {
+    if (frame.is_static()) continue;
+    statistics.offered_bytes += frame.size_bytes;
+    const Duration origin_time = frame.capture_time + link.get_settings(frame.capture_time).delay;
+    const Duration show_time = show_times[&frame - session.captured.data()];
+    const Interval transit{frame.capture_time, std::min(show_time, origin_time + promise::kFrameDeadline)};
+    (late_periods.compute_overlap(transit) > 0s ? statistics.left_out_delays : delays)
+        .add_delay(origin_time, show_time);
+  }
   if (const std::optional<double> p99 = delays.compute_quantile(0.99)) statistics.session_p99_delays.add_sample(*p99);
   statistics.frame_delays.add_samples(delays);
 }
@@ -106,7 +93,8 @@ void add_wire(const SessionRecords& session, Interval measured, GroupStatistics&
   statistics.wire_rate_sum += wire_rate;
   statistics.squared_wire_rate_sum += wire_rate * wire_rate;
   for (const RelayDropRow& row : select_rows(session.drops, measured, &RelayDropRow::time)) {
-    const bool is_queue_drop = row.cause == RelayDropCause::link_queue || row.cause == RelayDropCause::uplink_queue;
+    const bool is_queue_drop = row.cause == RelayDropCause::link_queue || row.cause == RelayDropCause::uplink_queue ||
+                               row.cause == RelayDropCause::policer;
     if (is_queue_drop) statistics.queue_drop_count += row.datagram_count;
   }
 }
@@ -161,7 +149,7 @@ void mark_light_groups(const RunRecords& run, std::vector<GroupStatistics>& grou
 
 }  // namespace
 
-std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run) {
+std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run, const RigHealth& rig) {
   std::vector<GroupStatistics> groups(run.groups.size());
   std::optional<std::size_t> previous_link_index;
   for (const SessionRecords& session : run.sessions) {
@@ -174,7 +162,10 @@ std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run) {
       statistics.link_capacity_bytes += link.compute_capacity(measured);
     }
     previous_link_index = session.plan.link_index;
-    add_frames(session, link, measured, statistics);
+    const IntervalSet& late_periods = rig.get_late_periods(session);
+    statistics.left_out_seconds += to_seconds(late_periods.compute_overlap(measured));
+    add_frames(session, link, late_periods, measured, statistics);
+    add_pictures(list_pictures(run, session), late_periods, measured, statistics);
     add_sends(session, measured, statistics);
     add_wire(session, measured, statistics);
     add_messages(session, link, measured, statistics);

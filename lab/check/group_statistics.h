@@ -1,7 +1,7 @@
 #pragma once
 
 #include "lab/check/distribution.h"
-#include "lab/check/run_records.h"
+#include "lab/check/rig_health.h"
 
 namespace vuora {
 
@@ -9,6 +9,8 @@ namespace vuora {
 struct GroupStatistics {
   bool is_light = false;  // It offers under a quarter of its links' capacity, and of its fair share.
   double session_seconds = 0;
+  double left_out_seconds = 0;   // The part in which the session's own rig was late.
+  Distribution left_out_delays;  // Of the frames that were in transit then. `frame_delays` omits them.
 
   Distribution frame_delays;
   Distribution session_p99_delays;
@@ -21,19 +23,20 @@ struct GroupStatistics {
   std::int64_t smooth_second_count = 0;
   std::int64_t freeze_count = 0;
   Distribution session_max_picture_ages;
+  Duration worst_freeze{};
 
   std::int64_t offered_bytes = 0;
   std::int64_t sent_payload_bytes = 0;  // Of the frames of which a gateway sent anything.
   std::int64_t shown_bytes = 0;
   std::int64_t wire_bytes = 0;
   std::int64_t datagram_count = 0;
-  std::int64_t queue_drop_count = 0;
-  double link_capacity_bytes = 0;  // Of all of its links together.
-  double wire_rate_sum = 0;        // This and the next are over sessions, for Jain's index.
+  std::int64_t queue_drop_count = 0;  // By a queue or a policer.
+  double link_capacity_bytes = 0;     // Of all of its links together.
+  double wire_rate_sum = 0;           // This and the next are over sessions, for Jain's index.
   double squared_wire_rate_sum = 0;
   Distribution session_estimates;  // Each session's median capacity estimate, in Mbps.
 };
 
-[[nodiscard]] std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run);
+[[nodiscard]] std::vector<GroupStatistics> compute_group_statistics(const RunRecords& run, const RigHealth& rig);
 
 }  // namespace vuora

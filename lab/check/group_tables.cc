@@ -8,6 +8,25 @@ constexpr Duration kTimelyDelay = 100ms;
 /// The part of its earlier rate at which an encoder counts as recovered.
 constexpr double kRecoveredRateFraction = 0.9;
 
+std::optional<double> compute_lost_percent(const Distribution& delays) {
+  const std::optional<double> arrived_percent = delays.compute_percent_within(std::numeric_limits<double>::max());
+  return arrived_percent ? std::optional(100 - *arrived_percent) : std::nullopt;
+}
+
+void add_left_out_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
+  if (statistics.left_out_seconds == 0) return;
+  const Distribution& delays = statistics.left_out_delays;
+  Distribution all_delays = statistics.frame_delays;
+  all_delays.add_samples(delays);
+  table.add_row({{"group", group.name},
+                 {"session_seconds", statistics.left_out_seconds},
+                 {"frames", delays.get_sample_count()},
+                 {"p50_ms", delays.compute_quantile(0.5)},
+                 {"p99_ms", delays.compute_quantile(0.99)},
+                 {"lost_percent", compute_lost_percent(delays)},
+                 {"group_p99_with_them_ms", all_delays.compute_quantile(0.99)}});
+}
+
 void add_frame_delay_row(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
   const Distribution& delays = statistics.frame_delays;
   table.add_row({{"group", group.name},
@@ -30,7 +49,8 @@ void add_picture_row(ResultTable& table, const Group& group, const GroupStatisti
                  {"shown_mbps", compute_mbps(statistics.shown_bytes, statistics.session_seconds)},
                  {"smooth_percent", compute_percent(statistics.smooth_second_count, statistics.whole_second_count)},
                  {"freezes", statistics.freeze_count},
-                 {"oldest_picture_ms", statistics.session_max_picture_ages.compute_quantile(1)}});
+                 {"oldest_picture_ms", statistics.session_max_picture_ages.compute_quantile(1)},
+                 {"worst_freeze_ms", to_milliseconds(statistics.worst_freeze)}});
 }
 
 void add_message_rows(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
@@ -43,7 +63,8 @@ void add_message_rows(ResultTable& table, const Group& group, const GroupStatist
                    {"p50_ms", delays.compute_quantile(0.5)},
                    {"p99_ms", delays.compute_quantile(0.99)},
                    {"p999_ms", delays.compute_quantile(0.999)},
-                   {"max_ms", delays.compute_quantile(1)}});
+                   {"max_ms", delays.compute_quantile(1)},
+                   {"lost_percent", compute_lost_percent(delays)}});
   }
 }
 
@@ -58,7 +79,8 @@ void add_traffic_row(ResultTable& table, const Group& group, const GroupStatisti
                  {"link_use_percent", compute_percent(statistics.wire_bytes, statistics.link_capacity_bytes)},
                  {"estimate_mbps", statistics.session_estimates.compute_quantile(0.5)},
                  {"queue_loss_percent", compute_percent(statistics.queue_drop_count, statistics.datagram_count)},
-                 {"jain_index", compute_ratio(squared_sum, session_count * statistics.squared_wire_rate_sum)}});
+                 {"jain_index", compute_ratio(squared_sum, session_count * statistics.squared_wire_rate_sum)},
+                 {"wire_per_payload", compute_ratio(statistics.wire_bytes, statistics.sent_payload_bytes)}});
 }
 
 void add_loss_rows(ResultTable& table, const Group& group, const GroupStatistics& statistics) {
@@ -68,7 +90,8 @@ void add_loss_rows(ResultTable& table, const Group& group, const GroupStatistics
     table.add_row({{"group", group.name},
                    {"reason", get_enum_name(reason)},
                    {"frames", count},
-                   {"percent", compute_percent(count, statistics.frame_delays.get_sample_count())}});
+                   {"percent", compute_percent(count, statistics.frame_delays.get_sample_count() +
+                                                          statistics.left_out_delays.get_sample_count())}});
   }
 }
 
@@ -129,7 +152,35 @@ std::vector<ResultTable> build_group_tables(const Scenario& scenario, std::span<
           build_table("picture", "Picture, per session", add_picture_row),
           build_table("message_delay", "Cursor, input and audio delay beyond the one-way delay", add_message_rows),
           build_table("traffic", "Traffic, per session", add_traffic_row),
-          build_table("losses", "Lost frames by reason", add_loss_rows)};
+          build_table("losses", "Lost frames by reason", add_loss_rows),
+          build_table("left_out", "Frames left out of the delays, because their own desktop, relay or client was late",
+                      add_left_out_row)};
+}
+
+ResultTable build_move_table(const RunRecords& run, std::span<const std::vector<SessionMove>> moves_by_session) {
+  struct MoveTotals {
+    Distribution gaps;
+    std::int64_t max_session_move_count = 0;
+  };
+  std::map<std::pair<std::size_t, MoveEvidence>, MoveTotals> totals_by_cause;
+  for (const SessionPlan& session : run.scenario.sessions) {
+    EnumArray<MoveEvidence, std::int64_t> move_counts;
+    for (const SessionMove& move : moves_by_session[session.session_id]) {
+      MoveTotals& totals = totals_by_cause[{session.group_index, move.cause}];
+      totals.gaps.add_sample(to_milliseconds(move.gap));
+      totals.max_session_move_count = std::max(totals.max_session_move_count, ++move_counts[move.cause]);
+    }
+  }
+  ResultTable table{"moves", "Moves between gateways, and the gap that each left in the picture"};
+  for (const auto& [key, totals] : totals_by_cause) {
+    table.add_row({{"group", run.scenario.groups[key.first].name},
+                   {"cause", get_enum_name(key.second)},
+                   {"moves", totals.gaps.get_sample_count()},
+                   {"max_moves_per_session", totals.max_session_move_count},
+                   {"median_gap_ms", totals.gaps.compute_quantile(0.5)},
+                   {"worst_gap_ms", totals.gaps.compute_quantile(1)}});
+  }
+  return table;
 }
 
 ResultTable build_link_change_table(const RunRecords& run) {

@@ -19,9 +19,11 @@ struct Interval {
   [[nodiscard]] Duration get_length() const { return std::max(end - begin, Duration{}); }
   [[nodiscard]] bool contains(Duration time) const { return time >= begin && time < end; }
   [[nodiscard]] bool intersects(Interval other) const { return begin <= other.end && other.begin <= end; }
-  [[nodiscard]] Duration compute_overlap(Interval other) const {
-    return Interval{std::max(begin, other.begin), std::min(end, other.end)}.get_length();
+  /// The result has no length if the two are disjoint.
+  [[nodiscard]] Interval clip_to(Interval other) const {
+    return {std::max(begin, other.begin), std::min(end, other.end)};
   }
+  [[nodiscard]] Duration compute_overlap(Interval other) const { return clip_to(other).get_length(); }
 };
 
 /// Returns the `rows` whose `time` member, by which they are sorted, is in `interval`.
@@ -31,17 +33,11 @@ template <typename Row>
   return {first, std::ranges::lower_bound(first, rows.end(), interval.end, {}, time)};
 }
 
-/// The union of some intervals.
+/// The union of some intervals, with both of their ends.
 class IntervalSet {
  public:
   IntervalSet() = default;
-  explicit IntervalSet(std::vector<Interval> intervals) {
-    std::ranges::sort(intervals, {}, &Interval::begin);
-    for (const Interval& interval : intervals) {
-      if (intervals_.empty() || interval.begin > intervals_.back().end) intervals_.push_back(interval);
-      intervals_.back().end = std::max(intervals_.back().end, interval.end);
-    }
-  }
+  explicit IntervalSet(std::vector<Interval> intervals);
 
   /// Returns disjoint intervals in time order.
   [[nodiscard]] const std::vector<Interval>& get_intervals() const { return intervals_; }
@@ -51,7 +47,13 @@ class IntervalSet {
     return {first, std::ranges::upper_bound(first, intervals_.end(), range.end, {}, &Interval::begin)};
   }
 
-  [[nodiscard]] bool contains(Duration time) const { return !find_intersecting({time, time}).empty(); }
+  [[nodiscard]] bool intersects(Interval range) const { return !find_intersecting(range).empty(); }
+  [[nodiscard]] bool contains(Duration time) const { return intersects({time, time}); }
+
+  /// Returns the parts of the set that are in `range`.
+  [[nodiscard]] std::vector<Interval> clip_to(Interval range) const;
+  /// Returns all times that the set does not contain.
+  [[nodiscard]] std::vector<Interval> compute_complement() const;
 
   [[nodiscard]] Duration compute_overlap(Interval range) const {
     Duration overlap{};

@@ -18,9 +18,7 @@ WireRate compute_session_capacity(const RunRecords& run, const SessionRecords& s
   const LinkSettings& settings = link.get_settings(window.end);
   const double link_bytes = link.compute_capacity(window);
   double unused_bytes = link_bytes;
-  const auto get_link_index = [](const SessionRecords& item) { return item.plan.link_index; };
-  for (const SessionRecords& other :
-       std::ranges::equal_range(run.sessions, session.plan.link_index, {}, get_link_index)) {
+  for (const SessionRecords& other : run.find_link_sessions(session)) {
     if (&other == &session) continue;
     for (const WireRow& row : select_rows(other.wire, window, &WireRow::time)) unused_bytes -= row.wire_bytes;
   }
@@ -52,7 +50,7 @@ bool can_cross_link(const RunRecords& run, const SessionRecords& session, const 
   const LinkSettings& settings = run.get_group(session).link.get_settings(frame.capture_time);
   const bool is_shared = settings.sessions_per_link + settings.cross_traffic_flows > 1;
   const Duration available_time =
-      promise::kFrameDeadline - settings.delay - settings.jitter - (is_shared ? settings.queue_duration : 0ns);
+      promise::kFrameDeadline - settings.jitter - (is_shared ? settings.queue_duration : 0ns);
   const WireRate capacity = compute_available_capacity(run, session, frame.capture_time);
   return frame.size_bytes * kWireBytesPerFrameByte <= capacity.bytes_per_second * to_seconds(available_time);
 }

@@ -1,11 +1,10 @@
 #pragma once
 
-#include "lab/check/clause.h"
-#include "lab/check/rig_health.h"
+#include "lab/check/check_context.h"
 
 namespace vuora {
 
 /// Judges promise 4: the ledger against itself, and against the relay's counts.
-void check_ledger(const RunRecords& run, const RigHealth& rig, ClauseResults& results);
+void check_ledger(const CheckContext& context, ClauseResults& results);
 
 }  // namespace vuora

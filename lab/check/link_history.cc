@@ -7,28 +7,58 @@ namespace {
 
 bool is_degraded(const LinkSettings& link, WireRate capacity) {
   return capacity.to_mbps() / (link.sessions_per_link + link.cross_traffic_flows) < promise::kMinResumeMbps ||
-         link.loss_percent > promise::kMaxResumeLossPercent || link.delay + link.jitter >= promise::kFrameDeadline;
+         link.loss_percent > promise::kMaxResumeLossPercent || link.jitter >= promise::kFrameDeadline;
 }
 
 }  // namespace
 
 LinkHistory::LinkHistory(const Scenario& scenario, std::size_t group_index)
-    : phases_{{{-kEndOfTime, kEndOfTime}, &scenario.groups[group_index].link}} {
+    : end_time_(scenario.duration + promise::kMaxResumeTime),
+      phases_{{{-kEndOfTime, kEndOfTime}, &scenario.groups[group_index].link}} {
   for (const Event& event : scenario.events) {
     if (event.action != Action::set_link || event.group_index != group_index) continue;
     phases_.back().interval.end = event.time;
     phases_.push_back({{event.time, kEndOfTime}, &event.link});
   }
-  std::vector<Interval> outages;
-  std::vector<Interval> degradations;
-  for (Duration time{}; time < scenario.duration + promise::kMaxResumeTime;) {
+  outages_ = find_periods([](const LinkSettings& /*link*/, WireRate capacity) { return capacity == WireRate{}; });
+  degradations_ = find_periods(is_degraded);
+}
+
+IntervalSet LinkHistory::find_periods(const std::function<bool(const LinkSettings&, WireRate)>& predicate) const {
+  std::vector<Interval> periods;
+  for (Duration time{}; time < end_time_;) {
     const Segment segment = find_segment(time);
-    if (segment.capacity == WireRate{}) outages.push_back({time, segment.end_time});
-    if (is_degraded(get_settings(time), segment.capacity)) degradations.push_back({time, segment.end_time});
+    if (predicate(get_settings(time), segment.capacity)) periods.push_back({time, segment.end_time});
     time = segment.end_time;
   }
-  outages_ = IntervalSet(std::move(outages));
-  degradations_ = IntervalSet(std::move(degradations));
+  return IntervalSet(std::move(periods));
+}
+
+double LinkHistory::compute_known_capacity(Interval step) const {
+  const Duration memory = std::max(promise::kCapacityMemory, 4 * get_settings(step.begin).delay);
+  double bytes = compute_capacity(step);
+  for (Duration time = std::max(step.begin - memory, Duration{}); time < step.begin;) {
+    const Segment segment = find_segment(time);
+    bytes = std::min(bytes, segment.capacity.bytes_per_second * to_seconds(step.get_length()));
+    time = segment.end_time;
+  }
+  return bytes;
+}
+
+WireBytes LinkHistory::get_bucket_size(Duration time) const {
+  const LinkSettings& link = get_settings(time);
+  const bool is_policed = link.policer_rate && (link.capacity_trace || *link.policer_rate < link.capacity);
+  return is_policed ? link.policer_burst_size : link.shaper_burst_size;
+}
+
+LinkHistory::DelayRange LinkHistory::find_delay_range(Interval interval) const {
+  const Phase* phase = &find_phase(interval.begin);
+  DelayRange range{phase->settings->delay, phase->settings->delay};
+  while (phase != &phases_.back() && phase->interval.end <= interval.end) {
+    const Duration delay = (++phase)->settings->delay;
+    range = {std::min(range.minimum, delay), std::max(range.maximum, delay)};
+  }
+  return range;
 }
 
 double LinkHistory::compute_capacity(Interval interval) const {
@@ -68,6 +98,7 @@ LinkHistory::Segment LinkHistory::find_segment(Duration time) const {
     segment.end_time = std::min(segment.end_time, time - offset + (is_held ? link.hold : link.hold_interval));
     if (is_held) segment.capacity = {};
   }
+  if (link.policer_rate) segment.capacity = std::min(segment.capacity, *link.policer_rate);
   if (link.loss_percent >= 100) segment.capacity = {};
   return segment;
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "lab/check/interval.h"
 #include "lab/scenario/scenario.h"
 
@@ -8,6 +10,16 @@ namespace vuora {
 /// The true state of one group's access links over time, from the scenario alone.
 class LinkHistory {
  public:
+  /// A period of constant capacity. Here and below, that is the sustained rate, which a policer limits too.
+  struct Segment {
+    WireRate capacity;
+    Duration end_time{};
+  };
+  struct DelayRange {
+    Duration minimum{};
+    Duration maximum{};
+  };
+
   /// `scenario` must outlive the history.
   LinkHistory(const Scenario& scenario, std::size_t group_index);
 
@@ -16,6 +28,15 @@ class LinkHistory {
   [[nodiscard]] Interval get_phase_interval(Duration time) const { return find_phase(time).interval; }
   /// Returns the wire bytes that one link can carry in `interval`.
   [[nodiscard]] double compute_capacity(Interval interval) const;
+  [[nodiscard]] Segment find_segment(Duration time) const;
+  /// The same as compute_capacity for a short `step`, but at most at the lowest capacity of the preceding 500 ms or two
+  /// round trips. A sender cannot know of more.
+  [[nodiscard]] double compute_known_capacity(Interval step) const;
+  /// Returns what the link passes at once beyond its sustained rate.
+  [[nodiscard]] WireBytes get_bucket_size(Duration time) const;
+  [[nodiscard]] DelayRange find_delay_range(Interval interval) const;
+  /// Returns when the link's settings and capacity satisfy `predicate`, until 2 s after the run.
+  [[nodiscard]] IntervalSet find_periods(const std::function<bool(const LinkSettings&, WireRate)>& predicate) const;
   /// Returns whether `interval` has no set_link event, capacity trace or hold.
   [[nodiscard]] bool is_steady(Interval interval) const;
 
@@ -29,15 +50,10 @@ class LinkHistory {
     Interval interval;
     const LinkSettings* settings = nullptr;
   };
-  /// A period of constant capacity.
-  struct Segment {
-    WireRate capacity;
-    Duration end_time{};
-  };
 
   [[nodiscard]] const Phase& find_phase(Duration time) const;
-  [[nodiscard]] Segment find_segment(Duration time) const;
 
+  Duration end_time_;
   std::vector<Phase> phases_;
   IntervalSet outages_;
   IntervalSet degradations_;

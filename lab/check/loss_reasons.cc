@@ -12,6 +12,11 @@ namespace {
 constexpr Duration kDeadlineMargin = 10ms;
 /// A running client's newest measurement of the round trip started within this time.
 constexpr Duration kMaxEchoAge = 250ms;
+/// Clocks that do not agree leave a frame's age uncertain by up to a round trip. A longer path adds only propagation
+/// delay, which a client can tell from a queue.
+constexpr Duration kMaxClockUncertainty = 80ms;
+/// A client takes a longer route for a queue for up to this long.
+constexpr Duration kRouteLearningTime = 3s;
 /// A desktop moves only to a gateway that has sent the client a datagram within this time.
 constexpr Duration kMaxStandbySilence = 1s;
 
@@ -39,7 +44,7 @@ bool may_have_been_sent(const LostFrame& loss) {
   return std::ranges::any_of(sends, [](const SendRow& send) { return send.first_send_time != kNoTime; });
 }
 
-/// No clocks agree, so a node knows a frame's age only to within a round trip.
+/// Returns whether the frame's age beyond the propagation delay was near the deadline.
 bool has_deadline_passed(const LostFrame& loss) {
   const LinkHistory& link = loss.run.get_group(loss.session).link;
   const auto get_round_trip = [&](Duration time) {
@@ -53,7 +58,10 @@ bool has_deadline_passed(const LostFrame& loss) {
       uncertainty = std::max({uncertainty, get_round_trip(begin), get_round_trip(begin - kMaxEchoAge)});
     }
   }
-  return loss.outcome.time - loss.frame.capture_time >= promise::kFrameDeadline - uncertainty - kDeadlineMargin;
+  uncertainty = std::min(uncertainty, kMaxClockUncertainty + (2 * link.get_settings(loss.frame.capture_time).jitter));
+  const Duration delay =
+      link.find_delay_range({loss.frame.capture_time - kRouteLearningTime, loss.outcome.time}).minimum;
+  return loss.outcome.time - loss.frame.capture_time - delay >= promise::kFrameDeadline - uncertainty - kDeadlineMargin;
 }
 
 bool has_relay_drop(const LostFrame& loss) {

@@ -3,40 +3,6 @@
 #include <fmt/core.h>
 
 namespace vuora {
-namespace {
-
-/// A client reports unacknowledged input after this much silence, so a kill can only lose the reports of newer events.
-constexpr Duration kInputReportTimeout = 5s;
-
-void check_session_input(const RunRecords& run, const SessionRecords& session, ClauseResult& result) {
-  std::vector<MessageRow> rows;
-  std::ranges::copy_if(session.messages, std::back_inserter(rows),
-                       [](const MessageRow& row) { return row.channel == MessageChannel::input; });
-  std::int64_t last_applied_index = -1;
-  for (const MessageRow& row : rows) {
-    if (row.stage != MessageStage::received) continue;
-    if (row.message_index < last_applied_index) {
-      result.judge_case(false, [&] {
-        return fmt::format("{}: input event {} was applied after event {}", run.describe_session(session),
-                           row.message_index, last_applied_index);
-      });
-    }
-    last_applied_index = row.message_index;
-  }
-  for (const JoinedMessage& message : join_messages(std::move(rows))) {
-    const bool was_sent = message.sent_time != kNoTime;
-    const bool may_be_lost =
-        message.is_unconfirmed || has_fault(run.get_group(session).faults, {Action::restart_clients},
-                                            {message.sent_time, message.sent_time + kInputReportTimeout});
-    result.judge_case(was_sent && (message.received_count == 1 || (message.received_count == 0 && may_be_lost)), [&] {
-      return fmt::format("{}: input event {} was {} and applied {} times", run.describe_session(session), message.index,
-                         was_sent ? fmt::format("sent at {:.3f} s", to_seconds(message.sent_time)) : "never sent",
-                         message.received_count);
-    });
-  }
-}
-
-}  // namespace
 
 std::vector<JoinedMessage> join_messages(std::vector<MessageRow> rows) {
   std::ranges::stable_sort(rows, {}, [](const MessageRow& row) { return std::pair(row.channel, row.message_index); });
@@ -59,8 +25,39 @@ std::vector<JoinedMessage> join_messages(std::vector<MessageRow> rows) {
   return messages;
 }
 
-void check_input(const RunRecords& run, ClauseResults& results) {
-  for (const SessionRecords& session : run.sessions) check_session_input(run, session, results[Clause::input_order]);
+void check_input(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
+  const RunRecords& run = context.run;
+  ClauseResult& result = results[Clause::input_order];
+  const IntervalSet exempt_periods = context.get_exemptions(session).find_intervals(Clause::input_order);
+  std::vector<MessageRow> rows;
+  std::ranges::copy_if(session.messages, std::back_inserter(rows),
+                       [](const MessageRow& row) { return row.channel == MessageChannel::input; });
+  std::int64_t last_applied_index = -1;
+  for (const MessageRow& row : rows) {
+    if (row.stage != MessageStage::received) continue;
+    if (row.message_index < last_applied_index) {
+      result.judge_case(false, [&] {
+        return fmt::format("{}: input event {} was applied after event {}", run.describe_session(session),
+                           row.message_index, last_applied_index);
+      });
+    }
+    last_applied_index = row.message_index;
+  }
+  for (const JoinedMessage& message : join_messages(std::move(rows))) {
+    const bool was_sent = message.sent_time != kNoTime;
+    if (was_sent && message.received_count == 0 && !message.is_unconfirmed &&
+        exempt_periods.contains(message.sent_time)) {
+      ++result.exempt_count;
+      continue;
+    }
+    result.judge_case(
+        was_sent && (message.received_count == 1 || (message.received_count == 0 && message.is_unconfirmed)), [&] {
+          return fmt::format("{}: input event {} was {} and applied {} times", run.describe_session(session),
+                             message.index,
+                             was_sent ? fmt::format("sent at {:.3f} s", to_seconds(message.sent_time)) : "never sent",
+                             message.received_count);
+        });
+  }
 }
 
 }  // namespace vuora

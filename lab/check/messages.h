@@ -1,7 +1,6 @@
 #pragma once
 
-#include "lab/check/clause.h"
-#include "lab/check/run_records.h"
+#include "lab/check/check_context.h"
 
 namespace vuora {
 
@@ -19,6 +18,6 @@ struct JoinedMessage {
 [[nodiscard]] std::vector<JoinedMessage> join_messages(std::vector<MessageRow> rows);
 
 /// Judges that each input event is applied in order and exactly once, or is reported as unconfirmed.
-void check_input(const RunRecords& run, ClauseResults& results);
+void check_input(const CheckContext& context, const SessionRecords& session, ClauseResults& results);
 
 }  // namespace vuora

@@ -1,16 +1,14 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <vector>
 
 namespace vuora {
 
 /// Runs each task on a thread of its own, waits for all, and rethrows the exception of the first one that failed.
-inline void run_in_parallel(std::initializer_list<std::function<void()>> tasks) {
-  std::vector<std::future<void>> results;
-  for (const auto& task : tasks) results.push_back(std::async(std::launch::async, task));
-  for (auto& result : results) result.get();
-}
+void run_in_parallel(const std::vector<std::function<void()>>& tasks);
+
+/// Calls `handle_index` for each index below `index_count`, in any order, on up to one thread per core.
+void run_for_each_index(std::size_t index_count, const std::function<void(std::size_t)>& handle_index);
 
 }  // namespace vuora

@@ -16,13 +16,7 @@ struct ResultTable {
   std::vector<std::vector<Cell>> rows;
 
   /// Every row must have the same column names.
-  void add_row(std::initializer_list<NamedCell> cells) {
-    std::vector<Cell>& row = rows.emplace_back();
-    for (const auto& [column_name, cell] : cells) {
-      if (rows.size() == 1) column_names.emplace_back(column_name);
-      row.push_back(cell);
-    }
-  }
+  void add_row(std::initializer_list<NamedCell> cells);
 };
 
 /// Returns nothing unless `denominator` is positive.

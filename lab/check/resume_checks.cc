@@ -3,305 +3,243 @@
 #include <fmt/core.h>
 
 #include <map>
-#include <utility>
 
 #include "lab/check/keyframe_fit.h"
+#include "lab/check/pictures.h"
 #include "lab/check/promise_limits.h"
 
 namespace vuora {
 namespace {
 
-/// After this much silence, an end may close its connections, and then rejoin on any gateway.
-constexpr Duration kConnectionTimeout = 5s;
-/// A gateway whose fair share is under this rate is overloaded, and may move sessions away.
-constexpr WireRate kOverloadedShare = WireRate::from_mbps(4);
+/// A gateway's fault, drain or gray failure, as it hits one session.
+struct Interruption {
+  GatewayId gateway = 0;
+  Interval interval;
+};
 
-const Attachment* find_attachment(const SessionRecords& session, Duration time) {
-  const auto attachment =
-      std::ranges::find_if(session.attachments, [&](const Attachment& item) { return item.interval.contains(time); });
-  return attachment != session.attachments.end() && time < session.plan.stop_time ? &*attachment : nullptr;
-}
-
-/// Returns how many sessions the gateways without a fault have no slot for, in the 2 s after `time`.
-std::int64_t count_surplus_sessions(const RunRecords& run, Duration time) {
-  const Interval interval{time + 1ns, time + promise::kMaxResumeTime};
-  const std::int64_t session_count = std::ranges::count_if(run.scenario.sessions, [&](const SessionPlan& plan) {
-    return interval.intersects({plan.start_time, plan.stop_time});
-  });
-  const std::int64_t gateway_count =
-      std::ranges::count_if(run.gateways, [&](const GatewayRecords& gateway) { return !gateway.is_faulty(interval); });
-  return session_count - (gateway_count * static_cast<std::int64_t>(run.scenario.cluster.max_sessions));
-}
-
-/// Returns the outcome that ends a session's interruption: a keyframe from another gateway, or any frame captured after
-/// the fault ended. Returns null if there is none.
-const OutcomeRow* find_resume(const SessionRecords& session, const GroupRecords& group, const Fault& fault) {
+/// Returns the outcome that ends `interruption`: a keyframe from another gateway, or any frame captured after its end.
+/// Returns null if there is none.
+const OutcomeRow* find_resume(const SessionRecords& session, const GroupRecords& group, Interruption interruption) {
   bool has_keyframe = false;
-  for (const OutcomeRow& outcome : session.find_outcomes_since(fault.interval.begin)) {
+  for (const OutcomeRow& outcome : session.find_outcomes_since(interruption.interval.begin)) {
     const CapturedRow* frame = session.find_frame(outcome.frame_index);
-    if (frame == nullptr || frame->capture_time < fault.interval.begin) continue;
-    if (frame->is_keyframe && outcome.is_decoded && outcome.gateway != fault.event->gateway) {
+    if (frame == nullptr || frame->capture_time < interruption.interval.begin) continue;
+    if (frame->is_keyframe && outcome.is_decoded && outcome.gateway != interruption.gateway) {
       // A paused client can only decode its keyframe late, and then resumes with the next frame that it shows.
       has_keyframe |=
           outcome.is_shown || has_fault(group.faults, {Action::pause_clients}, {frame->capture_time, outcome.time});
     }
-    if (outcome.is_shown && (has_keyframe || frame->capture_time >= fault.interval.end)) return &outcome;
+    if (outcome.is_shown && (has_keyframe || frame->capture_time >= interruption.interval.end)) return &outcome;
   }
   return nullptr;
 }
 
-/// A draining gateway streams until the session moves, so that interruption starts with its last frame.
-Duration find_interruption_start(const SessionRecords& session, const Fault& fault, Duration resume_time) {
-  Duration start_time = fault.interval.begin;
-  if (fault.event->action != Action::drain_gateway) return start_time;
-  for (const OutcomeRow& outcome : select_rows(session.outcomes, {start_time, resume_time}, &OutcomeRow::time)) {
-    if (outcome.is_shown) start_time = outcome.time;
+/// Returns when the session last showed a frame in `interval`, or else its begin.
+Duration find_last_show_time(const SessionRecords& session, Interval interval) {
+  Duration time = interval.begin;
+  for (const OutcomeRow& outcome : select_rows(session.outcomes, interval, &OutcomeRow::time)) {
+    if (outcome.is_shown) time = outcome.time;
   }
-  return start_time;
+  return time;
+}
+
+/// Returns whether the screen does not change in `interval`, and the client shows it by the end. No frame is then due.
+bool is_screen_static(const RunRecords& run, const SessionRecords& session, Interval interval) {
+  if (interval.get_length() == 0s ||
+      !std::ranges::all_of(select_rows(session.captured, interval, &CapturedRow::capture_time),
+                           &CapturedRow::is_static)) {
+    return false;
+  }
+  return std::ranges::any_of(list_pictures(run, session), [&](const Picture& picture) {
+    return picture.shown.intersects({interval.end, interval.end}) && picture.stale_time >= interval.end;
+  });
+}
+
+/// Returns the end of the first period of `limit`, from `start_time` on, that no exemption of `clause` interrupts. A
+/// further fault of `failed_gateway` itself is none. Returns kEndOfTime if there is no such period.
+Duration compute_resume_deadline(const CheckContext& context, const SessionRecords& session, Clause clause,
+                                 Duration start_time, Duration limit, std::optional<GatewayId> failed_gateway) {
+  std::vector<Interval> intervals;
+  for (const Exemption& row : context.get_exemptions(session).get_rows()) {
+    if (row.clause == clause && (!row.gateway || row.gateway != failed_gateway)) intervals.push_back(row.interval);
+  }
+  const IntervalSet exempt_periods(std::move(intervals));
+  const auto add_limit = [&](Duration time) {
+    return std::min(time + compute_resume_limit(context.run.get_group(session).link, time, limit), kEndOfTime);
+  };
+  Duration deadline = add_limit(start_time);
+  for (const Interval& period : exempt_periods.find_intersecting({start_time, kEndOfTime})) {
+    if (period.begin >= deadline) break;
+    deadline = add_limit(period.end);
+  }
+  return deadline;
 }
 
 class ResumeChecker {
  public:
-  ResumeChecker(const RunRecords& run, const RigHealth& rig, ClauseResults& results)
-      : run_(run), rig_(rig), results_(results) {
-    const IntervalSet fleet_outages = find_fleet_outages(run, [](const Event& /*event*/) { return true; });
-    for (const GroupRecords& group : run.groups) {
-      std::vector<Interval> intervals = fleet_outages.get_intervals();
-      for (const Fault& fault : group.faults) intervals.push_back(fault.interval);
-      std::ranges::copy_if(group.link.get_degradations().get_intervals(), std::back_inserter(intervals),
-                           [](Interval interval) { return interval.get_length() >= promise::kFrameDeadline; });
-      outages_.emplace_back(std::move(intervals));
-    }
-  }
+  ResumeChecker(const CheckContext& context, ClauseResult& result)
+      : context_(context), run_(context.run), result_(result) {}
 
-  FaultRecovery check_gateway_fault(GatewayId gateway, const Fault& fault) {
-    const Duration fault_time = fault.interval.begin;
-    FaultRecovery recovery{
-        .time = fault_time, .action = fault.event->action, .target = fmt::format("gateway {}", gateway)};
-    for (const SessionRecords& session : run_.sessions) {
-      const Attachment* attachment = find_attachment(session, fault_time);
-      if (attachment == nullptr || attachment->gateway != gateway) continue;
-      const OutcomeRow* resume = find_resume(session, run_.get_group(session), fault);
-      const Duration resume_time = resume != nullptr ? resume->time : kEndOfTime;
-      if (resume != nullptr && resume->gateway != gateway) ++recovery.moved_session_count;
-      const Duration start_time = find_interruption_start(session, fault, resume_time);
-      if (resume != nullptr || session.plan.stop_time >= start_time + promise::kMaxResumeTime) {
-        recovery.resume_times.add_delay(start_time, resume_time);
-      }
-      judge_resume(session, recovery, start_time, resume_time);
+  /// A gray failure also hits the sessions that arrive during it, from their arrival.
+  FaultRecovery check_failure(Interruption failure, Action action, bool is_gray) {
+    FaultRecovery recovery{.time = failure.interval.begin,
+                           .action = action,
+                           .is_gray = is_gray,
+                           .target = fmt::format("gateway {}", failure.gateway)};
+    for (const AttachedSession& member : run_.gateways[failure.gateway].attached_sessions) {
+      const Interval affected = member.interval.clip_to(failure.interval);
+      if (is_gray ? affected.get_length() == 0s : !member.interval.contains(recovery.time)) continue;
+      check_session(*member.session, {failure.gateway, {affected.begin, failure.interval.end}}, recovery);
     }
     return recovery;
   }
 
-  FaultRecovery check_endpoint_restart(std::size_t group_index, const Fault& fault) {
+  FaultRecovery measure_endpoint_restart(std::size_t group_index, const Fault& fault) {
     FaultRecovery recovery{
         .time = fault.interval.begin, .action = fault.event->action, .target = run_.scenario.groups[group_index].name};
     for (const SessionRecords& session : run_.sessions) {
-      if (session.plan.group_index != group_index || find_attachment(session, fault.interval.end) == nullptr) continue;
+      if (session.plan.group_index != group_index || session.attachments.empty()) continue;
+      if (!Interval{session.attachments.front().interval.begin, session.plan.stop_time}.contains(fault.interval.end))
+        continue;
       recovery.resume_times.add_delay(fault.interval.end, session.find_recovery_time(fault.interval.end));
     }
     return recovery;
   }
 
-  void check_session(const SessionRecords& session) {
-    check_keyframes(session);
-    check_keyframe_sizes(session);
-    for (std::size_t index = 1; index < session.attachments.size(); ++index) {
-      check_move(session, session.attachments[index - 1], session.attachments[index].gateway);
-    }
-    check_start(session, session.plan.start_time);
-    const Interval lifetime{session.plan.start_time, session.plan.stop_time};
-    for (const Interval& outage : outages_[session.plan.group_index].find_intersecting(lifetime)) {
-      check_start(session, outage.end);
-    }
-  }
-
  private:
-  /// Returns true for as many calls as there are sessions without a slot at `time`.
-  bool claim_surplus_exemption(Duration time) { return exempted_counts_[time]++ < count_surplus_sessions(run_, time); }
-
-  /// Returns the first time from `time` on that is followed by 2 s in which the scenario lets the session resume.
-  [[nodiscard]] Duration skip_outages(const SessionRecords& session, Duration time) const {
-    for (const Interval& outage : outages_[session.plan.group_index].find_intersecting({time, kEndOfTime})) {
-      if (outage.begin >= time + promise::kMaxResumeTime) break;
-      time = outage.end;
+  void check_session(const SessionRecords& session, Interruption interruption, FaultRecovery& recovery) {
+    const OutcomeRow* resume = find_resume(session, run_.get_group(session), interruption);
+    Duration resume_time = resume != nullptr ? resume->time : kEndOfTime;
+    if (resume != nullptr && resume->gateway != interruption.gateway) ++recovery.moved_session_count;
+    // A draining gateway streams until the session moves, so that interruption starts with its last frame.
+    const Duration start_time = recovery.action == Action::drain_gateway
+                                    ? find_last_show_time(session, {interruption.interval.begin, resume_time})
+                                    : interruption.interval.begin;
+    const Duration limit = recovery.is_gray ? promise::kMaxGrayResumeTime : promise::kMaxResumeTime;
+    const Duration deadline =
+        compute_resume_deadline(context_, session, Clause::resume_time, start_time, limit, interruption.gateway);
+    if (resume_time > deadline && is_screen_static(run_, session, {interruption.interval.end, deadline})) {
+      resume_time = find_last_show_time(session, {interruption.interval.end, deadline});
     }
-    return time;
-  }
-
-  /// Returns the start of the last fault in `interval` of a gateway to which the session was then connected.
-  [[nodiscard]] Duration find_last_fault_time(const SessionRecords& session, Interval interval) const {
-    Duration last_time = interval.begin;
-    for (const WireRow& row :
-         select_rows(session.wire, {interval.begin - promise::kMaxResumeTime, interval.end}, &WireRow::time)) {
-      for (const Fault& fault : run_.gateways[row.gateway].faults) {
-        if (fault.permits_failover && interval.contains(fault.interval.begin)) {
-          last_time = std::max(last_time, fault.interval.begin);
-        }
-      }
+    if (resume_time != kEndOfTime || session.plan.stop_time >= start_time + limit) {
+      recovery.resume_times.add_delay(start_time, resume_time);
     }
-    return last_time;
-  }
-
-  /// The 2 s start again after an outage, and at a further fault of the session's primary or standby.
-  [[nodiscard]] Duration compute_deadline(const SessionRecords& session, Duration start_time) const {
-    while (true) {
-      const Duration deadline = start_time + promise::kMaxResumeTime;
-      const Duration next_start_time = skip_outages(session, find_last_fault_time(session, {start_time, deadline}));
-      if (next_start_time == start_time) return deadline;
-      start_time = next_start_time;
-    }
-  }
-
-  void judge_resume(const SessionRecords& session, const FaultRecovery& fault, Duration start_time,
-                    Duration resume_time) {
-    ClauseResult& result = results_[Clause::resume_time];
-    const Duration deadline = compute_deadline(session, start_time);
-    const bool is_in_time = resume_time != kEndOfTime && resume_time <= deadline;
-    if (!is_in_time &&
-        (deadline > session.plan.stop_time || claim_surplus_exemption(deadline - promise::kMaxResumeTime))) {
-      ++result.exempt_count;
+    if (deadline == kEndOfTime && resume_time > start_time + limit) {
+      ++result_.exempt_count;
       return;
     }
-    result.judge_timed_case(
-        is_in_time,
+    result_.judge_timed_case(
+        resume_time <= deadline,
         [&] {
-          return rig_.get_session_path(session).explains_failure({start_time, resume_time}, resume_time - deadline) ||
-                 rig_.explains_interruption(session, {start_time, deadline});
+          return context_.rig.explains_failure(session, {start_time, resume_time}, resume_time - deadline) ||
+                 context_.rig.explains_interruption(session, {start_time, deadline});
         },
         [&] {
-          const std::string delay = fmt::format("resumed {:.3f} s", to_seconds(resume_time - fault.time));
-          return fmt::format("{} {} after {} of {} at {:.3f} s", run_.describe_session(session),
-                             resume_time == kEndOfTime ? "never resumed" : delay, get_enum_name(fault.action),
-                             fault.target, to_seconds(fault.time));
+          const std::string delay = fmt::format("resumed {:.3f} s", to_seconds(resume_time - recovery.time));
+          return fmt::format("{} {} after {}{} of {} at {:.3f} s", run_.describe_session(session),
+                             resume_time == kEndOfTime ? "never resumed" : delay,
+                             recovery.is_gray ? "the gray failure that began with " : "",
+                             get_enum_name(recovery.action), recovery.target, to_seconds(recovery.time));
         });
   }
 
-  void check_keyframes(const SessionRecords& session) {
-    const OutcomeRow* previous = nullptr;
-    for (const OutcomeRow& outcome : session.outcomes) {
-      const CapturedRow* frame = session.find_frame(outcome.frame_index);
-      if (!(outcome.is_shown || outcome.is_decoded) || frame == nullptr) continue;
-      if (previous != nullptr && previous->gateway != outcome.gateway) {
-        results_[Clause::resume_keyframe].judge_case(frame->is_keyframe, [&] {
-          return fmt::format("{} changed from gateway {} to {} at frame {}, which is no keyframe",
-                             run_.describe_session(session), previous->gateway, outcome.gateway, outcome.frame_index);
-        });
-      }
-      previous = &outcome;
-    }
-  }
-
-  void check_keyframe_sizes(const SessionRecords& session) {
-    const OutcomeRow* too_large = nullptr;
-    for (const OutcomeRow& outcome : session.outcomes) {
-      if (!outcome.is_shown && outcome.reason == LossReason::keyframe_too_large) too_large = &outcome;
-    }
-    results_[Clause::keyframe_size].judge_timed_case(
-        too_large == nullptr, [&] { return rig_.explains_interruption(session, {too_large->time, too_large->time}); },
-        [&] {
-          const CapturedRow* frame = session.find_frame(too_large->frame_index);
-          const bool is_link_slow =
-              frame != nullptr &&
-              compute_available_capacity(run_, session, frame->capture_time).to_mbps() < promise::kMinResumeMbps;
-          return fmt::format("{} lost frame {} as keyframe_too_large at {:.3f} s{}", run_.describe_session(session),
-                             too_large->frame_index, to_seconds(too_large->time),
-                             is_link_slow ? ", on a link under 4 Mbps" : "");
-        });
-  }
-
-  /// The fair share is at least the pacing rate divided by the sum of all weights.
-  [[nodiscard]] bool may_be_overloaded(GatewayId gateway, Duration time) const {
-    double total_weight = 0;
-    for (const SessionRecords& session : run_.sessions) {
-      const Attachment* attachment = find_attachment(session, time);
-      if (attachment == nullptr || attachment->gateway != gateway) continue;
-      total_weight += run_.scenario.groups[session.plan.group_index].weight;
-    }
-    return run_.get_pacing_rate() < kOverloadedShare * total_weight;
-  }
-
-  [[nodiscard]] bool may_have_rejoined(const SessionRecords& session, Interval interval) const {
-    const GroupRecords& group = run_.get_group(session);
-    const auto is_long = [](Interval outage) { return outage.get_length() >= kConnectionTimeout; };
-    return std::ranges::any_of(group.link.get_outages().find_intersecting(interval), is_long) ||
-           std::ranges::any_of(group.faults, [&](const Fault& fault) {
-             return fault.interval.intersects(interval) &&
-                    (fault.event->action != Action::pause_clients || is_long(fault.interval));
-           });
-  }
-
-  void check_move(const SessionRecords& session, const Attachment& source, GatewayId target) {
-    const Interval before{source.last_frame_time - promise::kMaxResumeTime, source.interval.end};
-    const bool has_cause = run_.gateways[source.gateway].is_faulty(before) || may_have_rejoined(session, before) ||
-                           may_be_overloaded(source.gateway, source.last_frame_time) ||
-                           may_be_overloaded(source.gateway, before.begin);
-    results_[Clause::failover_cause].judge_timed_case(
-        has_cause, [&] { return rig_.explains_interruption(session, {source.last_frame_time, source.interval.end}); },
-        [&] {
-          return fmt::format("{} moved from gateway {} to {} at {:.3f} s, with no fault, drain or overload",
-                             run_.describe_session(session), source.gateway, target, to_seconds(source.interval.end));
-        });
-  }
-
-  /// Without this clause, a session that never connects would keep every promise.
-  void check_start(const SessionRecords& session, Duration time) {
-    ClauseResult& result = results_[Clause::session_start];
-    const bool has_started = session.find_recovery_time(time) != kEndOfTime;
-    if (!has_started && (compute_deadline(session, time) > session.plan.stop_time ||
-                         claim_surplus_exemption(session.plan.stop_time - promise::kMaxResumeTime))) {
-      ++result.exempt_count;
-      return;
-    }
-    result.judge_timed_case(
-        has_started, [&] { return rig_.explains_interruption(session, {time, session.plan.stop_time}); },
-        [&] {
-          return fmt::format("{} showed no frame from {:.3f} s to its end", run_.describe_session(session),
-                             to_seconds(time));
-        });
-  }
-
+  const CheckContext& context_;
   const RunRecords& run_;
-  const RigHealth& rig_;
-  ClauseResults& results_;
-  /// By group: when it has no gateway, no running desktop or client, or no link that promise 5 covers.
-  std::vector<IntervalSet> outages_;
-  std::map<Duration, std::int64_t> exempted_counts_;
+  ClauseResult& result_;
 };
+
+void check_resume_keyframes(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
+  const OutcomeRow* previous = nullptr;
+  for (const OutcomeRow& outcome : session.outcomes) {
+    const CapturedRow* frame = session.find_frame(outcome.frame_index);
+    if (!(outcome.is_shown || outcome.is_decoded) || frame == nullptr) continue;
+    if (previous != nullptr && previous->gateway != outcome.gateway) {
+      results[Clause::resume_keyframe].judge_case(frame->is_keyframe, [&] {
+        return fmt::format("{} changed from gateway {} to {} at frame {}, which is no keyframe",
+                           context.run.describe_session(session), previous->gateway, outcome.gateway,
+                           outcome.frame_index);
+      });
+    }
+    previous = &outcome;
+  }
+}
+
+void check_keyframe_sizes(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
+  const OutcomeRow* too_large = nullptr;
+  for (const OutcomeRow& outcome : session.outcomes) {
+    if (!outcome.is_shown && outcome.reason == LossReason::keyframe_too_large) too_large = &outcome;
+  }
+  results[Clause::keyframe_size].judge_timed_case(
+      too_large == nullptr,
+      [&] { return context.rig.explains_interruption(session, {too_large->time, too_large->time}); },
+      [&] {
+        const CapturedRow* frame = session.find_frame(too_large->frame_index);
+        const bool is_link_slow =
+            frame != nullptr &&
+            compute_available_capacity(context.run, session, frame->capture_time).to_mbps() < promise::kMinResumeMbps;
+        return fmt::format("{} lost frame {} as keyframe_too_large at {:.3f} s{}",
+                           context.run.describe_session(session), too_large->frame_index, to_seconds(too_large->time),
+                           is_link_slow ? ", on a link under 4 Mbps" : "");
+      });
+}
+
+/// Without this clause, a short session that never connects would keep every promise.
+void check_start(const CheckContext& context, const SessionRecords& session, Duration time, ClauseResult& result) {
+  const Interval remainder{time, session.plan.stop_time};
+  const bool has_started =
+      session.find_recovery_time(time) != kEndOfTime || is_screen_static(context.run, session, remainder);
+  if (!has_started && compute_resume_deadline(context, session, Clause::session_start, time, promise::kMaxResumeTime,
+                                              {}) == kEndOfTime) {
+    ++result.exempt_count;
+    return;
+  }
+  result.judge_timed_case(
+      has_started, [&] { return context.rig.explains_interruption(session, remainder); },
+      [&] {
+        return fmt::format("{} showed no frame from {:.3f} s to its end", context.run.describe_session(session),
+                           to_seconds(time));
+      });
+}
 
 }  // namespace
 
-IntervalSet find_fleet_outages(const RunRecords& run, bool (*is_relevant)(const Event&)) {
-  std::vector<Interval> outages{{0s, kEndOfTime}};
-  for (const GatewayRecords& gateway : run.gateways) {
-    const IntervalSet previous(std::exchange(outages, {}));
-    for (const Fault& fault : gateway.faults) {
-      if (!is_relevant(*fault.event)) continue;
-      for (const Interval& outage : previous.find_intersecting(fault.interval)) {
-        outages.push_back({std::max(outage.begin, fault.interval.begin), std::min(outage.end, fault.interval.end)});
-      }
-    }
+void check_keyframes(const CheckContext& context, const SessionRecords& session, ClauseResults& results) {
+  check_resume_keyframes(context, session, results);
+  check_keyframe_sizes(context, session, results);
+  const Interval lifetime{session.plan.start_time, session.plan.stop_time};
+  check_start(context, session, lifetime.begin, results[Clause::session_start]);
+  using enum ExemptionReason;
+  const IntervalSet outages = context.get_exemptions(session).find_intervals(
+      Clause::session_start, {}, {no_healthy_gateway, no_free_slot, endpoint_fault, link_below_promise});
+  for (const Interval& outage : outages.find_intersecting(lifetime)) {
+    check_start(context, session, outage.end, results[Clause::session_start]);
   }
-  return IntervalSet(std::move(outages));
 }
 
-std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth& rig, ClauseResults& results) {
-  ResumeChecker checker(run, rig, results);
-  std::vector<FaultRecovery> recoveries;
+std::vector<FaultRecovery> check_resumes(const CheckContext& context, ClauseResults& results) {
+  const RunRecords& run = context.run;
+  ResumeChecker checker(context, results[Clause::resume_time]);
+  std::multimap<Duration, FaultRecovery> recoveries_by_time;
   for (GatewayId gateway = 0; gateway < run.gateways.size(); ++gateway) {
     for (const Fault& fault : run.gateways[gateway].faults) {
-      if (fault.permits_failover) recoveries.push_back(checker.check_gateway_fault(gateway, fault));
+      if (!fault.permits_failover || fault.is_gray) continue;
+      recoveries_by_time.emplace(fault.interval.begin,
+                                 checker.check_failure({gateway, fault.interval}, fault.event->action, false));
+    }
+    for (const GrayFailure& failure : run.gateways[gateway].gray_failures) {
+      recoveries_by_time.emplace(failure.interval.begin,
+                                 checker.check_failure({gateway, failure.interval}, failure.action, true));
     }
   }
   for (std::size_t index = 0; index < run.groups.size(); ++index) {
     for (const Fault& fault : run.groups[index].faults) {
-      if (fault.event->action != Action::pause_clients) {
-        recoveries.push_back(checker.check_endpoint_restart(index, fault));
-      }
+      if (fault.event->action == Action::pause_clients) continue;
+      recoveries_by_time.emplace(fault.interval.begin, checker.measure_endpoint_restart(index, fault));
     }
   }
-  for (const SessionRecords& session : run.sessions) checker.check_session(session);
-  std::ranges::stable_sort(recoveries, {}, &FaultRecovery::time);
+  std::vector<FaultRecovery> recoveries;
+  recoveries.reserve(recoveries_by_time.size());
+  for (auto& [time, recovery] : recoveries_by_time) recoveries.push_back(std::move(recovery));
   return recoveries;
 }
 

@@ -1,8 +1,7 @@
 #pragma once
 
-#include "lab/check/clause.h"
+#include "lab/check/check_context.h"
 #include "lab/check/distribution.h"
-#include "lab/check/rig_health.h"
 
 namespace vuora {
 
@@ -10,15 +9,16 @@ namespace vuora {
 struct FaultRecovery {
   Duration time{};
   Action action = Action::kill_gateway;
+  bool is_gray = false;
   std::string target;         // The gateway or the group.
   Distribution resume_times;  // In milliseconds.
   std::int64_t moved_session_count = 0;
 };
 
-/// Returns when every gateway has a fault that satisfies `is_relevant`.
-[[nodiscard]] IntervalSet find_fleet_outages(const RunRecords& run, bool (*is_relevant)(const Event&));
+/// Judges resume_keyframe, keyframe_size and session_start for one session.
+void check_keyframes(const CheckContext& context, const SessionRecords& session, ClauseResults& results);
 
-/// Judges promise 5, and returns the recoveries in time order.
-std::vector<FaultRecovery> check_resumes(const RunRecords& run, const RigHealth& rig, ClauseResults& results);
+/// Judges resume_time, and returns the recoveries in time order.
+std::vector<FaultRecovery> check_resumes(const CheckContext& context, ClauseResults& results);
 
 }  // namespace vuora

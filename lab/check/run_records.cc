@@ -1,5 +1,6 @@
 #include "lab/check/run_records.h"
 
+#include "lab/check/gateway_health.h"
 #include "lab/check/parallel.h"
 #include "lab/check/promise_limits.h"
 #include "lab/check/session_table.h"
@@ -8,9 +9,6 @@ namespace vuora {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// Two periods of a gateway's uplink samples: a process that runs leaves no such gap.
-constexpr Duration kMinObservedStall = 20ms;
 
 template <typename Row, typename Key>
 void sort_rows(std::vector<Row>& rows, Key Row::* key) {
@@ -94,45 +92,6 @@ void compute_search_bounds(std::vector<Fault>& faults) {
   }
 }
 
-/// Overlapping pauses count as one.
-void mark_short_pauses(std::vector<Fault>& faults) {
-  std::vector<Interval> intervals;
-  for (const Fault& fault : faults) {
-    const Event& event = *fault.event;
-    if (event.action == Action::pause_gateway) intervals.push_back({event.time, event.time + event.duration});
-  }
-  const IntervalSet pauses(std::move(intervals));
-  for (Fault& fault : faults) {
-    const Event& event = *fault.event;
-    if (event.action != Action::pause_gateway) continue;
-    fault.permits_failover =
-        pauses.find_intersecting({event.time, event.time}).front().get_length() > promise::kMaxStall;
-  }
-}
-
-/// A stall that no event injected is a period with neither a datagram nor an uplink sample, between two samples.
-IntervalSet find_stalls(const GatewayRecords& gateway) {
-  std::vector<Interval> stalls;
-  for (const Fault& fault : gateway.faults) {
-    if (fault.event->action == Action::pause_gateway) stalls.push_back(fault.interval);
-  }
-  for (std::size_t index = 1; index < gateway.uplink.size(); ++index) {
-    const Interval gap{gateway.uplink[index - 1].time, gateway.uplink[index].time};
-    // A gateway with no frames to send sleeps, and takes no samples either.
-    if (gateway.uplink[index - 1].status.offered_rate == WireRate{}) continue;
-    if (gap.get_length() < kMinObservedStall || gap.get_length() > promise::kMaxStall) continue;
-    Duration silence_begin = gap.begin;
-    auto sample = std::ranges::lower_bound(gateway.wire, gap.begin, {}, &WireSample::time);
-    for (; sample != gateway.wire.end() && silence_begin < gap.end; ++sample) {
-      const Interval silence{silence_begin, std::min(sample->time, gap.end)};
-      const bool is_injected = has_fault(gateway.faults, {Action::pause_gateway, Action::kill_gateway}, silence);
-      if (silence.get_length() >= kMinObservedStall && !is_injected) stalls.push_back(silence);
-      silence_begin = sample->time;
-    }
-  }
-  return IntervalSet(std::move(stalls));
-}
-
 std::vector<Attachment> find_attachments(const SessionRecords& session) {
   std::vector<Attachment> attachments;
   for (const SendRow& send : session.sends) {
@@ -149,6 +108,47 @@ std::vector<Attachment> find_attachments(const SessionRecords& session) {
     }
   }
   return attachments;
+}
+
+void add_trace(GroupRecords& group, const FrameTrace& trace) {
+  std::optional<Duration> previous_time;
+  for (const Duration loop_time : {Duration{}, trace.period}) {
+    for (const TraceFrame& frame : trace.frames) {
+      group.has_static_ticks |= frame.size.count == 0;
+      if (frame.size.count == 0) continue;
+      const Duration time = loop_time + frame.time;
+      group.max_change_interval = std::max(group.max_change_interval, time - previous_time.value_or(time));
+      previous_time = time;
+    }
+  }
+  if (!previous_time) group.max_change_interval = kEndOfTime;
+}
+
+GroupRecords create_group_records(const Scenario& scenario, std::size_t group_index) {
+  GroupRecords group{LinkHistory(scenario, group_index)};
+  if (const auto& trace = scenario.groups[group_index].trace) {
+    add_trace(group, *trace);
+  } else {
+    group.max_change_interval = kEndOfTime;
+  }
+  for (const Event& event : scenario.events) {
+    if (event.group_index == group_index && event.trace) add_trace(group, *event.trace);
+  }
+  return group;
+}
+
+void index_session(SessionRecords& session, const Group& group, bool has_static_ticks) {
+  merge_send_rows(session.sends);
+  session.attachments = find_attachments(session);
+  for (const WireRow& row : session.wire) session.wire_gateways.insert(row.gateway);
+  // If the screen changes at every tick of the traces, an empty tick was skipped, whatever the desktop recorded.
+  if (!has_static_ticks) {
+    for (CapturedRow& frame : session.captured) frame.is_skipped = frame.size_bytes == 0;
+  }
+  // A clip plays once, so its capture can end before the planned time.
+  if (!group.video.empty() && !session.captured.empty()) {
+    session.plan.stop_time = std::min(session.plan.stop_time, session.captured.back().capture_time + 1ns);
+  }
 }
 
 /// Returns whether one of `faults` intersects `interval` and satisfies `predicate`.
@@ -178,7 +178,7 @@ const CapturedRow* SessionRecords::find_frame(std::int64_t frame_index) const {
 
 void merge_send_rows(std::vector<SendRow>& sends) {
   const auto get_key = [](const SendRow& send) { return std::pair(send.frame_index, send.gateway); };
-  std::ranges::stable_sort(sends, {}, get_key);
+  if (!std::ranges::is_sorted(sends, {}, get_key)) std::ranges::stable_sort(sends, {}, get_key);
   const auto replaced = std::ranges::unique(sends.rbegin(), sends.rend(), {}, get_key);
   sends.erase(sends.begin(), replaced.begin().base());
 }
@@ -207,11 +207,40 @@ WireBytes GatewayRecords::sum_wire_bytes(Interval interval) const {
   return {sum_before(interval.end) - sum_before(interval.begin)};
 }
 
+std::optional<WireRate> GatewayRecords::compute_mean_pacing_rate(Interval interval) const {
+  const std::span<const UplinkRow> samples = select_rows(uplink, interval, &UplinkRow::time);
+  if (samples.empty()) return std::nullopt;
+  WireRate sum;
+  for (const UplinkRow& sample : samples) sum = sum + sample.status.pacing_rate;
+  return sum / static_cast<double>(samples.size());
+}
+
 bool GatewayRecords::is_faulty(Interval interval) const {
   return has_matching_fault(faults, interval, [](const Fault& fault) { return fault.permits_failover; });
 }
 
+const UplinkPhase& GatewayRecords::find_uplink_phase(Duration time) const {
+  return *std::partition_point(uplink_phases.begin(), uplink_phases.end() - 1,
+                               [&](const UplinkPhase& phase) { return phase.interval.end <= time; });
+}
+
+double GatewayRecords::compute_degradation(Interval window) const {
+  double degradation = 0;
+  for (const UplinkPhase& phase : uplink_phases) {
+    const double fraction = to_seconds(phase.interval.compute_overlap(window)) / to_seconds(promise::kGrayWindow);
+    degradation += fraction * phase.loss_percent / promise::kMinGrayLossPercent;
+  }
+  if (interruptions.find_intersecting(window).size() < 2 && !has_gray_failure(window)) return degradation;
+  return degradation + (to_seconds(interruptions.compute_overlap(window)) / to_seconds(promise::kMinGrayInterruption));
+}
+
+bool GatewayRecords::has_gray_failure(Interval interval) const {
+  return std::ranges::any_of(gray_failures,
+                             [&](const GrayFailure& item) { return item.interval.intersects(interval); });
+}
+
 bool GatewayRecords::has_failed(Interval interval) const {
+  if (hangs.compute_overlap(interval) > promise::kMaxStall || compute_degradation(interval) > 0) return true;
   return has_matching_fault(faults, interval, [](const Fault& fault) {
     return fault.permits_failover && fault.event->action != Action::drain_gateway;
   });
@@ -233,13 +262,13 @@ RunRecords::RunRecords(const fs::path& run_directory)
       host_loads(read_valid_table<HostLoadRow>(run_directory, scenario)),
       host_settings(read_valid_table<HostSettingsRow>(run_directory, scenario)) {
   for (const SessionPlan& plan : scenario.sessions) sessions.push_back({.plan = plan});
-  for (std::size_t index = 0; index < scenario.groups.size(); ++index) groups.push_back({LinkHistory(scenario, index)});
+  for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
+    groups.push_back(create_group_records(scenario, index));
+  }
   run_in_parallel({
       [&] { load_session_rows(*this, run_directory, &SessionRecords::captured, &CapturedRow::frame_index); },
-      [&] {
-        load_session_rows(*this, run_directory, &SessionRecords::sends);
-        for (SessionRecords& session : sessions) merge_send_rows(session.sends);
-      },
+      [&] { load_session_rows(*this, run_directory, &SessionRecords::sends); },
+      [&] { load_session_rows(*this, run_directory, &SessionRecords::channels); },
       [&] { load_session_rows(*this, run_directory, &SessionRecords::outcomes); },
       [&] { load_session_rows(*this, run_directory, &SessionRecords::wire, &WireRow::time); },
       [&] { load_session_rows(*this, run_directory, &SessionRecords::drops, &RelayDropRow::time); },
@@ -256,19 +285,29 @@ RunRecords::RunRecords(const fs::path& run_directory)
   });
   for (const EventRow& row : events) add_applied_event(*this, row);
   for (GroupRecords& group : groups) compute_search_bounds(group.faults);
-  for (GatewayRecords& gateway : gateways) {
-    compute_search_bounds(gateway.faults);
-    mark_short_pauses(gateway.faults);
-    gateway.stalls = find_stalls(gateway);
+  for (GatewayId gateway = 0; gateway < gateways.size(); ++gateway) {
+    compute_search_bounds(gateways[gateway].faults);
+    derive_gateway_health(*this, gateway);
   }
-  for (SessionRecords& session : sessions) {
-    session.attachments = find_attachments(session);
-    for (const WireRow& row : session.wire) session.wire_gateways.insert(row.gateway);
-    // A clip plays once, so its capture can end before the planned time.
-    if (!scenario.groups[session.plan.group_index].video.empty() && !session.captured.empty()) {
-      session.plan.stop_time = std::min(session.plan.stop_time, session.captured.back().capture_time + 1ns);
+  run_for_each_index(sessions.size(), [&](std::size_t index) {
+    const std::size_t group_index = sessions[index].plan.group_index;
+    index_session(sessions[index], scenario.groups[group_index], groups[group_index].has_static_ticks);
+  });
+  for (const SessionRecords& session : sessions) {
+    for (const Attachment& attachment : session.attachments) {
+      gateways[attachment.gateway].attached_sessions.push_back(
+          {&session, attachment.interval.clip_to({0s, session.plan.stop_time})});
     }
   }
+}
+
+std::span<const SessionRecords> RunRecords::find_link_sessions(const SessionRecords& session) const {
+  return std::ranges::equal_range(sessions, session.plan.link_index, {},
+                                  [](const SessionRecords& item) { return item.plan.link_index; });
+}
+
+WireRate RunRecords::get_usable_rate(GatewayId gateway, Duration time) const {
+  return std::min(get_pacing_rate(), gateways[gateway].find_uplink_phase(time).capacity);
 }
 
 WireRate RunRecords::get_pacing_rate() const { return get_uplink_rate() * promise::kPacingFraction; }

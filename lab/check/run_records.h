@@ -15,6 +15,7 @@ struct Fault {
   Interval interval;
   bool is_disk_lost = false;     // The gateway's next start was on an empty disk.
   bool permits_failover = true;  // False for a pause that is only a stall.
+  bool is_gray = false;          // It is one of the short pauses and cuts of a gray failure.
   /// The earliest begin from this fault on, and the latest end up to it. Both ascend in a list, for binary search.
   Interval search_bounds{-kEndOfTime, kEndOfTime};
 };
@@ -43,6 +44,7 @@ struct SessionRecords {
   std::vector<WireRow> wire;          // By time.
   std::vector<RelayDropRow> drops;    // By time.
   std::vector<MessageRow> messages;   // Each end's in the order written.
+  std::vector<ChannelRow> channels;   // The same.
   std::vector<LedgerRow> ledger;
   std::vector<Attachment> attachments;
   std::set<GatewayId> wire_gateways;  // Those in `wire`.
@@ -55,9 +57,31 @@ struct SessionRecords {
   [[nodiscard]] Duration find_recovery_time(Duration time) const;
 };
 
+/// A gateway that sends this much of its rate holds sessions back, because encoders stay somewhat under their targets.
+inline constexpr double kMinSaturatedLoad = 0.75;
+
 struct WireSample {
   Duration time{};
   std::int64_t cumulative_bytes = 0;  // Includes this arrival.
+};
+
+/// The state of a gateway's real uplink and ingest path between two `set_uplink` or `set_ingest` events.
+struct UplinkPhase {
+  Interval interval;
+  WireRate capacity;
+  double loss_percent = 0;             // Of the side that loses more.
+  Action action = Action::set_uplink;  // Of the event that began it.
+};
+
+/// A period in which a gateway keeps answering, but stalls, is cut off or loses traffic as much as promise 5 defines.
+struct GrayFailure {
+  Interval interval;
+  Action action = Action::pause_gateway;  // Of its first event.
+};
+
+struct AttachedSession {
+  const SessionRecords* session = nullptr;
+  Interval interval;  // Until the session's next attachment, or its stop.
 };
 
 struct GatewayRecords {
@@ -65,12 +89,24 @@ struct GatewayRecords {
   std::vector<WireSample> wire;   // By time.
   std::vector<UplinkRow> uplink;  // By time.
   std::vector<Fault> faults;
-  IntervalSet stalls;  // When the process did not run: injected pauses, and those that its host caused.
+  IntervalSet stalls;  // When the process did not run: injected pauses, and those of up to 300 ms that its host caused.
+  IntervalSet hangs;   // The longer ones that its host caused.
+  IntervalSet interruptions;  // Its stalls and cuts.
+  std::vector<UplinkPhase> uplink_phases;
+  std::vector<GrayFailure> gray_failures;
+  std::vector<AttachedSession> attached_sessions;
 
+  [[nodiscard]] const UplinkPhase& find_uplink_phase(Duration time) const;
+  /// Returns how much of a gray failure the gateway had in `window`, which is 1 at promise 5's thresholds. A lone stall
+  /// or cut does not count.
+  [[nodiscard]] double compute_degradation(Interval window) const;
+  [[nodiscard]] bool has_gray_failure(Interval interval) const;
   [[nodiscard]] WireBytes sum_wire_bytes(Interval interval) const;
+  /// Returns nothing if the gateway took no sample in `interval`.
+  [[nodiscard]] std::optional<WireRate> compute_mean_pacing_rate(Interval interval) const;
   /// Returns whether a fault that permits a failover intersects `interval`.
   [[nodiscard]] bool is_faulty(Interval interval) const;
-  /// The same, except that a drain does not count.
+  /// The same, except that a drain does not count, and a hang or any degradation does.
   [[nodiscard]] bool has_failed(Interval interval) const;
   /// A gateway records a frame when it releases it. Returns whether a kill can have come first.
   [[nodiscard]] bool may_lack_send_row(Duration capture_time) const;
@@ -78,7 +114,9 @@ struct GatewayRecords {
 
 struct GroupRecords {
   LinkHistory link;
-  std::vector<Fault> faults;  // Pauses and restarts of its clients and desktops.
+  std::vector<Fault> faults;       // Pauses and restarts of its clients and desktops.
+  bool has_static_ticks = false;   // One of its traces has an empty frame.
+  Duration max_change_interval{};  // The longest time between two frames of its traces that are not empty.
 };
 
 /// Everything that a run recorded, indexed for the checks. Its members point into `scenario`, so it cannot move.
@@ -91,8 +129,12 @@ struct RunRecords {
   [[nodiscard]] const GroupRecords& get_group(const SessionRecords& session) const {
     return groups[session.plan.group_index];
   }
+  /// Returns the sessions that share the access link of `session`, which is one of them.
+  [[nodiscard]] std::span<const SessionRecords> find_link_sessions(const SessionRecords& session) const;
   [[nodiscard]] WireRate get_uplink_rate() const { return scenario.cluster.scheduler.uplink_rate; }
   [[nodiscard]] WireRate get_pacing_rate() const;
+  /// Returns the pacing rate, or the capacity of the real uplink of `gateway` at `time` if that is lower.
+  [[nodiscard]] WireRate get_usable_rate(GatewayId gateway, Duration time) const;
   /// Returns the run after its warm-up.
   [[nodiscard]] Interval get_measured_interval() const { return {scenario.warmup, scenario.duration}; }
   /// Returns text such as `session 7 (agents)`.

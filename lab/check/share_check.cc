@@ -31,8 +31,17 @@ void update_maximum(std::optional<double>& maximum, double value) { maximum = st
 
 class ShareChecker {
  public:
-  ShareChecker(const RunRecords& run, const RigHealth& rig, ClauseResult& result)
-      : run_(run), rig_(rig), result_(result), model_(run), backlogged_step_counts_(model_.get_flows().size()) {}
+  ShareChecker(const CheckContext& context, ClauseResults& results)
+      : run_(context.run),
+        rig_(context.rig),
+        result_(results[Clause::fair_share]),
+        rate_result_(results[Clause::gateway_rate]),
+        model_(context),
+        backlogged_step_counts_(model_.get_flows().size()) {
+    for (GatewayId gateway = 0; gateway < run_.gateways.size(); ++gateway) {
+      uplink_falls_.push_back(context.exemptions.gateways.find_intervals(Clause::fair_share, gateway));
+    }
+  }
 
   ShareStatistics check_windows() {
     for (std::int64_t step = 1; step < kStepsPerDeadline; ++step) model_.run_step();
@@ -76,6 +85,9 @@ class ShareChecker {
     return model_.get_totals(index, end_step_ - kStepsPerWindow, end_step_);
   }
 
+  /// Returns when the frames that leave in the window were captured.
+  [[nodiscard]] Interval get_causal_window() const { return {window_.begin - promise::kFrameDeadline, window_.end}; }
+
   /// Returns the part of the window that remains after stall time beyond 40 ms is taken out.
   double compute_counted_fraction(GatewayId gateway) {
     const Duration stall = run_.gateways[gateway].stalls.compute_overlap(window_);
@@ -84,14 +96,15 @@ class ShareChecker {
     return 1 - (to_seconds(excluded) / to_seconds(promise::kShareWindow));
   }
 
-  /// Returns the ideal server's service to a flow, less that of the stall time beyond 40 ms.
-  [[nodiscard]] double compute_counted_service(std::size_t index) const {
+  /// Returns what the ideal server owed and served to a flow, less that of the stall time beyond 40 ms.
+  [[nodiscard]] ShareRange compute_counted_service(std::size_t index) const {
     const FlowTotals totals = get_totals(index);
-    if (totals.served_in_stall == 0) return totals.served;
+    if (totals.served_in_stall == 0) return {totals.owed, totals.served};
     const Duration stall = run_.gateways[get_flow(index).attachment.gateway].stalls.compute_overlap(window_);
-    const double tolerated_fraction =
-        to_seconds(promise::kToleratedStall) / to_seconds(std::max(stall, promise::kToleratedStall));
-    return totals.served - (totals.served_in_stall * (1 - tolerated_fraction));
+    const double excluded_fraction =
+        1 - (to_seconds(promise::kToleratedStall) / to_seconds(std::max(stall, promise::kToleratedStall)));
+    return {totals.owed - (totals.owed_in_stall * excluded_fraction),
+            totals.served - (totals.served_in_stall * excluded_fraction)};
   }
 
   /// A sender learns of a lower capacity only by exceeding it, so only a steady link is a ceiling.
@@ -99,15 +112,18 @@ class ShareChecker {
     const Interval settled{window_.begin - promise::kPacingSettlingTime, window_.end};
     const bool is_ceiling =
         settled.begin >= get_flow(index).session->plan.start_time && get_link(index).is_steady(settled);
-    return is_ceiling ? get_link(index).compute_capacity(window_) : std::numeric_limits<double>::infinity();
+    if (!is_ceiling) return std::numeric_limits<double>::infinity();
+    return get_link(index).compute_capacity(window_) +
+           static_cast<double>(get_link(index).get_bucket_size(window_.begin).count);
   }
 
-  /// A flow's demand is at least what it really sent.
+  /// A flow's demand is at least what it really sent. It is no more while the flow is left out for a late rig.
   [[nodiscard]] double compute_demand(std::size_t index, double counted_fraction) const {
     const FlowTotals totals = get_totals(index);
+    if (rig_.get_late_periods(*get_flow(index).session).intersects(get_causal_window())) return totals.sent;
     const double entitlement = is_uplink_limited(index)
                                    ? std::min(totals.offered, get_link(index).compute_capacity(window_))
-                                   : totals.served * (1 - promise::kShareTolerance);
+                                   : totals.owed * (1 - promise::kShareTolerance);
     return std::max(totals.sent, entitlement * counted_fraction);
   }
 
@@ -122,13 +138,74 @@ class ShareChecker {
       standby_bytes -= totals.sent;
       if (!is_uplink_limited(index)) repaid_bytes += std::max(totals.sent - totals.served, 0.0);
     }
+    // Where the scenario limits a gateway, the shares are of what it does carry. check_gateway_rate judges that total.
+    const bool has_slow_uplink = run_.get_usable_rate(gateway, window_.begin) < run_.get_pacing_rate();
+    if (model_.get_unknown_rate_periods(gateway).intersects(window_) ||
+        (has_slow_uplink && has_uplink_backlog(gateway))) {
+      return compute_water_level(demands_, sent_bytes - standby_bytes);
+    }
     const double capacity =
         run_.get_pacing_rate().bytes_per_second * to_seconds(promise::kShareWindow) * counted_fraction;
     // Debt repaid to other flows, above the pacing rate, neither lowers nor raises an uplink-limited flow's share.
     return compute_water_level(demands_, std::clamp(sent_bytes, capacity, capacity + repaid_bytes) - standby_bytes);
   }
 
+  [[nodiscard]] bool has_uplink_backlog(GatewayId gateway) const {
+    return std::ranges::any_of(model_.get_flows_by_gateway()[gateway],
+                               [&](std::size_t index) { return is_uplink_limited(index); });
+  }
+
+  [[nodiscard]] WireRate sum_demands(GatewayId gateway) const {
+    double bytes = 0;
+    for (const std::size_t index : model_.get_flows_by_gateway()[gateway]) {
+      bytes += std::max(compute_demand(index, 1), is_link_limited(index) ? 0 : get_totals(index).owed);
+    }
+    return {bytes / to_seconds(promise::kShareWindow)};
+  }
+
+  /// Returns the mean pacing rate that the gateway recorded in the window, if its traffic was near that rate. Encoders
+  /// that obey a lowered rate have no backlog, so this is the only evidence of their shortfall.
+  [[nodiscard]] std::optional<WireRate> find_limiting_rate(GatewayId gateway, WireRate sent_rate) const {
+    const std::optional<WireRate> rate = run_.gateways[gateway].compute_mean_pacing_rate(window_);
+    return rate && sent_rate >= *rate * kMinSaturatedLoad ? rate : std::nullopt;
+  }
+
+  /// Judges that a saturated gateway carries what its uplink can.
+  void check_gateway_rate(GatewayId gateway) {
+    const GatewayRecords& records = run_.gateways[gateway];
+    if (window_.begin < 0s || records.is_faulty(window_)) return;
+    const WireRate sent_rate = records.sum_wire_bytes(window_) / promise::kShareWindow;
+    const std::optional<WireRate> rate = has_uplink_backlog(gateway) ? sent_rate / compute_counted_fraction(gateway)
+                                                                     : find_limiting_rate(gateway, sent_rate);
+    if (!rate) return;
+    const WireRate usable_rate = run_.get_usable_rate(gateway, window_.begin);
+    update_maximum(statistics_.max_shortfall, 1 - (std::min(*rate, usable_rate) / run_.get_pacing_rate()));
+    if (model_.get_unknown_rate_periods(gateway).intersects(window_)) {
+      ++rate_result_.exempt_count;
+      return;
+    }
+    // Where other flows leave part of their ideal service, the backlogged ones may have had all that they offered.
+    const WireRate expected_rate =
+        has_uplink_backlog(gateway) ? std::min(usable_rate, sum_demands(gateway)) : usable_rate;
+    const Duration excess = from_seconds(1 - promise::kShareTolerance - (*rate / expected_rate));
+    const auto is_late_backlog = [&](std::size_t index) {
+      return is_uplink_limited(index) && rig_.explains_failure(*get_flow(index).session, get_causal_window(), excess);
+    };
+    rate_result_.judge_timed_case(
+        excess <= 0s,
+        [&] {
+          return rig_.is_relay_disturbed(gateway, window_) ||
+                 std::ranges::any_of(model_.get_flows_by_gateway()[gateway], is_late_backlog);
+        },
+        [&] {
+          return fmt::format(
+              "gateway {} was saturated at {:.2f} Mbps in the second from {:.2f} s, but can use {:.2f} Mbps", gateway,
+              rate->to_mbps(), to_seconds(window_.begin), expected_rate.to_mbps());
+        });
+  }
+
   void check_gateway(GatewayId gateway) {
+    check_gateway_rate(gateway);
     const std::vector<std::size_t>& flow_indexes = model_.get_flows_by_gateway()[gateway];
     if (std::ranges::none_of(flow_indexes, [&](std::size_t index) { return is_backlogged(index); })) return;
     const double level = compute_window_level(gateway, compute_counted_fraction(gateway));
@@ -142,26 +219,26 @@ class ShareChecker {
     const FluidFlow& flow = get_flow(index);
     const FlowTotals totals = get_totals(index);
     // Max-min over the window's totals and max-min at each instant differ when the demands change within the window.
-    const auto [lower_share, upper_share] = std::minmax({level * flow.weight, compute_counted_service(index)});
-    ShareRange share{lower_share, std::min(upper_share, compute_link_ceiling(index))};
+    const ShareRange service = compute_counted_service(index);
+    const double window_share = level * flow.weight;
+    ShareRange share{std::min(window_share, service.minimum),
+                     std::min(std::max(window_share, service.maximum), compute_link_ceiling(index))};
     // The queue of a shared link, not the gateway, divides that link. check_shared_link judges the sum.
     const LinkSettings& link = get_link(index).get_settings(window_.begin);
-    if (is_link_limited(index) && (link.sessions_per_link > 1 || has_cross_traffic(index))) share.minimum = 0;
+    if (is_link_limited(index) && (link.sessions_per_link > 1 || flow.cross_traffic_periods.intersects(window_))) {
+      share.minimum = 0;
+    }
     judge_window(index, totals.sent, is_link_limited(index) ? totals.carried : totals.sent, share, [&] {
-      return fmt::format("{} on gateway {}, offered {:.2f} Mbps,", run_.describe_session(*flow.session),
-                         flow.attachment.gateway, to_mbps(totals.offered));
+      return fmt::format("{} on gateway {}, offered {:.2f} Mbps and limited by {},",
+                         run_.describe_session(*flow.session), flow.attachment.gateway, to_mbps(totals.offered),
+                         is_link_limited(index) ? "its link" : "the uplink");
     });
-  }
-
-  [[nodiscard]] bool has_cross_traffic(std::size_t index) const {
-    return get_link(index).get_settings(window_.begin).cross_traffic_flows > 0 ||
-           get_link(index).get_settings(window_.end).cross_traffic_flows > 0;
   }
 
   void check_shared_link(std::span<const std::size_t> flow_indexes) {
     const auto limited = std::ranges::find_if(flow_indexes, [&](std::size_t index) { return is_link_limited(index); });
     if (limited == flow_indexes.end()) return;
-    if (has_cross_traffic(*limited)) {
+    if (get_flow(*limited).cross_traffic_periods.intersects(window_)) {
       ++result_.exempt_count;
       return;
     }
@@ -172,36 +249,22 @@ class ShareChecker {
       const FlowTotals totals = get_totals(index);
       sent += totals.sent;
       carried += totals.carried;
-      share.minimum += compute_counted_service(index);
+      share.minimum += compute_counted_service(index).minimum;
     }
     judge_window(*limited, sent, carried, share,
                  [&] { return "the shared link of " + run_.describe_session(*get_flow(*limited).session); });
   }
 
-  /// A flow also exceeds its share when the rig delays another backlogged flow of its gateway.
-  [[nodiscard]] bool is_explained_by_rig(std::size_t index, bool exceeds_share, Duration excess) const {
-    const GatewayId gateway = get_flow(index).attachment.gateway;
-    const auto was_delayed = [&](std::size_t flow_index) {
-      return rig_.get_flow_path(*get_flow(flow_index).session, gateway)
-          .explains_failure({window_.begin - promise::kFrameDeadline, window_.end}, excess);
-    };
-    const auto is_delayed_competitor = [&](std::size_t other) { return is_backlogged(other) && was_delayed(other); };
-    return was_delayed(index) ||
-           (exceeds_share && std::ranges::any_of(model_.get_flows_by_gateway()[gateway], is_delayed_competitor));
-  }
-
-  /// Once a fall of the capacity has made the link's queue longer than the frame deadline, promise 2 requires a pause.
-  /// Returns whether that pause explains the deficit of `sent`, and the link carried the share meanwhile.
-  [[nodiscard]] bool is_draining_overshoot(std::size_t index, double sent, double carried, double share) const {
-    const LinkOvershoot& overshoot = get_flow(index).overshoot;
-    const double floor = share * (1 - promise::kShareTolerance);
-    return sent < floor && carried >= floor && sent + overshoot.bytes >= floor &&
-           overshoot.time >= window_.begin - promise::kShareWindow && overshoot.time <= window_.end;
-  }
-
   /// The minimum also applies to `carried`, because bytes that overflow a limiting link's queue are no service.
+  /// While the gateway must let that queue drain, a deficit of `sent` alone is exempt.
   void judge_window(std::size_t index, double sent, double carried, ShareRange share, const auto& describe_subject) {
-    if (is_draining_overshoot(index, sent, carried, share.minimum)) {
+    const FluidFlow& flow = get_flow(index);
+    if (uplink_falls_[flow.attachment.gateway].intersects(window_)) {
+      ++result_.exempt_count;
+      return;
+    }
+    const double floor = share.minimum * (1 - promise::kShareTolerance);
+    if (sent < floor && carried >= floor && flow.queue_drains.intersects(window_)) {
       ++result_.exempt_count;
       return;
     }
@@ -214,7 +277,7 @@ class ShareChecker {
     const Duration excess =
         from_seconds((std::abs(error) - promise::kShareTolerance) * to_seconds(promise::kShareWindow));
     result_.judge_timed_case(
-        excess <= 0s, [&] { return is_explained_by_rig(index, error > 0, excess); },
+        excess <= 0s, [&] { return rig_.explains_failure(*flow.session, get_causal_window(), excess); },
         [&] {
           return fmt::format("{} got {:.2f} Mbps in the second from {:.2f} s, {:+.1f}% from its share of {:.2f} Mbps",
                              describe_subject(), to_mbps(deviation.service), to_seconds(window_.begin), 100 * error,
@@ -242,6 +305,8 @@ class ShareChecker {
   const RunRecords& run_;
   const RigHealth& rig_;
   ClauseResult& result_;
+  ClauseResult& rate_result_;
+  std::vector<IntervalSet> uplink_falls_;  // By gateway.
   FluidModel model_;
   std::vector<std::int64_t> backlogged_step_counts_;  // Consecutive, up to the window's end.
   std::int64_t end_step_ = 0;
@@ -252,8 +317,8 @@ class ShareChecker {
 
 }  // namespace
 
-ShareStatistics check_shares(const RunRecords& run, const RigHealth& rig, ClauseResults& results) {
-  return ShareChecker(run, rig, results[Clause::fair_share]).check_windows();
+ShareStatistics check_shares(const CheckContext& context, ClauseResults& results) {
+  return ShareChecker(context, results).check_windows();
 }
 
 }  // namespace vuora

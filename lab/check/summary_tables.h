@@ -3,14 +3,17 @@
 // The tables of measurements. docs/promises.md defines their columns.
 
 #include "lab/check/group_statistics.h"
+#include "lab/check/move_checks.h"
 #include "lab/check/result_table.h"
 #include "lab/check/resume_checks.h"
 
 namespace vuora {
 
-/// Returns the tables frame_delay, picture, message_delay, traffic and losses.
+/// Returns the tables frame_delay, picture, message_delay, traffic, losses and left_out.
 [[nodiscard]] std::vector<ResultTable> build_group_tables(const Scenario& scenario,
                                                           std::span<const GroupStatistics> groups);
+[[nodiscard]] ResultTable build_move_table(const RunRecords& run,
+                                           std::span<const std::vector<SessionMove>> moves_by_session);
 [[nodiscard]] ResultTable build_link_change_table(const RunRecords& run);
 
 [[nodiscard]] ResultTable build_gateway_table(const RunRecords& run);

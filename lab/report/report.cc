@@ -30,6 +30,7 @@ p { margin: 4px 0 0; color: #475569; }
 .card strong { font-size: 22px; }
 svg { width: 100%; height: auto; }
 #verdict { margin: 20px 0 12px; }
+.not_exercised { --color: #64748b; }
 .holds { --color: #15803d; }
 .inconclusive { --color: #b45309; }
 .broken { --color: #b91c1c; }
@@ -56,12 +57,12 @@ std::string render_header(const RunRecords& run) {
 
 std::string render_verdicts(const RunAnalysis& analysis) {
   std::string markup = fmt::format("<div id='verdict' class='card verdict {}'><strong>{}</strong>\n",
-                                   get_enum_name(analysis.verdict), describe_verdict(analysis.verdict));
+                                   get_enum_name(analysis.verdict), describe_verdict(analysis));
   for (const std::string& failure : analysis.failures) markup += fmt::format("<p>{}</p>\n", escape_markup(failure));
   markup += "</div>\n<div class='grid'>\n";
   for (int number = 1; const PromiseResult& promise : analysis.promises) {
-    markup += fmt::format("<div class='card verdict {0}'><h3>Promise {1}: {0}</h3>{2}</div>\n",
-                          get_enum_name(promise.verdict), number++, promise.statement);
+    markup += fmt::format("<div class='card verdict {0}'><h3>Promise {1}: {2}</h3>{3}</div>\n",
+                          get_enum_name(promise.verdict), number++, format_verdict(promise.verdict), promise.statement);
   }
   return markup + "</div>\n";
 }

@@ -64,22 +64,64 @@ TEST_F(CheckTest, MarksOverloadedRigInvalidButNeverHidesWrongFrame) {
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
 }
 
-TEST_F(CheckTest, AttributesFailureToRigOnlyIfItsDelayCoincides) {
+TEST_F(CheckTest, LeavesOutFailureOnlyWhileItsOwnRigWasLate) {
   run_.get_rows<OutcomeRow>().back().time = 6260ms;
-  run_.add_row(RigDelayRow{.role = ProcessRole::client, .time = 5s, .lateness = 100ms});
+  run_.add_row(RigDelayRow{.role = ProcessRole::client, .time = 5s, .lateness = 290ms});
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
   run_.get_rows<RigDelayRow>().back().time = 6260ms;
-  EXPECT_EQ(check_rows(), kExitRunInvalid);
+  const nlohmann::json summary = read_summary();
+  EXPECT_EQ(summary["exit_code"], 0);
+  EXPECT_EQ(summary["clauses"][static_cast<std::size_t>(Clause::show_deadline)]["inconclusive"], 1);
+  EXPECT_DOUBLE_EQ(summary["figures"]["left_out_seconds"], 0.03);
+  EXPECT_EQ(summary["left_out"][0]["frames"], 2);
+  EXPECT_EQ(summary["left_out"][0]["p99_ms"], 270);
+  EXPECT_EQ(summary["frame_delay"][0]["p999_ms"], 16);
 }
 
-TEST_F(CheckTest, AttributesFailureOnlyToHostsOfItsSessionAndGateway) {
+TEST_F(CheckTest, AttributesFailureOnlyToRelaysOfItsSessionAndGateway) {
   run_.get_rows<OutcomeRow>().back().time = 6260ms;
   run_.add_row(SessionHostRow{.host_index = 1});
   run_.add_row(GatewayHostRow{.host_index = 2});
   for (const std::uint32_t host_index : {0, 1, 2}) {
-    run_.get_rows<HostLoadRow>() = {{.host_index = host_index, .start_time = 0s, .end_time = 7s}};
+    run_.get_rows<RigDelayRow>() = {{.index = host_index, .time = 6260ms, .lateness = 1s}};
     EXPECT_EQ(check_rows(), host_index == 0 ? kExitPromiseBroken : kExitRunInvalid) << host_index;
   }
+}
+
+/// Of two sessions, only session 0 has a late client. It streams from gateway 0, and fails over if `has_fault`.
+std::vector<std::string> list_validity_failures(Duration lateness, bool has_fault) {
+  SyntheticRun run("cluster.gateway_count = 2" + SyntheticRun::format_group("a", 2) +
+                   (has_fault ? "[[events]]\nat_s = 3\naction = 'kill_gateway'\ngateway = 0" : ""));
+  run.add_stream({.end = has_fault ? 3s : 6s});
+  if (has_fault) run.add_stream({.gateway = 1, .begin = 3100ms});
+  run.add_stream({.session_id = 1, .gateway = 1});
+  run.add_row(SessionHostRow{.session_id = 1, .process_index = 1});
+  run.add_row(RigDelayRow{.role = ProcessRole::client, .time = 4s, .lateness = lateness});
+  return run.analyze_rows().failures;
+}
+
+TEST(ValidityTest, MarksRunInvalidOverFivePercentOfAnyGatewayGroupOrFault) {
+  using testing::ElementsAre;
+  EXPECT_THAT(list_validity_failures(290ms, false), ElementsAre());
+  EXPECT_THAT(list_validity_failures(310ms, false), ElementsAre(HasSubstr("5.2% of the session-seconds of gateway 0")));
+  EXPECT_THAT(list_validity_failures(610ms, false), ElementsAre(HasSubstr("group a"), HasSubstr("gateway 0")));
+  EXPECT_THAT(list_validity_failures(90ms, true), ElementsAre());
+  EXPECT_THAT(list_validity_failures(110ms, true), ElementsAre(HasSubstr("kill_gateway 0 at 3.000 s")));
+}
+
+TEST_F(CheckTest, ReportsPromiseWithoutJudgedCaseAsNotExercised) {
+  const nlohmann::json summary = read_summary();
+  EXPECT_EQ(summary["promises"][0]["verdict"], "holds");
+  EXPECT_EQ(summary["promises"][4]["verdict"], "not exercised");
+  EXPECT_THAT(output_.str(), testing::EndsWith("No promise is broken, but promise 5 was not exercised.\n"));
+}
+
+TEST_F(CheckTest, ExportsExemptionsWithTheirIntervalsAndReasons) {
+  const std::string text = export_rows("exemptions");
+  EXPECT_THAT(text, StartsWith("session_id,gateway,clause,begin_ns,end_ns,reason\n"));
+  EXPECT_THAT(text, HasSubstr("\n0,,picture_age,2000000000,3000000000,endpoint_fault\n"));
+  EXPECT_THAT(text, HasSubstr("\n0,0,queue_time,4000000000,4040000000,gateway_stalled\n"));
+  EXPECT_THAT(text, HasSubstr("\n0,0,ledger_delivery,5980000001,,not_known_read\n"));
 }
 
 TEST_F(CheckTest, DoesNotAttributeFailureToOverloadedProcessOfOtherSessions) {
@@ -90,15 +132,11 @@ TEST_F(CheckTest, DoesNotAttributeFailureToOverloadedProcessOfOtherSessions) {
   EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 
-TEST_F(CheckTest, AttributesLateSendToHostOnlyWhileItLacksCpuTime) {
+TEST_F(CheckTest, DoesNotExcuseGatewayThatLacksCpuTime) {
   run_.get_rows<SendRow>().back().dequeue_time = 6300ms;
-  run_.add_row(HostLoadRow{.start_time = 1s, .end_time = 2s, .idle_percent = 0});
-  run_.add_row(HostLoadRow{.start_time = 6s, .end_time = 7s, .idle_percent = 50});
+  run_.add_row(HostLoadRow{.start_time = 0s, .end_time = 7s, .idle_percent = 0, .steal_percent = 30});
+  run_.add_row(RigDelayRow{.role = ProcessRole::gateway, .time = 6300ms, .lateness = 1s});
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
-  run_.get_rows<HostLoadRow>().back().steal_percent = 30;
-  EXPECT_EQ(check_rows(), kExitRunInvalid);
-  run_.get_rows<HostLoadRow>().back() = {.start_time = 6s, .end_time = 7s, .idle_percent = 5};
-  EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 
 TEST_F(CheckTest, AttributesMissingButNotRepeatedOutcomeToOverloadedRig) {
@@ -113,17 +151,17 @@ TEST_F(CheckTest, AttributesMissingButNotRepeatedOutcomeToOverloadedRig) {
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
 }
 
-TEST_F(CheckTest, AttributesFalseLossReasonOnlyToLongAndRecentCpuShortage) {
+TEST_F(CheckTest, AttributesFalseLossReasonOnlyToRecentLatenessInInvalidRun) {
   OutcomeRow& outcome = run_.get_rows<OutcomeRow>().back();
   outcome.is_shown = outcome.is_decoded = false;
   outcome.reason = LossReason::no_gateway;
-  run_.add_row(HostLoadRow{.start_time = 5s, .end_time = 5250ms});
+  run_.add_row(RigDelayRow{.time = 5250ms, .lateness = 250ms});
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
-  run_.get_rows<HostLoadRow>().back() = {.start_time = 1s, .end_time = 3s};
+  run_.get_rows<RigDelayRow>().back() = {.time = 3s, .lateness = 2s};
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
-  run_.get_rows<HostLoadRow>().back() = {.host_index = 1, .start_time = 3s, .end_time = 5s};
+  run_.get_rows<RigDelayRow>().back() = {.index = 1, .time = 5s, .lateness = 2s};
   EXPECT_EQ(check_rows(), kExitPromiseBroken);
-  run_.get_rows<HostLoadRow>().back().host_index = 0;
+  run_.get_rows<RigDelayRow>().back().index = 0;
   EXPECT_EQ(check_rows(), kExitRunInvalid);
 }
 
@@ -144,7 +182,7 @@ TEST_F(CheckTest, RejectsRowOfUnknownSession) {
 }
 
 TEST_F(CheckTest, MeasuresFreezeAndCountsUnshownFramesAsInfinite) {
-  // Frames 194 to 203 are lost, so the picture captured at 3.86 s stays until 4.106 s, and is too old from 4.02 s.
+  // Frames 194 to 203 are lost, so the picture ages from 3.89 s, with the one-way delay, until 4.106 s.
   for (OutcomeRow& outcome : std::span(run_.get_rows<OutcomeRow>()).subspan(194, 10)) outcome.is_shown = false;
   run_.add_row(ProcessRow{.cpu_s = 0.012, .max_rss_bytes = 5'000'000});
   const nlohmann::json summary = read_summary();
@@ -153,7 +191,9 @@ TEST_F(CheckTest, MeasuresFreezeAndCountsUnshownFramesAsInfinite) {
   EXPECT_EQ(summary["figures"]["light_p99_ms"], "inf");
   EXPECT_EQ(summary["picture"][0]["shown_fps"], 48);
   EXPECT_EQ(summary["picture"][0]["freezes"], 1);
-  EXPECT_EQ(summary["picture"][0]["oldest_picture_ms"], 236);
+  EXPECT_EQ(summary["picture"][0]["oldest_picture_ms"], 216);
+  EXPECT_EQ(summary["picture"][0]["worst_freeze_ms"], 220);
+  EXPECT_EQ(summary["traffic"][0]["wire_per_payload"], 2);
   EXPECT_EQ(summary["figures"]["smooth_percent"], 80);
   EXPECT_EQ(summary["traffic"][0]["overhead_percent"], 50);
   EXPECT_DOUBLE_EQ(summary["figures"]["gbps_per_core"], 1);  // 12 megabits in 12 ms of CPU time.

@@ -156,7 +156,7 @@ TEST(ResumeChecksTest, RequiresResumeWithinTwoSecondsOfEachKindOfFault) {
 
 TEST(ResumeChecksTest, CountsDrainFromLastFrameOfTheDrainingGateway) {
   const std::string scenario = format_fault_scenario("action = 'drain_gateway'");
-  EXPECT_EQ(judge_failover(scenario, 3s), "resume_time");
+  EXPECT_EQ(judge_failover(scenario, 3s), "resume_time picture_age");
   SyntheticRun run(scenario);
   run.add_stream({.end = 4900ms});
   run.add_stream({.gateway = 1, .begin = 5s});
@@ -185,6 +185,64 @@ TEST(ResumeChecksTest, CountsFromRestartIfNoGatewaySurvives) {
     run.add_stream({.begin = begin});
     EXPECT_EQ(run.find_broken_clauses(), begin == 4900ms ? "" : "resume_time");
   }
+}
+
+TEST(ResumeChecksTest, GivesFourMoreRoundTripsOnlyBeyond150Milliseconds) {
+  EXPECT_EQ(judge_failover(format_fault_scenario(kKill, "link.delay_ms = 150"), 2001ms), "resume_time");
+  EXPECT_EQ(judge_failover(format_fault_scenario(kKill, "link.delay_ms = 160"), 3280ms), "");
+  EXPECT_EQ(judge_failover(format_fault_scenario(kKill, "link.delay_ms = 160"), 3281ms), "resume_time");
+}
+
+constexpr std::string_view kRepeatedStall =
+    "action = 'pause_gateway'\nduration_s = 0.15\nrepeat_every_s = 0.5\nrepeat_count = 8\n";
+
+TEST(ResumeChecksTest, RequiresResumeWithinThreeSecondsOfEachKindOfGrayFailure) {
+  for (const std::string_view fault :
+       {kRepeatedStall,
+        {"action = 'pause_gateway'\nduration_s = 0.4\nrepeat_every_s = 0.5\nrepeat_count = 8"},
+        {"action = 'partition'\nduration_s = 0.1\nrepeat_every_s = 0.2\nrepeat_count = 20"},
+        {"action = 'set_uplink'\nloss_percent = 10"},
+        {"action = 'set_ingest'\nloss_percent = 10"}}) {
+    EXPECT_EQ(judge_failover(format_fault_scenario(fault), 3s), "") << fault;
+    EXPECT_EQ(judge_failover(format_fault_scenario(fault), 3s + 1ns), "resume_time") << fault;
+  }
+}
+
+TEST(ResumeChecksTest, RequiresMoveOnlyAtGrayThresholdAndOnlyToHealthyGateway) {
+  const auto judge_staying = [](const std::string& scenario) {
+    SyntheticRun run(scenario);
+    run.add_stream({});
+    return run.find_broken_clauses();
+  };
+  const std::string gray = format_fault_scenario(kRepeatedStall);
+  const std::string both_gray = gray + "[[events]]\nat_s = 2\ngateway = 1\n" + std::string(kRepeatedStall);
+  EXPECT_EQ(judge_staying(gray), "resume_time");
+  EXPECT_EQ(judge_staying(format_fault_scenario("action = 'set_uplink'\nloss_percent = 9")), "");
+  EXPECT_EQ(judge_staying(both_gray), "");
+  EXPECT_EQ(judge_failover(both_gray, 1500ms), "failover_cause");
+}
+
+TEST(ResumeChecksTest, DoesNotRestartTheTimeAtSecondFaultOfTheSameGateway) {
+  const std::string scenario = format_fault_scenario("action = 'partition'\nduration_s = 4\n") +
+                               "[[events]]\nat_s = 3\ngateway = 0\n" + std::string(kKill);
+  EXPECT_EQ(judge_failover(scenario, 2500ms), "resume_time");
+}
+
+/// A session of `wire_mbps` changes between two gateways of 10 Mbps at each of `move_times`.
+std::string judge_moves(double wire_mbps, std::vector<Duration> move_times) {
+  SyntheticRun run("cluster = { gateway_count = 2, uplink_mbps = 10 }" + SyntheticRun::format_group("a", 1));
+  move_times.emplace_back(6s);
+  Duration begin{};
+  for (GatewayId index = 0; const Duration end : move_times) {
+    run.add_stream({.gateway = index++ % 2, .begin = std::exchange(begin, end), .end = end, .wire_mbps = wire_mbps});
+  }
+  return run.find_broken_clauses();
+}
+
+TEST(MoveChecksTest, AcceptsRebalancingOnlyFromSaturatedGatewayAndNeverBack) {
+  EXPECT_EQ(judge_moves(8, {2s}), "");
+  EXPECT_EQ(judge_moves(6, {2s}), "failover_cause");
+  EXPECT_EQ(judge_moves(8, {2s, 4s}), "failover_cause");
 }
 
 TEST(ResumeChecksTest, FailsResumeAtDeltaFrame) {
@@ -295,7 +353,7 @@ TEST(ResumeChecksTest, FailsSessionThatNeverStartsUnlessTheFleetIsFull) {
   for (const std::string max_sessions : {"1", "2"}) {
     SyntheticRun run("cluster.max_sessions = " + max_sessions + SyntheticRun::format_group("a", 3));
     run.add_stream({});
-    EXPECT_EQ(run.find_broken_clauses(), max_sessions == "1" ? "" : "session_start");
+    EXPECT_EQ(run.find_broken_clauses(), max_sessions == "1" ? "" : "session_start picture_age");
   }
 }
 

@@ -107,13 +107,39 @@ TEST_F(FrameChecksTest, FailsReorderedInput) {
 
 TEST_F(FrameChecksTest, FailsEachDeadlineByOneNanosecond) {
   const Duration deadline = frames_.back().capture_time + 250ms;
-  outcomes_.back().time = sends_.back().last_send_time = sends_.back().dequeue_time = deadline;
+  sends_.back().last_send_time = sends_.back().dequeue_time = deadline;
+  outcomes_.back().time = deadline + 10ms;  // The one-way delay is no queue.
   EXPECT_EQ(run_.find_broken_clauses(), "");
   sends_.back().last_send_time += 1ns;
   EXPECT_EQ(run_.find_broken_clauses(), "send_deadline");
   sends_.back().dequeue_time += 1ns;
   outcomes_.back().time += 1ns;
   EXPECT_EQ(run_.find_broken_clauses(), "send_deadline queue_time show_deadline");
+}
+
+TEST_F(FrameChecksTest, FailsChannelBytesThatAreWrongRepeatedOrInvented) {
+  std::vector<ChannelRow>& rows = run_.get_rows<ChannelRow>();
+  const ChannelRow read{.stage = ChannelStage::read, .time = 2s, .byte_count = 600};
+  rows = {{.time = 1s, .byte_count = 1'000}, read, read};
+  rows.back().byte_count = 1'000;
+  EXPECT_EQ(run_.find_broken_clauses(), "");
+  for (const ChannelRow& last : {ChannelRow{.stage = ChannelStage::read, .time = 3s, .byte_count = 599},
+                                 {.stage = ChannelStage::read, .time = 3s, .byte_count = 1'001},
+                                 {.stage = ChannelStage::read, .is_corrupt = true, .time = 3s, .byte_count = 1'000},
+                                 {.stage = ChannelStage::reset, .time = 3s}}) {
+    rows.back() = last;
+    EXPECT_EQ(run_.find_broken_clauses(), "channel_order") << last.byte_count;
+  }
+}
+
+TEST(LateFrameTest, FailsLateVerdictThatCountsPropagationDelay) {
+  for (const Duration age : {260ms, 550ms}) {
+    SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 300"));
+    run.add_stream({});
+    run.make_frames_late({5980ms, 6s});
+    run.get_rows<OutcomeRow>().back().time = 5980ms + age;
+    EXPECT_EQ(run.find_broken_clauses(), age == 260ms ? "true_reason" : "");
+  }
 }
 
 TEST_F(FrameChecksTest, FailsWithoutSendRecords) {

@@ -50,12 +50,12 @@ TEST(ShareCheckTest, AllowsTenPercentAroundWeightedShare) {
 }
 
 TEST(ShareCheckTest, FailsEqualSharesThatLeaveTheUplinkIdle) {
-  EXPECT_EQ(judge_loads("", {{90, 42}, {90, 42}}), "fair_share");
+  EXPECT_EQ(judge_loads("", {{90, 42}, {90, 42}}), "fair_share gateway_rate");
 }
 
 TEST(ShareCheckTest, GivesWhatLightFlowLeavesToBackloggedFlow) {
   EXPECT_EQ(judge_loads("", {{5, 6}, {95, 90}}), "");
-  EXPECT_EQ(judge_loads("", {{5, 6}, {95, 48}}), "fair_share");
+  EXPECT_EQ(judge_loads("", {{5, 6}, {95, 48}}), "fair_share gateway_rate");
 }
 
 TEST(ShareCheckTest, FailsFlowThatTakesTheShareOfStarvedLightFlow) {
@@ -167,14 +167,14 @@ TEST(ShareCheckTest, CountsSlidingWindowsOfBackloggedFlowsOnly) {
 TEST(ShareCheckTest, TakesOnlyStallTimeBeyond40MillisecondsOutOfWindow) {
   const std::string pause = "[[events]]\nat_s = 3\naction = 'pause_gateway'\ngateway = 0\nduration_s = ";
   EXPECT_EQ(judge_silence(40ms, pause + "0.04"), "");
-  EXPECT_EQ(judge_silence(120ms, pause + "0.04"), "fair_share");
+  EXPECT_EQ(judge_silence(120ms, pause + "0.04"), "fair_share gateway_rate");
   EXPECT_EQ(judge_silence(300ms, pause + "0.3"), "");
-  EXPECT_EQ(judge_silence(340ms, pause + "0.3"), "fair_share");
-  EXPECT_EQ(judge_silence(300ms, ""), "fair_share");
+  EXPECT_EQ(judge_silence(340ms, pause + "0.3"), "fair_share gateway_rate");
+  EXPECT_EQ(judge_silence(300ms, ""), "fair_share gateway_rate");
 }
 
 TEST(ShareCheckTest, TakesOutTheShareOfTheStallItself) {
-  // The link has no capacity in the stall, so the stall excuses no deficit after it.
+  // The floor is 0 from the start of the stall until 500 ms after the hold, so the stall excuses no deficit after it.
   const auto judge_pause = [](Duration pause) {
     SyntheticRun run(format_scenario("link = { capacity_mbps = 20, hold_ms = 200, hold_interval_ms = 3000 }") +
                      "[[events]]\nat_s = 3\naction = 'pause_gateway'\ngateway = 0\nduration_s = 0.2");
@@ -184,15 +184,84 @@ TEST(ShareCheckTest, TakesOutTheShareOfTheStallItself) {
     run.add_stream({.session_id = 1});
     return run.find_broken_clauses();
   };
-  EXPECT_EQ(judge_pause(260ms), "");
-  EXPECT_EQ(judge_pause(300ms), "fair_share");
+  EXPECT_EQ(judge_pause(720ms), "");
+  EXPECT_EQ(judge_pause(760ms), "fair_share");
 }
 
 TEST(ShareCheckTest, TakesGapInSamplesForStallOnlyIfGatewayHadTraffic) {
   for (const double offered_mbps : {0, 140}) {
     const UplinkRow last_sample{.time = 3s, .status = {.offered_rate = WireRate::from_mbps(offered_mbps)}};
-    EXPECT_EQ(judge_silence(200ms, "", {last_sample, {.time = 3200ms}}), offered_mbps == 0 ? "fair_share" : "");
+    EXPECT_EQ(judge_silence(200ms, "", {last_sample, {.time = 3200ms}}),
+              offered_mbps == 0 ? "fair_share gateway_rate" : "");
   }
+}
+
+TEST(ShareCheckTest, RequiresRiseOfCapacityToBeUsedOnlyAfter500Milliseconds) {
+  EXPECT_EQ(judge_link(100, 28, {{3760ms, 20}}).violation_count, 0);
+  EXPECT_GT(judge_link(100, 28, {{3800ms, 20}}).violation_count, 0);
+}
+
+TEST(ShareCheckTest, CapsShareAtPolicerRate) {
+  EXPECT_EQ(judge_loads("link.policer_mbps = 10", {{20, 9.2}, {95, 86.8}}), "");
+  EXPECT_EQ(judge_loads("link.policer_mbps = 10", {{20, 8.8}, {95, 87.2}}), "fair_share");
+}
+
+/// Judges two flows that offer 90 Mbps each.
+std::string judge_limited_gateway(const std::string& scenario, double first_mbps, double second_mbps) {
+  SyntheticRun run(scenario);
+  run.add_stream({.offered_mbps = 90, .wire_mbps = first_mbps});
+  run.add_stream({.session_id = 1, .offered_mbps = 90, .wire_mbps = second_mbps});
+  return run.find_broken_clauses();
+}
+
+TEST(ShareCheckTest, DividesWhatCpuLimitedGatewayCarries) {
+  const std::string scenario = "cluster.gateway_core_count = 1\n" + format_scenario("");
+  EXPECT_EQ(judge_limited_gateway(scenario, 21, 19), "");
+  EXPECT_EQ(judge_limited_gateway(scenario, 23, 17), "fair_share");
+}
+
+TEST(ShareCheckTest, DividesAndRequiresWhatSlowerRealUplinkCarries) {
+  const std::string scenario =
+      format_scenario("") + "[[events]]\nat_s = 0\naction = 'set_uplink'\ngateway = 0\ncapacity_mbps = 50";
+  EXPECT_EQ(judge_limited_gateway(scenario, 23, 23), "");
+  EXPECT_EQ(judge_limited_gateway(scenario, 27, 21), "fair_share");
+  EXPECT_EQ(judge_limited_gateway(scenario, 22, 22), "gateway_rate");
+}
+
+TEST(ShareCheckTest, FailsGatewayThatHoldsAdaptiveEncodersAtLoweredRate) {
+  for (const double pacing_mbps : {40, 80}) {
+    SyntheticRun run(format_scenario(""));
+    for (const std::uint32_t session_id : {0, 1})
+      run.add_stream({.session_id = session_id, .offered_mbps = 17, .wire_mbps = 19});
+    for (Duration time{}; time < 6s; time += 10ms) {
+      run.add_row(UplinkRow{.time = time, .status = {.pacing_rate = WireRate::from_mbps(pacing_mbps)}});
+    }
+    EXPECT_EQ(run.find_broken_clauses(), pacing_mbps == 40 ? "gateway_rate" : "");
+  }
+}
+
+/// Two sessions share a link. Together they are sent `first_mbps` until `change_time`, and then `second_mbps`.
+std::int64_t count_link_rate_violations(const std::string& link_keys, double first_mbps, Duration change_time,
+                                        double second_mbps) {
+  SyntheticRun run(SyntheticRun::format_group("a", 2, "link = { sessions_per_link = 2, " + link_keys + " }"));
+  for (const std::uint32_t session_id : {0, 1}) {
+    run.add_stream({.session_id = session_id, .end = change_time, .wire_mbps = first_mbps / 2});
+    run.add_stream({.session_id = session_id, .begin = change_time, .wire_mbps = second_mbps / 2});
+  }
+  return run.count_violations(Clause::link_rate);
+}
+
+TEST(LinkRateTest, BoundsSumOfSessionsAfterThreeSecondsOverTheSustainedRate) {
+  EXPECT_EQ(count_link_rate_violations("capacity_mbps = 10", 30, 3s, 12.4), 0);
+  EXPECT_GT(count_link_rate_violations("capacity_mbps = 10", 30, 3s, 12.6), 0);
+  EXPECT_GT(count_link_rate_violations("capacity_mbps = 10", 30, 3200ms, 10), 0);
+  EXPECT_EQ(count_link_rate_violations("capacity_mbps = 10", 9, 4s, 30), 0);
+}
+
+TEST(LinkRateTest, AddsBucketOfPolicerAndExemptsOutages) {
+  EXPECT_EQ(count_link_rate_violations("policer_mbps = 10", 30, 3s, 12.9), 0);
+  EXPECT_GT(count_link_rate_violations("policer_mbps = 10", 30, 3s, 13.1), 0);
+  EXPECT_EQ(count_link_rate_violations("capacity_mbps = 10, hold_ms = 100, hold_interval_ms = 900", 30, 3s, 30), 0);
 }
 
 TEST(BurstChecksTest, FailsFlowBurstByOneByte) {
@@ -220,18 +289,21 @@ TEST(BurstChecksTest, FailsGatewayBurstOfFlowsThatAreEachWithinTheirCeiling) {
   EXPECT_EQ(run.find_broken_clauses(), "gateway_burst");
 }
 
-TEST(BurstChecksTest, LimitsPacingRateOnlyOnceTheLinkIsSteady) {
-  const std::string change = "[[events]]\nat_s = 3.01\naction = 'set_link'\ngroup = 'a'\ncapacity_mbps = 50";
-  const auto judge_rate = [](const std::string& events, float pacing_mbps) {
-    SyntheticRun run(SyntheticRun::format_group("a", 1) + events);
-    run.add_stream({.pacing_mbps = pacing_mbps});
+TEST(BurstChecksTest, LimitsBurstOnTheWireByLinkCapacityWhateverRateIsRecorded) {
+  // 5 ms at 1.25 times 6.4 Mbps, and one datagram, is 6,538 bytes. The stream's own send has 1,000 of them.
+  const auto judge_burst = [](const std::string& keys, Duration time, std::uint32_t wire_bytes) {
+    SyntheticRun run(SyntheticRun::format_group("a", 1, "link.capacity_mbps = 6.4\n" + keys));
+    run.add_stream({});
+    run.add_delivery({.time = time, .datagram_count = 4, .wire_bytes = wire_bytes});
     return run.find_broken_clauses();
   };
-  EXPECT_EQ(judge_rate("", 125), "");
-  EXPECT_EQ(judge_rate("", 125.1F), "pacing_rate");
-  EXPECT_EQ(judge_rate(change, 200), "");
-  const std::string restart = "[[events]]\nat_s = 3\naction = 'restart_clients'\ngroup = 'a'\nduration_s = 0.1";
-  EXPECT_NE(judge_rate(restart, 200).find("pacing_rate"), std::string::npos);
+  const std::string change = "[[events]]\nat_s = 2\naction = 'set_link'\ngroup = 'a'\ndelay_ms = 11";
+  EXPECT_EQ(judge_burst("", 4s, 5'538), "");
+  EXPECT_EQ(judge_burst("", 4s, 5'539), "pacing_rate");
+  EXPECT_EQ(judge_burst("", 2900ms, 5'539), "");
+  EXPECT_EQ(judge_burst(change, 4900ms, 5'539), "");
+  EXPECT_EQ(judge_burst(change, 5100ms, 5'539), "pacing_rate");
+  EXPECT_EQ(judge_burst("link.hold_ms = 10\nlink.hold_interval_ms = 900", 4s, 5'539), "pacing_rate");
 }
 
 }  // namespace

@@ -35,8 +35,8 @@ class SyntheticRun {
   }
 
   /// Every event of the scenario counts as applied on time.
-  explicit SyntheticRun(const std::string& scenario_text) {
-    write_text_file(get_path() / "t.csv", "timestamp_us,size_bytes,keyframe\n0,1000,1\n");
+  explicit SyntheticRun(const std::string& scenario_text, const std::string& trace_rows = "0,1000,1\n") {
+    write_text_file(get_path() / "t.csv", "timestamp_us,size_bytes,keyframe\n" + trace_rows);
     write_text_file(get_path() / "s.toml", "duration_s = 6\nwarmup_s = 1\n" + scenario_text);
     const Scenario scenario = load_scenario(get_path() / "s.toml");
     for (std::uint32_t index = 0; index < scenario.events.size(); ++index) {
@@ -92,6 +92,19 @@ class SyntheticRun {
     }
   }
 
+  /// Turns the frames of `session_id` that were captured in `interval` into late ones, which are still decoded.
+  void make_frames_late(Interval interval, std::uint32_t session_id = 0) {
+    for (OutcomeRow& outcome : get_rows<OutcomeRow>()) {
+      if (outcome.session_id != session_id || !interval.contains(outcome.time - kFrameLatency)) continue;
+      outcome.is_shown = false;
+      outcome.reason = LossReason::late;
+    }
+  }
+
+  [[nodiscard]] std::int64_t count_violations(Clause clause) const {
+    return analyze_rows().clauses[clause].violation_count;
+  }
+
   /// Writes the run directory, and replaces what an earlier call wrote.
   void write_run() const {
     create_run_directory(get_path() / "s.toml", get_path(), RunKind::real);
@@ -126,8 +139,8 @@ class SyntheticRun {
   using Tables = std::tuple<std::vector<Row>...>;
 
   TemporaryDirectory directory_;
-  Tables<CapturedRow, OutcomeRow, SendRow, WireRow, RelayDropRow, MessageRow, UplinkRow, LedgerRow, EventRow,
-         ProcessRow, RigDelayRow, HostLoadRow, SessionHostRow, GatewayHostRow>
+  Tables<CapturedRow, OutcomeRow, SendRow, WireRow, RelayDropRow, MessageRow, ChannelRow, UplinkRow, LedgerRow,
+         EventRow, ProcessRow, RigDelayRow, HostLoadRow, SessionHostRow, GatewayHostRow>
       tables_;
   std::map<std::uint32_t, std::int64_t> next_frame_indexes_;
 };

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "lab/check/run_records.h"
+
+namespace vuora {
+
+/// Two periods of a gateway's uplink samples: a process that runs leaves no such gap.
+inline constexpr Duration kMinObservedStall = 20ms;
+
+/// Fills in a gateway's stalls, hangs, interruptions, uplink phases and gray failures, from its faults and samples.
+void derive_gateway_health(RunRecords& run, GatewayId gateway_id);
+
+/// Returns when `gateway` is draining, or has a fault or a gray failure.
+[[nodiscard]] IntervalSet find_unhealthy_periods(const GatewayRecords& gateway);
+
+/// Returns the times that `find_periods` returns for every gateway.
+[[nodiscard]] IntervalSet find_fleet_outages(const RunRecords& run, IntervalSet (*find_periods)(const GatewayRecords&));
+
+}  // namespace vuora

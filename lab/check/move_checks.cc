@@ -1,0 +1,120 @@
+#include "lab/check/move_checks.h"
+
+#include <fmt/core.h>
+
+#include "lab/check/pictures.h"
+#include "lab/check/promise_limits.h"
+
+namespace vuora {
+namespace {
+
+/// A gateway with less than this rate for each unit of weight is overloaded, whatever its sessions offer just now.
+constexpr WireRate kOverloadedShare = WireRate::from_mbps(4);
+/// A gateway with at least this part of another's degradation is degraded alike.
+constexpr double kAlikeDegradationFraction = 0.75;
+/// A session that returns sooner to a gateway that it left by choice moves back and forth.
+constexpr Duration kMinReturnTime = 30s;
+/// From the evidence of degradation or overload to the move: a verdict, and the search for a destination.
+constexpr Duration kMaxDecisionTime = 5s;
+
+/// Returns the part of its rate that `gateway` sent in the second before `time`.
+double compute_wire_load(const RunRecords& run, GatewayId gateway, Duration time) {
+  const Interval window{time - promise::kShareWindow, time};
+  const WireRate usable_rate = run.get_usable_rate(gateway, time);
+  const WireRate rate =
+      std::min(usable_rate, run.gateways[gateway].compute_mean_pacing_rate(window).value_or(usable_rate));
+  return run.gateways[gateway].sum_wire_bytes(window) / promise::kShareWindow / rate;
+}
+
+/// Returns the part of its rate that `gateway` needs at `time` to give each session kOverloadedShare.
+double compute_weight_load(const RunRecords& run, GatewayId gateway, Duration time) {
+  double total_weight = 0;
+  for (const AttachedSession& member : run.gateways[gateway].attached_sessions) {
+    if (member.interval.contains(time)) total_weight += run.scenario.groups[member.session->plan.group_index].weight;
+  }
+  return kOverloadedShare * total_weight / run.get_usable_rate(gateway, time);
+}
+
+bool is_more_loaded(const RunRecords& run, GatewayId source, GatewayId target, Duration time) {
+  return compute_wire_load(run, source, time) > std::max(kMinSaturatedLoad, compute_wire_load(run, target, time)) ||
+         compute_weight_load(run, source, time) > std::max(1.0, compute_weight_load(run, target, time));
+}
+
+bool is_more_degraded(const RunRecords& run, GatewayId source, GatewayId target, Duration time) {
+  const Interval window{time - promise::kGrayWindow, time};
+  return kAlikeDegradationFraction * run.gateways[source].compute_degradation(window) >
+         run.gateways[target].compute_degradation(window);
+}
+
+bool may_have_rejoined(const GroupRecords& group, Interval interval) {
+  const auto is_long = [](Interval outage) { return outage.get_length() >= promise::kConnectionTimeout; };
+  return std::ranges::any_of(group.link.get_outages().find_intersecting(interval), is_long) ||
+         std::ranges::any_of(group.faults, [&](const Fault& fault) {
+           return fault.interval.intersects(interval) &&
+                  (fault.event->action != Action::pause_clients || is_long(fault.interval));
+         });
+}
+
+MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& session, const Attachment& source,
+                             GatewayId target) {
+  const Interval before{source.last_frame_time - promise::kMaxResumeTime, source.interval.end};
+  const GatewayRecords& gateway = run.gateways[source.gateway];
+  const auto is_failure = [&](const Fault& fault) {
+    return fault.permits_failover && fault.event->action != Action::drain_gateway && fault.interval.intersects(before);
+  };
+  // The first pause or cut of a gray failure cannot be told from a lone one.
+  const bool is_known_gray = gateway.has_gray_failure({before.begin, before.begin});
+  const bool has_failed = std::ranges::any_of(
+      gateway.faults, [&](const Fault& fault) { return is_failure(fault) && !(fault.is_gray && is_known_gray); });
+  if (has_failed || gateway.hangs.compute_overlap(before) > promise::kMaxStall) return MoveEvidence::fault;
+  if (has_fault(gateway.faults, {Action::drain_gateway}, before)) return MoveEvidence::drain;
+  if (may_have_rejoined(run.get_group(session), before)) return MoveEvidence::rejoin;
+  const Duration earliest_time = std::max(source.interval.begin, source.last_frame_time - kMaxDecisionTime);
+  for (Duration time = before.end - 1ns; time >= earliest_time; time -= 500ms) {
+    if (is_more_degraded(run, source.gateway, target, time)) return MoveEvidence::degraded;
+    if (is_more_loaded(run, source.gateway, target, time)) return MoveEvidence::load;
+  }
+  return MoveEvidence::none;
+}
+
+bool is_optional(MoveEvidence cause) { return cause == MoveEvidence::degraded || cause == MoveEvidence::load; }
+
+Duration find_move_gap(std::span<const Picture> pictures, Duration move_time) {
+  const auto next = std::ranges::partition_point(pictures, [&](const Picture& picture) {
+    return picture.frame == nullptr || picture.frame->capture_time < move_time;
+  });
+  return std::prev(next)->get_frozen_time();
+}
+
+}  // namespace
+
+std::vector<SessionMove> check_moves(const CheckContext& context, const SessionRecords& session,
+                                     ClauseResults& results) {
+  if (session.attachments.size() < 2) return {};
+  const RunRecords& run = context.run;
+  const std::vector<Picture> pictures = list_pictures(run, session);
+  std::vector<SessionMove> moves;
+  for (std::size_t index = 1; index < session.attachments.size(); ++index) {
+    const Attachment& source = session.attachments[index - 1];
+    const GatewayId target = session.attachments[index].gateway;
+    const MoveEvidence cause = find_move_cause(run, session, source, target);
+    const bool is_required = !is_optional(cause) || run.gateways[source.gateway].has_gray_failure(source.interval);
+    const bool is_reversal = !is_required && index > 1 && is_optional(moves.back().cause) &&
+                             session.attachments[index - 2].gateway == target &&
+                             source.interval.get_length() < kMinReturnTime;
+    results[Clause::failover_cause].judge_timed_case(
+        cause != MoveEvidence::none && !is_reversal,
+        [&] { return context.rig.explains_interruption(session, {source.last_frame_time, source.interval.end}); },
+        [&] {
+          return fmt::format(
+              "{} moved from gateway {} to {} at {:.3f} s, {}", run.describe_session(session), source.gateway, target,
+              to_seconds(source.interval.end),
+              is_reversal ? fmt::format("which it had left {:.3f} s before", to_seconds(source.interval.get_length()))
+                          : "with no fault or drain, and no more degradation or overload than there");
+        });
+    moves.push_back({cause, find_move_gap(pictures, source.interval.end)});
+  }
+  return moves;
+}
+
+}  // namespace vuora
