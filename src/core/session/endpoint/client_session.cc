@@ -80,11 +80,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
-    const Timestamp send_time = echo.receive_time + echo.hold_time;
-    const Duration unanswered_time = link.get_echoes().has_echoed() ? link.get_echoes().get_unanswered_time() : 0s;
-    if (handle_echo(link, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now)) {
-      if (echo.is_desktop_attached && !link.is_desktop_attached()) links_.cancel_parallel_dials(link);
-      link.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
+    if (search_.handle_echo(link, echo, arrival_time, now)) {
       if (&link == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
     if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);

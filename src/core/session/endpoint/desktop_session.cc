@@ -54,6 +54,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
         path_(now) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
+    if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
     return frames_.submit_frame(frame, now);
   }
   [[nodiscard]] FrameIndex get_next_frame_index() const override { return frames_.get_next_index(); }
@@ -102,6 +103,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     frames_.end_epoch();
   }
 
+  bool request_move_keyframe(PayloadBytes max_budget, Timestamp now) override {
+    if (!encoder_.obeys_targets) return false;
+    handle_keyframe_grant(*primary_, {.byte_budget = std::min(max_budget, rate_target_ * kMoveKeyframeDuration)}, now);
+    return true;
+  }
+
   void handle_client_change(Timestamp now) override {
     path_.handle_client_change();
     frames_.reset_client_position();
@@ -115,10 +122,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     }
     if (client.next_frame_index) frames_.acknowledge_outcomes(*client.next_frame_index);
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
-    FlowControl control = update.flow_control;
-    control.rate_target = std::max(control.rate_target, update.rate_target);
-    control.stall_budget = std::max(control.stall_budget, update.stall_budget);
-    handle_flow_control(control, now);
+    handle_flow_control(update.flow_control, now);
   }
 
   void handle_flow_control(const FlowControl& control, Timestamp now) {

@@ -7,10 +7,8 @@ namespace {
 
 constexpr Duration kPeriodicCheckInterval = 1s;
 
-/// An update or echo that is due this soon goes with the frame that has just arrived, which saves a wake-up.
+/// An update that is due this soon goes with the frame that has just arrived, which saves a wake-up.
 constexpr Duration kTimerSlack = 20ms;
-/// An echo that goes with a cursor update also shares its datagram.
-constexpr Duration kCursorEchoSlack = 2 * kTimerSlack;
 
 /// Excludes a frame's body. It holds the largest LedgerHandover, whose decoded lists are ten times their encoding.
 constexpr std::size_t kMaxDecodedSize = 16'384;
@@ -76,18 +74,19 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
   // Without a flow, the desktop has not yet learned that its client left. It reports those frames itself.
   std::visit(Overloaded{[&](const FrameHeader& header) {
                           control_.handle_heartbeat(header.heartbeat, now);
-                          coalesce_timers(kTimerSlack, now);
+                          coalesce_timers(now);
                           is_valid = flow == nullptr || flow->handle_frame(std::move(record), body, now);
                         },
                         [&](const CursorUpdate& update) {
                           is_valid = update.payload.size() <= kMaxMessagePayloadSize;
                           if (is_valid && flow != nullptr) flow->handle_cursor(update, now);
-                          coalesce_timers(kCursorEchoSlack, now);
+                          coalesce_timers(now);
                         },
                         [&](const LossNotice& notice) {
                           if (flow != nullptr) flow->handle_desktop_loss(notice, now);
                         },
                         [&](const DesktopHeartbeat& heartbeat) { control_.handle_heartbeat(heartbeat, now); },
+                        [&](const ReservationRequest& request) { control_.reserve_slot(request, now); },
                         [&](const Activate& request) { control_.activate_flow(request, now); },
                         [&](const DetachClient& request) {
                           if (connection != nullptr &&
@@ -144,10 +143,9 @@ void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp n
   if (!was_attached && connection->is_attached()) control_.request_update(now);
 }
 
-void GatewaySession::coalesce_timers(Duration echo_slack, Timestamp now) {
+void GatewaySession::coalesce_timers(Timestamp now) {
   if (get_flow() == nullptr) return;
   if (control_.get_update_time() <= now + kTimerSlack) control_.request_update(now);
-  peers_.get_connection()->advance_echo(echo_slack, now);
 }
 
 SessionSchedule GatewaySession::advance_session(Timestamp now) {
@@ -177,8 +175,6 @@ void GatewaySession::run_periodic_checks(Timestamp now) {
 
 void GatewaySession::commit_burst(std::size_t accepted_count, Timestamp return_time) {
   peers_.get_connection()->commit_burst(accepted_count, return_time);
-  // A standby's heartbeats are too far apart to copy its record off this host within promise 4's 100 ms.
-  if (get_flow() == nullptr) control_.request_update(return_time + kCheckpointInterval);
 }
 
 SessionStatus GatewaySession::get_status() const {
