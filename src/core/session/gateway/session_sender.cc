@@ -33,7 +33,7 @@ SessionSchedule SessionSender::compute_schedule(const VideoFlow* flow, Timestamp
   schedule.flow.weight = peers_.get_desktop()->stream.get_weight();
   if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
     schedule.flow.activity = flow->is_shedding(now) ? FlowActivity::shedding : FlowActivity::idle;
-  } else if (!connection->is_epoch_confirmed() || !is_window_open) {
+  } else if (!connection->may_send_frames(now) || !is_window_open) {
     schedule.flow.activity = FlowActivity::path_held;  // Until a message from one of the ends arrives.
   } else if (demand.bulk_time > now) {
     schedule.flow.activity = FlowActivity::path_held;
