@@ -25,7 +25,7 @@ class AddressPrefetch : public std::enable_shared_from_this<AddressPrefetch> {
 
   void resolve_hosts() {
     while (index_ < unresolved_hosts_.size()) {
-      const HostAddresses host = resolver_->poll_addresses(unresolved_hosts_[index_], get_monotonic_time());
+      const ResolvedHost host = resolver_->poll_addresses(unresolved_hosts_[index_], get_monotonic_time());
       if (host.is_pending) {
         resume_after(kPollInterval);
         return;

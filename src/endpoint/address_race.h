@@ -11,7 +11,7 @@ namespace vuora {
 class AddressRace {
  public:
   /// Returns the address to try now, if one is due. No address is returned twice.
-  [[nodiscard]] std::optional<SocketAddress> poll_address(const HostAddresses& host, Timestamp now) {
+  [[nodiscard]] std::optional<SocketAddress> poll_address(const ResolvedHost& host, Timestamp now) {
     const std::optional<SocketAddress> address = find_untried_address(host);
     if (!address) return std::nullopt;
     resolution_deadline_ = std::min(resolution_deadline_, now + kResolutionDelay);
@@ -24,7 +24,7 @@ class AddressRace {
   /// Makes the next attempt due at once.
   void record_failure() { next_attempt_time_ = {}; }
 
-  [[nodiscard]] bool is_exhausted(const HostAddresses& host) const {
+  [[nodiscard]] bool is_exhausted(const ResolvedHost& host) const {
     return !host.is_pending && !find_untried_address(host);
   }
   [[nodiscard]] std::size_t get_attempt_count() const { return tried_addresses_.size(); }
@@ -34,7 +34,7 @@ class AddressRace {
   static constexpr Duration kResolutionDelay = 50ms;
   static constexpr Duration kConnectionAttemptDelay = 250ms;
 
-  [[nodiscard]] std::optional<SocketAddress> find_untried_address(const HostAddresses& host) const {
+  [[nodiscard]] std::optional<SocketAddress> find_untried_address(const ResolvedHost& host) const {
     for (const SocketAddress& address : host.addresses) {
       if (!tried_addresses_.contains(address)) return address;
     }

@@ -74,7 +74,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
   void advance_race() {
     const Timestamp now = get_monotonic_time();
     const HostAndPort& next_hop = proxy_ ? proxy_->address : target_;
-    const HostAddresses host = options_.resolver->poll_addresses(next_hop.host, now);
+    const ResolvedHost host = options_.resolver->poll_addresses(next_hop.host, now);
     while (std::optional<SocketAddress> address = race_.poll_address(host, now)) {
       address->port = next_hop.port;
       start_attempt(*address);

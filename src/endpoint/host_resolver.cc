@@ -48,7 +48,7 @@ struct HostResolver::Host {
   Timestamp pending_deadline = kNever;
 };
 
-HostAddresses HostResolver::poll_addresses(const std::string& host, Timestamp now) {
+ResolvedHost HostResolver::poll_addresses(const std::string& host, Timestamp now) {
   if (const std::optional<SocketAddress> address = parse_numeric_address({.host = host})) return {{*address}};
   const std::scoped_lock lock(mutex_);
   std::shared_ptr<Host>& entry = hosts_[host];
@@ -59,8 +59,8 @@ HostAddresses HostResolver::poll_addresses(const std::string& host, Timestamp no
   for (Query* query : {&preferred, &other}) {
     if (query->is_due(entry->is_pending(*query, now), now)) start_query(entry, *query, now);
   }
-  HostAddresses result{.is_pending = entry->is_pending(preferred, now) || entry->is_pending(other, now),
-                       .is_preferred_pending = entry->is_pending(preferred, now)};
+  ResolvedHost result{.is_pending = entry->is_pending(preferred, now) || entry->is_pending(other, now),
+                      .is_preferred_pending = entry->is_pending(preferred, now)};
   for (std::size_t index = 0; index < std::max(preferred.addresses.size(), other.addresses.size()); ++index) {
     for (const Query* query : {&preferred, &other}) {
       if (index < query->addresses.size()) result.addresses.push_back(query->addresses[index]);

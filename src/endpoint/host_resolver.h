@@ -12,7 +12,7 @@
 namespace vuora {
 
 /// What is known of one host's addresses so far.
-struct HostAddresses {
+struct ResolvedHost {
   /// In the order in which to try them: the IP versions alternate, starting with the preferred one. The ports are 0.
   std::vector<SocketAddress> addresses;
   bool is_pending = false;            // More addresses may follow soon.
@@ -32,7 +32,7 @@ class HostResolver {
   explicit HostResolver(LookupFunction look_up) : look_up_(std::move(look_up)) {}
 
   /// Starts the queries that are due, so call it repeatedly while the result is pending.
-  [[nodiscard]] HostAddresses poll_addresses(const std::string& host, Timestamp now);
+  [[nodiscard]] ResolvedHost poll_addresses(const std::string& host, Timestamp now);
   /// Call with the IP version that has won a race. The initial preference is IPv6.
   void set_preferred_version(IpVersion ip_version);
 
