@@ -7,7 +7,7 @@
 
 namespace vuora {
 
-/// Precedes a frame's payload. The two together are the frame's body, which the gateway forwards unchanged.
+/// Precedes a frame's sealed payload. The two together are the frame's body, which the gateway forwards unchanged.
 struct FrameDescriptor {
   FrameIndex index = 0;
   std::uint32_t reference_distance = 0;  // The frame is predicted from `index - reference_distance`; 0 is a keyframe.
@@ -18,7 +18,10 @@ struct FrameDescriptor {
 };
 
 inline constexpr std::size_t kMaxFrameDescriptorSize = 32;
-inline constexpr std::size_t kMaxFrameBodySize = kMaxFrameSize.count + kMaxFrameDescriptorSize;
+/// What the end-to-end seal adds to a frame's payload, or to a message.
+inline constexpr std::size_t kSealOverhead = 26;
+inline constexpr std::size_t kMaxSealedFrameSize = kMaxFrameSize.count + kSealOverhead;
+inline constexpr std::size_t kMaxFrameBodySize = kMaxSealedFrameSize + kMaxFrameDescriptorSize;
 
 /// A complete frame inside the gateway.
 struct Frame {
@@ -26,7 +29,10 @@ struct Frame {
   PooledBuffer storage;
   ByteView body;  // Points into `storage`.
   Timestamp enqueue_time;
-  Timestamp send_deadline;  // No datagram of the frame leaves after this time.
+  Timestamp send_deadline;       // No datagram of the frame leaves after this time.
+  std::size_t offered_size = 0;  // The size of a body that the desktop still holds. `body` is then empty.
+
+  [[nodiscard]] std::size_t get_body_size() const { return body.size() + offered_size; }
 };
 
 }  // namespace vuora
