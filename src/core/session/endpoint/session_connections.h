@@ -118,6 +118,8 @@ class SessionConnections : public Interface {
 
   /// Handles the stream messages that only this role receives.
   virtual void handle_role_message(Link& link, const typename Link::Incoming& message, Timestamp now) = 0;
+  /// Called after the Welcome and before the first heartbeat, unless the link carries only handovers.
+  virtual void handle_link_established(Link& /*link*/) {}
   virtual void send_heartbeat(Link& link, Timestamp now) = 0;
   /// Called before a finished link is removed. It must reset `primary_` if that is `link`.
   virtual void retire_link(Link& link, Timestamp now) = 0;
@@ -217,6 +219,7 @@ class SessionConnections : public Interface {
     if (token_renewal_time_ >= link.get_parameters().dial_time) {
       link.send_common_message(TokenRenewal{format_token(get_token())});
     }
+    handle_link_established(link);
     send_heartbeat(link, now);
   }
 
