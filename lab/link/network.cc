@@ -45,10 +45,10 @@ class ScenarioNetwork final : public Network {
   }
 
   void send_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) override {
-    if (header.kind != PacketKind::datagrams) {
-      send_stream_packet(header, bytes, send_time);
-    } else if (header.direction == Direction::from_gateway) {
+    if (header.direction == Direction::from_gateway) {
       cross_access_link(header, cross_uplink(header, bytes, send_time));
+    } else if (header.kind != PacketKind::datagrams) {
+      send_stream_packet(header, {bytes, send_time, send_time});
     } else {
       PacketHeader translated = header;
       translated.rebind_count = get_schedule(header).get_rebind_count(send_time);
@@ -57,6 +57,12 @@ class ScenarioNetwork final : public Network {
   }
 
   UplinkOutput cross_uplink(const PacketHeader& header, ByteView bytes, Timestamp send_time) override {
+    UplinkQueue& uplink = (*config_.uplinks)[header.gateway];
+    if (header.kind != PacketKind::datagrams) {
+      if (header.peer_role != Role::client || partitions_.is_blocked(header, send_time))
+        return {bytes, send_time, send_time};
+      return {bytes, uplink.admit_stream_bytes(compute_stream_wire_size(bytes.size()), send_time), send_time};
+    }
     const auto row = build_row<WireRow>(header, bytes.size(), send_time);
     wire_table_.append_row(row);
     if (partitions_.is_blocked(header, send_time)) {
@@ -65,7 +71,7 @@ class ScenarioNetwork final : public Network {
     }
     const std::size_t segment_size = get_segment_size(header, bytes.size());
     const WireBytes datagram_size = compute_wire_size(segment_size, scenario_.cluster.ip_version);
-    const auto admission = (*config_.uplinks)[header.gateway].admit_burst({row.wire_bytes}, datagram_size, send_time);
+    const auto admission = uplink.admit_burst({row.wire_bytes}, datagram_size, send_time);
     if (admission.size.count < row.wire_bytes) {
       const auto size = static_cast<std::size_t>(admission.size.count / datagram_size.count) * segment_size;
       record_drop(header, bytes.size() - size, RelayDropCause::uplink_queue, send_time);
@@ -75,6 +81,10 @@ class ScenarioNetwork final : public Network {
   }
 
   void cross_access_link(const PacketHeader& header, UplinkOutput burst) override {
+    if (header.kind != PacketKind::datagrams) {
+      send_stream_packet(header, burst);
+      return;
+    }
     if (burst.bytes.empty()) return;
     if (header.rebind_count < get_schedule(header).get_rebind_count(burst.finish_time)) {
       record_drop(header, burst.bytes.size(), RelayDropCause::stale_address, burst.finish_time);
@@ -263,13 +273,14 @@ class ScenarioNetwork final : public Network {
     run = {};
   }
 
-  void send_stream_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) {
+  void send_stream_packet(const PacketHeader& header, const UplinkOutput& packet) {
+    const auto& [bytes, finish_time, send_time] = packet;
     Stream& stream = streams_[header.direction][header.flow_id];
     Timestamp due_time = send_time;
     if (partitions_.is_blocked(header, send_time)) {
       due_time = retransmit_segment(header, send_time, kMinRetransmissionTimeout);
     } else if (header.peer_role == Role::client) {
-      due_time = send_segments(header, bytes, send_time);
+      due_time = send_segments(header, bytes, finish_time);
     } else if (ingest_losses_[header.gateway].get_loss_percent(send_time) > 0) {
       due_time = cross_lossy_ingest(header, bytes.size(), send_time);
     }
@@ -306,9 +317,6 @@ class ScenarioNetwork final : public Network {
 
   /// Returns when every segment of `bytes` has arrived.
   Timestamp send_segments(const PacketHeader& header, ByteView bytes, Timestamp time) {
-    if (header.direction == Direction::from_gateway) {
-      time = (*config_.uplinks)[header.gateway].admit_stream_bytes(compute_stream_wire_size(bytes.size()), time);
-    }
     // Fast retransmit or a tail loss probe repairs the first loss after one to two round trips.
     const Duration first_timeout = std::max<Duration>(3 * get_schedule(header).get_settings(time).delay, 1ms);
     Timestamp due_time = time;

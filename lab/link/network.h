@@ -33,6 +33,7 @@ class Network {
   struct UplinkOutput {
     ByteView bytes;  // The datagrams that were not dropped.
     Timestamp finish_time;
+    Timestamp send_time;  // Needed only for a stream.
   };
 
   virtual ~Network() = default;
@@ -40,7 +41,7 @@ class Network {
   /// Copies a packet that its sender sent at `send_time`. Records a gateway's datagrams in `wire`, and in
   /// `relay_drops` if they are dropped. The session and gateway must exist in the scenario.
   virtual void send_packet(const PacketHeader& header, ByteView bytes, Timestamp send_time) = 0;
-  /// The two halves of send_packet for a gateway's datagrams, for a gateway and a client on different hosts.
+  /// The two halves of send_packet for a gateway's packets, for a gateway and a peer in different networks.
   virtual UplinkOutput cross_uplink(const PacketHeader& header, ByteView bytes, Timestamp send_time) = 0;
   virtual void cross_access_link(const PacketHeader& header, UplinkOutput burst) = 0;
 

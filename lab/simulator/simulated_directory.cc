@@ -1,7 +1,5 @@
 #include "lab/simulator/simulated_directory.h"
 
-#include <algorithm>
-
 namespace vuora {
 namespace {
 
@@ -12,22 +10,19 @@ bool is_responsive(const SimulatedGateway& gateway) { return gateway.is_running(
 
 }  // namespace
 
-SimulatedDirectory::SimulatedDirectory(SimulationContext& context, std::deque<SimulatedGateway>& gateways)
-    : context_(context),
-      gateways_(gateways),
-      lease_expiries_(context.gateways.size()),
-      timer_(context.clock, [this] { poll_members(); }) {}
+SimulatedDirectory::SimulatedDirectory(VirtualClock& clock, std::deque<SimulatedGateway>& gateways)
+    : clock_(clock), gateways_(gateways), timer_(clock, [this] { poll_members(); }) {}
 
 void SimulatedDirectory::set_available(bool is_available) {
-  timer_.set_expiry(is_available ? context_.clock.get_time() : kNever);
+  timer_.set_expiry(is_available ? clock_.get_time() : kNever);
 }
 
-void SimulatedDirectory::wipe_leases() { std::ranges::fill(lease_expiries_, kVirtualStartTime); }
+void SimulatedDirectory::wipe_leases() { lease_expiries_.clear(); }
 
 void SimulatedDirectory::poll_members() {
-  const Timestamp now = context_.clock.get_time();
+  const Timestamp now = clock_.get_time();
   std::vector<GatewayAddresses> members;
-  for (const GatewayAddresses& addresses : context_.gateways) {
+  for (const GatewayAddresses& addresses : gateways_.front().get_context().gateways) {
     Timestamp& lease_expiry = lease_expiries_[addresses.gateway_id];
     if (is_responsive(gateways_[addresses.gateway_id])) lease_expiry = now + kLeaseDuration;
     if (lease_expiry > now) members.push_back(addresses);

@@ -7,7 +7,7 @@ namespace vuora {
 /// Stands for etcd with `services = "external"`: running gateways renew leases and poll the list of members.
 class SimulatedDirectory {
  public:
-  SimulatedDirectory(SimulationContext& context, std::deque<SimulatedGateway>& gateways);
+  SimulatedDirectory(VirtualClock& clock, std::deque<SimulatedGateway>& gateways);
 
   /// It starts unavailable. Meanwhile each gateway keeps its cached list.
   void set_available(bool is_available);
@@ -16,9 +16,9 @@ class SimulatedDirectory {
  private:
   void poll_members();
 
-  SimulationContext& context_;
+  const VirtualClock& clock_;
   std::deque<SimulatedGateway>& gateways_;
-  std::vector<Timestamp> lease_expiries_;  // By gateway.
+  std::map<GatewayId, Timestamp> lease_expiries_;
   VirtualTimer timer_;
 };
 

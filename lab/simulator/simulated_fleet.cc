@@ -2,15 +2,18 @@
 
 namespace vuora {
 
-SimulatedFleet::SimulatedFleet(SimulationContext& context) : directory(context, gateways) {
-  const Scenario& scenario = context.scenario;
-  for (GatewayId gateway_id = 0; gateway_id < scenario.cluster.gateway_count; ++gateway_id) {
-    gateways.emplace_back(context, gateway_id, archive.get_connector()).start_process(/*wipe=*/false);
+SimulatedFleet::SimulatedFleet(const DomainPlan& plan, std::deque<SimulationContext>& domains,
+                               VirtualClock& control_clock)
+    : archives(plan.get_gateway_domain_count()), directory(control_clock, gateways) {
+  const ClusterSettings& cluster = domains.front().scenario.cluster;
+  for (GatewayId gateway_id = 0; gateway_id < cluster.gateway_count; ++gateway_id) {
+    const std::size_t index = plan.get_gateway_domain(gateway_id);
+    gateways.emplace_back(domains[index], gateway_id, archives[index].get_connector()).start_process(/*wipe=*/false);
   }
-  directory.set_available(scenario.cluster.services == ServiceMode::external);
-  for (std::size_t group_index = 0; group_index < scenario.groups.size(); ++group_index) {
-    desktops.emplace_back(context, Role::desktop, group_index).start_process();
-    clients.emplace_back(context, Role::client, group_index).start_process();
+  directory.set_available(cluster.services == ServiceMode::external);
+  for (const auto& [sessions, domain_index] : plan.get_slices()) {
+    desktops.emplace_back(domains[domain_index], Role::desktop, desktops.size(), sessions).start_process();
+    clients.emplace_back(domains[domain_index], Role::client, clients.size(), sessions).start_process();
   }
 }
 

@@ -8,13 +8,14 @@ namespace vuora {
 
 /// Every process and service of a scenario.
 struct SimulatedFleet {
-  /// Starts them all.
-  explicit SimulatedFleet(SimulationContext& context);
+  /// Starts them all. `control_clock` runs between the steps of the domains.
+  SimulatedFleet(const DomainPlan& plan, std::deque<SimulationContext>& domains, VirtualClock& control_clock);
 
-  MemoryArchive archive;
+  /// One for each domain with gateways, as each host of a real run has its own.
+  std::vector<MemoryArchive> archives;
   std::deque<SimulatedGateway> gateways;
   SimulatedDirectory directory;
-  std::deque<SimulatedGroup> desktops;  // Both by group.
+  std::deque<SimulatedGroup> desktops;  // Both by slice.
   std::deque<SimulatedGroup> clients;
 };
 

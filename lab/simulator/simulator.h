@@ -26,7 +26,8 @@ struct SimulationOptions {
   std::vector<HostFault> host_faults;
   /// The clients' clocks run faster than the gateways' by this much, and the desktops' clocks slower.
   double clock_drift_ppm = 0;
-  /// Optional. Called once for each simulated second, with the scenario's time and duration.
+  std::size_t thread_count = 1;  // It changes no result.
+  /// Optional. Called as the simulation advances, with the scenario's time and duration.
   std::function<void(Duration time, Duration duration)> report_progress;
 };
 

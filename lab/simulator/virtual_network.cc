@@ -31,17 +31,17 @@ void set_destination_address(PacketHeader& header, const SocketAddress& address)
   header.rebind_count = address.port - 1;
 }
 
-VirtualNetwork::VirtualNetwork(const Scenario& scenario, const std::filesystem::path& run_directory,
+VirtualNetwork::VirtualNetwork(const Scenario& scenario, PacketExchange& exchange, std::size_t domain_index,
                                const VirtualClock& clock)
     : seed_(scenario.seed),
       clock_(clock),
-      links_(create_network(scenario, {.run_directory = run_directory,
-                                       .part_name = "relay-0",
-                                       .start_time = kVirtualStartTime,
-                                       .uplinks = create_uplink_queues(scenario, kVirtualStartTime)})) {}
+      exchange_(exchange),
+      links_(exchange.get_links(domain_index)),
+      last_flow_id_(domain_index) {}
 
 std::uint64_t VirtualNetwork::allocate_flow_id(const SessionPlan& session) {
-  return (session.link_index << kFlowLinkShift) + ++last_flow_id_;
+  last_flow_id_ += exchange_.get_plan().get_domain_count();
+  return (session.link_index << kFlowLinkShift) + last_flow_id_;
 }
 
 ChannelSecrets VirtualNetwork::derive_secrets(const PacketHeader& header) const {
@@ -54,17 +54,17 @@ ChannelSecrets VirtualNetwork::derive_secrets(const PacketHeader& header) const 
 
 void VirtualNetwork::send_datagrams(PacketHeader header, ByteView bytes) {
   header.kind = PacketKind::datagrams;
-  links_->send_packet(header, bytes, clock_.get_time());
+  send_packet(header, bytes);
 }
 
 void VirtualNetwork::open_stream(PacketHeader header) {
   header.kind = PacketKind::stream_open;
-  links_->send_packet(header, {}, clock_.get_time());
+  send_packet(header, {});
 }
 
 void VirtualNetwork::close_stream(PacketHeader header) {
   header.kind = PacketKind::stream_close;
-  links_->send_packet(header, {}, clock_.get_time());
+  send_packet(header, {});
 }
 
 void VirtualNetwork::write_stream(PacketHeader header, StreamContent content, ByteView first_part,
@@ -72,39 +72,50 @@ void VirtualNetwork::write_stream(PacketHeader header, StreamContent content, By
   packet_.assign(first_part.begin(), first_part.end());
   packet_.insert(packet_.end(), second_part.begin(), second_part.end());
   packet_.push_back(static_cast<std::uint8_t>(content));
-  unread_sizes_[header.direction][header.flow_id] += packet_.size();
+  exchange_.get_unread_sizes(header)[header.flow_id] += packet_.size();
   header.kind = PacketKind::stream_data;
-  links_->send_packet(header, packet_, clock_.get_time());
+  send_packet(header, packet_);
 }
 
 void VirtualNetwork::drop_packet(const PacketHeader& header, MutableByteView bytes) {
   if (header.kind != PacketKind::stream_data) return;
   const auto [content, body] = parse_stream_packet(bytes);
   if (content != StreamContent::datagram) return;
-  links_->record_drop(header, body.size(), RelayDropCause::client_absent, clock_.get_time());
+  links_.record_drop(header, body.size(), RelayDropCause::client_absent, clock_.get_time());
 }
 
 void VirtualNetwork::drop_undelivered_packets() {
-  links_->deliver_packets(kNever, [this](const PacketHeader& header, MutableByteView bytes) {
+  links_.deliver_packets(kNever, [this](const PacketHeader& header, MutableByteView bytes) {
     if (header.direction == Direction::from_gateway) drop_packet(header, bytes);
   });
 }
 
 void VirtualNetwork::consume_stream_bytes(const PacketHeader& header, std::size_t size) {
-  auto& sizes = unread_sizes_[header.direction];
+  auto& sizes = exchange_.get_unread_sizes(header);
   const auto entry = sizes.find(header.flow_id);
   entry->second -= size;
   if (entry->second == 0) sizes.erase(entry);
 }
 
 std::size_t VirtualNetwork::get_unsent_size(const PacketHeader& header) const {
-  const auto& sizes = unread_sizes_[header.direction];
+  const auto& sizes = exchange_.get_unread_sizes(header);
   const auto entry = sizes.find(header.flow_id);
   return entry == sizes.end() ? 0 : entry->second - std::min(entry->second, kStreamBufferSize);
 }
 
 bool VirtualNetwork::is_stream_writable(const PacketHeader& header) const {
-  return !links_->is_stream_full(header) && get_unsent_size(header) == 0;
+  const Network& session_links = exchange_.get_links(exchange_.get_plan().get_session_domain(header.session_id));
+  return !session_links.is_stream_full(header) && get_unsent_size(header) == 0;
+}
+
+void VirtualNetwork::send_packet(const PacketHeader& header, ByteView bytes) {
+  const Timestamp now = clock_.get_time();
+  if (header.direction == Direction::to_gateway || !exchange_.get_plan().is_divided()) {
+    links_.send_packet(header, bytes, now);
+    return;
+  }
+  const Network::UplinkOutput output = links_.cross_uplink(header, bytes, now);
+  exchange_.post_packet(header, output.bytes, now, output.finish_time);
 }
 
 }  // namespace vuora

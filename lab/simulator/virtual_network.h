@@ -1,10 +1,8 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "core/base/socket_address.h"
 #include "core/protocol/aead.h"
-#include "lab/link/network.h"
+#include "lab/simulator/packet_exchange.h"
 #include "lab/simulator/virtual_clock.h"
 
 namespace vuora {
@@ -25,12 +23,13 @@ struct StreamPacket {
 /// The inverse: addresses a gateway's datagram to `address`.
 void set_destination_address(PacketHeader& header, const SocketAddress& address);
 
-/// The socket calls of simulated processes, over the link model. `header` names the flow and the direction.
+/// The socket calls of one domain's processes, over the link model. `header` names the flow and the direction.
 class VirtualNetwork {
  public:
-  VirtualNetwork(const Scenario& scenario, const std::filesystem::path& run_directory, const VirtualClock& clock);
+  VirtualNetwork(const Scenario& scenario, PacketExchange& exchange, std::size_t domain_index,
+                 const VirtualClock& clock);
 
-  [[nodiscard]] Network& get_links() { return *links_; }
+  [[nodiscard]] Network& get_links() { return links_; }
   [[nodiscard]] std::uint64_t allocate_flow_id(const SessionPlan& session);
   /// Returns the datagram secrets of the end that sends in `header.direction`.
   [[nodiscard]] ChannelSecrets derive_secrets(const PacketHeader& header) const;
@@ -51,11 +50,13 @@ class VirtualNetwork {
   [[nodiscard]] bool is_stream_writable(const PacketHeader& header) const;
 
  private:
+  void send_packet(const PacketHeader& header, ByteView bytes);
+
   std::uint64_t seed_;
   const VirtualClock& clock_;
-  std::unique_ptr<Network> links_;
-  std::uint64_t last_flow_id_ = 0;
-  EnumArray<Direction, boost::unordered_flat_map<std::uint64_t, std::size_t>> unread_sizes_;
+  PacketExchange& exchange_;
+  Network& links_;
+  std::uint64_t last_flow_id_;  // Modulo the domain count, it is the domain index.
   ByteVector packet_;
 };
 

@@ -85,6 +85,10 @@ EndpointConfig SessionScript::create_endpoint_config(Timestamp now) const {
       .preferred_gateway = get_group().gateway,
       .next_frame_index = resume_point.next_frame_index,
       .seed = derive_seed(get_enum_name(config.role), {scenario.seed, plan.session_id, config.restart_count})};
+  if (config.get_record_region) {
+    endpoint.record_region = config.get_record_region(plan.session_id);
+    return endpoint;
+  }
   const std::filesystem::path directory =
       config.run_directory / kNodesDirectoryName / "endpoints" / config.get_part_name();
   create_directories(directory);

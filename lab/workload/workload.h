@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/base/buffer_pool.h"
 #include "core/protocol/messages.h"
 #include "core/session/endpoint/endpoint.h"
@@ -24,6 +26,8 @@ struct WorkloadConfig {
   ClusterKey cluster_key;  // The workload acts as the broker: it issues and renews its own tokens.
   std::vector<GatewayAddresses> gateways;
   double clock_drift_ppm = 0;  // Of the clock used in the protocol. The records keep the driver's clock.
+  /// Optional. Returns the memory that replaces a session's state file.
+  std::function<std::shared_ptr<std::uint8_t>(SessionId)> get_record_region;
 
   /// Returns the name of this process's part of each table.
   [[nodiscard]] std::string get_part_name() const;

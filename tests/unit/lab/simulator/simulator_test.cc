@@ -6,6 +6,7 @@
 #include <set>
 
 #include "lab/records/table_part.h"
+#include "lab/simulator/domain_plan.h"
 #include "lab/workload/hashing.h"
 #include "platform/io/file.h"
 #include "support/simulated_run.h"
@@ -55,6 +56,36 @@ TEST(SimulatorTest, RepeatsSeedBitForBit) {
   const auto checksums = compute_table_checksums(SimulatedRun(build_scenario(kEvents)));
   EXPECT_EQ(checksums, compute_table_checksums(SimulatedRun(build_scenario(kEvents))));
   EXPECT_NE(checksums, compute_table_checksums(SimulatedRun(build_scenario(kEvents, 2))));
+}
+
+TEST(SimulatorTest, ThreadCountChangesNoTableOfLargeScenario) {
+  constexpr std::string_view kScenario = R"(
+    duration_s = 3
+    warmup_s = 1
+    cluster = { gateway_count = 3, services = "external" }
+    events = [{ at_s = 0.8, action = "kill_gateway", gateway = 0, silent = true },
+              { at_s = 2.3, action = "restart_clients", group = "office", duration_s = 0.1 }]
+    [[groups]]
+    name = "office"
+    session_count = 500
+    trace = "traces/idle.csv"
+    keyframe_bytes = 20000
+    input_hz = 5
+    link = { capacity_mbps = 200, sessions_per_link = 7, loss_percent = 0.5 }
+    [[groups]]
+    name = "tunnelled"
+    session_count = 3
+    gateway = 1
+    trace = "traces/office.csv"
+    link = { block_udp = true })";
+  const Scenario scenario = parse_scenario(kScenario);
+  const DomainPlan plan(scenario);
+  ASSERT_EQ(plan.get_domain_count(), 3 + 5 + 1);
+  EXPECT_EQ(plan.get_slices().front().sessions.size(), 15 * 7);
+
+  const SimulatedRun run(kScenario, {.thread_count = 1});
+  EXPECT_THAT(run.get_failures(), IsEmpty());
+  EXPECT_EQ(compute_table_checksums(run), compute_table_checksums(SimulatedRun(kScenario, {.thread_count = 3})));
 }
 
 TEST(SimulatorTest, OverflowsSocketOfPausedClient) {
