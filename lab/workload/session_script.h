@@ -19,6 +19,7 @@ struct SessionScript {
   const WorkloadConfig& config;
   SessionPlan plan;
   ResumePoint resume_point;
+  TableWriter<ChannelRow>* channel_writer = nullptr;
 
   [[nodiscard]] const Group& get_group() const { return scenario.groups[plan.group_index]; }
   /// Both times are on the driver's clock.

@@ -24,10 +24,15 @@ struct ProcessState {
         config(std::move(workload_config)),
         resume_points(load_resume_points(scenario, config)),
         frame_writer(config.run_directory, config.get_part_name()),
-        message_writer(config.run_directory, config.get_part_name()) {}
+        message_writer(config.run_directory, config.get_part_name()),
+        channel_writer(config.run_directory, config.get_part_name()) {}
 
-  [[nodiscard]] SessionScript create_script(const SessionPlan& plan) const {
-    return {.scenario = scenario, .config = config, .plan = plan, .resume_point = resume_points.at(plan.session_id)};
+  [[nodiscard]] SessionScript create_script(const SessionPlan& plan) {
+    return {.scenario = scenario,
+            .config = config,
+            .plan = plan,
+            .resume_point = resume_points.at(plan.session_id),
+            .channel_writer = &channel_writer};
   }
 
   const Scenario& scenario;
@@ -35,6 +40,7 @@ struct ProcessState {
   std::vector<ResumePoint> resume_points;
   TableWriter<FrameRow> frame_writer;
   TableWriter<MessageRow> message_writer;
+  TableWriter<ChannelRow> channel_writer;
 };
 
 struct Clip {
