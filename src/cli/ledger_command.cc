@@ -2,7 +2,7 @@
 
 #include "cli/common_options.h"
 #include "gateway/archive/ledger_table.h"
-#include "gateway/gateway_config.h"
+#include "gateway/fleet_ledger.h"
 #include "platform/io/clock.h"
 #include "platform/text/calendar_time.h"
 
@@ -61,15 +61,19 @@ CommandAction define_options(CLI::App& command) {
   command.add_flag("--history", options->shows_history, "Also group by minute");
   add_format_option(command, options->format);
   return [options, &query] {
+    std::optional<GatewayConfig> config;
     if (query.sources.archive.empty() && query.sources.data_directories.empty()) {
-      const GatewayConfig config = load_gateway_config({options->config_file});
-      validate_archive_coverage(config, query.filter.gateway_id);
-      query.sources.archive = config.archive;
-      if (has_ledger_directory(config.data_directory)) query.sources.data_directories = {config.data_directory};
+      config = load_gateway_config({options->config_file});
+      query.sources.archive = config->archive;
+      if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};
     }
     if (options->shows_history) query.group_by.insert(GroupColumn::minute);
-    query.now = get_wall_time();
+    query.filter.needs_every_minute = query.group_by.contains(GroupColumn::minute);
     validate_ledger_query(query);
+    const std::vector<LedgerEntry> peer_entries =
+        config ? fetch_peer_entries(*config, query.filter) : std::vector<LedgerEntry>{};
+    query.sources.peer_entries = peer_entries;
+    query.now = get_wall_time();
     print_ledger_groups(std::cout, options->format, query.group_by, run_ledger_query(query));
     return 0;
   };

@@ -15,12 +15,14 @@ void require_condition(bool condition, const std::string& message) {
   if (!condition) throw InputError(message);
 }
 
-/// Prefixes the message of an InputError from `validate_value` with the setting's `key`.
+/// Prefixes the message of an error from `validate_value` with the setting's `key`.
 void validate_setting(std::string_view key, const std::function<void()>& validate_value) {
   try {
     validate_value();
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", key, error.what()));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}: {}", key, error.what()));
   }
 }
 
@@ -112,14 +114,6 @@ void validate_gateway_files(const GatewayConfig& config) {
   } catch (const ArchiveError& error) {
     throw InputError(error.what());
   }
-}
-
-void validate_archive_coverage(const GatewayConfig& config, std::optional<GatewayId> gateway_id) {
-  require_condition(is_postgres_uri(config.archive) || gateway_id == config.core.gateway_id || !is_in_fleet(config) ||
-                        is_loopback_address(config.peer.bind_address),
-                    fmt::format("the SQLite archive lacks the records of the fleet's other hosts: pass --gateway {} "
-                                "for this gateway's, or set archive to a PostgreSQL database that the fleet shares",
-                                config.core.gateway_id));
 }
 
 }  // namespace vuora

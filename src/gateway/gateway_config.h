@@ -79,9 +79,6 @@ void validate_gateway_config(const GatewayConfig& config);
 /// Throws InputError if a key, token, password or certificate file is unreadable or invalid.
 void validate_gateway_files(const GatewayConfig& config);
 
-/// Throws InputError if the archive cannot hold the records of `gateway_id`, or of the whole fleet if that is unset.
-void validate_archive_coverage(const GatewayConfig& config, std::optional<GatewayId> gateway_id);
-
 /// If `client.url` is empty, fills the empty members from the local gateway's configuration.
 [[nodiscard]] AdminClientConfig apply_admin_defaults(AdminClientConfig client,
                                                      const std::filesystem::path& config_file);

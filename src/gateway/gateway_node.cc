@@ -6,6 +6,7 @@
 
 #include "core/base/overloaded.h"
 #include "core/protocol/hex.h"
+#include "gateway/archive/sql_connection.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -58,6 +59,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
     set_members(config.gateways);
     fleet_.set_current(true);
   } else {
+    if (!is_postgres_uri(config.archive)) ledger_peers_.emplace(config.data_directory);
     directory_.emplace(config.etcd, config.get_local_member(), config.gateways, config.data_directory / "members.json");
     poll_directory();
   }
@@ -75,6 +77,7 @@ void GatewayNode::poll_directory() {
   const bool is_connected = directory_->is_connected();
   directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
   fleet_.set_current(is_connected);
+  if (ledger_peers_ && fleet_.is_complete()) ledger_peers_->save_changes(get_monotonic_time());
 }
 
 void GatewayNode::reload_config(const GatewayConfig& config) {
@@ -104,6 +107,7 @@ void GatewayNode::start_drain() {
 
 void GatewayNode::set_members(const std::vector<FleetMember>& members) {
   fleet_.set_members(members);
+  if (ledger_peers_) ledger_peers_->add_members(fleet_.get_members());
   if (data_plane_ && !members.empty()) publish_members();
 }
 
@@ -118,6 +122,9 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
   const Overloaded peer_handlers{
       [this](const PolicyPush& push) { return replicator_->handle_push(push); },
       [this](const PolicyPull& pull) { return replicator_->handle_pull(pull); },
+      [sources = LedgerSources{config.archive, {config.data_directory}}](const LedgerRequest& request) {
+        return answer_ledger_request(sources, request);
+      },
       [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};
   peer_server_.emplace(config.peer.bind_address, policy_,
                        [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });

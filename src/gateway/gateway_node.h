@@ -5,7 +5,7 @@
 #include "gateway/archive/ledger_service.h"
 #include "gateway/data_plane.h"
 #include "gateway/directory/etcd_directory.h"
-#include "gateway/gateway_config.h"
+#include "gateway/fleet_ledger.h"
 
 namespace vuora {
 
@@ -43,6 +43,7 @@ class GatewayNode final : public ManagedGateway {
   PolicyStore policy_;
   LedgerService ledger_;
   Fleet fleet_;
+  std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd and SQLite.
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;
   std::optional<EtcdDirectory> directory_;

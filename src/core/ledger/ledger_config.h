@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include "core/protocol/types.h"
 
 namespace vuora {
@@ -16,6 +17,10 @@ struct LedgerConfig {
 struct LedgerTime {
   Timestamp monotonic;
   WallTime wall;
+  WallTime retention_limit = WallTime::max();  // From a RetentionClock, if `wall` can step.
+
+  /// Returns the time by which history expires.
+  [[nodiscard]] WallTime get_retention_time() const { return std::min(wall, retention_limit); }
 };
 
 }  // namespace vuora

@@ -45,7 +45,8 @@ void Replicator::flush_uploads(LedgerTime now) {
 }
 
 Replicator::RoundResult Replicator::run_round(LedgerTime now, bool includes_maintenance) {
-  Round round{.time = now.wall, .remaining_segment_count = kMaxSegmentsPerRound};
+  Round round{
+      .time = now.wall, .retention_time = now.get_retention_time(), .remaining_segment_count = kMaxSegmentsPerRound};
   const bool has_succeeded = archive_errors_.run_attempt([&] {
     round.archive = connect_archive_();
     Watermarks watermarks = round.archive->read_watermarks(config_.gateway_id);
@@ -143,7 +144,7 @@ void Replicator::rewrite_damaged_segments(Round& round) {
 void Replicator::expire_segments(Round& round) {
   for (const auto& item : history_.get_segments()) {
     const SegmentFile& segment = item.second;
-    if (!is_expired(segment.id, round.time)) break;
+    if (!is_expired(segment.id, round.retention_time)) break;
     if (segment.size > get_watermark(segment.id).size || !history_.seal_segment(segment)) continue;
     process_segment(round, [&] {
       history_.remove_segment(segment.id);
@@ -160,7 +161,7 @@ void Replicator::restore_segments(Round& round) {
     const MinuteRange minutes = item.second.minutes;
     const std::size_t local_size = segments.contains(id) ? segments.at(id).size : 0;
     if (local_size >= item.second.size || id > round.time) continue;
-    if (is_expired(id, round.time)) {
+    if (is_expired(id, round.retention_time)) {
       expired_watermarks[id] = {local_size, minutes};
       continue;
     }

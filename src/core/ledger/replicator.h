@@ -27,6 +27,7 @@ class Replicator {
   struct Round {
     std::shared_ptr<Archive> archive;
     WallTime time;
+    WallTime retention_time;
     std::size_t remaining_segment_count = 0;
     std::string disk_error;
   };

@@ -1,5 +1,6 @@
 #include "core/ledger/slot_collector.h"
 
+#include "core/base/invariant.h"
 #include "core/base/prefetch.h"
 
 namespace vuora {
@@ -19,7 +20,14 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
   ~SlotHandle() override { state_ = SlotState::closed; }
 
   void write_intent(Traffic traffic) override { slot_.write_intent(traffic); }
-  void write_gateway_record(const GatewayRecord& record) override { slot_.write_gateway_record(record); }
+  void write_gateway_record(const GatewayRecord& record) override {
+    VUORA_CHECK_INVARIANT(record.transport.sent.wire_bytes >= sent_size_);
+    VUORA_CHECK_INVARIANT(!record.transport.unreported.value ||
+                          record.transport.sent ==
+                              record.transport.confirmed.covered + *record.transport.unreported.value);
+    sent_size_ = record.transport.sent.wire_bytes;
+    slot_.write_gateway_record(record);
+  }
   void write_client_record(const ClientRecord& record) override {
     const RecordRank rank = compute_rank(record);
     if (rank < client_rank_) return;
@@ -34,6 +42,7 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
  private:
   SharedSlot& slot_;
   std::atomic<SlotState>& state_;
+  WireBytes sent_size_;
   RecordRank client_rank_{};
 };
 
@@ -62,6 +71,7 @@ std::unique_ptr<LedgerSlot> SlotCollector::open_slot(const ConnectionIdentity& i
   const std::size_t index = free_indexes_.back();
   free_indexes_.pop_back();
   lock.unlock();
+  VUORA_CHECK_INVARIANT(states_[index] == SlotState::free);
   SharedSlot& slot = table_.get_slots()[index];
   slot.open_slot(identity, account);
   return std::make_unique<SlotHandle>(slot, states_[index]);
@@ -128,6 +138,7 @@ LedgerTotals SlotCollector::retire_closed_slots(Timestamp now) {
 void SlotCollector::free_saved_slots() {
   while (!retired_slots_.empty() && backlog_.is_saved(retired_slots_.front().batch_sequence)) {
     for (const std::size_t index : retired_slots_.front().indexes) {
+      VUORA_CHECK_INVARIANT(states_[index] == SlotState::retired);
       table_.get_slots()[index].release_slot();
       is_announced_[index] = false;
       states_[index] = SlotState::free;

@@ -9,14 +9,17 @@ std::vector<KeyState> derive_key_states(const std::vector<ClusterKey>& file_keys
   std::ranges::stable_sort(rotations, std::greater(), &PolicyEntry::time_ns);
   std::vector<KeyState> keys;
   WallTime retirement_time = WallTime::max();
+  bool has_overlap_ended = false;
   for (const PolicyEntry& rotation : rotations) {
     if (!rotation.secret) continue;
     const ClusterKey key{static_cast<std::uint32_t>(rotation.subject_id), *rotation.secret};
-    keys.push_back({key, rotation.get_time(), retirement_time});
+    keys.push_back({key, rotation.get_time(), retirement_time, has_overlap_ended});
+    has_overlap_ended = has_overlap_ended || rotation.overlap_s == 0 ||
+                        table.find_entry(PolicyKind::overlap_end, rotation.subject_id) != nullptr;
     const std::chrono::seconds overlap{rotation.overlap_s};
     retirement_time = std::min(retirement_time, std::min(rotation.get_time(), WallTime::max() - overlap) + overlap);
   }
-  for (const ClusterKey& key : file_keys) keys.push_back({key, std::nullopt, retirement_time});
+  for (const ClusterKey& key : file_keys) keys.push_back({key, std::nullopt, retirement_time, has_overlap_ended});
   return keys;
 }
 
@@ -38,9 +41,9 @@ AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeySta
     decision.refusal = CloseReason::session_revoked;
   } else if (find_entry_after_issue(PolicyKind::session_end) != nullptr) {
     decision.refusal = CloseReason::session_ended;
-  } else if (key == nullptr || key->retirement_time <= now) {
+  } else if (key == nullptr || key->is_retired(now)) {
     decision.refusal = CloseReason::key_retired;
-  } else if (claims.expiry_time <= now) {
+  } else if (claims.expiry_time <= now || claims.issue_time < table.get_expiry_horizon()) {
     decision.refusal = CloseReason::token_expired;
   }
   return decision;

@@ -11,6 +11,9 @@ struct KeyState {
   ClusterKey key;
   std::optional<WallTime> rotation_time;  // Unset for a key from the key file.
   WallTime retirement_time = WallTime::max();
+  bool has_overlap_ended = false;
+
+  [[nodiscard]] bool is_retired(WallTime now) const { return has_overlap_ended || retirement_time <= now; }
 };
 
 /// Returns every key, with the one that signs new tokens first: the newest rotation, or else the file's first key.

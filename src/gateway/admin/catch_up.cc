@@ -15,18 +15,15 @@ constexpr std::size_t kConfirmedDiskCount = 2;
 bool CatchUpProgress::is_sufficient() const {
   if (is_archive_shared && archive_writer_ids && !archive_writer_ids->empty()) return true;
   const std::set<GatewayId> missing_ids = list_missing_peers();
-  // An archive that no missing peer has written to is wiped, or an SQLite file that is as old as this host's disk.
-  const auto is_writer = [this](GatewayId id) { return archive_writer_ids && archive_writer_ids->contains(id); };
-  if (std::ranges::any_of(missing_ids, is_writer)) return true;
+  if (!missing_ids.empty() && std::ranges::includes(covered_peer_ids, missing_ids)) return true;
   const std::size_t empty_count = std::ranges::count_if(is_peer_empty, [](const auto& peer) { return peer.second; });
   if (!previous_peer_ids) {
     // A peer with a saved table knows the fleet's previous members, so the decision is left to it.
     return archive_writer_ids && is_membership_known && empty_count == is_peer_empty.size() &&
            empty_count >= std::min((peer_ids.size() + 1) / 2, kMaxEmptyPeerQuorum);
   }
-  if (missing_ids.empty()) return archive_writer_ids || empty_count < kConfirmedDiskCount;
-  // In etcd, the missing peer may have been alone, and so have the only copy.
-  return is_membership_static && !is_peer_empty.empty() && missing_ids.size() + empty_count < kConfirmedDiskCount;
+  // Any disk that has answered may be a restored snapshot, so a single missing peer may have the only copy of a change.
+  return missing_ids.empty() && (archive_writer_ids || empty_count < kConfirmedDiskCount);
 }
 
 std::set<GatewayId> CatchUpProgress::list_missing_peers() const {

@@ -23,6 +23,8 @@ struct CatchUpProgress {
   std::map<GatewayId, bool> is_peer_empty;
   /// The gateways that have stored their table in the archive. Unset until the archive answers.
   std::optional<std::set<GatewayId>> archive_writer_ids;
+  /// The gateways that share this host's SQLite archive, if a HostChangeRecord shows that the table has their changes.
+  std::set<GatewayId> covered_peer_ids;
 
   /// Returns whether that includes a copy of every confirmed change. Every peer must have been tried.
   [[nodiscard]] bool is_sufficient() const;

@@ -3,6 +3,7 @@
 // Calls between gateways: one request and one reply per TLS connection. The pre-shared key is derived from a key of
 // the key file under a label of its own, so no session token opens this port, and a wiped gateway still can.
 
+#include <future>
 #include <variant>
 
 #include "core/ledger/ledger_entry.h"
@@ -22,30 +23,44 @@ struct PolicyPull {
   bool is_synchronized = false;
 };
 
-VUORA_ENUM(GatewayOperation, get_summary, get_details, get_session, start_drain);
+VUORA_ENUM(GatewayOperation, get_summary, get_details, get_session, start_drain, list_sessions);
 
 /// The peer replies with JSON, so that releases can add fields during a rolling upgrade.
 struct GatewayRequest {
   GatewayOperation operation = GatewayOperation::get_summary;
   SessionId session_id = 0;
+  std::optional<std::string> account;  // For list_sessions.
 };
 
-using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest>;
+/// The peer replies with the matching entries of its log and its archive.
+struct LedgerRequest {
+  std::optional<std::string> account;
+  std::optional<SessionId> session_id;
+  std::optional<GatewayId> gateway_id;
+  std::int64_t start_minute = 0;  // Since 1970, as is the next.
+  std::int64_t end_minute = 0;
+  bool needs_every_minute = false;
+};
+
+using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest>;
 
 struct PeerReply {
   std::string error;  // Empty on success.
   std::string json;
   std::optional<PolicyTable::Digests> digests;
   std::vector<PolicyEntry> entries;
-  std::vector<LedgerEntry> ledger_entries;  // For get_session.
+  std::vector<LedgerEntry> ledger_entries;  // For get_session and LedgerRequest.
   bool is_synchronized = false;             // For PolicyPull, as is the next.
   bool had_empty_disk = false;
 };
 
-/// Blocks for at most a second per step. Throws std::exception if the call fails or the peer reports an error.
+/// Blocks for at most a second per step, except for the reply to a LedgerRequest.
+/// Throws std::exception if the call fails or the peer reports an error.
 PeerReply call_peer(const std::string& peer_address, const PolicyStore& policy, const PeerRequest& request);
+/// The same, with a key of the key file.
+PeerReply call_peer(const std::string& peer_address, const ClusterKey& file_key, const PeerRequest& request);
 
-/// Answers calls one at a time, on a thread of its own.
+/// Answers calls one at a time, on a thread of its own. Each LedgerRequest gets another, so it delays no revocation.
 class PeerServer {
  public:
   using RequestHandler = std::function<PeerReply(const PeerRequest&)>;
@@ -54,9 +69,10 @@ class PeerServer {
   PeerServer(const std::string& bind_address, const PolicyStore& policy, RequestHandler handle_request);
 
  private:
-  void serve_connection(AcceptedConnection connection) const;
+  void serve_connection(AcceptedConnection connection);
 
   RequestHandler handle_request_;
+  std::vector<std::future<void>> ledger_queries_;
   TlsAcceptor acceptor_;
 };
 

@@ -115,9 +115,10 @@ class ArchivedTable {
     const std::int64_t digest_tag = derive_tag("digest", PolicyTable::compute_digest(entries));
     bool is_written = false;
     connection_.execute_statement(
-        R"(INSERT INTO policy_buckets AS existing VALUES (?, ?, ?, ?) ON CONFLICT (key_tag, bucket_index)
+        std::string(R"(INSERT INTO policy_buckets AS existing VALUES (?, ?, ?, ?) ON CONFLICT (key_tag, bucket_index)
            DO UPDATE SET digest_tag = excluded.digest_tag, entries = excluded.entries WHERE existing.digest_tag = ?
-           RETURNING bucket_index)",
+           RETURNING )")
+            .append(connection_.get_dialect().write_settings),
         SqlValues{key_tag_, index, digest_tag, std::move(bytes), digest_tags_[index]},
         [&](const SqlRow&) { is_written = true; });
     return is_written;
@@ -145,6 +146,22 @@ std::set<GatewayId> reconcile_policy_archive(const std::string& location, Policy
       writer_ids.merge(ArchivedTable(*connection, state.key.secret, policy).reconcile_table(local_id));
   }
   return writer_ids;
+}
+
+std::set<GatewayId> list_sqlite_archive_writers(const std::string& location) {
+  const auto connection = open_sql_connection(location, {});
+  std::set<GatewayId> ids;
+  const auto add_ids = [&](const std::string& table, const std::string& expression) {
+    bool has_table = false;
+    connection->execute_statement("SELECT 1 FROM sqlite_schema WHERE name = '" + table + "'", {},
+                                  [&](const SqlRow&) { has_table = true; });
+    if (!has_table) return;
+    connection->execute_statement("SELECT DISTINCT " + expression + " AS id FROM " + table + " WHERE id >= 0", {},
+                                  [&](const SqlRow& row) { ids.insert(static_cast<GatewayId>(row.get_integer(0))); });
+  };
+  add_ids("policy_buckets", "bucket_index - " + std::to_string(kFirstWriterRowIndex));
+  add_ids("ledger_watermarks", "uploader_id");
+  return ids;
 }
 
 }  // namespace vuora

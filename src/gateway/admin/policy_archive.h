@@ -10,4 +10,7 @@ namespace vuora {
 /// Throws ArchiveError. Several gateways and threads may call it at once.
 std::set<GatewayId> reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id);
 
+/// Returns the gateways that have stored a policy table or a part of their ledger in the SQLite archive.
+[[nodiscard]] std::set<GatewayId> list_sqlite_archive_writers(const std::string& location);
+
 }  // namespace vuora

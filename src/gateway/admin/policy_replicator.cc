@@ -50,6 +50,7 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
                 .is_archive_shared = is_postgres_uri(archive_location_)},
       reconciliation_time_(get_monotonic_time()),
       archive_backoff_(generate_random<std::uint64_t>()) {
+  if (!progress_.is_archive_shared) host_record_.emplace(archive_location_).register_gateway(fleet_.get_local_id());
   if (catch_up_table() && !policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
   if (!policy_.is_synchronized()) {
     spdlog::info("new sessions are refused until the policy table is current; no answer yet from gateways [{}]",
@@ -70,7 +71,7 @@ bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
     pending_entries_.push_back(entry);
   }
   task_->request_iteration();
-  policy_.save_table();
+  save_changes({&entry, 1});
   const auto push_entry = [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, PolicyPush{{entry}}); };
   const bool is_alone = fleet_.is_alone();
   const bool is_replicated = fleet_.call_any_peer(push_entry);
@@ -94,7 +95,7 @@ void PolicyReplicator::broadcast_entries() {
 PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
   merge_entries(push.entries);
   enforce_entries(push.entries);
-  policy_.save_table();
+  save_changes(push.entries);
   return {};
 }
 
@@ -174,9 +175,18 @@ void PolicyReplicator::save_table() {
     policy_.save_table();
     const WallTime change_time = fleet_.get_change_time();
     if (!is_synchronized || !fleet_.is_complete() || change_time == saved_change_time_) return;
+    if (host_record_) host_record_->record_table(fleet_.get_local_id(), policy_);
     policy_.save_peer_ids(fleet_.get_peer_ids());
     saved_change_time_ = change_time;
   });
+}
+
+void PolicyReplicator::save_changes(std::span<const PolicyEntry> entries) {
+  policy_.save_table();
+  // The change of a gateway that is catching up says nothing about the entries before it.
+  if (host_record_ && !entries.empty() && policy_.is_synchronized()) {
+    host_record_->record_change(fleet_.get_local_id(), entries.back());
+  }
 }
 
 Duration PolicyReplicator::run_archive_iteration() {
@@ -198,6 +208,10 @@ bool PolicyReplicator::reconcile_with_archive() {
     std::set<GatewayId> writer_ids = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
     const std::scoped_lock lock(progress_mutex_);
     progress_.archive_writer_ids = std::move(writer_ids);
+    if (host_record_ && !policy_.is_synchronized()) {
+      progress_.covered_peer_ids =
+          host_record_->is_table_current(policy_) ? host_record_->list_gateways() : std::set<GatewayId>{};
+    }
   });
 }
 

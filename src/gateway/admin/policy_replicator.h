@@ -2,6 +2,7 @@
 
 #include "gateway/admin/catch_up.h"
 #include "gateway/admin/fleet.h"
+#include "gateway/admin/host_change_record.h"
 #include "gateway/admin/peer_channel.h"
 #include "gateway/directory/fleet_backoff.h"
 #include "gateway/directory/operation_health.h"
@@ -44,6 +45,8 @@ class PolicyReplicator {
   /// Marks the table as synchronized if the answers so far suffice.
   void judge_progress();
   void save_table();
+  /// Writes the table with `entries` to the disk, and throws on failure.
+  void save_changes(std::span<const PolicyEntry> entries);
   Duration run_archive_iteration();
   /// Returns whether it succeeded.
   bool reconcile_with_archive();
@@ -55,7 +58,8 @@ class PolicyReplicator {
   const Fleet& fleet_;
   std::string archive_location_;
   PolicyEnforcer enforce_policy_;
-  std::mutex progress_mutex_;  // For the answers in `progress_`, which arrive on several threads.
+  std::optional<HostChangeRecord> host_record_;  // Unset with PostgreSQL.
+  std::mutex progress_mutex_;                    // For the answers in `progress_`, which arrive on several threads.
   CatchUpProgress progress_;
   std::mutex broadcast_mutex_;
   std::mutex pending_mutex_;

@@ -18,6 +18,8 @@ namespace {
 constexpr std::string_view kMarkerFileName = "synchronized";
 /// How long before this gateway's start a resumption token may have been issued. It covers the reboot of a host.
 constexpr Duration kMaxResumptionAge = 5min;
+/// Each step of the expiry horizon rewrites every bucket in the fleet.
+constexpr Duration kPolicyExpiryInterval = 1h;
 
 struct BucketFile {
   std::uint64_t digest = 0;  // Serves as the checksum.
@@ -41,10 +43,12 @@ std::set<GatewayId> read_peer_ids(const std::filesystem::path& path) {
 }  // namespace
 
 PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory)
-    : directory_(std::move(directory)), start_time_(get_wall_time()) {
+    : directory_(std::move(directory)),
+      start_time_(get_wall_time()),
+      monotonic_start_time_(get_monotonic_time()),
+      next_expiry_time_(monotonic_start_time_ + PolicyTable::kSessionRetention) {
   load_key_file(key_file);
   create_directories_durably(directory_);
-  expire_entries();
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
   if (!exists(directory_ / kMarkerFileName)) return;
   saved_peer_ids_ = previous_peer_ids_ = read_peer_ids(directory_ / kMarkerFileName);
@@ -63,6 +67,9 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   const bool is_synchronized = is_synchronized_;
   if (!is_synchronized && claims.admission_time < start_time_ - kMaxResumptionAge) {
     return {.refusal = CloseReason::gateway_not_ready};
+  }
+  for (WallTime seen = max_issue_time_; seen < claims.issue_time;) {
+    if (max_issue_time_.compare_exchange_weak(seen, claims.issue_time)) break;
   }
   const WallTime now = get_wall_time();
   const std::shared_lock lock(mutex_);
@@ -89,17 +96,31 @@ std::vector<KeyState> PolicyStore::get_key_states() const {
 bool PolicyStore::merge_entries(std::span<const PolicyEntry> entries) {
   bool has_changed = false;
   for (const PolicyEntry& entry : entries) {
+    // Only a gateway whose clock was days ahead sends such a horizon, which would refuse every current token.
+    if (entry.kind == PolicyKind::expiry_horizon && is_synchronized_ && entry.get_time() > get_wall_time()) continue;
     const std::scoped_lock lock(mutex_);  // Per entry, so that a large merge stalls no worker.
-    if (!table_.merge_entry(entry)) continue;
+    if (!table_.merge_entry(entry, get_monotonic_time())) continue;
     has_changed = true;
-    if (entry.kind == PolicyKind::key_rotation) key_states_ = derive_key_states(file_keys_, table_);
+    if (entry.kind == PolicyKind::key_rotation || entry.kind == PolicyKind::overlap_end) {
+      key_states_ = derive_key_states(file_keys_, table_);
+    }
   }
   return has_changed;
 }
 
 void PolicyStore::expire_entries() {
-  const std::scoped_lock lock(mutex_);
-  table_.expire_entries(get_wall_time());
+  const Timestamp now = get_monotonic_time();
+  // It ignores a forward step since the start, which would retire a key early and for good.
+  const WallTime wall_time = std::min(get_wall_time(), start_time_ + (now - monotonic_start_time_));
+  std::shared_lock lock(mutex_);
+  std::vector<PolicyEntry> entries = table_.propose_overlap_ends(start_time_, wall_time, now);
+  if (now >= next_expiry_time_) {
+    next_expiry_time_ = now + kPolicyExpiryInterval;
+    const WallTime hour = std::chrono::floor<std::chrono::hours>(get_wall_time());
+    if (const auto horizon = table_.propose_expiry_horizon(hour, now)) entries.push_back(*horizon);
+  }
+  lock.unlock();
+  merge_entries(entries);
 }
 
 void PolicyStore::save_table() {
@@ -126,6 +147,11 @@ PolicyTable::Digests PolicyStore::get_digests() const {
   return table_.get_digests();
 }
 
+WallTime PolicyStore::get_entry_time() const {
+  const std::shared_lock lock(mutex_);
+  return std::max(get_wall_time(), table_.get_expiry_horizon());
+}
+
 std::size_t PolicyStore::get_entry_count() const {
   const std::shared_lock lock(mutex_);
   return table_.get_entry_count();
@@ -135,6 +161,11 @@ std::optional<PolicyEntry> PolicyStore::find_entry(PolicyKind kind, std::uint64_
   const std::shared_lock lock(mutex_);
   const PolicyEntry* entry = table_.find_entry(kind, subject_id);
   return entry != nullptr ? std::optional(*entry) : std::nullopt;
+}
+
+bool PolicyStore::has_applied_entry(const PolicyEntry& entry) const {
+  const std::shared_lock lock(mutex_);
+  return table_.has_applied_entry(entry);
 }
 
 std::vector<PolicyEntry> PolicyStore::copy_bucket(std::size_t bucket_index) const {

@@ -33,6 +33,7 @@ class PolicyStore final : public AccessPolicy {
 
   /// Applies the entries at once, in memory. Returns whether the table changed.
   bool merge_entries(std::span<const PolicyEntry> entries);
+  /// Ends the overlaps of key rotations and deletes old session entries, once their time has elapsed.
   void expire_entries();
   /// Writes the changed buckets to disk. If it throws, the next call tries again.
   void save_table();
@@ -40,8 +41,14 @@ class PolicyStore final : public AccessPolicy {
   void save_peer_ids(const std::set<GatewayId>& peer_ids);
 
   [[nodiscard]] PolicyTable::Digests get_digests() const;
+  /// Returns the wall time, or the expiry horizon if the clock is behind that. New entries and tokens get this time.
+  [[nodiscard]] WallTime get_entry_time() const;
+  /// Returns the latest issue time of the tokens that check_claims has seen.
+  [[nodiscard]] WallTime get_max_issue_time() const { return max_issue_time_; }
   [[nodiscard]] std::size_t get_entry_count() const;
   [[nodiscard]] std::optional<PolicyEntry> find_entry(PolicyKind kind, std::uint64_t subject_id) const;
+  /// Returns whether the table has `entry`, or has replaced or expired it.
+  [[nodiscard]] bool has_applied_entry(const PolicyEntry& entry) const;
   [[nodiscard]] std::vector<PolicyEntry> copy_bucket(std::size_t bucket_index) const;
 
  private:
@@ -50,6 +57,9 @@ class PolicyStore final : public AccessPolicy {
 
   std::filesystem::path directory_;
   WallTime start_time_;
+  Timestamp monotonic_start_time_;
+  Timestamp next_expiry_time_;
+  mutable std::atomic<WallTime> max_issue_time_;
   mutable std::shared_mutex mutex_;  // Never held during I/O.
   PolicyTable table_;
   std::vector<ClusterKey> file_keys_;

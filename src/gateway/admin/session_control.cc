@@ -81,7 +81,7 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   if (decision.refusal) {
     throw HttpError(kHttpForbidden, fmt::format("token is refused: {}", get_enum_name(*decision.refusal)));
   }
-  const WallTime now = get_wall_time();
+  const WallTime now = policy_.get_entry_time();
   TokenClaims claims = token->claims;
   claims.weight = decision.weight;
   claims.admission_time.reset();
@@ -94,7 +94,10 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
 
 Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request) {
   PolicyEntry entry{.kind = kind, .subject_id = parse_parameter("the session id", request.path_parameter)};
-  entry.time_ns = get_time_after_entries(entry.subject_id).time_since_epoch().count();
+  WallTime time = get_time_after_entries(entry.subject_id);
+  // A revocation must outlast a token that was issued while a clock was ahead.
+  if (kind == PolicyKind::session_revocation) time = std::max(time, policy_.get_max_issue_time());
+  entry.time_ns = time.time_since_epoch().count();
   Json result{{"session_id", entry.subject_id}, {"change", get_enum_name(kind)}};
   if (kind == PolicyKind::session_weight) {
     const RequestFields fields(request, {"weight"});
@@ -131,19 +134,21 @@ Json SessionControl::rotate_key(const HttpRequest& request) {
 Json SessionControl::list_keys() const {
   const WallTime now = get_wall_time();
   Json keys = Json::array();
-  for (const auto& [key, rotation_time, retirement_time] : policy_.get_key_states()) {
-    const char* validity = retirement_time > now ? "accepted" : "retired";
-    keys.push_back({{"key_id", key.key_id},
-                    {"source", rotation_time ? "rotation" : "key_file"},
+  for (const KeyState& state : policy_.get_key_states()) {
+    const char* validity = state.is_retired(now) ? "retired" : "accepted";
+    keys.push_back({{"key_id", state.key.key_id},
+                    {"source", state.rotation_time ? "rotation" : "key_file"},
                     {"state", keys.empty() ? "signing" : validity},
                     {"retirement_time", nullptr}});
-    if (retirement_time != WallTime::max()) keys.back()["retirement_time"] = format_wall_time(retirement_time);
+    if (state.retirement_time != WallTime::max()) {
+      keys.back()["retirement_time"] = format_wall_time(state.retirement_time);
+    }
   }
   return keys;
 }
 
 WallTime SessionControl::get_time_after_entries(SessionId session_id) const {
-  WallTime time = get_wall_time();
+  WallTime time = policy_.get_entry_time();
   for (const PolicyKind kind : {PolicyKind::session_weight, PolicyKind::session_end}) {
     if (const auto entry = policy_.find_entry(kind, session_id)) time = std::max(time, entry->get_time() + 1ns);
   }

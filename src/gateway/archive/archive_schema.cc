@@ -97,7 +97,7 @@ bool has_archive_schema(SqlConnection& connection) {
 void create_archive_schema(SqlConnection& connection) {
   const SqlDialect& dialect = connection.get_dialect();
   const auto execute_sql = [&](std::string_view sql) { connection.execute_statement(std::string(sql), {}, {}); };
-  execute_sql(dialect.begin_write);
+  connection.begin_write_transaction();
   execute_sql(dialect.lock_schema);
   if (!has_archive_schema(connection)) {
     for (const char* table : kTables) execute_sql(fmt::format("CREATE TABLE {} {}", table, dialect.table_options));

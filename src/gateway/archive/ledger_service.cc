@@ -4,6 +4,7 @@
 
 #include "core/ledger/ledger.h"
 #include "gateway/archive/file_storage.h"
+#include "gateway/archive/ledger_clock.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/shared_memory.h"
 #include "gateway/archive/sql_archive.h"
@@ -22,13 +23,11 @@ constexpr Duration kExpiryInterval = 10min;
 constexpr Duration kExpiryBatchInterval = 1s;
 constexpr Duration kHealthLogInterval = 5s;
 
-LedgerTime read_clocks() { return {get_monotonic_time(), get_wall_time()}; }
-
 /// Starts a thread that calls `run_step`, and then again at the time that it returned.
-std::unique_ptr<PeriodicTask> start_periodic_thread(const std::string& name,
+std::unique_ptr<PeriodicTask> start_periodic_thread(const std::string& name, const LedgerClock& clock,
                                                     std::function<Timestamp(LedgerTime)> run_step) {
-  return std::make_unique<PeriodicTask>("ledger-" + name, [run_step = std::move(run_step)] {
-    const Timestamp next_time = run_step(read_clocks());
+  return std::make_unique<PeriodicTask>("ledger-" + name, [&clock, run_step = std::move(run_step)] {
+    const Timestamp next_time = run_step(clock.read_time());
     return next_time - get_monotonic_time();
   });
 }
@@ -56,10 +55,11 @@ struct LedgerService::Components {
       : config(std::move(service_config)),
         memory(SharedMemory::open_for_writing(get_ledger_directory(config.data_directory),
                                               compute_slot_region_size(config.slot_count))),
+        clock(config.data_directory / "retention_clock.v1"),
         storage(get_ledger_directory(config.data_directory)),
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>()}, memory.get_region(), storage,
-            [this] { return connect_archive(); }, read_clocks()) {}
+            [this] { return connect_archive(); }, clock.read_time()) {}
 
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
     const auto is_cancelled = [this] { return get_monotonic_time() >= stop_deadline.load(); };
@@ -69,7 +69,8 @@ struct LedgerService::Components {
 
   [[nodiscard]] Timestamp delete_expired_connections(Duration retention, LedgerTime now) const {
     try {
-      if (connect_archive()->delete_connections(config.gateway_id, floor_to_minute(now.wall - retention))) {
+      if (connect_archive()->delete_connections(config.gateway_id,
+                                                floor_to_minute(now.get_retention_time() - retention))) {
         return now.monotonic + kExpiryBatchInterval;
       }
     } catch (const ArchiveError& error) {
@@ -91,6 +92,7 @@ struct LedgerService::Components {
 
   LedgerServiceConfig config;
   SharedMemory memory;
+  LedgerClock clock;
   FileStorage storage;
   std::atomic<Timestamp> stop_deadline = kNever;
   Ledger ledger;
@@ -98,6 +100,7 @@ struct LedgerService::Components {
   std::map<LedgerTask, std::unique_ptr<PeriodicTask>> task_threads;
   std::unique_ptr<PeriodicTask> health_thread;
   std::unique_ptr<PeriodicTask> expiry_thread;
+  std::unique_ptr<PeriodicTask> clock_thread;
 };
 
 LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(std::make_unique<Components>(config)) {
@@ -105,16 +108,20 @@ LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(st
   Components& components = *components_;
   for (const LedgerTask task : kEnumValues<LedgerTask>) {
     components.task_threads[task] =
-        start_periodic_thread(std::string(get_enum_name(task)),
+        start_periodic_thread(std::string(get_enum_name(task)), components.clock,
                               [&components, task](LedgerTime now) { return components.ledger.run_task(task, now); });
   }
-  components.health_thread = start_periodic_thread("health", [&components](LedgerTime now) {
+  components.health_thread = start_periodic_thread("health", components.clock, [&components](LedgerTime now) {
     components.log_health_changes(now.monotonic);
     return now.monotonic + kHealthLogInterval;
   });
+  components.clock_thread = start_periodic_thread("clock", components.clock, [&components](LedgerTime now) {
+    components.clock.save_time();
+    return now.monotonic + kExpiryInterval;
+  });
   if (!config.archive_retention) return;
-  components.expiry_thread =
-      start_periodic_thread("expiry", [&components, retention = *config.archive_retention](LedgerTime now) {
+  components.expiry_thread = start_periodic_thread(
+      "expiry", components.clock, [&components, retention = *config.archive_retention](LedgerTime now) {
         return components.delete_expired_connections(retention, now);
       });
 }
@@ -124,7 +131,7 @@ LedgerService::~LedgerService() {
   components_->health_thread = {};
   for (const LedgerTask task : kEnumValues<LedgerTask>) {
     components_->task_threads[task] = {};
-    components_->ledger.flush_task(task, read_clocks());
+    components_->ledger.flush_task(task, components_->clock.read_time());
   }
   components_->log_health_changes(get_monotonic_time());
   // Otherwise the slots hold the only copy of some records, which the next start recovers.
@@ -170,7 +177,7 @@ void release_shared_memory(const std::filesystem::path& data_directory) {
   if (const auto memory = SharedMemory::open_for_reading(directory); !memory || memory->has_running_writer()) return;
   const SharedMemory memory = SharedMemory::open_for_writing(directory, compute_slot_region_size(0));
   FileStorage storage(directory);
-  const LedgerTime now = read_clocks();
+  const LedgerTime now{get_monotonic_time(), get_wall_time()};
   Ledger ledger({.seed = generate_random<std::uint64_t>()}, memory.get_region(), storage, {}, now);
   ledger.flush_task(LedgerTask::write_log, now);
   const LedgerHealth health = ledger.get_health(now.monotonic);

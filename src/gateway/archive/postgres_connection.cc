@@ -93,6 +93,11 @@ class PostgresConnection final : public SqlConnection {
     static constexpr SqlDialect kDialect{
         // At a stricter default level, one of two gateways that update the same row would fail.
         .begin_write = "BEGIN ISOLATION LEVEL READ COMMITTED",
+        // A gateway that dies silently within a transaction would otherwise keep the row locks that its successor
+        // needs. With synchronous_commit off, a server crash loses commits that it has confirmed.
+        .write_settings = R"(set_config('idle_in_transaction_session_timeout', '15s', true),
+            CASE current_setting('synchronous_commit')
+              WHEN 'off' THEN set_config('synchronous_commit', 'local', true) END)",
         .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('ledger_schema'))",
         .find_schema =
             "SELECT 1 FROM pg_tables WHERE tablename = 'ledger_schema' AND schemaname = ANY (current_schemas(false))",
@@ -183,15 +188,7 @@ void validate_postgres_uri(const std::string& uri) {
 }
 
 std::unique_ptr<SqlConnection> open_postgres_connection(const std::string& uri, const SqlOptions& options) {
-  auto connection = std::make_unique<PostgresConnection>(uri, options);
-  if (!options.is_writer) return connection;
-  // A gateway that dies silently within a transaction would otherwise keep the row locks that its successor needs.
-  connection->execute_statement("SET idle_in_transaction_session_timeout = '15s'", {}, {});
-  // With `off`, a server crash loses commits that it has confirmed.
-  connection->execute_statement(
-      "SELECT set_config('synchronous_commit', 'local', false) WHERE current_setting('synchronous_commit') = 'off'", {},
-      {});
-  return connection;
+  return std::make_unique<PostgresConnection>(uri, options);
 }
 
 }  // namespace vuora

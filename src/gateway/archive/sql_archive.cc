@@ -83,7 +83,7 @@ void SqlArchive::write_batch(GatewayId uploader_id, const std::vector<LedgerEntr
   // PostgreSQL refuses two updates of a row in one statement. Key order also keeps gateways from deadlocking.
   LedgerContents contents;
   for (const LedgerEntry& entry : entries) contents[entry.get_key()].add_entry(entry);
-  execute_sql(connection_->get_dialect().begin_write);
+  connection_->begin_write_transaction();
   write_connections(contents);
   write_minutes(uploader_id, contents);
   for (const auto& [id, watermark] : watermarks) {
@@ -227,7 +227,7 @@ bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end) {
               encode_row(end, kMaxRowsPerStatement),
               [&](const SqlRow& row) { keys.emplace_back(row.get_integer(0), row.get_integer(1)); });
   std::ranges::sort(keys);
-  execute_sql(connection_->get_dialect().begin_write);
+  connection_->begin_write_transaction();
   for (const auto& [session_id, connection_id] : keys) {
     for (const char* table : {"ledger_connections", "ledger_minutes"}) {
       execute_sql(fmt::format("DELETE FROM {} WHERE session_id = ? AND connection_id = ?", table),

@@ -26,6 +26,9 @@ using SqlRowVisitor = std::function<void(const SqlRow&)>;
 /// The SQL that differs between the databases.
 struct SqlDialect {
   std::string_view begin_write;
+  /// Expressions that configure the transaction that evaluates them. Every write needs them, because a pooler such as
+  /// PgBouncer runs each transaction on any of its connections.
+  std::string_view write_settings;
   std::string_view lock_schema;        // Serializes schema creation within a write transaction.
   std::string_view find_schema;        // Returns a row if the table ledger_schema exists.
   std::string_view match_connections;  // A condition on ledger_connections that is equivalent to the one in `{}`.
@@ -43,6 +46,11 @@ class SqlConnection {
   /// Throws ArchiveError, after which the connection must be closed.
   virtual void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,
                                  const SqlRowVisitor& visit_row) = 0;
+
+  void begin_write_transaction() {
+    execute_statement(std::string(get_dialect().begin_write), {}, {});
+    execute_statement(std::string("SELECT ").append(get_dialect().write_settings), {}, {});
+  }
 };
 
 struct SqlOptions {

@@ -50,6 +50,7 @@ class SqliteConnection final : public SqlConnection {
   [[nodiscard]] const SqlDialect& get_dialect() const override {
     static constexpr SqlDialect kDialect{
         .begin_write = "BEGIN IMMEDIATE",
+        .write_settings = "1",
         .lock_schema = "SELECT 1",
         .find_schema = "SELECT 1 FROM sqlite_schema WHERE name = 'ledger_schema'",
         // Reads the rows in key order. In an index's order, a month takes five times as long.

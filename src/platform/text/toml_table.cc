@@ -21,6 +21,39 @@ std::string describe_value(toml::node_view<const toml::node> node) {
   return description.str();
 }
 
+/// toml++ limits the nesting of values, but recurses without a limit on the parts of a dotted key.
+constexpr std::size_t kMaxKeyPartCount = 16;
+
+/// Returns the index of the last character of the string whose first quote is at `index`.
+std::size_t find_string_end(std::string_view text, std::size_t index) {
+  const char quote = text[index];
+  const std::string delimiter(text.substr(index).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  for (index += delimiter.size(); index < text.size(); ++index) {
+    if (text.substr(index).starts_with(delimiter)) {
+      return delimiter.size() == 1 ? index : std::min(text.find_first_not_of(quote, index), text.size()) - 1;
+    }
+    if (quote == '"' && text[index] == '\\') ++index;
+  }
+  return text.size();
+}
+
+void reject_long_dotted_keys(const std::filesystem::path& path, std::string_view text) {
+  std::size_t part_count = 1;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"' || character == '\'') {
+      index = find_string_end(text, index);
+    } else if (character == '#') {
+      index = std::min(text.find('\n', index), text.size()) - 1;
+    } else if (character == '=' || character == ',' || character == '\n') {
+      part_count = 1;
+    } else if (character == '.' && ++part_count > kMaxKeyPartCount) {
+      throw InputError(fmt::format("{}:{}: a key must have at most {} dotted parts", path.string(),
+                                   1 + std::ranges::count(text.substr(0, index), '\n'), kMaxKeyPartCount));
+    }
+  }
+}
+
 }  // namespace
 
 struct TomlTable::Source {
@@ -36,8 +69,10 @@ struct TomlTable::Source {
 };
 
 TomlTable TomlTable::parse_file(const std::filesystem::path& path) {
+  const std::string text = read_text_file(path);
+  reject_long_dotted_keys(path, text);
   try {
-    const auto root = std::make_shared<toml::table>(toml::parse(read_text_file(path)));
+    const auto root = std::make_shared<toml::table>(toml::parse(text));
     return TomlTable(std::make_shared<Source>(Source{path, "", root}));
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));

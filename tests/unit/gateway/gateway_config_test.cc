@@ -89,17 +89,6 @@ TEST_F(GatewayConfigTest, RefusesAFleetThatCouldNotConnect) {
               HasSubstr("peer_bind must not be a loopback address"));
 }
 
-TEST_F(GatewayConfigTest, SqliteArchiveOfOneHostDoesNotAnswerForItsFleet) {
-  const std::string fleet = "archive = 'a.sqlite'\netcd_endpoints = ['http://192.0.2.1:2']\n";
-  EXPECT_NO_THROW(validate_archive_coverage(load_text(fleet), std::nullopt));
-  GatewayConfig config = load_text(fleet + "peer_bind = '192.0.2.1:1'");
-  EXPECT_THROW(validate_archive_coverage(config, std::nullopt), InputError);
-  EXPECT_THROW(validate_archive_coverage(config, 1), InputError);
-  EXPECT_NO_THROW(validate_archive_coverage(config, 0));
-  config.archive = "postgresql://host/name";
-  EXPECT_NO_THROW(validate_archive_coverage(config, std::nullopt));
-}
-
 TEST_F(GatewayConfigTest, SampleFileAndManualCoverEverySetting) {
   std::string sample = read_text_file("packaging/gateway.toml");
   boost::replace_all(sample, "\n# ", "\n## ");

@@ -14,12 +14,16 @@ CatchUpProgress create_progress(bool has_saved_table) {
   return progress;
 }
 
-TEST(CatchUpTest, OldDiskWithoutPeersNeedsAnArchiveThatTheyWriteTo) {
+TEST(CatchUpTest, OldDiskWithoutPeersNeedsProofThatItHasTheirChanges) {
   CatchUpProgress progress = create_progress(true);
   EXPECT_FALSE(progress.is_sufficient());
   progress.archive_writer_ids = GatewayIds{0};
   EXPECT_FALSE(progress.is_sufficient());
-  progress.archive_writer_ids = GatewayIds{0, 3};
+  progress.archive_writer_ids = GatewayIds{0, 1, 2, 3, 4};
+  EXPECT_FALSE(progress.is_sufficient());
+  progress.covered_peer_ids = {0, 3};
+  EXPECT_FALSE(progress.is_sufficient());
+  progress.covered_peer_ids = {0, 1, 2, 3, 4};
   EXPECT_TRUE(progress.is_sufficient());
 }
 
@@ -50,12 +54,12 @@ TEST(CatchUpTest, AwaitsPreviousPeersWhoseLeasesHaveExpired) {
   EXPECT_TRUE(progress.is_sufficient());
 }
 
-TEST(CatchUpTest, StaticFleetRestartsWithOneHostMissingOrWithAShorterList) {
+TEST(CatchUpTest, StaticFleetAwaitsAMissingHostUntilItLeavesTheList) {
   CatchUpProgress progress = create_progress(true);
   progress.is_peer_empty = {{1, false}, {2, false}, {3, false}};
   EXPECT_FALSE(progress.is_sufficient());
   progress.is_membership_static = true;
-  EXPECT_TRUE(progress.is_sufficient());
+  EXPECT_FALSE(progress.is_sufficient());
   progress.is_peer_empty.erase(3);
   EXPECT_FALSE(progress.is_sufficient());
   progress.peer_ids = {1, 2};

@@ -39,21 +39,29 @@ TEST(PolicyTableTest, ConvergesInAnyMergeOrder) {
   }
 }
 
-TEST(PolicyTableTest, ExpiresSessionEntriesAndKeepsKeys) {
+constexpr Timestamp kRetentionEnd{PolicyTable::kSessionRetention};
+
+TEST(PolicyTableTest, ExpiresSessionEntriesOnlyByBothClocksAndKeepsKeys) {
   const PolicyEntry revocation = create_entry(PolicyKind::session_revocation, kSessionId, kStartTime);
   PolicyTable table;
   table.merge_entry(create_entry(PolicyKind::key_rotation, 2, kStartTime));
-  const PolicyTable::Digests key_digests = table.get_digests();
   table.merge_entry(revocation);
+  EXPECT_FALSE(table.propose_expiry_horizon(kStartTime + PolicyTable::kSessionRetention, kRetentionEnd + 1'000h));
+  EXPECT_FALSE(table.propose_expiry_horizon(kStartTime + 1'000h, kRetentionEnd - 1s));
 
-  table.expire_entries(kStartTime + PolicyTable::kSessionRetention);
-  EXPECT_EQ(table.get_entry_count(), 2U);
-  table.expire_entries(kStartTime + PolicyTable::kSessionRetention + 1h);
-  EXPECT_EQ(table.get_digests(), key_digests);
+  table.merge_entry(table.propose_expiry_horizon(kStartTime + 73h, kRetentionEnd).value());
+  EXPECT_EQ(table.get_digests()[PolicyTable::get_bucket_index(revocation.kind, kSessionId)], 0U);
   EXPECT_FALSE(table.merge_entry(revocation));
+  EXPECT_EQ(table.find_entry(revocation.kind, kSessionId), nullptr);
+  EXPECT_NE(table.find_entry(PolicyKind::key_rotation, 2), nullptr);
+}
 
-  table.expire_entries(kStartTime);  // The wall clock was wrong, and steps back.
-  EXPECT_TRUE(table.merge_entry(revocation));
+TEST(PolicyTableTest, KeepsANewEntryFromAClockThatIsBehind) {
+  PolicyTable table;
+  table.merge_entry(create_entry(PolicyKind::session_end, 1, kStartTime));
+  table.merge_entry(create_entry(PolicyKind::session_revocation, kSessionId, kStartTime - 24h), kRetentionEnd);
+  EXPECT_FALSE(table.propose_expiry_horizon(kStartTime + 100h, kRetentionEnd + 71h));
+  EXPECT_TRUE(table.propose_expiry_horizon(kStartTime + 100h, kRetentionEnd + 72h));
 }
 
 class AccessRulesTest : public testing::Test {
@@ -114,6 +122,24 @@ TEST_F(AccessRulesTest, RetiresAKeyAtTheEarliestTimeThatALaterRotationSets) {
     EXPECT_EQ(decide_at(30s, 0s, key_id).refusal, CloseReason::key_retired);
   }
   EXPECT_EQ(decide_at(11h, 0s, 25).refusal, std::nullopt);
+}
+
+TEST_F(AccessRulesTest, RefusesTheTokenOfADeletedRevocationAfterABackwardStep) {
+  table.merge_entry(create_entry(PolicyKind::session_revocation, kSessionId, kStartTime));
+  table.merge_entry(table.propose_expiry_horizon(kStartTime + 73h, kRetentionEnd).value());
+  EXPECT_EQ(decide_at(1h).refusal, CloseReason::token_expired);
+  EXPECT_EQ(decide_at(1h, 1s).refusal, std::nullopt);
+}
+
+TEST_F(AccessRulesTest, EndsAnOverlapForGoodByEitherClock) {
+  rotate_key(20, 96h, 100);
+  EXPECT_THAT(table.propose_overlap_ends(kStartTime, kStartTime + 99s, Timestamp{99s}), testing::IsEmpty());
+  EXPECT_THAT(table.propose_overlap_ends(kStartTime + 200h, kStartTime + 201h, {}), testing::IsEmpty());
+  const std::vector<PolicyEntry> entries = table.propose_overlap_ends(kStartTime, kStartTime + 100s, Timestamp{100s});
+  EXPECT_EQ(entries, table.propose_overlap_ends(kStartTime, kStartTime + 97h, {}));
+  table.merge_entry(entries.at(0));
+  EXPECT_EQ(decide_at(0s).refusal, CloseReason::key_retired);
+  EXPECT_EQ(decide_at(0s, 0s, 20).refusal, std::nullopt);
 }
 
 TEST_F(AccessRulesTest, SaturatesTheRetirementTime) {

@@ -190,7 +190,7 @@ TEST(PostgresConnectionTest, WriterDoesNotDependOnTheServersDefaults) {
   set_default("default_transaction_isolation = serializable");
   const auto connect_writer = [&] { return open_sql_connection(postgres.get_uri(), {.is_writer = true}); };
   const auto writer = connect_writer();
-  writer->execute_statement(std::string(writer->get_dialect().begin_write), {}, {});
+  writer->begin_write_transaction();
   std::string settings;
   writer->execute_statement(
       "SELECT (current_setting('synchronous_commit') || ', ' || current_setting('transaction_isolation'))::BYTEA", {},
