@@ -27,6 +27,7 @@ class ExternalService {
 struct ServiceDirectories {
   std::filesystem::path data_directory;  // Absolute. The service creates a subdirectory.
   std::filesystem::path log_directory;
+  bool is_durable = false;  // The initial data must survive a power loss, which makes the first start slower.
 };
 
 /// Three etcd members, not yet started. `ports` must outlive them.

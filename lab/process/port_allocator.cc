@@ -1,9 +1,11 @@
 #include "lab/process/port_allocator.h"
 
+#include <algorithm>
 #include <sstream>
 
 #include "platform/io/address.h"
 #include "platform/io/file.h"
+#include "platform/io/random.h"
 #include "platform/io/tcp_socket.h"
 #include "platform/io/udp_socket.h"
 
@@ -28,7 +30,15 @@ SocketAddress get_loopback_address(IpVersion ip_version, std::uint16_t port) {
 
 }  // namespace
 
+PortAllocator::PortAllocator(std::vector<std::uint16_t> saved_ports)
+    : ports_(std::move(saved_ports)), next_port_(20'480 + (kBlockSize * (generate_random<std::uint8_t>() % 128))) {}
+
 SocketAddress PortAllocator::allocate_address(IpVersion ip_version) {
+  if (returned_count_ == ports_.size()) ports_.push_back(find_free_port(ip_version));
+  return get_loopback_address(ip_version, ports_[returned_count_++]);
+}
+
+std::uint16_t PortAllocator::find_free_port(IpVersion ip_version) {
   while (next_port_ < kEndPort) {
     const std::uint16_t port = next_port_++;
     const bool is_block_start = port % kBlockSize == 0;
@@ -36,6 +46,7 @@ SocketAddress PortAllocator::allocate_address(IpVersion ip_version) {
       next_port_ = port + kBlockSize;
       continue;
     }
+    if (std::ranges::count(ports_, port) > 0) continue;
     const SocketAddress address = get_loopback_address(is_block_start ? IpVersion::v4 : ip_version, port);
     try {
       FileDescriptor listener = open_tcp_listener(address);
@@ -44,7 +55,7 @@ SocketAddress PortAllocator::allocate_address(IpVersion ip_version) {
         continue;
       }
       const FileDescriptor udp_socket = open_udp_socket(address, {});
-      return address;
+      return port;
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::address_in_use) throw;
       if (is_block_start) next_port_ = port + kBlockSize;

@@ -35,11 +35,14 @@ class PostgresServer final : public ExternalService {
       : directory_(directories.data_directory / "postgres"),
         password_file_(directories.data_directory / "pgpass"),
         log_path_(directories.log_directory / "postgres.log"),
-        port_(ports.allocate_address().port) {
+        port_(ports.allocate_address().port),
+        is_durable_(directories.is_durable) {
     fs::create_directories(directory_);
-    const std::string password = format_hex(generate_random<std::array<std::uint8_t, 16>>());
-    write_file_atomically(directory_ / "password", password);
-    write_file_atomically(password_file_, "*:*:*:vuora:" + password + "\n");
+    if (!fs::exists(directory_ / "data")) {
+      const std::string password = format_hex(generate_random<std::array<std::uint8_t, 16>>());
+      write_file_atomically(directory_ / "password", password);
+      write_file_atomically(password_file_, "*:*:*:vuora:" + password + "\n");
+    }
     directory_descriptor_ = open_file(directory_, O_PATH | O_DIRECTORY, directory_.native());
     if (::geteuid() != 0) return;
     user_ = kNobody;
@@ -58,9 +61,11 @@ class PostgresServer final : public ExternalService {
     // parents.
     const std::string directory = fmt::format("/proc/self/fd/{}", directory_descriptor_.get());
     if (!fs::exists(directory_ / "data")) {
-      ChildProcess initdb(create_options({find_program("initdb"), "--pgdata=" + directory + "/data", "--username=vuora",
-                                          "--pwfile=" + directory + "/password", "--auth=scram-sha-256",
-                                          "--encoding=UTF8", "--no-locale", "--no-sync"}));
+      ProcessOptions options = create_options({find_program("initdb"), "--pgdata=" + directory + "/data",
+                                               "--username=vuora", "--pwfile=" + directory + "/password",
+                                               "--auth=scram-sha-256", "--encoding=UTF8", "--no-locale"});
+      if (!is_durable_) options.arguments.emplace_back("--no-sync");
+      ChildProcess initdb(std::move(options));
       initdb.wait_until_ready([&] { return initdb.poll_exit().has_value(); });
       if (initdb.poll_exit().value().wait_status != 0) throw std::runtime_error(initdb.describe_failure());
     }
@@ -88,6 +93,7 @@ class PostgresServer final : public ExternalService {
   fs::path password_file_;
   fs::path log_path_;
   std::uint16_t port_;
+  bool is_durable_;
   FileDescriptor directory_descriptor_;
   std::optional<UserIds> user_;
   std::optional<ChildProcess> server_;

@@ -83,6 +83,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           action: Read `journalctl -u vuora-gateway` there, and check tolerated_gateway_failures in `vuora status`.
+      - alert: VuoraGatewayDegraded
+        expr: max_over_time(vuora_availability{state="degraded"}[5m]) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} stalls or loses traffic, so its sessions move away and it takes no new ones."
+          action: Check the host's CPU steal, interface errors and switch port. Run `vuora drain` until it is repaired.
+      - alert: VuoraUplinkReduced
+        expr: vuora_uplink_effective_bytes_per_second < 0.9 * vuora_uplink_capacity_bytes_per_second
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} can send less than its uplink_mbps."
+          action: >-
+            In `vuora status --gateway ID`, the sessions' bottleneck is gateway_uplink or gateway_cpu. Repair the
+            uplink, add cores, or correct uplink_mbps.
       - alert: VuoraStandbyMissing
         expr: vuora_sessions_without_standby > 0 and vuora_fleet_members > 1
         for: 5m

@@ -31,6 +31,7 @@ CommandAction define_lab_options(CLI::App& command) {
 const CommandRegistration kLabCommands[] = {
     {"check", "Check the promises from a run's records", define_lab_options},
     {"client", "Run scripted clients of a scenario", define_lab_options},
+    {"cluster", "Run a local fleet that keeps its data", define_lab_options},
     {"desktop", "Run scripted desktops of a scenario", define_lab_options},
     {"export", "Print one table of a run as CSV", define_lab_options},
     {"relay", "Run the modelled network of a scenario", define_lab_options},

@@ -6,6 +6,7 @@ namespace {
 struct SessionControlOptions : AdminOptions {
   SessionId session_id = 0;
   std::optional<std::uint32_t> weight;
+  std::optional<std::string> account;
 };
 
 CommandAction define_session_options(CLI::App& command) {
@@ -21,15 +22,19 @@ CommandAction define_session_options(CLI::App& command) {
   add_integer_option<std::uint32_t>(*weight_action, "WEIGHT", options->weight, "From 1 to 100")->required();
   add_action("end", "Close the session and refuse its tokens; new tokens may reuse the id");
   add_action("revoke", "Close the session and refuse every token with its id");
-  return [options, &command] {
+  CLI::App* list_action = command.add_subcommand("list", "List the active sessions of the fleet");
+  list_action->add_option("--account", options->account, "Only this account");
+  options->add_options(*list_action);
+  return [options, list_action, &command] {
     const std::string action = command.get_subcommands().front()->get_name();
     return options->run_operation([&](AdminClient& client) {
+      if (list_action->parsed()) return print_sessions(client, options->account, options->format);
       request_session_change(client, options->session_id, action, options->weight, options->format);
     });
   };
 }
 
-const CommandRegistration kSessionCommand("session", "Change a session's weight, or end or revoke it",
+const CommandRegistration kSessionCommand("session", "List sessions, or change the weight of one, end it or revoke it",
                                           define_session_options);
 
 }  // namespace

@@ -51,6 +51,7 @@ std::vector<Setting> declare_settings(GatewayConfig& config) {
       {"desktop_advertise", bind_string(config.desktop.advertised_address), "Address that desktops connect to"},
       {"client_bind", bind_string(config.client.bind_address), "TCP and UDP address for clients"},
       {"client_advertise", bind_string(config.client.advertised_address), "Address that clients connect to"},
+      {"dscp", bind_number(config.dscp, 0, 63), "DSCP of the traffic to clients, such as 34 for AF41"},
       {"peer_bind", bind_string(config.peer.bind_address), "TCP address for other gateways"},
       {"peer_advertise", bind_string(config.peer.advertised_address), "Address that other gateways connect to"},
 

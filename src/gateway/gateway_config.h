@@ -35,6 +35,7 @@ struct GatewayConfig {
   ListenerConfig peer{"127.0.0.1:7402"};
   HttpServerConfig admin{"127.0.0.1:7403"};
   std::string metrics_bind_address;
+  int dscp = 0;
 
   std::vector<FleetMember> gateways;
   EtcdConfig etcd;

@@ -28,12 +28,15 @@ LedgerServiceConfig create_ledger_config(const GatewayConfig& config) {
   return ledger;
 }
 
-DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const TracerFactory& create_tracer) {
+DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const TracerFactory& create_tracer,
+                                         SessionEventSink& event_sink) {
   GatewayCoreConfig core = config.core;
+  core.event_sink = &event_sink;
   if (core.shard_count == 0) core.shard_count = choose_shard_count(core.scheduler.uplink_rate, core.max_sessions);
   return {.core = core,
           .desktop_bind_address = resolve_address(config.desktop.bind_address),
           .client_bind_address = resolve_address(config.client.bind_address),
+          .dscp = config.dscp,
           .create_tracer = create_tracer};
 }
 
@@ -51,6 +54,7 @@ HttpServerConfig prepare_admin_config(const GatewayConfig& config) {
 
 GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer)
     : core_config_(config.core),
+      audit_log_(config.core.gateway_id),
       policy_(config.key_file, config.data_directory / "policy"),
       ledger_(create_ledger_config(config)),
       fleet_(config.get_local_member()),
@@ -66,7 +70,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
   // A restarted or wiped gateway learns the revocations before it accepts a session.
   replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive,
                       [this](std::optional<SessionId> session_id) { data_plane_->check_access(session_id); });
-  data_plane_.emplace(create_data_plane_config(config, create_tracer), policy_, ledger_.get_sink());
+  data_plane_.emplace(create_data_plane_config(config, create_tracer, audit_log_), policy_, ledger_.get_sink());
   if (fleet_.get_member_count() > 1) publish_members();
   start_servers(config);
   if (directory_) directory_->start_registration();
@@ -131,7 +135,7 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
 
   HttpRoutes routes = status_service_.create_monitoring_routes(is_loopback_address(config.admin.bind_address));
   routes.merge(status_service_.create_status_routes());
-  routes.merge(session_control_.emplace(policy_, *replicator_).create_routes());
+  routes.merge(session_control_.emplace(policy_, *replicator_, audit_log_).create_routes());
   admin_server_.emplace(prepare_admin_config(config), std::move(routes));
   if (!config.metrics_bind_address.empty()) {
     metrics_server_.emplace(HttpServerConfig{config.metrics_bind_address},

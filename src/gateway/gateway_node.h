@@ -40,6 +40,7 @@ class GatewayNode final : public ManagedGateway {
   Timestamp next_snapshot_time_;
 
   // Each component uses only those above it, and they stop in reverse order.
+  AuditLog audit_log_;
   PolicyStore policy_;
   LedgerService ledger_;
   Fleet fleet_;

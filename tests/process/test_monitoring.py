@@ -38,6 +38,11 @@ def test_metrics_status_and_ledger_agree(fleet, open_session):
     assert ledger["sent_datagrams"] > session.shown_count
     assert metrics["vuora_shown_frames_total"] == status["shown_frames"] == session.shown_count
     assert ledger["shown_frames"] == session.shown_count
+    kinds = ("video", "repair", "probe", "message", "channel")
+    sent_bytes = {kind: ledger[f"sent_{kind}_bytes"] for kind in kinds}
+    assert sent_bytes == {kind: metrics[f'vuora_sent_wire_bytes_total{{kind="{kind}"}}'] for kind in kinds}
+    assert sum(sent_bytes.values()) == ledger["sent_bytes"]
+    assert sent_bytes["video"] > 2_000 * session.shown_count and sent_bytes["message"] > 0
     for state in ("sent", "delivered", "recovered", "dropped", "in_flight", "discarded"):
         for metric, status_column, unit in (
             ("datagrams", "datagram_count", "datagrams"),
@@ -95,6 +100,8 @@ def test_each_alert_fires_on_its_fault_and_no_other(fleet, tmp_path):
         "VuoraLedgerLogCorrupt": {"vuora_ledger_corrupt_segments_total": "1+0x30"},
         "VuoraResumeSlow": {"vuora_slow_resumes_total": increasing},
         "VuoraGatewayDown": {'up{job="vuora"}': "0+0x30"},
+        "VuoraGatewayDegraded": {'vuora_availability{state="degraded"}': "0+0x17 1 0+0x11"},
+        "VuoraUplinkReduced": {"vuora_uplink_effective_bytes_per_second": "12500000+0x30"},
         "VuoraStandbyMissing": {"vuora_sessions_without_standby": "1+0x30"},
         "VuoraArchiveBacklog": {"vuora_archive_backlog_seconds": "0+60x30"},
         "VuoraDirectoryDisconnected": {"vuora_directory_connected": "0+0x30"},

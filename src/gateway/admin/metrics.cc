@@ -3,6 +3,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "core/ledger/traffic_states.h"
+#include "core/scheduler/uplink_pacer.h"
 
 namespace vuora {
 namespace {
@@ -62,6 +63,8 @@ void add_uplink_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   const UplinkStatus& uplink = snapshot.status.uplink;
   metrics.add_value("uplink_capacity_bytes_per_second", "Configured wire rate of the uplink.",
                     snapshot.config.scheduler.uplink_rate.bytes_per_second);
+  metrics.add_value("uplink_effective_bytes_per_second", "Wire rate that the uplink and the CPU currently sustain.",
+                    uplink.pacing_rate.bytes_per_second / UplinkPacer::kPacingFraction);
   metrics.add_value("uplink_offered_bytes_per_second", "Wire rate that the sessions offer.",
                     uplink.offered_rate.bytes_per_second);
   metrics.add_value("fair_share_bytes_per_second", "Max-min fair wire rate per unit of weight.",

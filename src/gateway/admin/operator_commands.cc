@@ -1,7 +1,8 @@
 #include "gateway/admin/operator_commands.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include <cmath>
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -43,6 +44,8 @@ void request_tokens(AdminClient& client, const TokenRequest& request, const Toke
   Json body{{"session_id", request.session_id}, {"account", request.account}, {"lifetime_s", request.lifetime_s}};
   if (request.role) body["role"] = get_enum_name(*request.role);
   if (request.weight) body["weight"] = *request.weight;
+  // JSON would turn NaN into null, which means no limit.
+  if (request.max_mbps) body["max_mbps"] = std::isnan(*request.max_mbps) ? Json("nan") : Json(*request.max_mbps);
   print_tokens(client.send_post("/v1/tokens", body), output);
 }
 
@@ -56,6 +59,16 @@ void request_session_change(AdminClient& client, SessionId session_id, std::stri
                             std::optional<std::uint32_t> weight, TableFormat format) {
   const Json body = weight ? Json{{"weight", *weight}} : Json::object();
   print_json_rows(std::cout, format, client.send_post(fmt::format("/v1/sessions/{}/{}", session_id, action), body));
+}
+
+void print_sessions(AdminClient& client, const std::optional<std::string>& account, TableFormat format) {
+  std::string path = account ? "/v1/sessions?account=" : "/v1/sessions";
+  for (const unsigned char byte : account.value_or("")) path += fmt::format("%{:02X}", byte);
+  const Json report = client.send_get(path);
+  print_json_rows(std::cout, format, report.at("sessions"));
+  const Json& unreachable_ids = report.at("unreachable_gateways");
+  if (unreachable_ids.empty()) return;
+  throw std::runtime_error("the list lacks the sessions of the unreachable gateways " + format_json(unreachable_ids));
 }
 
 void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format) {

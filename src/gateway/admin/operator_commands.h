@@ -29,6 +29,9 @@ void request_token_renewal(AdminClient& client, const std::filesystem::path& tok
 void request_session_change(AdminClient& client, SessionId session_id, std::string_view action,
                             std::optional<std::uint32_t> weight, TableFormat format);
 
+/// Prints the active sessions of the fleet. Then it throws std::runtime_error if a gateway did not answer.
+void print_sessions(AdminClient& client, const std::optional<std::string>& account, TableFormat format);
+
 void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format);
 void print_keys(AdminClient& client, TableFormat format);
 

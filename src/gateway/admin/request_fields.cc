@@ -35,6 +35,13 @@ std::optional<std::uint64_t> RequestFields::read_integer(const std::string& name
   return parse_parameter(name, value.is_string() ? value.get<std::string>() : value.dump(), minimum, maximum);
 }
 
+std::optional<double> RequestFields::read_number(const std::string& name) const {
+  const json value = fields_.value(name, json());
+  if (value.is_null()) return std::nullopt;
+  if (!value.is_number()) throw InputError(name + " must be a number");
+  return value.get<double>();
+}
+
 void RequestFields::require_field(const std::string& name) const {
   if (fields_.value(name, json()).is_null()) throw InputError(name + " is required");
 }

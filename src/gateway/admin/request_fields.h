@@ -17,6 +17,7 @@ class RequestFields {
   /// Also accepts decimal text, because some languages cannot write every 64-bit number in JSON.
   [[nodiscard]] std::optional<std::uint64_t> read_integer(const std::string& name, std::uint64_t minimum,
                                                           std::uint64_t maximum) const;
+  [[nodiscard]] std::optional<double> read_number(const std::string& name) const;
   void require_field(const std::string& name) const;
 
  private:

@@ -1,6 +1,6 @@
 #include "gateway/admin/session_control.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include "core/base/error.h"
 #include "gateway/admin/request_fields.h"
@@ -48,12 +48,13 @@ HttpRoutes SessionControl::create_routes() {
 
 Json SessionControl::issue_tokens(const HttpRequest& request) const {
   require_synchronized(policy_);
-  const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s"});
+  const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s", "max_mbps"});
   fields.require_field("session_id");
   TokenRequest tokens{.session_id = *fields.read_integer("session_id", 0, UINT64_MAX),
                       .account = fields.read_string("account").value_or(""),
                       .weight = fields.read_integer("weight", 1, kMaxWeight),
-                      .lifetime_s = read_lifetime(fields)};
+                      .lifetime_s = read_lifetime(fields),
+                      .max_mbps = fields.read_number("max_mbps")};
   if (const std::optional<std::string> role = fields.read_string("role")) {
     tokens.role = parse_enum<Role>(*role);
     if (!tokens.role) throw InputError(R"(role must be "desktop" or "client")");
@@ -66,7 +67,10 @@ Json SessionControl::issue_tokens(const HttpRequest& request) const {
   if (!tokens.weight && weight_change && (!end || end->time_ns < weight_change->time_ns)) {
     tokens.weight = weight_change->weight;
   }
-  return issue_session_tokens(policy_.get_key_states().front().key, tokens, get_time_after_entries(tokens.session_id));
+  Json issued =
+      issue_session_tokens(policy_.get_key_states().front().key, tokens, get_time_after_entries(tokens.session_id));
+  for (const Json& token : issued) audit_token("token_issued", token);
+  return issued;
 }
 
 Json SessionControl::renew_token(const HttpRequest& request) const {
@@ -89,7 +93,14 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   // Backdated, so that a decision that has not yet reached this gateway applies to the new token too. Endpoints derive
   // the half-life from `issue_time`, so it moves back by at most a quarter of the lifetime.
   claims.issue_time = std::max(claims.issue_time, now - ((claims.expiry_time - now) / 4));
-  return describe_token(issue_token(policy_.get_key_states().front().key, claims));
+  Json renewed = describe_token(issue_token(policy_.get_key_states().front().key, claims));
+  audit_token("token_renewed", renewed);
+  return renewed;
+}
+
+void SessionControl::audit_token(std::string_view event_name, Json token) const {
+  token.erase("token");
+  audit_log_.write_event(event_name, token);
 }
 
 Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request) {
@@ -110,7 +121,7 @@ Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request)
   if (policy_.get_entry_count() >= limit) {
     throw HttpError(kHttpUnavailable, fmt::format("the policy table has reached its limit of {} entries", limit));
   }
-  spdlog::info("applying {}", format_json(result));
+  audit_log_.write_event(get_enum_name(kind), result);
   result["archived"] = replicator_.commit_entry(entry);
   result["time"] = format_wall_time(entry.get_time());
   return result;
@@ -125,7 +136,7 @@ Json SessionControl::rotate_key(const HttpRequest& request) {
                           .time_ns = std::max(get_wall_time(), previous_time + 1ns).time_since_epoch().count(),
                           .overlap_s = static_cast<std::uint32_t>(overlap_s.value_or(kMaxTokenLifetime.count())),
                           .secret = generate_random<Secret>()};
-  spdlog::info("rotating to key {}; earlier keys retire in {} s", entry.subject_id, entry.overlap_s);
+  audit_log_.write_event(get_enum_name(entry.kind), {{"key_id", entry.subject_id}, {"overlap_s", entry.overlap_s}});
   replicator_.commit_entry(entry);
   replicator_.broadcast_entries();  // The caller's next token must be valid on every gateway.
   return list_keys();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/admin/audit_log.h"
 #include "gateway/admin/json_table.h"
 #include "gateway/admin/policy_replicator.h"
 #include "platform/http/http_server.h"
@@ -9,7 +10,8 @@ namespace vuora {
 /// The broker's part of the admin API: tokens, weights, ending and revoking sessions, and key rotation. Thread-safe.
 class SessionControl {
  public:
-  SessionControl(const PolicyStore& policy, PolicyReplicator& replicator) : policy_(policy), replicator_(replicator) {}
+  SessionControl(const PolicyStore& policy, PolicyReplicator& replicator, const AuditLog& audit_log)
+      : policy_(policy), replicator_(replicator), audit_log_(audit_log) {}
 
   /// The routes refer to this object.
   [[nodiscard]] HttpRoutes create_routes();
@@ -20,11 +22,14 @@ class SessionControl {
   Json change_session(PolicyKind kind, const HttpRequest& request);
   Json rotate_key(const HttpRequest& request);
   [[nodiscard]] Json list_keys() const;
+  /// `token` is from describe_token.
+  void audit_token(std::string_view event_name, Json token) const;
   /// Returns the current time, raised if necessary to follow the session's entries from gateways with faster clocks.
   [[nodiscard]] WallTime get_time_after_entries(SessionId session_id) const;
 
   const PolicyStore& policy_;
   PolicyReplicator& replicator_;
+  const AuditLog& audit_log_;
 };
 
 }  // namespace vuora

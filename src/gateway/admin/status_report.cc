@@ -3,6 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "core/ledger/traffic_states.h"
+#include "core/scheduler/uplink_pacer.h"
+#include "platform/io/address.h"
 
 namespace vuora {
 namespace {
@@ -50,7 +52,8 @@ Json describe_session_status(const SessionStatus& session) {
           {"share_mbps", session.fair_share.to_mbps()},
           {"link_mbps", session.path.estimate.capacity.to_mbps()},
           {"shown_frames", totals.shown_frame_count},
-          {"lost_frames", sum_causes(totals.lost_frame_counts)}};
+          {"lost_frames", sum_causes(totals.lost_frame_counts)},
+          {"client_address", session.client_address ? Json(format_address(*session.client_address)) : Json()}};
 }
 
 Json describe_minute(const MinuteTotals& minute) {
@@ -95,7 +98,9 @@ Json summarize_gateway(const GatewaySnapshot& snapshot) {
           {"missing_standbys", status.missing_standby_count},
           {"offered_mbps", status.uplink.offered_rate.to_mbps()},
           {"pacing_mbps", status.uplink.pacing_rate.to_mbps()},
-          {"share_mbps", status.uplink.share_per_weight.to_mbps()}};
+          {"share_mbps", status.uplink.share_per_weight.to_mbps()},
+          {"uplink_mbps", snapshot.config.scheduler.uplink_rate.to_mbps()},
+          {"effective_uplink_mbps", status.uplink.pacing_rate.to_mbps() / UplinkPacer::kPacingFraction}};
 }
 
 Json describe_gateway(const GatewaySnapshot& snapshot) {
@@ -147,18 +152,53 @@ Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id) 
   return row;
 }
 
+bool accepts_moves(std::string_view state) {
+  return state != kCatchingUpState && state != get_enum_name(Availability::draining) &&
+         state != get_enum_name(Availability::degraded);
+}
+
+Json list_active_sessions(const GatewaySnapshot& snapshot, const std::optional<std::string>& account) {
+  Json rows = Json::array();
+  for (const SessionStatus& session : snapshot.status.sessions) {
+    if (session.epoch == 0 || (account && account != session.account)) continue;
+    rows.emplace_back(describe_session_status(session))["gateway_id"] = snapshot.config.gateway_id;
+    rows.back().erase("role");
+  }
+  return rows;
+}
+
+Json merge_session_lists(const std::vector<Json>& lists) {
+  Json report{{"sessions", Json::array()}, {"unreachable_gateways", Json::array()}};
+  std::map<SessionId, Json> sessions;
+  for (const Json& list : lists) {
+    if (!list.is_array()) {
+      report["unreachable_gateways"].push_back(list.at("gateway_id"));
+      continue;
+    }
+    for (const Json& row : list) {
+      // A gateway that was cut off may still hold an older epoch.
+      Json& newest = sessions[row.at("session_id")];
+      if (newest.is_null() || newest.at("epoch") < row.at("epoch")) newest = row;
+    }
+  }
+  for (auto& [session_id, row] : sessions) report["sessions"].push_back(std::move(row));
+  return report;
+}
+
 Json describe_fleet(const std::vector<Json>& summaries) {
   std::vector<GatewayLoad> loads;
   std::size_t session_count = 0;
   std::size_t missing_standby_count = 0;
+  std::size_t degraded_count = 0;
   for (const Json& summary : summaries) {
     if (summary.contains("error")) continue;
     GatewayLoad& load = loads.emplace_back(GatewayLoad{summary.at("active_sessions"), 0, summary.at("offered_mbps")});
     const std::string state = summary.at("state");
-    if (state != get_enum_name(Availability::draining) && state != kCatchingUpState) {
+    if (accepts_moves(state)) {
       load.max_sessions = summary.at("max_sessions");
       load.pacing_mbps = summary.at("pacing_mbps");
     }
+    if (state == get_enum_name(Availability::degraded)) ++degraded_count;
     session_count += load.active_session_count;
     missing_standby_count += summary.at("missing_standbys").get<std::size_t>();
   }
@@ -167,6 +207,7 @@ Json describe_fleet(const std::vector<Json>& summaries) {
           {"active_sessions", session_count},
           {"missing_standbys", missing_standby_count},
           {"tolerated_gateway_failures", count_tolerated_failures(loads)},
+          {"degraded_gateways", degraded_count},
           {"gateways", summaries}};
 }
 

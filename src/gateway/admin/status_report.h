@@ -35,4 +35,11 @@ struct GatewayLoad {
 /// for the offered load or for 4 Mbps per session, whichever is less.
 [[nodiscard]] std::size_t count_tolerated_failures(const std::vector<GatewayLoad>& gateways);
 
+/// Returns false if a gateway in this summary `state` takes no session, whatever its load.
+[[nodiscard]] bool accepts_moves(std::string_view state);
+
+[[nodiscard]] Json list_active_sessions(const GatewaySnapshot& snapshot, const std::optional<std::string>& account);
+/// Each of `lists` is from list_active_sessions, or is an unreachable gateway's `gateway_id` and `error`.
+[[nodiscard]] Json merge_session_lists(const std::vector<Json>& lists);
+
 }  // namespace vuora

@@ -47,31 +47,46 @@ HttpRoutes StatusService::create_status_routes() const {
   const auto get_fleet = [this](const HttpRequest&) {
     return describe_fleet(call_all_members({GatewayOperation::get_summary}).documents);
   };
+  const auto list_sessions = [this](const HttpRequest& request) {
+    GatewayRequest peer_request{GatewayOperation::list_sessions};
+    for (const auto& [name, value] : request.query) {
+      if (name != "account") throw HttpError(kHttpBadRequest, "the only valid query parameter is account");
+      peer_request.account = value;
+    }
+    return merge_session_lists(call_all_members(peer_request).documents);
+  };
   return {{"GET /v1/members", create_json_route(get_members)},
           {"GET /v1/fleet", create_json_route(get_fleet)},
           {"GET /v1/gateways/local", create_gateway_route(GatewayOperation::get_details)},
           {"GET /v1/gateways/{id}", create_gateway_route(GatewayOperation::get_details)},
           {"POST /v1/gateways/local/drain", create_gateway_route(GatewayOperation::start_drain)},
           {"POST /v1/gateways/{id}/drain", create_gateway_route(GatewayOperation::start_drain)},
+          {"GET /v1/sessions", create_json_route(list_sessions)},
           {"GET /v1/sessions/{id}", create_json_route(std::bind_front(&StatusService::get_session_report, this))}};
 }
 
 PeerReply StatusService::handle_request(const GatewayRequest& request) const {
-  if (request.operation == GatewayOperation::start_drain) gateway_.start_drain();
-  const GatewaySnapshot snapshot = gateway_.take_snapshot();
-  if (request.operation == GatewayOperation::get_session) {
-    return {.json = format_json(describe_connection(snapshot, request.session_id)),
-            .ledger_entries = ledger_.read_session_entries(request.session_id, get_wall_time() - kDefaultHistory)};
+  switch (request.operation) {
+    case GatewayOperation::get_summary:
+      break;
+    case GatewayOperation::start_drain:
+      gateway_.start_drain();
+      break;
+    case GatewayOperation::get_details:
+      return {.json = format_json(describe_gateway(gateway_.take_snapshot()))};
+    case GatewayOperation::list_sessions:
+      return {.json = format_json(list_active_sessions(gateway_.take_snapshot(), request.account))};
+    case GatewayOperation::get_session:
+      return {.json = format_json(describe_connection(gateway_.take_snapshot(), request.session_id)),
+              .ledger_entries = ledger_.read_session_entries(request.session_id, get_wall_time() - kDefaultHistory)};
   }
-  const bool has_details = request.operation == GatewayOperation::get_details;
-  return {.json = format_json(has_details ? describe_gateway(snapshot) : summarize_gateway(snapshot))};
+  return {.json = format_json(summarize_gateway(gateway_.take_snapshot()))};
 }
 
 bool StatusService::has_available_peer() const {
   return fleet_.call_any_peer([this](const FleetMember& peer) {
     const std::string state = Json::parse(call_member(peer, {GatewayOperation::get_summary}).json).at("state");
-    const std::optional<Availability> availability = parse_enum<Availability>(state);
-    if (availability == Availability::full || availability == Availability::draining || state == kCatchingUpState) {
+    if (!accepts_moves(state) || state == get_enum_name(Availability::full)) {
       throw std::runtime_error("its state is " + state);
     }
   });

@@ -19,12 +19,13 @@ Json issue_session_tokens(const ClusterKey& key, const TokenRequest& request, Wa
   Json tokens = Json::array();
   for (const Role role : {Role::desktop, Role::client}) {
     if (request.role.value_or(role) != role) continue;
-    const TokenClaims claims{.session_id = request.session_id,
-                             .account = request.account,
-                             .role = role,
-                             .weight = request.weight.value_or(1),
-                             .issue_time = issue_time,
-                             .expiry_time = compute_expiry_time(issue_time, request.lifetime_s)};
+    TokenClaims claims{.session_id = request.session_id,
+                       .account = request.account,
+                       .role = role,
+                       .weight = request.weight.value_or(1),
+                       .issue_time = issue_time,
+                       .expiry_time = compute_expiry_time(issue_time, request.lifetime_s)};
+    if (request.max_mbps) claims.max_rate = WireRate::from_mbps(*request.max_mbps);
     tokens.push_back(describe_token(issue_token(key, claims)));
   }
   return tokens;
@@ -38,7 +39,8 @@ Json describe_token(const Token& token) {
           {"weight", claims.weight},
           {"key_id", claims.key_id},
           {"expiry_time", format_wall_time(claims.expiry_time)},
-          {"token", format_token(token)}};
+          {"token", format_token(token)},
+          {"max_mbps", claims.max_rate ? Json(claims.max_rate->to_mbps()) : Json()}};
 }
 
 }  // namespace vuora

@@ -16,6 +16,7 @@ struct TokenRequest {
   std::optional<Role> role;             // Unset requests one token for each end.
   std::optional<std::uint32_t> weight;  // Unset selects the session's changed weight, or else 1.
   std::int64_t lifetime_s = kDefaultTokenLifetime.count();
+  std::optional<double> max_mbps;
 };
 
 /// Throws InputError unless `lifetime_s` is positive and at most kMaxTokenLifetime.

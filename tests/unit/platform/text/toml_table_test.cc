@@ -58,5 +58,17 @@ TEST_F(TomlTableTest, RejectsSyntaxErrorAndUnreadableFile) {
   EXPECT_THAT([&] { return TomlTable::parse_file(directory_.get_path()); }, throws_input_error("Is a directory"));
 }
 
+TEST_F(TomlTableTest, LimitsTheDottedPartsOfKeysOnly) {
+  for (const char* part : {".a", " . 'a,#'", R"(."\"=")"}) {
+    std::string key = "a";
+    for (int index = 0; index < 200'000; ++index) key += part;
+    for (const std::string& line : {key + " = 1", "[" + key + "]", R"(b = {c = """x"""", )" + key + " = 1}"}) {
+      EXPECT_THAT([&] { return parse_text("# it's\n" + line); }, throws_input_error(":2: a key must have at most 16"));
+    }
+  }
+  const std::string dots(100, '.');
+  EXPECT_EQ(parse_text("a = '" + dots + "' # " + dots).read_string("a"), dots);
+}
+
 }  // namespace
 }  // namespace vuora

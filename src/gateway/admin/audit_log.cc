@@ -1,0 +1,84 @@
+#include "gateway/admin/audit_log.h"
+
+#include <fmt/chrono.h>
+
+#include <cstdio>
+#include <nlohmann/json.hpp>
+
+#include "platform/io/address.h"
+#include "platform/io/clock.h"
+
+namespace vuora {
+namespace {
+
+/// About 15 MB. The start of 1,000 sessions causes 5,000 events.
+constexpr std::size_t kMaxQueuedEventCount = 100'000;
+
+Json describe_event(const SessionEvent& event) {
+  Json fields{{"session_id", event.claims.session_id},
+              {"account", event.claims.account},
+              {"role", get_enum_name(event.claims.role)},
+              {"address", format_address(event.peer_address)}};
+  switch (event.kind) {
+    case SessionEventKind::connection_opened:
+      fields["key_id"] = event.claims.key_id;
+      break;
+    case SessionEventKind::connection_closed:
+      fields["reason"] = get_enum_name(event.close_reason);
+      break;
+    case SessionEventKind::session_activated:
+      fields.update({{"cause", get_enum_name(event.cause)}, {"epoch", event.epoch}});
+      break;
+  }
+  return fields;
+}
+
+}  // namespace
+
+AuditLog::AuditLog(GatewayId gateway_id) : gateway_id_(gateway_id) {
+  task_.emplace("vuora-audit", [this] {
+    write_queued_events();
+    return 1h;  // record_event requests each iteration.
+  });
+}
+
+AuditLog::~AuditLog() {
+  task_.reset();
+  write_queued_events();
+}
+
+void AuditLog::write_event(std::string_view name, const Json& fields) const {
+  write_line(get_wall_time(), name, fields);
+}
+
+void AuditLog::record_event(SessionEvent event) {
+  const std::scoped_lock lock(mutex_);
+  if (events_.empty()) task_->request_iteration();
+  if (events_.size() < kMaxQueuedEventCount) {
+    events_.emplace_back(get_wall_time(), std::move(event));
+  } else {
+    ++dropped_event_count_;
+  }
+}
+
+void AuditLog::write_line(WallTime time, std::string_view name, const Json& fields) const {
+  Json line{{"time", fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(time)),
+                                 time.time_since_epoch() % 1s / 1ms)},
+            {"level", "info"},
+            {"gateway_id", gateway_id_},
+            {"message", "audit"},
+            {"event", name}};
+  line.update(fields);
+  std::fputs((format_json(line) + '\n').c_str(), stderr);
+}
+
+void AuditLog::write_queued_events() {
+  std::unique_lock lock(mutex_);
+  const auto events = std::exchange(events_, {});
+  const std::uint64_t dropped_event_count = std::exchange(dropped_event_count_, 0);
+  lock.unlock();
+  for (const auto& [time, event] : events) write_line(time, get_enum_name(event.kind), describe_event(event));
+  if (dropped_event_count > 0) write_event("events_dropped", {{"count", dropped_event_count}});
+}
+
+}  // namespace vuora
