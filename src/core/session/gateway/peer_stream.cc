@@ -19,6 +19,7 @@ PeerStream::PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id
       stream_id_(stream_id),
       activity_time_(now),
       claims_(std::move(claims)),
+      peer_address_(context.io.get_peer_address(stream_id)),
       message_limits_(kEnumSize<PeerChannel>, TokenBucket(kMessageRateLimit, kMessageLimitDepth, now)) {
   context_.stream_flow_ids[stream_id] = flow_id;
 }
@@ -31,6 +32,14 @@ void PeerStream::send_message(const GatewayToDesktop& message) {
 
 void PeerStream::send_message(const GatewayToClient& message) {
   if (is_open_) context_.io.send_stream_message(stream_id_, context_.encoder.encode_message(message));
+}
+
+void PeerStream::report_event(SessionEvent event) const {
+  SessionEventSink* const sink = context_.core.get_config().event_sink;
+  if (sink == nullptr) return;
+  event.claims = claims_;
+  event.peer_address = peer_address_;
+  sink->record_event(std::move(event));
 }
 
 void PeerStream::close_stream() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/token_bucket.h"
+#include "core/session/gateway/session_event.h"
 #include "core/session/gateway/shard_context.h"
 
 namespace vuora {
@@ -56,6 +57,10 @@ class PeerStream {
   void mark_closed_by_peer() { is_open_ = false; }
   [[nodiscard]] bool is_open() const { return is_open_; }
 
+  /// Adds this endpoint's claims and address to `event`, and passes it to the gateway's event sink.
+  void report_event(SessionEvent event) const;
+
+  [[nodiscard]] const SocketAddress& get_peer_address() const { return peer_address_; }
   [[nodiscard]] StreamId get_id() const { return stream_id_; }
   [[nodiscard]] const TokenClaims& get_claims() const { return claims_; }
   [[nodiscard]] std::uint32_t get_weight() const { return weight_; }
@@ -77,6 +82,7 @@ class PeerStream {
   bool has_hello_ = false;
   bool has_answered_ = false;
   TokenClaims claims_;
+  SocketAddress peer_address_;
   std::uint64_t instance_id_ = 0;
   Timestamp instance_start_time_ = kNever;
   Duration hello_age_{};
