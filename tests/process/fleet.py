@@ -78,6 +78,7 @@ class Gateway:
             **settings,
         }
         self.process = None
+        self.environment = {}
 
     def write_config(self, static_members=()):
         text = format_toml(self.settings)
@@ -89,7 +90,7 @@ class Gateway:
     def spawn_process(self, **options):
         with self.log_file.open("a") as log:
             command = [VUORA_BINARY, "gateway", "--config", self.config_file]
-            self.process = subprocess.Popen(command, stderr=log, **options)
+            self.process = subprocess.Popen(command, stderr=log, **{"env": os.environ | self.environment, **options})
 
     def wait_until_ready(self):
         wait_until(lambda: self.process.poll() is not None or is_listening(self.settings["admin_bind"]))
@@ -143,14 +144,22 @@ class Fleet:
         return self.gateways[-1]
 
     def start_gateways(self, count, **settings):
+        return self.start_together([self.add_gateway(**settings) for _ in range(count)])
+
+    def start_hosts(self, count, **settings):
+        """Starts gateways that each have an SQLite archive of their own."""
+        return self.start_together(
+            [self.add_gateway(archive=f"archive-{index}.sqlite", **settings) for index in range(count)]
+        )
+
+    def start_together(self, gateways):
         """Starts gateways that find each other through `etcd_endpoints`, or else through a static list."""
-        gateways = [self.add_gateway(**settings) for _ in range(count)]
         for gateway in gateways:
-            gateway.write_config(() if "etcd_endpoints" in settings else gateways)
+            gateway.write_config(() if "etcd_endpoints" in gateway.settings else gateways)
             gateway.spawn_process()
         for gateway in gateways:
             gateway.wait_until_ready()
-        if count > 1:
+        if len(gateways) > 1:
             wait_until(lambda: all(gateway.is_serving() for gateway in gateways))
         return gateways
 

@@ -41,6 +41,9 @@ def test_sighup_reloads_the_list_and_keeps_it_when_the_file_is_invalid(fleet):
     gateway.config_file.write_text('log_level = "a\\"b"\n')
     gateway.process.send_signal(signal.SIGHUP)
     wait_until(lambda: any(":1: log_level must be one of" in message for message in read_log_messages(gateway)))
+    gateway.config_file.write_text("a" + ".a" * 200_000 + " = 1\n")
+    gateway.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: any("dotted parts" in message for message in read_log_messages(gateway)))
     assert gateway.get_member_ids() == [0, 1]
 
 
@@ -142,3 +145,13 @@ def test_validate_reads_every_file_that_a_start_would(fleet, tmp_path):
     ]:
         result = run_vuora("gateway", "--validate", "--config", fleet.add_gateway(**settings).config_file, check=False)
         assert result.returncode == 2 and expected_text in result.stderr, result.stderr
+
+
+def test_name_that_does_not_resolve_exits_with_a_code_that_systemd_restarts(fleet):
+    # Without a network, every lookup fails temporarily.
+    unshare = ["unshare", "--net", "--map-root-user"]
+    if run_program(*unshare, "true", check=False).returncode != 0:
+        pytest.skip("this user cannot create a network namespace")
+    gateway = fleet.add_gateway(client_bind="gateway.invalid:7401")
+    result = run_program(*unshare, VUORA_BINARY, "gateway", "--config", gateway.config_file, check=False)
+    assert result.returncode == 3 and "client_bind: " in result.stderr

@@ -37,6 +37,7 @@ def test_packaged_configuration_and_unit_are_valid(root):
 
     unit = root / "usr/lib/systemd/system/vuora-gateway.service"
     unit.write_text(unit.read_text().replace("/usr/bin/vuora", str(program)))
+    assert "AmbientCapabilities=CAP_NET_BIND_SERVICE" in unit.read_text()
     verification = run_program("systemd-analyze", "verify", unit)
     assert "vuora" not in verification.stdout + verification.stderr
     run_program("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)

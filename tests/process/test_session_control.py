@@ -1,6 +1,7 @@
 """The broker's operations, as real desktops and clients experience them."""
 
 import json
+import shutil
 import signal
 import time
 
@@ -348,3 +349,29 @@ def test_key_file_is_replaced_without_a_restart(fleet, tmp_path):
         wait_until(lambda gateway=gateway: gateway.call_api("GET", "/v1/keys")[0]["key_id"] == 2)
         assert gateways[1].run_command("status")["unreachable_gateways"] == expected_unreachable_count
     assert request_renewal(gateways[0], token_file.read_text())[0] == 403
+
+
+@pytest.mark.parametrize("shares_archive", [False, True])
+def test_restored_disk_and_an_absent_gateway_wait_for_the_one_that_has_the_revocation(fleet, shares_archive):
+    restored, failed, absent = fleet.start_gateways(3) if shares_archive else fleet.start_hosts(3)
+    token = restored.run_command("token", "--session", 7)[1]["token"]
+    for gateway in fleet.gateways:
+        gateway.call_api("POST", "/v1/sessions/1/end")
+    absent.stop_process()
+    archive = fleet.directory / restored.settings["archive"]
+    snapshot = shutil.copytree(restored.data_directory, fleet.directory / "snapshot", symlinks=True)
+    archive_snapshot = archive.read_bytes()
+    restored.call_api("POST", "/v1/sessions/7/revoke")
+    for gateway in (restored, failed):
+        gateway.stop_process(signal.SIGKILL)
+    restored.wipe_data()
+    snapshot.rename(restored.data_directory)
+    archive.write_bytes(archive_snapshot)
+
+    for gateway in (restored, absent):
+        gateway.start_process()
+    time.sleep(2 * ACCESS_CHECK_INTERVAL_S)
+    assert [request_renewal(gateway, token)[0] for gateway in (restored, absent)] == [503, 503]
+    failed.start_process()
+    wait_until(lambda: all(gateway.is_serving() for gateway in fleet.gateways))
+    assert all("session_revoked" in request_renewal(gateway, token)[1] for gateway in fleet.gateways)

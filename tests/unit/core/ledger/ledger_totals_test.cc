@@ -113,5 +113,12 @@ TEST(LedgerTotalsTest, MainBottleneckIsTheLongestLimitation) {
   EXPECT_EQ(totals.get_main_bottleneck(), Bottleneck::access_link);
 }
 
+TEST(LedgerTotalsTest, CountsUnknownApartFromSentExceptInAnEndpointsCopy) {
+  GatewayRecord record = make_gateway_record(100, make_counters(90, 90));
+  record.transport.unreported.value = make_traffic(9);
+  EXPECT_EQ(derive_totals(make_entry(record, RecordOrigin::final)).dropped[DropCause::unknown], make_traffic(9));
+  EXPECT_EQ(derive_totals(make_entry(record, RecordOrigin::handover)).dropped[DropCause::unknown], make_traffic(10));
+}
+
 }  // namespace
 }  // namespace vuora

@@ -1,5 +1,5 @@
 // Each tests/fixtures/ledger-vN is the output of a two-gateway run in which gateway 0 was killed before it had uploaded
-// its log. Never regenerate one: add a directory for each new format.
+// its log. Never regenerate one: later formats are in tests/fixtures/fleet-VERSION.
 
 #include <gtest/gtest.h>
 

@@ -1,0 +1,97 @@
+"""Archives as operators deploy them: an SQLite file on each host, and PostgreSQL behind PgBouncer."""
+
+import os
+import signal
+import subprocess
+import urllib.parse
+
+import pytest
+
+from fleet import allocate_address, is_listening
+from lab import query_ledger, run_program, run_vuora, wait_until
+
+RECORD_COMMIT_SETTINGS_SQL = """
+CREATE TABLE commits (table_name TEXT, settings TEXT);
+CREATE FUNCTION record_commit() RETURNS TRIGGER LANGUAGE plpgsql AS $$ BEGIN
+  INSERT INTO commits VALUES (TG_TABLE_NAME,
+    current_setting('synchronous_commit') || '|' || current_setting('idle_in_transaction_session_timeout'));
+  RETURN NULL;
+END $$;
+CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT OR UPDATE ON ledger_connections
+  INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION record_commit();
+CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT OR UPDATE ON policy_buckets
+  INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION record_commit();
+"""
+
+
+def test_ledger_of_a_wiped_host_includes_what_the_other_hosts_hold(fleet, open_session):
+    gateways = fleet.start_hosts(3)
+    session = open_session(gateways, 1)
+    session.wait_for_frames(30)
+    wiped = gateways[session.desktop.gateway_id]
+    sent_bytes = wiped.run_command("status", "--session", 1)["sent_wire_bytes"]
+    session.wait_for_frames(10)
+    wiped.stop_process(signal.SIGKILL)
+    wiped.wipe_data()
+    (fleet.directory / wiped.settings["archive"]).unlink()
+    others = [gateway for gateway in gateways if gateway is not wiped]
+    query = ("--gateway", wiped.gateway_id, "--group-by", "gateway")
+    logs = ("--data-directory", *(gateway.data_directory for gateway in others))
+    wait_until(lambda: sum(row["sent_bytes"] for row in query_ledger(*query, *logs)) >= sent_bytes)
+    session.close()
+    wiped.start_process()
+    wait_until((fleet.directory / wiped.settings["archive"]).exists)
+    assert wiped.run_command("ledger", *query) == query_ledger(*query, *logs)
+
+    others[0].stop_process()
+    result = run_vuora("ledger", "--config", wiped.config_file, *query, check=False)
+    assert (result.returncode, result.stdout) == (3, "")
+    assert f"lack the records of gateway {others[0].gateway_id} (" in result.stderr
+
+
+def test_ledger_names_a_host_that_has_left_etcd(etcd, fleet):
+    local, departed = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
+    wait_until(lambda: local.get_member_ids() == [0, 1])
+    departed.stop_process()
+    wait_until(lambda: local.get_member_ids() == [0])
+    assert "lack the records of gateway 1 (" in run_vuora("ledger", "--config", local.config_file, check=False).stderr
+
+
+@pytest.fixture
+def pooler_uri(postgres, tmp_path):
+    """Resetting each server connection has the effect that another connection of a busy pool would have."""
+    server_port = urllib.parse.urlsplit(postgres.urls[0]).port
+    password = (tmp_path / "postgres-service/pgpass").read_text().split(":")[-1].strip()
+    address = allocate_address()
+    (tmp_path / "pgbouncer.ini").write_text(f"""[databases]
+postgres = host=127.0.0.1 port={server_port} user=vuora password={password}
+[pgbouncer]
+listen_addr = 127.0.0.1
+listen_port = {address.split(":")[1]}
+unix_socket_dir =
+auth_type = any
+pool_mode = transaction
+server_reset_query_always = 1
+""")
+    user_options = ["--user=nobody"] if os.geteuid() == 0 else []
+    with subprocess.Popen(["/usr/sbin/pgbouncer", "--quiet", *user_options, tmp_path / "pgbouncer.ini"]) as pooler:
+        try:
+            wait_until(lambda: is_listening(address))
+            yield postgres.urls[0].replace(f"127.0.0.1:{server_port}", address)
+        finally:
+            pooler.kill()
+
+
+def test_every_write_through_pgbouncer_commits_synchronously(postgres, pooler_uri, fleet, open_session):
+    def run_sql(sql):
+        return run_program("psql", "--no-align", "--tuples-only", "--command", sql, postgres.urls[0]).stdout.split()
+
+    run_sql("ALTER ROLE vuora SET synchronous_commit = off")
+    (gateway,) = fleet.start_gateways(1, archive=pooler_uri)
+    wait_until(lambda: run_sql("SELECT to_regclass('ledger_connections')"))
+    run_sql(RECORD_COMMIT_SETTINGS_SQL)
+    open_session([gateway], 1).wait_for_frames()
+    assert gateway.call_api("POST", "/v1/sessions/1/revoke")["archived"]
+    gateway.stop_process()
+    assert set(run_sql("SELECT * FROM commits")) == {"ledger_connections|local|15s", "policy_buckets|local|15s"}
+    assert gateway.run_command("ledger")[-1]["sent_datagrams"] > 0

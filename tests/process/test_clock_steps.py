@@ -1,0 +1,103 @@
+"""Steps of one gateway's wall clock, through libfaketime."""
+
+import json
+import time
+from pathlib import Path
+
+import pytest
+
+from lab import query_ledger
+
+MAINTENANCE_S = 2.5
+
+
+class SteppedGateway:
+    def __init__(self, fleet, **settings):
+        self.offset_file = fleet.directory / "clock-offset"
+        self.set_offset("+0d")
+        self.gateway = fleet.add_gateway(**settings)
+        self.gateway.environment = {
+            "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+            "FAKETIME_TIMESTAMP_FILE": str(self.offset_file),
+            "FAKETIME_NO_CACHE": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+        }
+        self.gateway.start_process()
+
+    def set_offset(self, offset):
+        self.offset_file.with_suffix(".new").write_text(offset)
+        self.offset_file.with_suffix(".new").replace(self.offset_file)
+
+    def restart_process(self):
+        self.gateway.stop_process()
+        self.gateway.start_process()
+
+    def issue_token(self):
+        return self.gateway.call_api("POST", "/v1/tokens", session_id=7)[1]["token"]
+
+    def get_refusal(self, token):
+        text = self.gateway.send_request("POST", "/v1/tokens/renew", json.dumps({"token": token}))[1]
+        return json.loads(text).get("error", "").removeprefix("token is refused: ")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_revocation_survives_a_forward_step(fleet, restarts):
+    host = SteppedGateway(fleet)
+    token = host.issue_token()
+    host.gateway.call_api("POST", "/v1/sessions/7/revoke")
+    host.set_offset("+4d")
+    if restarts:
+        host.restart_process()
+    time.sleep(MAINTENANCE_S)
+    host.set_offset("+0d")
+    assert host.get_refusal(token) == "session_revoked"
+
+
+def test_revocation_during_a_backward_step_lasts(fleet):
+    host = SteppedGateway(fleet)
+    token = host.issue_token()
+    host.set_offset("-4d")
+    host.gateway.call_api("POST", "/v1/sessions/7/revoke")
+    host.set_offset("+0d")
+    time.sleep(MAINTENANCE_S)
+    assert host.get_refusal(token) == "session_revoked"
+
+
+@pytest.mark.parametrize(("rotation_offset", "later_offset"), [("+0d", "-1h"), ("+4d", "+0d")])
+def test_retired_key_stays_retired_after_a_backward_step(fleet, rotation_offset, later_offset):
+    host = SteppedGateway(fleet)
+    token = host.issue_token()
+    host.set_offset(rotation_offset)
+    host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=1)
+    time.sleep(1 + MAINTENANCE_S)
+    host.set_offset(later_offset)
+    host.restart_process()
+    assert host.get_refusal(token) == "key_retired"
+
+
+def test_forward_step_does_not_end_an_overlap_for_good(fleet):
+    host = SteppedGateway(fleet)
+    token = host.issue_token()
+    host.gateway.call_api("POST", "/v1/keys/rotate")
+    host.set_offset("+4d")
+    time.sleep(MAINTENANCE_S)
+    host.set_offset("+0d")
+    assert host.get_refusal(token) == ""
+
+
+def test_forward_step_deletes_no_ledger_history(fleet, open_session):
+    host = SteppedGateway(fleet, archive_retention_days=30)
+    session = open_session([host.gateway], 1)
+    session.wait_for_frames()
+    session.close()
+    host.gateway.stop_process()
+    rows = host.gateway.run_command("ledger")
+    segments = set(host.gateway.data_directory.glob("ledger/history-*"))
+
+    host.set_offset("+400d")
+    host.gateway.start_process()
+    time.sleep(MAINTENANCE_S)
+    host.gateway.stop_process()
+    assert rows and query_ledger("--archive", fleet.directory / "archive.sqlite") == rows
+    assert set(host.gateway.data_directory.glob("ledger/history-*")) == segments
