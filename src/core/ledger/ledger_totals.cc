@@ -152,6 +152,7 @@ LedgerTotals derive_totals(const LedgerEntry& entry) {
   LedgerTotals totals;
   derive_states(gateway, client, totals);
   derive_kinds(gateway.record.transport, totals);
+  totals.upstream_channels = clamp_to_subset(gateway.record.upstream_channels.value, kMaxTraffic);
   derive_quality(gateway.record, client, totals);
   return totals;
 }

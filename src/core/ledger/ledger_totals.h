@@ -18,6 +18,7 @@ struct LedgerTotals {
   EnumArray<DropCause, Traffic> dropped;
   Traffic in_flight;
   EnumArray<DiscardCause, Traffic> discarded;
+  Traffic upstream_channels;
 
   std::int64_t shown_frame_count = 0;
   EnumArray<LossReason, std::int64_t> lost_frame_counts;

@@ -105,6 +105,7 @@ struct GatewayRecord {
   MoveCause activation_cause = MoveCause::session_start;
   TransportCounters transport;
   EnumArray<Bottleneck, std::uint32_t> bottleneck_seconds;
+  AddedField<3, Traffic> upstream_channels;  // Channel data forwarded to the desktop. It is not part of `sent`.
 
   bool operator==(const GatewayRecord&) const = default;
 };

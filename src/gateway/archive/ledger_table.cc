@@ -41,6 +41,7 @@ class RowBuilder {
       add_causes("bottleneck_seconds", totals.bottleneck_seconds);
     }
     add_causes("sent", totals.sent_by_kind, "by_kind");
+    add_counter("upstream_channel", {}, totals.upstream_channels);
     return cells_;
   }
 
