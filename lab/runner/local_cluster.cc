@@ -40,13 +40,14 @@ std::filesystem::path find_sibling_program(std::string_view name) {
 }
 
 FileDescriptor lock_cluster_directory(const std::filesystem::path& directory) {
-  if (directory.empty() || (exists(directory) && !exists(directory / kClusterFileName) &&
-                            !(is_directory(directory) && is_empty(directory)))) {
+  const std::filesystem::path lock_file = directory / "cluster.lock";
+  if (directory.empty() ||
+      (exists(directory) && !exists(lock_file) && !(is_directory(directory) && is_empty(directory)))) {
     throw InputError(
         fmt::format("--directory must be new, empty or an earlier cluster's, got \"{}\"", directory.string()));
   }
   create_directories_durably(directory);
-  FileDescriptor lock = open_file(directory, O_RDONLY, directory.native());
+  FileDescriptor lock = open_file(lock_file, O_WRONLY | O_CREAT, lock_file.native());
   if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0)
     throw InputError(directory.string() + " is in use by another cluster");
   return lock;
