@@ -12,6 +12,7 @@ namespace {
 /// Entries from a wall clock that is far behind would expire as soon as it is corrected. Beyond this lag, they get the
 /// RetentionClock's time.
 constexpr Duration kMaxWallClockLag = 12h;
+constexpr Duration kMinClockSaveInterval = 1min;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ LedgerTime LedgerClock::read_time() const {
 void LedgerClock::save_time() {
   std::unique_lock lock(mutex_);
   const Timestamp now = get_monotonic_time();
+  if (now - advance_time_ < kMinClockSaveInterval) return;
   retention_clock_.advance_time(now - std::exchange(advance_time_, now), get_wall_time());
   const RetentionClock clock = retention_clock_;
   lock.unlock();

@@ -15,7 +15,7 @@ class LedgerClock {
   explicit LedgerClock(std::filesystem::path path);
 
   [[nodiscard]] LedgerTime read_time() const;
-  /// Advances the RetentionClock and writes its file. It logs a failure.
+  /// Advances the RetentionClock and writes its file, at most once a minute. It logs a failure.
   void save_time();
 
  private:
