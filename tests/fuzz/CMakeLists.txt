@@ -2,7 +2,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(fuzz_targets OBJECT EXCLUDE_FROM_ALL ${sources} ../unit/core/session/gateway/test_gateway.cc)
 target_include_directories(fuzz_targets PRIVATE ../unit)
-target_link_libraries(fuzz_targets PUBLIC vuora_gateway vuora_core_session_endpoint vuora_lab_records vuora_media_clip)
+target_link_libraries(fuzz_targets PUBLIC vuora_gateway vuora_endpoint vuora_lab_records vuora_media_clip)
 
 if(VUORA_SANITIZERS MATCHES "fuzzer")
   add_executable(fuzzer)

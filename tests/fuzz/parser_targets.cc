@@ -6,6 +6,7 @@
 #include "core/protocol/client_hello.h"
 #include "core/protocol/codec.h"
 #include "core/protocol/stream_record.h"
+#include "endpoint/http_proxy.h"
 #include "lab/records/table_part.h"
 #include "lab/scenario/trace_reader.h"
 #include "media/clip/access_unit_parser.h"
@@ -139,6 +140,11 @@ void fuzz_settings(ByteView input) {
   if (input.empty()) return;
   const std::string text(view_as_text(input.subspan(1)));
   if (input[0] == 'a') static_cast<void>(parse_numeric_address(split_address(text)));
+  if (input[0] == 'p') static_cast<void>(format_connect_request(parse_proxy_url(text).value_or(HttpProxy{}), {}));
+  if (input[0] == 'r') static_cast<void>(parse_connect_response(text));
+  if (input[0] == 'n') {
+    for (const char* host : {"a.test", "192.0.2.1", "2001:db8::1"}) static_cast<void>(is_proxied({"b", text}, {host}));
+  }
   if (input[0] == 't') static_cast<void>(format_wall_time(parse_wall_time(text, "--since")));
   if (input[0] == 'k') static_cast<void>(read_key_file(write_input_file(input.subspan(1))));
 }

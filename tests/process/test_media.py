@@ -54,9 +54,9 @@ def start_process():
 class MediaSession:
     """Starts the two ends of one session on two gateways."""
 
-    def __init__(self, fleet, start_process):
+    def __init__(self, fleet, start_process, **settings):
         self.directory = fleet.directory
-        self.gateways = fleet.start_gateways(2)
+        self.gateways = fleet.start_gateways(2, **settings)
         self.start_process = start_process
         key_file = self.directory / "cluster.key"
         run_vuora("token", "--key-file", key_file, "--session", 1, "--output-directory", self.directory)
@@ -131,6 +131,56 @@ def test_scenario_clip_is_bit_identical_through_loss_and_a_failover(run_scenario
     assert indexes[-1] == 6 * FRAME_RATE - 1
 
 
+def cut_open_gop_clip(directory):
+    """Returns an MP4 file with no IDR picture, and the clip that it was cut from."""
+    whole_path = encode_clip(directory / "whole.mp4", f"{H264_OPTIONS} -x264-params open-gop=1", duration_s=3)
+    run_ffmpeg("-ss", "1.2", "-i", whole_path, "-c", "copy", directory / "cut.mp4")
+    return directory / "cut.mp4", whole_path
+
+
+def test_cut_open_gop_mp4_decodes(session, tmp_path):
+    cut_path, whole_path = cut_open_gop_clip(tmp_path)
+    receiver = session.start_end("client", "receive", "--output", tmp_path / "output.h264")
+    assert (session.start_end("desktop", "send", "--input", cut_path).wait(60), receiver.wait(30)) == (0, 0)
+    assert find_source_indexes(tmp_path / "output.h264", whole_path) == list(range(FRAME_RATE, 3 * FRAME_RATE))
+
+
+def test_cut_open_gop_mp4_decodes_in_a_scenario(run_scenario, tmp_path):
+    cut_path, whole_path = cut_open_gop_clip(tmp_path)
+    run = run_scenario(
+        f'duration_s = 4\nwarmup_s = 0\ngroups = [{{name = "a", session_count = 1, video = "{cut_path}"}}]'
+    )
+    indexes = find_source_indexes(run.output_directory / "video/0.h264", whole_path)
+    assert indexes == list(range(FRAME_RATE, 3 * FRAME_RATE))
+
+
+def test_clip_that_loses_every_frame_fails_with_the_reasons(fleet, start_process, tmp_path):
+    session = MediaSession(fleet, start_process, uplink_mbps=2, max_sessions=1)
+    # Each frame of lossless noise needs about a second of this uplink.
+    source_path = encode_clip(
+        tmp_path / "clip.h264", "-vf noise=alls=100:allf=t -c:v libx264 -qp 0 -preset ultrafast", duration_s=1
+    )
+    receiver = session.start_end("client", "receive", "--output", tmp_path / "output.h264")
+    assert (session.start_end("desktop", "send", "--input", source_path).wait(60), receiver.wait(30)) == (3, 3)
+    for role in ("desktop", "client"):
+        log = (tmp_path / f"{role}.log").read_text()
+        assert re.search(rf" {FRAME_RATE} frames lost: \d+ \w+.*\nvuora-media: every frame was lost", log), log
+
+
+@pytest.mark.parametrize("role", ["desktop", "client"])
+def test_closing_either_end_closes_both(session, tmp_path, role):
+    clip_path = encode_clip(tmp_path / "clip.h264", H264_OPTIONS, duration_s=1)
+    clip_path.write_bytes(clip_path.read_bytes() * 120)
+    output_path = tmp_path / "output.h264"
+    ends = {
+        "client": session.start_end("client", "receive", "--output", output_path),
+        "desktop": session.start_end("desktop", "send", "--input", clip_path),
+    }
+    wait_until(lambda: output_path.exists() and output_path.stat().st_size > 0)
+    ends[role].terminate()
+    assert [process.wait(15) for process in ends.values()] == [0, 0]
+
+
 def test_scenario_refuses_another_codec(tmp_path):
     encode_clip(tmp_path / "clip.avi", "-c:v mpeg4", duration_s=0.2)
     scenario_path = tmp_path / "scenario.toml"
@@ -173,8 +223,8 @@ def test_typed_keys_reach_a_remote_terminal_before_and_after_a_gateway_kill(sess
     typed_path = tmp_path / "typed.txt"
     start_process("xterm", "-geometry", "40x10+20+20", "-e", "tee", typed_path, env=desktop.environment)
     wait_until(typed_path.exists)
-    session.start_end("desktop", "send", "--display", desktop.name, "--fps", "20")
-    session.start_end("client", "view", env=client.environment)
+    sender = session.start_end("desktop", "send", "--display", desktop.name, "--fps", "20")
+    viewer = session.start_end("client", "view", env=client.environment)
     wait_until(session.list_activations)
     # The desktop has no window manager, so the terminal gets keys only if the pointer has moved over it.
     client.run_xdotool("search", "--sync", "--name", "Vuora Desk", "windowfocus", "--sync", "mousemove", "60", "60")
@@ -196,3 +246,5 @@ def test_typed_keys_reach_a_remote_terminal_before_and_after_a_gateway_kill(sess
     session.kill_primary()
     type_line("After the kill: 1 + 1", "after.png")
     assert typed_path.read_text() == "Before the kill!\nAfter the kill: 1 + 1\n"
+    viewer.terminate()
+    assert (sender.wait(15), viewer.wait(15)) == (0, 0)

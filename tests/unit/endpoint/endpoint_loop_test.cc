@@ -95,7 +95,10 @@ TEST_F(EndpointLoopTest, ResolvesHostNameAndDeliversRecordsBeforeClose) {
     stream.queue_datagram(view_as_bytes("video"));
     stream.flush_output();
   };
-  options_.address_overrides[address_] = "localhost:" + std::to_string(acceptor_->get_address().port);
+  options_.resolver = std::make_shared<HostResolver>([](const std::string& /*host*/, IpVersion ip_version) {
+    return std::vector{resolve_address(ip_version == IpVersion::v4 ? "127.0.0.1:0" : "[::1]:0")};
+  });
+  options_.address_overrides[address_] = "gateway.test:" + std::to_string(acceptor_->get_address().port);
   run_link(address_);
   EXPECT_THAT(events, ElementsAre("opened", "welcome", "tunnel video", "connection_closed"));
 }
