@@ -96,7 +96,7 @@ struct DesktopHeartbeat {
   std::uint64_t checkpoint_version = 0;  // Of the newest checkpoint received for the attached client's connection.
   bool has_standby = false;
   ShortDuration max_echo_delay;  // The gateway sends a SessionUpdate within this time.
-  /// For how much longer than another gateway's this stream stalled within kHealthWindow, without its longest stall.
+  /// For how long this stream stalled within kHealthWindow, beyond one lone stall.
   ShortDuration stall_duration;
 };
 
@@ -175,11 +175,7 @@ struct SessionUpdate {
   Timestamp gateway_time;
   Availability availability = Availability::available;
   Epoch answered_epoch = 0;  // Of the last Activate. It was refused unless the checkpoint has this epoch.
-  PayloadRate rate_target;   // 0 on a standby.
   std::optional<AttachedClient> client;
-  /// Unless 0, the desktop grants keyframes of this budget itself while the next update is overdue. A stall expires an
-  /// overloaded flow's queue, and the gateway then finds a keyframe waiting in place of having to ask for one.
-  PayloadBytes stall_budget;
   FlowControl flow_control;
 };
 

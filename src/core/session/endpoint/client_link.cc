@@ -130,8 +130,7 @@ Timestamp ClientLink::get_heartbeat_time() const {
 }
 
 Timestamp ClientLink::get_feedback_time() const {
-  if (get_phase() == LinkPhase::dialling && has_sent_hello() &&
-      get_hello_time() - get_parameters().dial_time > 2 * kLongRoundTrip) {
+  if (get_phase() == LinkPhase::dialling && has_sent_hello() && get_echoes().get_round_trip() > kLongRoundTrip) {
     return std::max(receiver_->get_feedback_time(), get_hello_time() + kFirstDatagramDelay);
   }
   return is_established() || get_phase() == LinkPhase::closing ? receiver_->get_feedback_time() : kNever;
@@ -145,8 +144,7 @@ void ClientLink::send_status(ClientStatus status, Timestamp now) {
   status.client_time = now;
   status.next_cursor_index = next_cursor_index_;
   const Duration slack = comparison_interval_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
-  if (get_phase() != LinkPhase::dialling && now + slack >= get_heartbeat_time())
-    status.echo_request = create_echo_request(now);
+  if (now + slack >= get_heartbeat_time()) status.echo_request = create_echo_request(now);
   queue_message(status);
   receiver_->send_feedback(outgoing_messages_, now);
   outgoing_messages_.clear();
@@ -154,7 +152,7 @@ void ClientLink::send_status(ClientStatus status, Timestamp now) {
 
 EchoRequest ClientLink::create_echo_request(Timestamp now) {
   request_time_ = now;
-  get_echoes().record_heartbeat({}, now);
+  get_echoes().record_heartbeat(get_echoes().get_round_trip(), now);
   return {.request_count = ++request_count_,
           .round_trip = ShortDuration::from_duration(get_echoes().get_round_trip()),
           .comparison = requested_comparison_interval_ ? std::optional(losses_.get_comparison()) : std::nullopt};

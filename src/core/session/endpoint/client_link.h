@@ -69,6 +69,8 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   void release_frames_before(FrameIndex index);
 
   [[nodiscard]] Timestamp get_feedback_time() const;
+  /// Returns whether the client should probe all its gateways because of this one.
+  [[nodiscard]] bool needs_probes(Timestamp /*now*/) const { return is_overdue(); }
   [[nodiscard]] Timestamp get_heartbeat_time() const;
   /// Adds `message` to the datagram that the next send_status writes.
   void queue_message(const ClientDatagramMessage& message) { encode_value(message, outgoing_messages_); }

@@ -14,6 +14,8 @@ constexpr Duration kSharedUpdateSlack = 50ms;
 constexpr Duration kFailureReportLifetime = 550ms;
 // Beyond this backlog, frames wait in the desktop, where they can expire.
 constexpr std::size_t kMaxUnsentSize = 128'000;
+// Promise 5 moves no session for one stall of this length.
+constexpr Duration kMaxLoneStall = 300ms;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -136,15 +138,17 @@ void DesktopLink::announce_end(const LossMap& losses, const SessionEnd& end) {
 }
 
 DesktopHeartbeat DesktopLink::create_heartbeat(Duration max_echo_delay, Timestamp now) {
-  get_echoes().record_heartbeat(max_echo_delay, now);
+  // A backlog in the stream is a stall, so the round trip is the lowest known, not a recent one.
+  get_echoes().record_heartbeat(get_clock().get_min_round_trip() + max_echo_delay, now);
   last_heartbeat_time_ = now;
   if (max_echo_delay <= kCheckpointInterval) last_probe_time_ = now;
   acknowledgment_time_ = kNever;
+  const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(now);
   return {.desktop_time = now,
           .checkpoint_version = attachment_ ? attachment_->client.checkpoint.version : 0,
           .has_standby = has_standby_,
           .max_echo_delay = ShortDuration::from_duration(max_echo_delay),
-          .stall_duration = ShortDuration::from_duration(reported_stall_duration_)};
+          .stall_duration = ShortDuration::from_duration(stalls.total - std::min(stalls.longest, kMaxLoneStall))};
 }
 
 }  // namespace vuora

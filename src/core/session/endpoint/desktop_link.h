@@ -57,9 +57,6 @@ class DesktopLink final : public GatewayLink {
   void mark_usable(Timestamp now) { usable_time_ = now; }
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
 
-  /// See DesktopHeartbeat::stall_duration.
-  void set_reported_stall_duration(Duration duration) { reported_stall_duration_ = duration; }
-
   [[nodiscard]] Reservation& get_reservation() { return reservation_; }
   [[nodiscard]] const Reservation& get_reservation() const { return reservation_; }
 
@@ -68,6 +65,10 @@ class DesktopLink final : public GatewayLink {
   /// Does nothing unless the link is established.
   void send_message(const DesktopToGateway& message);
   void send_peer_message(PeerChannel channel, const DesktopToClient& message);
+  /// Returns whether the desktop should probe all its gateways because of this one. After a stall, the probes show
+  /// whether the other streams stall too.
+  [[nodiscard]] bool needs_probes(Timestamp now) const { return is_overdue() || has_stalled(now); }
+  [[nodiscard]] bool has_stalled(Timestamp now) const { return get_echoes().summarize_stalls(now).total > 0ns; }
   [[nodiscard]] Timestamp get_heartbeat_time() const { return std::min(acknowledgment_time_, get_probe_time()); }
   void send_heartbeat(Timestamp now);
   /// Sends a heartbeat that the gateway echoes at once.
@@ -92,7 +93,6 @@ class DesktopLink final : public GatewayLink {
   Timestamp last_heartbeat_time_ = Timestamp::min();
   Timestamp last_probe_time_ = Timestamp::min();
   Timestamp acknowledgment_time_ = kNever;
-  Duration reported_stall_duration_{};
   bool has_standby_ = false;
   bool has_gateway_stopped_ = false;
   Encoder peer_encoder_;

@@ -31,7 +31,6 @@ bool DesktopSearch::handle_echo(ClientLink& link, const ClientEcho& echo, Timest
   if (is_new) {
     if (echo.is_desktop_attached && !link.is_desktop_attached()) links_.cancel_parallel_dials(link);
     link.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
-    round_trip_ = link.get_echoes().get_round_trip();
   }
   compare_gateways();
   return is_new;
@@ -58,7 +57,7 @@ bool DesktopSearch::needs_early_search() const {
     return link.is_established() && link.get_epoch() != 0 &&
            link.get_echoes().get_unanswered_time() >= kEarlySearchTimeout;
   };
-  return round_trip_ > kLongRoundTrip && links_.find_link(is_late_primary) != nullptr;
+  return links_.get_round_trip() > kLongRoundTrip && links_.find_link(is_late_primary) != nullptr;
 }
 
 void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
@@ -74,7 +73,7 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
     links_.restart_search(now);
   }
   const Duration dial_timeout =
-      (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * round_trip_;
+      (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * links_.get_round_trip();
   const auto is_viable = [&](const ClientLink& link) {
     const LinkParameters& parameters = link.get_parameters();
     return link.is_responsive() || (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
@@ -93,7 +92,7 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
 std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {
   if (links_.find_link(&ClientLink::reaches_peer) != nullptr) {
     if (desktop_.is_fleet_full) return 2;
-    if (has_been_active_ && search_duration < kActivationTimeout && round_trip_ <= kLongRoundTrip) return 0;
+    if (has_been_active_ && search_duration < kActivationTimeout && links_.get_round_trip() <= kLongRoundTrip) return 0;
   }
   // A new client may be the successor of one that was streaming, so it does not wait long for a dead gateway.
   if (!has_been_active_ && search_duration < kUrgentReadyTimeout) return 1;

@@ -28,7 +28,6 @@ class DesktopSearch {
   LinkSet<ClientLink>& links_;
   DesktopState desktop_;
   bool has_been_active_;
-  Duration round_trip_{};  // To the gateway that echoed last.
   std::optional<Timestamp> search_start_time_;
 };
 

@@ -17,6 +17,10 @@ constexpr Duration kMinOtherEchoDuration = 280ms;
 constexpr Duration kMaxOtherEchoGap = 200ms;
 // Each direction of a stream leaves TCP's back-off at its own time, so an echo this late does not end a silence.
 constexpr Duration kStaleEchoDelay = 1400ms;
+// One retransmission timeout of TCP makes an echo at least this late.
+constexpr Duration kMinRecordedStall = 100ms;
+// While an echo is due, a running endpoint advances the time more often than this.
+constexpr Duration kMinOwnPause = kOverdueTimeout + 15ms;
 
 /// Appends `value`, and removes the oldest element first if `values` is full.
 void append_bounded(auto& values, const auto& value) {
@@ -29,15 +33,14 @@ void append_bounded(auto& values, const auto& value) {
 void EchoMonitor::record_heartbeat(Duration max_echo_delay, Timestamp now) {
   if (echoed_time_ >= now) return;  // An echo names its heartbeat by time.
   if (unanswered_heartbeats_.size() == unanswered_heartbeats_.capacity()) unanswered_heartbeats_.pop_back();
-  unanswered_heartbeats_.push_back({now, now + round_trip_ + max_echo_delay});
+  unanswered_heartbeats_.push_back({now, now + max_echo_delay});
   due_time_ = std::min(due_time_, unanswered_heartbeats_.back().due_time);
 }
 
 bool EchoMonitor::record_echo(Timestamp echoed_time, Timestamp now) {
   if (echoed_time_ >= echoed_time || echoed_time > now) return false;
   advance_time(now);
-  if (has_echoed() && unanswered_time_ > kMaxTimeStep)
-    append_bounded(stalls_, Stall{now - unanswered_time_, unanswered_time_});
+  if (has_echoed()) record_stall(std::max(due_time_, pause_end_time_), now);
   echoed_time_ = echoed_time;
   unanswered_heartbeats_.erase(
       unanswered_heartbeats_.begin(),
@@ -49,6 +52,12 @@ bool EchoMonitor::record_echo(Timestamp echoed_time, Timestamp now) {
   other_echo_time_.reset();
   other_echo_duration_ = {};
   return true;
+}
+
+void EchoMonitor::record_stall(Timestamp start_time, Timestamp now) {
+  if (start_time > now - kMinRecordedStall) return;
+  if (stalls_.empty() || stalls_.back().end_time < start_time) append_bounded(stalls_, Stall{.start_time = start_time});
+  stalls_.back().end_time = now;
 }
 
 void EchoMonitor::record_round_trip(Duration round_trip) {
@@ -65,6 +74,7 @@ void EchoMonitor::record_other_echo(Timestamp now) {
 void EchoMonitor::advance_time(Timestamp now) {
   const Timestamp start_time = std::max(due_time_, time_);
   if (now > start_time) unanswered_time_ += std::min(now - start_time, kMaxTimeStep);
+  if (start_time < now - kMinOwnPause) pause_end_time_ = now;
   time_ = std::max(time_, now);
 }
 
@@ -84,9 +94,9 @@ bool EchoMonitor::has_failed() const {
 EchoMonitor::StallSummary EchoMonitor::summarize_stalls(Timestamp now) const {
   StallSummary summary;
   for (const Stall& stall : stalls_) {
-    if (stall.start_time < now - kHealthWindow) continue;
-    summary.total += stall.duration;
-    summary.longest = std::max(summary.longest, stall.duration);
+    const Duration duration = std::max(stall.end_time - std::max(stall.start_time, now - kHealthWindow), Duration{});
+    summary.total += duration;
+    summary.longest = std::max(summary.longest, duration);
   }
   return summary;
 }

@@ -19,7 +19,7 @@ class EchoMonitor {
     Duration longest{};
   };
 
-  /// `max_echo_delay` is the time for which the gateway may hold the echo.
+  /// `max_echo_delay` includes the round trip.
   void record_heartbeat(Duration max_echo_delay, Timestamp now);
   /// Returns false, and changes nothing, unless `echoed_time` is newer than every earlier echo's.
   bool record_echo(Timestamp echoed_time, Timestamp now);
@@ -39,7 +39,7 @@ class EchoMonitor {
   [[nodiscard]] bool is_silent() const;
   /// Returns whether the gateway is silent although another gateway has kept echoing.
   [[nodiscard]] bool has_failed() const;
-  /// Summarizes the interruptions of the echoes that began and ended within kHealthWindow.
+  /// Summarizes the periods within kHealthWindow in which echoes were missing or far behind.
   [[nodiscard]] StallSummary summarize_stalls(Timestamp now) const;
 
  private:
@@ -49,12 +49,15 @@ class EchoMonitor {
   };
   struct Stall {
     Timestamp start_time;
-    Duration duration{};
+    Timestamp end_time;
   };
+
+  void record_stall(Timestamp start_time, Timestamp now);
 
   std::optional<Timestamp> echoed_time_;
   Timestamp due_time_ = kNever;  // The earliest of `unanswered_heartbeats_`.
   Timestamp time_ = Timestamp::min();
+  Timestamp pause_end_time_ = Timestamp::min();  // Of the endpoint's own process.
   Duration unanswered_time_{};
   Duration round_trip_{};
   // The latest uninterrupted run of answers from other gateways while this gateway's echo was due.

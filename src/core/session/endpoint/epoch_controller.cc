@@ -7,6 +7,8 @@ namespace {
 
 // How long a planned move waits for its keyframe. It is well within kReservationLifetime.
 constexpr Duration kMoveKeyframeTimeout = 300ms;
+// When the standby's stream stalls too, a session waits out two consecutive retransmission timeouts.
+constexpr Duration kImpairedFleetSilenceTimeout = 1s;
 // How long a restarted desktop waits for the client's copy of the path estimate before it activates a gateway without
 // it.
 constexpr Duration kPathWaitTimeout = 500ms;
@@ -148,7 +150,6 @@ void EpochController::update_links(Timestamp now) {
   };
   if (is_overdue && links_.find_link(is_usable) == nullptr) links_.repeat_slow_dials(now);
   if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
-  compare_stalls(now);
   if (!cause || decision.destination == nullptr) {
     keyframe_deadline_.reset();
   } else if (primary_ == nullptr || !is_planned_move(*cause) || prepare_move(*decision.destination, *cause, now)) {
@@ -170,18 +171,6 @@ std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
   // The client may be cut off from every connected gateway, and then needs another one to report through.
   if (!primary_->reaches_peer()) return MoveCause::client_report;
   return std::nullopt;
-}
-
-void EpochController::compare_stalls(Timestamp now) {
-  for (DesktopLink& link : links_) {
-    const EchoMonitor::StallSummary stalls = link.get_echoes().summarize_stalls(now);
-    Duration excess{};
-    for (const DesktopLink& other : links_) {
-      if (stalls.total == stalls.longest || !other.is_responsive()) continue;
-      excess = std::max(excess, stalls.total - stalls.longest - other.get_echoes().summarize_stalls(now).total);
-    }
-    link.set_reported_stall_duration(excess);
-  }
 }
 
 bool EpochController::prepare_move(DesktopLink& destination, MoveCause cause, Timestamp now) {
@@ -216,6 +205,10 @@ void EpochController::move_session(DesktopLink& destination, MoveCause cause, bo
   if (primary_ != nullptr) {
     // Silence starts the search at once, but counts only after another gateway has kept echoing.
     if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
+    if (cause == MoveCause::gateway_silent && (destination.is_degraded() || destination.has_stalled(now)) &&
+        primary_->get_echoes().get_unanswered_time() < kImpairedFleetSilenceTimeout) {
+      return;
+    }
     if (cause == MoveCause::client_report && !primary_->is_reported_failed(now)) return;
     links_.record_failure(*primary_);
     primary_->start_close(CloseReason::session_moved, now);

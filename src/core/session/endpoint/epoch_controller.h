@@ -72,8 +72,6 @@ class EpochController {
   /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.
   [[nodiscard]] bool prepare_move(DesktopLink& destination, MoveCause cause, Timestamp now);
   void move_session(DesktopLink& destination, MoveCause cause, bool is_keyframe_next, Timestamp now);
-  /// Sets the stall duration that each link's heartbeats report.
-  void compare_stalls(Timestamp now);
   void end_epoch(MoveCause cause, Timestamp now);
   void announce_state(bool is_fleet_full);
 

@@ -13,7 +13,7 @@ constexpr Duration kCloseTimeout = 700ms;
 constexpr Duration kLingerTimeout = 900ms;
 // A gateway closes a connection after 10 s of silence, and a partition may swallow that close.
 constexpr Duration kAbandonTimeout = 12s;
-// A Welcome that took longer than a geostationary round trip was retransmitted, or waited in the gateway.
+// A handshake that took over two geostationary round trips was retransmitted, or waited in the gateway.
 constexpr Duration kMaxAssumedRoundTrip = 700ms;
 
 }  // namespace
@@ -31,6 +31,7 @@ bool GatewayLink::has_expired(Timestamp now) const {
 
 void GatewayLink::mark_opened(Timestamp hello_time) {
   hello_time_ = hello_time;
+  echoes_.record_round_trip(std::min((hello_time - parameters_.dial_time) / 2, kMaxAssumedRoundTrip));
   deadline_ = std::max(deadline_, hello_time + kRetrySetupTimeout);
 }
 
@@ -43,7 +44,6 @@ void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
   connection_id_ = welcome.connection_id;
   phase_ = LinkPhase::established;
   welcome_time_ = now;
-  echoes_.record_round_trip(std::min(get_hello_delay(now), kMaxAssumedRoundTrip));
   deadline_ = now + kSetupTimeout;
 }
 

@@ -47,6 +47,7 @@ class GatewayLink {
   [[nodiscard]] const EchoMonitor& get_echoes() const { return echoes_; }
   [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
 
+  [[nodiscard]] bool is_overdue() const { return is_established() && echoes_.has_echoed() && echoes_.is_overdue(); }
   void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
 
   /// The session releases a link that it has not marked for a while.

@@ -33,6 +33,8 @@ class LinkSet {
   [[nodiscard]] auto begin() const { return boost::make_indirect_iterator(links_.begin()); }
   [[nodiscard]] auto end() const { return boost::make_indirect_iterator(links_.end()); }
   [[nodiscard]] bool is_empty() const { return links_.empty(); }
+  /// Returns the minimum to the gateway that echoed last.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
 
   /// Replaces the fleet, and resolves its host names, so that a failover does not wait for DNS.
@@ -88,7 +90,7 @@ class LinkSet {
       for (Link& link : *this) {
         if (link.get_parameters().target.is_same_gateway(slow.target)) attempts.push_back(&link);
       }
-      const Duration interval = attempts.size() == 1 ? kDialRepeatInterval : 2 * kDialRepeatInterval;
+      const Duration interval = get_dial_repeat_interval(attempts.size());
       const auto is_overdue = [&](const Link* link) {
         const bool is_pending = link->has_opened() ? is_stream_stalled(*link, now) : !link->is_closing();
         return is_pending && now - link->get_parameters().dial_time >= interval;
@@ -121,6 +123,7 @@ class LinkSet {
     if (!link.handle_echo(sample, now)) return false;
     if (was_silent && !link.get_echoes().is_silent()) cancel_parallel_dials(link);
     record_answer(link, now);
+    round_trip_ = link.get_clock().get_min_round_trip();
     return true;
   }
 
@@ -144,7 +147,12 @@ class LinkSet {
   }
 
   void record_failure(const Link& link) {
-    ranking_.record_failure(link.get_parameters().target, link.get_parameters().dial_time);
+    // A long path needs most of promise 5's 2 s for the set-up, so its back-off does not grow.
+    const LinkParameters& parameters = link.get_parameters();
+    if (round_trip_ > kLongRoundTrip && find_link(&Link::is_responsive) == nullptr) {
+      ranking_.clear_failures(parameters.target, parameters.dial_time);
+    }
+    ranking_.record_failure(parameters.target, parameters.dial_time);
   }
 
   /// Closes the links other than `primary` that have failed or are no longer needed.
@@ -177,7 +185,7 @@ class LinkSet {
   // The two round trips of a handshake on a long path. It doubles after the first repetition.
   static constexpr Duration kDialRepeatInterval = 300ms;
   // For one gateway, which admits eight streams of a session.
-  static constexpr std::size_t kMaxParallelDialCount = 4;
+  static constexpr std::size_t kMaxParallelDialCount = 5;
   // TCP has retransmitted three times by then, and waits as long again before each further attempt.
   static constexpr Duration kStalledStreamTimeout = 1500ms;
   // The path challenge and the echo, and the loss of each.
@@ -186,6 +194,12 @@ class LinkSet {
   static constexpr Duration kReplacementDelay = 250ms;
   // A search with this many links has enough alternatives without repeating a dial.
   static constexpr std::size_t kMaxRepeatingLinkCount = 8;
+
+  [[nodiscard]] Duration get_dial_repeat_interval(std::size_t attempt_count) const {
+    if (round_trip_ <= kLongRoundTrip) return attempt_count == 1 ? kDialRepeatInterval : 2 * kDialRepeatInterval;
+    // A long path leaves no time to notice that a handshake has lost a segment, so two run at once.
+    return attempt_count == 1 ? kProbeHeartbeatInterval : std::max(kDialRepeatInterval, round_trip_);
+  }
 
   [[nodiscard]] static bool is_stream_stalled(const Link& link, Timestamp now) {
     // A cut that follows the handshake leaves the Hello to TCP's retransmissions.
@@ -220,6 +234,7 @@ class LinkSet {
   GatewayRanking ranking_;
   std::vector<std::unique_ptr<Link>> links_;
   LinkId last_link_id_ = 0;
+  Duration round_trip_{};
 };
 
 }  // namespace vuora

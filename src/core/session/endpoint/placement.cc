@@ -26,9 +26,10 @@ Duration get_wait_timeout(MoveCause cause) {
 bool is_available(const DesktopLink& link) { return link.get_availability() == Availability::available; }
 
 /// Returns whether the session would rather stay on its primary than move to `link` for `cause`.
-bool is_excluded(const DesktopLink& link, std::optional<MoveCause> cause) {
+bool is_excluded(const DesktopLink& link, std::optional<MoveCause> cause, Timestamp now) {
+  const bool is_impaired = link.is_degraded() || link.has_stalled(now);
   return cause && is_planned_move(*cause) &&
-         (link.get_reservation().is_refused() || (link.is_degraded() && cause != MoveCause::drain));
+         (link.get_reservation().is_refused() || (is_impaired && cause != MoveCause::drain));
 }
 
 }  // namespace
@@ -80,7 +81,7 @@ DesktopLink* Placement::find_standby(const DesktopLink* primary, std::optional<M
   };
   DesktopLink* standby = nullptr;
   for (DesktopLink& link : links_) {
-    if (&link == primary || !link.is_ready(now) || is_excluded(link, move_cause)) continue;
+    if (&link == primary || !link.is_ready(now) || is_excluded(link, move_cause, now)) continue;
     if (standby == nullptr || get_preference(link) > get_preference(*standby)) standby = &link;
   }
   return standby;
@@ -89,7 +90,9 @@ DesktopLink* Placement::find_standby(const DesktopLink* primary, std::optional<M
 std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
   if (!move_cause || has_standby || is_balancing_move(*move_cause)) {
     search_start_time_.reset();
-    return move_cause || now >= standby_dial_time_ ? 1 : 0;
+    if (!move_cause && now < standby_dial_time_) return 0;
+    // A distant client can connect within promise 5's 2 s only if no segment is lost, so it keeps a second standby.
+    return is_client_distant() ? 2 : 1;
   }
   if (!search_start_time_) {
     search_start_time_ = now;

@@ -152,10 +152,6 @@ class SessionConnections : public Interface {
     request_update(now);
   }
 
-  bool handle_echo(Link& link, const ClockOffset::Sample& sample, Timestamp now) {
-    return links_.handle_echo(link, sample, now);
-  }
-
   /// Notifies the observer, unless the event repeats the previous one.
   void report_state(SessionState state, std::string_view cause, Timestamp now) {
     if (is_closing() && state != SessionState::closed) return;
@@ -263,11 +259,7 @@ class SessionConnections : public Interface {
     return link.get_heartbeat_time();
   }
 
-  void update_heartbeat_intervals() {
-    const auto is_overdue = [](const Link& link) {
-      return link.is_established() && link.get_echoes().has_echoed() && link.get_echoes().is_overdue();
-    };
-    const bool is_probing = is_closing() || links_.find_link(is_overdue) != nullptr;
+  void update_heartbeat_intervals(bool is_probing) {
     const bool has_working_primary = primary_ != nullptr && primary_->reaches_peer();
     for (Link& link : links_) {
       Duration interval = get_primary_heartbeat_interval(link.get_echoes().get_round_trip());
@@ -288,8 +280,10 @@ class SessionConnections : public Interface {
     }
     send_handovers(now);
     if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
-    update_heartbeat_intervals();
-    const bool is_urgent = primary_ == nullptr || primary_->is_closing() || is_closing();
+    const bool is_probing =
+        is_closing() || links_.find_link([now](const Link& link) { return link.needs_probes(now); }) != nullptr;
+    update_heartbeat_intervals(is_probing);
+    const bool is_urgent = is_probing || primary_ == nullptr || primary_->is_closing();
     update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
   }
 

@@ -42,7 +42,6 @@ class ClientConnection final : private PathSender::Observer {
         {is_echo_held_ ? kNever : echoes_.get_echo_time(), client_checkpoint_time_, path_.get_next_timeout()});
   }
   void handle_timeout(Timestamp now);
-  void advance_echo(Duration /*slack*/, Timestamp /*now*/) {}
 
   /// Returns whether the client's address is validated and it has requested an echo.
   [[nodiscard]] bool is_attached() const { return echoes_.get_request_count() > 0 && path_.get_status().is_validated; }

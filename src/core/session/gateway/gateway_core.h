@@ -35,7 +35,6 @@ class GatewayCore {
   void release_session_slot() { --active_session_count_; }
   [[nodiscard]] bool has_session_slot() const { return !is_draining_ && active_session_count_ < config_.max_sessions; }
   [[nodiscard]] Availability get_availability(Timestamp now) const;
-  [[nodiscard]] Availability get_availability() const { return get_availability(kNever); }
   [[nodiscard]] UplinkLoad get_load() const;
   /// Returns the part of the last kHealthWindow in which the gateway did not run.
   [[nodiscard]] double get_stall_fraction(Timestamp /*now*/) const { return 0; }

@@ -50,9 +50,11 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   now = std::max(now, sample_time_.value_or(now));
   const Duration interval = now - std::exchange(sample_time_, now).value_or(now);
   const double decay = std::exp(-to_seconds(interval) / to_seconds(kHealthTimeConstant));
-  const double stream_stall = update_weighted_mean(stream_stall_, sample.stream_stall, decay);
-  if (process_stall_fraction >= kDegradedStallFraction ||
-      stream_stall - process_stall_fraction >= kDegradedStreamStallFraction) {
+  // The gateway's own stalls delay the streams too, and have their own threshold.
+  const auto [stall_sum, stall_weight] = sample.stream_stall;
+  const double stream_stall =
+      update_weighted_mean(stream_stall_, {stall_sum - (process_stall_fraction * stall_weight), stall_weight}, decay);
+  if (process_stall_fraction >= kDegradedStallFraction || stream_stall >= kDegradedStreamStallFraction) {
     recovery_time_ = now + kRecoveryDelay;
   }
   const double loss = std::max(update_weighted_mean(downstream_loss_, sample.downstream_loss, decay),

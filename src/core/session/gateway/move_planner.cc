@@ -5,6 +5,8 @@ namespace {
 
 /// An encoder that its rate target limits offers more than this fraction of its fair share.
 constexpr double kLimitedShareFraction = 0.6;
+/// Together, such encoders offer more than this fraction of the pacing rate.
+constexpr double kSaturatedFraction = 0.8;
 /// Longer than the keyframes after a failover take, which moving sessions would only prolong.
 constexpr int kMinLimitedSecondCount = 4;
 /// A session is balanced at most once in this time.
@@ -45,7 +47,8 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, T
   const UplinkLoad load = core_.get_load();
   const WireRate share_per_weight = core_.get_balancer().record_load(load, now);
   const WireRate share = core_.get_uplink().get_fair_share(status.weight);
-  const bool is_limited = share < status.path.drain_rate && status.offered_rate > share * kLimitedShareFraction;
+  const bool is_limited = load.offered_rate > load.pacing_rate * kSaturatedFraction && share < status.path.drain_rate &&
+                          status.offered_rate > share * kLimitedShareFraction;
   limited_second_count_ = std::clamp(limited_second_count_ + (is_limited ? 1 : -1), 0, kMinLimitedSecondCount);
   // The sessions' calls have random phases, which spreads the moves and their keyframes over one second.
   if (!core_.is_draining() && (limited_second_count_ < kMinLimitedSecondCount || now < earliest_balancing_time_))
