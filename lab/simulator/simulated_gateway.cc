@@ -19,7 +19,8 @@ constexpr Duration kShutdownPollInterval = 20ms;
 GatewayCoreConfig create_core_config(const ClusterSettings& cluster, GatewayId gateway_id) {
   return {.gateway_id = gateway_id,
           .max_sessions = cluster.max_sessions,
-          .shard_count = cluster.thread_count.value_or(kDefaultShardCount),
+          .shard_count = cluster.thread_count.value_or(
+              std::min(cluster.gateway_core_count.value_or(kDefaultShardCount), kMaxShardCount)),
           .scheduler = cluster.scheduler,
           .transport = cluster.transport};
 }

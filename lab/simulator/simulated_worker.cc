@@ -22,10 +22,24 @@ SimulatedWorker::SimulatedWorker(const SimulatedProcess& process, GatewayCore& c
       spin_detector_("gateway", gateway_id),
       tracer_(context_.run_directory, gateway_id, shard_index, process.get_local_start_time()),
       shard_(core, shard_index, *this, context_.pool, this, seed, process.get_local_time()) {
+  if (const std::optional<std::size_t> core_count = context_.scenario.cluster.gateway_core_count) {
+    // The workers are assigned to the cores in turn.
+    const std::size_t core_index = shard_index % *core_count;
+    cpu_.emplace(context_.pool, (core.get_config().shard_count - core_index + *core_count - 1) / *core_count);
+  }
   request_cycle();
 }
 
 void SimulatedWorker::handle_packet(const ReceivedPacket& packet) {
+  if (cpu_) {
+    cpu_->queue_packet(packet, context_.clock.get_time());
+  } else {
+    read_packet(packet);
+  }
+  request_cycle();
+}
+
+void SimulatedWorker::read_packet(const ReceivedPacket& packet) {
   switch (packet.header.kind) {
     case PacketKind::datagrams:
       packet.visit_datagrams(
@@ -46,7 +60,6 @@ void SimulatedWorker::handle_packet(const ReceivedPacket& packet) {
       handle_stream_close(packet.header.flow_id);
       break;
   }
-  request_cycle();
 }
 
 void SimulatedWorker::request_cycle() { timer_.set_expiry(std::min(timer_.get_expiry(), earliest_wake_time_)); }
@@ -65,6 +78,7 @@ Timestamp SimulatedWorker::send_bursts(std::span<OutgoingBurst> bursts) {
     const bool is_accepted = outgoing.burst.route.is_tunnelled ? tunnel_burst(outgoing) : send_burst(outgoing);
     outgoing.accepted_count =
         is_accepted ? count_segments(outgoing.burst.bytes.size(), outgoing.burst.segment_size) : 0;
+    charge_operation(CpuOperation::burst_send, outgoing.burst.bytes.size());
   }
   return process_.get_local_time();
 }
@@ -73,6 +87,7 @@ void SimulatedWorker::send_stream_message(StreamId stream_id, ByteView message) 
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return;
   context_.network.write_stream(stream->second.header, StreamContent::message, message);
+  charge_operation(CpuOperation::stream_write, message.size());
 }
 
 bool SimulatedWorker::is_stream_writable(StreamId stream_id) {
@@ -155,9 +170,36 @@ void SimulatedWorker::handle_stream_close(StreamId stream_id) {
 void SimulatedWorker::handle_timer() {
   if (process_.is_paused()) return;
   const Timestamp now = context_.clock.get_time();
+  if (cpu_) {
+    run_timed_step(now);
+    return;
+  }
   const Timestamp timeout = process_.to_virtual_time(shard_.run_cycle(process_.get_local_time()));
   earliest_wake_time_ = timeout > now ? now + kMinSleepDuration : now;
   timer_.set_expiry(std::max(spin_detector_.check_timeout(timeout, now), earliest_wake_time_));
+}
+
+void SimulatedWorker::run_timed_step(Timestamp now) {
+  Timestamp wake_time = now;
+  if (slice_end_time_) {
+    wake_time = process_.to_virtual_time(shard_.run_cycle(process_.get_local_time()));
+    charge_operation(CpuOperation::iteration, 0);
+    if (!shard_.has_ready_turn() || cpu_->get_idle_time() >= *slice_end_time_) {
+      slice_end_time_.reset();
+      shard_.record_iteration(has_unread_input_, process_.get_local_time());
+    }
+  } else {
+    cpu_->read_packets([this](const ReceivedPacket& packet) { read_packet(packet); }, now);
+    has_unread_input_ = cpu_->has_unread_streams();
+    slice_end_time_ = cpu_->get_idle_time() + compute_send_slice(cpu_->get_idle_time() - now, shard_.has_ready_turn());
+  }
+  const bool sleeps = wake_time > cpu_->get_idle_time() && !cpu_->has_input();
+  earliest_wake_time_ = cpu_->get_idle_time() + (sleeps ? kMinSleepDuration : 0us);
+  timer_.set_expiry(sleeps ? std::max(wake_time, earliest_wake_time_) : earliest_wake_time_);
+}
+
+void SimulatedWorker::charge_operation(CpuOperation operation, std::size_t size) {
+  if (cpu_) cpu_->charge_operation(operation, size, context_.clock.get_time());
 }
 
 }  // namespace vuora

@@ -6,10 +6,12 @@
 #include "lab/records/table_tracer.h"
 #include "lab/simulator/simulated_process.h"
 #include "lab/simulator/spin_detector.h"
+#include "lab/simulator/worker_cpu.h"
 
 namespace vuora {
 
-/// Drives one GatewayShard as a worker thread does, with simulated sockets and a virtual timer.
+/// Drives one GatewayShard as a worker thread does, with simulated sockets and a virtual timer. Its work takes no time
+/// unless the scenario limits the gateway's cores.
 class SimulatedWorker final : private GatewayIo, private GatewayTracer {
  public:
   SimulatedWorker(const SimulatedProcess& process, GatewayCore& core, GatewayId gateway_id, std::size_t shard_index,
@@ -43,7 +45,11 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
   bool tunnel_burst(const OutgoingBurst& outgoing);
   void handle_stream_data(const ReceivedPacket& packet);
   void handle_stream_close(StreamId stream_id);
+  void read_packet(const ReceivedPacket& packet);
   void handle_timer();
+  /// Reads input or sends one batch, and sets the timer to the end of that work.
+  void run_timed_step(Timestamp now);
+  void charge_operation(CpuOperation operation, std::size_t size);
 
   const SimulatedProcess& process_;
   SimulationContext& context_;
@@ -53,6 +59,9 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
   VirtualTimer timer_;
   SpinDetector spin_detector_;
   Timestamp earliest_wake_time_;
+  std::optional<WorkerCpu> cpu_;
+  std::optional<Timestamp> slice_end_time_;  // Set while a worker with `cpu_` sends.
+  bool has_unread_input_ = false;            // After its last read.
   Timestamp next_uplink_row_time_;
   TableTracer tracer_;
   GatewayShard shard_;

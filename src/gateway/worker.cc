@@ -8,12 +8,6 @@ namespace vuora {
 namespace {
 
 constexpr std::uint32_t kStreamEvents = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET;
-/// How long a worker sends before it reads again, which a small frame may have to wait.
-constexpr Duration kSendSlice = 400us;
-/// Under CPU overload, sending goes before ingest: a frame that is read and never sent is wasted work. So after a slice
-/// that left turns waiting, the next is this many times the duration of the ingest; see journal/cpu-overload.md.
-constexpr int kOverloadSliceFactor = 3;
-constexpr Duration kMaxOverloadSlice = 20ms;
 
 constexpr std::size_t kUdpBatchSize = 64;
 constexpr std::size_t kUdpBufferSize = 2'048;
@@ -21,11 +15,6 @@ constexpr std::size_t kUdpBufferSize = 2'048;
 constexpr std::size_t kMaxDatagramsPerRead = 8'192;
 constexpr std::size_t kMaxRejectedDatagramsPerRead = kUdpBatchSize;
 
-constexpr std::size_t kReadBufferSize = 96'000;
-/// When many keyframes arrive together, a cycle reads this much and then sends, so small frames do not wait for them.
-constexpr std::size_t kMaxIngestSizePerCycle = 192'000;
-/// Streams are read earliest deadline first. The deadline grows with the expected size: 0.25 ms for 1 KB.
-constexpr Duration kReadDelayPerByte = 250ns;
 constexpr Duration kDeferrableReadDelay = 3ms;
 /// After a longer pause, feedback is read before any timer fires.
 constexpr Duration kMaxUnreadFeedbackAge = 1ms;
@@ -48,7 +37,7 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
       udp_socket_(std::move(udp_socket)),
       is_wildcard_bound_(get_local_address(udp_socket_.get()).ip == SocketAddress{}.ip),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
-      read_buffer_(kReadBufferSize) {
+      read_buffer_(kMaxStreamReadSize) {
   udp_sender_.enable_overflow_sockets(udp_socket_.get());
   deferrable_epoll_.change_interest(EPOLL_CTL_ADD, udp_socket_.get(), EPOLLIN);
   urgent_epoll_.change_interest(EPOLL_CTL_ADD, task_event_.get_descriptor(), EPOLLIN);
@@ -116,16 +105,16 @@ EventCounts Worker::run_iteration() {
   }
   read_streams(StreamSelection::all);
   now = get_monotonic_time();
-  const Duration overload_slice =
-      std::clamp((now - iteration_time_) * kOverloadSliceFactor, kSendSlice, kMaxOverloadSlice);
-  const Timestamp slice_end_time = now + (is_overloaded ? overload_slice : kSendSlice);
+  const Timestamp slice_end_time = now + compute_send_slice(now - iteration_time_, is_overloaded);
   do {
     wake_time_ = shard_.run_cycle(now);
     now = get_monotonic_time();
   } while (shard_.has_ready_turn() && now < slice_end_time);
   flush_streams(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
-  if (has_unread_datagrams_ || !readable_streams_.empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
+  const bool has_unread_input = has_unread_datagrams_ || !readable_streams_.empty();
+  shard_.record_iteration(has_unread_input, now);
+  if (has_unread_input || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
   return counts;
 }

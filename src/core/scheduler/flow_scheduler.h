@@ -1,37 +1,22 @@
 #pragma once
 
 #include "core/base/indexed_queue.h"
+#include "core/scheduler/baseline_order.h"
 #include "core/scheduler/shared_uplink.h"
 
 namespace vuora {
 
-/// A small integer that the caller assigns, and may reuse after remove_flow.
-using FlowId = std::size_t;
-
-enum class FlowActivity : std::uint8_t {
-  idle,       // It has nothing to send.
-  path_held,  // It has a backlog, but its own path does not permit a burst yet.
-  shedding,   // Its encoder offers more than its share, and its queue is empty only because frames were shed.
-  ready,
-};
-
-struct FlowState {
-  FlowActivity activity = FlowActivity::idle;
-  bool has_urgent_traffic = false;
-  bool is_speculative = false;  // Its current frame will probably miss its deadline.
-  bool exceeds_share = false;   // Its encoder offers more than its max-min share.
-  bool is_light = false;        // The uplink is overloaded, and its encoder offers a small part of that share.
-  std::uint32_t weight = 1;
-  WireBytes backlog;       // Repairs, the rest of the current frame and the queued frames.
-  Timestamp enqueue_time;  // Of the current frame.
-};
+/// In the order of service.
+enum class ServiceClass : std::uint8_t { urgent, priority, bulk };
 
 struct Turn {
   FlowId flow_id = 0;
-  bool is_urgent = false;
+  ServiceClass service_class = ServiceClass::bulk;
 };
 
-/// Chooses which of one shard's flows sends next: urgent traffic first, then the smallest frame finish tag.
+/// Chooses which of one shard's flows sends next. Urgent messages go first. Then come the flows whose backlog fits
+/// their token bucket, smallest backlog first, and then the others, smallest tag first. A flow's tag is the service
+/// that it has had, and its bucket fills with the service that it left unused; see journal/simpler-scheduler.md.
 /// Turns are taken in batches, with at most one turn per flow in each. Sans-I/O and not thread-safe.
 class FlowScheduler {
  public:
@@ -55,37 +40,34 @@ class FlowScheduler {
 
  private:
   struct Flow {
-    VirtualTime start_tag = 0;
-    VirtualTime guarantee_tag = 0;  // Compares with FairQueuingClock::guaranteed_time.
-    double max_credit = 0;          // How far `start_tag` may trail virtual time, in credit units.
+    VirtualTime tag = 0;
+    VirtualTime tokens = std::numeric_limits<VirtualTime>::max();
+    VirtualTime refill_time = 0;  // The virtual time at the last refill_tokens.
     std::uint32_t weight = 1;
-    bool was_idle = true;
-    bool exceeds_share = false;  // When it was last ready.
-    VirtualTime round_robin_tag = 0;
+    FlowActivity lowest_activity = FlowActivity::idle;  // Since it was last ready.
   };
 
-  void update_guarantee(FlowId flow_id, bool exceeds_share);
-  /// Returns `flow_id`.
-  FlowId dequeue_bulk_flow(FlowId flow_id);
-  [[nodiscard]] VirtualTime compute_finish_tag(Flow& flow, const FlowState& state) const;
-  [[nodiscard]] VirtualTime compute_round_robin_tag(Flow& flow);
-  [[nodiscard]] WireBytes get_urgent_balance() const;
-  [[nodiscard]] WireBytes get_bulk_balance() const;
-  /// Returns how far the head of `bulk_queue_` is beyond `tag`, in lookaheads.
+  void refill_tokens(Flow& flow, const FlowState& state) const;
+  void enqueue_flow(FlowId flow_id, const FlowState& state);
+  /// Returns the first class that has a flow.
+  [[nodiscard]] std::optional<ServiceClass> find_next_class() const;
+  /// Returns what the head of the class may send.
+  [[nodiscard]] WireBytes get_balance(ServiceClass service_class) const;
+  /// Returns how far the head of `bulk_queue_` is beyond `tag`, in quanta.
   [[nodiscard]] double get_head_lead(VirtualTime tag) const;
-  [[nodiscard]] bool is_head_in_order() const;
+  [[nodiscard]] bool is_head_in_order(ServiceClass service_class) const;
 
   SharedUplink& uplink_;
   std::size_t shard_index_;
   std::vector<Flow> flows_;
   IndexedQueue<int> urgent_queue_;
-  IndexedQueue<VirtualTime> bulk_queue_;
-  IndexedQueue<VirtualTime> guarantee_queue_;  // The same flows, by the `guaranteed_time` at which a turn is due.
+  IndexedQueue<VirtualTime> priority_queue_;  // By backlog per weight.
+  IndexedQueue<VirtualTime> bulk_queue_;      // By tag.
   SendPermit permit_;
   WireBytes batch_size_;
-  VirtualTime batch_tag_ = kNoFinishTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.
-  VirtualTime served_tag_ = 0;
-  VirtualTime round_robin_position_ = 0;
+  VirtualTime batch_tag_ = kNoTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.
+  VirtualTimeHistory history_;
+  BaselineOrder baseline_order_;
 };
 
 }  // namespace vuora

@@ -31,9 +31,10 @@ WireRate estimate_storm_share_per_weight(std::span<const FlowDemand> demands, Wi
   double total_weight = 0;
   WireRate rate_weighted_sum;
   for (const FlowDemand& demand : demands) {
-    total_rate = total_rate + demand.rate;
+    total_rate = total_rate + demand.offered_rate;
     total_weight += demand.weight;
-    rate_weighted_sum = rate_weighted_sum + (demand.rate / demand.weight * demand.rate.bytes_per_second);
+    rate_weighted_sum =
+        rate_weighted_sum + (demand.offered_rate / demand.weight * demand.offered_rate.bytes_per_second);
   }
   if (total_rate == WireRate{}) return capacity;
   const WireRate spare_rate = std::max(capacity - total_rate, WireRate{});

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/base/units.h"
-#include "core/scheduler/fair_queuing_clock.h"
+#include "core/scheduler/virtual_time.h"
 
 namespace vuora {
 
@@ -12,14 +12,15 @@ namespace vuora {
 /// the unused uplink. It is under the max-min level of the mean demands when bursty flows compete.
 class ServiceMeter {
  public:
-  ServiceMeter(WireRate pacing_rate, Timestamp now) : pacing_rate_(pacing_rate), rate_(pacing_rate), time_(now) {}
+  ServiceMeter(WireRate pacing_rate, Timestamp now) : rate_(pacing_rate), time_(now) {}
 
   /// Folds in the progress since the last sample, and returns `level` limited to the measured rate.
   /// `virtual_time` and `sent` are cumulative.
-  [[nodiscard]] WireRate limit_level(WireRate level, VirtualTime virtual_time, WireBytes sent, Timestamp now) {
+  [[nodiscard]] WireRate limit_level(WireRate level, WireRate pacing_rate, VirtualTime virtual_time, WireBytes sent,
+                                     Timestamp now) {
     if (now >= time_ + kMinInterval) {
       const Duration interval = now - std::exchange(time_, now);
-      const WireRate unused_rate = std::max(pacing_rate_ - (sent - std::exchange(sent_, sent)) / interval, WireRate{});
+      const WireRate unused_rate = std::max(pacing_rate - (sent - std::exchange(sent_, sent)) / interval, WireRate{});
       const WireRate slope{(virtual_time - std::exchange(virtual_time_, virtual_time)) / to_seconds(interval)};
       rate_ = std::min(rate_, level * kMaxLevelRatio);
       rate_ = rate_ + (slope + unused_rate - rate_) * kGain;
@@ -37,7 +38,6 @@ class ServiceMeter {
   static constexpr double kMaxLevelRatio = 2;
   static constexpr double kMinLevelRatio = 0.25;
 
-  WireRate pacing_rate_;
   WireRate rate_;
   Timestamp time_;
   VirtualTime virtual_time_ = 0;

@@ -1,18 +1,19 @@
 #include "core/scheduler/shared_uplink.h"
 
-#include <cmath>
 #include <utility>
 
 namespace vuora {
 namespace {
 
-/// A longer lookahead speeds up large frames but breaks the one-second shares; see journal/scheduler.md.
-constexpr WireBytes kMaxLookahead{48'000};
-constexpr Duration kMaxLookaheadDuration = 20ms;
-constexpr WireBytes kMinLookahead{1'600};
-/// The long-run share follows a steep fall of the service rate late. Meanwhile the light flows would use a lookahead
-/// of several times kMaxLookaheadDuration, during which the backlogged ones send nothing.
-constexpr double kMaxLookaheadRateRatio = 2;
+/// A larger quantum speeds up large frames, but breaks the one-second shares; see journal/scheduler.md.
+constexpr Duration kQuantumDuration = 20ms;
+constexpr WireBytes kMinQuantum{1'600};
+constexpr WireBytes kMaxQuantum{48'000};
+/// The long-run share follows a steep fall of the service rate late, so this multiple of that rate limits it.
+constexpr double kMaxQuantumRateRatio = 2;
+
+/// With no backlogged flow to follow, virtual time advances at this multiple of the share, which refills the buckets.
+constexpr double kUncontendedShareRatio = 2;
 
 /// The uplink time that a light frame may wait for one turn of another flow.
 constexpr Duration kMaxTurnDuration = 250us;
@@ -21,154 +22,115 @@ constexpr Duration kMaxConcurrentTurnDuration = 1250us;
 /// A backlogged flow's one-second share is off by up to one turn, so a turn is at most this long at that share.
 constexpr Duration kMaxTurnDurationAtShare = 25ms;
 
-/// After a stall, the queues are empty until the shards have read their sockets. That must not cancel the debt.
-constexpr Duration kMinStallDuration = 10ms;
-constexpr Duration kStallIngestDuration = 10ms;
-
-/// A smaller debt fits the tolerance of the one-second shares, whichever flows bear it.
-constexpr Duration kMinSplitDebt = 12ms;
-/// A 40 ms stall is repaid by then. A debt that lasts longer keeps growing, and would fill the light flows' queues.
-constexpr Duration kMaxSplitDuration = 1s;
-/// The max-min share counts no messages, so it is slightly high.
-constexpr double kGuaranteedFraction = 0.97;
-
-/// Debt is repaid to the backlogged flows. If they hold a small part of an overloaded uplink, all of its headroom would
-/// put them over the tolerance of their shares.
-constexpr double kMaxRepaidShareFraction = 0.04;
-
 /// Returns the 5 ms burst ceiling, less the urgent overdraft and two turns of at least a datagram for each shard.
-Duration compute_max_burst(WireRate uplink_rate, WireBytes max_turn_size, std::size_t shard_count) {
-  const Duration turn_duration = std::max(max_turn_size, kMinLookahead) / uplink_rate;
+Duration compute_max_burst(WireRate uplink_rate, Duration turn_duration, std::size_t shard_count) {
+  turn_duration = std::max(turn_duration, kMinQuantum / uplink_rate);
   return 5ms - SharedUplink::kUrgentOverdraft - (2 * static_cast<int>(shard_count) * turn_duration);
-}
-
-VirtualTime compute_lookahead(WireRate rate) {
-  return static_cast<VirtualTime>(std::clamp(rate * kMaxLookaheadDuration, kMinLookahead, kMaxLookahead).count);
-}
-
-WireRate sum_backlogged_shares(std::span<const FlowDemand> demands, WireRate share_per_weight) {
-  WireRate sum;
-  for (const FlowDemand& demand : demands) {
-    const WireRate share = share_per_weight * demand.weight;
-    if (demand.has_queued_frame || demand.rate > share) sum = sum + std::min(demand.rate, share);
-  }
-  return sum;
 }
 
 }  // namespace
 
 SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now)
     : kind_(config.kind),
-      max_turn_size_(config.uplink_rate *
-                     std::min(kMaxTurnDuration, kMaxConcurrentTurnDuration / static_cast<int>(shard_count))),
-      pacer_(config, compute_max_burst(config.uplink_rate, max_turn_size_, shard_count), now),
-      service_meter_(get_pacing_rate(), now),
-      head_tags_(shard_count, kNoFinishTag),
+      turn_duration_(std::min(kMaxTurnDuration, kMaxConcurrentTurnDuration / static_cast<int>(shard_count))),
+      shares_(config.uplink_rate * UplinkPacer::kPacingFraction),
+      grant_pacer_(get_pacing_rate(), shard_count, now),
+      pacer_(config, compute_max_burst(config.uplink_rate, turn_duration_, shard_count), now),
+      reports_(shard_count),
       report_time_(now),
-      debt_start_time_(now),
-      shard_demands_(shard_count),
-      grant_pacer_(get_pacing_rate(), shard_count, now) {
-  share_per_weight_ = storm_share_per_weight_ = max_repayment_rate_ = get_pacing_rate();
-}
+      loads_(shard_count),
+      rate_controller_(get_pacing_rate(), now),
+      service_meter_(get_pacing_rate(), now) {}
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
-  const WireRate storm_share = get_storm_share(1);
-  const WireRate service_rate = get_service_rate(1);
-  const VirtualTime lookahead = compute_lookahead(std::min(storm_share, service_rate * kMaxLookaheadRateRatio));
-  const VirtualTime credit_unit = compute_lookahead(std::min(storm_share, service_rate));
+  const WireRate share = std::min(shares_.get_storm_share(1), shares_.get_service_rate(1) * kMaxQuantumRateRatio);
+  const WireBytes quantum = std::clamp(share * kQuantumDuration, kMinQuantum, kMaxQuantum);
   const std::scoped_lock lock(pacer_mutex_);
-  report_time_ = std::max(report_time_, now);
-  pacer_.set_max_repayment_rate(max_repayment_rate_);
-  if (is_idle_ && now >= ingest_end_time_) pacer_.record_idle(std::min(report.scheduled_time, now));
-  if (report.scheduled_time < now - kMinStallDuration) ingest_end_time_ = now + kStallIngestDuration;
-  if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
+  const Duration interval = std::max(now - report_time_, 0ns);
+  report_time_ += interval;
   sent_ += report.sent;
-  guaranteed_time_ += static_cast<double>(report.sent.count) * kGuaranteedFraction *
-                      (offered_share_per_weight_.load() / get_pacing_rate());
-  const WireBytes balance = pacer_.get_balance(report_time_);
-
-  head_tags_[shard_index] = kNoFinishTag;
-  const VirtualTime peer_tag = std::ranges::min(head_tags_);
-  head_tags_[shard_index] = report.head_tag;
-  const VirtualTime smallest_tag = std::min(peer_tag, report.head_tag);
-  is_idle_ = smallest_tag == kNoFinishTag;
-  if (!is_idle_) {
-    virtual_time_ = std::max(virtual_time_, smallest_tag);
-  } else if (balance.count > 0) {
-    // Service that no other flow competed for is not held against a flow.
-    virtual_time_ = std::max(virtual_time_, report.served_tag);
+  reports_[shard_index] = report;
+  VirtualTime peer_tag = kNoTag;
+  for (const ShardReport& other : reports_) {
+    if (&other != &reports_[shard_index]) peer_tag = std::min(peer_tag, other.head_tag);
   }
-  return {.balance = balance,
-          .clock = {virtual_time_, lookahead, credit_unit, guaranteed_time_, update_debt_split()},
+
+  if (!has_bulk_flow_) virtual_time_ += share.bytes_per_second * to_seconds(interval) * kUncontendedShareRatio;
+  const VirtualTime head_tag = std::min(peer_tag, report.head_tag);
+  has_bulk_flow_ = head_tag != kNoTag;
+  if (has_bulk_flow_) virtual_time_ = std::max(virtual_time_, head_tag);
+
+  pacer_.record_cycle(report.scheduled_time, now);
+  if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
+  pacer_.set_backlogged(std::ranges::any_of(reports_, &ShardReport::has_ready_flow), report_time_);
+  // Every flow reads it, so an unchanged value must not invalidate its cache line.
+  const Duration recent_debt = pacer_.get_recent_debt(report_time_);
+  if (recent_debt != recent_debt_.load(std::memory_order_relaxed)) recent_debt_ = recent_debt;
+  return {.balance = pacer_.get_balance(report_time_),
+          .pacing_rate = pacer_.get_pacing_rate(),
+          .virtual_time = virtual_time_,
+          .quantum = static_cast<VirtualTime>(quantum.count),
           .peer_tag = peer_tag};
 }
 
-bool SharedUplink::update_debt_split() {
-  if (is_idle_ || pacer_.get_debt(report_time_) < get_pacing_rate() * kMinSplitDebt) debt_start_time_ = report_time_;
-  return report_time_ > debt_start_time_ && report_time_ <= debt_start_time_ + kMaxSplitDuration;
-}
-
-void SharedUplink::set_demands(std::size_t shard_index, std::span<const FlowDemand> demands, const ShardLoad& load) {
-  const std::scoped_lock lock(demand_mutex_);
-  shard_demands_[shard_index].flows.assign(demands.begin(), demands.end());
-  shard_demands_[shard_index].load = load;
-  merged_demands_.clear();
-  ShardLoad total;
-  for (const ShardDemands& shard : shard_demands_) {
-    merged_demands_.insert(merged_demands_.end(), shard.flows.begin(), shard.flows.end());
-    total.offered_rate = total.offered_rate + shard.load.offered_rate;
-    total.delayed_flow_count += shard.load.delayed_flow_count;
+void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
+  const std::scoped_lock load_lock(load_mutex_);
+  loads_[shard_index] = load;
+  demands_.clear();
+  WireRate offered_rate;
+  std::size_t delayed_flow_count = 0;
+  for (const ShardLoad& shard : loads_) {
+    demands_.insert(demands_.end(), shard.demands.begin(), shard.demands.end());
+    offered_rate = offered_rate + shard.offered_rate;
+    delayed_flow_count += shard.delayed_flow_count;
   }
-  share_per_weight_ = limit_to_measured_service(compute_share_per_weight(merged_demands_, get_pacing_rate()));
-  for (FlowDemand& demand : merged_demands_) demand.rate = demand.offered_rate;
-  storm_share_per_weight_ = estimate_storm_share_per_weight(merged_demands_, get_pacing_rate());
-  offered_share_per_weight_ = compute_share_per_weight(merged_demands_, get_pacing_rate());
-  max_repayment_rate_ =
-      total.offered_rate < get_pacing_rate()
-          ? get_pacing_rate()
-          : sum_backlogged_shares(merged_demands_, offered_share_per_weight_) * kMaxRepaidShareFraction;
-  offered_rate_ = total.offered_rate;
-  grant_pacer_.adapt_grant_rate(get_pacing_rate(), total.delayed_flow_count * 4 > merged_demands_.size());
+  std::unique_lock pacer_lock(pacer_mutex_);
+  const auto [now, sent, virtual_time] = std::tuple(report_time_, sent_, virtual_time_);
+  pacer_lock.unlock();
+
+  rate_controller_.update_rate(loads_, sent, now);
+  const WireRate pacing_rate = rate_controller_.get_rate();
+  WireRate level = kind_ == SchedulerKind::fifo ? pacing_rate : compute_share_per_weight(demands_, pacing_rate);
+  // The baselines' keys are not amounts of service.
+  if (kind_ == SchedulerKind::fair) level = service_meter_.limit_level(level, pacing_rate, virtual_time, sent, now);
+  shares_.update_shares(demands_, pacing_rate, level);
+  offered_rate_ = offered_rate;
+  grant_pacer_.adapt_grant_rate(pacing_rate, delayed_flow_count * 4 > demands_.size());
+  pacer_lock.lock();
+  pacer_.set_pacing_rate(pacing_rate, report_time_);
 }
 
-WireRate SharedUplink::limit_to_measured_service(WireRate level) {
-  if (kind_ != SchedulerKind::fair) return level;  // The baselines' tags are not amounts of service.
-  const std::scoped_lock lock(pacer_mutex_);
-  return service_meter_.limit_level(level, virtual_time_, sent_, report_time_);
-}
-
-WireRate SharedUplink::get_fair_share(std::uint32_t weight) const {
-  if (kind_ == SchedulerKind::fifo) return get_pacing_rate();
-  return std::min(share_per_weight_.load(std::memory_order_relaxed) * weight, get_pacing_rate());
-}
-
-WireRate SharedUplink::get_storm_share(std::uint32_t weight) const {
-  return std::min(storm_share_per_weight_.load(std::memory_order_relaxed) * weight, get_fair_share(weight));
-}
-
-WireRate SharedUplink::get_service_rate(std::uint32_t weight) const {
-  if (kind_ == SchedulerKind::fifo) return get_pacing_rate();
-  const auto total_weight = std::max<std::int64_t>(backlogged_weight_.load(std::memory_order_relaxed), weight);
-  return std::min(get_fair_share(weight), get_pacing_rate() * weight / static_cast<double>(total_weight));
+WireBytes SharedUplink::get_max_turn_size() const {
+  return get_pacing_rate() / UplinkPacer::kPacingFraction * turn_duration_;
 }
 
 WireBytes SharedUplink::get_turn_size(std::uint32_t weight) const {
-  return std::min(max_turn_size_, get_storm_share(weight) * kMaxTurnDurationAtShare);
+  return std::min(get_max_turn_size(), shares_.get_storm_share(weight) * kMaxTurnDurationAtShare);
 }
 
-WireBytes SharedUplink::get_flow_debt(std::uint32_t backlogged_weight) const {
-  if (backlogged_weight == 0) return {};
-  return get_status().debt * backlogged_weight / std::max<std::int64_t>(backlogged_weight_, backlogged_weight);
+Duration SharedUplink::get_debt_delay(WireRate offered_rate) const {
+  const Duration debt = recent_debt_.load(std::memory_order_relaxed);
+  const WireBytes catch_up_size = shares_.get_catch_up_size();
+  return offered_rate * debt > catch_up_size ? debt - catch_up_size / offered_rate : 0ns;
+}
+
+UplinkHealth SharedUplink::get_health() const {
+  const std::scoped_lock lock(load_mutex_);
+  return rate_controller_.get_health();
 }
 
 UplinkStatus SharedUplink::get_status() const {
-  const std::scoped_lock lock(pacer_mutex_);
+  const std::scoped_lock load_lock(load_mutex_);
+  const std::scoped_lock pacer_lock(pacer_mutex_);
   return {.pacing_rate = get_pacing_rate(),
-          .share_per_weight = share_per_weight_,
+          .share_per_weight = get_fair_share(1),
           .offered_rate = offered_rate_,
-          .debt = is_idle_ ? WireBytes{} : pacer_.get_debt(report_time_),
+          .debt = pacer_.get_debt(report_time_),
           .forgiven_debt = pacer_.get_forgiven_debt(),
-          .sent = sent_};
+          .sent = sent_,
+          .configured_pacing_rate = rate_controller_.get_configured_rate(),
+          .constraint = rate_controller_.get_constraint(),
+          .health = rate_controller_.get_health()};
 }
 
 }  // namespace vuora

@@ -1,6 +1,19 @@
 #include "core/scheduler/uplink_pacer.h"
 
+#include "core/base/invariant.h"
+#include "core/scheduler/worker_meter.h"
+
 namespace vuora {
+namespace {
+
+/// After a stall, the queues are empty until the shards have read their sockets. That must not cancel the debt.
+constexpr Duration kStallIngestDuration = 10ms;
+/// A smaller debt fits the tolerance of the one-second shares, whichever flows bear it.
+constexpr Duration kMinRecentDebt = 8ms;
+/// A 40 ms stall is repaid by then.
+constexpr Duration kMaxRecentDebtAge = 1s;
+
+}  // namespace
 
 UplinkPacer::UplinkPacer(const SchedulerConfig& config, Duration max_burst, Timestamp now)
     : pacing_rate_(config.uplink_rate * kPacingFraction),
@@ -20,16 +33,38 @@ void UplinkPacer::charge_bytes(WireBytes size, Timestamp now) {
   forgiven_debt_ += pacing_rate_ * (capped_schedule_time - schedule_time_);
   schedule_time_ = capped_schedule_time + size / pacing_rate_;
   repayment_bucket_.charge_bytes(size, now);
+  VUORA_CHECK_INVARIANT(size.count >= 0 && get_debt_duration(now) <= kMaxDebt);
 }
 
-void UplinkPacer::set_max_repayment_rate(WireRate rate) {
-  repayment_bucket_.set_rate(std::min(pacing_rate_ * kRepaymentFactor, pacing_rate_ + rate));
+void UplinkPacer::set_pacing_rate(WireRate rate, Timestamp now) {
+  if (rate < pacing_rate_) {
+    forgiven_debt_ += get_debt(now);
+    schedule_time_ = std::max(schedule_time_, now - kBucketDepth);
+  }
+  pacing_rate_ = rate;
+  repayment_bucket_.set_rate(rate * kRepaymentFactor);
 }
 
-void UplinkPacer::record_idle(Timestamp time) { schedule_time_ = std::max(schedule_time_, time - kBucketDepth); }
+void UplinkPacer::record_cycle(Timestamp scheduled_time, Timestamp now) {
+  if (!is_backlogged_ && now >= ingest_end_time_) {
+    schedule_time_ = std::max(schedule_time_, std::min(scheduled_time, now) - kBucketDepth);
+  }
+  if (scheduled_time < now - kMinStallDuration) ingest_end_time_ = now + kStallIngestDuration;
+}
 
-WireBytes UplinkPacer::get_debt(Timestamp now) const {
-  return pacing_rate_ * std::max(get_lag(now) - kBucketDepth, 0ns);
+void UplinkPacer::set_backlogged(bool is_backlogged, Timestamp now) {
+  is_backlogged_ = is_backlogged;
+  debt_start_time_ = get_debt_duration(now) < kMinRecentDebt ? kNever : std::min(debt_start_time_, now);
+}
+
+Duration UplinkPacer::get_debt_duration(Timestamp now) const {
+  return is_backlogged_ || now < ingest_end_time_ ? std::max(get_lag(now) - kBucketDepth, 0ns) : 0ns;
+}
+
+WireBytes UplinkPacer::get_debt(Timestamp now) const { return pacing_rate_ * get_debt_duration(now); }
+
+Duration UplinkPacer::get_recent_debt(Timestamp now) const {
+  return debt_start_time_ <= now && now <= debt_start_time_ + kMaxRecentDebtAge ? get_debt_duration(now) : 0ns;
 }
 
 }  // namespace vuora

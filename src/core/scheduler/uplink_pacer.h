@@ -28,17 +28,22 @@ class UplinkPacer {
   [[nodiscard]] WireBytes get_balance(Timestamp now) const;
   /// `now` is when the send call returned.
   void charge_bytes(WireBytes size, Timestamp now);
-  /// Limits what is sent above the pacing rate to `rate`, if that is less than kRepaymentFactor permits.
-  void set_max_repayment_rate(WireRate rate);
-  /// Records that no flow could send at `time`, so nothing is owed for the time before it.
-  void record_idle(Timestamp time);
+  /// A lower rate forgives the debt, because the gateway could not have sent it.
+  void set_pacing_rate(WireRate rate, Timestamp now);
+  /// Records that a shard that was due at `scheduled_time` runs. Nothing is owed for idle time before it was due.
+  void record_cycle(Timestamp scheduled_time, Timestamp now);
+  /// Records whether any flow is ready to send.
+  void set_backlogged(bool is_backlogged, Timestamp now);
 
   [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_; }
   [[nodiscard]] WireBytes get_debt(Timestamp now) const;
+  /// Returns the link time owed for a recent stall. A debt that is small, or older than a share's window, counts as 0.
+  [[nodiscard]] Duration get_recent_debt(Timestamp now) const;
   [[nodiscard]] WireBytes get_forgiven_debt() const { return forgiven_debt_; }
 
  private:
   [[nodiscard]] Duration get_lag(Timestamp now) const { return std::min(now - schedule_time_, max_lag_); }
+  [[nodiscard]] Duration get_debt_duration(Timestamp now) const;
 
   WireRate pacing_rate_;
   Duration max_lag_;
@@ -46,6 +51,9 @@ class UplinkPacer {
   Timestamp schedule_time_;  // When the bytes charged so far are due at the pacing rate.
   TokenBucket repayment_bucket_;
   WireBytes forgiven_debt_;
+  bool is_backlogged_ = false;
+  Timestamp debt_start_time_ = kNever;
+  Timestamp ingest_end_time_ = Timestamp::min();
 };
 
 }  // namespace vuora

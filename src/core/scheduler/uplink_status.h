@@ -1,16 +1,29 @@
 #pragma once
 
+#include "core/base/enum.h"
 #include "core/base/units.h"
 
 namespace vuora {
 
+/// What sets the pacing rate: the configured uplink, a real uplink that carries less, or the workers' CPU time.
+VUORA_ENUM(PacingConstraint, configuration, uplink, cpu);
+
+/// The gateway's own view of its service over the last 2 s.
+struct UplinkHealth {
+  double uplink_loss_fraction = 0;  // The datagram loss that the paths to unrelated clients have in common.
+  double stall_fraction = 0;        // The time for which the worst worker was due and did not run.
+};
+
 struct UplinkStatus {
-  WireRate pacing_rate;
+  WireRate pacing_rate;       // The rate in use.
   WireRate share_per_weight;  // The weighted max-min level for the current demands.
   WireRate offered_rate;
   WireBytes debt;
   WireBytes forgiven_debt;  // Cumulative.
   WireBytes sent;           // Cumulative.
+  WireRate configured_pacing_rate;
+  PacingConstraint constraint = PacingConstraint::configuration;
+  UplinkHealth health;
 };
 
 }  // namespace vuora

@@ -9,8 +9,9 @@ namespace {
 
 /// A batch stays in the L2 cache between sealing and the kernel's copy.
 constexpr std::size_t kBatchBufferSize = 3 * kMaxBurstSize;
-constexpr Duration kDemandInterval = 50ms;
 constexpr Duration kPrefetchListLifetime = 500ms;
+/// A shard with little traffic still measures stalls and publishes its load. All shards tick in one wake-up.
+constexpr Duration kShardTickInterval = 20ms;
 constexpr Duration kTraceInterval = 10ms;
 
 /// For one session. Each client connection costs a ledger slot and a stored record. Redialling ends stay well below it.
@@ -38,7 +39,7 @@ GatewayShard::GatewayShard(GatewayCore& core, std::size_t shard_index, GatewayIo
       shard_index_(shard_index),
       scheduler_(core.get_uplink(), shard_index),
       batch_buffer_(kBatchBufferSize),
-      demand_time_(now),
+      load_time_(now),
       trace_time_(tracer != nullptr && shard_index == 0 ? now : kNever),
       scheduled_time_(now) {}
 
@@ -125,6 +126,7 @@ void GatewayShard::handle_datagram(const DatagramArrival& arrival, Timestamp now
 }
 
 Timestamp GatewayShard::run_cycle(Timestamp now) {
+  worker_meter_.record_cycle(scheduled_time_, now);
   scheduler_.synchronize_uplink(scheduled_time_, now);
   fire_timers(now);
   refresh_changed_sessions(now);
@@ -135,13 +137,13 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
   const Timestamp turn_time = scheduler_.get_next_turn_time(now);
   has_ready_turn_ = has_ready_turn_ && turn_time == now;
 
-  if (now >= demand_time_ + kDemandInterval || (is_empty() && !demands_.empty())) publish_demands(now);
+  if (is_empty() ? has_published_load_ : now >= load_time_ + kLoadInterval) publish_load(now);
   if (now >= trace_time_) {
     context_.tracer->record_uplink(context_.core.get_uplink().get_status(), now);
     trace_time_ = now + kTraceInterval;
   }
-  // An active session's checkpoint timer also keeps the demands current.
-  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, find_next_timer_time(), trace_time_});
+  const Timestamp tick_time{(now.time_since_epoch() / kShardTickInterval + 1) * kShardTickInterval};
+  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, find_next_timer_time(), trace_time_, tick_time});
   return scheduled_time_;
 }
 
@@ -189,7 +191,8 @@ Timestamp GatewayShard::send_batch(Timestamp now) {
     const std::optional<Turn> turn = scheduler_.take_turn();
     if (!turn) break;
     GatewaySession& session = modify_session(turn->flow_id);
-    const OutgoingBurst outgoing = session.write_burst(turn->is_urgent, free_space.first(kMaxBurstSize), now);
+    const OutgoingBurst outgoing =
+        session.write_burst(turn->service_class == ServiceClass::urgent, free_space.first(kMaxBurstSize), now);
     if (outgoing.burst.bytes.empty()) continue;
     const WireBytes size = outgoing.burst.traffic.wire_bytes;
     scheduler_.charge_turn(*turn, size, session.get_backlog() > size);
@@ -207,18 +210,18 @@ Timestamp GatewayShard::send_batch(Timestamp now) {
   return return_time;
 }
 
-void GatewayShard::publish_demands(Timestamp now) {
-  const Duration interval = now - std::exchange(demand_time_, now);
-  demands_.clear();
-  ShardLoad load;
+void GatewayShard::publish_load(Timestamp now) {
+  const Duration interval = now - std::exchange(load_time_, now);
+  load_.demands.clear();
+  load_.paths.clear();
+  load_ = {.demands = std::move(load_.demands), .paths = std::move(load_.paths)};
   for (const SessionSlot& slot : slots_) {
-    VideoFlow* const flow = slot.session ? slot.session->get_flow() : nullptr;
-    if (flow == nullptr) continue;
-    demands_.push_back(flow->update_demand(interval));
-    load.offered_rate = load.offered_rate + flow->get_encoder().get_offered_rate();
-    if (flow->is_delayed_outside_queue()) ++load.delayed_flow_count;
+    if (VideoFlow* const flow = slot.session ? slot.session->get_flow() : nullptr) flow->collect_load(load_, interval);
   }
-  context_.core.get_uplink().set_demands(shard_index_, demands_, load);
+  // An empty shard has no timer, so its last load must be zero.
+  has_published_load_ = !is_empty();
+  if (has_published_load_) load_.worker = worker_meter_.take_load(interval, now);
+  context_.core.get_uplink().set_load(shard_index_, load_);
 }
 
 void GatewayShard::check_access(std::optional<SessionId> session_id, Timestamp now) {

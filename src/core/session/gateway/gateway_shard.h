@@ -34,6 +34,11 @@ class GatewayShard {
   [[nodiscard]] Timestamp run_cycle(Timestamp now);
   /// Returns whether the last cycle stopped only because its batch was full.
   [[nodiscard]] bool has_ready_turn() const { return has_ready_turn_; }
+  /// A driver whose work takes time calls it after each round of reading and sending. `has_unread_input` is whether
+  /// that round left any. The pacing rate falls while a driver cannot keep up.
+  void record_iteration(bool has_unread_input, Timestamp now) {
+    worker_meter_.record_iteration(has_unread_input || has_ready_turn_, now);
+  }
 
   /// Applies the access policy to one session, or to all if `session_id` is unset.
   void check_access(std::optional<SessionId> session_id, Timestamp now);
@@ -65,7 +70,7 @@ class GatewayShard {
   void fire_timers(Timestamp now);
   /// Requeues the timers that were postponed until the earliest one is current.
   [[nodiscard]] Timestamp find_next_timer_time();
-  void publish_demands(Timestamp now);
+  void publish_load(Timestamp now);
   /// Returns the time after the batch was sent.
   Timestamp send_batch(Timestamp now);
 
@@ -83,11 +88,13 @@ class GatewayShard {
   ByteVector batch_buffer_;
   std::vector<OutgoingBurst> batch_;
   std::vector<GatewaySession*> batch_sessions_;
-  std::vector<FlowDemand> demands_;
-  Timestamp demand_time_;
+  ShardLoad load_;
+  WorkerMeter worker_meter_;
+  Timestamp load_time_;
   Timestamp trace_time_;
   Timestamp scheduled_time_;
   bool has_ready_turn_ = false;
+  bool has_published_load_ = false;
 };
 
 }  // namespace vuora

@@ -8,13 +8,18 @@ constexpr Duration kTunnelPollInterval = 1ms;
 /// Urgent datagrams pass every session's video, so a burst of them is spread out. The message limits sum to less.
 constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
 constexpr Duration kUrgentLimitDepth = 4ms;
+/// A frame of the mean size at a token's `max_rate` leaves at the rate of the path.
+constexpr Duration kTokenLimitDepth = 20ms;
 
 }  // namespace
 
 SessionSender::SessionSender(ShardContext& context, const SessionPeers& peers, Timestamp now)
-    : context_(context), peers_(peers), urgent_limit_(kUrgentPeakRate, kUrgentLimitDepth, now) {}
+    : context_(context),
+      peers_(peers),
+      urgent_limit_(kUrgentPeakRate, kUrgentLimitDepth, now),
+      token_limit_(kUnlimitedRate, kTokenLimitDepth, now) {}
 
-SessionSchedule SessionSender::compute_schedule(const VideoFlow* flow, Timestamp now) {
+SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   SessionSchedule schedule;
   const auto wake_at = [&](Timestamp time) { schedule.wake_time = std::min(schedule.wake_time, time); };
@@ -31,28 +36,35 @@ SessionSchedule SessionSender::compute_schedule(const VideoFlow* flow, Timestamp
 
   wake_at(flow->get_next_timeout());
   schedule.flow.weight = peers_.get_desktop()->stream.get_weight();
+  const auto get_max_rate = [](const SessionPeer* peer) {
+    return peer->stream.get_claims().max_rate.value_or(kUnlimitedRate);
+  };
+  token_limit_.set_rate(std::min(get_max_rate(peers_.get_desktop()), get_max_rate(peers_.get_client())));
+  flow->set_max_rate(token_limit_.get_rate());
+  const Timestamp send_time = std::max({demand.bulk_time, flow->get_release_time(), token_limit_.get_ready_time()});
   if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {
-    schedule.flow.activity = flow->is_shedding(now) ? FlowActivity::shedding : FlowActivity::idle;
+    schedule.flow.activity = flow->is_waiting_for_desktop() ? FlowActivity::starved : FlowActivity::idle;
   } else if (!connection->may_send_frames(now) || !is_window_open) {
-    schedule.flow.activity = FlowActivity::path_held;  // Until a message from one of the ends arrives.
-  } else if (demand.bulk_time > now) {
-    schedule.flow.activity = FlowActivity::path_held;
-    wake_at(demand.bulk_time);
+    schedule.flow.activity = FlowActivity::blocked;  // Until a message from one of the ends arrives.
+  } else if (send_time > now) {
+    schedule.flow.activity = FlowActivity::blocked;
+    wake_at(send_time);
   } else if (connection->get_path().get_status().route.is_tunnelled &&
              !context_.io.is_stream_writable(peers_.get_client()->stream.get_id())) {
-    schedule.flow.activity = FlowActivity::path_held;
+    schedule.flow.activity = FlowActivity::blocked;
     wake_at(now + kTunnelPollInterval);
   } else {
     schedule.flow.activity = FlowActivity::ready;
-    schedule.flow.enqueue_time = flow->get_current_enqueue_time();
     backlog_ = demand.bulk_size + flow->get_queued_size();
-    flow->rank_flow(schedule.flow, demand.bulk_size, now);
+    flow->describe_flow(schedule.flow, demand.bulk_size, now);
   }
   return schedule;
 }
 
 WireBytes SessionSender::get_turn_size(const VideoFlow* flow) const {
-  return context_.core.get_uplink().get_turn_size(flow != nullptr ? peers_.get_desktop()->stream.get_weight() : 1);
+  const WireBytes size =
+      context_.core.get_uplink().get_turn_size(flow != nullptr ? peers_.get_desktop()->stream.get_weight() : 1);
+  return size / token_limit_.get_rate() > kTokenLimitDepth ? token_limit_.get_rate() * kTokenLimitDepth : size;
 }
 
 OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, MutableByteView output, Timestamp now) {
@@ -62,6 +74,7 @@ OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, 
                                                          get_turn_size(flow), output, now);
   if (!burst.bytes.empty()) connection->write_intent(burst.traffic);
   if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
+  if (token_limit_.get_rate() < kUnlimitedRate) token_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   return {.burst = burst, .stream_id = peers_.get_client()->stream.get_id()};
 }
 

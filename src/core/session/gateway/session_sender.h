@@ -16,7 +16,7 @@ class SessionSender {
  public:
   SessionSender(ShardContext& context, const SessionPeers& peers, Timestamp now);
 
-  [[nodiscard]] SessionSchedule compute_schedule(const VideoFlow* flow, Timestamp now);
+  [[nodiscard]] SessionSchedule compute_schedule(VideoFlow* flow, Timestamp now);
   /// Writes the burst of one turn, and its ledger intent.
   [[nodiscard]] OutgoingBurst write_burst(const VideoFlow* flow, bool is_urgent, MutableByteView output, Timestamp now);
   /// Returns the bulk traffic that was pending at the last compute_schedule.
@@ -29,6 +29,7 @@ class SessionSender {
   const SessionPeers& peers_;
   WireBytes backlog_;
   TokenBucket urgent_limit_;
+  TokenBucket token_limit_;  // At the lower `max_rate` of the two ends.
 };
 
 }  // namespace vuora

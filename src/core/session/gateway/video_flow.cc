@@ -18,11 +18,36 @@ constexpr std::size_t kMaxDesktopNoticeCount = 32;
 constexpr double kNearOverloadFraction = 0.7;
 /// With more jitter, the capacity estimate of a flow that the uplink limits can be a tenth of its link.
 constexpr Duration kMaxJitterOfUntestedEstimate = 400us;
+/// A path under this multiple of the share cannot make up for time in which the flow did not send.
+constexpr double kMaxSlowPathRatio = 1.6;
+/// Leaves room for messages and the variation of frame sizes under a token's `max_rate`.
+constexpr double kMaxRateTargetFraction = 0.9;
+/// An overloaded flow's desktop holds the frames that take longer than this at its share; see journal/frame-credit.md.
+constexpr Duration kFrameCreditDuration = 50ms;
+/// Reading a smaller frame costs less CPU time than an offer and a request.
+constexpr WireBytes kMinFrameCredit{64'000};
+/// The scheduler's credit for a blocked flow covers a request of this duration.
+constexpr Duration kMaxRequestDelay = 25ms;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
 
 DiscardCause get_discard_cause(LossReason reason) {
-  return parse_enum<DiscardCause>(get_enum_name(reason)).value_or(DiscardCause::connection_closed);
+  switch (reason) {
+    case LossReason::deadline_expired:
+      return DiscardCause::deadline_expired;
+    case LossReason::shed:
+      return DiscardCause::shed;
+    case LossReason::reference_lost:
+      return DiscardCause::reference_lost;
+    case LossReason::superseded:
+      return DiscardCause::superseded;
+    case LossReason::keyframe_too_large:
+      return DiscardCause::keyframe_too_large;
+    case LossReason::frame_too_large:
+      return DiscardCause::frame_too_large;
+    default:
+      return DiscardCause::connection_closed;  // The gateway gives every other reason only when it closes the flow.
+  }
 }
 
 }  // namespace
@@ -49,32 +74,51 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
 
 bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now) {
   Decoder decoder(body);
-  std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
-  if (!descriptor || descriptor->index < next_frame_index_ || descriptor->index > Decoder::kMaxMagnitude) return false;
-  next_frame_index_ = descriptor->index + 1;
+  const std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
+  if (!descriptor) return false;
+  if (descriptor->index > newest_requested_index_) {
+    return admit_frame({.descriptor = *descriptor, .storage = std::move(storage), .body = body},
+                       {std::ssize(decoder.get_remaining_bytes())}, now);
+  }
+  if (!requested_frame_ || descriptor->index != newest_requested_index_) return true;  // It was discarded meanwhile.
+  if (body.size() > requested_frame_->offered_size + kMaxFrameDescriptorSize) return false;
+  requested_frame_->storage = std::move(storage);
+  requested_frame_->body = body;
+  requested_frame_->offered_size = 0;
+  return true;
+}
+
+bool VideoFlow::handle_offer(const FrameOffer& offer, Timestamp now) {
+  if (offer.size.count <= 0 || std::cmp_greater(offer.size.count, kMaxFrameBodySize)) return false;
+  const std::size_t body_size =
+      context_.encoder.encode_message(offer.descriptor).size() + static_cast<std::size_t>(offer.size.count);
+  return admit_frame({.descriptor = offer.descriptor, .offered_size = body_size}, offer.size, now);
+}
+
+bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp now) {
+  FrameDescriptor& descriptor = frame.descriptor;
+  if (descriptor.index < next_frame_index_ || descriptor.index > Decoder::kMaxMagnitude) return false;
+  next_frame_index_ = descriptor.index + 1;
   is_newest_frame_missing_ = false;
-  const bool repeats_resume = descriptor->is_keyframe() && current_frame_index_ > newest_keyframe_index_ &&
+  const bool repeats_resume = descriptor.is_keyframe() && current_frame_index_ > newest_keyframe_index_ &&
                               !connection_.get_client_status().last_decoded_index;
-  if (descriptor->is_keyframe()) newest_keyframe_index_ = descriptor->index;
+  if (descriptor.is_keyframe()) newest_keyframe_index_ = descriptor.index;
   ++context_.counters.received_frame_count;
   bottleneck_signals_.has_frames = true;
-  descriptor->capture_time = std::min(descriptor->capture_time, now);
-  ingest_delay_ = now - descriptor->capture_time;
+  descriptor.capture_time = std::min(descriptor.capture_time, now);
+  ingest_delay_ = now - descriptor.capture_time;
   min_ingest_delay_ = std::min(min_ingest_delay_, ingest_delay_);
-  Frame frame{.descriptor = *descriptor,
-              .storage = std::move(storage),
-              .body = body,
-              .enqueue_time = now,
-              .send_deadline = descriptor->capture_time + get_send_budget()};
-  if (std::cmp_greater(decoder.get_remaining_bytes().size(), kMaxFrameSize.count)) {
+  frame.enqueue_time = now;
+  frame.send_deadline = descriptor.capture_time + get_send_budget();
+  if (std::cmp_greater(payload_size.count, kMaxSealedFrameSize)) {
     context_.count_rejection(Rejection::frame_too_large);
     handle_frame_discarded(frame, LossReason::frame_too_large, now);
     return true;
   }
-  const WireBytes size = connection_.get_path().estimate_frame_size(body.size());
+  const WireBytes size = connection_.get_path().estimate_frame_size(frame.get_body_size());
   const bool is_granted = encoder_.record_frame(frame, size);
   if (is_granted) {
-    keyframe_monitor_.record_granted_frame(descriptor->index);
+    keyframe_monitor_.record_granted_frame(descriptor.index);
     connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
   }
   if (is_granted && repeats_resume) {
@@ -118,23 +162,17 @@ void VideoFlow::advance_flow(Timestamp now) {
       oversized_index_ = current_frame_index_;
     }
   }
+  if (now >= queue_.get_started_deadline()) discard_requested_frame(LossReason::deadline_expired, now);
   queue_.expire_frames(now);
   report_losses(now);
-  if (!queue_.is_empty() && path.can_start_frame()) {
-    if (std::optional<Frame> frame = queue_.pop_frame(now)) {
-      // The client shows a recovery frame only once it knows why the frames before it were lost.
-      if (frame->descriptor.reference_distance != 1) notices_.send_notices(now);
-      current_frame_index_ = frame->descriptor.index;
-      keyframe_monitor_.record_start(*frame, path, now);
-      current_enqueue_time_ = frame->enqueue_time;
-      path.start_frame(std::move(*frame), context_.core.get_uplink().get_fair_share(desktop_.get_weight()), now);
-    }
+  if ((requested_frame_ || !queue_.is_empty()) && path.can_start_frame()) {
+    start_next_frame(now);
     report_losses(now);
   }
   const ServiceForecast forecast = get_forecast(now);
   const WireBytes backlog = forecast.started_size + queue_.get_size();
   const Duration queue_delay = backlog / forecast.rate;
-  bottleneck_signals_.has_queueing = bottleneck_signals_.has_queueing || queue_delay > kLimitingQueueDelay;
+  if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
   encoder_.update_rate_target(desktop_.get_weight(), queue_delay);
   if (needs_grant() && now >= encoder_.get_grant_time()) {
@@ -144,13 +182,46 @@ void VideoFlow::advance_flow(Timestamp now) {
   if (now >= cursor_.get_send_time()) cursor_.send_cursor(now);
 }
 
+void VideoFlow::start_next_frame(Timestamp now) {
+  if (requested_frame_) {
+    if (requested_frame_->offered_size == 0) start_frame(std::exchange(requested_frame_, {}).value(), now);
+    return;
+  }
+  std::optional<Frame> frame = queue_.pop_frame(now);
+  if (!frame) return;
+  current_frame_index_ = frame->descriptor.index;
+  if (frame->offered_size == 0) {
+    start_frame(std::move(*frame), now);
+    return;
+  }
+  requested_frame_ = std::move(frame);
+  newest_requested_index_ = current_frame_index_;
+  desktop_.send_message(FrameRequest{current_frame_index_});
+}
+
+void VideoFlow::start_frame(Frame frame, Timestamp now) {
+  // The client shows a recovery frame only once it knows why the frames before it were lost.
+  if (frame.descriptor.reference_distance != 1) notices_.send_notices(now);
+  PathSender& path = connection_.get_path();
+  keyframe_monitor_.record_start(frame, path, now);
+  current_enqueue_time_ = frame.enqueue_time;
+  current_capture_time_ = frame.descriptor.capture_time;
+  path.start_frame(std::move(frame), context_.core.get_uplink().get_fair_share(desktop_.get_weight()), now);
+}
+
+void VideoFlow::discard_requested_frame(LossReason reason, Timestamp now) {
+  if (requested_frame_) handle_frame_discarded(std::exchange(requested_frame_, {}).value(), reason, now);
+}
+
 Timestamp VideoFlow::get_next_timeout() const {
-  return std::min({queue_.get_next_deadline(), notices_.get_send_time(), cursor_.get_send_time(),
+  return std::min({queue_.get_next_deadline(), requested_frame_ ? requested_frame_->send_deadline : kNever,
+                   notices_.get_send_time(), cursor_.get_send_time(),
                    needs_grant() ? encoder_.get_grant_time() : kNever});
 }
 
 std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp now) {
   queue_.discard_frames(reason, now);
+  discard_requested_frame(reason, now);
   connection_.get_path().release_frames(reason, now);
   report_losses(now);
   send_desktop_notices();
@@ -160,8 +231,8 @@ std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp n
 
 void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) {
   const PathSender& path = connection_.get_path();
-  connection_.record_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.body.size()));
-  bottleneck_signals_.has_queueing = bottleneck_signals_.has_queueing || reason == LossReason::shed;
+  connection_.record_discard(get_discard_cause(reason), path.compute_frame_traffic(frame.get_body_size()));
+  if (reason == LossReason::shed) bottleneck_signals_.is_rate_limited = true;
   handle_frame_released({.descriptor = frame.descriptor,
                          .enqueue_time = frame.enqueue_time,
                          .dequeue_time = now,
@@ -172,6 +243,7 @@ void VideoFlow::handle_frame_discarded(const Frame& frame, LossReason reason, Ti
 
 void VideoFlow::abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) {
   if (index == oversized_index_) reason = LossReason::keyframe_too_large;
+  if (index == newest_requested_index_) discard_requested_frame(reason, now);
   connection_.get_path().abandon_frame(index, reason, get_discard_cause(reason), now);
 }
 
@@ -181,6 +253,10 @@ void VideoFlow::trace_frame(const FrameTransfer& transfer) {
 
 void VideoFlow::handle_frame_released(const FrameTransfer& transfer) {
   if (transfer.loss_reason) trace_frame(transfer);
+  // A frame that had expired when it arrived was delayed by the desktop.
+  if (transfer.loss_reason == LossReason::deadline_expired && transfer.dequeue_time > transfer.enqueue_time) {
+    bottleneck_signals_.has_late_frames = true;
+  }
   GatewayCounters& counters = context_.counters;
   if (transfer.loss_reason) ++counters.discarded_frame_counts[*transfer.loss_reason];
   // A fragment that the client reported lost may still arrive, reordered or as a duplicate.
@@ -219,7 +295,8 @@ void VideoFlow::send_desktop_notices() {
 
 void VideoFlow::set_backlogged_weight(std::uint32_t weight) {
   if (weight == backlogged_weight_) return;
-  context_.core.get_uplink().add_backlogged_weight(std::int64_t{weight} - std::exchange(backlogged_weight_, weight));
+  context_.core.get_uplink().get_shares().add_backlogged_weight(std::int64_t{weight} -
+                                                                std::exchange(backlogged_weight_, weight));
 }
 
 bool VideoFlow::needs_grant() const {
@@ -233,11 +310,13 @@ bool VideoFlow::needs_grant() const {
 }
 
 WireBytes VideoFlow::get_started_size() const {
-  return connection_.get_path().get_demand(context_.core.get_uplink().get_max_turn_size()).bulk_size;
+  const PathSender& path = connection_.get_path();
+  return path.get_demand(context_.core.get_uplink().get_max_turn_size()).bulk_size +
+         (requested_frame_ ? path.estimate_frame_size(requested_frame_->get_body_size()) : WireBytes{});
 }
 
 ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
-  const WireRate path_rate = connection_.get_path().get_status().drain_rate;
+  const WireRate path_rate = get_rate_limit();
   const WireRate rate = std::min(context_.core.get_uplink().get_service_rate(desktop_.get_weight()), path_rate);
   return {.now = now,
           .started_size = get_started_size(),
@@ -248,13 +327,23 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
           .answer_time = now + encoder_.get_admission().get_answer_delay_bound()};
 }
 
-bool VideoFlow::is_shedding(Timestamp now) const {
-  return (queue_.needs_recovery() || encoder_.get_admission().is_recurring(now)) &&
-         encoder_.get_offered_rate() > get_forecast(now).rate;
+bool VideoFlow::is_waiting_for_desktop() const {
+  return requested_frame_ ||
+         encoder_.get_offered_rate() > context_.core.get_uplink().get_service_rate(desktop_.get_weight());
 }
 
 FlowControl VideoFlow::take_flow_control(Timestamp now) {
-  return {.rate_target = encoder_.take_rate_target(), .stall_budget = get_stall_budget(now)};
+  const PathStatus& path = connection_.get_path().get_status();
+  const PayloadRate max_target{max_rate_.bytes_per_second * path.payload_fraction * kMaxRateTargetFraction};
+  FlowControl control{.rate_target = std::min(encoder_.take_rate_target(), max_target),
+                      .stall_budget = get_stall_budget(now)};
+  // The flow sends nothing during a request's round trip, which only a path faster than its share makes up for.
+  const WireRate share = context_.core.get_uplink().get_fair_share(desktop_.get_weight());
+  if (encoder_.get_offered_rate() > share && get_rate_limit() > share * kMaxSlowPathRatio &&
+      min_ingest_delay_ < kMaxRequestDelay) {
+    control.frame_credit = {std::max(share * kFrameCreditDuration, kMinFrameCredit).count};
+  }
+  return control;
 }
 
 PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
@@ -267,29 +356,37 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
   return is_near_overload && is_shed_soon ? admission.get_budget() : PayloadBytes{};
 }
 
-void VideoFlow::rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
+void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
   constexpr Duration kPathBurstDuration = 4ms;
-  constexpr double kMaxSlowPathRatio = 1.6;
-  constexpr Duration kMaxLookaheadGain = 25ms;
+  constexpr Duration kMaxMarginalLateness = 25ms;
   constexpr Duration kForecastError = 10ms;
   const SharedUplink& uplink = context_.core.get_uplink();
   const PathStatus& path = connection_.get_path().get_status();
   const WireRate share = uplink.get_fair_share(state.weight);
+  const WireRate storm_share = uplink.get_shares().get_storm_share(state.weight);
   state.backlog = started_size + queue_.get_size();
-  state.exceeds_share = encoder_.get_offered_rate() > share;
-  state.is_light = uplink.is_overloaded() && encoder_.is_light(uplink.get_storm_share(state.weight));
-  if (state.exceeds_share && !connection_.get_path().can_start_frame()) {
-    // A frame near its deadline uses the lookahead. The client's clock bound can add a one-way delay to its age.
-    const Timestamp finish_time = now + started_size / share;
-    const Timestamp deadline = queue_.get_started_deadline();
-    state.is_speculative = finish_time - kMaxLookaheadGain > deadline;
-    if (finish_time + kForecastError + (path.min_round_trip / 2) > deadline) state.backlog = started_size;
+  state.path_burst_size = path.drain_rate * kPathBurstDuration;
+  state.ingest_delay = ingest_delay_ - min_ingest_delay_;
+  state.enqueue_time = current_enqueue_time_;
+  if (path.drain_rate < std::min(uplink.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
+    state.flow_class = FlowClass::path_limited;
+  } else if (encoder_.get_offered_rate() > share) {
+    state.flow_class = FlowClass::overloaded;
+    if (connection_.get_path().can_start_frame()) return;
+    const Duration lateness = now + started_size / share - queue_.get_started_deadline();
+    if (lateness > -kForecastError) {
+      state.deadline_forecast = lateness > kMaxMarginalLateness ? DeadlineForecast::missed : DeadlineForecast::marginal;
+    }
+  } else if (uplink.is_overloaded() && encoder_.is_light(storm_share)) {
+    state.flow_class = FlowClass::light;
   }
-  // A path that is little faster than the share cannot make up for a late turn, so each burst ranks as a frame.
-  if (path.drain_rate < uplink.get_service_rate(state.weight) * kMaxSlowPathRatio) {
-    state.backlog = std::min(state.backlog, path.drain_rate * kPathBurstDuration);
-    state.is_speculative = false;
-  }
+}
+
+Timestamp VideoFlow::get_release_time() const {
+  const SharedUplink& uplink = context_.core.get_uplink();
+  const Duration delay = uplink.get_debt_delay(encoder_.get_offered_rate());
+  if (delay == 0ns || encoder_.get_offered_rate() > uplink.get_fair_share(desktop_.get_weight())) return {};
+  return current_capture_time_ + min_ingest_delay_ + delay;
 }
 
 Duration VideoFlow::get_send_budget() const {
@@ -298,36 +395,42 @@ Duration VideoFlow::get_send_budget() const {
                   kMaxSendBudget);
 }
 
-FlowDemand VideoFlow::update_demand(Duration interval) {
+void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
+  constexpr Duration kMaxNormalDelay = 30ms;
   encoder_.update_offered_rates(interval);
   connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
-  FlowDemand demand = encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size());
-  demand.has_queued_frame = !queue_.is_empty();
-  return demand;
-}
-
-bool VideoFlow::is_delayed_outside_queue() const {
-  constexpr Duration kMaxNormalDelay = 30ms;
-  return ingest_delay_ - min_ingest_delay_ + connection_.get_path().get_status().queue_delay > kMaxNormalDelay;
-}
-
-Bottleneck VideoFlow::find_bottleneck(Timestamp now) const {
-  if (connection_.get_gateway_record().transport.confirmed.overflowed != overflowed_traffic_ ||
-      connection_.get_silence(now) > kLimitingClientSilence) {
-    return Bottleneck::client;
+  FlowDemand& demand =
+      load.demands.emplace_back(encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size()));
+  demand.rate = std::min(demand.rate, max_rate_);
+  demand.offered_rate = std::min(demand.offered_rate, max_rate_);
+  load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
+  const PathStatus& path = connection_.get_path().get_status();
+  if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay) ++load.delayed_flow_count;
+  const ReceiveCounters reported = loss_meter_.update_counters(connection_.get_gateway_record().transport.confirmed);
+  load.covered_rate = load.covered_rate + reported.covered.wire_bytes / interval;
+  load.delivered_rate = load.delivered_rate + reported.received.wire_bytes / interval;
+  if (reported.received.datagram_count > 0) {
+    load.paths.push_back({compute_network_id(path.route.address), path.queue_delay, loss_meter_.get_loss_fraction()});
   }
-  if (bottleneck_signals_.has_network_loss) return Bottleneck::access_link;
-  if (bottleneck_signals_.has_queueing || encoder_.is_target_limited()) {
-    return get_forecast(now).is_uplink_limited ? Bottleneck::uplink_share : Bottleneck::access_link;
-  }
-  return bottleneck_signals_.has_frames ? Bottleneck::encoder : Bottleneck::none;
 }
 
 void VideoFlow::update_bottleneck(Timestamp now) {
-  bottleneck_ = find_bottleneck(now);
+  const SharedUplink& uplink = context_.core.get_uplink();
+  const PathStatus& path = connection_.get_path().get_status();
+  const Traffic overflowed = connection_.get_gateway_record().transport.confirmed.overflowed;
+  const std::optional<FrameIndex> late_index = connection_.get_client_status().newest_late_index;
+  const WireRate share = uplink.get_fair_share(desktop_.get_weight());
+  BottleneckSignals signals = std::exchange(bottleneck_signals_, {});
+  signals.is_rate_limited |=
+      encoder_.is_target_limited() || encoder_.get_offered_rate() > max_rate_ * kNearOverloadFraction;
+  signals.has_late_frames |= std::exchange(late_index_, late_index) != late_index;
+  signals.is_client_slow = std::exchange(overflowed_traffic_, overflowed) != overflowed ||
+                           connection_.get_silence(now) > kLimitingClientSilence;
+  signals.is_uplink_limited = get_forecast(now).is_uplink_limited;
+  signals.is_token_limited = max_rate_ < std::min(share, path.drain_rate);
+  signals.has_cross_traffic = path.has_standing_queue;
+  bottleneck_ = find_bottleneck(signals, uplink.get_status());
   connection_.record_bottleneck(bottleneck_);
-  bottleneck_signals_ = {};
-  overflowed_traffic_ = connection_.get_gateway_record().transport.confirmed.overflowed;
   if (now >= resume_deadline_) {
     ++context_.counters.slow_resume_count;
     resume_deadline_ = kNever;
@@ -337,11 +440,12 @@ void VideoFlow::update_bottleneck(Timestamp now) {
 void VideoFlow::collect_status(SessionStatus& status) const {
   const SharedUplink& uplink = context_.core.get_uplink();
   status.bottleneck = bottleneck_;
-  status.fair_share = std::min(uplink.get_fair_share(desktop_.get_weight()), status.path.drain_rate);
+  status.fair_share = std::min(uplink.get_fair_share(desktop_.get_weight()), get_rate_limit());
   status.offered_rate = encoder_.get_offered_rate();
   status.rate_target = encoder_.get_rate_target();
   status.backlog = get_started_size() + queue_.get_size();
-  status.debt = uplink.get_flow_debt(backlogged_weight_);
+  status.debt = {static_cast<std::int64_t>(static_cast<double>(uplink.get_status().debt.count) *
+                                           uplink.get_shares().get_backlogged_fraction(backlogged_weight_))};
 }
 
 }  // namespace vuora

@@ -1,11 +1,14 @@
 #pragma once
 
+#include "core/session/gateway/bottleneck.h"
 #include "core/session/gateway/encoder_control.h"
 #include "core/session/gateway/keyframe_size_monitor.h"
 #include "core/session/gateway/peer_stream.h"
 #include "core/session/gateway/repeated_messages.h"
 
 namespace vuora {
+
+inline constexpr WireRate kUnlimitedRate{std::numeric_limits<double>::infinity()};
 
 /// Carries one epoch's frames and cursor from the desktop's stream, through the frame queue, to the client's path.
 class VideoFlow final : private FrameQueue::Observer, private PathSender::Observer {
@@ -16,6 +19,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
   /// `body` points into `storage`. Returns false if the frame is malformed or out of order.
   [[nodiscard]] bool handle_frame(PooledBuffer storage, ByteView body, Timestamp now);
+  /// Returns false if the offer is malformed or out of order.
+  [[nodiscard]] bool handle_offer(const FrameOffer& offer, Timestamp now);
   void handle_desktop_loss(const LossNotice& notice, Timestamp now);
   void handle_cursor(const CursorUpdate& update, Timestamp now);
   /// Acts on the connection's newest ClientStatus.
@@ -29,28 +34,28 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Discards every frame, and returns the notices that the client has not acknowledged.
   [[nodiscard]] std::span<const LossNotice> close_flow(LossReason reason, Timestamp now);
 
-  /// Returns the demand, after folding the last `interval` into it.
-  [[nodiscard]] FlowDemand update_demand(Duration interval);
+  /// Adds the demand and the client's reports of the last `interval` to `load`.
+  void collect_load(ShardLoad& load, Duration interval);
   /// Records what limited the picture. Call it once a second.
   void update_bottleneck(Timestamp now);
   void collect_status(SessionStatus& status) const;
 
-  /// Returns whether the queue is empty because frames were shed, although the encoder offers more than its share.
-  [[nodiscard]] bool is_shedding(Timestamp now) const;
+  /// Applies the `max_rate` of the session's tokens to the forecasts and targets.
+  void set_max_rate(WireRate rate) { max_rate_ = rate; }
+  /// Returns whether the flow is owed its share although its path has nothing to send: it waits for a frame that the
+  /// desktop holds, or for its overloaded encoder to replace the frames that were shed.
+  [[nodiscard]] bool is_waiting_for_desktop() const;
   /// Sets the fields of `state` by which the scheduler ranks a ready flow. `started_size` is unsent in its path.
-  void rank_flow(FlowState& state, WireBytes started_size, Timestamp now) const;
-  /// See SessionUpdate::stall_budget.
-  [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
+  void describe_flow(FlowState& state, WireBytes started_size, Timestamp now) const;
+  /// Returns when the current frame has borne its part of the gateway's debt.
+  [[nodiscard]] Timestamp get_release_time() const;
   /// Returns the limits for a SessionUpdate, and remembers them as announced.
   [[nodiscard]] FlowControl take_flow_control(Timestamp now);
   /// Returns whether the client has reported an outcome for every frame received.
   [[nodiscard]] bool is_settled() const {
     return connection_.get_client_status().next_frame_index >= next_frame_index_;
   }
-  /// Returns whether frames wait before the gateway's queue or after it.
-  [[nodiscard]] bool is_delayed_outside_queue() const;
   [[nodiscard]] WireBytes get_queued_size() const { return queue_.get_size(); }
-  [[nodiscard]] Timestamp get_current_enqueue_time() const { return current_enqueue_time_; }
   /// Returns whether a SessionUpdate must not wait for its regular time.
   [[nodiscard]] bool has_urgent_update() const { return encoder_.has_urgent_rate_target(); }
   [[nodiscard]] EncoderControl& get_encoder() { return encoder_; }
@@ -60,26 +65,28 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   }
 
  private:
-  /// What happened since the last update_bottleneck.
-  struct BottleneckSignals {
-    bool has_frames = false;
-    bool has_queueing = false;
-    bool has_network_loss = false;
-  };
-
   void handle_frame_discarded(const Frame& frame, LossReason reason, Timestamp now) override;
   void abandon_started_frame(FrameIndex index, LossReason reason, Timestamp now) override;
   void handle_frame_sent(const FrameTransfer& transfer) override { trace_frame(transfer); }
   void handle_frame_released(const FrameTransfer& transfer) override;
   void trace_frame(const FrameTransfer& transfer);
 
+  [[nodiscard]] bool admit_frame(Frame frame, PayloadBytes payload_size, Timestamp now);
+  void start_next_frame(Timestamp now);
+  void start_frame(Frame frame, Timestamp now);
+  void discard_requested_frame(LossReason reason, Timestamp now);
   void report_losses(Timestamp now);
   void set_backlogged_weight(std::uint32_t weight);
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
+  /// See FlowControl::stall_budget.
+  [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   [[nodiscard]] bool needs_grant() const;
   [[nodiscard]] WireBytes get_started_size() const;
   [[nodiscard]] Duration get_send_budget() const;
-  [[nodiscard]] Bottleneck find_bottleneck(Timestamp now) const;
+  /// Returns the most that the path and the tokens permit.
+  [[nodiscard]] WireRate get_rate_limit() const {
+    return std::min(connection_.get_path().get_status().drain_rate, max_rate_);
+  }
 
   ShardContext& context_;
   PeerStream& desktop_;
@@ -91,10 +98,13 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   KeyframeSizeMonitor keyframe_monitor_;
   std::optional<FrameIndex> oversized_index_;
   Timestamp current_enqueue_time_;
+  Timestamp current_capture_time_;
   Duration ingest_delay_{};  // Of the newest frame, from capture.
   Duration min_ingest_delay_ = kFrameDeadline;
   std::uint32_t backlogged_weight_ = 0;
-  BottleneckSignals bottleneck_signals_;
+  WireRate max_rate_ = kUnlimitedRate;
+  PathLossMeter loss_meter_;
+  BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
   Bottleneck bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.
   std::vector<LossNotice> desktop_notices_;
@@ -103,7 +113,10 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   EncoderControl encoder_;
   FrameIndex first_frame_index_;
   Timestamp resume_deadline_;
-  Traffic overflowed_traffic_;
+  Traffic overflowed_traffic_;  // Both as of the last update_bottleneck.
+  std::optional<FrameIndex> late_index_;
+  std::optional<Frame> requested_frame_;  // It has left the queue, and its body has not arrived.
+  std::optional<FrameIndex> newest_requested_index_;
   FrameQueue queue_;  // Last, because it ends with a large table that is not worth prefetching.
 };
 

@@ -15,8 +15,9 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     std::uint32_t weight = 1;
     WireBytes backlog;
     WireBytes sent;
-    bool is_speculative = false;
-    bool exceeds_share = false;
+    FlowClass flow_class = FlowClass::normal;
+    DeadlineForecast deadline_forecast = DeadlineForecast::safe;
+    Duration ingest_delay{};
   };
 
   void SetUp() override {
@@ -36,10 +37,11 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     const ModelFlow& flow = flows_[flow_id];
     schedulers_[flow.shard_index].update_flow(flow_id,
                                               {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
-                                               .is_speculative = flow.is_speculative,
-                                               .exceeds_share = flow.exceeds_share,
+                                               .flow_class = flow.flow_class,
+                                               .deadline_forecast = flow.deadline_forecast,
                                                .weight = flow.weight,
-                                               .backlog = flow.backlog});
+                                               .backlog = flow.backlog,
+                                               .ingest_delay = flow.ingest_delay});
   }
 
   void run_for(Duration duration) {
@@ -85,13 +87,13 @@ TEST_P(FlowSchedulerTest, SplitsPacingRateByWeightInEverySecond) {
 
 TEST_P(FlowSchedulerTest, DebtSplitWithStaleDemandsStarvesNoLightFlow) {
   const WireRate offered_rate = WireRate::from_mbps(200);
-  uplink_.set_demands(0, std::vector<FlowDemand>(10, {.rate = offered_rate, .offered_rate = offered_rate}), {});
-  for (int index = 0; index < 13; ++index) flows_[add_flow(1)].exceeds_share = true;
+  uplink_.set_load(0, {.demands = std::vector<FlowDemand>(10, {.rate = offered_rate, .offered_rate = offered_rate})});
+  for (int index = 0; index < 13; ++index) flows_[add_flow(1)].flow_class = FlowClass::overloaded;
   run_for(100ms);
   now_ += 40ms;
   run_for(50ms);
   const FlowId light_flow_id = add_flow(1, WireBytes{100'000});
-  run_for(40ms);  // Each of its four turns waits 4 ms for a lookahead, and 4 ms for the turns that were due earlier.
+  run_for(40ms);
   EXPECT_EQ(flows_[light_flow_id].backlog.count, 0);
 }
 
@@ -108,11 +110,11 @@ TEST_P(FlowSchedulerTest, SmallFrameOvertakesBackloggedFlows) {
 TEST_P(FlowSchedulerTest, OverloadedFlowMakesUpBriefHoldByItsPath) {
   const FlowId held_flow_id = add_flow(1);
   const FlowId other_flow_id = add_flow(1);
-  flows_[held_flow_id].exceeds_share = true;
+  flows_[held_flow_id].flow_class = FlowClass::overloaded;
   run_for(10ms);
   WireBytes deficit;
   for (int hold_index = 0; hold_index < 50; ++hold_index) {
-    for (const auto& [activity, duration] : {std::pair{FlowActivity::path_held, 1ms}, {FlowActivity::ready, 5ms}}) {
+    for (const auto& [activity, duration] : {std::pair{FlowActivity::blocked, 1ms}, {FlowActivity::ready, 5ms}}) {
       update_flow(held_flow_id, activity);
       run_for(duration);
       deficit += flows_[other_flow_id].sent - flows_[held_flow_id].sent;
@@ -124,7 +126,7 @@ TEST_P(FlowSchedulerTest, OverloadedFlowMakesUpBriefHoldByItsPath) {
 TEST_P(FlowSchedulerTest, FlowHeldByItsPathEarnsNoLastingCredit) {
   const FlowId held_flow_id = add_flow(1);
   const FlowId other_flow_id = add_flow(1);
-  update_flow(held_flow_id, FlowActivity::path_held);
+  update_flow(held_flow_id, FlowActivity::blocked);
   run_for(1s);
   EXPECT_EQ(flows_[held_flow_id].sent.count, 0);
   update_flow(held_flow_id);
@@ -137,7 +139,7 @@ TEST_P(FlowSchedulerTest, UrgentTrafficGoesFirstWhileBalanceIsSpent) {
   run_for(100ms);
   FlowScheduler& scheduler = schedulers_[flows_[flow_id].shard_index];
   scheduler.update_flow(flow_id, {.activity = FlowActivity::ready, .has_urgent_traffic = true});
-  EXPECT_TRUE(scheduler.take_turn().value_or(Turn{}).is_urgent);
+  EXPECT_EQ(scheduler.take_turn().value_or(Turn{}).service_class, ServiceClass::urgent);
 }
 
 TEST_P(FlowSchedulerTest, KeepsDebtWhileSocketsAreReadAfterStall) {
@@ -152,13 +154,39 @@ TEST_P(FlowSchedulerTest, KeepsDebtWhileSocketsAreReadAfterStall) {
 
 TEST_P(FlowSchedulerTest, SpeculativeFrameLeavesCreditForTheNextFrame) {
   for (int index = 0; index < 10; ++index) add_flow(1);
-  flows_[0].is_speculative = true;
+  flows_[0].deadline_forecast = DeadlineForecast::missed;
   run_for(50ms);
   EXPECT_NEAR(flows_[1].sent.count - flows_[0].sent.count, 72'000, 32'000);
   const WireBytes deficit = flows_[1].sent - flows_[0].sent;
-  flows_[0].is_speculative = false;
+  flows_[0].deadline_forecast = DeadlineForecast::safe;
   run_for(50ms);
   EXPECT_NEAR(flows_[0].sent.count - flows_[1].sent.count, deficit.count, 32'000);
+}
+
+TEST_P(FlowSchedulerTest, StreamOfSmallFramesGetsOnlyItsShare) {
+  for (int index = 0; index < 9; ++index) add_flow(1);
+  const FlowId flow_id = add_flow(1, {});
+  WireBytes sent;
+  for (int step = 0; step < 5'000; ++step) {
+    flows_[flow_id].backlog = {10'000};
+    update_flow(flow_id);
+    run_for(200us);
+    sent += flows_[flow_id].sent;
+  }
+  EXPECT_LT((sent / Duration{1s}).to_mbps(), 96 * 1.02);
+  EXPECT_GT((sent / Duration{1s}).to_mbps(), 96 * 0.95);
+}
+
+TEST_P(FlowSchedulerTest, FrameThatWasReadLateKeepsItsPosition) {
+  for (int index = 0; index < 50; ++index) add_flow(1);
+  const FlowId late_flow_id = add_flow(1, {});
+  run_for(500ms);
+  flows_[late_flow_id].backlog = {1'000'000'000};
+  flows_[late_flow_id].ingest_delay = 50ms;
+  update_flow(late_flow_id);
+  run_for(200ms);
+  // 50 ms at a share of 19.2 Mbps, give or take the turns of the two flows.
+  EXPECT_NEAR(flows_[late_flow_id].sent.count - flows_[0].sent.count, 120'000, 45'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, FlowSchedulerTest, testing::Values(1, 2, 4));

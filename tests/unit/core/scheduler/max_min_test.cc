@@ -28,7 +28,8 @@ TEST(MaxMinTest, SharesFillCapacityOrSatisfyEveryDemand) {
 
 TEST(MaxMinTest, StormShareEqualsLevelAfterHalfOfEqualFlowsBecomeBacklogged) {
   const WireRate capacity = WireRate::from_mbps(1'000);
-  std::vector<FlowDemand> demands(100, {.rate = WireRate::from_mbps(8), .weight = 2});
+  std::vector<FlowDemand> demands(
+      100, {.rate = WireRate::from_mbps(8), .weight = 2, .offered_rate = WireRate::from_mbps(8)});
   const WireRate estimate = estimate_storm_share_per_weight(demands, capacity);
   for (FlowDemand& demand : std::span(demands).first(50)) demand.rate = capacity;
   EXPECT_NEAR(estimate.to_mbps(), compute_share_per_weight(demands, capacity).to_mbps(), 1e-6);

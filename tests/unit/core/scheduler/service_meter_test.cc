@@ -13,8 +13,8 @@ double measure_level_mbps(double service_mbps, double sent_mbps) {
   WireRate level;
   for (Duration time{}; time < 2s; time += 10ms) {
     const auto virtual_time = static_cast<VirtualTime>((WireRate::from_mbps(service_mbps) * time).count);
-    level = meter.limit_level(WireRate::from_mbps(10), virtual_time, WireRate::from_mbps(sent_mbps) * time,
-                              kStartTime + time);
+    level = meter.limit_level(WireRate::from_mbps(10), WireRate::from_mbps(100), virtual_time,
+                              WireRate::from_mbps(sent_mbps) * time, kStartTime + time);
   }
   return level.to_mbps();
 }

@@ -10,6 +10,7 @@ class UplinkPacerTest : public testing::Test {
   /// Sends as a backlogged gateway would, and returns the mean rate in Mbps.
   double send_backlog(Duration duration, Duration wake_interval = 200us) {
     WireBytes total;
+    pacer_.set_backlogged(true, now_);
     for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += wake_interval) {
       const WireBytes balance = pacer_.get_balance(now_);
       pacer_.charge_bytes(balance, now_);
@@ -35,11 +36,12 @@ TEST_F(UplinkPacerTest, RepaysStallWithoutBurst) {
   EXPECT_EQ(pacer_.get_forgiven_debt().count, 0);
 }
 
-TEST_F(UplinkPacerTest, RepaysNoFasterThanTheMaxRepaymentRate) {
-  pacer_.set_max_repayment_rate(WireRate::from_mbps(100));
+TEST_F(UplinkPacerTest, LowerRateForgivesAndCountsDebt) {
   send_backlog(1s);
   now_ += 40ms;
-  EXPECT_NEAR(send_backlog(1s), 9'700, 15);
+  pacer_.set_pacing_rate(WireRate::from_mbps(5'000), now_);
+  EXPECT_NEAR(pacer_.get_forgiven_debt().count, 47'000'000, 500'000);
+  EXPECT_NEAR(send_backlog(1s), 5'000, 10);
 }
 
 TEST_F(UplinkPacerTest, ForgivesAndCountsDebtOverCap) {
@@ -59,7 +61,7 @@ TEST_F(UplinkPacerTest, KeepsPacingRateOnHostThatAlwaysWakesLate) {
 
 TEST_F(UplinkPacerTest, IdleTimeEarnsNoDebt) {
   now_ += 5s;
-  pacer_.record_idle(now_);
+  pacer_.record_cycle(now_, now_);
   EXPECT_EQ(pacer_.get_debt(now_).count, 0);
   EXPECT_NEAR(send_backlog(1s), 9'600, 10);
 }

@@ -1,0 +1,56 @@
+#include "core/scheduler/fair_shares.h"
+
+#include <algorithm>
+
+#include "core/base/invariant.h"
+
+namespace vuora {
+namespace {
+
+/// The service that the overloaded flows give up, beyond a stall's own duration, so that the others catch up sooner.
+constexpr Duration kCatchUpDuration = 30ms;
+
+}  // namespace
+
+void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pacing_rate, WireRate share_per_weight) {
+  VUORA_CHECK_INVARIANT(pacing_rate > WireRate{} && share_per_weight > WireRate{});
+  pacing_rate_ = pacing_rate;
+  share_per_weight_ = share_per_weight;
+  storm_share_per_weight_ = estimate_storm_share_per_weight(demands, pacing_rate);
+  WireRate overloaded_rate;
+  std::int64_t other_count = 0;
+  for (const FlowDemand& demand : demands) {
+    const WireRate share = share_per_weight * demand.weight;
+    if (demand.offered_rate > share) {
+      overloaded_rate = overloaded_rate + share;
+    } else {
+      ++other_count;
+    }
+  }
+  const bool has_conflict = overloaded_rate > WireRate{} && other_count > 0;
+  catch_up_size_ = has_conflict ? overloaded_rate * kCatchUpDuration / other_count : pacing_rate * 1s;
+}
+
+void FairShares::add_backlogged_weight(std::int64_t weight) {
+  const std::int64_t total_weight = backlogged_weight_.fetch_add(weight, std::memory_order_relaxed) + weight;
+  VUORA_CHECK_INVARIANT(total_weight >= 0);
+}
+
+WireRate FairShares::get_fair_share(std::uint32_t weight) const {
+  return std::min(share_per_weight_.load(std::memory_order_relaxed) * weight, get_pacing_rate());
+}
+
+WireRate FairShares::get_storm_share(std::uint32_t weight) const {
+  return std::min(storm_share_per_weight_.load(std::memory_order_relaxed) * weight, get_fair_share(weight));
+}
+
+WireRate FairShares::get_service_rate(std::uint32_t weight) const {
+  return std::min(get_fair_share(weight), get_pacing_rate() * get_backlogged_fraction(weight));
+}
+
+double FairShares::get_backlogged_fraction(std::uint32_t weight) const {
+  const auto total_weight = static_cast<double>(backlogged_weight_.load(std::memory_order_relaxed));
+  return weight / std::max<double>({total_weight, static_cast<double>(weight), 1});
+}
+
+}  // namespace vuora

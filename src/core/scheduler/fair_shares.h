@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+
+#include "core/scheduler/max_min.h"
+
+namespace vuora {
+
+/// The rates that flows can expect from the scheduler, which size their rate targets, queues and turns.
+/// One thread at a time may call update_shares. The other functions are thread-safe.
+class FairShares {
+ public:
+  explicit FairShares(WireRate pacing_rate) { update_shares({}, pacing_rate, pacing_rate); }
+
+  /// `demands` are those of all shards, and `share_per_weight` is their max-min level at `pacing_rate`.
+  void update_shares(std::span<const FlowDemand> demands, WireRate pacing_rate, WireRate share_per_weight);
+  void add_backlogged_weight(std::int64_t weight);
+
+  [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_.load(std::memory_order_relaxed); }
+  /// Returns the long-run share of a flow that would take all that it can get.
+  [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const;
+  /// Returns the share that a storm would leave. Service ahead of the share is sized by it, because a storm starts
+  /// faster than any mean shows.
+  [[nodiscard]] WireRate get_storm_share(std::uint32_t weight) const;
+  /// Returns the rate at which a backlog drains now. It reacts at once when many flows get a large frame together.
+  [[nodiscard]] WireRate get_service_rate(std::uint32_t weight) const;
+  /// Returns the fraction of the backlogged flows' total weight that `weight` is.
+  [[nodiscard]] double get_backlogged_fraction(std::uint32_t weight) const;
+  /// Returns how many bytes of a debt each flow under its share may recover ahead of the overloaded flows.
+  [[nodiscard]] WireBytes get_catch_up_size() const { return catch_up_size_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<WireRate> pacing_rate_;
+  std::atomic<WireRate> share_per_weight_;
+  std::atomic<WireRate> storm_share_per_weight_;
+  std::atomic<WireBytes> catch_up_size_;
+  alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;
+};
+
+}  // namespace vuora

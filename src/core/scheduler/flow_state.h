@@ -1,0 +1,40 @@
+#pragma once
+
+#include "core/base/units.h"
+
+namespace vuora {
+
+/// A small integer that the caller assigns, and may reuse after FlowScheduler::remove_flow.
+using FlowId = std::size_t;
+
+enum class FlowActivity : std::uint8_t {
+  idle,     // It has nothing to send.
+  starved,  // It is owed its share, but waits for its desktop to send a frame.
+  blocked,  // It has a backlog, but may not send it yet.
+  ready,
+};
+
+enum class FlowClass : std::uint8_t {
+  normal,
+  light,         // The uplink is overloaded, and the encoder has offered well under its share for some seconds.
+  path_limited,  // The path is at most a little faster than the share, so it cannot make up for a late turn.
+  overloaded,    // The encoder offers more than the share.
+};
+
+/// Whether the current frame of an overloaded flow can finish in time at its share.
+enum class DeadlineForecast : std::uint8_t { safe, marginal, missed };
+
+struct FlowState {
+  FlowActivity activity = FlowActivity::idle;
+  bool has_urgent_traffic = false;
+  // The fields below apply to a flow that is ready.
+  FlowClass flow_class = FlowClass::normal;
+  DeadlineForecast deadline_forecast = DeadlineForecast::safe;
+  std::uint32_t weight = 1;
+  WireBytes backlog;          // Repairs, the rest of the current frame and the queued frames.
+  WireBytes path_burst_size;  // The most that the path takes in one turn.
+  Duration ingest_delay{};    // How much longer than usual the newest frame took to reach the scheduler.
+  Timestamp enqueue_time;     // Of the current frame.
+};
+
+}  // namespace vuora

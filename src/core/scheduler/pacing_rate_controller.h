@@ -1,0 +1,64 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "core/scheduler/max_min.h"
+#include "core/scheduler/uplink_estimator.h"
+#include "core/scheduler/uplink_status.h"
+#include "core/scheduler/worker_meter.h"
+
+namespace vuora {
+
+/// How often a shard that has sessions publishes its ShardLoad.
+inline constexpr Duration kLoadInterval = 50ms;
+
+/// What one shard has measured since its previous load.
+struct ShardLoad {
+  std::vector<FlowDemand> demands;
+  std::vector<PathSample> paths;  // Of the clients that have reported.
+  WireRate offered_rate;
+  WireRate covered_rate;  // The bytes that clients have reported as received or lost.
+  WireRate delivered_rate;
+  std::size_t delayed_flow_count = 0;  // Flows whose frames wait outside the gateway's queue.
+  WorkerLoad worker;
+};
+
+/// Sets the gateway's pacing rate: the least of the configured rate, what the real uplink carries, and what the busiest
+/// worker sustains with slack. Not thread-safe.
+class PacingRateController {
+ public:
+  PacingRateController(WireRate configured_rate, Timestamp now)
+      : configured_rate_(configured_rate), uplink_(configured_rate), cpu_limit_(configured_rate), update_time_(now) {}
+
+  /// Does nothing within kLoadInterval of the last update. `loads` has each shard's newest, and `sent` is cumulative.
+  void update_rate(std::span<const ShardLoad> loads, WireBytes sent, Timestamp now);
+
+  [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_limit_); }
+  [[nodiscard]] WireRate get_configured_rate() const { return configured_rate_; }
+  [[nodiscard]] PacingConstraint get_constraint() const;
+  [[nodiscard]] const UplinkHealth& get_health() const { return health_; }
+
+ private:
+  struct TrafficRates {
+    WireRate sent;
+    WireRate covered;
+    WireRate delivered;
+  };
+
+  void update_cpu_limit(double saturated_fraction, WireRate sent_rate, std::size_t flow_count);
+  void update_loss_fraction(double sample, Timestamp now);
+
+  WireRate configured_rate_;
+  UplinkEstimator uplink_;
+  WireRate cpu_limit_;
+  Timestamp update_time_;
+  WireBytes sent_;
+  TrafficRates previous_rates_;
+  double saturated_fraction_ = 0;  // A moving average.
+  std::vector<PathSample> paths_;
+  std::deque<std::pair<Timestamp, double>> loss_samples_;
+  UplinkHealth health_;
+};
+
+}  // namespace vuora

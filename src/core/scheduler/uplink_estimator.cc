@@ -1,0 +1,119 @@
+#include "core/scheduler/uplink_estimator.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace vuora {
+namespace {
+
+/// Fewer access links are too often congested together by chance.
+constexpr std::size_t kMinNetworkCount = 8;
+/// Less traffic than this part of the configured rate is not taken to fill an uplink.
+constexpr double kMinUplinkFraction = 0.04;
+
+/// The common delay that starts a limit, and the one that shows that a probe has passed the capacity.
+constexpr Duration kEntryQueueDelay = 3ms;
+constexpr Duration kProbeQueueDelay = 700us;
+/// One queue delays all paths equally, whereas the queues of separate links differ.
+constexpr double kMaxDelaySpread = 1.5;
+constexpr double kMinCommonLoss = 0.02;
+
+/// The delivered rate is the capacity only if the link was busy throughout the observation.
+constexpr Duration kMeasurementDuration = 40ms;
+/// The queue is drained in this time, by a rate of at least kMinDrainFraction of the capacity.
+constexpr Duration kUplinkDrainDuration = 100ms;
+constexpr double kMinDrainFraction = 0.6;
+/// The clients' reports show a change of the rate after the first of these times, and fully by the second.
+constexpr Duration kReportLag = 200ms;
+constexpr Duration kUplinkDrainTimeout = 500ms;
+
+/// A probe starts at this fraction of the capacity. Its growth per second adds under 3 ms of queue within kReportLag.
+constexpr double kProbeStartFraction = 0.95;
+constexpr double kSlowGrowthRate = 0.04;
+constexpr double kFastGrowthRate = 1.5;
+/// Growth is fast once this multiple of the capacity is delivered, or after kSlowProbeDuration if too little is offered
+/// to test the limit.
+constexpr double kCapacityRiseRatio = 1.05;
+constexpr Duration kSlowProbeDuration = 3s;
+constexpr double kMinTestedFraction = 0.8;
+
+/// How fast the ignored delay and loss follow lower values, per second.
+constexpr double kIgnoredDecayRate = 0.2;
+
+}  // namespace
+
+void UplinkEstimator::update_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {
+  const CommonImpairment& common = observation.common;
+  if (state_ == State::draining) {
+    continue_draining(observation, now);
+    return;
+  }
+  const double decay = std::exp(-kIgnoredDecayRate * to_seconds(interval));
+  if (common.queue_delay < ignored_delay_) ignored_delay_ = from_seconds(to_seconds(ignored_delay_) * decay);
+  if (common.loss_fraction < ignored_loss_fraction_) ignored_loss_fraction_ *= decay;
+
+  const bool is_congested = common.network_count >= kMinNetworkCount && (has_queue(common) || has_loss(common)) &&
+                            observation.delivered_rate >= max_rate_ * kMinUplinkFraction;
+  congestion_start_time_ = is_congested ? std::min(congestion_start_time_, now) : kNever;
+  if (is_congested && (state_ == State::probing || now - congestion_start_time_ >= kMeasurementDuration)) {
+    start_draining(observation, now);
+  } else if (state_ == State::probing) {
+    raise_limit(observation, interval, now);
+  }
+}
+
+bool UplinkEstimator::has_queue(const CommonImpairment& common) const {
+  const Duration excess_delay = common.queue_delay - (2 * ignored_delay_);
+  if (state_ != State::unlimited) return excess_delay > kProbeQueueDelay;
+  return excess_delay > kEntryQueueDelay && common.median_queue_delay < common.queue_delay * kMaxDelaySpread;
+}
+
+bool UplinkEstimator::has_loss(const CommonImpairment& common) const {
+  return common.loss_fraction - (2 * ignored_loss_fraction_) > kMinCommonLoss;
+}
+
+void UplinkEstimator::start_draining(const UplinkObservation& observation, Timestamp now) {
+  state_ = State::draining;
+  drain_start_time_ = now;
+  congestion_ = observation;
+  continue_draining(observation, now);
+}
+
+void UplinkEstimator::continue_draining(const UplinkObservation& observation, Timestamp now) {
+  const CommonImpairment& common = observation.common;
+  const Duration elapsed = now - drain_start_time_;
+  const bool had_queue = has_queue(congestion_.common);
+  // The first observations still include time before the fall. A long queue shows that the link is still busy.
+  if (elapsed == 0ns || (elapsed < kReportLag && common.queue_delay > kReportLag / 10)) {
+    capacity_ = std::max(observation.delivered_rate / (1 - ignored_loss_fraction_), max_rate_ * kMinUplinkFraction);
+  }
+  const bool is_relieved = had_queue ? !has_queue(common) : observation.loss_fraction < congestion_.loss_fraction / 2;
+  double fraction = kProbeStartFraction;
+  if (elapsed < kUplinkDrainDuration || (elapsed >= kReportLag && had_queue)) {
+    fraction -= to_seconds(common.queue_delay) / to_seconds(kUplinkDrainDuration);
+  }
+  limit_ = std::min(capacity_ * std::max(fraction, kMinDrainFraction), max_rate_);
+  if (elapsed < kReportLag) return;
+  if (is_relieved) {
+    // Loss that outlasts the queue is random. The datagrams that it took had used the uplink too.
+    ignored_loss_fraction_ =
+        std::max(ignored_loss_fraction_, std::min({common.loss_fraction, observation.loss_fraction, 0.5}));
+    if (!has_loss(common)) state_ = State::probing;
+  } else if (elapsed >= (had_queue ? kUplinkDrainTimeout : kReportLag)) {
+    ignored_delay_ = common.queue_delay;
+    ignored_loss_fraction_ = std::min(std::max(common.loss_fraction, congestion_.common.loss_fraction), 0.5);
+    state_ = State::unlimited;
+    limit_ = max_rate_;
+  }
+}
+
+void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {
+  const bool is_untested =
+      observation.sent_rate < limit_ * kMinTestedFraction && now - drain_start_time_ > kSlowProbeDuration;
+  const bool has_risen = std::min(observation.sent_rate, limit_) > capacity_ * kCapacityRiseRatio;
+  const double growth_rate = is_untested || has_risen ? kFastGrowthRate : kSlowGrowthRate;
+  limit_ = std::min(limit_ * std::exp(growth_rate * to_seconds(interval)), max_rate_);
+  if (limit_ == max_rate_) state_ = State::unlimited;
+}
+
+}  // namespace vuora

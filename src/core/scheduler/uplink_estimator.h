@@ -1,0 +1,50 @@
+#pragma once
+
+#include "core/scheduler/path_sample.h"
+
+namespace vuora {
+
+/// The gateway's traffic over about the last 100 ms.
+struct UplinkObservation {
+  WireRate sent_rate;
+  WireRate delivered_rate;   // As the clients have confirmed it.
+  double loss_fraction = 0;  // Of all paths' bytes together.
+  CommonImpairment common;
+};
+
+/// Finds the rate of an uplink that carries less than is configured. When delay or loss rises on the paths to unrelated
+/// clients, it paces just under the rate that was delivered. If that removes the delay or loss, the uplink was its
+/// cause. Otherwise the limit is lifted, and only a further rise counts. See journal/real-uplink.md. Not thread-safe.
+class UplinkEstimator {
+ public:
+  explicit UplinkEstimator(WireRate max_rate) : max_rate_(max_rate), limit_(max_rate) {}
+
+  /// Call it about every 50 ms. `interval` is the time since the previous call.
+  void update_limit(const UplinkObservation& observation, Duration interval, Timestamp now);
+  [[nodiscard]] WireRate get_limit() const { return limit_; }
+
+ private:
+  enum class State : std::uint8_t {
+    unlimited,
+    draining,  // The limit is under the capacity, and the effect of that has not been reported yet.
+    probing,   // The limit rises, slowly while it is near the capacity.
+  };
+
+  [[nodiscard]] bool has_queue(const CommonImpairment& common) const;
+  [[nodiscard]] bool has_loss(const CommonImpairment& common) const;
+  void start_draining(const UplinkObservation& observation, Timestamp now);
+  void continue_draining(const UplinkObservation& observation, Timestamp now);
+  void raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now);
+
+  WireRate max_rate_;
+  WireRate limit_;
+  WireRate capacity_;
+  State state_ = State::unlimited;
+  Timestamp congestion_start_time_ = kNever;
+  Timestamp drain_start_time_;
+  UplinkObservation congestion_;  // The observation that started the last drain.
+  Duration ignored_delay_{};      // The common delay and loss that a lower rate did not remove.
+  double ignored_loss_fraction_ = 0;
+};
+
+}  // namespace vuora

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "core/protocol/messages.h"
+
+namespace vuora {
+
+/// A worker that runs this much later than it was due has stalled. Less is the jitter of timers and threads.
+inline constexpr Duration kMinStallDuration = 10ms;
+
+struct WorkerLoad {
+  double saturated_fraction = 0;  // Of the time since the previous sample, the part in which it had work left over.
+  double stall_fraction = 0;      // Of the last kHealthWindow.
+};
+
+/// Measures whether one shard's worker keeps up with its work.
+class WorkerMeter {
+ public:
+  /// Records a cycle that was due at `scheduled_time`.
+  void record_cycle(Timestamp scheduled_time, Timestamp now) {
+    if (scheduled_time < now - kMinStallDuration) stalls_.push_back({scheduled_time, now});
+  }
+
+  /// Records the end of one round of reading and sending, and whether it left input unread or turns untaken.
+  void record_iteration(bool has_work_left, Timestamp now) {
+    const bool follows_stall = !stalls_.empty() && stalls_.back().end_time > iteration_end_time_ &&
+                               now - iteration_end_time_ > 3 * kMinStallDuration;
+    if (had_work_left_ && !follows_stall) saturated_duration_ += now - iteration_end_time_;
+    had_work_left_ = has_work_left;
+    iteration_end_time_ = now;
+  }
+
+  /// `interval` is the time since the previous call.
+  [[nodiscard]] WorkerLoad take_load(Duration interval, Timestamp now) {
+    const Timestamp window_start_time = now - kHealthWindow;
+    while (!stalls_.empty() && stalls_.front().end_time <= window_start_time) stalls_.pop_front();
+    Duration stall_duration{};
+    for (const Stall& stall : stalls_) stall_duration += stall.end_time - std::max(stall.start_time, window_start_time);
+    return {.saturated_fraction = to_seconds(std::exchange(saturated_duration_, {})) / to_seconds(interval),
+            .stall_fraction = to_seconds(stall_duration) / to_seconds(kHealthWindow)};
+  }
+
+ private:
+  struct Stall {
+    Timestamp start_time;
+    Timestamp end_time;
+  };
+
+  bool had_work_left_ = false;
+  Timestamp iteration_end_time_;
+  Duration saturated_duration_{};
+  std::deque<Stall> stalls_;
+};
+
+}  // namespace vuora

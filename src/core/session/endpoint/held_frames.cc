@@ -1,0 +1,37 @@
+#include "core/session/endpoint/held_frames.h"
+
+namespace vuora {
+namespace {
+
+/// Beyond this, frames go to the stream, whose backlog then sheds them.
+constexpr std::size_t kMaxHeldSize = 4 * kMaxFrameSize.count;
+
+}  // namespace
+
+void HeldFrames::send_frame(DesktopLink& link, const FrameDescriptor& descriptor, ByteView payload, Timestamp now) {
+  while (!frames_.empty() && now - frames_.front().descriptor.capture_time >= kFrameDeadline) remove_oldest_frame();
+  const PayloadBytes size{std::ssize(payload)};
+  if (frame_credit_.count <= 0 || size <= frame_credit_ || held_size_ + payload.size() > kMaxHeldSize) {
+    link.send_frame(descriptor, payload, now);
+    return;
+  }
+  frames_.push_back({descriptor, ByteVector(payload.begin(), payload.end())});
+  held_size_ += payload.size();
+  FrameOffer offer{descriptor, size};
+  offer.descriptor.capture_time = link.get_clock().get_earliest_gateway_time(descriptor.capture_time);
+  link.send_message(offer);
+}
+
+void HeldFrames::handle_request(DesktopLink& link, const FrameRequest& request, Timestamp now) {
+  for (; !frames_.empty() && frames_.front().descriptor.index <= request.index; remove_oldest_frame()) {
+    const HeldFrame& frame = frames_.front();
+    if (frame.descriptor.index == request.index) link.send_frame(frame.descriptor, frame.payload, now);
+  }
+}
+
+void HeldFrames::remove_oldest_frame() {
+  held_size_ -= frames_.front().payload.size();
+  frames_.pop_front();
+}
+
+}  // namespace vuora

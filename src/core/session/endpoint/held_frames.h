@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+
+#include "core/session/endpoint/desktop_link.h"
+
+namespace vuora {
+
+/// Holds the frames that exceed FlowControl::frame_credit until the gateway requests them. The gateway reports the
+/// others as lost, so they are dropped here without a notice.
+class HeldFrames {
+ public:
+  void set_credit(PayloadBytes frame_credit) { frame_credit_ = frame_credit; }
+  /// Sends the frame, or holds it and sends a FrameOffer.
+  void send_frame(DesktopLink& link, const FrameDescriptor& descriptor, ByteView payload, Timestamp now);
+  void handle_request(DesktopLink& link, const FrameRequest& request, Timestamp now);
+
+ private:
+  struct HeldFrame {
+    FrameDescriptor descriptor;
+    ByteVector payload;
+  };
+
+  void remove_oldest_frame();
+
+  PayloadBytes frame_credit_;
+  std::deque<HeldFrame> frames_;
+  std::size_t held_size_ = 0;
+};
+
+}  // namespace vuora
