@@ -49,6 +49,8 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
   if (is_valid && moves_.acquire_slot(request.cause, now)) {
     flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, request, now);
     ++context_.counters.activation_counts[request.cause];
+    peers_.get_client()->stream.report_event(
+        {.kind = SessionEventKind::session_activated, .cause = request.cause, .epoch = request.epoch});
   } else if (is_valid) {
     context_.count_rejection(Rejection::gateway_full);
   }

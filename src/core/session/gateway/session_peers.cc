@@ -26,6 +26,7 @@ void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& c
   }
   SessionPeer& peer =
       *peers_.emplace_back(new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, now}, .secrets = secrets});
+  peer.stream.report_event({.kind = SessionEventKind::connection_opened});
   if (const std::optional<CloseReason> refusal = peer.stream.check_access(now)) close_peer(peer, *refusal, now);
 }
 
@@ -118,6 +119,7 @@ void SessionPeers::close_peers(CloseReason reason, Timestamp now) {
 void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp now) {
   maintenance_time_ = now;
   if (std::exchange(peer.state, PeerState::closing) == PeerState::closing) return;
+  peer.stream.report_event({.kind = SessionEventKind::connection_closed, .close_reason = reason});
   peer.accepts_handovers = (&peer == client_ || &peer == desktop_) && is_orderly_close(reason);
   if (&peer == client_) {
     detach_client(reason, Role::client, now);
@@ -135,8 +137,10 @@ void SessionPeers::detach_desktop(CloseReason reason, Timestamp now) {
   if (client_ != nullptr && (observer_.is_active() || ends_session)) {
     client_->state = PeerState::closing;
     client_->accepts_handovers = is_orderly_close(reason);
-    detach_client(ends_session || reason == CloseReason::session_moved ? reason : CloseReason::peer_detached,
-                  Role::desktop, now);
+    const CloseReason client_reason =
+        ends_session || reason == CloseReason::session_moved ? reason : CloseReason::peer_detached;
+    client_->stream.report_event({.kind = SessionEventKind::connection_closed, .close_reason = client_reason});
+    detach_client(client_reason, Role::desktop, now);
   }
   if (connection_ != nullptr) connection_->set_desktop_attached(false, now);
   desktop_ = nullptr;
@@ -193,6 +197,7 @@ SessionStatus SessionPeers::get_status() const {
                        .weight = stream.get_weight(),
                        .is_desktop_attached = desktop_ != nullptr};
   if (connection_ != nullptr) {
+    status.client_address = client_->stream.get_peer_address();
     status.is_client_attached = connection_->is_attached();
     status.path = connection_->get_path().get_status();
     status.gateway_record = connection_->get_gateway_record();
