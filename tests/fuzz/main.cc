@@ -16,6 +16,7 @@ auto select_target() {
                                                                {"bad_gateway", fuzz_bad_gateway},
                                                                {"stream_records", fuzz_stream_records},
                                                                {"token", fuzz_token},
+                                                               {"token_identity", fuzz_token_identity},
                                                                {"client_hello", fuzz_client_hello},
                                                                {"ledger_log", fuzz_ledger_log},
                                                                {"archive_record", fuzz_archive_record},
@@ -29,6 +30,7 @@ auto select_target() {
                                                                {"admin_request", fuzz_admin_request},
                                                                {"peer_message", fuzz_peer_message},
                                                                {"state_file", fuzz_state_file},
+                                                               {"counter_slots", fuzz_counter_slots},
                                                                {"policy_files", fuzz_policy_files},
                                                                {"policy_archive", fuzz_policy_archive},
                                                                {"settings", fuzz_settings}};

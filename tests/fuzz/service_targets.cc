@@ -31,11 +31,28 @@ void fuzz_gateway_config(ByteView input) {
 }
 
 void fuzz_admin_request(ByteView input) {
-  const RequestFields fields({.body = std::string(view_as_text(input))}, {"account", "weight"});
+  const RequestFields fields({.body = std::string(view_as_text(input))}, {"account", "weight", "max_mbps"});
   static_cast<void>(fields.read_string("account"));
+  static_cast<void>(fields.read_number("max_mbps"));
   const std::uint64_t weight = fields.read_integer("weight", 1, 100).value_or(1);
   check_property(weight >= 1 && weight <= 100, "read_integer returned a value outside its range");
   fields.require_field("weight");
+}
+
+/// The input is an identity, and also a mask for an authentic one.
+void fuzz_token_identity(ByteView input) {
+  constexpr ClusterKey kKey{.key_id = 1};
+  const Token token = issue_token(kKey, {.session_id = 2, .account = "a"});
+  ByteVector changed = encode_identity(token);
+  for (std::size_t index = 0; index < std::min(changed.size(), input.size()); ++index) changed[index] ^= input[index];
+  for (const ByteView identity : {input, ByteView(changed)}) {
+    const std::optional<TokenClaims> public_claims = decode_public_claims(identity);
+    const std::optional<Token> opened = open_identity(kKey, identity);
+    if (!opened) continue;
+    check_property(public_claims && public_claims->role == opened->claims.role, "the public role is not the token's");
+    check_property(opened->pre_shared_key != token.pre_shared_key || opened->claims == token.claims,
+                   "other claims have the same pre-shared key");
+  }
 }
 
 void fuzz_peer_message(ByteView input) {

@@ -1,5 +1,7 @@
 #include "core/ledger/archive.h"
 #include "core/ledger/connection_history.h"
+#include "core/ledger/log_storage.h"
+#include "core/ledger/slot_table.h"
 #include "core/session/endpoint/record_store.h"
 #include "gateway/admin/policy_archive.h"
 #include "gateway/archive/archive_schema.h"
@@ -72,6 +74,19 @@ void fuzz_state_file(ByteView input) {
   RecordStore successor(region);
   for (const EndpointRecord& record : successor.load_records(0)) successor.erase_record(record);
   check_property(RecordStore(region).load_records(0).empty(), "an erased record was loaded");
+}
+
+void fuzz_counter_slots(ByteView input) {
+  const ByteVector region(input.begin(), input.end());  // The copy is aligned.
+  try {
+    const std::optional<ByteVector> upgraded = SlotTable::upgrade_region(region);
+    if (!upgraded) return;
+    const std::vector<LedgerEntry> entries = SlotTable::read_entries(region, RecordOrigin::final);
+    check_property(entries == SlotTable::read_entries(*upgraded, RecordOrigin::final), "an upgrade changed a slot");
+    for (const LedgerEntry& entry : entries) static_cast<void>(derive_totals(entry));
+  } catch (const StorageError&) {
+    // The layout is a later release's.
+  }
 }
 
 /// The first byte selects the file.

@@ -13,6 +13,7 @@ void fuzz_bad_gateway(ByteView input);
 
 void fuzz_stream_records(ByteView input);
 void fuzz_token(ByteView input);
+void fuzz_token_identity(ByteView input);
 void fuzz_client_hello(ByteView input);
 void fuzz_ledger_log(ByteView input);
 void fuzz_archive_record(ByteView input);
@@ -26,6 +27,7 @@ void fuzz_gateway_config(ByteView input);
 void fuzz_admin_request(ByteView input);
 void fuzz_peer_message(ByteView input);
 void fuzz_state_file(ByteView input);
+void fuzz_counter_slots(ByteView input);
 void fuzz_policy_files(ByteView input);
 void fuzz_policy_archive(ByteView input);
 

@@ -49,6 +49,12 @@ class LayoutReader {
     return reinterpret_cast<const std::atomic<std::uint64_t>*>(&bytes_[offset])->load();
   }
 
+  std::uint8_t read_byte() {
+    std::uint8_t byte = 0;
+    read_value(byte);
+    return byte;
+  }
+
   /// Reads the current value of a DoubleBuffer, and returns its tag.
   template <typename Value>
   std::uint64_t read_double_buffer(Value& value) {
@@ -77,14 +83,16 @@ class LayoutReader {
   template <typename T>
   void read_value(T& value) {
     offset_ = boost::alignment::align_up(offset_, alignof(T));
-    if constexpr (std::is_scalar_v<T>) {
+    if constexpr (std::is_enum_v<T>) {
+      value = static_cast<T>(std::min<std::size_t>(read_byte(), kEnumSize<T> - 1));
+    } else if constexpr (std::same_as<T, bool>) {
+      value = read_byte() != 0;
+    } else if constexpr (std::integral<T>) {
       if (offset_ + sizeof(T) <= bytes_.size()) std::memcpy(&value, &bytes_[offset_], sizeof(T));
       offset_ += sizeof(T);
     } else if constexpr (codec_detail::Optional<T>) {
-      std::uint8_t has_value = 0;
       read_value(value.emplace());
-      read_value(has_value);
-      if (has_value == 0) value.reset();
+      if (read_byte() == 0) value.reset();
     } else if constexpr (codec_detail::Sequence<T>) {
       for (auto& element : value) read_value(element);
     } else {

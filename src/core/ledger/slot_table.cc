@@ -55,6 +55,11 @@ std::optional<LedgerEntry> SharedSlot::read_entry(Minute minute, RecordOrigin or
 struct SlotTable::Header {
   std::atomic<std::uint64_t> layout_id;
   std::atomic<Minute> minute;
+
+  /// Limits a damaged value to the range of a WallTime.
+  [[nodiscard]] Minute read_minute() const {
+    return std::clamp(minute.load(), Minute{}, floor_to_minute(WallTime::max()));
+  }
 };
 
 SlotTable::SlotTable(MutableByteView region)
@@ -76,11 +81,11 @@ std::vector<LedgerEntry> SlotTable::read_entries(ByteView region, RecordOrigin o
   if (is_current_layout(header->layout_id)) {
     for (const SharedSlot& slot :
          std::span(reinterpret_cast<const SharedSlot*>(slots.data()), slots.size() / sizeof(SharedSlot))) {
-      if (auto entry = slot.read_entry(header->minute, origin)) entries.push_back(std::move(*entry));
+      if (auto entry = slot.read_entry(header->read_minute(), origin)) entries.push_back(std::move(*entry));
     }
   } else {
     for (const SlotContents& slot : read_slots_with_layout(slots, decode_layout_id(header->layout_id))) {
-      if (auto entry = convert_to_entry(slot, header->minute, origin)) entries.push_back(std::move(*entry));
+      if (auto entry = convert_to_entry(slot, header->read_minute(), origin)) entries.push_back(std::move(*entry));
     }
   }
   return entries;
@@ -103,7 +108,7 @@ std::optional<ByteVector> SlotTable::upgrade_region(ByteView region) {
   return upgraded;
 }
 
-Minute SlotTable::get_minute() const { return header_->minute; }
+Minute SlotTable::get_minute() const { return header_->read_minute(); }
 
 void SlotTable::set_minute(Minute minute) { header_->minute = minute; }
 
