@@ -14,8 +14,6 @@ constexpr WireRate kOverloadedShare = WireRate::from_mbps(4);
 constexpr double kAlikeDegradationFraction = 0.75;
 /// A session that returns sooner to a gateway that it left by choice moves back and forth.
 constexpr Duration kMinReturnTime = 30s;
-/// From the evidence of degradation or overload to the move: a verdict, and the search for a destination.
-constexpr Duration kMaxDecisionTime = 5s;
 
 /// Returns the part of its rate that `gateway` sent in the second before `time`.
 double compute_wire_load(const RunRecords& run, GatewayId gateway, Duration time) {

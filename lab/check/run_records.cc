@@ -230,8 +230,14 @@ double GatewayRecords::compute_degradation(Interval window) const {
     const double fraction = to_seconds(phase.interval.compute_overlap(window)) / to_seconds(promise::kGrayWindow);
     degradation += fraction * phase.loss_percent / promise::kMinGrayLossPercent;
   }
-  if (interruptions.find_intersecting(window).size() < 2 && !has_gray_failure(window)) return degradation;
-  return degradation + (to_seconds(interruptions.compute_overlap(window)) / to_seconds(promise::kMinGrayInterruption));
+  const Duration interrupted_time = interruptions.compute_overlap(window);
+  const bool is_repeated = interruptions.find_intersecting(window).size() > 1 && interrupted_time > promise::kMaxStall;
+  const bool has_lone_fault = has_matching_fault(faults, window, [](const Fault& fault) {
+    const double percent = 100 * to_seconds(fault.event->duration) / to_seconds(promise::kGrayWindow);
+    return fault.permits_failover && percent >= promise::kMinGrayLossPercent;
+  });
+  if (!is_repeated && !has_lone_fault && !has_gray_failure(window)) return degradation;
+  return degradation + (to_seconds(interrupted_time) / to_seconds(promise::kMinGrayInterruption));
 }
 
 bool GatewayRecords::has_gray_failure(Interval interval) const {
@@ -240,7 +246,8 @@ bool GatewayRecords::has_gray_failure(Interval interval) const {
 }
 
 bool GatewayRecords::has_failed(Interval interval) const {
-  if (hangs.compute_overlap(interval) > promise::kMaxStall || compute_degradation(interval) > 0) return true;
+  if (hangs.compute_overlap(interval) > promise::kMaxStall) return true;
+  if (compute_degradation({interval.begin - kMaxDecisionTime, interval.end}) > 0) return true;
   return has_matching_fault(faults, interval, [](const Fault& fault) {
     return fault.permits_failover && fault.event->action != Action::drain_gateway;
   });

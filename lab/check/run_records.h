@@ -59,6 +59,8 @@ struct SessionRecords {
 
 /// A gateway that sends this much of its rate holds sessions back, because encoders stay somewhat under their targets.
 inline constexpr double kMinSaturatedLoad = 0.75;
+/// From the evidence of degradation or overload to the move: a verdict, and the search for a destination.
+constexpr Duration kMaxDecisionTime = 5s;
 
 struct WireSample {
   Duration time{};
@@ -97,8 +99,8 @@ struct GatewayRecords {
   std::vector<AttachedSession> attached_sessions;
 
   [[nodiscard]] const UplinkPhase& find_uplink_phase(Duration time) const;
-  /// Returns how much of a gray failure the gateway had in `window`, which is 1 at promise 5's thresholds. A lone stall
-  /// or cut does not count.
+  /// Returns how much of a gray failure the gateway had in `window`, which is 1 at promise 5's thresholds. Stalls of up
+  /// to 300 ms in all do not count, nor does a lone cut of under 10% of promise 5's window.
   [[nodiscard]] double compute_degradation(Interval window) const;
   [[nodiscard]] bool has_gray_failure(Interval interval) const;
   [[nodiscard]] WireBytes sum_wire_bytes(Interval interval) const;

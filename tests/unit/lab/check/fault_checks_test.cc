@@ -239,6 +239,20 @@ std::string judge_moves(double wire_mbps, std::vector<Duration> move_times) {
   return run.find_broken_clauses();
 }
 
+TEST(MoveChecksTest, AcceptsDelayedMoveOnlyAfterFaultOrOver300MillisecondsOfStalls) {
+  const auto judge_delayed_move = [](const std::string& fault_keys) {
+    SyntheticRun run(format_fault_scenario(fault_keys));
+    run.add_stream({.end = 5500ms});
+    run.add_stream({.gateway = 1, .begin = 5500ms});
+    return run.find_broken_clauses();
+  };
+  const std::string two_stalls = "action = 'pause_gateway'\nrepeat_every_s = 0.5\nrepeat_count = 2\nduration_s = ";
+  EXPECT_EQ(judge_delayed_move(two_stalls + "0.15"), "failover_cause");
+  EXPECT_EQ(judge_delayed_move(two_stalls + "0.16"), "");
+  EXPECT_EQ(judge_delayed_move("action = 'partition'\nduration_s = 0.19"), "failover_cause");
+  EXPECT_EQ(judge_delayed_move("action = 'partition'\nduration_s = 0.2"), "");
+}
+
 TEST(MoveChecksTest, AcceptsRebalancingOnlyFromSaturatedGatewayAndNeverBack) {
   EXPECT_EQ(judge_moves(8, {2s}), "");
   EXPECT_EQ(judge_moves(6, {2s}), "failover_cause");

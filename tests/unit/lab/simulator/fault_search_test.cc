@@ -15,6 +15,8 @@ namespace vuora {
 namespace {
 
 constexpr std::uint64_t kFixedSeedCount = 40;
+constexpr std::uint64_t kWideSeedCount = 10;
+constexpr std::uint64_t kBottleneckSeedCount = 60;
 
 /// Returns the words of each line of a file in tests/fixtures/fault-seeds, without comments and empty lines.
 std::vector<std::vector<std::string>> read_seed_file(std::string_view name) {
@@ -33,8 +35,6 @@ std::set<std::uint64_t> read_regression_seeds() {
   for (const std::vector<std::string>& words : read_seed_file("regressions.txt")) {
     for (const std::string& word : words) seeds.insert(std::stoull(word));
   }
-  for (const std::vector<std::string>& words : read_seed_file("known_failures.txt"))
-    seeds.insert(std::stoull(words.front()));
   return seeds;
 }
 
@@ -61,27 +61,40 @@ TEST_P(FaultSeedTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Fixed, FaultSeedTest, testing::Range<std::uint64_t>(1, kFixedSeedCount + 1),
                          testing::PrintToStringParamName());
-INSTANTIATE_TEST_SUITE_P(Wide, FaultSeedTest, testing::Range(kFirstWideSeed, kFirstWideSeed + 10),
+INSTANTIATE_TEST_SUITE_P(Wide, FaultSeedTest, testing::Range(kFirstWideSeed, kFirstWideSeed + kWideSeedCount),
+                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Bottleneck, FaultSeedTest,
+                         testing::Range(kFirstBottleneckSeed, kFirstBottleneckSeed + kBottleneckSeedCount),
                          testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Regression, FaultSeedTest, testing::ValuesIn(read_regression_seeds()),
                          testing::PrintToStringParamName());
 
-std::string join_fixed_scenarios() {
+std::string join_scenarios(std::uint64_t first_seed, std::uint64_t seed_count) {
   std::string text;
-  for (std::uint64_t seed = 1; seed <= kFixedSeedCount; ++seed) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     text += draw_fault_case(seed).files.at(std::string(kFaultCaseScenarioName));
   }
   return text;
 }
 
 TEST(FaultCaseTest, FixedSeedsCoverEveryActionAndHostFault) {
-  const std::string text = join_fixed_scenarios();
+  const std::string text =
+      join_scenarios(1, kFixedSeedCount) + join_scenarios(kFirstBottleneckSeed, kBottleneckSeedCount);
   for (const std::string_view name : kEnumNames<Action>) EXPECT_NE(text.find(name), std::string::npos) << name;
   for (const std::string_view name : kEnumNames<HostFaultKind>) EXPECT_NE(text.find(name), std::string::npos) << name;
 }
 
+TEST(FaultCaseTest, EveryKnownFailureIsReplayed) {
+  for (const std::vector<std::string>& words : read_seed_file("known_failures.txt")) {
+    const std::uint64_t seed = std::stoull(words.front());
+    const bool is_in_range = seed <= kFixedSeedCount || seed - kFirstWideSeed < kWideSeedCount ||
+                             seed - kFirstBottleneckSeed < kBottleneckSeedCount;
+    EXPECT_TRUE(is_in_range || read_regression_seeds().contains(seed)) << "add " << seed << " to regressions.txt";
+  }
+}
+
 TEST(FaultCaseTest, SeedsKeepTheirScenarios) {
-  EXPECT_EQ(compute_checksum(view_as_bytes(join_fixed_scenarios())), 15171488433687971842U)
+  EXPECT_EQ(compute_checksum(view_as_bytes(join_scenarios(1, kFixedSeedCount))), 15171488433687971842U)
       << "the generator's draws changed, so the seeds in tests/fixtures no longer select the scenarios that failed";
 }
 
