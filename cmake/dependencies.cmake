@@ -1,11 +1,17 @@
 find_package(PkgConfig REQUIRED)
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 REQUIRED)
+add_library(bulk_aead INTERFACE)
+
+if(WIN32)
+  include(cmake/windows_dependencies.cmake)
+  return()
+endif()
+
 find_package(OpenSSL 3 REQUIRED)
 find_package(fmt REQUIRED)
 pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 
-add_library(bulk_aead INTERFACE)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")
   find_library(IPSEC_MB_LIBRARY IPSec_MB REQUIRED)
   target_link_libraries(bulk_aead INTERFACE ${IPSEC_MB_LIBRARY})

@@ -2,6 +2,7 @@
  * input event, and the desktop echoes that event in a second frame.
  *
  * Usage: VUORA_DESKTOP_TOKEN=... VUORA_CLIENT_TOKEN=... ./echo DESKTOP_ADDRESS CLIENT_ADDRESS */
+#include <pthread.h> /* With mingw-w64, semaphore.h needs its struct timespec. */
 #include <semaphore.h>
 #include <stdio.h>
 #include <stdlib.h>

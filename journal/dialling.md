@@ -19,7 +19,7 @@ Addresses never expire, because the handshake authenticates the gateway and a st
 A cache alone does not cover a failover to a gateway that the session never dialled, so the fleet's names are prefetched.
 
 The race covers the TLS handshake, not only TCP's. A path that passes a SYN and drops larger packets then loses too. The
-price is a second ClientHello on paths whose two round trips exceed 250 ms. The loser is closed before its Finished message.
+price is a second ClientHello on paths whose two round trips exceed 250 ms. The loser is closed when the winner completes.
 
 ## Saying why
 

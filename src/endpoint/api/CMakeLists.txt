@@ -10,7 +10,7 @@ target_compile_definitions(vuora_endpoint_api PRIVATE VUORA_VERSION="${PROJECT_V
 target_link_libraries(vuora_endpoint_api PRIVATE vuora_endpoint)
 if(WIN32)
   target_compile_definitions(vuora_endpoint_api PRIVATE VUORA_BUILDING_LIBRARY)
-  target_link_options(vuora_endpoint_api PRIVATE -static)  # The C++ and thread runtimes.
+  target_link_options(vuora_endpoint_api PRIVATE -static -fstack-protector-strong)  # No mingw-w64 DLL is needed.
   set_target_properties(vuora_endpoint_api PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
 else()
   # A DNS query's thread may outlive the last session, so dlclose must not unmap its code.

@@ -8,7 +8,6 @@
 
 #include "core/base/error.h"
 #include "platform/io/process_settings.h"
-#include "platform/io/random.h"
 
 namespace vuora {
 namespace {
@@ -35,22 +34,25 @@ Handle open_exclusive_file(const std::filesystem::path& path, const std::string&
   return {file, ::CloseHandle};
 }
 
-/// Windows does not replace a mapped file, so this gives it another name, under which its owner removes it.
-void replace_with_copy(const std::filesystem::path& path, const std::string& operation) {
-  const auto generate_sibling_path = [&] {
-    const std::string infix = std::to_string(generate_random<std::uint64_t>());
-    return std::filesystem::path(path).replace_extension(infix) += path.extension();
-  };
-  const std::filesystem::path copy_path = generate_sibling_path();
-  check_windows_call(::CopyFileW(path.c_str(), copy_path.c_str(), TRUE), operation);
-  check_windows_call(::MoveFileW(path.c_str(), generate_sibling_path().c_str()), operation);
-  check_windows_call(::MoveFileW(copy_path.c_str(), path.c_str()), operation);
+/// Returns the name that the file at `path` gets when another mapping takes `path` over. It holds the file's index.
+std::filesystem::path get_displaced_path(const std::filesystem::path& path, const std::string& operation) {
+  HANDLE handle = ::CreateFileW(path.c_str(), 0, FILE_SHARE_READ | FILE_SHARE_WRITE | FILE_SHARE_DELETE, nullptr,
+                                OPEN_EXISTING, 0, nullptr);
+  check_windows_call(handle != INVALID_HANDLE_VALUE, operation);
+  const Handle file(handle, ::CloseHandle);
+  BY_HANDLE_FILE_INFORMATION information{};
+  check_windows_call(::GetFileInformationByHandle(handle, &information), operation);
+  const std::uint64_t index = (std::uint64_t{information.nFileIndexHigh} << 32) | information.nFileIndexLow;
+  return absolute(path).replace_extension(std::to_string(index)) += path.extension();
 }
 
-std::wstring get_current_path(const Handle& file) {
-  std::wstring path(::GetFinalPathNameByHandleW(file.get(), nullptr, 0, VOLUME_NAME_NONE), L'\0');
-  ::GetFinalPathNameByHandleW(file.get(), path.data(), path.size(), VOLUME_NAME_NONE);
-  return path;
+/// Windows does not replace a mapped file, so this gives it another name, under which its owner removes it.
+void replace_with_copy(const std::filesystem::path& path, const std::string& operation) {
+  const std::filesystem::path displaced_path = get_displaced_path(path, operation);
+  const std::wstring copy_path = displaced_path.native() + L".copy";
+  check_windows_call(::CopyFileW(path.c_str(), copy_path.c_str(), FALSE), operation);
+  check_windows_call(::MoveFileW(path.c_str(), displaced_path.c_str()), operation);
+  check_windows_call(::MoveFileW(copy_path.c_str(), path.c_str()), operation);
 }
 
 }  // namespace
@@ -128,16 +130,18 @@ MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
   if (file_size.QuadPart != 0 && std::cmp_not_equal(file_size.QuadPart, size)) {
     throw InputError(operation + ": expected an empty file or one of " + std::to_string(size) + " bytes");
   }
+  const std::filesystem::path displaced_path = get_displaced_path(path, operation);
   // The mapping extends the file to `size`.
   const std::unique_ptr<void, decltype(&::CloseHandle)> mapping(
       ::CreateFileMappingW(file.get(), nullptr, PAGE_READWRITE, 0, size, nullptr), ::CloseHandle);
   check_windows_call(mapping != nullptr, operation);
   auto* start = static_cast<std::uint8_t*>(::MapViewOfFile(mapping.get(), FILE_MAP_WRITE, 0, 0, size));
   check_windows_call(start != nullptr, operation);
-  return {start, [file, is_disposable = std::move(is_disposable), own_path = get_current_path(file)](auto* view) {
+  return {start, [file, is_disposable = std::move(is_disposable), displaced_path](auto* view) {
             // The view ends with this statement, because a mapped file cannot be removed.
             const bool can_remove = is_disposable(MappedRegion(view, ::UnmapViewOfFile));
-            FILE_DISPOSITION_INFO disposition{can_remove || get_current_path(file) != own_path};
+            if (::DeleteFileW(displaced_path.c_str()) || !can_remove) return;
+            FILE_DISPOSITION_INFO disposition{TRUE};
             ::SetFileInformationByHandle(file.get(), FileDispositionInfo, &disposition, sizeof(disposition));
           }};
 }
