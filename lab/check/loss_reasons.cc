@@ -158,9 +158,13 @@ std::string_view find_transit_contradiction(const LostFrame& loss) {
 
 std::string_view find_contradiction(const LostFrame& loss) {
   const LossReason reason = loss.outcome.reason;
+  if (loss.frame.is_skipped && reason == LossReason::encoder_dropped) return {};
   if (loss.frame.size_bytes == 0) return require_fact(reason == LossReason::encoder_skipped, "the encoder skipped it");
   if (loss.outcome.is_decoded && reason != LossReason::late) return "it was decoded";
   switch (reason) {
+    case LossReason::authentication_failed:
+      return "nothing changes a payload in the lab";
+    case LossReason::encoder_dropped:
     case LossReason::encoder_skipped:
       return "the encoder produced it";
     case LossReason::frame_too_large:

@@ -32,7 +32,8 @@ VUORA_ENUM(Role, desktop, client);
 /// Why a frame was not shown.
 VUORA_ENUM(LossReason, reference_lost, deadline_expired, shed, superseded, late, network_loss, client_socket_overflow,
            keyframe_too_large, frame_too_large, encoder_skipped, no_gateway, gateway_failed, session_moved,
-           desktop_restarted, client_restarted, session_closed, unknown, connection_lost);
+           desktop_restarted, client_restarted, session_closed, unknown, connection_lost, authentication_failed,
+           encoder_dropped);
 
 /// Why the desktop raised the epoch.
 VUORA_ENUM(MoveCause, session_start, connection_closed, gateway_silent, client_report, drain, overload, client_changed,
