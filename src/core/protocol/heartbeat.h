@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "core/base/enum.h"
 #include "core/base/time.h"
 
 namespace vuora {
@@ -22,6 +23,9 @@ inline constexpr Duration kEarlySearchTimeout = 200ms;
 [[nodiscard]] constexpr Duration get_primary_heartbeat_interval(Duration round_trip) {
   return round_trip > kLongRoundTrip ? 150ms : 250ms;
 }
+
+/// Why a gateway is degraded: its process stalls, its desktops' streams stall, or its clients' datagrams are lost.
+VUORA_ENUM(DegradationCause, process_stalls, ingest_stalls, uplink_loss);
 
 /// A duration in whole milliseconds, which encodes in one or two bytes.
 struct ShortDuration {

@@ -89,6 +89,10 @@ struct Close {
 
 /// The time over which stalls and losses make a gray failure.
 inline constexpr Duration kHealthWindow = 2s;
+/// Promise 5 moves no session for one stall of this length.
+inline constexpr Duration kMaxLoneStall = 300ms;
+/// A gateway stays degraded this long after the last evidence, so that an intermittent fault attracts no sessions.
+inline constexpr Duration kRecoveryDelay = 10s;
 
 /// Travels with each frame. A desktop that sends no frame answers each SessionUpdate with one.
 struct DesktopHeartbeat {
@@ -174,7 +178,8 @@ struct SessionUpdate {
   Duration hold_time{};  // From the arrival of that heartbeat until `gateway_time`.
   Timestamp gateway_time;
   Availability availability = Availability::available;
-  Epoch answered_epoch = 0;  // Of the last Activate. It was refused unless the checkpoint has this epoch.
+  bool is_probe_requested = false;  // The gateway needs frequent heartbeats to tell whether its streams still stall.
+  Epoch answered_epoch = 0;         // Of the last Activate. It was refused unless the checkpoint has this epoch.
   std::optional<AttachedClient> client;
   FlowControl flow_control;
 };

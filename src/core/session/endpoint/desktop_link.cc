@@ -14,8 +14,10 @@ constexpr Duration kSharedUpdateSlack = 50ms;
 constexpr Duration kFailureReportLifetime = 550ms;
 // Beyond this backlog, frames wait in the desktop, where they can expire.
 constexpr std::size_t kMaxUnsentSize = 128'000;
-// Promise 5 moves no session for one stall of this length.
-constexpr Duration kMaxLoneStall = 300ms;
+// The client learns of a static screen's ticks at this interval, on its stream, where nothing needs repeating.
+constexpr Duration kStaticReportInterval = 1s;
+// Longer than TCP's retransmission timeout. An earlier probe would repair a loss quickly, and so hide it.
+constexpr Duration kUnansweredProbeInterval = 250ms;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -31,6 +33,7 @@ DesktopLink::DesktopLink(LinkParameters parameters) : GatewayLink(std::move(para
 std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(now, last_heartbeat_time_ + kMinAcknowledgmentInterval);
   availability_ = update.availability;
+  is_probe_requested_ = update.is_probe_requested;
   std::optional<GatewayRecord> last_checkpoint;
   if (attachment_ && !(update.client && has_connection(update.client->checkpoint.identity.connection_id))) {
     last_checkpoint = attachment_->client.checkpoint;
@@ -74,6 +77,11 @@ bool DesktopLink::is_ready(Timestamp now) const {
   return reaches_peer() && has_session_slot() && !get_echoes().is_overdue() && !is_reported_failed(now);
 }
 
+bool DesktopLink::has_recurring_stalls(Timestamp now) const {
+  const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(kRecoveryDelay, now);
+  return stalls.total > stalls.longest;
+}
+
 bool DesktopLink::is_candidate() const {
   const LinkParameters& parameters = get_parameters();
   return !is_closing() && has_session_slot() && parameters.target.gateway_id &&
@@ -85,7 +93,23 @@ bool DesktopLink::is_writable() const {
 }
 
 void DesktopLink::send_message(const DesktopToGateway& message) {
-  if (is_established()) send_record(message);
+  if (!is_established()) return;
+  const auto* notice = std::get_if<LossNotice>(&message);
+  if (notice != nullptr && notice->reason == LossReason::encoder_skipped) {
+    if (static_ticks_ && static_ticks_->get_end_index() == notice->first_index) {
+      static_ticks_->frame_count += notice->frame_count;
+    } else {
+      flush_static_ticks();
+      static_ticks_ = *notice;
+    }
+    return;
+  }
+  if (notice != nullptr || std::holds_alternative<FrameOffer>(message)) flush_static_ticks();
+  send_record(message);
+}
+
+void DesktopLink::flush_static_ticks() {
+  if (const auto notice = std::exchange(static_ticks_, std::nullopt)) send_record(DesktopToGateway{*notice});
 }
 
 void DesktopLink::send_peer_message(PeerChannel channel, const DesktopToClient& message) {
@@ -93,12 +117,17 @@ void DesktopLink::send_peer_message(PeerChannel channel, const DesktopToClient& 
 }
 
 Timestamp DesktopLink::get_probe_time() const {
-  // A degraded gateway has lost its frames, so only probes can show whether its streams still stall.
-  const bool is_probing = get_heartbeat_interval() == kProbeHeartbeatInterval || is_degraded();
-  return is_probing ? last_probe_time_ + kProbeHeartbeatInterval : kNever;
+  const bool is_probing = get_heartbeat_interval() == kProbeHeartbeatInterval || is_probe_requested_;
+  if (!is_probing) return kNever;
+  return last_probe_time_ +
+         (get_echoes().has_echoed_since(last_probe_time_) ? kProbeHeartbeatInterval : kUnansweredProbeInterval);
 }
 
 void DesktopLink::send_heartbeat(Timestamp now) {
+  if (static_ticks_ && now >= static_report_time_) {
+    static_report_time_ = now + kStaticReportInterval;
+    send_peer_message(PeerChannel::reliable, LossList{{*static_ticks_}});
+  }
   if (now >= get_probe_time()) {
     send_probe(now);
   } else {
@@ -109,6 +138,7 @@ void DesktopLink::send_heartbeat(Timestamp now) {
 void DesktopLink::send_probe(Timestamp now) { send_record(DesktopToGateway{create_heartbeat({}, now)}); }
 
 void DesktopLink::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
+  flush_static_ticks();
   descriptor.capture_time = get_clock().get_earliest_gateway_time(descriptor.capture_time);
   send_record(FramePrefix{FrameHeader{create_heartbeat(kCheckpointInterval, now)}, descriptor}, payload);
 }
@@ -143,7 +173,7 @@ DesktopHeartbeat DesktopLink::create_heartbeat(Duration max_echo_delay, Timestam
   last_heartbeat_time_ = now;
   if (max_echo_delay <= kCheckpointInterval) last_probe_time_ = now;
   acknowledgment_time_ = kNever;
-  const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(now);
+  const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(kHealthWindow, now);
   return {.desktop_time = now,
           .checkpoint_version = attachment_ ? attachment_->client.checkpoint.version : 0,
           .has_standby = has_standby_,

@@ -62,13 +62,16 @@ class DesktopLink final : public GatewayLink {
 
   /// Returns whether a frame would be written without waiting behind many unsent bytes.
   [[nodiscard]] bool is_writable() const;
-  /// Does nothing unless the link is established.
+  /// Does nothing unless the link is established. The notices of a static screen's ticks wait for the next frame.
   void send_message(const DesktopToGateway& message);
   void send_peer_message(PeerChannel channel, const DesktopToClient& message);
   /// Returns whether the desktop should probe all its gateways because of this one. After a stall, the probes show
   /// whether the other streams stall too.
   [[nodiscard]] bool needs_probes(Timestamp now) const { return is_overdue() || has_stalled(now); }
-  [[nodiscard]] bool has_stalled(Timestamp now) const { return get_echoes().summarize_stalls(now).total > 0ns; }
+  [[nodiscard]] bool has_stalled(Timestamp now) const {
+    return get_echoes().summarize_stalls(kHealthWindow, now).total > 0ns;
+  }
+  [[nodiscard]] bool has_recurring_stalls(Timestamp now) const;
   [[nodiscard]] Timestamp get_heartbeat_time() const { return std::min(acknowledgment_time_, get_probe_time()); }
   void send_heartbeat(Timestamp now);
   /// Sends a heartbeat that the gateway echoes at once.
@@ -85,10 +88,14 @@ class DesktopLink final : public GatewayLink {
  private:
   [[nodiscard]] DesktopHeartbeat create_heartbeat(Duration max_echo_delay, Timestamp now);
   [[nodiscard]] Timestamp get_probe_time() const;
+  void flush_static_ticks();
 
   std::optional<Attachment> attachment_;
   Availability availability_ = Availability::available;
   std::optional<Timestamp> usable_time_;
+  std::optional<LossNotice> static_ticks_;  // Those that the gateway has not been told of.
+  Timestamp static_report_time_ = Timestamp::min();
+  bool is_probe_requested_ = false;
   Reservation reservation_;
   Timestamp last_heartbeat_time_ = Timestamp::min();
   Timestamp last_probe_time_ = Timestamp::min();

@@ -1,8 +1,7 @@
 #include "core/session/endpoint/echo_monitor.h"
 
 #include <algorithm>
-
-#include "core/protocol/messages.h"
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -91,10 +90,10 @@ bool EchoMonitor::has_failed() const {
   return has_echoed() && is_silent() && other_echo_duration_ >= kMinOtherEchoDuration;
 }
 
-EchoMonitor::StallSummary EchoMonitor::summarize_stalls(Timestamp now) const {
+EchoMonitor::StallSummary EchoMonitor::summarize_stalls(Duration window, Timestamp now) const {
   StallSummary summary;
   for (const Stall& stall : stalls_) {
-    const Duration duration = std::max(stall.end_time - std::max(stall.start_time, now - kHealthWindow), Duration{});
+    const Duration duration = std::max(stall.end_time - std::max(stall.start_time, now - window), Duration{});
     summary.total += duration;
     summary.longest = std::max(summary.longest, duration);
   }

@@ -29,6 +29,7 @@ class EchoMonitor {
   void advance_time(Timestamp now);
 
   [[nodiscard]] bool has_echoed() const { return echoed_time_.has_value(); }
+  [[nodiscard]] bool has_echoed_since(Timestamp send_time) const { return echoed_time_ >= send_time; }
   /// Returns the minimum of the last few samples, which follows a change of route and ignores a stall.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   /// Returns for how long an echo has been due.
@@ -39,8 +40,8 @@ class EchoMonitor {
   [[nodiscard]] bool is_silent() const;
   /// Returns whether the gateway is silent although another gateway has kept echoing.
   [[nodiscard]] bool has_failed() const;
-  /// Summarizes the periods within kHealthWindow in which echoes were missing or far behind.
-  [[nodiscard]] StallSummary summarize_stalls(Timestamp now) const;
+  /// Summarizes the periods within the last `window` in which echoes were missing or far behind.
+  [[nodiscard]] StallSummary summarize_stalls(Duration window, Timestamp now) const;
 
  private:
   struct Heartbeat {

@@ -163,7 +163,9 @@ std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
   if (primary_ == nullptr) return move_cause_;
   if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
   const EchoMonitor& echoes = primary_->get_echoes();
-  if (primary_->is_degraded() && !echoes.has_failed()) return MoveCause::gateway_degraded;
+  // The reports from which the gateway judges itself may wait behind the backlog of a stalling stream.
+  const bool is_stalling = echoes.summarize_stalls(kHealthWindow, now).total >= 2 * kMaxLoneStall;
+  if ((primary_->is_degraded() || is_stalling) && !echoes.has_failed()) return MoveCause::gateway_degraded;
   if (echoes.is_silent() || (placement_.is_client_distant() && echoes.get_unanswered_time() >= kEarlySearchTimeout)) {
     return MoveCause::gateway_silent;
   }
@@ -205,7 +207,7 @@ void EpochController::move_session(DesktopLink& destination, MoveCause cause, bo
   if (primary_ != nullptr) {
     // Silence starts the search at once, but counts only after another gateway has kept echoing.
     if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
-    if (cause == MoveCause::gateway_silent && (destination.is_degraded() || destination.has_stalled(now)) &&
+    if (cause == MoveCause::gateway_silent && (destination.is_degraded() || destination.has_recurring_stalls(now)) &&
         primary_->get_echoes().get_unanswered_time() < kImpairedFleetSilenceTimeout) {
       return;
     }

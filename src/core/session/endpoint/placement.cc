@@ -27,7 +27,7 @@ bool is_available(const DesktopLink& link) { return link.get_availability() == A
 
 /// Returns whether the session would rather stay on its primary than move to `link` for `cause`.
 bool is_excluded(const DesktopLink& link, std::optional<MoveCause> cause, Timestamp now) {
-  const bool is_impaired = link.is_degraded() || link.has_stalled(now);
+  const bool is_impaired = link.is_degraded() || link.has_recurring_stalls(now);
   return cause && is_planned_move(*cause) &&
          (link.get_reservation().is_refused() || (is_impaired && cause != MoveCause::drain));
 }
@@ -46,9 +46,11 @@ Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::
   DesktopLink* top_link = nullptr;
   std::size_t impaired_count = 0;
   const auto visit_link = [&](DesktopLink& link) {
-    const bool is_refused = move_cause == MoveCause::gateway_degraded && link.get_reservation().is_refused();
-    if (link.is_responsive() && (link.is_degraded() || is_refused)) return ++impaired_count >= kMaxImpairedGatewayCount;
-    if (is_balancing && link.get_reservation().is_refused()) return now >= search_deadline_;
+    const bool is_refused = is_excluded(link, move_cause, now);
+    if (is_balancing && is_refused && !link.is_degraded()) return now >= search_deadline_;
+    if (link.is_responsive() && (link.is_degraded() || (is_refused && move_cause != MoveCause::drain))) {
+      return ++impaired_count >= kMaxImpairedGatewayCount;
+    }
     if (!is_viable(link, move_cause, now)) return false;
     if (top_link == nullptr) top_link = &link;
     return true;

@@ -29,7 +29,8 @@ void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timesta
   ClientConnection* const connection = peers_.get_connection();
   heartbeat_ = heartbeat;
   heartbeat_arrival_time_ = now;
-  health_.record_heartbeat(heartbeat);
+  // Probes stall at a loss that frames tolerate, so they can keep a gateway degraded but not make it so.
+  if (flow_ || needs_probes(now)) health_.record_heartbeat(heartbeat);
   if (connection != nullptr) connection->handle_desktop_heartbeat(heartbeat, now);
   request_update(std::max(now + heartbeat.max_echo_delay.to_duration(), last_update_time_ + kMinUpdateInterval));
 }
@@ -94,12 +95,22 @@ void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_ro
   context_.core.release_session_slot();
 }
 
+Availability DesktopControl::get_availability(Timestamp now) const {
+  const Availability availability = context_.core.get_availability(now);
+  if (availability != Availability::degraded) return availability;
+  if (!flow_) return context_.core.has_session_slot() ? availability : Availability::full;
+  // An active session has no reason to leave once the fault has ended.
+  return context_.core.get_health().find_degradation(now, kHealthWindow) ? availability : Availability::available;
+}
+
+bool DesktopControl::needs_probes(Timestamp now) const {
+  return context_.core.get_health().find_degradation(now) == DegradationCause::ingest_stalls;
+}
+
 void DesktopControl::send_update(Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
-  SessionUpdate update{
-      .gateway_time = now, .availability = context_.core.get_availability(now), .answered_epoch = answered_epoch_};
-  if (update.availability == Availability::degraded && !flow_ && !context_.core.has_session_slot())
-    update.availability = Availability::full;
+  SessionUpdate update{.gateway_time = now, .availability = get_availability(now), .answered_epoch = answered_epoch_};
+  update.is_probe_requested = !flow_ && needs_probes(now);
   if (heartbeat_) {
     update.echoed_desktop_time = heartbeat_->desktop_time;
     update.hold_time = now - heartbeat_arrival_time_;

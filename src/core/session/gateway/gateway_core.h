@@ -36,8 +36,6 @@ class GatewayCore {
   [[nodiscard]] bool has_session_slot() const { return !is_draining_ && active_session_count_ < config_.max_sessions; }
   [[nodiscard]] Availability get_availability(Timestamp now) const;
   [[nodiscard]] UplinkLoad get_load() const;
-  /// Returns the part of the last kHealthWindow in which the gateway did not run.
-  [[nodiscard]] double get_stall_fraction(Timestamp /*now*/) const { return 0; }
   [[nodiscard]] HealthMonitor& get_health() { return health_; }
   [[nodiscard]] LoadBalancer& get_balancer() { return balancer_; }
 

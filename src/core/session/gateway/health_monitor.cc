@@ -5,15 +5,13 @@
 namespace vuora {
 namespace {
 
-/// A gateway stays degraded this long after the last evidence, so that an intermittent fault attracts no sessions.
-constexpr Duration kRecoveryDelay = 10s;
 constexpr Duration kHealthTimeConstant = 500ms;
 /// Bounds one sample, so that a heavy session counts no more than any other one at 60 fps.
 constexpr double kMaxSampleWeight = 20;
 /// Added to the weight of each mean, so that one lost datagram of a few means nothing.
 constexpr double kPriorWeight = 20;
 /// Desktops' streams stall for longer than this at 10% loss, and almost never at 2%.
-constexpr double kDegradedStreamStallFraction = 0.05;
+constexpr double kDegradedStreamStallFraction = 0.03;
 
 /// Under half of promise 5's 10%, which the mean then passes within one time constant.
 constexpr double kSuspiciousLoss = 0.04;
@@ -54,13 +52,20 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   const auto [stall_sum, stall_weight] = sample.stream_stall;
   const double stream_stall =
       update_weighted_mean(stream_stall_, {stall_sum - (process_stall_fraction * stall_weight), stall_weight}, decay);
-  if (process_stall_fraction >= kDegradedStallFraction || stream_stall >= kDegradedStreamStallFraction) {
-    recovery_time_ = now + kRecoveryDelay;
+  if (process_stall_fraction >= kDegradedStallFraction) {
+    record_evidence(DegradationCause::process_stalls, now);
+  } else if (stream_stall >= kDegradedStreamStallFraction) {
+    record_evidence(DegradationCause::ingest_stalls, now);
   }
   const double loss = std::max(update_weighted_mean(downstream_loss_, sample.downstream_loss, decay),
                                update_weighted_mean(upstream_loss_, sample.upstream_loss, decay));
   update_comparison(sample.comparison, loss, now);
   is_comparing_ = comparison_.has_value();
+}
+
+void HealthMonitor::record_evidence(DegradationCause cause, Timestamp now) {
+  cause_ = cause;
+  evidence_time_ = now;
 }
 
 void HealthMonitor::update_comparison(const LossComparison& counts, double loss, Timestamp now) {
@@ -79,7 +84,7 @@ void HealthMonitor::update_comparison(const LossComparison& counts, double loss,
   const bool is_complete =
       comparison_->request_count >= kMinComparedRequestCount && now >= comparison_->start_time + kMinComparisonDuration;
   if (!has_excess_loss_ && !is_complete) return;
-  if (has_excess_loss_) recovery_time_ = now + kRecoveryDelay;
+  if (has_excess_loss_) record_evidence(DegradationCause::uplink_loss, now);
   explained_loss_ = has_excess_loss_ ? 0 : comparison_->min_loss;
   comparison_end_time_ = now;
   comparison_.reset();

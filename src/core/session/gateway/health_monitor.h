@@ -32,7 +32,12 @@ class HealthMonitor {
   /// Changes the number of sessions that share the probes of a comparison.
   void add_session_count(int count) { session_count_ += count; }
 
-  [[nodiscard]] bool is_degraded(Timestamp now) const { return now < recovery_time_.load(); }
+  /// Returns the cause of the newest evidence, if that is at most `max_age` old.
+  [[nodiscard]] std::optional<DegradationCause> find_degradation(Timestamp now,
+                                                                 Duration max_age = kRecoveryDelay) const {
+    return evidence_time_.load() >= now - max_age ? std::optional(cause_.load()) : std::nullopt;
+  }
+  [[nodiscard]] bool is_degraded(Timestamp now) const { return find_degradation(now).has_value(); }
   /// Returns the interval of each client's probes while a comparison runs.
   [[nodiscard]] std::optional<Duration> get_comparison_interval() const;
 
@@ -47,9 +52,11 @@ class HealthMonitor {
     [[nodiscard]] bool shows_excess_loss() const;
   };
 
+  void record_evidence(DegradationCause cause, Timestamp now);
   void update_comparison(const LossComparison& counts, double loss, Timestamp now);
 
-  std::atomic<Timestamp> recovery_time_ = Timestamp::min();
+  std::atomic<DegradationCause> cause_{};
+  std::atomic<Timestamp> evidence_time_ = Timestamp::min();
   std::atomic<bool> is_comparing_ = false;
   std::atomic<int> session_count_ = 0;
 
@@ -66,6 +73,6 @@ class HealthMonitor {
 
 /// A gateway is degraded when it stalls for this fraction of kHealthWindow: a margin below promise 5's 30%, and well
 /// above a lone stall of 300 ms.
-inline constexpr double kDegradedStallFraction = 0.24;
+inline constexpr double kDegradedStallFraction = 0.22;
 
 }  // namespace vuora

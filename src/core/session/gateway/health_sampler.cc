@@ -19,10 +19,10 @@ void HealthSampler::submit_sample(const ClientConnection* connection, Timestamp 
   if (connection != nullptr && connection->is_attached()) {
     const GatewayRecord& record = connection->get_gateway_record();
     const EchoResponder& echoes = connection->get_echoes();
-    const Counts old =
-        std::exchange(counts_, {record.identity.connection_id, record.transport.confirmed.covered.datagram_count,
-                                record.transport.confirmed.received.datagram_count, echoes.get_request_count(),
-                                echoes.get_lost_request_count(), echoes.get_comparison()});
+    const Counts old = std::exchange(
+        counts_, {record.identity.connection_id, record.transport.confirmed.covered.datagram_count,
+                  (record.transport.confirmed.received + record.transport.confirmed.overflowed).datagram_count,
+                  echoes.get_request_count(), echoes.get_lost_request_count(), echoes.get_comparison()});
     if (old.connection_id == counts_.connection_id) {
       const auto covered_count =
           static_cast<double>(std::max<std::int64_t>(counts_.covered_count - old.covered_count, 0));
@@ -35,7 +35,7 @@ void HealthSampler::submit_sample(const ClientConnection* connection, Timestamp 
                            counts_.comparison.reference_loss_count - old.comparison.reference_loss_count};
     }
   }
-  core_.get_health().add_sample(sample, core_.get_stall_fraction(now), now);
+  core_.get_health().add_sample(sample, core_.get_uplink().get_health().stall_fraction, now);
 }
 
 }  // namespace vuora

@@ -25,7 +25,7 @@ class HealthSampler {
   struct Counts {
     ConnectionId connection_id = 0;
     std::int64_t covered_count = 0;
-    std::int64_t received_count = 0;
+    std::int64_t received_count = 0;  // Including those that the client's socket dropped.
     std::uint32_t request_count = 0;
     std::uint32_t lost_request_count = 0;
     LossComparison comparison;

@@ -19,8 +19,8 @@ constexpr PayloadBytes kMaxMoveKeyframeBudget{80'000};
 ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uint32_t weight, Timestamp now) {
   expire_reservation(kNever);
   // When all gateways stall alike, one of them is the first to become degraded.
-  const bool is_healthy =
-      !core_.get_health().is_degraded(now) && core_.get_stall_fraction(now) < kDegradedStallFraction * 2 / 3;
+  const bool is_healthy = !core_.get_health().is_degraded(now) &&
+                          core_.get_uplink().get_health().stall_fraction < kDegradedStallFraction * 2 / 3;
   if (!is_healthy && request.cause != MoveCause::drain) return {};
   const UplinkLoad load = core_.get_load();
   if (is_balancing_move(request.cause) && !core_.get_balancer().admit_move(request, weight, load, now)) return {};
