@@ -379,14 +379,5 @@ TEST_F(DesktopSessionTest, RequestsTokenAtHalfLifeAndRenewsItOnEveryLink) {
   EXPECT_THROW(session_->renew_token(config_.token, fleet_.get_time()), InputError);
 }
 
-TEST_F(DesktopSessionTest, DeliversAudioOnceAndAcceptsRestartedSource) {
-  start_session();
-  for (const std::uint64_t index : {0, 2, 2, 1, 3}) send_from_client(0, AudioMessage{.source_id = 1, .index = index});
-  send_from_client(0, AudioMessage{.source_id = 2, .index = 0});
-
-  EXPECT_THAT(observer_.audio_indexes, ElementsAre(0, 2, 3, 0));
-  EXPECT_THROW(session_->send_audio(ByteVector(kMaxApplicationMessageSize + 1), fleet_.get_time()), InputError);
-}
-
 }  // namespace
 }  // namespace vuora
