@@ -9,3 +9,8 @@ foreach(name stage_cost threading)
   add_dependencies(benchmark_programs ${name})
 endforeach()
 target_link_libraries(stage_cost PRIVATE PkgConfig::liburing)
+
+file(GLOB capacity_controller_sources CONFIGURE_DEPENDS capacity_controller/*.cc)
+add_library(capacity_controller STATIC ${capacity_controller_sources})
+target_link_libraries(capacity_controller PRIVATE vuora_core_congestion)
+add_dependencies(benchmark_programs capacity_controller)

@@ -8,10 +8,11 @@ namespace vuora {
 inline constexpr Duration kNoTick = Duration::max();
 
 struct SourceFrame {
-  ByteView payload;  // Empty for a skipped tick. Valid until the next encode_frame of any source in the process.
+  ByteView payload;  // May be empty. Valid until the next encode_frame of any source in the process.
   bool is_keyframe = false;
   std::optional<FrameIndex> reference_index;  // By default, the last frame that was not skipped.
   PayloadRate rate_target;                    // The target that the encoder obeyed; 0 if none.
+  bool is_skipped = false;                    // The screen changed, but the rate target left no room for a frame.
 };
 
 /// The encoder of a scripted desktop. Times count from the scenario's time 0.

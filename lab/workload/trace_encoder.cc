@@ -19,24 +19,34 @@ void TraceEncoder::handle_rate_target(PayloadRate target) { get_newest_feedback(
 
 void TraceEncoder::handle_keyframe_grant(const KeyframeGrant& grant, Duration time) {
   get_newest_feedback().grant = grant;
+  // An encoder of a static screen has no frames in its pipeline, so it answers no later than one at 20 fps.
+  constexpr Duration kMaxPipelineInterval = 50ms;
+  answer_time_ = time + kMaxPipelineInterval * (group_.feedback_lag_frames + 1);
   if (is_capturing_) return;
   is_capturing_ = true;
   while (player_.get_tick().time < time) player_.advance_tick();
 }
 
-Duration TraceEncoder::get_next_tick() const { return is_capturing_ ? player_.get_tick().time : kNoTick; }
+Duration TraceEncoder::get_next_tick() const {
+  return is_capturing_ ? std::min(player_.get_tick().time, answer_time_) : kNoTick;
+}
 
 SourceFrame TraceEncoder::encode_frame(FrameIndex index) {
-  apply_due_feedback();
-  const FramePlan plan = plan_frame(index);
+  const bool is_between_ticks = answer_time_ < player_.get_tick().time;
+  const TraceTick tick = is_between_ticks ? TraceTick{} : player_.get_tick();
+  apply_feedback(frame_count_ + (is_between_ticks ? group_.feedback_lag_frames : 0));
+  const FramePlan plan = plan_frame(index, tick);
+  const auto has_grant = [](const Feedback& feedback) { return feedback.grant.has_value(); };
+  if (!due_grant_ && std::ranges::none_of(delayed_feedback_, has_grant)) answer_time_ = kNoTick;
   rate_control_.charge_frame(plan.size);
   if (plan.is_keyframe) last_keyframe_index_ = index;
   ++frame_count_;
-  player_.advance_tick();
+  if (!is_between_ticks) player_.advance_tick();
   return {.payload = payloads_.generate_payload(session_id_, index, plan.size),
           .is_keyframe = plan.is_keyframe,
           .reference_index = plan.reference_index,
-          .rate_target = group_.adaptive ? rate_control_.get_target() : PayloadRate{}};
+          .rate_target = group_.adaptive ? rate_control_.get_target() : PayloadRate{},
+          .is_skipped = plan.size.count == 0 && tick.size.count > 0};
 }
 
 TraceEncoder::Feedback& TraceEncoder::get_newest_feedback() {
@@ -48,12 +58,13 @@ TraceEncoder::Feedback& TraceEncoder::get_newest_feedback() {
   return delayed_feedback_.back();
 }
 
-void TraceEncoder::apply_due_feedback() {
-  if (delayed_feedback_.empty() || delayed_feedback_.front().due_frame_count > frame_count_) return;
-  const Feedback& feedback = delayed_feedback_.front();
-  if (feedback.target) rate_control_.set_target(*feedback.target);
-  if (feedback.grant) due_grant_ = feedback.grant;
-  delayed_feedback_.erase(delayed_feedback_.begin());
+void TraceEncoder::apply_feedback(std::uint64_t max_due_frame_count) {
+  while (!delayed_feedback_.empty() && delayed_feedback_.front().due_frame_count <= max_due_frame_count) {
+    const Feedback& feedback = delayed_feedback_.front();
+    if (feedback.target) rate_control_.set_target(*feedback.target);
+    if (feedback.grant) due_grant_ = feedback.grant;
+    delayed_feedback_.erase(delayed_feedback_.begin());
+  }
 }
 
 PayloadBytes TraceEncoder::get_granted_size(const KeyframeGrant& grant) const {
@@ -61,8 +72,7 @@ PayloadBytes TraceEncoder::get_granted_size(const KeyframeGrant& grant) const {
   return std::min(group_.keyframe_size, std::max(grant.byte_budget, kMinKeyframeBudget));
 }
 
-TraceEncoder::FramePlan TraceEncoder::plan_frame(FrameIndex index) {
-  const TraceTick& tick = player_.get_tick();
+TraceEncoder::FramePlan TraceEncoder::plan_frame(FrameIndex index, const TraceTick& tick) {
   const PayloadBytes size = group_.adaptive ? rate_control_.limit_frame_size(tick.size, tick.interval) : tick.size;
   if (tick.forced_keyframe_size) {
     // A forced keyframe within the budget also answers the grant. A larger one leaves the grant for the next tick.

@@ -34,9 +34,9 @@ class TraceEncoder final : public FrameSource {
   };
 
   Feedback& get_newest_feedback();
-  void apply_due_feedback();
+  void apply_feedback(std::uint64_t max_due_frame_count);
   [[nodiscard]] PayloadBytes get_granted_size(const KeyframeGrant& grant) const;
-  [[nodiscard]] FramePlan plan_frame(FrameIndex index);
+  [[nodiscard]] FramePlan plan_frame(FrameIndex index, const TraceTick& tick);
   [[nodiscard]] FramePlan plan_recovery(FrameIndex index, const KeyframeGrant& grant, PayloadBytes delta_size) const;
 
   const Group& group_;
@@ -48,6 +48,7 @@ class TraceEncoder final : public FrameSource {
   std::uint64_t frame_count_ = 0;
   std::vector<Feedback> delayed_feedback_;  // Oldest first; at most one for each frame of lag.
   std::optional<KeyframeGrant> due_grant_;
+  Duration answer_time_ = kNoTick;  // When the newest grant is answered even if the trace has no tick.
   std::optional<FrameIndex> last_keyframe_index_;
 };
 

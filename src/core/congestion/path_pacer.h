@@ -5,36 +5,29 @@
 
 namespace vuora {
 
-/// Keeps all of a flow's traffic within `rate × (t + 5 ms)` plus one datagram. Bulk traffic leaves part of the bucket
-/// to urgent datagrams, and its bursts shrink while a shallow buffer drops their tails.
+/// Enforces a RateDecision. One bucket keeps all of a flow's traffic within `pacing_rate × (t + 5 ms)` plus one
+/// datagram, and another keeps its mean within the budget. Bulk traffic leaves part of the first bucket to urgent
+/// datagrams, and its bursts shrink while a shallow buffer drops their tails.
 class PathPacer {
  public:
-  explicit PathPacer(Timestamp now) : bucket_(kInitialCapacity, kDepth, now) {}
+  explicit PathPacer(Timestamp now);
 
-  /// Pacing above the capacity also fills a shallow buffer, so that excess shrinks with the bursts.
-  void set_rate(const RateDecision& decision) {
-    const double burst_ratio = decision.is_saturated ? 1 : to_seconds(burst_duration_) / to_seconds(kMaxBurstDuration);
-    bucket_.set_rate(decision.capacity + (decision.pacing_rate - decision.capacity) * (burst_ratio * burst_ratio));
-  }
-
-  /// Takes the number of bursts that lost their tail but not their head, and of bursts with any other loss. Random
-  /// loss causes more of the second kind, so it leaves the bursts at full size.
-  void adapt_burst_duration(int tail_loss_count, int other_loss_count) {
-    burst_duration_ += kRecoveryPerReport;
-    if (tail_loss_count > other_loss_count) burst_duration_ = burst_duration_ * 2 / 3;
-    if (tail_loss_count < other_loss_count) burst_duration_ = burst_duration_ * 3 / 2;
-    burst_duration_ = std::clamp(burst_duration_, kMinBurstDuration, kMaxBurstDuration);
-  }
-
+  void set_rates(const RateDecision& decision);
   /// TCP can hold one burst until the next, so a tunnel leaves part of the bucket unused.
-  void set_tunnelled(bool is_tunnelled) { reserve_ = is_tunnelled ? kTunnelReserve : 0ms; }
-
-  void charge_bytes(WireBytes size, Timestamp now) { bucket_.charge_bytes(size, now); }
+  void set_tunnelled(bool is_tunnelled);
+  /// Takes the number of a report's bursts that lost their tail but not their head, and of those with any other loss.
+  /// Random loss causes more of the second kind, so it leaves the bursts at full size.
+  void adapt_burst_duration(int tail_loss_count, int other_loss_count);
+  void charge_bytes(WireBytes size, Timestamp now);
 
   [[nodiscard]] WireRate get_rate() const { return bucket_.get_rate(); }
   [[nodiscard]] bool is_full(Timestamp now) const { return now >= bucket_.get_ready_time() + kDepth; }
-  /// An urgent datagram may overdraw the bucket.
+  /// An urgent datagram may overdraw both buckets.
   [[nodiscard]] Timestamp get_urgent_time() const { return bucket_.get_ready_time() + reserve_; }
+  /// Returns when the budget permits the first burst of a frame. The rest of the frame may overdraw it.
+  [[nodiscard]] Timestamp get_frame_time() const { return budget_.get_ready_time(); }
+  /// Returns when the budget has paid for everything sent, so that background traffic delays no frame.
+  [[nodiscard]] Timestamp get_background_time() const;
 
   /// Returns when `size` bulk bytes may leave, or three quarters of a full burst if that is less. The last quarter
   /// absorbs a late wake-up.
@@ -50,10 +43,6 @@ class PathPacer {
  private:
   static constexpr Duration kDepth = 5ms;
   static constexpr Duration kMaxBurstDuration = 4ms;
-  static constexpr Duration kMinBurstDuration = 400us;
-  static constexpr Duration kTunnelReserve = 2ms;
-  /// About 0.1 ms per second, so that a shallow buffer overflows again only every several seconds.
-  static constexpr Duration kRecoveryPerReport = 3us;
 
   [[nodiscard]] Duration get_burst_duration() const { return std::min(burst_duration_, kMaxBurstDuration - reserve_); }
   [[nodiscard]] Timestamp get_bulk_empty_time() const {
@@ -61,6 +50,7 @@ class PathPacer {
   }
 
   TokenBucket bucket_;
+  TokenBucket budget_;
   Duration burst_duration_ = kMaxBurstDuration;
   Duration reserve_{};
 };

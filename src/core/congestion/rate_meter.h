@@ -1,21 +1,23 @@
 #pragma once
 
-#include "core/congestion/congestion_controller.h"
+#include <algorithm>
+
+#include "core/base/units.h"
 
 namespace vuora {
 
-/// An exponentially weighted average of the delivery rate.
+/// An exponentially weighted average of a byte rate.
 class RateMeter {
  public:
   explicit RateMeter(Duration time_constant) : time_constant_(time_constant) {}
 
-  void add_samples(std::span<const DeliverySample> samples, Timestamp now) {
-    WireBytes size = rate_ * time_constant_;
-    for (const DeliverySample& sample : samples) size += sample.size;
-    rate_ = size / (time_constant_ + now - std::min(update_time_, now));
+  void add_bytes(WireBytes size, Timestamp now) {
+    const Duration interval = now - std::min(update_time_, now);
     update_time_ = now;
+    rate_ = (rate_ * time_constant_ + size) / (time_constant_ + interval);
   }
 
+  /// Returns the rate as of the last call of add_bytes.
   [[nodiscard]] WireRate get_rate() const { return rate_; }
 
  private:

@@ -13,9 +13,11 @@ namespace vuora {
 inline constexpr std::size_t kSessionIdOffset = 1;
 inline constexpr std::size_t kDatagramPrefixSize = kSessionIdOffset + sizeof(SessionId);
 
-/// Limits of the UDP payload size. A path starts at the minimum.
-inline constexpr std::size_t kMinDatagramSize = 1'200;
+/// Limits of the UDP payload size. A path starts at the minimum, which fits an MTU of 576.
+inline constexpr std::size_t kMinDatagramSize = 528;
 inline constexpr std::size_t kMaxDatagramSize = 1'472;
+/// Holds any one message. Nearly every path carries it, and on the others a large message travels in parts.
+inline constexpr std::size_t kBaseDatagramSize = 1'200;
 
 /// Limits of one segmented (GSO) send.
 inline constexpr std::size_t kMaxBurstSize = 65'000;

@@ -11,18 +11,12 @@ namespace vuora {
 /// Promise 3 limits the pacing rate 3 s after a link's last change, so no older evidence may permit a rate.
 inline constexpr Duration kPacingLimitLifetime = 2800ms;
 
-/// A pacing rate that keeps promise 3 until `expiry_time`, which is on the clock of the node that holds the limit.
-struct PacingLimit {
-  WireRate rate;
-  Timestamp expiry_time;
-};
-
 /// What a gateway has learned of the client's access link. The desktop carries it to the next gateway.
 struct PathEstimate {
   WireRate capacity;  // 0 until measured.
   std::uint16_t max_datagram_size = 0;
   std::uint32_t loss_per_million = 0;
-  PacingLimit pacing_limit;  // In a message, on the gateway's clock.
+  WireRate share_limit;  // The flow's part of a shared or policed link; 0 if only `capacity` limits it.
 };
 
 struct EncoderCapabilities {

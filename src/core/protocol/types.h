@@ -20,10 +20,11 @@ using FrameIndex = std::uint64_t;
 /// The time from capture after which a frame is neither sent nor shown.
 inline constexpr Duration kFrameDeadline = 250ms;
 inline constexpr PayloadBytes kMaxFrameSize{4'000'000};
-inline constexpr PayloadBytes kMinKeyframeBudget{20'000};
+/// x264 meets smaller budgets too, but the quality of a 1080p keyframe then collapses.
+inline constexpr PayloadBytes kMinKeyframeBudget{3'000};
 /// A frame may be predicted from a frame at most this many indexes before it.
 inline constexpr FrameIndex kMaxReferenceDistance = 1'024;
-/// The largest payload of a CursorUpdate or PeerMessage. It fits the smallest datagram.
+/// The largest payload of a CursorUpdate or PeerMessage. It fits kBaseDatagramSize.
 inline constexpr std::size_t kMaxMessagePayloadSize = 1'100;
 inline constexpr std::uint32_t kMaxWeight = 100;
 

@@ -14,6 +14,8 @@ class FragmentLayout {
   /// Coding cost per byte grows with the parity per block, and that grows with the block.
   static constexpr std::size_t kMaxBlockDataCount = 64;
   static constexpr std::size_t kMaxBlockParityCount = 16;
+  /// A frame is never divided into smaller fragments, which bounds their number.
+  static constexpr std::size_t kMinDividedFragmentSize = 200;
 
   /// Both sizes must be positive. Passing the resulting fragment size as `max_fragment_size` gives the same layout.
   FragmentLayout(std::size_t body_size, std::size_t max_fragment_size)

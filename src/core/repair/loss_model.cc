@@ -31,11 +31,21 @@ void LossModel::add_sample(const LossSample& sample) {
   consecutive_count_ *= decay;
 }
 
+void LossModel::limit_loss_rate(double max_rate) {
+  if (get_loss_rate() <= max_rate) return;
+  consecutive_count_ *= max_rate / get_loss_rate();
+  seed_loss_rate(max_rate);
+}
+
+double LossModel::compute_continuation_rate() const {
+  return std::max((consecutive_count_ + (kPriorLossCount * kPriorContinuationRate)) / (lost_count_ + kPriorLossCount),
+                  get_loss_rate());
+}
+
 std::size_t LossModel::compute_parity_count(std::size_t data_count, double failure_rate) const {
   const double loss_rate = get_loss_rate();
   if (loss_rate * static_cast<double>(data_count) <= failure_rate) return 0;
-  const double continuation_rate = std::max(
-      (consecutive_count_ + (kPriorLossCount * kPriorContinuationRate)) / (lost_count_ + kPriorLossCount), loss_rate);
+  const double continuation_rate = compute_continuation_rate();
   const double burst_rate = lost_count_ * (1 - continuation_rate) / std::max(datagram_count_ - lost_count_, 1.0);
 
   // Each arrival follows a run of losses that is empty or has a geometric length. This sums `data_count` such runs.

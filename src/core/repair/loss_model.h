@@ -1,16 +1,8 @@
 #pragma once
 
-#include <cstddef>
-#include <cstdint>
+#include "core/repair/loss_sample.h"
 
 namespace vuora {
-
-/// The fates of the datagrams that one report covers.
-struct LossSample {
-  std::int64_t datagram_count = 0;
-  std::int64_t lost_count = 0;
-  std::int64_t consecutive_count = 0;  // Lost datagrams whose predecessor was lost too.
-};
 
 /// Fits a two-state Markov chain to a path's recent losses: their rate, and how often one follows another.
 class LossModel {
@@ -18,8 +10,12 @@ class LossModel {
   /// Starts from the loss rate that another gateway measured.
   void seed_loss_rate(double loss_rate);
   void add_sample(const LossSample& sample);
+  /// Forgets the losses beyond `max_rate`.
+  void limit_loss_rate(double max_rate);
 
   [[nodiscard]] double get_loss_rate() const { return lost_count_ / datagram_count_; }
+  /// Returns the probability that the datagram after a lost one is lost too.
+  [[nodiscard]] double compute_continuation_rate() const;
   /// Returns the least parity with which a block of `data_count` fragments fails at most at `failure_rate`, up to
   /// FragmentLayout::kMaxBlockParityCount.
   [[nodiscard]] std::size_t compute_parity_count(std::size_t data_count, double failure_rate) const;

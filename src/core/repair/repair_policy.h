@@ -1,16 +1,11 @@
 #pragma once
 
-#include <optional>
-
-#include "core/base/enum.h"
 #include "core/base/units.h"
 #include "core/repair/fragment_layout.h"
 #include "core/repair/loss_model.h"
+#include "core/repair/repair_mode.h"
 
 namespace vuora {
-
-/// Every mode retransmits what its parity does not replace.
-VUORA_ENUM(RepairMode, adaptive_parity, retransmission, fixed_parity);
 
 /// Below this loss rate, retransmission delays too few frames and messages to justify redundancy.
 inline constexpr double kMinRedundancyLossRate = 0.001;
@@ -22,7 +17,12 @@ struct RepairConditions {
   WireRate available_rate;
   Duration round_trip{};
   Duration time_left{};  // Until the frame's send deadline.
-  bool has_standing_queue = false;
+  WireBytes fragment_overhead;
+};
+
+struct FrameCoding {
+  FragmentLayout layout;
+  std::size_t parity_count = 0;
 };
 
 /// Decides how much redundancy frames and retransmissions get.
@@ -32,14 +32,9 @@ class RepairPolicy {
 
   void record_retransmission(std::size_t size) { recent_repair_bytes_ += static_cast<double>(size); }
 
-  /// Returns the number of parity fragments for a new frame, and records the frame and its parity.
-  [[nodiscard]] std::size_t allocate_parity(const FragmentLayout& layout, const RepairConditions& conditions,
-                                            Timestamp now);
-  /// Beside a loss-based flow, any excess over the mean rate overflows the queue. Returns the rate for a new frame of
-  /// `frame_size` bytes, queued for `wait_duration`, that avoids this as far as a smooth picture permits; nothing on
-  /// other paths.
-  [[nodiscard]] std::optional<WireRate> compute_smoothing_rate(WireBytes frame_size, Duration wait_duration,
-                                                               const RepairConditions& conditions) const;
+  /// Divides a new frame of `body_size` bytes and sizes its parity, and records both.
+  [[nodiscard]] FrameCoding plan_frame(std::size_t body_size, std::size_t max_fragment_size,
+                                       const RepairConditions& conditions, Timestamp now);
   /// Returns whether to send a retransmission twice. `is_repeated` says that an earlier one was lost.
   [[nodiscard]] bool should_duplicate(bool is_repeated, const RepairConditions& conditions) const;
 
@@ -51,19 +46,18 @@ class RepairPolicy {
   [[nodiscard]] double get_repair_ratio() const { return recent_repair_bytes_ / (recent_frame_bytes_ + 1); }
 
  private:
-  [[nodiscard]] bool expects_overflow(const RepairConditions& conditions) const;
-  /// Returns the parity bytes that a frame earns, `frame_interval` after the previous one.
-  [[nodiscard]] double compute_parity_budget(const FragmentLayout& layout, const RepairConditions& conditions,
-                                             Duration frame_interval) const;
-  [[nodiscard]] std::size_t allocate_adaptive_parity(const FragmentLayout& layout, const RepairConditions& conditions,
-                                                     Duration frame_interval);
+  /// Returns the wire bytes of parity that a frame earns, `frame_interval` after the previous one.
+  [[nodiscard]] double compute_parity_allowance(const FragmentLayout& layout, const RepairConditions& conditions,
+                                                Duration frame_interval) const;
+  [[nodiscard]] FrameCoding plan_adaptive_parity(const FragmentLayout& plain_layout, const RepairConditions& conditions,
+                                                 Duration frame_interval);
 
   RepairMode mode_;
   LossModel loss_model_;
   double recent_seconds_ = 0.1;  // This and the next two are exponentially decayed sums.
   double recent_frame_bytes_ = 0;
   double recent_repair_bytes_ = 0;
-  double parity_credit_ = 0;  // In bytes.
+  double parity_credit_ = 0;  // In wire bytes.
   std::size_t latest_parity_count_ = 0;
   Timestamp decay_time_;
 };

@@ -22,14 +22,14 @@ constexpr double kWireBytesPerPayloadByte = 1.08;
 
 }  // namespace
 
-KeyframeAdmission::KeyframeAdmission(SharedUplink& uplink, bool obeys_budgets, PayloadBytes last_keyframe_size)
-    : uplink_(uplink),
+KeyframeAdmission::KeyframeAdmission(GrantPacer& grant_pacer, bool obeys_budgets, PayloadBytes last_keyframe_size)
+    : grant_pacer_(grant_pacer),
       declares_budget_support_(obeys_budgets),
       obeys_budgets_(obeys_budgets),
       last_keyframe_size_(std::clamp(last_keyframe_size, {}, kMaxFrameSize)) {}
 
 PayloadBytes KeyframeAdmission::compute_budget(const RecoveryCapacity& capacity) const {
-  const auto stagger_size = static_cast<double>((uplink_.get_grant_rate() * kMaxStagger).count);
+  const auto stagger_size = static_cast<double>((grant_pacer_.get_grant_rate() * kMaxStagger).count);
   const PayloadBytes session_budget{
       static_cast<std::int64_t>(stagger_size / static_cast<double>(capacity.session_count))};
   const PayloadBytes deadline_budget = capacity.rate * std::min(kBudgetDuration, capacity.send_budget / 2);
@@ -62,10 +62,10 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
     }
     state_ = State::reserved;
     request_time_ = now;
-    if (needs_ticket) ticket_ = uplink_.reserve_grant(predict_wire_size(capacity), now);
+    if (needs_ticket) ticket_ = grant_pacer_.reserve_grant(predict_wire_size(capacity), now);
   }
   if (!needs_ticket) ticket_ = {};
-  poll_time_ = std::min(uplink_.get_grant_time(ticket_, now), now + kMinGrantInterval);
+  poll_time_ = std::min(grant_pacer_.get_grant_time(ticket_, now), now + kMinGrantInterval);
   if (now < poll_time_) return std::nullopt;
   state_ = State::granted;
   budget_ = compute_budget(capacity);
@@ -76,7 +76,7 @@ std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity
 
 bool KeyframeAdmission::record_recovery_frame(PayloadBytes size, bool is_keyframe, Timestamp now) {
   // A pending reservation stays, so that an encoder that sends unsolicited keyframes cannot pile reservations up.
-  if (state_ == State::reserved && now >= uplink_.get_grant_time(ticket_, now)) state_ = State::idle;
+  if (state_ == State::reserved && now >= grant_pacer_.get_grant_time(ticket_, now)) state_ = State::idle;
   if (state_ != State::granted) {
     if (is_keyframe) unsolicited_ = {size, now, unsolicited_ ? now - unsolicited_->time : Duration::max()};
     return false;

@@ -2,7 +2,7 @@
 
 #include "core/protocol/frame.h"
 #include "core/protocol/messages.h"
-#include "core/scheduler/shared_uplink.h"
+#include "core/scheduler/grant_pacer.h"
 
 namespace vuora {
 
@@ -22,7 +22,7 @@ struct RecoveryCapacity {
 /// one grant reserved or unanswered.
 class KeyframeAdmission {
  public:
-  KeyframeAdmission(SharedUplink& uplink, bool obeys_budgets, PayloadBytes last_keyframe_size);
+  KeyframeAdmission(GrantPacer& grant_pacer, bool obeys_budgets, PayloadBytes last_keyframe_size);
 
   /// Returns a byte budget if a grant is due. Call it at get_poll_time for as long as the flow needs recovery.
   [[nodiscard]] std::optional<PayloadBytes> poll_grant(const RecoveryCapacity& capacity, Timestamp now);
@@ -57,7 +57,7 @@ class KeyframeAdmission {
   [[nodiscard]] WireBytes predict_wire_size(const RecoveryCapacity& capacity) const;
   [[nodiscard]] Timestamp predict_storm_end(PayloadRate rate) const;
 
-  SharedUplink& uplink_;
+  GrantPacer& grant_pacer_;
   bool declares_budget_support_;
   bool obeys_budgets_;
   State state_ = State::idle;

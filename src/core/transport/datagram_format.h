@@ -20,9 +20,12 @@ enum class DatagramType : std::uint8_t {
   lazy_fragment = 0x05,    // A fragment whose report may wait longer, unless the frames pause.
   spaced_fragment = 0x06,  // The same at a frame rate so low that only a pause within a frame is reported early.
   prompt_fragment = 0x07,  // A fragment of a flow that fills its link, which needs frequent reports.
+  bulk_messages = 0x20,    // Encoded messages that need feedback, because they fill the budget.
+  message_part = 0x21,     // A PayloadPartHeader, then part of a message that exceeds the datagram size.
   // Client to gateway.
   feedback = 0x11,         // A Feedback, then encoded messages.
   client_messages = 0x12,  // Encoded messages, possibly none.
+  feedback_part = 0x13,    // A PayloadPartHeader, then part of the payload of a `feedback` datagram.
 };
 
 [[nodiscard]] constexpr bool is_lazy_type(DatagramType type) {
@@ -42,6 +45,8 @@ inline constexpr unsigned kDatagramKeyUpdateShift = 20;
 struct GatewayHeader {
   /// Set if the gateway counts IPv6 overhead for this datagram. Behind NAT64, the client's IP version differs.
   static constexpr std::uint8_t kIpv6Flag = 0x08;
+  /// Set if the path is known to carry kBaseDatagramSize, so that the client need not divide its payloads.
+  static constexpr std::uint8_t kBaseSizeFlag = 0x40;
 
   std::uint8_t type_and_flag;
   boost::endian::big_uint64_t session_id;
@@ -49,7 +54,9 @@ struct GatewayHeader {
   boost::endian::big_uint24_t sequence;     // Datagrams sent before this one.
   boost::endian::big_uint32_t wire_offset;  // Wire bytes sent before this one.
 
-  [[nodiscard]] DatagramType get_type() const { return static_cast<DatagramType>(type_and_flag & ~kIpv6Flag); }
+  [[nodiscard]] DatagramType get_type() const {
+    return static_cast<DatagramType>(type_and_flag & ~(kIpv6Flag | kBaseSizeFlag));
+  }
   [[nodiscard]] IpVersion get_ip_version() const {
     return (type_and_flag & kIpv6Flag) != 0 ? IpVersion::v6 : IpVersion::v4;
   }

@@ -9,8 +9,8 @@ namespace {
 constexpr std::size_t kMaxPartialFrameCount = 128;
 constexpr std::size_t kMaxPartialBodyBytes = 4 * kMaxFrameBodySize;
 constexpr std::size_t kMaxCompletedFrameCount = 1'024;
-/// Equal division never makes fragments smaller than half of what the smallest datagram holds.
-constexpr std::size_t kMinDividedFragmentSize = (kMinDatagramSize - kFragmentOverhead) / 2;
+// Equal division never makes fragments smaller than half of what the smallest datagram holds.
+static_assert(FragmentLayout::kMinDividedFragmentSize <= (kMinDatagramSize - kFragmentOverhead) / 2);
 
 /// Compares frame numbers, which wrap around.
 bool is_before(std::uint32_t number, std::uint32_t other_number) {
@@ -19,7 +19,7 @@ bool is_before(std::uint32_t number, std::uint32_t other_number) {
 
 bool is_valid_division(std::size_t body_size, std::size_t fragment_size) {
   return body_size > 0 && body_size <= kMaxFrameBodySize &&
-         fragment_size >= std::min(body_size, kMinDividedFragmentSize);
+         fragment_size >= std::min(body_size, FragmentLayout::kMinDividedFragmentSize);
 }
 
 }  // namespace

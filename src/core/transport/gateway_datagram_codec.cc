@@ -9,10 +9,11 @@ GatewayDatagramCodec::GatewayDatagramCodec(SessionId session_id, const ChannelSe
       send_cipher_(secrets.send, kDatagramKeyUpdateShift),
       receive_cipher_(secrets.receive, kDatagramKeyUpdateShift) {}
 
-void GatewayDatagramCodec::seal_datagram(DatagramType type, IpVersion ip_version, Traffic sent_before,
-                                         const FragmentHeader* fragment, ByteView payload, MutableByteView output) {
-  const std::uint8_t flag = ip_version == IpVersion::v6 ? GatewayHeader::kIpv6Flag : 0;
-  const GatewayHeader header{.type_and_flag = static_cast<std::uint8_t>(static_cast<std::uint8_t>(type) | flag),
+void GatewayDatagramCodec::seal_datagram(const SentBurst& burst, Traffic sent_before, const FragmentHeader* fragment,
+                                         ByteView payload, MutableByteView output) {
+  const int flags = (burst.ip_version == IpVersion::v6 ? GatewayHeader::kIpv6Flag : 0) |
+                    (has_base_size_ ? GatewayHeader::kBaseSizeFlag : 0);
+  const GatewayHeader header{.type_and_flag = static_cast<std::uint8_t>(static_cast<std::uint8_t>(burst.type) | flags),
                              .session_id = session_id_,
                              .nonce = static_cast<std::uint32_t>(send_nonce_),
                              .sequence = static_cast<std::uint32_t>(sent_before.datagram_count),
@@ -34,24 +35,24 @@ void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_b
     const FragmentHeader header = frame.get_header(index);
     const ByteView payload = frame.get_payload(index);
     if (offset + 2 < burst.datagram_count) prefetch_bytes(payload.data() + payload.size(), payload.size());
-    seal_datagram(burst.type, burst.ip_version, sent_before, &header, payload,
-                  output.subspan(offset * burst.datagram_size));
+    seal_datagram(burst, sent_before, &header, payload, output.subspan(offset * burst.datagram_size));
   }
 }
 
-void GatewayDatagramCodec::seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payload,
+void GatewayDatagramCodec::seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payloads,
                                               MutableByteView output) {
   const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
-    seal_datagram(burst.type, burst.ip_version, sent_before, nullptr, payload,
-                  output.subspan(offset * burst.datagram_size));
+    const std::size_t size = burst.datagram_size - kControlOverhead;
+    const ByteView payload = payloads.subspan(payloads.size() == size ? 0 : offset * size, size);
+    seal_datagram(burst, sent_before, nullptr, payload, output.subspan(offset * burst.datagram_size));
   }
 }
 
 std::optional<ClientDatagram> GatewayDatagramCodec::open_datagram(MutableByteView datagram) {
   if (datagram.size() < kClientOverhead) return std::nullopt;
   const auto header = load_header<ClientHeader>(datagram);
-  if (header.type != DatagramType::feedback && header.type != DatagramType::client_messages) return std::nullopt;
+  if (header.type < DatagramType::feedback || header.type > DatagramType::feedback_part) return std::nullopt;
   const std::int64_t nonce = expand_counter(header.nonce, highest_receive_nonce_);
   const std::int64_t age = highest_receive_nonce_ - nonce;
   if (age >= kReplayWindowSize || (age >= 0 && received_nonces_[age])) return std::nullopt;
@@ -63,8 +64,14 @@ std::optional<ClientDatagram> GatewayDatagramCodec::open_datagram(MutableByteVie
     highest_receive_nonce_ = nonce;
   }
   received_nonces_[highest_receive_nonce_ - nonce] = true;
-  return ClientDatagram{
-      .type = header.type, .payload = sealed.first(sealed.size() - kAeadTagSize), .is_newest = age < 0};
+  const ByteView payload = sealed.first(sealed.size() - kAeadTagSize);
+  if (header.type != DatagramType::feedback_part) {
+    return ClientDatagram{.type = header.type, .payload = payload, .is_newest = age < 0};
+  }
+  assembled_payload_ = assembler_.add_part(payload).value_or(ByteVector{});
+  return ClientDatagram{.type = assembled_payload_.empty() ? DatagramType::client_messages : DatagramType::feedback,
+                        .payload = assembled_payload_,
+                        .is_newest = age < 0};
 }
 
 }  // namespace vuora

@@ -3,7 +3,7 @@
 #include <bitset>
 
 #include "core/protocol/ledger_records.h"
-#include "core/transport/datagram_format.h"
+#include "core/transport/message_parts.h"
 #include "core/transport/outgoing_frame.h"
 
 namespace vuora {
@@ -20,10 +20,15 @@ class GatewayDatagramCodec {
  public:
   GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets);
 
+  /// Sets the path's datagram size, of which each header tells the client.
+  void set_datagram_size(std::size_t size) { has_base_size_ = size >= kBaseDatagramSize; }
   /// Write the datagrams of `burst` to `output`. `sent_before` is the connection's traffic so far.
   void seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame, MutableByteView output);
-  void seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payload, MutableByteView output);
+  /// `payloads` starts with one payload for each datagram, or is one that they all share.
+  void seal_control_burst(const SentBurst& burst, Traffic sent_before, ByteView payloads, MutableByteView output);
   /// Decrypts in place. Returns nothing if `datagram` is malformed, forged or replayed.
+  /// The part that completes a payload yields all of it, valid until the next call, and any other part yields no
+  /// messages.
   [[nodiscard]] std::optional<ClientDatagram> open_datagram(MutableByteView datagram);
 
   void list_hot_memory(PrefetchList& send_list, PrefetchList& receive_list) const {
@@ -34,16 +39,19 @@ class GatewayDatagramCodec {
  private:
   static constexpr std::int64_t kReplayWindowSize = 64;
 
-  /// Writes one datagram to the start of `output`. `fragment` is null unless `type` is a fragment type.
-  void seal_datagram(DatagramType type, IpVersion ip_version, Traffic sent_before, const FragmentHeader* fragment,
-                     ByteView payload, MutableByteView output);
+  /// Writes one datagram to the start of `output`. `fragment` is null unless `burst` has fragments.
+  void seal_datagram(const SentBurst& burst, Traffic sent_before, const FragmentHeader* fragment, ByteView payload,
+                     MutableByteView output);
 
   SessionId session_id_;
   AeadCipher send_cipher_;
   AeadCipher receive_cipher_;
+  bool has_base_size_ = false;
   std::uint64_t send_nonce_ = 0;
   std::int64_t highest_receive_nonce_ = -1;
   std::bitset<kReplayWindowSize> received_nonces_;  // Indexed by the distance from the highest.
+  PartAssembler assembler_;
+  ByteVector assembled_payload_;
 };
 
 }  // namespace vuora

@@ -1,39 +1,47 @@
 #pragma once
 
-#include "core/transport/datagram_format.h"
+#include "core/transport/sent_history.h"
 
 namespace vuora {
 
 /// Encoded messages that wait for the pacer, packed into datagram payloads in order of arrival.
 class MessageQueue {
  public:
-  /// Returns false if `message` fits no datagram, or the queue is full.
-  bool push_message(ByteView message) {
-    if (message.size() > kMaxPayloadSize) return false;
-    if (payload_sizes_.empty() || payload_sizes_.back() + message.size() > kMaxPayloadSize) {
-      if (payload_sizes_.size() == kMaxPayloadCount) return false;
-      payload_sizes_.push_back(0);
-    }
-    payload_sizes_.back() += message.size();
-    bytes_.insert(bytes_.end(), message.begin(), message.end());
-    return true;
-  }
+  static constexpr std::size_t kMaxMessageSize = kBaseDatagramSize - kControlOverhead;
 
-  [[nodiscard]] bool is_empty() const { return payload_sizes_.empty(); }
-  [[nodiscard]] ByteView get_first_payload() const { return ByteView(bytes_).first(payload_sizes_.front()); }
+  /// `type` is that of a datagram of whole messages.
+  MessageQueue(BurstKind kind, DatagramType type, std::uint16_t max_payload_count)
+      : kind_(kind), type_(type), max_payload_count_(max_payload_count) {}
 
-  void pop_payload() {
-    bytes_.erase(bytes_.begin(), bytes_.begin() + static_cast<std::ptrdiff_t>(payload_sizes_.front()));
-    payload_sizes_.erase(payload_sizes_.begin());
-  }
+  /// Divides a message that exceeds `datagram_size`, and increments `payload_id` for it.
+  /// Returns false if `message` exceeds kMaxMessageSize, or the queue is full.
+  bool push_message(ByteView message, std::size_t datagram_size, std::uint16_t& payload_id);
+
+  [[nodiscard]] bool is_empty() const { return payloads_.empty(); }
+  [[nodiscard]] std::size_t get_payload_count() const { return payloads_.size(); }
+  [[nodiscard]] std::size_t get_size() const { return bytes_.size() - first_offset_; }
+  /// Returns the first payloads of equal size and type. The queue must not be empty.
+  [[nodiscard]] SentBurst plan_burst() const;
+  /// Returns the queued payloads, one after the other.
+  [[nodiscard]] ByteView get_payloads() const { return ByteView(bytes_).subspan(first_offset_); }
+  void pop_payloads(std::size_t count);
 
  private:
-  static constexpr std::size_t kMaxPayloadSize = kMinDatagramSize - kControlOverhead;
-  /// More would be stale by the time that a slow link had carried them.
-  static constexpr std::size_t kMaxPayloadCount = 16;
+  struct Payload {
+    std::uint16_t size = 0;
+    DatagramType type = DatagramType::messages;
 
-  std::vector<std::size_t> payload_sizes_;
+    bool operator==(const Payload&) const = default;
+  };
+
+  void append_bytes(ByteView bytes);
+
+  std::vector<Payload> payloads_;
   ByteVector bytes_;
+  std::uint32_t first_offset_ = 0;
+  BurstKind kind_;
+  DatagramType type_;
+  std::uint16_t max_payload_count_;
 };
 
 }  // namespace vuora

@@ -1,48 +1,60 @@
 #include "core/transport/mtu_discovery.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace vuora {
 namespace {
 
-/// Ethernet, PPPoE, WireGuard, two common VPN settings and the IPv6 minimum.
-constexpr std::array<std::size_t, 6> kCandidateMtus{1'500, 1'492, 1'420, 1'400, 1'350, 1'280};
-/// A size is rejected after this many lost probes, because one may be random loss.
-constexpr int kMaxPassCount = 2;
-constexpr Duration kSearchInterval = 30s;
+/// Ethernet, PPPoE, WireGuard, two common VPN settings, the IPv6 minimum, and steps towards the IPv4 minimum.
+constexpr std::array<std::size_t, 10> kCandidateMtus{1'500, 1'492, 1'420, 1'400, 1'350,
+                                                     1'280, 1'200, 1'100, 1'000, 800};
+/// A probe may be lost at random, so the first repetitions come soon.
+constexpr std::array<Duration, 4> kSearchIntervals{500ms, 2s, 8s, 30s};
 /// An outage ends in one report of loss. A black hole causes one each time that a small datagram arrives.
 constexpr int kBlackHoleReportCount = 3;
-
-std::size_t compute_datagram_size(std::size_t mtu, IpVersion ip_version) {
-  return mtu - 8 - (ip_version == IpVersion::v4 ? 20 : 40);
-}
 
 }  // namespace
 
 void MtuDiscovery::start_search(std::size_t initial_size, IpVersion ip_version) {
   *this = {};
   ip_version_ = ip_version;
-  datagram_size_ = static_cast<std::uint16_t>(
-      std::clamp(initial_size, kMinDatagramSize, compute_datagram_size(kCandidateMtus.front(), ip_version)));
-  probe_size_ = find_candidate(kMaxDatagramSize + 1);
-  pass_count_ = 1;
+  datagram_size_ =
+      static_cast<std::uint16_t>(std::clamp<std::size_t>(initial_size, kMinDatagramSize, get_candidate_size(0)));
+  pending_mask_ = find_larger_candidates() & 1U;
 }
 
-std::uint16_t MtuDiscovery::find_candidate(std::size_t size_limit) const {
-  for (const std::size_t mtu : kCandidateMtus) {
-    const std::size_t size = compute_datagram_size(mtu, ip_version_);
-    if (size < size_limit && size > datagram_size_) return static_cast<std::uint16_t>(size);
-  }
-  return 0;
+void MtuDiscovery::repeat_search(Timestamp now) {
+  search_time_ = std::min(search_time_, now);
+  if (now < search_time_ + kSearchIntervals.at(repeat_count_)) return;
+  search_time_ = now;
+  repeat_count_ = std::min<std::uint8_t>(repeat_count_ + 1, kSearchIntervals.size() - 1);
+  const unsigned mask = find_larger_candidates();
+  pending_mask_ |= (mask & 1U) | std::bit_floor(mask);
+}
+
+std::uint16_t MtuDiscovery::get_candidate_size(std::size_t candidate_index) const {
+  return static_cast<std::uint16_t>(kCandidateMtus.at(candidate_index) - 8 - (ip_version_ == IpVersion::v4 ? 20 : 40));
+}
+
+unsigned MtuDiscovery::find_larger_candidates() const {
+  std::size_t count = 0;
+  while (count < kCandidateMtus.size() && get_candidate_size(count) > datagram_size_) ++count;
+  return (1U << count) - 1;
+}
+
+std::uint16_t MtuDiscovery::get_pending_probe_size() const {
+  return get_candidate_size(std::countr_zero(pending_mask_));
 }
 
 void MtuDiscovery::record_probe_result(std::uint16_t size, bool is_delivered) {
-  if (!is_probe_in_flight_ || size != probe_size_) return;
-  is_probe_in_flight_ = false;
+  if (size <= datagram_size_ || size > get_candidate_size(0)) return;
   if (is_delivered) datagram_size_ = size;
-  probe_size_ = find_candidate(size);
-  if (probe_size_ == 0 && pass_count_++ < kMaxPassCount) probe_size_ = find_candidate(kMaxDatagramSize + 1);
+  pending_mask_ &= find_larger_candidates();
+  // The sizes in between are worth a probe once the largest has failed, or the path has changed.
+  const bool is_unexpected = repeat_count_ == 0 ? !is_delivered && size == get_candidate_size(0) : is_delivered;
+  if (is_unexpected) pending_mask_ = find_larger_candidates() & ~1U;
 }
 
 void MtuDiscovery::record_loss(std::uint16_t size) {
@@ -51,13 +63,10 @@ void MtuDiscovery::record_loss(std::uint16_t size) {
   losses_.is_in_current_report = true;
 }
 
-void MtuDiscovery::finish_report(Timestamp now) {
+void MtuDiscovery::finish_report() {
   if (std::exchange(losses_.is_in_current_report, false) && ++losses_.report_count == kBlackHoleReportCount) {
     start_search(kMinDatagramSize, ip_version_);
-  } else if (now >= next_search_time_) {
-    start_search(datagram_size_, ip_version_);
   }
-  if (pass_count_ > 0) next_search_time_ = std::min(next_search_time_, now + kSearchInterval);
 }
 
 }  // namespace vuora

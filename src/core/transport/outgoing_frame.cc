@@ -25,7 +25,8 @@ SentBurst OutgoingFrame::plan_burst() const {
   SentBurst burst{.first_fragment_index = next_index_,
                   .datagram_count = static_cast<std::uint16_t>(get_unsent_count()),
                   .datagram_size = get_datagram_size(),
-                  .kind = BurstKind::fragments};
+                  .kind = BurstKind::fragments,
+                  .type = DatagramType::fragment};
   if (repairs_.empty()) return burst;
   burst.kind = BurstKind::repairs;
   burst.first_fragment_index = repairs_.front();

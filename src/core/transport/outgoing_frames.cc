@@ -16,15 +16,13 @@ OutgoingFrames::OutgoingFrames(RepairMode repair_mode, const PathStatus& path, T
     : path_(path), counters_(counters), pool_(pool), observer_(observer), repair_policy_(repair_mode, now) {}
 
 void OutgoingFrames::start_frame(Frame frame, WireRate uplink_share, Timestamp now) {
-  const FragmentLayout layout(frame.body.size(), path_.estimate.max_datagram_size - kFragmentOverhead);
-  const Duration wait_duration = now - frame.enqueue_time;
   RepairConditions conditions = get_repair_conditions(frame.send_deadline, now);
   conditions.available_rate = std::min(conditions.available_rate, uplink_share);
-  const std::size_t parity_count = repair_policy_.allocate_parity(layout, conditions, now);
+  const auto [layout, parity_count] = repair_policy_.plan_frame(
+      frame.body.size(), path_.estimate.max_datagram_size - kFragmentOverhead, conditions, now);
   if (frames_.full()) frames_.set_capacity(std::max(2 * frames_.capacity(), kInitialFrameCapacity));
   frames_.push_back(OutgoingFrame(std::move(frame), layout, parity_count, pool_));
   add_to_totals(frames_.back());
-  smoothing_rate_ = repair_policy_.compute_smoothing_rate(unsent_size_, wait_duration, conditions);
 }
 
 void OutgoingFrames::abandon_frame(FrameIndex index, LossReason reason, DiscardCause cause, Timestamp now) {
@@ -90,12 +88,13 @@ void OutgoingFrames::record_sent(const SentBurst& burst) {
   const std::size_t end_index = burst.first_fragment_index + burst.datagram_count;
   const auto first_parity_index =
       std::clamp<std::size_t>(frame.get_layout().get_data_count(), burst.first_fragment_index, end_index);
+  counters_.video.value += compute_traffic(frame, first_parity_index - burst.first_fragment_index);
   if (first_parity_index < end_index) counters_.parity += compute_traffic(frame, end_index - first_parity_index);
 }
 
 void OutgoingFrames::record_control_burst(const SentBurst& burst) {
   peak_pacing_rate_.add_sample(path_.pacing_rate, burst.send_time);
-  if (burst.is_probe()) reporter_.report_probe(path_.pacing_rate, burst.send_time);
+  if (!burst.is_urgent()) reporter_.report_probe(path_.pacing_rate, burst.send_time);
 }
 
 void OutgoingFrames::record_delivery(const SentBurst& datagrams) {
@@ -141,7 +140,7 @@ RepairConditions OutgoingFrames::get_repair_conditions(Timestamp send_deadline, 
   return {.available_rate = path_.sustainable_rate,
           .round_trip = path_.smoothed_round_trip,
           .time_left = send_deadline - now,
-          .has_standing_queue = path_.has_standing_queue};
+          .fragment_overhead = compute_wire_size(kFragmentOverhead, path_.route.address.ip_version)};
 }
 
 void OutgoingFrames::add_to_totals(const OutgoingFrame& frame) {

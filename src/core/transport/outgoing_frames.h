@@ -51,10 +51,6 @@ class OutgoingFrames {
   void enable_send_reports() { reporter_.enable_reports(); }
   /// Forgets the pacing rates before the current one, at which the last burst is still on its way.
   void reset_peak_pacing_rate(Timestamp now) { peak_pacing_rate_.reset_value(path_.pacing_rate, now); }
-  /// Returns the rate at which the pending fragments should leave, if that is not the pacing rate.
-  [[nodiscard]] std::optional<WireRate> get_smoothing_rate() const {
-    return has_unsent_fragments() && repair_size_ == WireBytes{} ? smoothing_rate_ : std::nullopt;
-  }
 
  private:
   [[nodiscard]] bool is_tracked(const SentBurst& burst) const {
@@ -74,7 +70,6 @@ class OutgoingFrames {
   Timestamp earliest_deadline_ = kNever;
   WindowedExtremum<WireRate, std::greater<>> peak_pacing_rate_{kPacingRateWindow};  // Since a fragment last left.
   std::int64_t first_serial_ = 0;
-  std::optional<WireRate> smoothing_rate_;  // Of the newest frame.
   bool has_new_loss_ = false;
   boost::circular_buffer<OutgoingFrame> frames_;
   const PathStatus& path_;

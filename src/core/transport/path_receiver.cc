@@ -41,6 +41,7 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
   const std::optional<std::int64_t> sequence = record_datagram(header, arrival);
   if (!sequence) return false;
 
+  has_base_size_ = (header.type_and_flag & GatewayHeader::kBaseSizeFlag) != 0;
   switch (header.get_type()) {
     case DatagramType::fragment:
     case DatagramType::prompt_fragment:
@@ -59,6 +60,15 @@ bool PathReceiver::handle_datagram(const DatagramArrival& arrival, Timestamp now
     case DatagramType::messages:
       // The next report or heartbeat acknowledges them. A report of their own would be echoed by a standby, endlessly.
       observer_.handle_messages(*payload, arrival.arrival_time, now);
+      return true;
+    case DatagramType::bulk_messages:
+      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + kMaxFeedbackDelay);
+      observer_.handle_messages(*payload, arrival.arrival_time, now);
+      return true;
+    case DatagramType::message_part:
+      feedback_time_ = std::min(feedback_time_, arrival.arrival_time + kMaxFeedbackDelay);
+      if (const auto message = assembler_.add_part(*payload))
+        observer_.handle_messages(*message, arrival.arrival_time, now);
       return true;
     case DatagramType::probe:
       feedback_time_ = std::min(feedback_time_, arrival.arrival_time + kMaxFeedbackDelay);
@@ -106,7 +116,7 @@ std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& h
 }
 
 bool PathReceiver::is_lossy() const {
-  constexpr std::int64_t kMaxCleanLossCount = 12;  // MTU probes.
+  constexpr std::int64_t kMaxCleanLossCount = 16;  // MTU probes.
   constexpr std::int64_t kDatagramsPerLoss = 500;
   const ReceiveCounters& counters = history_.get_counters();
   const std::int64_t lost_count = (counters.covered - counters.received).datagram_count;
@@ -131,17 +141,25 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
 
   feedback_payload_.clear();
   encode_value(feedback, feedback_payload_);
-  if (kClientOverhead + feedback_payload_.size() + encoded_messages.size() <= kMinDatagramSize) {
+  if (!has_base_size_ || kClientOverhead + feedback_payload_.size() + encoded_messages.size() <= kBaseDatagramSize) {
     feedback_payload_.insert(feedback_payload_.end(), encoded_messages.begin(), encoded_messages.end());
   } else {
     send_sealed(DatagramType::client_messages, encoded_messages, is_tunnelled());
   }
-  send_sealed(DatagramType::feedback, feedback_payload_, is_tunnelled());
+  constexpr std::size_t kMaxPartSize = kMinDatagramSize - kClientOverhead;
+  if (has_base_size_ || feedback_payload_.size() <= kMaxPartSize) {
+    send_sealed(DatagramType::feedback, feedback_payload_, is_tunnelled());
+    return;
+  }
+  for (const ByteVector& part :
+       split_payload(feedback_payload_, static_cast<std::uint16_t>(send_nonce_), kMaxPartSize)) {
+    send_sealed(DatagramType::feedback_part, part, is_tunnelled());
+  }
 }
 
 void PathReceiver::send_sealed(DatagramType type, ByteView payload, bool is_tunnelled) {
-  boost::container::small_vector<std::uint8_t, kMinDatagramSize> datagram(kClientOverhead + payload.size(),
-                                                                          boost::container::default_init);
+  boost::container::small_vector<std::uint8_t, kBaseDatagramSize> datagram(kClientOverhead + payload.size(),
+                                                                           boost::container::default_init);
   const ClientHeader header{.type = type, .session_id = session_id_, .nonce = static_cast<std::uint32_t>(send_nonce_)};
   std::memcpy(datagram.data(), &header, sizeof(header));
   send_cipher_.seal_message(send_nonce_++, {datagram.data(), sizeof(header)}, payload, &datagram[sizeof(header)]);

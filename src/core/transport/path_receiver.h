@@ -5,6 +5,7 @@
 #include "core/protocol/ledger_records.h"
 #include "core/transport/datagram_arrival.h"
 #include "core/transport/frame_reassembler.h"
+#include "core/transport/message_parts.h"
 #include "core/transport/receive_history.h"
 #include "core/transport/tunnel_selector.h"
 
@@ -66,10 +67,12 @@ class PathReceiver {
   Timestamp probe_feedback_time_ = kNever;
   Timestamp pause_feedback_time_ = kNever;
   bool should_repeat_report_ = false;
+  bool has_base_size_ = false;  // See GatewayHeader::kBaseSizeFlag.
   std::optional<PathChallenge> challenge_;
   int remaining_response_count_ = 0;
   TunnelSelector tunnel_selector_;
   FrameReassembler reassembler_;
+  PartAssembler assembler_;
   ByteVector feedback_payload_;
   ReceiveHistory history_;
 };

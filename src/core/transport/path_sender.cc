@@ -1,5 +1,3 @@
-// PathSender's view of its path: feedback, routes, rates and timers. path_sender_bursts.cc does the sending.
-
 #include "core/transport/path_sender.h"
 
 #include <functional>
@@ -10,25 +8,11 @@
 namespace vuora {
 namespace {
 
-/// The in-flight limit is the capacity over the minimum round trip plus this: two feedback intervals, so that one lost
-/// report stops nothing, and the link's queue.
-constexpr Duration kInFlightAllowance = 110ms;
-/// A saturated flow cannot make up for a pause, so while its frames can be on time it sends through lost reports.
-constexpr Duration kSaturatedAllowance = 400ms;
-constexpr WireBytes kMinInFlightLimit{12'000};
-/// The part of a keyframe's deadline that its encoding and the client's margin take.
-constexpr Duration kKeyframeTransitMargin = 15ms;
-/// The client would report the pause after each frame of a longer interval, given some jitter.
-constexpr Duration kMinSpacedFrameInterval = kMaxFeedbackDelay - 3ms;
 /// A longer queue also drops the tails of bursts when it overflows, but shorter bursts would not prevent that.
 constexpr Duration kMaxShallowQueueDelay = 10ms;
-Duration compute_in_flight_allowance(const RateDecision& decision, Duration min_round_trip) {
-  if (!decision.is_saturated) return kInFlightAllowance;
-  const Duration max_queue_delay = kFrameDeadline - (min_round_trip / 2);
-  if (decision.queue_delay < max_queue_delay) return kSaturatedAllowance;
-  // The flow pauses until its frames can be on time again. A longer pause would cost it its share.
-  return std::max(max_queue_delay - kMaxPromptFeedbackDelay, kInFlightAllowance);
-}
+constexpr Duration kOverheadWindow = 500ms;
+/// Frames keep this fraction of the content rate, whatever the messages take.
+constexpr double kMinVideoFraction = 0.25;
 
 }  // namespace
 
@@ -36,34 +20,28 @@ PathSender::PathSender(const TransportConfig& config, SessionId session_id, cons
                        TransportCounters& counters, BufferPool& pool, Observer& observer, std::uint64_t seed,
                        Timestamp now)
     : counters_(counters),
-      pacer_(now),
+      writer_({status_, frames_, queue_, validator_, codec_, counters}, now),
+      overhead_rate_(kOverheadWindow),
       codec_(session_id, secrets),
       history_(counters, *this),
       frames_(config.repair, status_, counters, pool, observer, now),
       validator_(seed),
-      controller_(create_congestion_controller(config.estimator, now)) {
+      controller_(create_congestion_controller(config.estimator)) {
   update_status();
 }
 
 void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
   is_active_ = true;
-  controller_->activate_path(carried, now);
-  peak_capacity_.add_sample(std::min(carried.capacity, kMaxCapacity), now);
+  queue_.push_probes(controller_->activate_path(carried, now), now);
   mtu_.start_search(carried.max_datagram_size, status_.route.address.ip_version);
   frames_.get_repair_policy().get_loss_model().seed_loss_rate(carried.loss_per_million / 1e6);
   update_status();
   frames_.reset_peak_pacing_rate(now);
 }
 
-void PathSender::set_fixed_keyframe_size(PayloadBytes size) {
-  const Duration max_duration =
-      std::max<Duration>(kFrameDeadline - kKeyframeTransitMargin - (status_.min_round_trip / 2), kFrameDeadline / 2);
-  controller_->set_keyframe_rate(compute_frame_traffic(size.count).wire_bytes / max_duration);
-}
-
 void PathSender::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
   constexpr std::size_t kTypicalBurstCount = 8;
-  constexpr std::size_t kControllerSize = 512;
+  constexpr std::size_t kControllerSize = 768;
   codec_.list_hot_memory(list, feedback_list);
   frames_.list_hot_memory(feedback_list);
   const SentBurst* const bursts = history_.get_unreported_bursts().data();
@@ -95,9 +73,12 @@ std::optional<ByteView> PathSender::handle_datagram(const DatagramArrival& arriv
 }
 
 void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now) {
+  const Traffic previously_covered = counters_.confirmed.covered;
   const FeedbackDigest digest = history_.apply_feedback(feedback);
-  frames_.get_repair_policy().get_loss_model().add_sample(digest.losses);
-  mtu_.finish_report(now);
+  // Datagrams to an address that the client has left say nothing of the link.
+  const LossSample losses = previously_covered.datagram_count < route_start_sequence_ ? LossSample{} : digest.losses;
+  const RateDecision& decision = controller_->get_decision();
+  mtu_.finish_report();
   Duration hold_time{};
   if (!digest.samples.empty()) {
     const DeliverySample& newest = digest.samples.back();
@@ -105,42 +86,26 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     const Duration round_trip = arrival_time - newest.send_time - hold_time;
     if (round_trip > 0ns) round_trip_.add_sample(round_trip, now);
     adapt_burst_duration(digest);
-    controller_->handle_report(
-        {.samples = {digest.samples.data(), digest.samples.size()},
-         .ends_train = digest.ends_train,
-         .datagram_count = digest.losses.datagram_count,
-         .lost_count = digest.losses.lost_count,
-         .sent_size = counters_.sent.wire_bytes,
-         .covered_size = feedback.counters.covered.wire_bytes,
-         .received_size = feedback.counters.received.wire_bytes,
-         .round_trip = round_trip_.get_smoothed(),
-         .return_delay = arrival_time - feedback.report_time,
-         .covers_old_route =
-             feedback.counters.covered.datagram_count - digest.losses.datagram_count < route_start_sequence_,
-         .is_tunnelled = status_.route.is_tunnelled,
-         .is_unresponsive = is_unresponsive_},
-        now);
-    const RateDecision& decision = controller_->get_decision();
-    // In a queue that other flows keep full, the estimate follows the flow's own rate, so it refutes no earlier one.
-    const WireRate floor = decision.has_standing_queue ? peak_capacity_.get_value() : WireRate{};
-    if (decision.is_measured) peak_capacity_.add_sample(std::max(decision.capacity, floor), now);
+    const DeliveryReport report{.samples = {digest.samples.data(), digest.samples.size()},
+                                .losses = losses,
+                                .covered_size = (feedback.counters.covered - previously_covered).wire_bytes,
+                                .return_delay = arrival_time - feedback.report_time,
+                                .ends_train = digest.ends_train,
+                                .ends_probe = queue_.is_probe_complete()};
+    queue_.push_probes(controller_->handle_report(report, now), now);
     if (decision.has_longer_route) round_trip_.reset_minimum(round_trip - decision.queue_delay, now);
   }
+  LossModel& loss_model = frames_.get_repair_policy().get_loss_model();
+  loss_model.add_sample(losses);
+  loss_model.limit_loss_rate(decision.max_random_loss_rate);
   update_status();
   if (digest.losses.datagram_count > 0) tail_timer_.record_report(hold_time, arrival_time);
   frames_.finish_report(now);
 }
 
 void PathSender::adapt_burst_duration(const FeedbackDigest& digest) {
-  const bool is_outage = digest.losses.lost_count * 3 > digest.losses.datagram_count * 2;  // Or an MTU black hole.
-  if (status_.queue_delay >= kMaxShallowQueueDelay) {
-    pacer_.adapt_burst_duration(0, digest.other_loss_count);
-  } else if (is_link_limited_ && !is_outage) {
-    // A flow that fills its link has a longer queue unless the buffer overflows, perhaps at a second datagram.
-    pacer_.adapt_burst_duration(digest.tail_loss_count + digest.other_loss_count, 0);
-  } else {
-    pacer_.adapt_burst_duration(digest.tail_loss_count, digest.other_loss_count);
-  }
+  const bool is_queue_short = status_.queue_delay < kMaxShallowQueueDelay;
+  writer_.get_pacer().adapt_burst_duration(is_queue_short ? digest.tail_loss_count : 0, digest.other_loss_count);
 }
 
 void PathSender::handle_delivery(const SentBurst& datagrams) {
@@ -166,7 +131,7 @@ void PathSender::switch_route(const Route& route, Timestamp now) {
   if (is_active_ && !is_port_change) mtu_.start_search(kMinDatagramSize, route.address.ip_version);
   status_.route = route;
   status_.is_validated = true;
-  pacer_.set_tunnelled(route.is_tunnelled);
+  writer_.get_pacer().set_tunnelled(route.is_tunnelled);
   update_status();
   // What went to the old route is repaired at once, without the round trip that would confirm its loss.
   for (const SentBurst& burst : history_.get_unreported_bursts()) frames_.record_loss(burst, DropCause::network_loss);
@@ -179,46 +144,63 @@ void PathSender::update_status() {
   RepairPolicy& repair = frames_.get_repair_policy();
   const std::uint16_t datagram_size = mtu_.get_datagram_size();
   const WireBytes wire_size = compute_wire_size(datagram_size, status_.route.address.ip_version);
-  pacer_.set_rate(decision);
-  status_.is_measured = decision.is_measured;
-  status_.estimate = {.capacity = decision.is_measured ? decision.capacity : WireRate{},
-                      .max_datagram_size = datagram_size,
-                      .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_model().get_loss_rate() * 1e6),
-                      .pacing_limit = decision.carried_limit};
-  status_.pacing_rate = pacer_.get_rate();
-  status_.drain_rate = decision.capacity;
-  status_.jitter = decision.jitter;
-  const bool is_link_saturated =
-      decision.queue_delay > kMaxShallowQueueDelay && !decision.has_standing_queue && !status_.route.is_tunnelled;
-  status_.max_drain_rate = std::max(decision.capacity, is_link_saturated ? WireRate{} : peak_capacity_.get_value());
-  if (decision.is_ramping) status_.max_drain_rate = kMaxCapacity;
-  status_.sustainable_rate = decision.sustainable_rate;
-  status_.payload_fraction = static_cast<double>(datagram_size - kFragmentOverhead) /
-                             (static_cast<double>(wire_size.count) * (1 + repair.get_repair_ratio()));
   status_.min_round_trip = round_trip_.get_minimum();
   status_.smoothed_round_trip = round_trip_.get_smoothed();
   status_.retransmission_timeout = round_trip_.get_upper_bound() + kMaxFeedbackDelay;
-  status_.queue_delay = decision.queue_delay;
+  writer_.apply_decision(decision);
+  codec_.set_datagram_size(datagram_size);
+  status_.is_measured = decision.is_measured;
   status_.has_standing_queue = decision.has_standing_queue;
-  in_flight_limit_ = std::max(
-      decision.capacity * (status_.min_round_trip + compute_in_flight_allowance(decision, status_.min_round_trip)),
-      kMinInFlightLimit);
-  is_link_limited_ = decision.is_link_limited;
-  probe_time_ = decision.probe_time;
-  pacing_expiry_time_ = decision.expiry_time;
+  status_.estimate = {.capacity = decision.is_measured ? decision.peak_rate : WireRate{},
+                      .max_datagram_size = datagram_size,
+                      .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_model().get_loss_rate() * 1e6),
+                      .share_limit = decision.carried_share_limit};
+  status_.pacing_rate = writer_.get_pacer().get_rate();
+  status_.drain_rate = decision.budget;
+  status_.peak_rate = decision.peak_rate;
+  status_.max_peak_rate = decision.max_peak_rate;
+  status_.sustainable_rate =
+      std::max(decision.content_rate - overhead_rate_.get_rate(), decision.content_rate * kMinVideoFraction);
+  status_.payload_fraction = static_cast<double>(datagram_size - kFragmentOverhead) /
+                             (static_cast<double>(wire_size.count) * (1 + repair.get_repair_ratio()));
+  status_.queue_delay = decision.queue_delay;
+  status_.foreign_queue_delay = decision.foreign_queue_delay;
+  status_.jitter = decision.jitter;
 }
 
-// Frames and messages.
+// Frames and bursts.
 
-bool PathSender::queue_message(ByteView message) { return messages_.push_message(message); }
+Burst PathSender::write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output, Timestamp now) {
+  expire_frames(now);
+  return writer_.write_burst(traffic_class, max_size, output, now);
+}
 
-bool PathSender::can_start_frame() const { return !frames_.has_unsent_fragments(); }
+void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time) {
+  const SentBurst& burst = writer_.commit_burst(accepted_count, return_time);
+  if (accepted_count > 0) {
+    history_.record_burst(burst);
+    tail_timer_.record_burst(burst);
+    if (burst.kind == BurstKind::messages) overhead_rate_.add_bytes(burst.get_traffic().wire_bytes, return_time);
+  } else if (burst.kind == BurstKind::mtu_probe) {
+    // The kernel always refuses a datagram over its own interface's MTU, so MTU discovery takes a refusal as a loss.
+    mtu_.record_probe_sent();
+    mtu_.record_probe_result(burst.datagram_size, false);
+  } else {
+    mtu_.record_loss(burst.datagram_size);
+  }
+}
 
 void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) {
-  const bool is_spaced =
-      now > frame_start_time_ + kMinSpacedFrameInterval && now < frame_start_time_ + kMaxLazyFeedbackDelay;
-  lazy_type_ = is_spaced ? DatagramType::spaced_fragment : DatagramType::lazy_fragment;
-  frame_start_time_ = now;
+  // `payload_fraction` covers the headers of full datagrams, but not those of a frame's remainder, nor its descriptor.
+  constexpr std::size_t kFrameOverhead = 32;
+  const std::size_t fragment_size = mtu_.get_datagram_size() - kFragmentOverhead;
+  const std::size_t unused_size = fragment_size - 1 - ((frame.body.size() - 1) % fragment_size);
+  const auto header_size =
+      static_cast<std::size_t>(compute_wire_size(kFragmentOverhead, status_.route.address.ip_version).count);
+  overhead_rate_.add_bytes({static_cast<std::int64_t>(kFrameOverhead + (header_size * unused_size / fragment_size))},
+                           now);
+  if (frame.body.size() > fragment_size) mtu_.repeat_search(now);
+  writer_.record_frame_start(now);
   frames_.start_frame(std::move(frame), uplink_share, now);
 }
 
@@ -252,24 +234,16 @@ Traffic PathSender::compute_message_traffic(std::size_t size) const {
 // Timers.
 
 Timestamp PathSender::get_next_timeout() const {
-  return std::min({frames_.get_earliest_deadline(), tail_timer_.get_expiry_time(), probe_time_});
+  return std::min(frames_.get_earliest_deadline(), tail_timer_.get_expiry_time());
 }
 
 void PathSender::handle_timeout(Timestamp now) {
   expire_frames(now);
   if (now >= tail_timer_.get_expiry_time()) handle_tail_timeout(now);
-  if (now >= probe_time_) start_probe(now);
 }
 
 void PathSender::expire_frames(Timestamp now) {
   frames_.release_frames(now, LossReason::deadline_expired, DiscardCause::deadline_expired, now);
-}
-
-void PathSender::start_probe(Timestamp now) {
-  const WireBytes size = compute_probe_size(controller_->get_decision());
-  pending_probe_count_ = static_cast<std::uint16_t>(size.count / kMinDatagramSize);
-  controller_->handle_probe_started(now);
-  update_status();
 }
 
 void PathSender::handle_tail_timeout(Timestamp now) {
@@ -282,7 +256,7 @@ void PathSender::handle_tail_timeout(Timestamp now) {
   const std::span<const SentBurst> bursts = history_.get_unreported_bursts();
   const auto newest = std::find_if(bursts.rbegin(), bursts.rend(), std::mem_fn(&SentBurst::has_fragments));
   if (newest != bursts.rend()) frames_.repeat_last_fragment(*newest);
-  is_ping_pending_ = true;
+  queue_.push_probes({.ping_count = 1}, now);
   tail_timer_.record_expiry(now);
 }
 

@@ -1,37 +1,16 @@
 #pragma once
 
-#include "core/congestion/path_pacer.h"
+#include "core/congestion/rate_meter.h"
 #include "core/congestion/round_trip_estimator.h"
 #include "core/protocol/messages.h"
-#include "core/transport/datagram_arrival.h"
-#include "core/transport/gateway_datagram_codec.h"
-#include "core/transport/message_queue.h"
-#include "core/transport/mtu_discovery.h"
-#include "core/transport/outgoing_frames.h"
-#include "core/transport/path_validator.h"
+#include "core/transport/burst_writer.h"
 #include "core/transport/tail_loss_timer.h"
 #include "core/transport/transport_config.h"
 
 namespace vuora {
 
-/// `urgent` is messages, path challenges and pings. `bulk` is repairs, then frame data and parity, then probes.
-enum class TrafficClass : std::uint8_t { urgent, bulk };
-
-struct PathDemand {
-  Timestamp urgent_time = kNever;  // When the pacer permits the pending urgent datagram; kNever if there is none.
-  Timestamp bulk_time = kNever;    // The same for bulk traffic; also kNever while the in-flight limit blocks it.
-  WireBytes bulk_size;             // All pending fragments, or else the pending probe, whether or not it may leave yet.
-};
-
-/// Datagrams of `segment_size` bytes each, except that the last may be shorter.
-struct Burst {
-  ByteView bytes;
-  std::uint16_t segment_size = 0;
-  Traffic traffic;
-  Route route;
-};
-
-/// The gateway's end of one connection's datagram path: sealing, pacing, feedback, repair and probing.
+/// The gateway's end of one connection's datagram path. It applies feedback to the rate controller, the frames and
+/// the route, and its BurstWriter does the sending.
 /// Sans-I/O and not thread-safe. The scheduler decides when it may write a burst.
 class PathSender final : private SentHistory::Listener {
  public:
@@ -48,9 +27,11 @@ class PathSender final : private SentHistory::Listener {
   void activate_path(const PathEstimate& carried, Timestamp now);
 
   /// Sets whether the encoder ignores its rate target, so that only the pacer can keep the flow within its link.
-  void set_unresponsive(bool is_unresponsive) { is_unresponsive_ = is_unresponsive; }
+  void set_unresponsive(bool is_unresponsive) { controller_->set_unresponsive(is_unresponsive); }
   /// `size` is that of the keyframes of an encoder that ignores byte budgets, and otherwise 0.
-  void set_fixed_keyframe_size(PayloadBytes size);
+  void set_fixed_keyframe_size(PayloadBytes size) {
+    controller_->set_fixed_keyframe_size(compute_frame_traffic(size.count).wire_bytes);
+  }
 
   /// Processes the feedback in a datagram, and returns its encoded messages, which may be empty.
   /// Returns nothing if it is malformed, forged or replayed, or acknowledges a number that was never sent.
@@ -58,10 +39,14 @@ class PathSender final : private SentHistory::Listener {
 
   /// Queues an encoded message for the next urgent datagram, which is not retransmitted.
   /// Returns false if the bounded message queue is full.
-  bool queue_message(ByteView message);
+  bool queue_message(ByteView message) { return queue_.push_message(message); }
+  /// The same for a message of the lowest priority, which gets only what the rest leaves of the budget.
+  bool queue_bulk_message(ByteView message) { return queue_.push_bulk_message(message); }
+  /// Returns the number of datagrams that such messages fill.
+  [[nodiscard]] std::size_t get_bulk_queue_size() const { return queue_.get_bulk_payload_count(); }
 
   /// Returns whether every data and parity fragment of the frames started so far has been sent once.
-  [[nodiscard]] bool can_start_frame() const;
+  [[nodiscard]] bool can_start_frame() const { return !frames_.has_unsent_fragments(); }
   void start_frame(Frame frame, WireRate uplink_share, Timestamp now);
   /// Releases a started frame with `reason`, and records its unsent fragments under `cause`. Ignores an unknown
   /// `index`.
@@ -79,7 +64,7 @@ class PathSender final : private SentHistory::Listener {
   [[nodiscard]] WireBytes estimate_frame_size(std::size_t size) const;
 
   /// `max_burst_size` is the most that the scheduler grants in one turn.
-  [[nodiscard]] PathDemand get_demand(WireBytes max_burst_size) const;
+  [[nodiscard]] PathDemand get_demand(WireBytes max_burst_size) const { return writer_.get_demand(max_burst_size); }
 
   /// Seals one burst into `output`, which has kMaxBurstSize bytes. The burst is within `max_size`, or is a single
   /// datagram. It is empty if nothing may be sent. Otherwise commit_burst is the next non-const call.
@@ -105,45 +90,24 @@ class PathSender final : private SentHistory::Listener {
   void handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now);
   void switch_route(const Route& route, Timestamp now);
   void expire_frames(Timestamp now);
-  void start_probe(Timestamp now);
   void handle_tail_timeout(Timestamp now);
   void adapt_burst_duration(const FeedbackDigest& digest);
   void update_status();
 
-  [[nodiscard]] WireBytes get_window_room() const;
-  [[nodiscard]] std::optional<SentBurst> plan_urgent_burst(Timestamp now) const;
-  [[nodiscard]] std::optional<SentBurst> plan_bulk_burst(WireBytes max_size, Timestamp now) const;
-  [[nodiscard]] std::optional<SentBurst> plan_probe_burst() const;
-  [[nodiscard]] DatagramType select_datagram_type(BurstKind kind) const;
-  [[nodiscard]] ByteView get_control_payload(const SentBurst& burst) const;
-  void consume_content(const SentBurst& burst);
-
   TransportCounters& counters_;
   PathStatus status_;
-  PathPacer pacer_;
-  WireBytes in_flight_limit_;
-  std::uint16_t pending_probe_count_ = 0;
-  Timestamp probe_time_ = kNever;
-  Timestamp pacing_expiry_time_ = kNever;
-  Timestamp frame_start_time_ = Timestamp::min();
-  Timestamp smoothing_time_ = Timestamp::min();  // When the smoothing rate permits the next burst.
-  Timestamp retry_time_ = Timestamp::min();      // After the kernel refused datagrams.
+  BurstWriter writer_;
+  SendQueue queue_{frames_, mtu_, counters_};
   TailLossTimer tail_timer_{history_, round_trip_, status_};
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
+  RateMeter overhead_rate_;                // Of messages and partly filled datagrams, which no encoder can reduce.
   bool is_active_ = false;
-  bool is_unresponsive_ = false;
-  bool is_link_limited_ = false;
-  bool is_ping_pending_ = false;
-  DatagramType lazy_type_ = DatagramType::lazy_fragment;  // For the newest frame.
-  SentBurst written_burst_;                               // Between write_burst and commit_burst.
   GatewayDatagramCodec codec_;
   SentHistory history_;
-  MessageQueue messages_;
   MtuDiscovery mtu_;
   OutgoingFrames frames_;
   PathValidator validator_;
   RoundTripEstimator round_trip_;
-  WindowedExtremum<WireRate, std::greater<>> peak_capacity_{10s};
   std::unique_ptr<CongestionController> controller_;
 };
 

@@ -81,14 +81,18 @@ class SentHistory::SampleBuilder {
       sample_.arrival_time = feedback_.report_time - std::chrono::microseconds{arrivals_.front().age_us};
       digest_.samples.push_back(sample_);
       sample_.size = {};
+      sample_.follows_loss = sample_.is_probe = false;
       sequence = end_sequence;
     }
     extend_sample(datagrams.get_slice(sequence, datagrams.get_end_sequence()));
   }
 
+  void add_gap() { sample_.follows_loss = true; }
+
  private:
   void extend_sample(const SentBurst& datagrams) {
     if (sample_.size == WireBytes{}) sample_.first_send_time = datagrams.send_time;
+    if (datagrams.kind == BurstKind::capacity_probe && datagrams.datagram_count > 0) sample_.is_probe = true;
     sample_.size += datagrams.get_traffic().wire_bytes;
     sample_.burst_size += datagrams.get_traffic().wire_bytes;
   }
@@ -100,7 +104,11 @@ class SentHistory::SampleBuilder {
 };
 
 void SentHistory::record_burst(const SentBurst& burst) {
-  if (bursts_.size() == kMaxBurstCount) bursts_.erase(bursts_.begin(), bursts_.begin() + (kMaxBurstCount / 2));
+  if (bursts_.size() == kMaxBurstCount) {
+    bursts_.erase(bursts_.begin(), bursts_.begin() + (kMaxBurstCount / 2));
+    counters_.unreported.value.reset();
+  }
+  if (counters_.unreported.value) *counters_.unreported.value += burst.get_traffic();
   bursts_.push_back(burst);
   counters_.sent += burst.get_traffic();
 }
@@ -112,7 +120,18 @@ bool SentHistory::is_plausible(const Feedback& feedback) const {
   return is_between(reported.covered, counters_.confirmed.covered, counters_.sent) &&
          is_between(reported.received, counters_.confirmed.received, reported.covered) &&
          is_between(reported.overflowed, {}, reported.covered - reported.received) &&
-         feedback.described_count <= reported.covered.datagram_count && gap_extent <= feedback.described_count;
+         feedback.described_count <= reported.covered.datagram_count && gap_extent <= feedback.described_count &&
+         (!counters_.unreported.value || matches_bursts(reported.covered));
+}
+
+bool SentHistory::matches_bursts(Traffic covered) const {
+  Traffic total = counters_.confirmed.covered;
+  for (const SentBurst& burst : bursts_) {
+    if (burst.first_sequence >= covered.datagram_count) break;
+    total +=
+        burst.get_slice(burst.first_sequence, std::min(burst.get_end_sequence(), covered.datagram_count)).get_traffic();
+  }
+  return total == covered;
 }
 
 FeedbackDigest SentHistory::apply_feedback(const Feedback& feedback) {
@@ -156,6 +175,8 @@ void SentHistory::review_missing(GapCursor& cursor, FeedbackDigest& digest) {
 
 void SentHistory::cover_burst(const SentBurst& burst, GapCursor& cursor, SampleBuilder& samples,
                               FeedbackDigest& digest) {
+  if (counters_.unreported.value) *counters_.unreported.value -= burst.get_traffic();
+  if (burst.datagram_size <= LossSample::kMaxSmallDatagramSize) digest.losses.small_count += burst.datagram_count;
   std::optional<std::int64_t> first_gap_sequence;
   bool ends_in_gap = false;
   for (std::int64_t sequence = burst.first_sequence; sequence < burst.get_end_sequence();) {
@@ -168,6 +189,7 @@ void SentHistory::cover_burst(const SentBurst& burst, GapCursor& cursor, SampleB
       listener_.handle_delivery(slice);
       samples.add_delivery(slice);
     } else {
+      samples.add_gap();
       MissingDatagram missing{.datagram = slice};
       declare_loss(missing, verdict.cause, digest);
       if (missing_.size() < kMaxMissingCount && verdict.cause != DropCause::unknown) missing_.push_back(missing);
@@ -184,7 +206,11 @@ void SentHistory::declare_loss(MissingDatagram& missing, std::optional<DropCause
   missing.cause = cause;
   if (cause == DropCause::network_loss && missing.datagram.kind != BurstKind::mtu_probe) {
     ++digest.losses.lost_count;
-    if (missing.datagram.first_sequence == loss_end_sequence_) ++digest.losses.consecutive_count;
+    if (missing.datagram.first_sequence == loss_end_sequence_) {
+      ++digest.losses.consecutive_count;
+    } else if (missing.datagram.datagram_size <= LossSample::kMaxSmallDatagramSize) {
+      ++digest.losses.small_lost_count;
+    }
     loss_end_sequence_ = missing.datagram.get_end_sequence();
   }
   listener_.handle_loss(missing.datagram, *cause);

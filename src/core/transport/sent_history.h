@@ -10,7 +10,16 @@
 
 namespace vuora {
 
-enum class BurstKind : std::uint8_t { fragments, repairs, messages, challenge, ping, capacity_probe, mtu_probe };
+enum class BurstKind : std::uint8_t {
+  fragments,
+  repairs,
+  messages,
+  bulk_messages,
+  challenge,
+  ping,
+  capacity_probe,
+  mtu_probe
+};
 
 /// Datagrams of equal size with consecutive sequence numbers, from one send call.
 struct SentBurst {
@@ -27,7 +36,7 @@ struct SentBurst {
   DatagramType type = DatagramType::probe;
 
   [[nodiscard]] bool has_fragments() const { return kind == BurstKind::fragments || kind == BurstKind::repairs; }
-  [[nodiscard]] bool is_probe() const { return kind == BurstKind::capacity_probe || kind == BurstKind::mtu_probe; }
+  [[nodiscard]] bool is_urgent() const { return !elicits_feedback() || kind == BurstKind::ping; }
   [[nodiscard]] bool elicits_feedback() const { return kind != BurstKind::messages && kind != BurstKind::challenge; }
   [[nodiscard]] std::int64_t get_end_sequence() const { return first_sequence + datagram_count; }
   [[nodiscard]] Traffic get_traffic() const {
@@ -66,7 +75,9 @@ class SentHistory {
     [[nodiscard]] virtual bool is_replaced(const SentBurst& datagram) const = 0;
   };
 
-  SentHistory(TransportCounters& counters, Listener& listener) : counters_(counters), listener_(listener) {}
+  SentHistory(TransportCounters& counters, Listener& listener) : counters_(counters), listener_(listener) {
+    counters_.unreported.value.emplace();
+  }
 
   /// `burst` starts at the next sequence number.
   void record_burst(const SentBurst& burst);
@@ -81,9 +92,6 @@ class SentHistory {
     const auto oldest = std::ranges::find_if(bursts_, &SentBurst::elicits_feedback);
     return oldest != bursts_.end() ? &*oldest : nullptr;
   }
-  [[nodiscard]] WireBytes get_in_flight_size() const {
-    return (counters_.sent - counters_.confirmed.covered).wire_bytes;
-  }
 
  private:
   class GapCursor;
@@ -95,6 +103,8 @@ class SentHistory {
     bool is_recovered = false;
   };
 
+  /// Returns whether the bursts before `covered` have exactly its size.
+  [[nodiscard]] bool matches_bursts(Traffic covered) const;
   void review_missing(GapCursor& cursor, FeedbackDigest& digest);
   void cover_burst(const SentBurst& burst, GapCursor& cursor, SampleBuilder& samples, FeedbackDigest& digest);
   void declare_loss(MissingDatagram& missing, std::optional<DropCause> cause, FeedbackDigest& digest);

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "core/congestion/congestion_controller.h"
-#include "core/repair/repair_policy.h"
+#include "core/congestion/estimator_kind.h"
+#include "core/repair/repair_mode.h"
 
 namespace vuora {
 
 struct TransportConfig {
   /// `delay_gradient` is the GCC-style peer. It needs no arrival times within a burst, but is off because it follows a
-  /// changing link slowly. Select it to compare estimators on a new link; see journal/capacity-estimator.md.
+  /// changing link slowly. Select it to compare estimators on a new link; see journal/rate-controller.md.
   EstimatorKind estimator = EstimatorKind::dispersion;
   /// `retransmission` saves the parity bytes, and suits metered links; it is off because each loss then costs a round
   /// trip. `fixed_parity` also spares heavy flows that round trip, and suits long lossy paths with spare capacity; it

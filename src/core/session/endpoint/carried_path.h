@@ -9,23 +9,26 @@ namespace vuora {
 /// The client keeps a copy, which survives a restart of the desktop.
 class CarriedPath {
  public:
-  explicit CarriedPath(Timestamp now) : creation_time_(now) {}
+  CarriedPath() = default;
+  explicit CarriedPath(Timestamp /*now*/) {}
 
-  /// Stores the estimate of the primary, whose clock is `clock`. Returns whether the client needs it as a new copy.
-  [[nodiscard]] bool update_estimate(const PathEstimate& path, const ClockOffset& clock, Timestamp now);
+  /// Stores the estimate of the primary. Returns whether the client needs it as a new copy.
+  [[nodiscard]] bool update_estimate(const PathEstimate& path, Timestamp now);
   /// Takes the client's copy. Only a desktop that has not activated a gateway yet calls this.
-  void restore_copy(const FailureReport& report, Timestamp now);
-  void handle_client_change();
-  /// Returns the estimate for the Activate message of `epoch`, to the gateway whose clock is `clock`.
-  [[nodiscard]] PathEstimate prepare_activation(Epoch epoch, Timestamp client_start_time, const ClockOffset& clock,
-                                                Timestamp now);
+  void restore_copy(const PathEstimate& path) { path_ = path; }
+  /// The new client may be on another link.
+  void handle_client_change() { *this = {}; }
+  [[nodiscard]] const PathEstimate& get_estimate() const { return path_; }
+
+  [[nodiscard]] bool update_estimate(const PathEstimate& path, const ClockOffset& /*clock*/, Timestamp now) {
+    return update_estimate(path, now);
+  }
+  void restore_copy(const FailureReport& report, Timestamp /*now*/) { restore_copy(report.path); }
+  [[nodiscard]] PathEstimate prepare_activation(Epoch, Timestamp, const ClockOffset&, Timestamp) const { return path_; }
 
  private:
-  Timestamp creation_time_;
   PathEstimate path_;
-  PacingLimit pacing_limit_;
   WireRate copied_capacity_;
-  bool is_copy_from_startup_ = false;
   Timestamp copy_time_ = Timestamp::min();
 };
 

@@ -14,17 +14,19 @@ constexpr double kLightShareFraction = 0.65;
 constexpr Duration kMeasurementTimeout = 500ms;
 /// The same after a move, where the wait counts towards promise 5's limit.
 constexpr Duration kResumeMeasurementTimeout = 150ms;
-/// No frame leaves until the client confirms the epoch, so the first grant comes only this long before that is due.
-constexpr Duration kTypicalAnswerDelay = 50ms;
+/// A keyframe that follows its Activate arrives within this time.
+constexpr Duration kAnnouncedKeyframeTimeout = 50ms;
 /// Without a measurement, a byte budget must fit the slowest link that promise 5 covers.
 constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
+/// In a TCP tunnel, one lost segment makes a keyframe late, so the first after a move has few segments.
+constexpr PayloadBytes kMaxTunnelResumeBudget{8'000};
 /// An encoder above this fraction of its target may be limited by it.
 constexpr double kTargetLimitedFraction = 0.8;
 /// An encoder that only lags behind a falling target stays under this multiple of it.
 constexpr double kUnresponsiveFactor = 2;
 /// A backlog counts as demand over this time. A shorter one would move a stall's debt to the overloaded flows.
 constexpr Duration kBacklogDrainDuration = 4s;
-constexpr double kUrgentTargetFraction = 0.75;
+constexpr double kUrgentTargetFraction = 0.85;
 /// The mean offered rate reaches this fraction of the share within one update of an overload's start.
 constexpr double kStarvingShareFraction = 0.25;
 
@@ -37,13 +39,13 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
       capabilities_(request.encoder),
       has_moved_(request.epoch > 1),
       measurement_deadline_(now + (request.epoch == 1 ? kMeasurementTimeout : kResumeMeasurementTimeout)),
-      first_grant_time_(now + std::min(connection.get_path().get_status().min_round_trip - kTypicalAnswerDelay,
-                                       kResumeMeasurementTimeout)),
-      admission_(context.core.get_uplink(), request.encoder.obeys_targets, request.last_keyframe_size) {}
+      first_grant_time_(request.is_keyframe_next ? now + kAnnouncedKeyframeTimeout : now),
+      admission_(context.core.get_uplink().get_grant_pacer(), request.encoder.obeys_targets,
+                 request.last_keyframe_size) {}
 
 bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
   const FrameDescriptor& descriptor = frame.descriptor;
-  const PayloadBytes size{static_cast<std::int64_t>(frame.body.size())};
+  const PayloadBytes size{static_cast<std::int64_t>(frame.get_body_size())};
   const bool is_granted = (descriptor.is_keyframe() || descriptor.get_reference_index() == granted_reference_index_) &&
                           admission_.record_recovery_frame(size, descriptor.is_keyframe(), frame.enqueue_time);
   (is_granted ? granted_size_ : unsolicited_size_) += wire_size;
@@ -56,6 +58,9 @@ void EncoderControl::update_offered_rates(Duration interval) {
     const Duration window = interval + std::min(measured_duration_, time_constant);
     mean = mean + (sample - mean) * (to_seconds(interval) / to_seconds(window));
   };
+  if (connection_.is_epoch_confirmed() && connection_.get_client_status().last_decoded_index) {
+    max_first_keyframe_budget_ = kMaxFrameSize;
+  }
   const bool has_started = measured_duration_ > 0ns || unsolicited_size_.count > 0;
   latest_rate_ = (unsolicited_size_ + granted_size_) / interval;
   update_mean(long_run_rate_, latest_rate_, kLongRunTimeConstant);
@@ -131,6 +136,9 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
   if (!budget) return std::nullopt;
   if (!decoded_index) {
     // Whatever made the previous keyframe late or incomplete, a smaller one is less exposed to it.
+    if (has_moved_ && connection_.get_path().get_status().route.is_tunnelled) {
+      budget = std::min(*budget, kMaxTunnelResumeBudget);
+    }
     budget = std::min(*budget, max_first_keyframe_budget_);
     max_first_keyframe_budget_ = std::max(*budget / 2, kMinKeyframeBudget);
   }

@@ -21,7 +21,6 @@ class KeyframeSizeMonitor {
 
   Timestamp verdict_time_ = kNever;
   WireBytes size_;
-  WireRate start_drain_rate_;
   FrameIndex granted_index_ = 0;
   bool is_granted_ = false;
   WireRate insufficient_rate_;  // At which the previous keyframe that was judged could not cross; 0 if it could.

@@ -5,39 +5,67 @@
 namespace vuora {
 namespace {
 
-constexpr RepairConditions kShortPath{WireRate::from_mbps(50), 30ms, 230ms};
-constexpr RepairConditions kLongPath{WireRate::from_mbps(50), 180ms, 155ms};
+constexpr WireBytes kOverhead{110};
+constexpr RepairConditions kShortPath{WireRate::from_mbps(50), 30ms, 230ms, kOverhead};
+constexpr RepairConditions kLongPath{WireRate::from_mbps(50), 180ms, 155ms, kOverhead};
+constexpr LossSample kNoLoss{100'000};
+constexpr LossSample kIndependentLoss{100'000, 2'000};
+constexpr LossSample kBurstyLoss{100'000, 2'000, 1'500};
 
-/// Returns the parity per data fragment of a stream of 60 frames per second, after it has settled.
-double measure_parity_ratio(RepairMode mode, double loss_rate, std::size_t data_count,
-                            const RepairConditions& conditions) {
+struct StreamCost {
+  double parity_ratio = 0;  // Parity fragments per data fragment.
+  double wire_ratio = 0;    // Wire bytes per frame byte.
+};
+
+/// Measures a stream of 60 frames per second, after it has settled.
+StreamCost measure_stream(RepairMode mode, const LossSample& losses, std::size_t frame_size,
+                          const RepairConditions& conditions) {
   RepairPolicy policy(mode, Timestamp{});
-  policy.get_loss_model().add_sample({100'000, static_cast<std::int64_t>(100'000 * loss_rate)});
-  std::size_t parity_count = 0;
+  policy.get_loss_model().add_sample(losses);
+  StreamCost cost;
   for (int frame_index = 0; frame_index < 1'200; ++frame_index) {
-    if (frame_index == 200) parity_count = 0;
-    parity_count += policy.allocate_parity({data_count * 1'400, 1'400}, conditions, Timestamp{frame_index * 16'667us});
+    const auto [layout, parity_count] =
+        policy.plan_frame(frame_size, 1'400, conditions, Timestamp{frame_index * 16'667us});
+    if (frame_index < 200) continue;
+    const std::size_t wire_size =
+        (layout.get_data_count() + parity_count) * (layout.get_fragment_size() + kOverhead.count);
+    cost.parity_ratio += static_cast<double>(parity_count) / static_cast<double>(1'000 * layout.get_data_count());
+    cost.wire_ratio += static_cast<double>(wire_size) / static_cast<double>(1'000 * frame_size);
   }
-  return static_cast<double>(parity_count) / static_cast<double>(1'000 * data_count);
+  return cost;
 }
 
 TEST(RepairPolicyTest, FixedModesIgnoreLossRate) {
-  EXPECT_EQ(measure_parity_ratio(RepairMode::retransmission, 0.05, 20, kShortPath), 0);
-  EXPECT_NEAR(measure_parity_ratio(RepairMode::fixed_parity, 0, 20, kShortPath), 0.2, 0.001);
+  EXPECT_EQ(measure_stream(RepairMode::retransmission, kIndependentLoss, 28'000, kShortPath).parity_ratio, 0);
+  EXPECT_NEAR(measure_stream(RepairMode::fixed_parity, kNoLoss, 28'000, kShortPath).parity_ratio, 0.2, 0.001);
 }
 
-TEST(RepairPolicyTest, AdaptiveParityFollowsLossLoadAndTimeLeft) {
-  EXPECT_EQ(measure_parity_ratio(RepairMode::adaptive_parity, 0, 1, kShortPath), 0);
-  EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.01, 1, kShortPath), 1, 0.001);
-  EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.02, 20, kShortPath), 0.05, 0.02);
-  EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.02, 20, kLongPath), 0.2, 0.05);
+TEST(RepairPolicyTest, HeavyFlowParityFollowsLossUnusedRateAndRoundTrip) {
+  const auto measure_ratio = [](const LossSample& losses, const RepairConditions& conditions) {
+    return measure_stream(RepairMode::adaptive_parity, losses, 28'000, conditions).parity_ratio;
+  };
+  RepairConditions full_path = kShortPath;
+  full_path.available_rate = WireRate::from_mbps(15);
+  EXPECT_EQ(measure_ratio(kNoLoss, kShortPath), 0);
+  EXPECT_NEAR(measure_ratio(kIndependentLoss, kShortPath), 0.15, 0.02);
+  EXPECT_NEAR(measure_ratio(kIndependentLoss, full_path), 0.05, 0.01);
+  EXPECT_NEAR(measure_ratio(kBurstyLoss, kShortPath), 0.05, 0.01);
+  EXPECT_NEAR(measure_ratio(kBurstyLoss, kLongPath), 0.23, 0.02);
+}
+
+TEST(RepairPolicyTest, LightFlowGetsParityWithinTwiceItsPayload) {
+  for (const LossSample& losses : {kIndependentLoss, kBurstyLoss}) {
+    EXPECT_GE(measure_stream(RepairMode::adaptive_parity, losses, 1'000, kShortPath).parity_ratio, 0.499);
+    for (const std::size_t frame_size : {300, 1'000, 4'000}) {
+      EXPECT_LT(measure_stream(RepairMode::adaptive_parity, losses, frame_size, kShortPath).wire_ratio, 1.9);
+    }
+  }
 }
 
 TEST(RepairPolicyTest, LightFlowSpendsHalfOfAvailableRateOnFramesAndParity) {
   RepairConditions conditions = kShortPath;
-  EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.05, 3, conditions), 1, 0.001);
   conditions.available_rate = WireRate::from_mbps(6);  // The frames take 2 Mbps.
-  EXPECT_NEAR(measure_parity_ratio(RepairMode::adaptive_parity, 0.05, 3, conditions), 0.5, 0.05);
+  EXPECT_NEAR(measure_stream(RepairMode::adaptive_parity, kBurstyLoss, 4'200, conditions).wire_ratio, 1.5, 0.05);
 }
 
 TEST(RepairPolicyTest, ForgetsOldLossAndStopsDuplicatingUnderHeavyLoss) {

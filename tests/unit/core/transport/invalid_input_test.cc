@@ -63,6 +63,8 @@ TEST_F(InvalidInputTest, RefusesImpossibleFeedback) {
   EXPECT_FALSE(submit_feedback({.counters = {sent, beyond_sent}}));
   EXPECT_FALSE(submit_feedback({.counters = {sent, sent, sent}}));
   EXPECT_FALSE(submit_feedback({.counters = {}}));
+  const Traffic wrong_size = sent - Traffic{0, WireBytes{1}};
+  EXPECT_FALSE(submit_feedback({.counters = {wrong_size, wrong_size}}));
   EXPECT_FALSE(submit_feedback({.counters = {sent, sent}, .described_count = 1'000'000}));
   EXPECT_FALSE(submit_feedback({.counters = {sent, sent}, .described_count = 5, .gaps = {{3, 3}}}));
   EXPECT_EQ(path.counters, counters_before);
@@ -102,7 +104,7 @@ TEST_F(InvalidInputTest, KeepsStatusInRangeUnderRandomFeedback) {
 }
 
 TEST_F(InvalidInputTest, BoundsMessageQueue) {
-  EXPECT_FALSE(path.sender.queue_message(ByteVector(kMinDatagramSize)));
+  EXPECT_FALSE(path.sender.queue_message(ByteVector(kBaseDatagramSize)));
   const ByteVector message(kMaxMessagePayloadSize + 64, 7);
   int accepted_count = 0;
   while (accepted_count < 100 && path.sender.queue_message(message)) ++accepted_count;
@@ -138,6 +140,19 @@ TEST(FrameReassemblerTest, EvictsOldestPartialFrames) {
     EXPECT_FALSE(reassembler.find_partial_frame(body_size == 2'000 ? 71 : 195));
     EXPECT_TRUE(reassembler.find_partial_frame(196));
   }
+}
+
+TEST(PartAssemblerTest, JoinsReorderedPartsAndIgnoresInvalidOnes) {
+  const ByteVector payload{1, 2, 3, 4, 5};
+  const auto parts = split_payload(payload, 7, sizeof(PayloadPartHeader) + 2);
+  PartAssembler assembler;
+  EXPECT_FALSE(assembler.add_part(split_payload(ByteVector(5), 6, sizeof(PayloadPartHeader) + 2)[1]));
+  EXPECT_FALSE(assembler.add_part(parts[2]));
+  EXPECT_FALSE(assembler.add_part(parts[0]));
+  for (const ByteVector& part : {ByteVector{0, 7, 1, 3}, ByteVector{0, 7, 3, 3, 9}, ByteVector{0, 7, 1, 200, 9}}) {
+    EXPECT_FALSE(assembler.add_part(part));
+  }
+  EXPECT_EQ(assembler.add_part(parts[1]), payload);
 }
 
 TEST(DatagramFormatTest, ExpandsCountersAcrossWrapAround) {

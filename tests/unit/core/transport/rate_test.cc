@@ -18,27 +18,14 @@ TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
   }
 }
 
-TEST(RateTest, CorrectsWrongCarriedEstimateOfIdleFlow) {
+TEST(RateTest, CorrectsWrongCarriedEstimateOfLightFlow) {
   for (const double carried_mbps : {-1.0, 0.001, 5.0, 500.0, 1e12}) {
     TestPath path({.capacity = WireRate::from_mbps(20)});
     path.advance_time(50ms);
     path.activate_path({WireRate::from_mbps(carried_mbps), 65'535, 4'000'000'000});
-    path.advance_time(2s);
+    path.stream_frames(4'000, 2s);
     EXPECT_NEAR(get_estimate_mbps(path), 20, 2) << carried_mbps;
     EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, kMaxDatagramSize);
-  }
-}
-
-TEST(RateTest, ProvesExpiredCarriedEstimateBeforeUsingIt) {
-  for (const double mbps : {5, 100}) {
-    TestPath path({.capacity = WireRate::from_mbps(mbps)});
-    path.advance_time(2s);
-    path.sender.activate_path({.capacity = WireRate::from_mbps(100)}, path.now);
-    for (int step = 0; step < 300; ++step) {
-      ASSERT_LE(path.sender.get_status().pacing_rate.to_mbps(), 1.25 * mbps);
-      path.advance_time(1ms);
-    }
-    EXPECT_NEAR(get_estimate_mbps(path), mbps, 0.1 * mbps);
   }
 }
 
@@ -120,19 +107,32 @@ TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
   }
 }
 
-TEST(RateTest, SlowStartLeavesInitialGuessAfterLateProbes) {
-  TestPath path({.capacity = WireRate::from_mbps(500)});
-  // Each probe train arrives at once, but too late to prove much capacity.
-  path.conditions.get_extra_delay = [](const WireDatagram& datagram) {
-    return datagram.bytes.size() < 1'000 ? 0ns : 6ms - (datagram.due_time - datagram.send_time) % 1ms;
-  };
+TEST(RateTest, StaticScreenSendsNoPadding) {
+  TestPath path({.max_datagram_size = 1'252});
   path.connect_path();
-  path.stream_frames(300, 500ms);
-  EXPECT_GE(get_estimate_mbps(path), 29.9);
-  EXPECT_NEAR(path.sender.get_status().pacing_rate.to_mbps(), 3 * get_estimate_mbps(path), 1);
+  path.stream_frames(10'000, 1s);
+  path.advance_time(1s);
+  const Traffic probes = path.counters.probes;
+  path.client_datagram_count = 0;
+  path.advance_time(60s);
+  EXPECT_EQ(path.counters.probes, probes);
+  EXPECT_EQ(path.client_datagram_count, 600);  // The test's own heartbeats.
+}
 
-  path.stream_frames(300, 1500ms);
-  EXPECT_LT(path.sender.get_status().pacing_rate.to_mbps(), 1.25 * get_estimate_mbps(path));
+TEST(RateTest, BulkMessagesFillWhatFramesLeave) {
+  TestPath path({.capacity = WireRate::from_mbps(20)});
+  path.connect_path();
+  for (int step = 0; step < 600; ++step) {
+    while (path.sender.queue_bulk_message(ByteVector(1'150))) {
+    }
+    if (step % 4 == 0) path.send_frame(10'000);
+    path.advance_time(5ms);
+  }
+  EXPECT_GT(path.counters.channels.value.wire_bytes, WireRate::from_mbps(14.5) * 3s);
+  EXPECT_GT(path.sender.get_status().sustainable_rate.to_mbps(), 18);
+  for (const auto& [index, delay] : path.frame_delays) ASSERT_LT(delay, 9ms);
+  const TransportCounters& counters = path.counters;
+  EXPECT_EQ(counters.video.value + counters.messages.value + counters.channels.value + counters.probes, counters.sent);
 }
 
 TEST(RateTest, OverflowOfDeepBufferKeepsPacingGain) {

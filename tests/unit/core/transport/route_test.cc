@@ -5,10 +5,6 @@
 namespace vuora {
 namespace {
 
-void limit_datagram_size(TestPath& path, std::size_t max_size) {
-  path.conditions.should_drop = [=](const WireDatagram& datagram) { return datagram.bytes.size() > max_size; };
-}
-
 bool can_deliver_frame(TestPath& path) {
   const FrameIndex index = path.send_frame(30'000);
   path.advance_time(100ms);
@@ -56,9 +52,9 @@ TEST(RouteTest, RebindingLosesNoFrame) {
 }
 
 TEST(RouteTest, FindsLargestDatagramSize) {
-  for (const std::size_t max_size : {1'472, 1'464, 1'392, 1'252, 1'200}) {
+  for (const std::size_t max_size : {1'472, 1'464, 1'392, 1'252, 1'172, 972, 528}) {
     TestPath path;
-    limit_datagram_size(path, max_size);
+    path.conditions.max_datagram_size = max_size;
     path.connect_path();
     path.advance_time(1s);
     EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, max_size);
@@ -69,15 +65,33 @@ TEST(RouteTest, FindsLargestDatagramSize) {
 TEST(RouteTest, LeavesMtuBlackHoleAndReturns) {
   TestPath path;
   path.connect_path();
-  limit_datagram_size(path, 1'252);
+  path.conditions.max_datagram_size = 1'252;
   path.stream_frames(20'000, 700ms);
   EXPECT_TRUE(can_deliver_frame(path));
   path.advance_time(1s);
   EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, 1'252);
 
-  limit_datagram_size(path, kMaxDatagramSize);
-  path.advance_time(31s);
+  path.conditions.max_datagram_size = kMaxDatagramSize;
+  path.stream_frames(2'000, 31s);
   EXPECT_EQ(path.sender.get_status().estimate.max_datagram_size, kMaxDatagramSize);
+}
+
+TEST(RouteTest, CarriesFramesAndLargeMessagesAfterMtuFalls) {
+  for (const std::size_t mtu : {1'227, 1'000, 700, 576}) {
+    TestPath path;
+    path.connect_path();
+    path.conditions.max_datagram_size = mtu - 28;
+    path.stream_frames(20'000, 700ms);
+    EXPECT_TRUE(can_deliver_frame(path)) << mtu;
+
+    const ByteVector message(kMaxMessagePayloadSize + 64, 7);
+    ASSERT_TRUE(path.sender.queue_message(message));
+    ASSERT_TRUE(path.sender.queue_bulk_message(message));
+    path.send_client_message(message);
+    path.advance_time(200ms);
+    EXPECT_EQ(std::ranges::count(path.received_messages, message), 2) << mtu;
+    EXPECT_EQ(path.client_messages, std::vector<ByteVector>{message}) << mtu;
+  }
 }
 
 TEST(RouteTest, FitsMtuOfGatewayInterface) {

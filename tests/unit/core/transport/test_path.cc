@@ -20,11 +20,6 @@ TestPath::TestPath(PathConditions initial_conditions, const TransportConfig& con
       receiver(kSessionId, kClientSecrets, pool, *this, now + kClientClockOffset),
       random_(seed) {}
 
-void TestPath::activate_path(PathEstimate carried) {
-  carried.pacing_limit = create_startup_limit(now);
-  sender.activate_path(carried, now);
-}
-
 void TestPath::connect_path() {
   for (int attempt = 0; attempt < 300 && !sender.get_status().is_validated; ++attempt) advance_time(10ms);
   ASSERT_TRUE(sender.get_status().is_validated);
@@ -48,6 +43,8 @@ FrameIndex TestPath::send_frame(std::size_t size) {
   undelivered_frames_[index] = {now, std::move(body)};
   return index;
 }
+
+void TestPath::send_client_message(ByteView message) { receiver.send_feedback(message, now + kClientClockOffset); }
 
 void TestPath::stream_frames(std::size_t size, Duration duration) {
   for (const Timestamp end_time = now + duration; now < end_time;) {
@@ -110,7 +107,8 @@ void TestPath::send_burst(TrafficClass traffic_class) {
 
 void TestPath::forward_datagram(WireDatagram& datagram) {
   const bool is_unreachable =
-      !datagram.route.is_tunnelled && (conditions.blocks_udp || datagram.route.address != conditions.client_address);
+      !datagram.route.is_tunnelled && (conditions.blocks_udp || datagram.bytes.size() > conditions.max_datagram_size ||
+                                       datagram.route.address != conditions.client_address);
   const bool is_queued = !is_unreachable && link_idle_time_ - now < conditions.queue_limit;
   if (is_queued) link_idle_time_ = std::max(link_idle_time_, now) + datagram.get_wire_size() / conditions.capacity;
   if (!is_queued || draw_loss() || (conditions.should_drop && conditions.should_drop(datagram))) {
@@ -129,13 +127,15 @@ void TestPath::forward_datagram(WireDatagram& datagram) {
 }
 
 void TestPath::send_datagram(ByteView datagram, bool is_tunnelled) {
-  EXPECT_LE(datagram.size(), kMinDatagramSize);
+  EXPECT_LE(datagram.size(), kBaseDatagramSize);
   ++client_datagram_count;
   last_client_datagram.assign(datagram.begin(), datagram.end());
-  if (!is_tunnelled && (conditions.blocks_udp || draw_loss())) return;
+  if (!is_tunnelled && (conditions.blocks_udp || datagram.size() > conditions.max_datagram_size || draw_loss())) return;
   const Route route{conditions.client_address, is_tunnelled};
   deliveries_.emplace(now + conditions.delay, [this, route, bytes = last_client_datagram]() mutable {
-    EXPECT_TRUE(sender.handle_datagram({bytes, route, now}, now).has_value());
+    const std::optional<ByteView> messages = sender.handle_datagram({bytes, route, now}, now);
+    ASSERT_TRUE(messages);
+    if (messages->size() > kHeartbeat.size()) client_messages.emplace_back(messages->begin(), messages->end());
   });
 }
 

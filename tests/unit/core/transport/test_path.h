@@ -35,6 +35,7 @@ struct PathConditions {
   double loss_rate = 0;  // In both directions.
   bool blocks_udp = false;
   std::size_t max_accepted_size = kMaxDatagramSize;  // The gateway's kernel refuses a larger datagram.
+  std::size_t max_datagram_size = kMaxDatagramSize;  // The link drops a larger datagram, in both directions.
   SocketAddress client_address{.port = 1};
   std::uint32_t socket_drop_count = 0;
   std::function<bool(const WireDatagram&)> should_drop;
@@ -50,11 +51,12 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   explicit TestPath(PathConditions initial_conditions = {}, const TransportConfig& config = {}, std::uint64_t seed = 1);
 
   /// Activates the path of a session that starts now.
-  void activate_path(PathEstimate carried = {});
+  void activate_path(PathEstimate carried = {}) { sender.activate_path(carried, now); }
   /// Validates and activates the path, and runs until its first probes are done.
   void connect_path();
   /// Queues a frame with a body of `size` random bytes, at least 8, and returns its index.
   FrameIndex send_frame(std::size_t size);
+  void send_client_message(ByteView message);
   /// Sends 60 frames per second.
   void stream_frames(std::size_t size, Duration duration);
   void advance_time(Duration duration);
@@ -78,6 +80,7 @@ class TestPath final : PathSender::Observer, PathReceiver::Observer {
   std::vector<FrameTransfer> transfers;
   std::map<FrameIndex, Duration> frame_delays;  // Of intact frames, beyond the link's delay.
   std::vector<ByteVector> received_messages;
+  std::vector<ByteVector> client_messages;  // At the sender, except heartbeats.
 
  private:
   struct SentFrame {

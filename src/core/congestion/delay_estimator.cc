@@ -1,0 +1,137 @@
+#include "core/congestion/delay_estimator.h"
+
+#include <utility>
+
+namespace vuora {
+namespace {
+
+/// A minimum is kept for one to two periods, in which a queue of delay-based flows empties many times.
+constexpr Duration kBasePeriod = 10s;
+/// Limits the effect of a client that reports absurd times.
+constexpr Duration kMaxQueueDelay = 5s;
+/// A report's own size changes its delay on a slow upstream by up to this.
+constexpr Duration kReturnDelayError = 1ms;
+/// Jitter and a late host do not delay every report by this much for this long.
+constexpr Duration kMinRouteIncrease = 8ms;
+constexpr Duration kMinRouteDuration = 250ms;
+/// Datagrams that arrive at under this fraction of their send interval were held. A busy queue keeps their spacing.
+constexpr double kCompressionRatio = 0.25;
+/// Holds count as jitter if they recur in two of three such periods.
+constexpr Duration kCompressionPeriod = 500ms;
+/// A longer random delay is an outage.
+constexpr Duration kMaxJitter = 120ms;
+/// The lowest of many delays exceeds the propagation delay by at most this fraction of their range.
+constexpr double kBaseErrorFraction = 0.3;
+/// Of kernel timestamps and send calls.
+constexpr Duration kMinTimingError = 80us;
+
+}  // namespace
+
+void DelayEstimator::RangeMeter::add_delay(Duration delay, Duration tolerance) {
+  constexpr int kAveragedCount = 16;
+  const std::optional<Duration> previous_delay = std::exchange(previous_delay_, delay);
+  if (!previous_delay) return;
+  difference_count_ = std::min(difference_count_ + 1, kAveragedCount);
+  // The mean difference of uniform values is a third of their range. The cap keeps one outage from counting.
+  const Duration max_difference = difference_count_ < kAveragedCount / 2 ? kMaxJitter / 3 : 2 * range_ + 1ms;
+  const Duration difference = std::clamp(std::chrono::abs(delay - *previous_delay) - tolerance, 0ns, max_difference);
+  range_ = std::min(range_ + ((3 * difference - range_) / difference_count_), kMaxJitter);
+}
+
+DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod), min_round_trip_(kBasePeriod) {}
+
+void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
+  update_base_delay(report, now);
+  queue_delay_ = foreign_queue_delay_ = kMaxQueueDelay;
+  for (const DeliverySample& sample : report.samples) {
+    measure_jitter(sample, peak_rate, now);
+    const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
+    const Duration transmission_time = sample.size / peak_rate;
+    own_finish_time_ = std::min(std::max(own_finish_time_, sample.return_time) + transmission_time, departure_time);
+    foreign_queue_delay_ = std::min(foreign_queue_delay_, departure_time - own_finish_time_);
+    queue_delay_ = std::clamp(departure_time - sample.return_time - transmission_time, 0ns, queue_delay_);
+  }
+  has_longer_route_ = detect_longer_route(report.return_delay, now);
+}
+
+WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const {
+  const BaseDelay& base = base_.get_value();
+  const Duration elapsed = std::clamp(arrival_time - send_time - base.delay, 0ns, kMaxQueueDelay) +
+                           (kMinTimingError / 2) + from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
+  // The base delay hides the transmission of its own burst, which took less than the round trip.
+  return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
+}
+
+void DelayEstimator::claim_queue() {
+  if (previous_) own_finish_time_ = previous_->arrival_time - base_.get_value().delay;
+  foreign_queue_delay_ = {};
+}
+
+void DelayEstimator::update_base_delay(const DeliveryReport& report, Timestamp now) {
+  BaseDelay lowest{.delay = Duration::max()};
+  for (const DeliverySample& sample : report.samples) {
+    lowest = std::min(lowest, {sample.arrival_time - sample.send_time, std::max(sample.size, sample.burst_size)});
+  }
+  min_round_trip_.add_sample(std::clamp(lowest.delay + report.return_delay, 0ns, kMaxQueueDelay), now);
+  // A clock that slews lengthens one direction by as much as it shortens the other, and leaves the round trip alone.
+  const Duration min_base = min_round_trip_.get_value() - report.return_delay;
+  if (base_.get_value().delay < min_base - kReturnDelayError - (get_jitter() / 4)) {
+    base_.reset_value({min_base, lowest.size}, now);
+  }
+  base_.add_sample(lowest, now);
+  return_base_.add_sample(report.return_delay, now);
+  return_range_.add_delay(report.return_delay);
+}
+
+void DelayEstimator::measure_jitter(const DeliverySample& sample, WireRate peak_rate, Timestamp now) {
+  if (now >= period_end_time_) {
+    compression_maxima_ = {0ns, compression_maxima_[0], compression_maxima_[1]};
+    period_end_time_ = now + kCompressionPeriod;
+  }
+  const DeliverySample previous = std::exchange(previous_, sample).value_or(sample);
+  const Duration send_gap = sample.send_time - previous.send_time;
+  const Duration arrival_gap = sample.arrival_time - previous.arrival_time;
+  // The first arrival of a train shows the path's delay, unless it waited behind the previous train.
+  const bool is_first = sample.train_id != previous.train_id && !sample.is_probe && !previous.is_probe;
+  if (is_first && previous.arrival_time - base_.get_value().delay < sample.send_time + get_timing_error()) {
+    const WireBytes size_difference{std::abs((sample.size - std::exchange(first_sample_size_, sample.size)).count)};
+    forward_range_.add_delay(sample.arrival_time - sample.send_time, size_difference / peak_rate);
+  }
+  if (send_gap <= 0ns) return;
+  compression_ = arrival_gap < send_gap * kCompressionRatio ? compression_ + send_gap - arrival_gap : 0ns;
+  compression_ = std::min(compression_, kMaxJitter);
+  compression_maxima_[0] = std::max(compression_maxima_[0], compression_);
+}
+
+Duration DelayEstimator::get_jitter() const {
+  // Jitter that keeps the order of a dense stream delays all of it alike, but the sparse reports show its range.
+  const auto [low, high] = std::minmax(compression_maxima_[1], compression_maxima_[2]);
+  return std::max(std::clamp(compression_maxima_[0], low, high), return_range_.get_range());
+}
+
+Duration DelayEstimator::get_timing_error() const {
+  return kMinTimingError + std::max(get_jitter(), forward_range_.get_range());
+}
+
+/// A longer route delays the reports by as much as the datagrams, and the link's queue does not.
+bool DelayEstimator::detect_longer_route(Duration return_delay, Timestamp now) {
+  const Duration increase = std::min(return_delay - return_base_.get_value(), queue_delay_);
+  if (increase < kMinRouteIncrease + get_jitter()) {
+    route_increase_ = Duration::max();
+    route_change_time_ = kNever;
+    return false;
+  }
+  route_increase_ = std::min(route_increase_, increase);
+  route_change_time_ = std::min(route_change_time_, now + kMinRouteDuration);
+  if (now < route_change_time_) return false;
+  base_.reset_value({base_.get_value().delay + route_increase_, base_.get_value().size}, now);
+  return_base_.reset_value(return_base_.get_value() + route_increase_, now);
+  min_round_trip_.reset_value(min_round_trip_.get_value() + 2 * route_increase_, now);
+  queue_delay_ -= route_increase_;
+  claim_queue();
+  route_increase_ = Duration::max();
+  route_change_time_ = kNever;
+  return true;
+}
+
+}  // namespace vuora

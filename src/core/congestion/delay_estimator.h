@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/congestion/delivery_report.h"
+#include "core/congestion/windowed_extremum.h"
+
+namespace vuora {
+
+/// Divides one-way delays into propagation, the flow's own queue, other traffic's queue and jitter.
+class DelayEstimator {
+ public:
+  DelayEstimator();
+
+  /// The flow's own bytes are assumed to leave the link's queue at `peak_rate`.
+  void add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now);
+  /// Counts the whole current queue as the flow's own. Call when the peak rate has proved too high.
+  void claim_queue();
+
+  /// Returns the least rate at which the link has carried `size` bytes that were sent from `send_time` on and had
+  /// arrived by `arrival_time`. It holds however the arrivals were batched.
+  [[nodiscard]] WireRate compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const;
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.get_value(); }
+  /// Returns the lowest excess delay of the latest report, which a frame's own transmission does not raise.
+  [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
+  /// Returns the part of it that the flow's own bytes do not explain.
+  [[nodiscard]] Duration get_foreign_queue_delay() const { return foreign_queue_delay_; }
+  /// Returns the range of the delay that no queue causes.
+  [[nodiscard]] Duration get_jitter() const;
+  /// Returns the error of an interval between two arrivals, which other traffic's bursts also raise.
+  [[nodiscard]] Duration get_timing_error() const;
+  /// Returns whether the latest report moved the base delay to a longer route.
+  [[nodiscard]] bool has_longer_route() const { return has_longer_route_; }
+
+ private:
+  /// A one-way delay plus the unknown clock offset. It includes the transmission of `size` bytes.
+  struct BaseDelay {
+    Duration delay{};
+    WireBytes size;
+
+    auto operator<=>(const BaseDelay&) const = default;
+  };
+
+  /// Estimates the range of a delay from the differences between its consecutive values.
+  class RangeMeter {
+   public:
+    /// A difference counts only beyond `tolerance`.
+    void add_delay(Duration delay, Duration tolerance = {});
+    [[nodiscard]] Duration get_range() const { return range_; }
+
+   private:
+    std::optional<Duration> previous_delay_;
+    Duration range_{};
+    int difference_count_ = 0;
+  };
+
+  void update_base_delay(const DeliveryReport& report, Timestamp now);
+  void measure_jitter(const DeliverySample& sample, WireRate peak_rate, Timestamp now);
+  [[nodiscard]] bool detect_longer_route(Duration return_delay, Timestamp now);
+
+  WindowedExtremum<BaseDelay> base_;
+  WindowedExtremum<Duration> return_base_;
+  WindowedExtremum<Duration> min_round_trip_;
+  Duration queue_delay_{};
+  Duration foreign_queue_delay_{};
+  Timestamp own_finish_time_ = Timestamp::min();  // When an unshared link would have sent the latest sample.
+  std::optional<DeliverySample> previous_;
+  WireBytes first_sample_size_;  // Of the latest train that `forward_range_` has seen.
+  RangeMeter forward_range_;
+  RangeMeter return_range_;
+  Duration compression_{};                        // By how much the current run of arrivals is shorter than its sends.
+  std::array<Duration, 3> compression_maxima_{};  // Of the current period and the two before it.
+  Timestamp period_end_time_ = Timestamp::min();
+  Duration route_increase_ = Duration::max();
+  Timestamp route_change_time_ = kNever;
+  bool has_longer_route_ = false;
+};
+
+}  // namespace vuora

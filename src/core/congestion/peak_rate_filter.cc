@@ -1,0 +1,102 @@
+#include "core/congestion/peak_rate_filter.h"
+
+#include <utility>
+
+namespace vuora {
+namespace {
+
+/// A longer train is divided, so that a falling capacity shows before the train ends.
+constexpr Duration kSegmentDuration = 15ms;
+/// A segment of this many timing errors is a measurement. A shorter one gives only bounds.
+constexpr double kErrorsPerMeasurement = 3;
+/// The estimate moves after this many segments, or after two that together last kEvidenceDuration.
+constexpr double kEvidenceSegmentCount = 3;
+constexpr Duration kEvidenceDuration = 25ms;
+/// A smaller difference confirms the estimate.
+constexpr double kRateTolerance = 1.01;
+/// Measurements that do not contradict the estimate are averaged over this many segment durations.
+constexpr double kAveragedSegmentCount = 8;
+
+Duration scale_duration(Duration duration, double factor) { return from_seconds(to_seconds(duration) * factor); }
+
+}  // namespace
+
+void PeakRateFilter::add_report(const DeliveryReport& report, const DelayEstimator& delays) {
+  const Duration timing_error = delays.get_timing_error();
+  const Duration segment_duration = std::max(kSegmentDuration, scale_duration(timing_error, kErrorsPerMeasurement));
+  for (const DeliverySample& sample : report.samples) {
+    add_sample(sample, delays, timing_error);
+    if (segment_.arrival_duration >= segment_duration) finish_segment(timing_error);
+  }
+  if (report.ends_train) finish_segment(timing_error);
+}
+
+void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimator& delays, Duration timing_error) {
+  const std::optional<DeliverySample> previous = std::exchange(previous_, sample);
+  const bool continues_train = previous && previous->train_id == sample.train_id;
+  if (!continues_train) {
+    finish_segment(timing_error);
+    train_start_time_ = expected_finish_time_ = sample.first_send_time;
+    train_size_ = {};
+  }
+  const Timestamp finish_time = std::max(expected_finish_time_ + sample.size / rate_,
+                                         sample.return_time + std::min(sample.size, sample.burst_size) / rate_);
+  // A lost datagram may or may not have taken its time on the link.
+  if (continues_train && !sample.follows_loss) {
+    segment_.size += sample.size;
+    segment_.arrival_duration += std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 0ns, 10s);
+    segment_.send_duration += sample.send_time - previous->send_time;
+    segment_.expected_duration += finish_time - expected_finish_time_;
+  }
+  expected_finish_time_ = finish_time;
+
+  train_size_ += sample.size;
+  segment_.lower_bound =
+      std::max({segment_.lower_bound, delays.compute_min_rate(train_size_, train_start_time_, sample.arrival_time),
+                delays.compute_min_rate(sample.burst_size, sample.send_time, sample.arrival_time)});
+}
+
+void PeakRateFilter::finish_segment(Duration timing_error) {
+  const Segment segment = std::exchange(segment_, {});
+  const bool is_measurement = segment.arrival_duration >= scale_duration(timing_error, kErrorsPerMeasurement);
+  const Duration margin = is_measurement ? timing_error / 4 : timing_error;
+  WireRate lower_bound = segment.lower_bound;
+  // Behind a queue, only the spacing of the arrivals counts. Batching can shorten it, but not below that of the sends.
+  const bool is_paced = is_measurement && segment.send_duration >= std::max(kSegmentDuration / 2, timing_error);
+  if (is_paced) {
+    lower_bound =
+        std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin));
+  }
+  const Duration min_duration = segment.arrival_duration - margin;
+  if (segment.size > WireBytes{}) {
+    upper_bound_ = min_duration > segment.send_duration + margin ? segment.size / min_duration : kMaxCapacity;
+  }
+
+  if (min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
+    add_evidence(segment.size / segment.arrival_duration, segment.arrival_duration);
+  } else if (lower_bound > rate_ * kRateTolerance) {
+    add_evidence(lower_bound, segment.arrival_duration);
+  } else if (is_measurement || (evidence_.rate < rate_ && segment.size > WireBytes{})) {
+    evidence_ = {};
+    const double error = to_seconds(segment.expected_duration - segment.arrival_duration) /
+                         to_seconds(std::max({segment.arrival_duration, segment.expected_duration, kSegmentDuration}));
+    if (is_paced) set_rate(rate_ * (1 + (error / kAveragedSegmentCount)));
+  }
+  if (previous_ && segment.size > WireBytes{}) {
+    // The next segment must not inherit a bound from before a fall of the capacity.
+    train_start_time_ = previous_->send_time;
+    train_size_ = previous_->burst_size;
+  }
+}
+
+void PeakRateFilter::add_evidence(WireRate rate, Duration duration) {
+  const bool is_increase = rate > rate_;
+  if (evidence_.segment_count == 0 || (evidence_.rate > rate_) != is_increase) evidence_ = {.rate = rate};
+  evidence_.rate = is_increase ? std::min(evidence_.rate, rate) : std::max(evidence_.rate, rate);
+  evidence_.duration += duration;
+  if (++evidence_.segment_count >= (evidence_.duration >= kEvidenceDuration ? 2 : kEvidenceSegmentCount)) {
+    set_rate(std::exchange(evidence_, {}).rate);
+  }
+}
+
+}  // namespace vuora

@@ -1,0 +1,296 @@
+#include "core/congestion/rate_controller.h"
+
+#include <cmath>
+#include <utility>
+
+namespace vuora {
+namespace {
+
+// Pacing.
+
+/// Trains above the peak rate reveal a rise. They stay under promise 3's 1.25 even if the estimate is 8% too high.
+constexpr double kPeakPacingGain = 1.15;
+/// Frames that leave much faster than their share overflow a short shared queue or a policer's bucket.
+constexpr double kSharePacingGain = 1.5;
+/// Probes leave fast enough to prove kInitialCapacity through jitter.
+constexpr double kProbePacingGain = 2;
+/// The train that checks the peak rate of a light flow, once every delay has been too high for it for this long.
+constexpr WireBytes kVerificationSize{4'500};
+constexpr Duration kVerificationDelay = 1s;
+
+// Spending.
+
+/// The fraction of the available rate that an encoder should fill. The rest absorbs the variation of frame sizes.
+constexpr double kUtilization = 0.95;
+/// A backlogged flow sends this fraction of the peak rate, so its backlog waits in the gateway and not in the link.
+constexpr double kBudgetGain = 0.98;
+/// Jitter biases the peak rate low. At this much, the flow exceeds it until a queue forms, and empties that queue once
+/// per period so that the base delay stays true.
+constexpr Duration kMaxUncertainJitter = 5ms;
+constexpr Duration kDrainPeriod = 5s;
+/// The encoder's rate until the first probe is reported.
+constexpr WireRate kUnmeasuredRate = WireRate::from_mbps(2);
+/// A peak rate that keeps falling will fall again, faster than an encoder can follow. The volatility is the sum of its
+/// relative falls in this window. One step of the capacity stays under kStableVolatility.
+constexpr Duration kVolatilityWindow = 8s;
+constexpr double kStableVolatility = 1;
+constexpr double kHeadroomPerVolatility = 0.15;
+constexpr double kMinVolatileUtilization = 0.6;
+/// A frame that fills an encoder's buffer must cross the link in time for a smooth picture, after the longest hold.
+constexpr Duration kEncoderBufferDuration = 100ms;
+constexpr Duration kMaxSmoothDelay = 145ms;
+/// A shorter queue is one frame of this or another flow.
+constexpr Duration kMinDrainedDelay = 4ms;
+/// The encoder slows down to drain an excess queue within this time.
+constexpr Duration kDrainDuration = 150ms;
+constexpr double kMinDrainFactor = 0.25;
+/// While it drains a queue, a backlogged flow stays within promise 3's 10% of its share.
+constexpr double kMinBudgetGain = 0.94;
+/// Two feedback intervals, so that one lost report stops nothing.
+constexpr Duration kInFlightAllowance = 110ms;
+/// An unresponsive flow cannot make up for a pause, so it sends for as long as its frames can be on time.
+constexpr Duration kUnresponsiveAllowance = 300ms;
+/// A flow that uses more of its budget is hurt by any fall of the capacity.
+constexpr double kLinkLimitedFraction = 0.7;
+
+// The share limit.
+
+/// The target queue is this plus the time of kTargetBacklog at the flow's rate, so faster flows yield first.
+constexpr Duration kMinTargetDelay = 8ms;
+constexpr double kTargetBacklog = 1500;
+/// A longer hold empties its queue within each cycle, so it does not raise the lowest delay.
+constexpr Duration kMaxTargetJitter = 45ms;
+/// One frame of another flow, or a late host, delays datagrams for a shorter time.
+constexpr Duration kMinCongestionDuration = 50ms;
+/// A shorter queue during a loss may be a timing error.
+constexpr Duration kMinOverflowDelay = 1500us;
+/// The feedback interval and an encoder's lag.
+constexpr Duration kReactionDelay = 100ms;
+constexpr double kDecreaseFactor = 0.9;
+/// A cut starts from at most this multiple of the recent send rate, because a higher limit restrains nothing.
+constexpr double kMaxUnusedFactor = 1.3;
+/// A brief queue must not cut a light flow to its mean rate.
+constexpr double kMinCutFactor = 0.5;
+/// A peak rate that falls to within this ratio of its previous low has been raised only by a shaper's bucket.
+constexpr double kShaperRateRatio = 1.07;
+/// The square root of the limit in Mbps grows by the first of these per second, plus the second times the cube of the
+/// seconds since the last cut. Lower limits thus grow relatively faster, and an obsolete limit is gone within seconds.
+constexpr double kLinearGrowth = 0.03;
+constexpr double kCubicGrowth = 0.012;
+/// Spans a dozen frames.
+constexpr Duration kSendRateWindow = 200ms;
+/// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
+constexpr Duration kCompetitionDuration = 1500ms;
+/// The wire size of a ping, and the fraction of the budget that the pings of a loss test take.
+constexpr WireBytes kPingSize{101};
+constexpr double kPingBudgetFraction = 0.05;
+/// A policer would drop pings that follow each other more closely, as it does a large datagram.
+constexpr Duration kMinPingInterval = 3ms;
+
+}  // namespace
+
+RateController::RateController()
+    : send_rate_(kSendRateWindow), max_send_rate_(kSendRateWindow), standing_delay_(kCompetitionDuration / 2) {}
+
+ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestamp now) {
+  report_time_ = growth_time_ = now;
+  verification_time_ = now + kVerificationDelay;
+  state_ = carried.capacity > WireRate{} ? State::growing : State::probing;
+  if (state_ == State::growing) peak_.set_rate(carried.capacity);
+  if (carried.share_limit > WireRate{}) share_limit_ = std::clamp(carried.share_limit, kMinCapacity, kMaxCapacity);
+  update_decision(0ns);
+  return {.train_size = state_ == State::probing ? prober_.start_probing() : WireBytes{}};
+}
+
+ProbeRequest RateController::handle_report(const DeliveryReport& report, Timestamp now) {
+  const WireRate previous_peak_rate = peak_.get_rate();
+  delays_.add_report(report, previous_peak_rate, now);
+  decision_.has_longer_route = delays_.has_longer_route();
+  if (state_ == State::standby) return {};
+  send_rate_.add_bytes(report.covered_size, report.samples.back().send_time);
+  max_send_rate_.add_sample(send_rate_.get_rate(), now);
+  standing_delay_.add_sample(delays_.get_queue_delay(), now);
+
+  ProbeRequest request;
+  if (state_ == State::probing) {
+    request.train_size = continue_probing(report);
+  } else {
+    peak_.add_report(report, delays_);
+    apply_peak_rate(previous_peak_rate, now);
+    apply_delay(now);
+    request = apply_loss(report, now);
+    if (needs_verification(now)) request.train_size = kVerificationSize;
+  }
+  report_time_ = now;
+  update_decision(delays_.get_queue_delay());
+  return request;
+}
+
+void RateController::handle_feedback_timeout(Duration excess_delay) {
+  if (state_ != State::standby) update_decision(std::max(excess_delay, delays_.get_queue_delay()));
+}
+
+WireBytes RateController::continue_probing(const DeliveryReport& report) {
+  prober_.add_samples(report.samples);
+  if (!report.ends_probe) return {};
+  const WireBytes train_size = prober_.finish_train(delays_);
+  if (train_size == WireBytes{}) {
+    peak_.set_rate(prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kUnmeasuredRate);
+    state_ = State::growing;
+  }
+  return train_size;
+}
+
+/// Frames of one datagram cannot tell a slower link from a short queue.
+bool RateController::needs_verification(Timestamp now) {
+  const bool is_light = send_rate_.get_rate() < kUnmeasuredRate && share_limit_ > peak_.get_rate();
+  if (!is_light || state_ == State::competing ||
+      delays_.get_foreign_queue_delay() <= delays_.get_timing_error() / 2 + delays_.get_jitter() / 2) {
+    verification_time_ = now + kVerificationDelay;
+    return false;
+  }
+  if (now < verification_time_ - (peak_.is_decrease_pending() ? kVerificationDelay - kReactionDelay : 0ns))
+    return false;
+  verification_time_ = now + kVerificationDelay;
+  return send_rate_.get_rate() > kMinCapacity;
+}
+
+void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
+  volatility_ /= 1 + (to_seconds(now - report_time_) / to_seconds(kVolatilityWindow));
+  const WireRate rate = peak_.get_rate();
+  // Other flows' frames also lower the peak rate, but the share limit then governs.
+  if (rate >= previous_rate) return;
+  if (rate < std::min(previous_rate * kDecreaseFactor, send_rate_.get_rate())) delays_.claim_queue();
+  if (rate > previous_rate / kShaperRateRatio) return;
+  const WireRate previous_low = std::exchange(low_peak_rate_, rate);
+  if (rate < previous_low * kShaperRateRatio && previous_low < rate * kShaperRateRatio &&
+      previous_rate > rate * kPeakPacingGain) {
+    cut_share_limit(std::min(share_limit_, rate), now);
+  } else if (previous_rate < share_limit_) {
+    volatility_ += 1 - (rate / previous_rate);
+  }
+}
+
+void RateController::apply_delay(Timestamp now) {
+  const bool is_queue_long = delays_.get_foreign_queue_delay() > compute_target_delay();
+  if (delays_.has_longer_route() && state_ != State::growing) {
+    share_limit_ = std::max(share_limit_, uncongested_limit_);
+    state_ = State::growing;
+  }
+  if (state_ == State::competing) {
+    if (is_queue_long) congestion_time_ = now;
+    if (now > congestion_time_ + kCompetitionDuration) state_ = State::growing;
+  } else if (!is_queue_long) {
+    state_ = State::growing;
+  } else if (state_ == State::growing) {
+    state_ = State::congested;
+    congestion_time_ = now;
+    uncongested_limit_ = share_limit_;
+  } else if (now > congestion_time_ + kCompetitionDuration + delays_.get_min_round_trip()) {
+    state_ = State::competing;
+    congestion_time_ = now;
+    share_limit_ = uncongested_limit_;
+  } else if (now >= congestion_time_ + kMinCongestionDuration + delays_.get_jitter()) {
+    cut_share_limit(compute_used_limit() * kDecreaseFactor, now);
+  }
+  if (state_ != State::congested) grow_share_limit(now);
+}
+
+ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp now) {
+  const bool has_queue =
+      state_ != State::competing && delays_.get_foreign_queue_delay() > kMinOverflowDelay + delays_.get_jitter();
+  const LossVerdict verdict = losses_.add_sample(report.losses, has_queue, now);
+  decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
+  switch (verdict) {
+    case LossVerdict::random:
+      break;
+    case LossVerdict::undecided:
+      return {.ping_count = LossClassifier::kTestDatagramCount,
+              .ping_interval = std::max(kPingSize / (decision_.budget * kPingBudgetFraction), kMinPingInterval)};
+    case LossVerdict::congestion: {
+      // A flow that has overloaded a link of its own has already slowed down with the peak rate.
+      if (!has_queue && delays_.get_queue_delay() > compute_target_delay() && state_ != State::competing) break;
+      const double delivered_fraction = std::max(1 - losses_.get_loss_rate(), 0.5);
+      cut_share_limit(compute_used_limit() * std::min(delivered_fraction, kDecreaseFactor), now);
+      break;
+    }
+  }
+  return {};
+}
+
+void RateController::grow_share_limit(Timestamp now) {
+  if (now <= growth_time_ || share_limit_ >= kMaxCapacity) return;
+  const double interval_s = to_seconds(std::min(now - report_time_, kSendRateWindow));
+  const double age_s = to_seconds(now - growth_time_);
+  const double queue_fraction =
+      state_ == State::competing ? 0
+                                 : to_seconds(delays_.get_foreign_queue_delay()) / to_seconds(compute_target_delay());
+  const double root = std::sqrt(share_limit_.to_mbps()) +
+                      ((kLinearGrowth + (kCubicGrowth * age_s * age_s * age_s)) * (1 - queue_fraction) * interval_s);
+  share_limit_ = std::min(WireRate::from_mbps(root * root), kMaxCapacity);
+}
+
+void RateController::cut_share_limit(WireRate limit, Timestamp now) {
+  if (now < growth_time_) return;
+  share_limit_ = std::max(limit, kMinCapacity);
+  growth_time_ = now + compute_response_time();
+}
+
+WireRate RateController::compute_used_limit() const {
+  return std::min(share_limit_,
+                  std::max(max_send_rate_.get_value() * kMaxUnusedFactor, get_available_rate() * kMinCutFactor));
+}
+
+Duration RateController::compute_target_delay() const {
+  return kMinTargetDelay + from_seconds(kTargetBacklog / get_available_rate().bytes_per_second) +
+         std::min(delays_.get_jitter(), kMaxTargetJitter);
+}
+
+Duration RateController::compute_response_time() const { return delays_.get_min_round_trip() + kReactionDelay; }
+
+double RateController::compute_budget_gain(Duration excess_delay) const {
+  const double uncertainty = std::min(to_seconds(delays_.get_jitter()) / to_seconds(kMaxUncertainJitter), 1.0);
+  const bool is_draining = report_time_.time_since_epoch() % kDrainPeriod < kSendRateWindow;
+  const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kPeakPacingGain : kPeakPacingGain, uncertainty);
+  return std::min(max_gain,
+                  std::lerp(max_gain, kMinBudgetGain,
+                            std::clamp(to_seconds(excess_delay) / to_seconds(2 * kMinTargetDelay), 0.0, 1.0)));
+}
+
+void RateController::update_decision(Duration queue_delay) {
+  decision_.queue_delay = delays_.get_queue_delay();
+  decision_.foreign_queue_delay = delays_.get_foreign_queue_delay();
+  decision_.jitter = delays_.get_jitter();
+  decision_.is_measured = state_ != State::probing;
+  decision_.has_standing_queue = state_ == State::competing;
+  if (state_ == State::probing) {
+    const WireRate proven_rate = prober_.get_proven_rate();
+    decision_.peak_rate = decision_.budget = std::clamp(proven_rate, kInitialCapacity, kMaxCapacity);
+    decision_.pacing_rate = decision_.budget * kProbePacingGain;
+    decision_.content_rate = proven_rate > kMinCapacity ? proven_rate * kUtilization : kUnmeasuredRate;
+    decision_.max_random_loss_rate = 0;
+    return;
+  }
+
+  const Duration standing_delay = state_ == State::competing ? standing_delay_.get_value() : 0ns;
+  const Duration excess_delay = queue_delay - standing_delay - kMinDrainedDelay - decision_.jitter;
+  const double drain_factor = std::clamp(
+      1 - (to_seconds(excess_delay) / to_seconds(kDrainDuration + delays_.get_min_round_trip())), kMinDrainFactor, 1.0);
+  decision_.peak_rate = peak_.get_rate();
+  decision_.max_peak_rate = peak_.get_upper_bound();
+  decision_.budget = get_available_rate() * compute_budget_gain(excess_delay);
+  decision_.pacing_rate = std::min(peak_.get_rate() * kPeakPacingGain, share_limit_ * kSharePacingGain);
+  const double peak_utilization =
+      std::clamp(std::min(1 - ((volatility_ - kStableVolatility) * kHeadroomPerVolatility),
+                          to_seconds(kMaxSmoothDelay - decision_.jitter) / to_seconds(kEncoderBufferDuration)),
+                 kMinVolatileUtilization, 1.0);
+  decision_.content_rate = std::min(peak_.get_rate() * peak_utilization, share_limit_) * (kUtilization * drain_factor);
+  // An unresponsive encoder's first keyframe must not wait for a limit that the failed gateway may have caused.
+  decision_.carried_share_limit = !is_unresponsive_ && share_limit_ < peak_.get_rate() ? share_limit_ : WireRate{};
+  decision_.in_flight_allowance =
+      (is_unresponsive_ ? kUnresponsiveAllowance : kInFlightAllowance) + 2 * decision_.jitter + standing_delay;
+  decision_.is_link_limited =
+      send_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction && send_rate_.get_rate() > kUnmeasuredRate;
+}
+
+}  // namespace vuora

@@ -1,0 +1,70 @@
+#pragma once
+
+#include "core/congestion/congestion_controller.h"
+#include "core/congestion/loss_classifier.h"
+#include "core/congestion/peak_rate_filter.h"
+#include "core/congestion/rate_meter.h"
+#include "core/congestion/startup_prober.h"
+
+namespace vuora {
+
+/// Decides every rate of one path; its members only measure. The budget is the lower of two rates. The peak rate
+/// follows the link within a few frames. The share limit falls on other traffic's queue and on congestion loss, and
+/// otherwise grows, so the flows behind a shared or policed link converge to equal limits.
+class RateController final : public CongestionController {
+ public:
+  RateController();
+
+  ProbeRequest activate_path(const PathEstimate& carried, Timestamp now) override;
+  ProbeRequest handle_report(const DeliveryReport& report, Timestamp now) override;
+  void handle_feedback_timeout(Duration excess_delay) override;
+  void set_unresponsive(bool is_unresponsive) override { is_unresponsive_ = is_unresponsive; }
+  [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
+
+ private:
+  enum class State : std::uint8_t {
+    standby,    // The path carries only messages.
+    probing,    // Trains of padding measure the peak rate.
+    growing,    // The queue is short, and the share limit grows.
+    congested,  // Other traffic's queue is above its target, and the share limit falls once per response time.
+    competing,  // That queue has ignored the cuts, so it belongs to a loss-based flow, and only loss cuts the limit.
+  };
+
+  [[nodiscard]] WireBytes continue_probing(const DeliveryReport& report);
+  [[nodiscard]] bool needs_verification(Timestamp now);
+  void apply_peak_rate(WireRate previous_rate, Timestamp now);
+  void apply_delay(Timestamp now);
+  [[nodiscard]] ProbeRequest apply_loss(const DeliveryReport& report, Timestamp now);
+  void grow_share_limit(Timestamp now);
+  void cut_share_limit(WireRate limit, Timestamp now);
+  void update_decision(Duration queue_delay);
+
+  [[nodiscard]] WireRate get_available_rate() const { return std::min(peak_.get_rate(), share_limit_); }
+  /// Returns the part of the share limit that the flow uses, from which a cut starts.
+  [[nodiscard]] WireRate compute_used_limit() const;
+  [[nodiscard]] double compute_budget_gain(Duration excess_delay) const;
+  [[nodiscard]] Duration compute_target_delay() const;
+  /// Returns the time from a change of the rate until the reports show its effect.
+  [[nodiscard]] Duration compute_response_time() const;
+
+  RateDecision decision_;
+  State state_ = State::standby;
+  bool is_unresponsive_ = false;
+  WireRate share_limit_ = kMaxCapacity;
+  WireRate uncongested_limit_ = kMaxCapacity;  // The share limit when the state last became `congested`.
+  WireRate low_peak_rate_;                     // After its latest fall.
+  double volatility_ = 0;
+  Timestamp report_time_;
+  Timestamp verification_time_;
+  Timestamp congestion_time_;  // In `congested`, when that state began. In `competing`, when the queue was last long.
+  Timestamp growth_time_;      // The end of the response time of the latest cut.
+  RateMeter send_rate_;
+  WindowedExtremum<WireRate, std::greater<>> max_send_rate_;
+  WindowedExtremum<Duration> standing_delay_;
+  DelayEstimator delays_;
+  PeakRateFilter peak_;
+  LossClassifier losses_;
+  StartupProber prober_;
+};
+
+}  // namespace vuora

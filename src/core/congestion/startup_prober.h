@@ -1,0 +1,36 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "core/congestion/delay_estimator.h"
+
+namespace vuora {
+
+/// Sizes the trains of padding that measure a new path. Each is longer than the one before, until one is conclusive.
+class StartupProber {
+ public:
+  /// Returns the size of the first train.
+  [[nodiscard]] WireBytes start_probing();
+  void add_samples(std::span<const DeliverySample> samples);
+  /// Returns the size of the next train, or 0 if the proven rate is final.
+  [[nodiscard]] WireBytes finish_train(const DelayEstimator& delays);
+  /// Returns the highest rate at which the link has carried a whole train; 0 before the first.
+  [[nodiscard]] WireRate get_proven_rate() const { return proven_rate_; }
+
+ private:
+  static constexpr std::size_t kMaxTrainCount = 5;
+
+  /// What has arrived of a train.
+  struct Train {
+    int sample_count = 0;
+    WireBytes size;
+    Timestamp send_time;
+    Timestamp arrival_time;
+  };
+
+  WireBytes train_size_;
+  WireRate proven_rate_;
+  boost::container::static_vector<Train, kMaxTrainCount> trains_;
+};
+
+}  // namespace vuora

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "core/transport/message_queue.h"
+#include "core/transport/mtu_discovery.h"
+#include "core/transport/outgoing_frames.h"
+
+namespace vuora {
+
+/// Orders everything that a validated path has to send. It holds the messages and the padding, and refers to the frames
+/// and the MTU probes.
+class SendQueue {
+ public:
+  /// The arguments must outlive the queue.
+  SendQueue(OutgoingFrames& frames, MtuDiscovery& mtu, TransportCounters& counters);
+
+  bool push_message(ByteView message) { return messages_.push_message(message, mtu_.get_datagram_size(), payload_id_); }
+  bool push_bulk_message(ByteView message) {
+    return bulk_messages_.push_message(message, mtu_.get_datagram_size(), payload_id_);
+  }
+  void push_probes(const ProbeRequest& request, Timestamp now);
+
+  /// Returns when a message or a ping is due; kNever if none is pending.
+  [[nodiscard]] Timestamp get_urgent_time() const { return messages_.is_empty() ? ping_time_ : Timestamp::min(); }
+  /// One of them must be due.
+  [[nodiscard]] SentBurst plan_urgent_burst() const;
+  /// Returns an MTU probe, or else repairs, fragments, a capacity probe or bulk messages, in that order.
+  [[nodiscard]] std::optional<SentBurst> plan_bulk_burst() const;
+  /// Returns the payloads of a planned burst without fragments, or one payload that all its datagrams share.
+  [[nodiscard]] ByteView get_payloads(const SentBurst& burst) const;
+  /// Removes the content of a burst that has left, and counts it.
+  void record_sent(const SentBurst& burst);
+
+  [[nodiscard]] std::size_t get_bulk_payload_count() const { return bulk_messages_.get_payload_count(); }
+  /// Returns whether feedback has covered every requested capacity probe.
+  [[nodiscard]] bool is_probe_complete() const {
+    return pending_probe_size_ <= WireBytes{} && counters_.confirmed.covered.datagram_count >= probe_end_sequence_;
+  }
+
+ private:
+  OutgoingFrames& frames_;
+  MtuDiscovery& mtu_;
+  TransportCounters& counters_;
+  MessageQueue messages_;
+  MessageQueue bulk_messages_;
+  WireBytes pending_probe_size_;
+  std::int64_t probe_end_sequence_ = 0;
+  Timestamp ping_time_ = kNever;
+  Duration ping_interval_{};
+  int pending_ping_count_ = 0;
+  std::uint16_t payload_id_ = 0;
+};
+
+}  // namespace vuora
