@@ -25,6 +25,10 @@ class ClientConnection final : private PathSender::Observer {
   /// Queues an urgent message, or records it as discarded if the path's queue is full.
   void send_message(const GatewayDatagramMessage& message);
   void record_discard(DiscardCause cause, Traffic traffic);
+  void record_upstream_channel(Traffic traffic) {
+    record_.upstream_channels.value += traffic;
+    publish_record();
+  }
   void record_bottleneck(Bottleneck bottleneck) { ++record_.bottleneck_seconds[bottleneck]; }
 
   /// Brackets the send call of a burst that the path wrote.
