@@ -29,6 +29,11 @@ extern "C" {
 #define VUORA_MAX_FRAME_SIZE 4000000
 /** The largest cursor update, input event or audio message. */
 #define VUORA_MAX_MESSAGE_SIZE 1024
+/** Reliable channels are numbered from 0, and all are always open. */
+#define VUORA_CHANNEL_COUNT 16
+/** A channel holds this many unacknowledged bytes at its writer, and as many unread bytes at its reader. */
+#define VUORA_CHANNEL_BUFFER_SIZE 2097152
+#define VUORA_MIN_SECRET_SIZE 16
 
 typedef struct vuora_session vuora_session;
 
@@ -37,7 +42,8 @@ typedef enum vuora_status {
   VUORA_ERROR_INVALID_ARGUMENT = 1, /**< Includes a function of the other role. */
   VUORA_ERROR_QUEUE_FULL = 2,
   VUORA_ERROR_CLOSED = 3,
-  VUORA_ERROR_SYSTEM = 4
+  VUORA_ERROR_SYSTEM = 4,
+  VUORA_ERROR_CHANNEL_RESET = 5 /**< The other end restarted. The next call starts a new byte stream. */
 } vuora_status;
 
 typedef enum vuora_state {
@@ -87,7 +93,8 @@ typedef struct vuora_desktop_config {
   void (*handle_rate_target)(void* user_data, uint64_t bits_per_second);
   /** The first grant means that a client is connected: start capturing then. */
   void (*handle_keyframe_grant)(void* user_data, const vuora_keyframe_grant* grant);
-  /** The desktop or a gateway discarded these frames. A grant follows if the encoder must act. */
+  /** The desktop or a gateway discarded these frames. A grant follows if the encoder must act. The reason
+   *  "session_closed" means that the session ended before the client had confirmed their outcomes. */
   void (*handle_frames_lost)(void* user_data, uint64_t first_index, uint32_t frame_count, const char* reason);
   /** Called once for each event, in order, also across a failover. */
   void (*handle_input)(void* user_data, const uint8_t* data, size_t size);
@@ -97,7 +104,7 @@ typedef struct vuora_desktop_config {
 
 typedef struct vuora_frame {
   const uint8_t* data;
-  size_t size;             /**< 0 for a tick that the encoder skipped. */
+  size_t size;             /**< 0 for a tick at which the screen did not change. */
   int64_t capture_time_ns; /**< From vuora_get_time_ns; 0 means now. */
   bool is_keyframe;
   bool has_reference; /**< If false, a delta frame is predicted from the last frame that was not skipped. */
@@ -146,18 +153,53 @@ VUORA_API const char* vuora_get_last_error(void);
 /** These set `*session` before the first callback, and connect in the background. */
 VUORA_API vuora_status vuora_open_desktop(const vuora_desktop_config* config, vuora_session** session);
 VUORA_API vuora_status vuora_open_client(const vuora_client_config* config, vuora_session** session);
+/**
+ * The same, with a random secret of at least VUORA_MIN_SECRET_SIZE bytes that the broker gives to both ends and to no
+ * gateway. All content is always sealed between the ends. With a secret, a gateway cannot pose as the other end either.
+ * Ends with different secrets exchange nothing, and are refused with the cause "secret_mismatch".
+ */
+VUORA_API vuora_status vuora_open_desktop_with_secret(const vuora_desktop_config* config, const void* secret,
+                                                      size_t secret_size, vuora_session** session);
+VUORA_API vuora_status vuora_open_client_with_secret(const vuora_client_config* config, const void* secret,
+                                                     size_t secret_size, vuora_session** session);
 /** Closes the session in order, which takes at most 10 s and may make callbacks, and frees it. Accepts NULL.
+ *  Input and channel bytes that are not yet acknowledged get up to 3 s.
  *  No other thread may be using the session. Fails only inside one of the session's callbacks. */
 VUORA_API vuora_status vuora_destroy_session(vuora_session* session);
 
 /** Desktop only. `index` may be NULL. A frame that cannot be sent is no error: both ends learn that it is lost. */
 VUORA_API vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index);
+/** Desktop only. Replaces vuora_submit_frame for a tick at which the screen changed, but the encoder had no rate for
+ *  it. Unlike a tick of size 0, it counts as a lost frame. `index` may be NULL. */
+VUORA_API vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index);
+/** Client only. The decoder has failed: frames are lost as "reference_lost" until the keyframe that this requests. */
+VUORA_API vuora_status vuora_request_keyframe(vuora_session* session);
 /** Desktop only. The newest update is delivered. */
 VUORA_API vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size);
-/** Client only. `index` may be NULL. Fails with VUORA_ERROR_QUEUE_FULL if too many events are unacknowledged. */
+/** Client only. `index` may be NULL. Fails with VUORA_ERROR_QUEUE_FULL if too much input is unacknowledged. */
 VUORA_API vuora_status vuora_send_input(vuora_session* session, const void* data, size_t size, uint64_t* index);
 /** Sent once, ahead of video. */
 VUORA_API vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size);
+
+/* Reliable channels are ordered two-way byte streams that use the capacity that video leaves. Each byte arrives exactly
+ * once, also across a failover. If the other end restarts, a channel that was in use fails once in each used direction
+ * with VUORA_ERROR_CHANNEL_RESET: a write at once, and a read after the last byte of the old stream. */
+
+/** Accepts the first `*written_size` bytes. Fails with VUORA_ERROR_QUEUE_FULL if it can accept none. If `written_size`
+ *  is NULL, it accepts all bytes or none. */
+VUORA_API vuora_status vuora_write_channel(vuora_session* session, uint32_t channel, const void* data, size_t size,
+                                           size_t* written_size);
+/** Does not wait: `*read_size` is 0 if no bytes have arrived. Once the session has closed, it returns the remaining
+ *  bytes and then VUORA_ERROR_CLOSED. */
+VUORA_API vuora_status vuora_read_channel(vuora_session* session, uint32_t channel, void* buffer, size_t buffer_size,
+                                          size_t* read_size);
+/** Sets `*size` to the number of written bytes that the other end has not acknowledged. */
+VUORA_API vuora_status vuora_get_channel_backlog(vuora_session* session, uint32_t channel, size_t* size);
+/** `handle_channel` is called with the session's `user_data` whenever bytes of `channel` arrive or are acknowledged, or
+ *  it is reset. Setting it calls it once for each channel that has changed before. It may be NULL. */
+VUORA_API vuora_status vuora_set_channel_callback(vuora_session* session,
+                                                  void (*handle_channel)(void* user_data, uint32_t channel));
+
 VUORA_API vuora_status vuora_renew_token(vuora_session* session, const char* token);
 /** Also works after the session has closed. */
 VUORA_API vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* statistics);

@@ -70,7 +70,15 @@ class ScriptedClient final : public ScriptedEndpoint, private ClientObserver {
   }
 
   void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override {
-    if (event.state == SessionState::active) get_messages().start_channels(get_scenario_time());
+    if (event.state != SessionState::active) return;
+    get_messages().start_channels(get_scenario_time());
+    get_channel_script().start_writing(get_scenario_time());
+  }
+
+  [[nodiscard]] ReliableChannels& get_channels() override { return *client_->get_channels(); }
+
+  void handle_channel_change(ChannelNumber /*channel*/, Timestamp now) override {
+    get_channel_script().read_bytes(get_channels(), get_scenario_time(), now);
   }
 
   void handle_token_expiring(Timestamp now) override { client_->renew_token(create_token(), now); }

@@ -56,6 +56,7 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
   void handle_keyframe_grant(const KeyframeGrant& grant, Timestamp /*now*/) override {
     source_->handle_keyframe_grant(grant, get_scenario_time());
     get_messages().start_channels(get_scenario_time());
+    get_channel_script().start_writing(get_scenario_time());
   }
 
   void handle_input(ByteView payload, Timestamp /*now*/) override {
@@ -64,6 +65,12 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
 
   void handle_audio(std::uint64_t /*index*/, ByteView payload, Timestamp /*now*/) override {
     get_messages().record_arrival(MessageChannel::audio_up, payload, get_scenario_time());
+  }
+
+  [[nodiscard]] ReliableChannels& get_channels() override { return *desktop_->get_channels(); }
+
+  void handle_channel_change(ChannelNumber /*channel*/, Timestamp now) override {
+    get_channel_script().read_bytes(get_channels(), get_scenario_time(), now);
   }
 
   void handle_token_expiring(Timestamp now) override { desktop_->renew_token(create_token(), now); }

@@ -36,7 +36,7 @@ Timestamp ScriptedEndpoint::get_next_timeout() const {
   if (session_ == nullptr) return join_time_;
   const Timestamp session_timeout = clock_.to_driver_time(session_->get_next_timeout());
   if (is_closing_) return session_timeout;
-  const Duration tick = std::min(get_next_frame_tick(), messages_.get_next_tick());
+  const Duration tick = std::min({get_next_frame_tick(), messages_.get_next_tick(), channel_script_.get_next_tick()});
   return std::min(session_timeout, tick < script_.plan.stop_time ? start_time_ + tick : close_time_);
 }
 
@@ -66,6 +66,7 @@ Timestamp ScriptedEndpoint::advance_clock(Timestamp now) {
 
 void ScriptedEndpoint::run_due_ticks(Timestamp protocol_time) {
   while (const auto message = messages_.poll_message(get_scenario_time())) send_message(*message, protocol_time);
+  channel_script_.write_due_bytes(get_channels(), get_scenario_time(), protocol_time);
   // A process that ran late still captures every tick, each with its scheduled time.
   const Duration last_tick = std::min(get_scenario_time(), script_.plan.stop_time - 1ns);
   for (Duration tick = get_next_frame_tick(); tick <= last_tick; tick = get_next_frame_tick()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/workload/channel_script.h"
 #include "lab/workload/message_script.h"
 #include "lab/workload/protocol_clock.h"
 #include "lab/workload/session_script.h"
@@ -25,6 +26,7 @@ class ScriptedEndpoint : public Endpoint {
   /// Creates the session, which the subclass owns.
   virtual Endpoint& create_session(EndpointConfig config, Timestamp protocol_time) = 0;
   virtual void send_message(const MessageScript::Message& message, Timestamp protocol_time) = 0;
+  [[nodiscard]] virtual ReliableChannels& get_channels() = 0;
   /// Returns the scenario time at which capture_frame is due.
   [[nodiscard]] virtual Duration get_next_frame_tick() const { return kNoTick; }
   virtual void capture_frame(Timestamp /*protocol_capture_time*/, Timestamp /*protocol_time*/) {}
@@ -33,6 +35,7 @@ class ScriptedEndpoint : public Endpoint {
   [[nodiscard]] Duration get_scenario_time() const { return now_ - start_time_; }
   [[nodiscard]] std::uint32_t get_session_id() const { return static_cast<std::uint32_t>(script_.plan.session_id); }
   [[nodiscard]] MessageScript& get_messages() { return messages_; }
+  [[nodiscard]] ChannelScript& get_channel_script() { return channel_script_; }
   [[nodiscard]] Token create_token() const { return script_.create_token(now_); }
 
  private:
@@ -49,6 +52,7 @@ class ScriptedEndpoint : public Endpoint {
   ProtocolClock clock_;
   SessionScript script_;
   MessageScript messages_;
+  ChannelScript channel_script_{script_};
 };
 
 }  // namespace vuora

@@ -42,15 +42,18 @@ KeyGeneration derive_generation(const Secret& secret, std::uint64_t index) {
 
 }  // namespace
 
-Secret derive_secret(const Secret& secret, std::string_view label, ByteView context) {
-  // The first block of HKDF-Expand is the HMAC of the info followed by the byte 1.
-  const std::string message = std::string(label).append(view_as_text(context)) + '\x01';
+Secret extract_secret(const Secret& salt, ByteView key_material) {
   Secret result{};
-  if (HMAC(EVP_sha256(), secret.data(), sizeof(secret), view_as_bytes(message).data(), message.size(), result.data(),
-           nullptr) == nullptr) {
+  if (HMAC(EVP_sha256(), salt.data(), sizeof(salt), key_material.data(), key_material.size(), result.data(), nullptr) ==
+      nullptr) {
     throw std::runtime_error("OpenSSL cannot compute HMAC-SHA256");
   }
   return result;
+}
+
+Secret derive_secret(const Secret& secret, std::string_view label, ByteView context) {
+  // The first block of HKDF-Expand is the same HMAC, of the info followed by the byte 1.
+  return extract_secret(secret, view_as_bytes(std::string(label).append(view_as_text(context)) + '\x01'));
 }
 
 struct AeadCipher::State {

@@ -27,6 +27,8 @@ inline constexpr std::size_t kAeadTagSize = 16;
 
 enum class AeadOperation : std::uint8_t { seal, open };
 
+/// Returns HKDF-Extract with SHA-256.
+[[nodiscard]] Secret extract_secret(const Secret& salt, ByteView key_material);
 /// Returns HKDF-Expand with SHA-256 of `secret`, where the info is `label` followed by `context`.
 [[nodiscard]] Secret derive_secret(const Secret& secret, std::string_view label, ByteView context);
 

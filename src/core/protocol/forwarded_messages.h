@@ -13,8 +13,10 @@ struct CursorUpdate {
   ByteView payload;
 };
 
-/// `reliable` uses the client's stream. The others use datagrams, ahead of video, each with its own rate limit.
-VUORA_ENUM(PeerChannel, reliable, control, audio);
+/// `reliable` and `key_share` use the client's stream, and the others use datagrams. Each has its own rate limit.
+/// `control` and `audio` go ahead of video, and `bulk` behind it. The gateway keeps each end's `key_share` for the
+/// other end, so the key exchange adds no round trip.
+VUORA_ENUM(PeerChannel, reliable, control, audio, key_share, bulk);
 
 /// Opaque to the gateway, which forwards it whenever both ends are attached, also as a standby.
 struct PeerMessage {

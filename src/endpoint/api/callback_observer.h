@@ -6,6 +6,7 @@
 
 #include "core/session/endpoint/client_session.h"
 #include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/reliable_channels.h"
 #include "vuora/vuora.h"
 
 namespace vuora {
@@ -23,6 +24,32 @@ static_assert(convert_state(SessionState::connecting) == VUORA_STATE_CONNECTING 
               convert_state(SessionState::active) == VUORA_STATE_ACTIVE &&
               convert_state(SessionState::refused) == VUORA_STATE_REFUSED &&
               convert_state(SessionState::closed) == VUORA_STATE_CLOSED);
+
+/// The callback that vuora_set_channel_callback sets. It remembers the changes that occur while there is none.
+class ChannelCallback {
+ public:
+  using Function = void (*)(void* user_data, std::uint32_t channel);
+
+  explicit ChannelCallback(void* user_data) : user_data_(user_data) {}
+
+  void set_function(Function function) {
+    function_ = function;
+    const ChannelSet channels = std::exchange(unreported_channels_, {});
+    for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
+      if (channels[channel]) report_change(channel);
+    }
+  }
+
+  void report_change(ChannelNumber channel) {
+    unreported_channels_[channel] = function_ == nullptr;
+    if (function_ != nullptr) function_(user_data_, channel);
+  }
+
+ private:
+  void* user_data_;
+  Function function_ = nullptr;
+  ChannelSet unreported_channels_;
+};
 
 template <typename Observer, typename Config>
 class CallbackObserver : public Observer {
@@ -46,6 +73,11 @@ class CallbackObserver : public Observer {
     invoke_callback(config_.session.handle_audio, index, payload.data(), payload.size());
   }
 
+  void handle_channel_change(ChannelNumber channel, Timestamp /*now*/) override {
+    channel_callback_.report_change(channel);
+  }
+  [[nodiscard]] ChannelCallback& get_channel_callback() { return channel_callback_; }
+
  protected:
   [[nodiscard]] const Config& get_config() const { return config_; }
 
@@ -56,6 +88,7 @@ class CallbackObserver : public Observer {
  private:
   Config config_;
   std::function<void()> handle_close_;
+  ChannelCallback channel_callback_{config_.session.user_data};
 };
 
 class DesktopCallbackObserver final : public CallbackObserver<DesktopObserver, vuora_desktop_config> {

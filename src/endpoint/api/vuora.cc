@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "core/base/error.h"
+#include "core/base/invariant.h"
 #include "endpoint/api/callback_observer.h"
 #include "endpoint/api/session_thread.h"
 #include "endpoint/state_file.h"
@@ -13,11 +14,15 @@
 using namespace vuora;
 
 static_assert(VUORA_MAX_FRAME_SIZE == kMaxFrameSize.count && VUORA_MAX_MESSAGE_SIZE == kMaxApplicationMessageSize);
+static_assert(VUORA_CHANNEL_COUNT == kChannelCount && VUORA_CHANNEL_BUFFER_SIZE == kChannelBufferSize);
 
 struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
   std::unique_ptr<EndpointObserver> observer;
   std::variant<DesktopSession*, ClientSession*> endpoint;  // The loop owns it, so only a task may use it.
   SessionStatistics final_statistics{.state = SessionState::closed};
+  ChannelCallback* channel_callback = nullptr;  // Part of `observer`.
+  std::shared_ptr<ReliableChannels> channels;
+  std::mutex closed_channel_mutex;  // Guards `channels` once the thread has ended.
   SessionThread thread;
 };
 
@@ -70,8 +75,32 @@ std::filesystem::path choose_state_path(const EndpointConfig& config) {
   return directory / format_state_file_name(config);
 }
 
-EndpointConfig convert_config(const vuora_session_config& config, Role role) {
-  EndpointConfig result{.token = convert_token(config.token), .seed = generate_random<std::uint64_t>()};
+/// The arguments of a function that takes a broker secret, not yet validated.
+struct SecretArgument {
+  const void* data = nullptr;
+  std::size_t size = 0;
+};
+
+ByteVector convert_secret(const std::optional<SecretArgument>& secret) {
+  if (!secret) return {};
+  if (secret->size < VUORA_MIN_SECRET_SIZE) {
+    throw InputError("secret_size must be at least " + std::to_string(VUORA_MIN_SECRET_SIZE) + ", got " +
+                     std::to_string(secret->size));
+  }
+  const ByteView bytes = view_data(require_pointer(secret->data, "secret"), secret->size);
+  return {bytes.begin(), bytes.end()};
+}
+
+std::size_t require_stream(std::optional<std::size_t> size) {
+  if (!size) throw StatusError(VUORA_ERROR_CHANNEL_RESET, "the other end restarted, which reset the channel");
+  return *size;
+}
+
+EndpointConfig convert_config(const vuora_session_config& config, Role role,
+                              const std::optional<SecretArgument>& secret) {
+  EndpointConfig result{.token = convert_token(config.token),
+                        .seed = generate_random<std::uint64_t>(),
+                        .broker_secret = convert_secret(secret)};
   if (result.token.claims.role != role) {
     throw InputError("token must have the role " + std::string(get_enum_name(role)) + ", got " +
                      std::string(get_enum_name(result.token.claims.role)));
@@ -119,6 +148,7 @@ bool read_statistics(vuora_session& session, SessionStatistics& statistics) {
 template <typename Observer>
 vuora_status open_session(const auto* config, vuora_session** handle, const auto& create_endpoint) {
   const vuora_status status = convert_exceptions([&] {
+    are_invariant_checks_enabled = false;  // A library must not abort its application.
     auto owner = std::make_unique<vuora_session>();
     vuora_session* session = *require_pointer(handle, "session") = owner.get();
     auto observer = std::make_unique<Observer>(*require_pointer(config, "config"),
@@ -131,9 +161,11 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
         [&](EndpointIo& io, Timestamp now) {
           auto endpoint = create_endpoint(io, loop.get_pool(), *observer, now);
           session->endpoint = endpoint.get();
+          session->channels = endpoint->get_channels();
           return endpoint;
         },
         options);
+    session->channel_callback = &observer->get_channel_callback();
     session->observer = std::move(observer);
     session->thread.start_thread([session](const std::string& message) {
       set_last_error(message);
@@ -145,6 +177,25 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
   return status;
 }
 
+vuora_status open_desktop(const vuora_desktop_config* config, const std::optional<SecretArgument>& secret,
+                          vuora_session** session) {
+  return open_session<DesktopCallbackObserver>(
+      config, session, [&](EndpointIo& io, BufferPool& /*pool*/, DesktopObserver& observer, Timestamp now) {
+        const EncoderCapabilities encoder{.obeys_targets = !config->ignores_targets,
+                                          .supports_reference_recovery = config->supports_reference_recovery};
+        return create_desktop_session(convert_config(config->session, Role::desktop, secret), encoder, io, observer,
+                                      now);
+      });
+}
+
+vuora_status open_client(const vuora_client_config* config, const std::optional<SecretArgument>& secret,
+                         vuora_session** session) {
+  return open_session<ClientCallbackObserver>(
+      config, session, [&](EndpointIo& io, BufferPool& pool, ClientObserver& observer, Timestamp now) {
+        return create_client_session(convert_config(config->session, Role::client, secret), io, pool, observer, now);
+      });
+}
+
 }  // namespace
 
 const char* vuora_get_version() { return VUORA_VERSION; }
@@ -154,19 +205,21 @@ int64_t vuora_get_time_ns() { return get_monotonic_time().time_since_epoch().cou
 const char* vuora_get_last_error() { return last_error.data(); }
 
 vuora_status vuora_open_desktop(const vuora_desktop_config* config, vuora_session** session) {
-  return open_session<DesktopCallbackObserver>(
-      config, session, [&](EndpointIo& io, BufferPool& /*pool*/, DesktopObserver& observer, Timestamp now) {
-        const EncoderCapabilities encoder{.obeys_targets = !config->ignores_targets,
-                                          .supports_reference_recovery = config->supports_reference_recovery};
-        return create_desktop_session(convert_config(config->session, Role::desktop), encoder, io, observer, now);
-      });
+  return open_desktop(config, std::nullopt, session);
+}
+
+vuora_status vuora_open_desktop_with_secret(const vuora_desktop_config* config, const void* secret, size_t secret_size,
+                                            vuora_session** session) {
+  return open_desktop(config, SecretArgument{secret, secret_size}, session);
 }
 
 vuora_status vuora_open_client(const vuora_client_config* config, vuora_session** session) {
-  return open_session<ClientCallbackObserver>(
-      config, session, [&](EndpointIo& io, BufferPool& pool, ClientObserver& observer, Timestamp now) {
-        return create_client_session(convert_config(config->session, Role::client), io, pool, observer, now);
-      });
+  return open_client(config, std::nullopt, session);
+}
+
+vuora_status vuora_open_client_with_secret(const vuora_client_config* config, const void* secret, size_t secret_size,
+                                           vuora_session** session) {
+  return open_client(config, SecretArgument{secret, secret_size}, session);
 }
 
 vuora_status vuora_destroy_session(vuora_session* session) {
@@ -196,6 +249,17 @@ vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame
   });
 }
 
+vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index) {
+  return call_endpoint(session, [&](DesktopSession& desktop, Timestamp now) {
+    const FrameIndex frame_index = desktop.submit_frame({.capture_time = now, .is_dropped = true}, now);
+    if (index != nullptr) *index = frame_index;
+  });
+}
+
+vuora_status vuora_request_keyframe(vuora_session* session) {
+  return call_endpoint(session, [](ClientSession& client, Timestamp now) { client.request_keyframe(now); });
+}
+
 vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size) {
   return call_endpoint(
       session, [&](DesktopSession& desktop, Timestamp now) { desktop.send_cursor(view_data(data, size), now); });
@@ -212,6 +276,51 @@ vuora_status vuora_send_input(vuora_session* session, const void* data, size_t s
 vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size) {
   return call_endpoint(session,
                        [&](auto& endpoint, Timestamp now) { endpoint.send_audio(view_data(data, size), now); });
+}
+
+vuora_status vuora_write_channel(vuora_session* session, uint32_t channel, const void* data, size_t size,
+                                 size_t* written_size) {
+  if (written_size != nullptr) *written_size = 0;
+  return call_endpoint(session, [&](auto& endpoint, Timestamp now) {
+    if (written_size == nullptr && size > kChannelBufferSize) {
+      throw InputError("without written_size, size must be at most VUORA_CHANNEL_BUFFER_SIZE, got " +
+                       std::to_string(size));
+    }
+    ReliableChannels& channels = *endpoint.get_channels();
+    const bool is_refused =
+        written_size == nullptr && channels.get_unacknowledged_size(channel).value_or(0) + size > kChannelBufferSize;
+    const std::size_t accepted_size =
+        require_stream(channels.write_bytes(channel, view_data(data, is_refused ? 0 : size), now));
+    if (accepted_size == 0 && size > 0) throw StatusError(VUORA_ERROR_QUEUE_FULL, "the channel's buffer is full");
+    if (written_size != nullptr) *written_size = accepted_size;
+  });
+}
+
+vuora_status vuora_read_channel(vuora_session* session, uint32_t channel, void* buffer, size_t buffer_size,
+                                size_t* read_size) {
+  return convert_exceptions([&] {
+    *require_pointer(read_size, "read_size") = 0;
+    const MutableByteView output(static_cast<std::uint8_t*>(require_pointer(buffer, "buffer")), buffer_size);
+    const auto read_bytes = [&](Timestamp now) {
+      *read_size = require_stream(session->channels->read_bytes(channel, output, now));
+    };
+    if (require_pointer(session, "session")->thread.run_task(read_bytes)) return;
+    const std::scoped_lock lock(session->closed_channel_mutex);
+    read_bytes(get_monotonic_time());
+    if (*read_size == 0) throw StatusError(VUORA_ERROR_CLOSED, "the session is closed");
+  });
+}
+
+vuora_status vuora_get_channel_backlog(vuora_session* session, uint32_t channel, size_t* size) {
+  return call_endpoint(session, [&](auto& endpoint, Timestamp /*now*/) {
+    *require_pointer(size, "size") = require_stream(endpoint.get_channels()->get_unacknowledged_size(channel));
+  });
+}
+
+vuora_status vuora_set_channel_callback(vuora_session* session,
+                                        void (*handle_channel)(void* user_data, uint32_t channel)) {
+  return call_endpoint(
+      session, [&](auto& /*endpoint*/, Timestamp /*now*/) { session->channel_callback->set_function(handle_channel); });
 }
 
 vuora_status vuora_renew_token(vuora_session* session, const char* token) {

@@ -10,6 +10,8 @@ namespace vuora {
 namespace {
 
 constexpr std::size_t kMaxLostConnectionCount = 8;
+// Four seconds at 60 fps, which covers four of TCP's retransmissions.
+constexpr std::size_t kMaxUnopenedFrameCount = 256;
 // After SessionEnd, the primary has this long to send its last frames and close.
 constexpr Duration kEndTimeout = 800ms;
 
@@ -59,6 +61,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     return index;
   }
 
+  void request_keyframe(Timestamp now) override {
+    sequencer_.reset_decoder();
+    if (primary_ != nullptr) send_status(*primary_, now);
+  }
+
   [[nodiscard]] SessionStatistics get_statistics() const override {
     SessionStatistics statistics = add_link_statistics(picture_.get_statistics());
     statistics.is_tunnelled = primary_ != nullptr && primary_->is_tunnelled();
@@ -77,6 +84,32 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     if (notice == nullptr) return;
     if (notice->reason != LossReason::late) handle_notice(link, *notice, now);
     if (&link == primary_) noticed_end_index_ = std::max(noticed_end_index_, notice->get_end_index());
+  }
+
+  void handle_link_established(ClientLink& link) override {
+    const ClientToDesktop share = get_cipher().get_key_share();
+    link.send_common_message(PeerMessage{PeerChannel::key_share, Encoder().encode_message(share)});
+  }
+
+  void handle_authentic_sender(const ClientLink& link, std::uint64_t sender_id, Timestamp now) override {
+    if (&link != primary_) {
+      if (link.get_epoch() == 0) early_sender_ids_[link.get_parameters().id] = sender_id;
+      return;
+    }
+    if (std::exchange(is_sender_confirmed_, true)) return;
+    const bool had_desktop = get_cipher().get_selected_id().has_value();
+    if (get_cipher().select_peer(sender_id) && had_desktop) {
+      reset_peer_state(now);
+      cursor_index_.reset();
+    }
+    report_state(SessionState::active, "", now);
+    for (PooledBuffer& body : std::exchange(unopened_frames_, {})) handle_frame_body(*primary_, std::move(body), now);
+  }
+
+  void handle_role_content(const SealedContent& content, Timestamp now) override {
+    if (const auto* acknowledgment = std::get_if<InputAcknowledgment>(&content)) {
+      input_.handle_acknowledgment(*acknowledgment, now);
+    }
   }
 
   void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
@@ -105,17 +138,21 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     sequencer_.start_epoch(echo.first_frame_index);
     send_heartbeat(link, now);
     input_.restart_transmission(link.get_clock().get_min_round_trip());
-    report_state(SessionState::active, "", now);
+    restart_channels(link.get_clock().get_min_round_trip(), now);
+    is_sender_confirmed_ = false;
+    unopened_frames_.clear();
+    if (const auto sender = early_sender_ids_.extract(link.get_parameters().id)) {
+      handle_authentic_sender(link, sender.mapped(), now);
+    }
+    if (!has_secret_mismatch()) report_state(SessionState::active, "", now);
   }
 
   void handle_peer_message(ClientLink& link, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
     if (!message) return;
-    std::visit(Overloaded{[&](const AudioMessage& audio) { handle_audio(link, audio, now); },
+    std::visit(Overloaded{[&](const KeyShare& share) { handle_key_share(share, now); },
+                          [&](const SealedMessage& sealed) { handle_sealed_message(link, sealed, now); },
                           [&](const DesktopState& state) { handle_desktop_state(link, state, now); },
-                          [&](const InputAcknowledgment& acknowledgment) {
-                            input_.handle_acknowledgment(acknowledgment, now);
-                          },
                           [&](const LossList& list) {
                             for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
                           },
@@ -139,12 +176,13 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void handle_cursor(ClientLink& link, const CursorUpdate& update, Timestamp now) {
-    if (&link != primary_ || !link.accept_cursor(update)) return;
-    // The desktop repeats its newest update on each new primary. A restarted desktop starts from index 0.
-    if (update.index == cursor_index_ && std::ranges::equal(update.payload, cursor_)) return;
+    if (&link != primary_) return;
+    const std::optional<ByteView> payload =
+        open_message(link, {PayloadKind::cursor, update.index}, update.payload, now);
+    // The desktop repeats its newest update on each new primary.
+    if (!payload || !link.accept_cursor(update) || update.index <= cursor_index_) return;
     cursor_index_ = update.index;
-    cursor_.assign(update.payload.begin(), update.payload.end());
-    observer_.handle_cursor(update.payload, now);
+    observer_.handle_cursor(*payload, now);
   }
 
   void handle_notice(const ClientLink& link, const LossNotice& notice, Timestamp now) {
@@ -156,11 +194,24 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
     if (&link != primary_ || !descriptor) return;
     last_frame_time_ = now;
+    const MutableByteView sealed = body.get_bytes().last(decoder.get_remaining_bytes().size());
+    // The key share travels on the stream, which a frame can overtake. KeyConfirmation follows it there.
+    if (!is_sender_confirmed_ && !get_cipher().has_sender_keys(sealed) &&
+        unopened_frames_.size() < kMaxUnopenedFrameCount) {
+      unopened_frames_.push_back(std::move(body));
+      return;
+    }
+    const auto plaintext = get_cipher().open_payload(SealContext::from_frame(*descriptor), sealed);
+    if (plaintext) handle_authentic_sender(link, plaintext->sender_id, now);
+    if (!plaintext || plaintext->sender_id != get_cipher().get_selected_id()) {
+      sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed}, now);
+      return;
+    }
     const ClockOffset& clock = link.get_clock();
     const Duration queue_delay = std::max(clock.get_unqueued_send_time(now) - descriptor->capture_time, Duration{});
     const Duration propagation_delay = clock.get_min_round_trip() / 2;
     descriptor->capture_time = now - queue_delay - propagation_delay;
-    sequencer_.add_frame({*descriptor, std::move(body), decoder.get_remaining_bytes(), propagation_delay}, now);
+    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, propagation_delay}, now);
   }
 
   void handle_outcome(FrameOutcome outcome, Timestamp now) override {
@@ -217,20 +268,16 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   /// A peer message may fill a datagram, so a due record goes in a datagram of its own.
-  void send_to_desktop(PeerChannel channel, const ClientToDesktop& message, Timestamp now) {
+  void send_to_peer(PeerChannel channel, const SealedMessage& message, Timestamp now) override {
     primary_->queue_peer_message(channel, message);
     send_status(*primary_, now);
     if (primary_->is_record_due(now)) send_heartbeat(*primary_, now);
   }
 
-  void send_audio_message(const AudioMessage& message, Timestamp now) override {
-    send_to_desktop(PeerChannel::audio, message, now);
-  }
-
   void send_input_batches(Timestamp now) {
-    if (primary_ == nullptr) return;
+    if (!can_seal()) return;
     while (const std::optional<InputBatch> batch = input_.poll_batch(primary_->is_lossy(), now)) {
-      send_to_desktop(PeerChannel::control, *batch, now);
+      send_sealed_message(PeerChannel::control, *batch, now);
     }
   }
 
@@ -241,6 +288,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void retire_link(ClientLink& link, Timestamp now) override {
+    early_sender_ids_.erase(link.get_parameters().id);
     if (link.get_connection_id() == 0 && &link != primary_) return;
     if (end_ && (&link == primary_ || primary_ == nullptr)) {
       sequencer_.settle_frames(end_->end_index, now);
@@ -280,8 +328,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   bool settle_session(CloseReason reason, Timestamp now) override {
-    const bool can_deliver = !end_ && reason == CloseReason::session_closed && has_working_primary();
-    if (can_deliver && input_.has_unacknowledged_events()) return false;
+    if (!end_ && poll_delivery(reason, input_.has_unacknowledged_events(), now)) return false;
     if (!end_) announce_end();
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);
@@ -295,7 +342,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    Timestamp timeout = std::min(sequencer_.get_next_timeout(), input_.get_next_timeout());
+    Timestamp timeout = std::min({sequencer_.get_next_timeout(), input_.get_next_timeout(), get_channel_timeout()});
     for (const ClientLink& link : links_) timeout = std::min(timeout, link.get_feedback_time());
     return timeout;
   }
@@ -305,6 +352,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     sequencer_.handle_timeout(now);
     input_.handle_timeout(now);
     send_input_batches(now);
+    run_channels(now);
     for (ClientLink& link : links_) {
       if (now >= link.get_feedback_time()) send_heartbeat(link, now);
     }
@@ -321,7 +369,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   GatewayId last_gateway_id_ = 0;
   std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
   std::optional<std::uint64_t> cursor_index_;
-  ByteVector cursor_;
+  bool is_sender_confirmed_ = false;                  // An authentic payload has arrived in this epoch.
+  std::map<LinkId, std::uint64_t> early_sender_ids_;  // Of a KeyConfirmation that has overtaken its epoch's echo.
+  std::vector<PooledBuffer> unopened_frames_;
   std::optional<SessionEnd> end_;
   FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
   Timestamp end_deadline_ = kNever;

@@ -6,6 +6,8 @@
 
 namespace vuora {
 
+class ReliableChannels;
+
 struct FrameOutcome {
   FrameIndex index = 0;
   std::optional<LossReason> loss_reason;  // Unset if the frame is to be shown.
@@ -31,7 +33,11 @@ class ClientSession : public Endpoint {
   /// Returns the event's index, or nothing if the bounded queue of unacknowledged events is full.
   /// Throws InputError over kMaxApplicationMessageSize.
   virtual std::optional<std::uint64_t> send_input(ByteView payload, Timestamp now) = 0;
+  /// The decoder has lost its state. Predicted frames are lost as `reference_lost` until a keyframe arrives.
+  virtual void request_keyframe(Timestamp now) = 0;
   virtual void send_audio(ByteView payload, Timestamp now) = 0;
+  /// The channels may outlive the session, so that their last bytes can be read.
+  [[nodiscard]] virtual const std::shared_ptr<ReliableChannels>& get_channels() const = 0;
   virtual void renew_token(const Token& token, Timestamp now) = 0;
   [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
 };

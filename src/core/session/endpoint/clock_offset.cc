@@ -7,6 +7,8 @@ namespace {
 
 // Two clocks diverge by at most 1 part in 5,000: twice the 100 ppm tolerance of a commodity crystal.
 constexpr int kDriftDivisor = 5'000;
+// An ambiguity lapses at 10 ms a second, so that a slew behind a lasting queue does not make every frame late.
+constexpr int kAmbiguityDecayFactor = 50;
 // A smaller increase of the one-way delay may be jitter. It costs only this much of a frame's deadline.
 constexpr Duration kMinRouteIncrease = 30ms;
 // A session's own queues drain sooner. The count excludes two delayed samples on either side of an outage.
@@ -26,10 +28,14 @@ void ClockOffset::add_sample(const Sample& sample) {
   // The echo waited at most `queue_delay`. If an earlier sample implies more, a clock has slewed or stepped since.
   const Duration queue_delay = round_trip - min_round_trip_;
   lower_bound_ = std::clamp(lower_bound_ - drift, lower_bound, lower_bound + queue_delay);
-  unqueued_offset_ = std::clamp(unqueued_offset_, lower_bound, lower_bound + queue_delay);
+  const Duration step = std::max(unqueued_offset_ - lower_bound - queue_delay, Duration{});
+  unqueued_offset_ = std::max(unqueued_offset_ - step, lower_bound);
 
   const Duration downstream_delay = unqueued_offset_ - lower_bound;
-  detect_route_change(std::min(downstream_delay, queue_delay - downstream_delay), now);
+  outbound_queue_delay_ = queue_delay - downstream_delay;
+  const Duration ambiguity = ambiguous_delay_ + 2 * std::min(step, min_round_trip_) - kAmbiguityDecayFactor * drift;
+  ambiguous_delay_ = std::clamp(ambiguity, Duration{}, std::min(min_round_trip_, downstream_delay));
+  detect_route_change(std::min(downstream_delay, outbound_queue_delay_), now);
 }
 
 void ClockOffset::detect_route_change(Duration increase, Timestamp now) {

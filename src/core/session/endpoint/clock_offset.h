@@ -29,9 +29,13 @@ class ClockOffset {
   /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + lower_bound_; }
   /// Returns when a datagram left the gateway, on its clock, if it arrives at `local_time` and waited in no queue.
-  [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const { return local_time + unqueued_offset_; }
+  [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const {
+    return local_time + unqueued_offset_ + ambiguous_delay_;
+  }
   /// Returns the minimum on the current route.
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
+  /// Returns how long the newest sample's request waited in queues.
+  [[nodiscard]] Duration get_outbound_queue_delay() const { return outbound_queue_delay_; }
 
  private:
   struct RouteChange {
@@ -48,6 +52,9 @@ class ClockOffset {
   // The same difference less the downstream propagation delay. An allowance for drift would absorb a lasting queue.
   Duration unqueued_offset_{};
   Duration min_round_trip_{};
+  Duration outbound_queue_delay_{};
+  // A shorter route behind a downstream queue looks like a clock step. This much of that queue may be hidden.
+  Duration ambiguous_delay_{};
   std::optional<RouteChange> route_change_;  // Not yet confirmed.
 };
 

@@ -47,7 +47,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       : SessionBase(config, io, observer, now),
         observer_(observer),
         encoder_(encoder),
-        frames_(config.next_frame_index.value_or(0), observer),
+        frames_(config.next_frame_index.value_or(0), get_cipher(), observer),
         input_(static_cast<InputStreamId>(get_instance_id()), observer),
         epochs_(links_, handovers_, *this, get_instance_id(),
                 frames_.get_next_index() > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now),
@@ -85,7 +85,22 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
 
   void handle_state(SessionState state, std::string_view cause, Timestamp now) override {
-    report_state(state, cause, now);
+    const bool is_refused = state == SessionState::active && has_secret_mismatch() && !can_seal();
+    report_state(is_refused ? SessionState::refused : state, is_refused ? kSecretMismatchCause : cause, now);
+  }
+
+  void handle_link_established(DesktopLink& link) override {
+    link.send_peer_message(PeerChannel::key_share, get_cipher().get_key_share());
+  }
+
+  /// Call when the epoch starts, and again for each key share until the client's has arrived.
+  void start_sealed_traffic(Timestamp now) {
+    get_cipher().select_peer(epochs_.get_client().value().id);
+    if (!can_seal()) return;
+    send_sealed_message(PeerChannel::reliable, KeyConfirmation{}, now);
+    restart_channels({}, now);
+    send_newest_cursor(now);
+    if (const auto grant = std::exchange(deferred_grant_, std::nullopt)) handle_keyframe_grant(*primary_, *grant, now);
   }
 
   void handle_epoch_start(DesktopLink& link, Activate activation, Timestamp now) override {
@@ -95,7 +110,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     activation.path = path_.prepare_activation(epoch_, epochs_.get_client().value().start_time, link.get_clock(), now);
     frames_.start_epoch(link, activation, link.get_attachment().value().client.next_frame_index,
                         get_interruption_reason(activation.cause));
-    send_newest_cursor(now);
+    deferred_grant_.reset();
+    start_sealed_traffic(now);
   }
 
   void handle_epoch_end() override {
@@ -112,6 +128,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   void handle_client_change(Timestamp now) override {
     path_.handle_client_change();
     frames_.reset_client_position();
+    if (get_cipher().get_selected_id()) reset_peer_state(now);
+    get_cipher().retire_peer();
+    frames_.end_epoch();
     input_.reset_stream(now);
   }
 
@@ -138,14 +157,21 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   void handle_peer_message(const DesktopLink& link, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<ClientToDesktop>();
     if (!message || !link.is_established()) return;
-    std::visit(Overloaded{[&](const AudioMessage& audio) { handle_audio(link, audio, now); },
-                          [&](const InputBatch& batch) { input_.handle_batch(batch, now); },
+    std::visit(Overloaded{[&](const KeyShare& share) {
+                            handle_key_share(share, now);
+                            if (primary_ != nullptr && !can_seal()) start_sealed_traffic(now);
+                          },
+                          [&](const SealedMessage& sealed) { handle_sealed_message(link, sealed, now); },
                           [&](const FailureReport& report) {
                             if (epoch_ == 0) path_.restore_copy(report, now);
                             epochs_.handle_failure_report(report, now);
                           },
                           [&](const ClientEnd& end) { handle_client_end(end); }},
                *message);
+  }
+
+  void handle_role_content(const SealedContent& content, Timestamp now) override {
+    if (const auto* batch = std::get_if<InputBatch>(&content)) input_.handle_batch(*batch, now);
   }
 
   void handle_client_end(const ClientEnd& end) {
@@ -156,6 +182,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void handle_keyframe_grant(const DesktopLink& link, const KeyframeGrant& grant, Timestamp now) {
     if (&link != primary_ || is_closing()) return;
+    if (!can_seal()) {
+      deferred_grant_ = grant;
+      return;
+    }
     frames_.handle_keyframe_grant();
     epochs_.handle_keyframe_grant(now);
     observer_.handle_keyframe_grant(grant, now);
@@ -163,10 +193,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void send_heartbeat(DesktopLink& link, Timestamp now) override { link.send_heartbeat(now); }
 
-  void send_audio_message(const AudioMessage& message, Timestamp now) override {
-    if (audio_limit_.get_ready_time() > now) return;
-    audio_limit_.charge_bytes({1}, now);
-    primary_->send_peer_message(PeerChannel::audio, message);
+  void send_to_peer(PeerChannel channel, const SealedMessage& message, Timestamp now) override {
+    if (channel == PeerChannel::audio) {
+      if (audio_limit_.get_ready_time() > now) return;
+      audio_limit_.charge_bytes({1}, now);
+    }
+    primary_->send_peer_message(channel, message);
   }
 
   void retire_link(DesktopLink& link, Timestamp now) override { epochs_.retire_link(link, now); }
@@ -175,13 +207,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void send_newest_cursor(Timestamp now) {
     cursor_retry_time_ = kNever;
-    if (primary_ == nullptr || cursor_count_ == 0) return;
+    if (!can_seal() || cursor_count_ == 0) return;
     if (cursor_limit_.get_ready_time() > now) {
       cursor_retry_time_ = cursor_limit_.get_ready_time();
       return;
     }
     cursor_limit_.charge_bytes({1}, now);
-    primary_->send_message(CursorUpdate{cursor_count_ - 1, cursor_});
+    const std::uint64_t index = cursor_count_ - 1;
+    primary_->send_message(CursorUpdate{index, get_cipher().seal_payload({PayloadKind::cursor, index}, cursor_)});
   }
 
   /// Returns whether a closing desktop may still find its client.
@@ -189,7 +222,6 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     // Only a gateway that answers can tell that the client is absent.
     const bool is_client_absent = links_.find_link(&DesktopLink::is_responsive) != nullptr &&
                                   links_.find_link(&DesktopLink::reaches_peer) == nullptr;
-    close_time_ = std::min(close_time_, now);
     if (!client_search_deadline_ || !is_client_absent) {
       client_search_deadline_ = std::min(now + kClientSearchTimeout, close_time_ + kMaxClientSearchDuration);
     }
@@ -202,7 +234,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   /// The end is announced through every gateway, because the primary may have just failed. The search for the
   /// client continues until it has confirmed every outcome, or until kClientSearchTimeout.
   bool settle_session(CloseReason reason, Timestamp now) override {
+    close_time_ = std::min(close_time_, now);
     frames_.flush_frames(now);
+    if (poll_delivery(reason, false, now)) return false;
     frames_.end_epoch();
     if (reason == CloseReason::session_closed) {
       const SessionEnd end{frames_.get_next_index(), primary_ != nullptr
@@ -220,8 +254,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    return std::min(
-        {frames_.get_next_timeout(), input_.get_next_timeout(), cursor_retry_time_, stall_grants_.get_next_timeout()});
+    return std::min({frames_.get_next_timeout(), input_.get_next_timeout(), cursor_retry_time_,
+                     stall_grants_.get_next_timeout(), get_channel_timeout()});
   }
 
   void handle_role_timeout(Timestamp now) override {
@@ -230,7 +264,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (grant && primary_ != nullptr) handle_keyframe_grant(*primary_, *grant, now);
     if (now >= cursor_retry_time_) send_newest_cursor(now);
     const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
-    if (acknowledgment && primary_ != nullptr) primary_->send_peer_message(PeerChannel::control, *acknowledgment);
+    if (acknowledgment) send_sealed_message(PeerChannel::control, *acknowledgment, now);
+    run_channels(now);
   }
 
   DesktopObserver& observer_;
@@ -240,6 +275,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   InputReceiver input_;
   EpochController epochs_;
   CarriedPath path_;
+  std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share.
   Timestamp close_time_ = kNever;
   std::optional<Timestamp> client_search_deadline_;
   PayloadRate rate_target_;

@@ -5,6 +5,8 @@
 
 namespace vuora {
 
+class ReliableChannels;
+
 class DesktopObserver : public EndpointObserver {
  public:
   virtual void handle_rate_target(PayloadRate target, Timestamp now) = 0;
@@ -23,6 +25,7 @@ struct EncodedFrame {
   Timestamp capture_time;
   bool is_keyframe = false;
   std::optional<FrameIndex> reference_index;  // By default, the last frame that was not skipped.
+  bool is_dropped = false;                    // The payload is empty although the screen changed.
 };
 
 /// The owner of a session: it numbers the frames, chooses the gateway and raises the epoch.
@@ -35,6 +38,8 @@ class DesktopSession : public Endpoint {
   /// The newest update is delivered, also across a failover. Throws InputError over kMaxApplicationMessageSize.
   virtual void send_cursor(ByteView payload, Timestamp now) = 0;
   virtual void send_audio(ByteView payload, Timestamp now) = 0;
+  /// The channels may outlive the session, so that their last bytes can be read.
+  [[nodiscard]] virtual const std::shared_ptr<ReliableChannels>& get_channels() const = 0;
   virtual void renew_token(const Token& token, Timestamp now) = 0;
   [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
 };

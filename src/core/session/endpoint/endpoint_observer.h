@@ -18,18 +18,22 @@ struct EndpointConfig {
   Duration token_age{};    // Since `token` was issued, so that its renewal is requested at half-life.
   /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host.
   std::shared_ptr<std::uint8_t> record_region;
+  /// The same at both ends, and unknown to the gateways. Without one, an active gateway could pose as the other end.
+  ByteVector broker_secret;
 };
 
 /// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.
 VUORA_ENUM(SessionState, connecting, active, refused, closed);
 
 inline constexpr std::string_view kFleetFullCause = "fleet_full";
+/// The other end has another broker secret, or a gateway has changed its key share.
+inline constexpr std::string_view kSecretMismatchCause = "secret_mismatch";
 
 struct SessionEvent {
   SessionState state = SessionState::connecting;
   GatewayId gateway_id = 0;  // When active.
   Epoch epoch = 0;
-  std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or kFleetFullCause.
+  std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or a cause above.
 };
 
 /// Counters are cumulative since the session object was created.
@@ -56,6 +60,8 @@ class EndpointObserver {
   virtual void handle_token_expiring(Timestamp now) = 0;
   /// Audio is unreliable and never duplicated. A gap in `index` is a loss.
   virtual void handle_audio(std::uint64_t index, ByteView payload, Timestamp now) = 0;
+  /// Bytes of a reliable channel have arrived or were acknowledged, or the channel was reset.
+  virtual void handle_channel_change(std::uint32_t /*channel*/, Timestamp /*now*/) {}
 };
 
 /// The largest cursor update, input event or audio message of an application.

@@ -97,9 +97,9 @@ void FrameSender::handle_timeout(Timestamp now) {
 
 std::optional<LossReason> FrameSender::find_loss_reason(const EncodedFrame& frame,
                                                         const FrameDescriptor& descriptor) const {
-  if (frame.payload.empty()) return LossReason::encoder_skipped;
+  if (frame.payload.empty()) return frame.is_dropped ? LossReason::encoder_dropped : LossReason::encoder_skipped;
   if (std::ssize(frame.payload) > kMaxFrameSize.count) return LossReason::frame_too_large;
-  if (link_ == nullptr) return LossReason::no_gateway;
+  if (link_ == nullptr || !cipher_.get_selected_id()) return LossReason::no_gateway;
   if (!frame.is_keyframe && descriptor.reference_distance == 0) return LossReason::reference_lost;
   if (!frame.is_keyframe && descriptor.get_reference_index() <= interrupted_index_) return interruption_reason_;
   if (queued_size_ + frame.payload.size() > kMaxQueuedSize) return LossReason::shed;
@@ -125,7 +125,7 @@ void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<Lo
                              Timestamp now) {
   if (!loss_reason && !has_expired(descriptor, now)) {
     VUORA_CHECK_INVARIANT(last_sent_index_ < descriptor.index);
-    link_->send_frame(descriptor, payload, now);
+    link_->send_frame(descriptor, cipher_.seal_payload(SealContext::from_frame(descriptor), payload), now);
     last_sent_index_ = descriptor.index;
     return;
   }

@@ -5,6 +5,7 @@
 #include "core/session/endpoint/desktop_link.h"
 #include "core/session/endpoint/desktop_session.h"
 #include "core/session/endpoint/loss_map.h"
+#include "core/session/endpoint/peer_cipher.h"
 
 namespace vuora {
 
@@ -12,8 +13,8 @@ namespace vuora {
 /// It remembers every loss until the client has passed it, so that the next gateway can report it.
 class FrameSender {
  public:
-  FrameSender(FrameIndex next_index, DesktopObserver& observer)
-      : observer_(observer), next_index_(next_index), unconfirmed_index_(next_index) {}
+  FrameSender(FrameIndex next_index, PeerCipher& cipher, DesktopObserver& observer)
+      : cipher_(cipher), observer_(observer), next_index_(next_index), unconfirmed_index_(next_index) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now);
   [[nodiscard]] FrameIndex get_next_index() const { return next_index_; }
@@ -59,6 +60,7 @@ class FrameSender {
   void send_frame(const FrameDescriptor& descriptor, std::optional<LossReason> loss_reason, ByteView payload,
                   Timestamp now);
 
+  PeerCipher& cipher_;
   DesktopObserver& observer_;
   DesktopLink* link_ = nullptr;
   FrameIndex next_index_;

@@ -20,6 +20,10 @@ void FrameSequencer::start_epoch(FrameIndex first_index) {
   end_epoch();
   if (!std::exchange(has_position_, true)) next_index_ = first_index;
   // A restarted desktop may reuse indexes, so no frame of an earlier epoch is a reference.
+  reset_decoder();
+}
+
+void FrameSequencer::reset_decoder() {
   decoded_.reset();
   last_decoded_index_.reset();
   has_shown_keyframe_ = false;
@@ -95,6 +99,7 @@ bool FrameSequencer::emit_next_outcome(Timestamp now) {
     reason = observer_.explain_missing_frame(next_index_, now);
     last_undecodable_index_ = next_index_;
   }
+  if (reason == LossReason::authentication_failed) last_undecodable_index_ = next_index_;
   emit_outcome({.index = next_index_, .loss_reason = reason}, now);
   return true;
 }

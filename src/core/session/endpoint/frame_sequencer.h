@@ -39,6 +39,8 @@ class FrameSequencer {
   void start_epoch(FrameIndex first_index);
   /// Forgets the waiting frames and notices, which the next epoch's notices replace.
   void end_epoch();
+  /// No earlier frame is a reference any more, and the status asks for a keyframe.
+  void reset_decoder();
 
   void add_frame(ReceivedFrame frame, Timestamp now);
   void add_notice(const LossNotice& notice, Timestamp now);

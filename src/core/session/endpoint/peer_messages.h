@@ -2,33 +2,21 @@
 
 // The end-to-end messages between a desktop and its client. Each is the payload of one PeerMessage.
 
-#include "core/session/endpoint/placement_messages.h"
+#include "core/protocol/key_exchange.h"
+#include "core/session/endpoint/sealed_messages.h"
 
 namespace vuora {
 
-/// After this long without contact, the desktop releases held keys and the client abandons unacknowledged input.
-inline constexpr Duration kInputTimeout = 5s;
-/// Each acknowledgment costs the gateway a datagram, so a 1 kHz mouse gets one for every 20 events.
-inline constexpr Duration kInputAcknowledgmentInterval = 20ms;
-
-/// Consecutive input events, which the client repeats until they are acknowledged.
-struct InputBatch {
-  InputStreamId stream_id = 0;
-  std::uint64_t base_index = 0;  // Every earlier event was acknowledged or abandoned.
-  std::uint64_t first_index = 0;
-  std::vector<ByteView> events;
+/// Sent once on each connection. An instance keeps its key pair, so a failover needs no new exchange.
+struct KeyShare {
+  std::uint64_t instance_id = 0;
+  PublicKey public_key{};
+  Secret authenticator{};  // Proves that the sender has the session's broker secret, if there is one.
 };
 
-struct InputAcknowledgment {
-  InputStreamId stream_id = 0;
-  std::uint64_t next_index = 0;
-};
-
-/// Sent once. The receiver drops it if a newer one has arrived.
-struct AudioMessage {
-  std::uint32_t source_id = 0;  // Differs on each start of the sender.
-  std::uint64_t index = 0;
-  ByteView payload;
+/// A SealedContent, sealed by PeerCipher.
+struct SealedMessage {
+  ByteView bytes;
 };
 
 /// The losses that the client has not acknowledged when the desktop closes. SessionEnd follows the last list.
@@ -51,8 +39,7 @@ struct ClientEnd {
   std::optional<FrameIndex> next_frame_index;  // As in ClientStatus.
 };
 
-using DesktopToClient =
-    std::variant<AudioMessage, DesktopState, InputAcknowledgment, LossList, SessionEnd, PathEstimate>;
-using ClientToDesktop = std::variant<AudioMessage, InputBatch, FailureReport, ClientEnd>;
+using DesktopToClient = std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate>;
+using ClientToDesktop = std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd>;
 
 }  // namespace vuora

@@ -1,6 +1,8 @@
 #pragma once
 
 #include "core/session/endpoint/audio_channel.h"
+#include "core/session/endpoint/peer_cipher.h"
+#include "core/session/endpoint/reliable_channels.h"
 #include "core/session/endpoint/session_connections.h"
 
 namespace vuora {
@@ -18,27 +20,111 @@ class SessionBase : public SessionConnections<Interface, Link> {
  public:
   void send_audio(ByteView payload, Timestamp now) final {
     check_message_size(payload);
-    const AudioMessage message = audio_.create_message(payload);
-    if (this->primary_ != nullptr) send_audio_message(message, now);
+    send_sealed_message(PeerChannel::audio, audio_.create_message(payload), now);
   }
+
+  [[nodiscard]] const std::shared_ptr<ReliableChannels>& get_channels() const final { return channels_; }
 
  protected:
   SessionBase(const EndpointConfig& config, EndpointIo& io, EndpointObserver& observer, Timestamp now)
       : SessionConnections<Interface, Link>(config, io, observer, now),
         observer_(observer),
-        audio_(static_cast<std::uint32_t>(this->get_instance_id())) {}
+        cipher_(config.token.claims.session_id, Link::kRole, this->get_instance_id(), config.broker_secret) {}
 
   /// Called only while there is a primary.
-  virtual void send_audio_message(const AudioMessage& message, Timestamp now) = 0;
+  virtual void send_to_peer(PeerChannel channel, const SealedMessage& message, Timestamp now) = 0;
+  /// Handles the authentic messages that only this role receives.
+  virtual void handle_role_content(const SealedContent& content, Timestamp now) = 0;
+  /// An authentic payload of instance `sender_id` has arrived on `link`.
+  virtual void handle_authentic_sender(const Link& /*link*/, std::uint64_t /*sender_id*/, Timestamp /*now*/) {}
 
-  void handle_audio(const Link& link, const AudioMessage& message, Timestamp now) {
-    if (&link == this->primary_ && audio_.accept_message(message))
-      observer_.handle_audio(message.index, message.payload, now);
+  [[nodiscard]] PeerCipher& get_cipher() { return cipher_; }
+  [[nodiscard]] bool can_seal() const { return this->primary_ != nullptr && cipher_.get_selected_id().has_value(); }
+  [[nodiscard]] bool has_secret_mismatch() const { return has_secret_mismatch_; }
+
+  void handle_key_share(const KeyShare& share, Timestamp now) {
+    has_secret_mismatch_ = !cipher_.add_peer(share) && !can_seal();
+    if (has_secret_mismatch_) this->report_state(SessionState::refused, kSecretMismatchCause, now);
+  }
+
+  /// Discards what belongs to the previous instance of the other end.
+  void reset_peer_state(Timestamp now) {
+    audio_.reset_receiver();
+    channels_->reset_streams(now);
+  }
+
+  /// Drops `content` unless can_seal is true.
+  void send_sealed_message(PeerChannel channel, const SealedContent& content, Timestamp now) {
+    if (can_seal()) send_to_peer(channel, {cipher_.seal_payload({}, content_encoder_.encode_message(content))}, now);
+  }
+
+  /// Returns the plaintext, valid until the next call, if `sealed` is from the current instance of the other end.
+  std::optional<ByteView> open_message(const Link& link, const SealContext& context, ByteView sealed, Timestamp now) {
+    opened_message_.assign(sealed.begin(), sealed.end());
+    const std::optional<PeerCipher::Plaintext> plaintext = cipher_.open_payload(context, opened_message_);
+    if (!plaintext) return std::nullopt;
+    handle_authentic_sender(link, plaintext->sender_id, now);
+    return plaintext->sender_id == cipher_.get_selected_id() ? std::optional(plaintext->bytes) : std::nullopt;
+  }
+
+  void handle_sealed_message(const Link& link, const SealedMessage& message, Timestamp now) {
+    const std::optional<ByteView> plaintext = open_message(link, {}, message.bytes, now);
+    const auto content = Decoder(plaintext.value_or(ByteView{})).decode_value<SealedContent>();
+    if (!content) return;
+    std::visit(Overloaded{[&](const AudioMessage& audio) {
+                            if (&link != this->primary_ || !audio_.accept_message(audio)) return;
+                            observer_.handle_audio(audio.index, audio.payload, now);
+                          },
+                          [&](const ChannelSegment& segment) { channels_->handle_segment(segment, now); },
+                          [&](const ChannelAcknowledgment& acknowledgment) {
+                            channels_->handle_acknowledgment(acknowledgment, now);
+                          },
+                          [&](const auto& /*other*/) { handle_role_content(*content, now); }},
+               *content);
+  }
+
+  void restart_channels(Duration round_trip, Timestamp now) {
+    channels_->get_sender().restart_transmission(round_trip, now);
+  }
+
+  [[nodiscard]] Timestamp get_channel_timeout() const {
+    return std::min(channels_->get_change_time(), can_seal() ? channels_->get_next_timeout() : kNever);
+  }
+
+  void run_channels(Timestamp now) {
+    if (now < get_channel_timeout()) return;
+    const ChannelSet changed_channels = channels_->take_changed_channels();
+    for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
+      if (changed_channels[channel]) observer_.handle_channel_change(channel, now);
+    }
+    if (!can_seal()) return;
+    if (auto acknowledgment = channels_->get_receiver().poll_acknowledgment(now)) {
+      send_sealed_message(PeerChannel::control, std::move(*acknowledgment), now);
+    }
+    while (const auto segment = channels_->get_sender().poll_segment(now)) {
+      send_sealed_message(PeerChannel::bulk, *segment, now);
+    }
+  }
+
+  /// Returns whether a closing session should still wait for the delivery of what its application has written.
+  [[nodiscard]] bool poll_delivery(CloseReason reason, bool has_role_data, Timestamp now) {
+    delivery_deadline_ = std::min(delivery_deadline_, now + kDeliveryTimeout);
+    const bool can_deliver = reason == CloseReason::session_closed && can_seal() && this->primary_->reaches_peer();
+    if (!can_deliver || !(has_role_data || channels_->has_unacknowledged_bytes())) delivery_deadline_ = now;
+    return now < delivery_deadline_;
   }
 
  private:
+  static constexpr Duration kDeliveryTimeout = 3s;
+
   EndpointObserver& observer_;
+  PeerCipher cipher_;
   AudioChannel audio_;
+  std::shared_ptr<ReliableChannels> channels_ = std::make_shared<ReliableChannels>(Link::kRole);
+  Encoder content_encoder_;
+  ByteVector opened_message_;
+  Timestamp delivery_deadline_ = kNever;
+  bool has_secret_mismatch_ = false;
 };
 
 }  // namespace vuora

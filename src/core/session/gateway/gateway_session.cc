@@ -21,7 +21,7 @@ GatewaySession::GatewaySession(ShardContext& context, SessionId session_id, Flow
       control_(context, &peers_, now),
       peers_(context, control_, session_id, flow_id, now),
       sender_(context, peers_, now),
-      forwarder_(peers_) {}
+      forwarder_(context, peers_, now) {}
 
 void GatewaySession::handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now) {
   SessionPeer& peer = peers_.get_peer(stream_id);
@@ -44,7 +44,7 @@ bool GatewaySession::handle_common_message(SessionPeer& peer, const Variant& mes
   }
   if (std::holds_alternative<Hello>(message) != (peer.state == PeerState::awaiting_hello)) return false;
   if (const auto* peer_message = std::get_if<PeerMessage>(&message))
-    return forwarder_.forward_message(peer, *peer_message, now);
+    return forwarder_.forward_message(peer, *peer_message, get_flow(), now);
   peers_.request_maintenance(now);
   const auto is_admitted = [&] { return peer.stream.admit_message(PeerChannel::control, size, now); };
   std::visit(Overloaded{[&](const Hello& hello) { peers_.attach_peer(peer, hello, now); },
@@ -133,7 +133,7 @@ void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp n
     std::visit(
         Overloaded{[&](const ClientStatus& status) { connection->handle_status(status, arrival.arrival_time, now); },
                    [&](const PeerMessage& peer_message) {
-                     is_valid = forwarder_.forward_message(*peers_.get_client(), peer_message, now);
+                     is_valid = forwarder_.forward_message(*peers_.get_client(), peer_message, get_flow(), now);
                    },
                    [&](const ClientRecord& record) { connection->handle_client_record(record); }},
         *message);

@@ -1,18 +1,57 @@
 #include "core/session/gateway/message_forwarder.h"
 
-namespace vuora {
+#include "core/session/gateway/video_flow.h"
 
-bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& message, Timestamp now) {
+namespace vuora {
+namespace {
+
+/// A client's channels keep this rate even if video takes the session's whole share.
+constexpr WireRate kMinUpstreamBulkRate = WireRate::from_mbps(0.25);
+/// Admits the segments that a stall delays.
+constexpr Duration kUpstreamBulkDepth = 50ms;
+
+}  // namespace
+
+MessageForwarder::MessageForwarder(ShardContext& context, SessionPeers& peers, Timestamp now)
+    : context_(context), peers_(peers), upstream_bulk_limit_(kMinUpstreamBulkRate, kUpstreamBulkDepth, now) {}
+
+bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& message, VideoFlow* flow,
+                                       Timestamp now) {
   if (message.payload.size() > kMaxMessagePayloadSize) return false;
-  SessionPeer* const desktop = peers_.get_desktop();
-  SessionPeer* const client = peers_.get_client();
-  if (desktop == nullptr || client == nullptr) return true;
-  const bool uses_datagram = &sender == desktop && message.channel != PeerChannel::reliable;
-  const bool is_admitted = sender.stream.admit_message(message.channel, message.payload.size(), now);
-  if (!uses_datagram) {
-    if (is_admitted) (&sender == desktop ? client : desktop)->stream.send_common_message(message);
-    return is_admitted || message.channel != PeerChannel::reliable;
+  const bool is_downstream = sender.stream.get_claims().role == Role::desktop;
+  SessionPeer* const receiver = is_downstream ? peers_.get_client() : peers_.get_desktop();
+  if (message.channel == PeerChannel::key_share) {
+    if (!sender.stream.admit_message(message.channel, message.payload.size(), now)) return false;
+    exchange_key_shares(sender, receiver, message);
+    return true;
   }
+  if (receiver == nullptr) return true;
+  if (message.channel == PeerChannel::bulk) {
+    if (flow != nullptr && is_downstream) send_bulk_to_client(message);
+    if (flow != nullptr && !is_downstream) send_bulk_to_desktop(message, *flow, now);
+    return true;
+  }
+  const bool is_admitted = sender.stream.admit_message(message.channel, message.payload.size(), now);
+  if (is_downstream && message.channel != PeerChannel::reliable) {
+    send_datagram_message(message, is_admitted, now);
+  } else if (is_admitted) {
+    receiver->stream.send_common_message(message);
+  }
+  return is_admitted || message.channel != PeerChannel::reliable;
+}
+
+void MessageForwarder::exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message) {
+  key_shares_[sender.stream.get_claims().role] = {sender.stream.get_id(),
+                                                  {message.payload.begin(), message.payload.end()}};
+  if (receiver == nullptr) return;
+  receiver->stream.send_common_message(message);
+  const StoredKeyShare& share = key_shares_[receiver->stream.get_claims().role];
+  if (share.stream_id == receiver->stream.get_id()) {
+    sender.stream.send_common_message(PeerMessage{PeerChannel::key_share, share.payload});
+  }
+}
+
+void MessageForwarder::send_datagram_message(const PeerMessage& message, bool is_admitted, Timestamp now) {
   ClientConnection& connection = *peers_.get_connection();
   // A control message waits for the replication window. Audio would be stale by then.
   if (is_admitted && (message.channel == PeerChannel::control || connection.get_replication_window().is_open(now))) {
@@ -21,7 +60,27 @@ bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& m
     connection.record_discard(is_admitted ? DiscardCause::deadline_expired : DiscardCause::message_rate_limit,
                               connection.get_path().compute_message_traffic(message.payload.size()));
   }
-  return true;
+}
+
+void MessageForwarder::send_bulk_to_client(const PeerMessage& message) {
+  ClientConnection& connection = *peers_.get_connection();
+  const ByteView encoding = context_.encoder.encode_message(GatewayDatagramMessage{message});
+  if (connection.get_path().queue_message(encoding)) return;
+  connection.record_discard(DiscardCause::message_rate_limit,
+                            connection.get_path().compute_message_traffic(encoding.size()));
+}
+
+void MessageForwarder::send_bulk_to_desktop(const PeerMessage& message, VideoFlow& flow, Timestamp now) {
+  PeerStream& desktop = peers_.get_desktop()->stream;
+  if (upstream_bulk_limit_.get_ready_time() > now || !context_.io.is_stream_writable(desktop.get_id())) {
+    context_.count_rejection(Rejection::message_rate_limit);
+    return;
+  }
+  const WireRate share = context_.core.get_uplink().get_fair_share(desktop.get_weight());
+  upstream_bulk_limit_.set_rate(std::max(share - flow.get_encoder().get_offered_rate(), kMinUpstreamBulkRate));
+  const Traffic traffic = peers_.get_connection()->get_path().compute_message_traffic(message.payload.size());
+  upstream_bulk_limit_.charge_bytes(traffic.wire_bytes, now);
+  desktop.send_common_message(message);
 }
 
 }  // namespace vuora

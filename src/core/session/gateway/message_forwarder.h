@@ -4,16 +4,32 @@
 
 namespace vuora {
 
+class VideoFlow;
+
 /// Forwards one session's PeerMessages between its attached desktop and client.
 class MessageForwarder {
  public:
-  explicit MessageForwarder(SessionPeers& peers) : peers_(peers) {}
+  MessageForwarder(ShardContext& context, SessionPeers& peers, Timestamp now);
 
   /// Returns false for an oversized message, or a reliable one over the rate limit, which cannot be dropped silently.
-  [[nodiscard]] bool forward_message(SessionPeer& sender, const PeerMessage& message, Timestamp now);
+  /// `flow` is null on a standby.
+  [[nodiscard]] bool forward_message(SessionPeer& sender, const PeerMessage& message, VideoFlow* flow, Timestamp now);
 
  private:
+  struct StoredKeyShare {
+    std::optional<StreamId> stream_id;
+    ByteVector payload;
+  };
+
+  void exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message);
+  void send_datagram_message(const PeerMessage& message, bool is_admitted, Timestamp now);
+  void send_bulk_to_client(const PeerMessage& message);
+  void send_bulk_to_desktop(const PeerMessage& message, VideoFlow& flow, Timestamp now);
+
+  ShardContext& context_;
   SessionPeers& peers_;
+  TokenBucket upstream_bulk_limit_;
+  EnumArray<Role, StoredKeyShare> key_shares_;
 };
 
 }  // namespace vuora

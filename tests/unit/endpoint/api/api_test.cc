@@ -84,7 +84,7 @@ TEST_F(ApiTest, CreatesItsStateFileAndOverwritesNoOtherFile) {
 TEST_F(ApiTest, KeepsDefaultStateFileWhileSessionIsOpen) {
   const std::filesystem::path directory = state_home_.get_path() / "vuora";
   write_file_atomically(directory, "not a directory");
-  expect_invalid_argument(vuora_open_desktop(&config_, &session_), "set XDG_STATE_HOME or state_file");
+  expect_invalid_argument(vuora_open_desktop(&config_, &session_), "set state_file to a writable path");
   remove(directory);
   ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
   EXPECT_FALSE(is_empty(directory));

@@ -54,13 +54,16 @@ void FakeFleet::run_session(DesktopSession& session, Duration duration) {
   }
 }
 
-void FakeFleet::open_link(LinkId link_id, const std::string& address, const Token& /*token*/) {
+void FakeFleet::open_link(LinkId link_id, const std::string& address, const Token& token) {
+  session_id_ = token.claims.session_id;
   FakeGateway& gateway = get_gateway(std::stoi(address));
   ++gateway.dial_count;
   if (gateway.link_id != 0) return;  // A parallel dial is never answered.
   gateway.link_id = link_id;
   gateway.is_handshake_complete = false;
   gateway.heartbeat_time.reset();
+  gateway.has_desktop_key_share = false;
+  gateway.key_share_instance_id.reset();
 }
 
 void FakeFleet::close_link(LinkId link_id) {
@@ -100,6 +103,7 @@ void FakeFleet::run_gateway(GatewayId gateway_id, DesktopSession& session) {
   }
   if (!std::exchange(gateway.is_handshake_complete, true)) session.handle_link_opened(link_id, {}, now_);
   for (const ByteVector& record : std::exchange(gateway.inbox, {})) handle_record(gateway_id, record);
+  send_key_share(gateway, session);
   for (const GatewayToDesktop& message : std::exchange(gateway.outbox, {})) {
     if (gateway.link_id == link_id) session.handle_stream_message(link_id, Encoder().encode_message(message), now_);
   }
@@ -144,11 +148,37 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
         gateway.client.reset();
       },
       [&](const LossNotice& notice) { gateway.notices.push_back(notice); },
-      [&](const PeerMessage& message) { answer_session_end(gateway, message); },
+      [&](const PeerMessage& message) { handle_peer_message(gateway, message); },
       [&](const TokenRenewal& /*renewal*/) { ++gateway.renewal_count; },
       [&](const Close& close) { close_connections(gateway, close); },
       [&](const CursorUpdate& update) { gateway.cursor_indexes.push_back(update.index); }};
   std::visit(handle_message, decoder.decode_value<DesktopToGateway>().value());
+}
+
+void FakeFleet::handle_peer_message(FakeGateway& gateway, const PeerMessage& message) {
+  if (message.channel == PeerChannel::key_share) {
+    desktop_key_share_ = std::get<KeyShare>(Decoder(message.payload).decode_value<DesktopToClient>().value());
+    gateway.has_desktop_key_share = true;
+  }
+  answer_session_end(gateway, message);
+}
+
+PeerCipher& FakeFleet::get_client_cipher(std::uint64_t instance_id) {
+  PeerCipher& cipher =
+      client_ciphers_.try_emplace(instance_id, session_id_, Role::client, instance_id, ByteView{}).first->second;
+  if (!cipher.add_peer(desktop_key_share_)) throw std::logic_error("the desktop's key share is invalid");
+  cipher.select_peer(desktop_key_share_.instance_id);
+  return cipher;
+}
+
+void FakeFleet::send_key_share(FakeGateway& gateway, DesktopSession& session) {
+  if (!gateway.has_desktop_key_share || !gateway.client) return;
+  const std::uint64_t instance_id = gateway.client->instance_id;
+  if (std::exchange(gateway.key_share_instance_id, instance_id) == instance_id) return;
+  Encoder encoder;
+  const ClientToDesktop share = get_client_cipher(instance_id).get_key_share();
+  const GatewayToDesktop message = PeerMessage{PeerChannel::key_share, encoder.encode_message(share)};
+  session.handle_stream_message(gateway.link_id, Encoder().encode_message(message), now_);
 }
 
 void FakeFleet::send_update(FakeGateway& gateway) const {

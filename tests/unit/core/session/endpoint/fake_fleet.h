@@ -1,11 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "core/protocol/codec.h"
 #include "core/protocol/frame.h"
 #include "core/session/endpoint/desktop_session.h"
-#include "core/session/endpoint/peer_messages.h"
+#include "core/session/endpoint/peer_cipher.h"
 
 namespace vuora {
 
@@ -32,6 +33,8 @@ struct FakeGateway {
   bool is_handshake_complete = false;
   std::deque<ByteVector> inbox;
   std::optional<Timestamp> heartbeat_time;
+  bool has_desktop_key_share = false;
+  std::optional<std::uint64_t> key_share_instance_id;  // Of the client whose key share this link has carried.
 };
 
 /// Drives a DesktopSession on a virtual clock. A gateway's address is its id in decimal.
@@ -47,6 +50,8 @@ class FakeFleet : public EndpointIo {
   /// Advances the clock without running the session.
   void skip_time(Duration duration) { now_ += duration; }
   void run_session(DesktopSession& session, Duration duration);
+  /// Returns the cipher of a client instance. The desktop must have sent its key share.
+  [[nodiscard]] PeerCipher& get_client_cipher(std::uint64_t instance_id);
 
   void open_link(LinkId link_id, const std::string& address, const Token& token) override;
   void close_link(LinkId link_id) override;
@@ -58,10 +63,15 @@ class FakeFleet : public EndpointIo {
   [[nodiscard]] GatewayId find_gateway_id(LinkId link_id) const;
   void run_gateway(GatewayId gateway_id, DesktopSession& session);
   void handle_record(GatewayId gateway_id, ByteView record);
+  void handle_peer_message(FakeGateway& gateway, const PeerMessage& message);
+  void send_key_share(FakeGateway& gateway, DesktopSession& session);
   void send_update(FakeGateway& gateway) const;
 
   std::vector<FakeGateway> gateways_;
   Timestamp now_;
+  SessionId session_id_ = 0;
+  KeyShare desktop_key_share_;
+  std::map<std::uint64_t, PeerCipher> client_ciphers_;
 };
 
 }  // namespace vuora

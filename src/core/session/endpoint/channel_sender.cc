@@ -1,0 +1,148 @@
+#include "core/session/endpoint/channel_sender.h"
+
+namespace vuora {
+namespace {
+
+// Segments leave in bursts of this length, which keeps a transfer under 1,000 wake-ups a second at each node.
+constexpr Duration kSegmentBurstDuration = 2ms;
+// A segment may wait in the gateway for a whole frame deadline.
+constexpr Duration kSegmentTimeoutMargin = kFrameDeadline;
+constexpr int kMaxSegmentTimeoutExponent = 3;
+
+}  // namespace
+
+std::size_t ChannelSender::Stream::get_sendable_size() const {
+  return std::min<std::size_t>(
+      {unsent_bytes.size(), read_size + kChannelBufferSize - sent_size, ChannelSegment::kMaxDataSize});
+}
+
+std::size_t ChannelSender::write_bytes(ChannelNumber channel, ByteView data, Timestamp now) {
+  data = data.first(std::min(data.size(), kChannelBufferSize - get_unacknowledged_size(channel)));
+  if (data.empty()) return 0;
+  std::deque<std::uint8_t>& bytes = streams_[channel].unsent_bytes;
+  bytes.insert(bytes.end(), data.begin(), data.end());
+  poll_time_ = std::min(poll_time_, now);
+  return data.size();
+}
+
+std::size_t ChannelSender::get_unacknowledged_size(ChannelNumber channel) const {
+  const auto entry = streams_.find(channel);
+  if (entry == streams_.end()) return 0;
+  const Stream& stream = entry->second;
+  return stream.unsent_bytes.size() + stream.sent_size - stream.acknowledged_size;
+}
+
+void ChannelSender::handle_acknowledgment(const ChannelAcknowledgment& acknowledgment, Timestamp now) {
+  const ClockOffset::Sample sample{acknowledgment.echoed_send_time, acknowledgment.receive_time,
+                                   acknowledgment.receive_time + acknowledgment.hold_time, now};
+  if (acknowledgment.next_index > base_index_ + segments_.size() || !sample.is_plausible()) return;
+  mark_acknowledged(acknowledgment);
+  poll_time_ = std::min(poll_time_, now);
+
+  const auto sampled = std::ranges::upper_bound(flight_, sample.local_send_time, {}, &Transmission::send_time);
+  const std::size_t flight_count = sampled == flight_.begin() ? 0 : std::prev(sampled)->flight_count;
+  const std::size_t acknowledged_count =
+      std::erase_if(flight_, [this](const Transmission& transmission) { return is_acknowledged(transmission.index); });
+  // As in RACK, a segment is lost once one that left a quarter of a round trip later has arrived.
+  const Timestamp lost_send_time = sample.local_send_time - (window_.get_round_trip() / 4);
+  std::size_t lost_count = 0;
+  for (; !flight_.empty() && flight_.front().send_time < lost_send_time; ++lost_count) {
+    queued_indexes_.insert(flight_.front().index);
+    flight_.pop_front();
+  }
+  if (acknowledged_count == 0) return;
+  if (flight_count > 0) window_.record_acknowledgment(sample, flight_count, acknowledged_count, lost_count);
+  timeout_count_ = 0;
+  start_retransmission_timer(now);
+}
+
+void ChannelSender::mark_acknowledged(const ChannelAcknowledgment& acknowledgment) {
+  for (; base_index_ < acknowledgment.next_index; ++base_index_) {
+    streams_[segments_.front().channel].acknowledged_size += segments_.front().data.size();
+    segments_.pop_front();
+  }
+  const std::uint64_t end_index =
+      std::min(acknowledgment.next_index + (8 * acknowledgment.received_bits.size()), base_index_ + segments_.size());
+  for (std::uint64_t index = base_index_; index < end_index; ++index) {
+    const std::uint64_t offset = index - acknowledgment.next_index;
+    if (((acknowledgment.received_bits[offset / 8] >> (offset % 8)) & 1) != 0) {
+      segments_[index - base_index_].is_acknowledged = true;
+    }
+  }
+  std::erase_if(queued_indexes_, [this](std::uint64_t index) { return is_acknowledged(index); });
+  for (auto& [channel, stream] : streams_) {
+    stream.read_size = std::clamp(acknowledgment.read_sizes[channel], stream.read_size, stream.sent_size);
+  }
+}
+
+bool ChannelSender::is_acknowledged(std::uint64_t index) const {
+  return index < base_index_ || segments_[index - base_index_].is_acknowledged;
+}
+
+void ChannelSender::restart_transmission(Duration round_trip, Timestamp now) {
+  for (const Transmission& transmission : std::exchange(flight_, {})) queued_indexes_.insert(transmission.index);
+  window_ = ChannelWindow(profile_, round_trip);
+  timeout_count_ = 0;
+  retransmission_time_ = kNever;
+  if (!streams_.empty()) poll_time_ = now;
+}
+
+std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
+  if (now < get_next_timeout()) return std::nullopt;
+  const bool is_probe = now >= retransmission_time_;
+  if (is_probe) handle_retransmission_timeout();
+  const bool may_send = is_probe || window_.is_open(flight_.size());
+  if (!may_send || (queued_indexes_.empty() && !create_segment())) {
+    poll_time_ = kNever;
+    const bool is_blocked =
+        std::ranges::any_of(streams_, [](const auto& entry) { return !entry.second.unsent_bytes.empty(); });
+    if (is_blocked && retransmission_time_ == kNever) start_retransmission_timer(now);
+    return std::nullopt;
+  }
+  if (!is_probe && pacing_time_ > now) {
+    poll_time_ = std::max(pacing_time_, now + kSegmentBurstDuration);
+    return std::nullopt;
+  }
+  poll_time_ = now;
+  pacing_time_ = std::max(pacing_time_, now - kSegmentBurstDuration) + window_.record_send(flight_.size(), now);
+  const std::uint64_t index = queued_indexes_.extract(queued_indexes_.begin()).value();
+  flight_.push_back({index, now, flight_.size() + 1});
+  if (retransmission_time_ == kNever) start_retransmission_timer(now);
+  const Segment& segment = segments_[index - base_index_];
+  return ChannelSegment{index, now, segment.channel, segment.data};
+}
+
+/// Queues one segment, whose acknowledgment shows which others were lost and how much the reader has read.
+void ChannelSender::handle_retransmission_timeout() {
+  retransmission_time_ = kNever;
+  const auto blocked =
+      std::ranges::find_if(streams_, [](const auto& entry) { return !entry.second.unsent_bytes.empty(); });
+  if (segments_.empty() && blocked != streams_.end()) segments_.push_back({.channel = blocked->first});
+  if (segments_.empty()) return;
+  timeout_count_ = std::min(timeout_count_ + 1, kMaxSegmentTimeoutExponent);
+  std::erase_if(flight_, [this](const Transmission& transmission) { return transmission.index == base_index_; });
+  queued_indexes_.insert(base_index_);
+}
+
+bool ChannelSender::create_segment() {
+  if (segments_.size() >= kMaxUnorderedSegmentCount) return false;
+  for (ChannelNumber step = 1; step <= kChannelCount; ++step) {
+    const auto entry = streams_.find((last_channel_ + step) % kChannelCount);
+    if (entry == streams_.end() || entry->second.get_sendable_size() == 0) continue;
+    auto& [channel, stream] = *entry;
+    const auto end = stream.unsent_bytes.begin() + static_cast<std::ptrdiff_t>(stream.get_sendable_size());
+    queued_indexes_.insert(base_index_ + segments_.size());
+    segments_.push_back({channel, ByteVector(stream.unsent_bytes.begin(), end)});
+    stream.unsent_bytes.erase(stream.unsent_bytes.begin(), end);
+    stream.sent_size += segments_.back().data.size();
+    last_channel_ = channel;
+    return true;
+  }
+  return false;
+}
+
+void ChannelSender::start_retransmission_timer(Timestamp now) {
+  retransmission_time_ = now + (window_.get_round_trip() + kSegmentTimeoutMargin) * (1 << timeout_count_);
+}
+
+}  // namespace vuora

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "core/session/endpoint/channel_receiver.h"
+#include "core/session/endpoint/channel_window.h"
+
+namespace vuora {
+
+/// Divides the bytes of all reliable channels into segments, and repeats each until the other end acknowledges it.
+/// The channels take turns, and one whose reader is slow delays no other.
+class ChannelSender {
+ public:
+  explicit ChannelSender(const ChannelWindow::Profile& profile) : profile_(profile), window_(profile) {}
+
+  /// Returns how many leading bytes of `data` fit the kChannelBufferSize that may be unacknowledged.
+  [[nodiscard]] std::size_t write_bytes(ChannelNumber channel, ByteView data, Timestamp now);
+  [[nodiscard]] std::size_t get_unacknowledged_size(ChannelNumber channel) const;
+  [[nodiscard]] bool is_used(ChannelNumber channel) const { return streams_.contains(channel); }
+
+  void handle_acknowledgment(const ChannelAcknowledgment& acknowledgment, Timestamp now);
+  /// Repeats every unacknowledged segment on a new path, whose round trip is about `round_trip`.
+  void restart_transmission(Duration round_trip, Timestamp now);
+
+  /// Returns when poll_segment must be called.
+  [[nodiscard]] Timestamp get_next_timeout() const { return std::min(poll_time_, retransmission_time_); }
+  /// Returns the next segment to send, if one is due. Its data is valid until the next call of another method.
+  [[nodiscard]] std::optional<ChannelSegment> poll_segment(Timestamp now);
+
+ private:
+  struct Stream {
+    std::deque<std::uint8_t> unsent_bytes;
+    std::uint64_t sent_size = 0;
+    std::uint64_t acknowledged_size = 0;
+    std::uint64_t read_size = 0;  // By the other end's application.
+
+    [[nodiscard]] std::size_t get_sendable_size() const;
+  };
+
+  struct Segment {
+    ChannelNumber channel = 0;
+    ByteVector data;
+    bool is_acknowledged = false;
+  };
+
+  struct Transmission {
+    std::uint64_t index = 0;
+    Timestamp send_time;
+    std::size_t flight_count = 0;  // Including this one.
+  };
+
+  void mark_acknowledged(const ChannelAcknowledgment& acknowledgment);
+  [[nodiscard]] bool is_acknowledged(std::uint64_t index) const;
+  void handle_retransmission_timeout();
+  /// Queues a segment from the next channel that may send. Returns false if there is none.
+  [[nodiscard]] bool create_segment();
+  void start_retransmission_timer(Timestamp now);
+
+  ChannelWindow::Profile profile_;
+  ChannelWindow window_;
+  std::map<ChannelNumber, Stream> streams_;
+  ChannelNumber last_channel_ = 0;
+  std::deque<Segment> segments_;
+  std::uint64_t base_index_ = 0;            // Of segments_.front().
+  std::set<std::uint64_t> queued_indexes_;  // Of the segments that are lost or not yet sent.
+  std::deque<Transmission> flight_;         // In order of sending.
+  Timestamp pacing_time_ = Timestamp::min();
+  Timestamp poll_time_ = kNever;
+  Timestamp retransmission_time_ = kNever;
+  int timeout_count_ = 0;
+};
+
+}  // namespace vuora

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+
+#include "core/protocol/codec.h"
+#include "core/protocol/frame.h"
+#include "core/session/endpoint/peer_messages.h"
+
+namespace vuora {
+
+VUORA_ENUM(PayloadKind, message, cursor, frame);
+
+/// The fields that a gateway reads beside a sealed payload. The seal authenticates them.
+struct SealContext {
+  PayloadKind kind = PayloadKind::message;
+  std::uint64_t index = 0;
+  std::uint32_t reference_distance = 0;
+
+  [[nodiscard]] static SealContext from_frame(const FrameDescriptor& descriptor) {
+    return {PayloadKind::frame, descriptor.index, descriptor.reference_distance};
+  }
+};
+
+/// Seals and opens the payloads between one instance of an end and the instances of the other end, its peers.
+/// The key pair is new for each instance and the sequence number never restarts, so no nonce repeats under a key.
+/// docs/security.md defines the keys and the format.
+class PeerCipher {
+ public:
+  struct Plaintext {
+    std::uint64_t sender_id = 0;
+    ByteView bytes;
+  };
+
+  /// `broker_secret` may be empty.
+  PeerCipher(SessionId session_id, Role role, std::uint64_t instance_id, ByteView broker_secret);
+
+  [[nodiscard]] const KeyShare& get_key_share() const { return key_share_; }
+  /// Derives the keys for a peer. Returns false if `share` is invalid or was made with another broker secret.
+  [[nodiscard]] bool add_peer(const KeyShare& share);
+  /// Seals for `instance_id` from now on. Returns false, and changes nothing, if that peer is selected already, is
+  /// unknown, or was selected before: a gateway could replay that one's traffic.
+  bool select_peer(std::uint64_t instance_id);
+  /// Erases the keys of the selected peer for good.
+  void retire_peer();
+  [[nodiscard]] std::optional<std::uint64_t> get_selected_id() const;
+
+  /// Returns `plaintext.size() + kSealOverhead` bytes, valid until the next call. A peer must be selected.
+  [[nodiscard]] ByteView seal_payload(const SealContext& context, ByteView plaintext);
+  /// Returns whether the keys of the peer that `sealed` names are known.
+  [[nodiscard]] bool has_sender_keys(ByteView sealed) { return find_sender(sealed) != nullptr; }
+  /// Decrypts `sealed` in place. Returns nothing if it is not authentic.
+  [[nodiscard]] std::optional<Plaintext> open_payload(const SealContext& context, MutableByteView sealed);
+
+ private:
+  struct Peer {
+    std::uint64_t instance_id = 0;
+    AeadCipher send_cipher;
+    AeadCipher receive_cipher;
+  };
+
+  [[nodiscard]] Secret compute_authenticator(Role role, const KeyShare& share) const;
+  [[nodiscard]] Peer* find_sender(ByteView sealed);
+
+  Role role_;
+  Secret salt_;
+  KeyPair key_pair_;
+  KeyShare key_share_;
+  std::uint64_t next_sequence_ = 0;
+  std::optional<Peer> selected_peer_;
+  std::deque<Peer> candidate_peers_;  // The key share of an instance that has exited may arrive after its successor's.
+  std::vector<std::uint64_t> used_ids_;  // Of the peers that are or were selected.
+  Encoder context_encoder_;
+  ByteVector sealed_;
+};
+
+}  // namespace vuora
