@@ -4,6 +4,7 @@
 #include "core/session/endpoint/frame_sequencer.h"
 #include "core/session/endpoint/input_sender.h"
 #include "core/session/endpoint/picture_monitor.h"
+#include "core/session/endpoint/route_history.h"
 #include "core/session/endpoint/session_base.h"
 
 namespace vuora {
@@ -113,7 +114,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
+    const Duration previous_minimum = link.get_clock().get_min_round_trip();
     if (search_.handle_echo(link, echo, arrival_time, now)) {
+      routes_.record_round_trip(previous_minimum, link.get_clock().get_min_round_trip(), now);
       if (&link == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
     if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);
@@ -204,14 +207,15 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     const auto plaintext = get_cipher().open_payload(SealContext::from_frame(*descriptor), sealed);
     if (plaintext) handle_authentic_sender(link, plaintext->sender_id, now);
     if (!plaintext || plaintext->sender_id != get_cipher().get_selected_id()) {
-      sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed}, now);
+      sequencer_.add_notice({descriptor->index, 1, LossReason::network_loss}, now);
       return;
     }
     const ClockOffset& clock = link.get_clock();
     const Duration queue_delay = std::max(clock.get_unqueued_send_time(now) - descriptor->capture_time, Duration{});
     const Duration propagation_delay = clock.get_min_round_trip() / 2;
     descriptor->capture_time = now - queue_delay - propagation_delay;
-    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, propagation_delay}, now);
+    const Duration excluded_delay = propagation_delay - routes_.estimate_hidden_delay(clock.get_min_round_trip());
+    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, excluded_delay}, now);
   }
 
   void handle_outcome(FrameOutcome outcome, Timestamp now) override {
@@ -362,6 +366,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   BufferPool& pool_;
   FrameSequencer sequencer_;
   PictureMonitor picture_;
+  RouteHistory routes_;
   InputSender input_;
   DesktopSearch search_;
   PathEstimate path_;

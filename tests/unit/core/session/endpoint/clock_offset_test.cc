@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "core/session/endpoint/route_history.h"
+
 namespace vuora {
 namespace {
 
@@ -47,6 +49,31 @@ TEST(ClockOffsetTest, FollowsRouteChanges) {
   EXPECT_EQ(clock.get_min_round_trip(), 600ms);
   EXPECT_EQ(sample_path(clock, now, 100ms, 20ms, 20ms), 20ms);
   EXPECT_EQ(clock.get_min_round_trip(), 40ms);
+}
+
+TEST(ClockOffsetTest, DoesNotUnderestimateQueueThatHidesShorterRoute) {
+  ClockOffset clock;
+  Timestamp now;
+  EXPECT_EQ(sample_path(clock, now, 1s, 40ms, 40ms), 40ms);
+  EXPECT_LE(sample_path(clock, now, 100ms, 10ms, 210ms), 13ms);
+}
+
+TEST(RouteHistoryTest, SuspectsQueueOnNewConnectionButLeavesTimeForDistantGateway) {
+  RouteHistory routes;
+  routes.record_round_trip({}, 20ms, Timestamp{});
+  routes.record_round_trip({}, 600ms, Timestamp{1s});
+  EXPECT_EQ(routes.estimate_hidden_delay(20ms), 10ms);
+  EXPECT_GE(routes.estimate_hidden_delay(90ms), 70ms);
+  EXPECT_LT(routes.estimate_hidden_delay(600ms), 130ms);
+  EXPECT_GT(routes.estimate_hidden_delay(1s), 250ms);
+}
+
+TEST(RouteHistoryTest, FollowsLongerRouteBeforeEveryConnectionHasConfirmedIt) {
+  RouteHistory routes;
+  routes.record_round_trip({}, 20ms, Timestamp{});
+  routes.record_round_trip(20ms, 600ms, Timestamp{1s});
+  routes.record_round_trip(20ms, 20ms, Timestamp{2s});
+  EXPECT_EQ(routes.estimate_hidden_delay(600ms), 25ms);
 }
 
 TEST(ClockOffsetTest, FollowsSlewInEitherDirection) {
