@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/base/error.h"
 #include "core/session/endpoint/peer_cipher.h"
 #include "core/session/endpoint/recording_observers.h"
 #include "core/session/endpoint/reliable_channels.h"
@@ -246,6 +247,27 @@ TEST_F(EndToEndTest, RestartOfEitherEndRenewsKeysAndResetsChannels) {
     send_all_content(get_enum_name(role));
     EXPECT_EQ(count_arrivals(get_enum_name(role)), 7);
   }
+}
+
+TEST_F(EndToEndTest, DeliversAudioOnceAndAcceptsRestartedSource) {
+  start_session();
+  hold_packets([this](const TestPacket& packet) {
+    return find_peer_message<GatewayToDesktop>(packet, *desktop_io_).value_or(PeerMessage{}).channel ==
+           PeerChannel::audio;
+  });
+  for (int index = 0; index < 5; ++index) client_->send_audio({}, get_time());
+  run_for(10ms);
+  const std::vector<TestPacket> packets = std::exchange(held_packets_, {});
+  release_packets();
+  for (const std::size_t index : {0, 2, 2, 1, 3}) gateway_.send_packet(packets.at(index));
+  start_client();
+  run_for(1s);
+  client_->send_audio({}, get_time());
+  gateway_.send_packet(packets.at(4));
+  run_for(10ms);
+
+  EXPECT_THAT(desktop_events_.audio_indexes, ElementsAre(0, 2, 3, 0));
+  EXPECT_THROW(desktop_->send_audio(ByteVector(kMaxApplicationMessageSize + 1), get_time()), InputError);
 }
 
 TEST_F(EndToEndTest, CloseDeliversAcceptedInputAndChannelBytes) {
