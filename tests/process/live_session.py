@@ -56,7 +56,7 @@ def load_library():
 
 
 class Endpoint:
-    def __init__(self, role, token, gateways, config):
+    def __init__(self, role, token, gateways, config, secret=None):
         self.token = token
         self.gateway_id = None
         self.refusal_cause = None
@@ -69,7 +69,8 @@ class Endpoint:
         address_array = (c_char_p * len(addresses))(*addresses)
         handlers = EventHandler(self.handle_event), ExpiryHandler(lambda _: self.renewal_requests.release())
         config.session = SessionConfig(token.encode(), address_array, len(addresses), None, *handlers)
-        assert load_library()[f"vuora_open_{role}"](byref(config), byref(self.handle)) == 0
+        suffix, arguments = ("_with_secret", (secret, c_size_t(len(secret)))) if secret else ("", ())
+        assert load_library()[f"vuora_open_{role}{suffix}"](byref(config), *arguments, byref(self.handle)) == 0
 
     def handle_event(self, _, event):
         if event[0].state == STATE_ACTIVE:
@@ -84,11 +85,16 @@ class Endpoint:
         self.token = gateway.call_api("POST", "/v1/tokens/renew", token=self.token, **fields)["token"]
         assert load_library().vuora_renew_token(self.handle, self.token.encode()) == 0
 
+    def close(self):
+        load_library().vuora_destroy_session(self.handle)
+        self.handle = c_void_p()
+
 
 class LiveSession:
     """Streams frames of a constant size, whatever the rate target."""
 
-    def __init__(self, tokens, gateways, frame_size):
+    def __init__(self, tokens, gateways, frame_size, secrets=(None, None)):
+        self.keyframe_count = 0
         self.shown_count = 0
         self.keyframe_granted = threading.Event()
         self.stopping = threading.Event()
@@ -96,8 +102,8 @@ class LiveSession:
         self.inputs = []
         desktop_config.handle_input = InputHandler(lambda _, *data: self.inputs.append(ctypes.string_at(*data)))
         client_config = ClientConfig(handle_frame=FrameHandler(self.handle_frame))
-        self.desktop = Endpoint("desktop", tokens[0]["token"], gateways, desktop_config)
-        self.client = Endpoint("client", tokens[1]["token"], gateways, client_config)
+        self.desktop = Endpoint("desktop", tokens[0]["token"], gateways, desktop_config, secrets[0])
+        self.client = Endpoint("client", tokens[1]["token"], gateways, client_config, secrets[1])
         self.encoder = threading.Thread(target=self.submit_frames, args=(bytes(frame_size),))
         self.encoder.start()
 
@@ -111,6 +117,7 @@ class LiveSession:
         while not self.stopping.wait(FRAME_INTERVAL_S):
             if is_keyframe := self.keyframe_granted.is_set():
                 self.keyframe_granted.clear()
+                self.keyframe_count += 1
             load_library().vuora_submit_frame(self.desktop.handle, byref(Frame(data, len(data), 0, is_keyframe)), None)
 
     def wait_for_frames(self, frame_count=5):
@@ -143,9 +150,11 @@ class LiveSession:
         wait_until(lambda: self.desktop.close_cause and self.client.close_cause)
         return {self.desktop.close_cause, self.client.close_cause}
 
-    def close(self):
+    def close_desktop(self):
         self.stopping.set()
         self.encoder.join()
-        for endpoint in (self.desktop, self.client):
-            load_library().vuora_destroy_session(endpoint.handle)
-            endpoint.handle = c_void_p()
+        self.desktop.close()
+
+    def close(self):
+        self.close_desktop()
+        self.client.close()

@@ -36,7 +36,13 @@ def build_with_pkg_config(prefix, source_directory, directory):
     run_program("cc", source_directory / "echo.c", "-o", directory / "echo", *flags)
 
 
-@pytest.mark.parametrize("build_example", [build_with_cmake, build_with_pkg_config])
+def build_with_released_header(prefix, source_directory, directory):
+    library_path = next(prefix.rglob("libvuora.so"))
+    flags = ["-I", PROJECT_ROOT / "tests/fixtures/api-0.1.0", "-Werror", f"-Wl,-rpath,{library_path.parent}"]
+    run_program("cc", source_directory / "echo.c", library_path, "-o", directory / "echo", *flags)
+
+
+@pytest.mark.parametrize("build_example", [build_with_cmake, build_with_pkg_config, build_with_released_header])
 def test_installed_example_runs_a_session(build_example, prefix, fleet, tmp_path):
     build_example(prefix, prefix / "share/doc/vuora/examples", tmp_path)
     (gateway,) = fleet.start_gateways(1)
@@ -50,7 +56,7 @@ def test_installed_example_runs_a_session(build_example, prefix, fleet, tmp_path
 
 def test_library_exports_exactly_the_functions_of_its_header():
     header = (PROJECT_ROOT / "include/vuora/vuora.h").read_text()
-    expected_names = set(re.findall(r"^VUORA_API .*?(\w+)\(", header, re.MULTILINE))
+    expected_names = set(re.findall(r"^VUORA_API [^(]*?(\w+)\(", header, re.MULTILINE))
     symbols = run_program("nm", "--dynamic", "--defined-only", "--just-symbols", LIBRARY_PATH).stdout.split()
     assert {symbol.split("@")[0] for symbol in symbols} - {"VUORA_0"} == expected_names
 

@@ -97,7 +97,7 @@ void FrameSender::handle_timeout(Timestamp now) {
 
 std::optional<LossReason> FrameSender::find_loss_reason(const EncodedFrame& frame,
                                                         const FrameDescriptor& descriptor) const {
-  if (frame.payload.empty()) return frame.is_dropped ? LossReason::shed : LossReason::encoder_skipped;
+  if (frame.payload.empty()) return frame.is_dropped ? LossReason::encoder_dropped : LossReason::encoder_skipped;
   if (std::ssize(frame.payload) > kMaxFrameSize.count) return LossReason::frame_too_large;
   if (link_ == nullptr || !cipher_.get_selected_id()) return LossReason::no_gateway;
   if (!frame.is_keyframe && descriptor.reference_distance == 0) return LossReason::reference_lost;

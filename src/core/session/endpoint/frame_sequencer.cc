@@ -99,7 +99,7 @@ bool FrameSequencer::emit_next_outcome(Timestamp now) {
     reason = observer_.explain_missing_frame(next_index_, now);
     last_undecodable_index_ = next_index_;
   }
-  if (reason == LossReason::network_loss) last_undecodable_index_ = next_index_;
+  if (reason == LossReason::authentication_failed) last_undecodable_index_ = next_index_;
   emit_outcome({.index = next_index_, .loss_reason = reason}, now);
   return true;
 }

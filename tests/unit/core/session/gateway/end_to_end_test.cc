@@ -229,7 +229,7 @@ TEST_F(EndToEndTest, ReportsChangedFrameAndRecovers) {
   submit_frame(std::string(5'000, 'x'), keyframe_index);
   run_for(500ms);
 
-  EXPECT_THAT(client_events_.outcomes, ElementsAre("first", "network_loss"));
+  EXPECT_THAT(client_events_.outcomes, ElementsAre("first", "authentication_failed"));
   ASSERT_FALSE(desktop_events_.grants.empty());
   EXPECT_EQ(desktop_events_.grants[0].reference_index, keyframe_index);
 }
@@ -333,10 +333,10 @@ TEST_F(EndToEndTest, CountsDroppedFramesButNoUnchangedTicksAsLost) {
   desktop_->submit_frame({.capture_time = get_time(), .is_dropped = true}, get_time());
   run_for(1s);
 
-  EXPECT_THAT(client_events_.outcomes, ElementsAre("first", "encoder_skipped", "shed"));
+  EXPECT_THAT(client_events_.outcomes, ElementsAre("first", "encoder_skipped", "encoder_dropped"));
   for (const SessionStatistics& statistics : {desktop_->get_statistics(), client_->get_statistics()}) {
     EXPECT_EQ(statistics.lost_frame_counts[LossReason::encoder_skipped], 0);
-    EXPECT_EQ(statistics.lost_frame_counts[LossReason::shed], 1);
+    EXPECT_EQ(statistics.lost_frame_counts[LossReason::encoder_dropped], 1);
   }
 }
 
