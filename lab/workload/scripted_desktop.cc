@@ -42,12 +42,14 @@ class ScriptedDesktop final : public ScriptedEndpoint, private DesktopObserver {
                         .reference_index = frame.is_keyframe ? -1 : reference_index,
                         .checksum = frame.payload.empty() ? 0 : compute_checksum(frame.payload),
                         .target_mbps = static_cast<float>(frame.rate_target.to_mbps()),
-                        .is_keyframe = frame.is_keyframe});
+                        .is_keyframe = frame.is_keyframe,
+                        .is_skipped = frame.is_skipped});
     if (!frame.payload.empty()) last_encoded_index_ = index;
     desktop_->submit_frame({.payload = frame.payload,
                             .capture_time = protocol_capture_time,
                             .is_keyframe = frame.is_keyframe,
-                            .reference_index = frame.reference_index},
+                            .reference_index = frame.reference_index,
+                            .is_dropped = frame.is_skipped},
                            protocol_time);
   }
 

@@ -120,7 +120,6 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
 
   bool request_move_keyframe(PayloadBytes max_budget, Timestamp now) override {
-    if (!encoder_.obeys_targets) return false;
     handle_keyframe_grant(*primary_, {.byte_budget = std::min(max_budget, rate_target_ * kMoveKeyframeDuration)}, now);
     return true;
   }

@@ -65,7 +65,7 @@ void MessageForwarder::send_datagram_message(const PeerMessage& message, bool is
 void MessageForwarder::send_bulk_to_client(const PeerMessage& message) {
   ClientConnection& connection = *peers_.get_connection();
   const ByteView encoding = context_.encoder.encode_message(GatewayDatagramMessage{message});
-  if (connection.get_path().queue_message(encoding)) return;
+  if (connection.get_path().queue_bulk_message(encoding)) return;
   connection.record_discard(DiscardCause::message_rate_limit,
                             connection.get_path().compute_message_traffic(encoding.size()));
 }
