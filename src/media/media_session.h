@@ -26,6 +26,7 @@ class MediaSession {
 
   MediaSession(const MediaSession&) = delete;
   MediaSession& operator=(const MediaSession&) = delete;
+  virtual ~MediaSession() = default;
 
   /// Returns false after the session has closed, or after request_stop, SIGINT or SIGTERM. A second signal ends the
   /// process. Throws std::runtime_error if the session closed for another reason than the other end's request.
@@ -38,7 +39,6 @@ class MediaSession {
 
  protected:
   explicit MediaSession(SessionOptions options);
-  virtual ~MediaSession() = default;
 
   void open_session(vuora_desktop_config config);
   void open_session(vuora_client_config config);
