@@ -186,12 +186,11 @@ void SimulatedWorker::run_timed_step(Timestamp now) {
     charge_operation(CpuOperation::iteration, 0);
     if (!shard_.has_ready_turn() || cpu_->get_idle_time() >= *slice_end_time_) {
       slice_end_time_.reset();
-      shard_.record_iteration(has_unread_input_, process_.get_local_time());
+      shard_.record_iteration(cpu_->is_input_overdue(now), process_.get_local_time());
     }
   } else {
-    cpu_->read_packets([this](const ReceivedPacket& packet) { read_packet(packet); }, now);
-    has_unread_input_ = cpu_->has_unread_streams();
-    slice_end_time_ = cpu_->get_idle_time() + compute_send_slice(cpu_->get_idle_time() - now, shard_.has_ready_turn());
+    cpu_->read_packets([this](const ReceivedPacket& packet) { read_packet(packet); }, shard_.has_ready_turn(), now);
+    slice_end_time_ = cpu_->get_idle_time() + kSendSlice;
   }
   const bool sleeps = wake_time > cpu_->get_idle_time() && !cpu_->has_input();
   earliest_wake_time_ = cpu_->get_idle_time() + (sleeps ? kMinSleepDuration : 0us);

@@ -61,7 +61,6 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
   Timestamp earliest_wake_time_;
   std::optional<WorkerCpu> cpu_;
   std::optional<Timestamp> slice_end_time_;  // Set while a worker with `cpu_` sends.
-  bool has_unread_input_ = false;            // After its last read.
   Timestamp next_uplink_row_time_;
   TableTracer tracer_;
   GatewayShard shard_;

@@ -31,43 +31,43 @@ void WorkerCpu::charge_operation(CpuOperation operation, std::size_t size, Times
 }
 
 void WorkerCpu::queue_packet(const ReceivedPacket& packet, Timestamp now) {
-  const bool is_datagram = packet.header.kind == PacketKind::datagrams;
-  std::deque<QueuedPacket>& queue = is_datagram ? datagrams_ : streams_[packet.header.flow_id];
-  queue.push_back({packet, pool_.copy_bytes(packet.bytes), packet.bytes.size()});
-  queue.back().packet.bytes = queue.back().storage.get_bytes();
-  if (!is_datagram && queue.size() == 1) schedule_read(packet.header.flow_id, now);
+  QueuedPacket queued{packet, pool_.copy_bytes(packet.bytes), packet.bytes.size()};
+  queued.packet.bytes = queued.storage.get_bytes();
+  if (packet.header.kind == PacketKind::datagrams) {
+    datagrams_.push_back(std::move(queued));
+    return;
+  }
+  const auto [position, is_new] = stream_indexes_.try_emplace(packet.header.flow_id, streams_.size());
+  Stream& stream = is_new ? streams_.emplace_back() : streams_[position->second];
+  stream.packets.push_back(std::move(queued));
+  readable_streams_.add_stream(position->second, stream.profile, now);
 }
 
-void WorkerCpu::schedule_read(std::uint64_t stream_id, Timestamp now) {
-  const std::size_t size = std::min(streams_.at(stream_id).front().unread_size, kMaxStreamReadSize);
-  read_order_.emplace(now + (kReadDelayPerByte * static_cast<std::int64_t>(size)), stream_id);
-}
-
-void WorkerCpu::read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, Timestamp now) {
+void WorkerCpu::read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, bool has_turns_left,
+                             Timestamp now) {
   charge_operation(CpuOperation::iteration, 0, now);
   for (; !datagrams_.empty(); datagrams_.pop_front()) {
     charge_operation(CpuOperation::datagram_read, datagrams_.front().unread_size, now);
     handle_packet(datagrams_.front().packet);
   }
-  for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !read_order_.empty();) {
-    const std::uint64_t stream_id = read_order_.extract(read_order_.begin()).mapped();
-    std::deque<QueuedPacket>& queue = streams_.at(stream_id);
+  const auto read_stream = [&](std::size_t stream_index) {
+    Stream& stream = streams_[stream_index];
     std::size_t read_size = 0;
-    while (!queue.empty() && read_size < kMaxStreamReadSize) {
-      const std::size_t size = std::min(queue.front().unread_size, kMaxStreamReadSize - read_size);
+    auto packet = stream.packets.begin();
+    for (; packet != stream.packets.end(); ++packet) {
+      const std::size_t size = std::min(packet->unread_size, kMaxStreamReadSize - read_size);
       read_size += size;
-      queue.front().unread_size -= size;
-      if (queue.front().unread_size > 0) break;
-      handle_packet(queue.front().packet);
-      queue.pop_front();
+      packet->unread_size -= size;
+      if (packet->unread_size > 0) break;
+      handle_packet(packet->packet);
     }
+    stream.packets.erase(stream.packets.begin(), packet);
+    stream.profile.record_read(read_size, !stream.packets.empty(), now);
     charge_operation(CpuOperation::stream_read, read_size, now);
-    ingest_size += read_size;
-    if (queue.empty()) {
-      streams_.erase(stream_id);
-    } else {
-      schedule_read(stream_id, now);
-    }
+    return StreamRead{.cost = read_size, .may_have_input = !stream.packets.empty()};
+  };
+  for (const StreamClass stream_class : {StreamClass::light, StreamClass::heavy}) {
+    readable_streams_.read_streams(stream_class, has_turns_left, std::cref(read_stream));
   }
 }
 

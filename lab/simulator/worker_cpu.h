@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "core/session/gateway/gateway_limits.h"
+#include "core/session/gateway/ingest_queue.h"
 #include "lab/simulator/simulated_process.h"
 
 namespace vuora {
@@ -24,9 +24,10 @@ class WorkerCpu {
 
   void queue_packet(const ReceivedPacket& packet, Timestamp now);
   /// Passes one cycle's input to `handle_packet`, and charges for it.
-  void read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, Timestamp now);
-  [[nodiscard]] bool has_unread_streams() const { return !streams_.empty(); }
-  [[nodiscard]] bool has_input() const { return !streams_.empty() || !datagrams_.empty(); }
+  void read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, bool has_turns_left,
+                    Timestamp now);
+  [[nodiscard]] bool is_input_overdue(Timestamp now) const { return readable_streams_.is_overdue(now); }
+  [[nodiscard]] bool has_input() const { return !readable_streams_.is_empty() || !datagrams_.empty(); }
 
  private:
   struct QueuedPacket {
@@ -35,14 +36,18 @@ class WorkerCpu {
     std::size_t unread_size = 0;
   };
 
-  void schedule_read(std::uint64_t stream_id, Timestamp now);
+  struct Stream {
+    std::vector<QueuedPacket> packets;
+    StreamProfile profile;
+  };
 
   BufferPool& pool_;
   std::size_t sharing_count_;
   Timestamp idle_time_;
   std::deque<QueuedPacket> datagrams_;
-  std::map<std::uint64_t, std::deque<QueuedPacket>> streams_;  // Those that have input.
-  std::multimap<Timestamp, std::uint64_t> read_order_;
+  std::map<std::uint64_t, std::size_t> stream_indexes_;  // By flow id.
+  std::deque<Stream> streams_;
+  IngestQueue readable_streams_;
 };
 
 }  // namespace vuora

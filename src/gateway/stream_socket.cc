@@ -30,10 +30,6 @@ constexpr std::size_t kFloodRecordCount = 1'000;
 constexpr std::size_t kFloodReadSize = 4'096;
 constexpr Duration kFloodDuration = 10s;
 
-/// A light session stays below this rate even in a window that holds a keyframe.
-constexpr WireRate kMinHighRate = WireRate::from_mbps(4);
-constexpr Duration kRateWindowDuration = 1s;
-
 }  // namespace
 
 StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
@@ -48,17 +44,12 @@ MutableByteView StreamSocket::limit_read_buffer(MutableByteView buffer, Timestam
   return now < flood_end_time_ ? buffer.first(kFloodReadSize) : buffer;
 }
 
-StreamSocket::ReadResult StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
+StreamRead StreamSocket::charge_read(std::size_t record_count, bool is_full, Timestamp now) {
   records_.list_hot_memory(key_memory_ = {});
   const std::size_t size = records_.get_last_read_size();
-  expected_read_size_ = is_full ? size : ((expected_read_size_ * 7) + size) / 8;
+  profile_.record_read(size, is_full, now);
   if (record_count >= kFloodRecordCount) flood_end_time_ = now + kFloodDuration;
   input_limit_.charge_bytes({static_cast<std::int64_t>(size + (record_count * kChargePerRecord))}, now);
-  rate_window_size_ += {static_cast<std::int64_t>(size)};
-  if (now - rate_window_start_time_ >= kRateWindowDuration) {
-    const Duration duration = now - std::exchange(rate_window_start_time_, now);
-    has_high_rate_ = std::exchange(rate_window_size_, {}) > kMinHighRate * duration;
-  }
   return {.cost = std::max(size, record_count * kMinRecordCost), .may_have_input = is_full};
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/base/prefetch.h"
 #include "core/base/token_bucket.h"
+#include "core/session/gateway/ingest_queue.h"
 #include "core/transport/path_sender.h"
 #include "platform/io/record_stream.h"
 #include "platform/io/tls_acceptor.h"
@@ -14,14 +15,10 @@ class StreamSocket {
   StreamSocket(AcceptedConnection connection, BufferPool& pool);
 
   void prefetch_key() const { key_memory_.prefetch_ranges(); }
-  struct ReadResult {
-    std::size_t cost = 0;  // The size read, with a minimum for each record.
-    bool may_have_input = false;
-  };
 
   /// Reads once into `buffer`, and passes each completed record to `handle_record`.
   template <typename Handler>
-  ReadResult receive_records(MutableByteView buffer, Timestamp now, Handler handle_record) {
+  StreamRead receive_records(MutableByteView buffer, Timestamp now, Handler handle_record) {
     std::size_t record_count = 0;
     const bool is_full = records_.receive_records(limit_read_buffer(buffer, now), [&](StreamRecord record) {
       ++record_count;
@@ -33,9 +30,7 @@ class StreamSocket {
   /// Returns when the input rate limit permits the next read. Until then, TCP holds the sender back.
   [[nodiscard]] Timestamp get_read_time() const { return input_limit_.get_ready_time(); }
 
-  [[nodiscard]] std::size_t get_expected_read_size() const { return expected_read_size_; }
-  /// Returns whether the stream's frames are so large that they take milliseconds to cross an access link.
-  [[nodiscard]] bool has_high_rate() const { return has_high_rate_; }
+  [[nodiscard]] const StreamProfile& get_profile() const { return profile_; }
 
   /// Queues a message for flush_output.
   void write_message(ByteView message);
@@ -57,15 +52,12 @@ class StreamSocket {
 
  private:
   [[nodiscard]] MutableByteView limit_read_buffer(MutableByteView buffer, Timestamp now) const;
-  ReadResult charge_read(std::size_t record_count, bool is_full, Timestamp now);
+  StreamRead charge_read(std::size_t record_count, bool is_full, Timestamp now);
 
   RecordStream records_;
   TokenBucket input_limit_;
   Timestamp flood_end_time_;
-  std::size_t expected_read_size_ = 0;
-  Timestamp rate_window_start_time_;
-  WireBytes rate_window_size_;
-  bool has_high_rate_ = false;
+  StreamProfile profile_;
   bool has_overflowed_ = false;
   bool is_finishing_ = false;
   SocketAddress peer_address_;

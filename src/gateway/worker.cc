@@ -15,7 +15,6 @@ constexpr std::size_t kUdpBufferSize = 2'048;
 constexpr std::size_t kMaxDatagramsPerRead = 8'192;
 constexpr std::size_t kMaxRejectedDatagramsPerRead = kUdpBatchSize;
 
-constexpr Duration kDeferrableReadDelay = 3ms;
 /// After a longer pause, feedback is read before any timer fires.
 constexpr Duration kMaxUnreadFeedbackAge = 1ms;
 
@@ -89,12 +88,12 @@ void Worker::run_tasks() {
 EventCounts Worker::run_iteration() {
   Timestamp now = get_monotonic_time();
   has_input_ = has_unread_datagrams_ = false;
-  const bool is_overloaded = shard_.has_ready_turn();
+  const bool has_turns_left = shard_.has_ready_turn();
   const bool has_paused = now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge;
   EventCounts counts{.urgent = handle_events(urgent_epoll_)};
   if (has_input_) {
     if (has_paused) counts.deferrable = handle_events(deferrable_epoll_);
-    read_streams(StreamSelection::urgent);
+    read_streams(StreamClass::light, has_turns_left);
     static_cast<void>(shard_.run_cycle(get_monotonic_time()));
   }
   counts.deferrable += handle_events(deferrable_epoll_);
@@ -103,18 +102,18 @@ EventCounts Worker::run_iteration() {
   while (!paused_streams_.empty() && paused_streams_.top().key <= now) {
     schedule_read(*streams_[paused_streams_.pop()], now);
   }
-  read_streams(StreamSelection::all);
+  if (counts.urgent == 0) read_streams(StreamClass::light, has_turns_left);
+  read_streams(StreamClass::heavy, has_turns_left);
   now = get_monotonic_time();
-  const Timestamp slice_end_time = now + compute_send_slice(now - iteration_time_, is_overloaded);
+  const Timestamp slice_end_time = now + kSendSlice;
   do {
     wake_time_ = shard_.run_cycle(now);
     now = get_monotonic_time();
   } while (shard_.has_ready_turn() && now < slice_end_time);
   flush_streams(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
-  const bool has_unread_input = has_unread_datagrams_ || !readable_streams_.empty();
-  shard_.record_iteration(has_unread_input, now);
-  if (has_unread_input || shard_.has_ready_turn()) wake_time_ = kNoWait;
+  shard_.record_iteration(readable_streams_.is_overdue(now), now);
+  if (has_unread_datagrams_ || !readable_streams_.is_empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
   return counts;
 }
@@ -194,43 +193,42 @@ void Worker::charge_event(Stream& stream, Timestamp now) {
 }
 
 void Worker::schedule_read(const Stream& stream, Timestamp now) {
-  const auto expected_size = static_cast<std::int64_t>(stream.socket.get_expected_read_size());
-  const Duration delay = (kReadDelayPerByte * expected_size) + (stream.is_deferrable ? kDeferrableReadDelay : 0ms);
-  readable_streams_.lower_key(stream.socket.get_descriptor(), now + delay);
+  readable_streams_.add_stream(stream.socket.get_descriptor(), stream.socket.get_profile(), now);
 }
 
 void Worker::update_epoll(Stream& stream) {
-  if (stream.is_deferrable == stream.socket.has_high_rate()) return;
+  const bool is_heavy = stream.socket.get_profile().get_class() == StreamClass::heavy;
+  if (stream.is_deferrable == is_heavy) return;
   get_epoll(stream).change_interest(EPOLL_CTL_DEL, stream.socket.get_descriptor(), 0);
-  stream.is_deferrable = stream.socket.has_high_rate();
+  stream.is_deferrable = is_heavy;
   get_epoll(stream).change_interest(EPOLL_CTL_ADD, stream.socket.get_descriptor(), kStreamEvents);
 }
 
-void Worker::read_streams(StreamSelection selection) {
-  for (std::size_t ingest_size = 0; ingest_size < kMaxIngestSizePerCycle && !readable_streams_.empty();) {
-    if (selection == StreamSelection::urgent && streams_[readable_streams_.top().id]->is_deferrable) return;
-    Stream& stream = *streams_[readable_streams_.pop()];
-    Timestamp now = get_monotonic_time();
-    if (stream.socket.get_read_time() > now) {
-      paused_streams_.lower_key(stream.socket.get_descriptor(), stream.socket.get_read_time());
-      continue;
-    }
-    stream.socket.prefetch_key();
-    shard_.prepare_stream_input(stream.id);
-    const StreamSocket::ReadResult result = stream.socket.receive_records(read_buffer_, now, [&](StreamRecord record) {
-      now = get_monotonic_time();  // The read can return a frame that was captured after the previous clock reading.
-      deliver_record(stream, std::move(record), now);
-    });
-    ingest_size += result.cost;
-    update_epoll(stream);
-    if (stream.socket.get_read_time() > now) ++rejection_counts_[Rejection::message_rate_limit];
-    if (const RecordStream& records = stream.socket.get_records(); records.has_failed()) {
-      if (records.has_invalid_record()) ++rejection_counts_[Rejection::invalid_stream_message];
-      remove_stream(stream, now);
-    } else if (result.may_have_input || stream.has_ended) {
-      schedule_read(stream, now);
-    }
+void Worker::read_streams(StreamClass stream_class, bool has_turns_left) {
+  readable_streams_.read_streams(stream_class, has_turns_left,
+                                 [this](std::size_t descriptor) { return read_stream(*streams_[descriptor]); });
+}
+
+StreamRead Worker::read_stream(Stream& stream) {
+  Timestamp now = get_monotonic_time();
+  if (stream.socket.get_read_time() > now) {
+    paused_streams_.lower_key(stream.socket.get_descriptor(), stream.socket.get_read_time());
+    return {};
   }
+  stream.socket.prefetch_key();
+  shard_.prepare_stream_input(stream.id);
+  const StreamRead result = stream.socket.receive_records(read_buffer_, now, [&](StreamRecord record) {
+    now = get_monotonic_time();  // The read can return a frame that was captured after the previous clock reading.
+    deliver_record(stream, std::move(record), now);
+  });
+  update_epoll(stream);
+  if (stream.socket.get_read_time() > now) ++rejection_counts_[Rejection::message_rate_limit];
+  if (const RecordStream& records = stream.socket.get_records(); records.has_failed()) {
+    if (records.has_invalid_record()) ++rejection_counts_[Rejection::invalid_stream_message];
+    remove_stream(stream, now);
+    return {.cost = result.cost};
+  }
+  return {.cost = result.cost, .may_have_input = result.may_have_input || stream.has_ended};
 }
 
 void Worker::deliver_record(const Stream& stream, StreamRecord record, Timestamp now) {
@@ -263,7 +261,7 @@ void Worker::flush_streams(Timestamp now) {
 void Worker::remove_stream(Stream& stream, Timestamp now) {
   if (!stream.socket.is_finishing()) shard_.handle_stream_closed(stream.id, now);
   wake_time_ = now;
-  readable_streams_.erase(stream.socket.get_descriptor());
+  readable_streams_.remove_stream(stream.socket.get_descriptor());
   paused_streams_.erase(stream.socket.get_descriptor());
   streams_[stream.socket.get_descriptor()].reset();
 }

@@ -43,8 +43,6 @@ class Worker final : private GatewayIo {
   void wait_until_stopped() const { has_stopped_.wait(false); }
 
  private:
-  enum class StreamSelection : std::uint8_t { urgent, all };
-
   struct Stream {
     StreamId id = 0;  // A serial number in the upper half, and the descriptor in the lower half.
     StreamSocket socket;
@@ -74,7 +72,8 @@ class Worker final : private GatewayIo {
     return stream.is_deferrable ? deferrable_epoll_ : urgent_epoll_;
   }
   void update_epoll(Stream& stream);
-  void read_streams(StreamSelection selection);
+  void read_streams(StreamClass stream_class, bool has_turns_left);
+  StreamRead read_stream(Stream& stream);
   void deliver_record(const Stream& stream, StreamRecord record, Timestamp now);
   void flush_streams(Timestamp now);
   void remove_stream(Stream& stream, Timestamp now);
@@ -103,8 +102,8 @@ class Worker final : private GatewayIo {
 
   std::vector<std::unique_ptr<Stream>> streams_;  // By descriptor.
   std::uint32_t stream_serial_ = 0;
-  IndexedQueue<Timestamp> readable_streams_;  // By descriptor.
-  IndexedQueue<Timestamp> paused_streams_;    // Readable, but over their input rate limit.
+  IngestQueue readable_streams_;            // By descriptor.
+  IndexedQueue<Timestamp> paused_streams_;  // Readable, but over their input rate limit.
   std::vector<StreamId> unflushed_stream_ids_;
   std::deque<std::pair<Timestamp, StreamId>> lingering_streams_;
   ByteVector read_buffer_;

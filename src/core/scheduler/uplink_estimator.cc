@@ -17,6 +17,7 @@ constexpr Duration kProbeQueueDelay = 700us;
 /// One queue delays all paths equally, whereas the queues of separate links differ.
 constexpr double kMaxDelaySpread = 1.5;
 constexpr double kMinCommonLoss = 0.02;
+constexpr double kMaxIgnoredLoss = 0.5;
 
 /// The delivered rate is the capacity only if the link was busy throughout the observation.
 constexpr Duration kMeasurementDuration = 40ms;
@@ -25,7 +26,7 @@ constexpr Duration kUplinkDrainDuration = 100ms;
 constexpr double kMinDrainFraction = 0.6;
 /// The clients' reports show a change of the rate after the first of these times, and fully by the second.
 constexpr Duration kReportLag = 200ms;
-constexpr Duration kUplinkDrainTimeout = 500ms;
+constexpr Duration kUplinkDrainTimeout = 400ms;
 
 /// A probe starts at this fraction of the capacity. Its growth per second adds under 3 ms of queue within kReportLag.
 constexpr double kProbeStartFraction = 0.95;
@@ -52,7 +53,7 @@ void UplinkEstimator::update_limit(const UplinkObservation& observation, Duratio
   if (common.queue_delay < ignored_delay_) ignored_delay_ = from_seconds(to_seconds(ignored_delay_) * decay);
   if (common.loss_fraction < ignored_loss_fraction_) ignored_loss_fraction_ *= decay;
 
-  const bool is_congested = common.network_count >= kMinNetworkCount && (has_queue(common) || has_loss(common)) &&
+  const bool is_congested = common.network_count >= kMinNetworkCount && (has_queue(common) || has_loss(observation)) &&
                             observation.delivered_rate >= max_rate_ * kMinUplinkFraction;
   congestion_start_time_ = is_congested ? std::min(congestion_start_time_, now) : kNever;
   if (is_congested && (state_ == State::probing || now - congestion_start_time_ >= kMeasurementDuration)) {
@@ -63,13 +64,15 @@ void UplinkEstimator::update_limit(const UplinkObservation& observation, Duratio
 }
 
 bool UplinkEstimator::has_queue(const CommonImpairment& common) const {
-  const Duration excess_delay = common.queue_delay - (2 * ignored_delay_);
+  const Duration excess_delay = common.queue_delay - (3 * ignored_delay_ / 2);
   if (state_ != State::unlimited) return excess_delay > kProbeQueueDelay;
   return excess_delay > kEntryQueueDelay && common.median_queue_delay < common.queue_delay * kMaxDelaySpread;
 }
 
-bool UplinkEstimator::has_loss(const CommonImpairment& common) const {
-  return common.loss_fraction - (2 * ignored_loss_fraction_) > kMinCommonLoss;
+bool UplinkEstimator::has_loss(const UplinkObservation& observation) const {
+  // A light path's loss fraction falls slowly, and that of all paths together shows that the loss has ended.
+  return std::min(observation.common.loss_fraction, observation.loss_fraction) >
+         (2 * ignored_loss_fraction_) + kMinCommonLoss;
 }
 
 void UplinkEstimator::start_draining(const UplinkObservation& observation, Timestamp now) {
@@ -80,31 +83,40 @@ void UplinkEstimator::start_draining(const UplinkObservation& observation, Times
 }
 
 void UplinkEstimator::continue_draining(const UplinkObservation& observation, Timestamp now) {
-  const CommonImpairment& common = observation.common;
+  const Duration queue_delay = observation.common.queue_delay;
   const Duration elapsed = now - drain_start_time_;
-  const bool had_queue = has_queue(congestion_.common);
-  // The first observations still include time before the fall. A long queue shows that the link is still busy.
-  if (elapsed == 0ns || (elapsed < kReportLag && common.queue_delay > kReportLag / 10)) {
-    capacity_ = std::max(observation.delivered_rate / (1 - ignored_loss_fraction_), max_rate_ * kMinUplinkFraction);
+  const WireRate carried_rate =
+      std::max(observation.delivered_rate / (1 - ignored_loss_fraction_), max_rate_ * kMinUplinkFraction);
+  // The first observation may include time before the fall, and the next ones still describe a busy link.
+  if (elapsed == 0ns || (elapsed < kUplinkDrainDuration && (queue_delay > kEntryQueueDelay || has_loss(observation)))) {
+    capacity_ = carried_rate;
   }
-  const bool is_relieved = had_queue ? !has_queue(common) : observation.loss_fraction < congestion_.loss_fraction / 2;
   double fraction = kProbeStartFraction;
-  if (elapsed < kUplinkDrainDuration || (elapsed >= kReportLag && had_queue)) {
-    fraction -= to_seconds(common.queue_delay) / to_seconds(kUplinkDrainDuration);
+  if (elapsed < kUplinkDrainDuration || elapsed >= kReportLag) {
+    fraction -= to_seconds(std::max(queue_delay - ignored_delay_, 0ns)) / to_seconds(kUplinkDrainDuration);
   }
   limit_ = std::min(capacity_ * std::max(fraction, kMinDrainFraction), max_rate_);
-  if (elapsed < kReportLag) return;
-  if (is_relieved) {
-    // Loss that outlasts the queue is random. The datagrams that it took had used the uplink too.
-    ignored_loss_fraction_ =
-        std::max(ignored_loss_fraction_, std::min({common.loss_fraction, observation.loss_fraction, 0.5}));
-    if (!has_loss(common)) state_ = State::probing;
-  } else if (elapsed >= (had_queue ? kUplinkDrainTimeout : kReportLag)) {
-    ignored_delay_ = common.queue_delay;
-    ignored_loss_fraction_ = std::min(std::max(common.loss_fraction, congestion_.common.loss_fraction), 0.5);
-    state_ = State::unlimited;
-    limit_ = max_rate_;
+  if (elapsed < kReportLag) {
+    congestion_.common.queue_delay = std::max(congestion_.common.queue_delay, queue_delay);
+    congestion_.loss_fraction = std::max(congestion_.loss_fraction, observation.loss_fraction);
+  } else if (!has_queue(observation.common) && !has_loss(observation)) {
+    state_ = State::probing;
+  } else if (elapsed >= kUplinkDrainTimeout) {
+    finish_draining(observation);
   }
+}
+
+/// The delay and loss that remain are not the uplink's. The limit stays only if it has removed most of one of them.
+void UplinkEstimator::finish_draining(const UplinkObservation& observation) {
+  const bool has_removed_queue =
+      has_queue(congestion_.common) &&
+      observation.common.queue_delay < std::max(congestion_.common.queue_delay / 2, kEntryQueueDelay);
+  const bool has_removed_loss = congestion_.loss_fraction > (2 * observation.loss_fraction) + kMinCommonLoss;
+  ignored_delay_ = observation.common.queue_delay;
+  if (has_loss(observation))
+    ignored_loss_fraction_ = std::min({observation.common.loss_fraction, observation.loss_fraction, kMaxIgnoredLoss});
+  state_ = has_removed_queue || has_removed_loss ? State::probing : State::unlimited;
+  if (state_ == State::unlimited) limit_ = max_rate_;
 }
 
 void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {

@@ -31,9 +31,10 @@ class UplinkEstimator {
   };
 
   [[nodiscard]] bool has_queue(const CommonImpairment& common) const;
-  [[nodiscard]] bool has_loss(const CommonImpairment& common) const;
+  [[nodiscard]] bool has_loss(const UplinkObservation& observation) const;
   void start_draining(const UplinkObservation& observation, Timestamp now);
   void continue_draining(const UplinkObservation& observation, Timestamp now);
+  void finish_draining(const UplinkObservation& observation);
   void raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now);
 
   WireRate max_rate_;
@@ -42,7 +43,7 @@ class UplinkEstimator {
   State state_ = State::unlimited;
   Timestamp congestion_start_time_ = kNever;
   Timestamp drain_start_time_;
-  UplinkObservation congestion_;  // The observation that started the last drain.
+  UplinkObservation congestion_;  // The highest delay and loss before the last drain took effect.
   Duration ignored_delay_{};      // The common delay and loss that a lower rate did not remove.
   double ignored_loss_fraction_ = 0;
 };

@@ -24,7 +24,7 @@ class WorkerMeter {
     if (scheduled_time < now - kMinStallDuration) stalls_.push_back({scheduled_time, now});
   }
 
-  /// Records the end of one round of reading and sending, and whether it left input unread or turns untaken.
+  /// Records the end of one round of reading and sending, and whether it left input overdue or turns untaken.
   void record_iteration(bool has_work_left, Timestamp now) {
     const bool follows_stall = !stalls_.empty() && stalls_.back().end_time > iteration_end_time_ &&
                                now - iteration_end_time_ > 3 * kMinStallDuration;

@@ -102,7 +102,8 @@ TEST(OverloadTest, KeepsShareAndNamesCauseWhenKeyframeExceedsLinkToo) {
       { name = "b", session_count = 3, trace = "traces/video.csv", adaptive = false, keyframe_bytes = 30000 },
     ])");
   EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::HasSubstr("keyframe_size: broken"),
-                                                       testing::HasSubstr("session_start: broken")));
+                                                       testing::HasSubstr("session_start: broken"),
+                                                       testing::HasSubstr("picture_age: broken")));
   EXPECT_GE(std::ranges::count(run.read_rows<OutcomeRow>(), LossReason::keyframe_too_large, &OutcomeRow::reason), 4);
 }
 

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+#include <functional>
+
+#include "core/base/indexed_queue.h"
+#include "core/base/units.h"
+
+namespace vuora {
+
+inline constexpr std::size_t kMaxStreamReadSize = 96'000;
+/// How long a worker sends before it reads again, which a small frame may have to wait.
+inline constexpr Duration kSendSlice = 400us;
+
+/// The frames of a `heavy` stream are so large that they take milliseconds to cross an access link.
+enum class StreamClass : std::uint8_t { light, heavy };
+
+struct StreamRead {
+  std::size_t cost = 0;  // The size read, with a minimum for each record.
+  bool may_have_input = false;
+};
+
+/// Classifies one TCP stream by its recent input.
+class StreamProfile {
+ public:
+  /// `is_full` is whether the read filled its buffer.
+  void record_read(std::size_t size, bool is_full, Timestamp now);
+  [[nodiscard]] StreamClass get_class() const { return class_; }
+  [[nodiscard]] std::size_t get_expected_read_size() const { return expected_read_size_; }
+
+ private:
+  StreamClass class_ = StreamClass::light;
+  std::size_t expected_read_size_ = 0;
+  Timestamp window_start_time_;
+  WireBytes window_size_;
+};
+
+/// Orders a worker's reads of its readable streams. Each class has its own queue, so that heavy streams that a worker
+/// cannot keep up with do not delay the light ones. Real and simulated workers share it.
+class IngestQueue {
+ public:
+  /// `stream_index` is a small integer.
+  void add_stream(std::size_t stream_index, const StreamProfile& profile, Timestamp now);
+  void remove_stream(std::size_t stream_index);
+  /// Calls `read_stream` for the next streams of `stream_class`, until their cost fills one slice of reading.
+  /// `has_turns_left` is whether the previous slice of sending ended before the scheduler's turns did.
+  void read_streams(StreamClass stream_class, bool has_turns_left,
+                    const std::function<StreamRead(std::size_t)>& read_stream);
+
+  [[nodiscard]] bool is_empty() const { return queues_[0].empty() && queues_[1].empty(); }
+  /// Returns whether a stream has waited so long that the worker is not keeping up with its input.
+  [[nodiscard]] bool is_overdue(Timestamp now) const;
+
+ private:
+  std::array<IndexedQueue<Timestamp>, 2> queues_;  // By StreamClass, each by deadline.
+  int skipped_slice_count_ = 0;
+};
+
+}  // namespace vuora
