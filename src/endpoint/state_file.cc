@@ -22,7 +22,7 @@ std::filesystem::path create_state_directory() {
   if (create_directories(directory, error)) permissions(directory, std::filesystem::perms::owner_all, error);
   if (error) {
     throw InputError("cannot create " + directory.string() + ": " + error.message() +
-                     "; set XDG_STATE_HOME or state_file (on Windows, LOCALAPPDATA or state_file)");
+                     "; set state_file to a writable path");
   }
   return directory;
 }
