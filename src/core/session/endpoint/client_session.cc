@@ -196,7 +196,6 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     Decoder decoder(body.get_bytes());
     std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
     if (&link != primary_ || !descriptor) return;
-    last_frame_time_ = now;
     const MutableByteView sealed = body.get_bytes().last(decoder.get_remaining_bytes().size());
     // The key share travels on the stream, which a frame can overtake. KeyConfirmation follows it there.
     if (!is_sender_confirmed_ && !get_cipher().has_sender_keys(sealed) &&
@@ -263,8 +262,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   void queue_failure_report(ClientLink& carrier, Timestamp now) {
-    FailureReport report{lost_connection_ids_, path_,
-                         last_frame_time_ ? now - *last_frame_time_ : kPacingLimitLifetime};
+    FailureReport report{lost_connection_ids_, path_};
     for (const ClientLink& link : links_) {
       if (link.has_failed(now)) report.connection_ids.push_back(link.get_connection_id());
     }
@@ -370,7 +368,6 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   InputSender input_;
   DesktopSearch search_;
   PathEstimate path_;
-  std::optional<Timestamp> last_frame_time_;
   GatewayId last_gateway_id_ = 0;
   std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
   std::optional<std::uint64_t> cursor_index_;

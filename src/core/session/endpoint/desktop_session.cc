@@ -50,8 +50,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
         frames_(config.next_frame_index.value_or(0), get_cipher(), observer),
         input_(static_cast<InputStreamId>(get_instance_id()), observer),
         epochs_(links_, handovers_, *this, get_instance_id(),
-                frames_.get_next_index() > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now),
-        path_(now) {}
+                frames_.get_next_index() > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
@@ -107,7 +106,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     primary_ = &link;
     epoch_ = activation.epoch;
     activation.encoder = encoder_;
-    activation.path = path_.prepare_activation(epoch_, epochs_.get_client().value().start_time, link.get_clock(), now);
+    activation.path = path_.get_estimate();
     frames_.start_epoch(link, activation, link.get_attachment().value().client.next_frame_index,
                         get_interruption_reason(activation.cause));
     deferred_grant_.reset();
@@ -135,7 +134,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   void handle_primary_update(const SessionUpdate& update, Timestamp update_time, Timestamp now) override {
     const AttachedClient& client = update.client.value();
-    if (path_.update_estimate(client.path, primary_->get_clock(), now)) {
+    if (path_.update_estimate(client.path, now)) {
       primary_->send_peer_message(PeerChannel::reliable, client.path);
     }
     if (client.next_frame_index) frames_.acknowledge_outcomes(*client.next_frame_index);
@@ -162,7 +161,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
                           },
                           [&](const SealedMessage& sealed) { handle_sealed_message(link, sealed, now); },
                           [&](const FailureReport& report) {
-                            if (epoch_ == 0) path_.restore_copy(report, now);
+                            if (epoch_ == 0) path_.restore_copy(report.path);
                             epochs_.handle_failure_report(report, now);
                           },
                           [&](const ClientEnd& end) { handle_client_end(end); }},
