@@ -78,6 +78,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   void handle_role_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now) override {
     std::visit(Overloaded{[&](const PeerMessage& peer_message) { handle_peer_message(link, peer_message, now); },
                           [&](const LossNotice& notice) { frames_.record_loss(notice, now); },
+                          [&](const FrameRequest& request) {
+                            if (&link == primary_) frames_.get_held_frames().handle_request(link, request, now);
+                          },
                           [&](const KeyframeGrant& grant) { handle_keyframe_grant(link, grant, now); },
                           [&](const auto& /*other*/) { epochs_.handle_gateway_message(link, message, now); }},
                message);
@@ -147,6 +150,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
         std::exchange(rate_target_, control.rate_target) != control.rate_target) {
       observer_.handle_rate_target(control.rate_target, now);
     }
+    frames_.get_held_frames().set_credit(control.frame_credit);
     stall_grants_.record_update(control.stall_budget, now);
   }
 

@@ -48,6 +48,7 @@ void FrameSender::start_epoch(DesktopLink& link, Activate activation, std::optio
   losses_.add_range(first_open_index, next_index_, interruption_reason);
 
   link_ = &link;
+  held_frames_ = {};
   interrupted_index_ = last_sent_index_;
   interruption_reason_ = interruption_reason;
   activation.first_frame_index = next_index_;
@@ -125,7 +126,8 @@ void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<Lo
                              Timestamp now) {
   if (!loss_reason && !has_expired(descriptor, now)) {
     VUORA_CHECK_INVARIANT(last_sent_index_ < descriptor.index);
-    link_->send_frame(descriptor, cipher_.seal_payload(SealContext::from_frame(descriptor), payload), now);
+    held_frames_.send_frame(*link_, descriptor, cipher_.seal_payload(SealContext::from_frame(descriptor), payload),
+                            now);
     last_sent_index_ = descriptor.index;
     return;
   }

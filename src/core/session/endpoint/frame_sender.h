@@ -4,6 +4,7 @@
 
 #include "core/session/endpoint/desktop_link.h"
 #include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/held_frames.h"
 #include "core/session/endpoint/loss_map.h"
 #include "core/session/endpoint/peer_cipher.h"
 
@@ -28,6 +29,7 @@ class FrameSender {
   /// Sends the waiting frames whatever the stream's backlog.
   void flush_frames(Timestamp now);
 
+  [[nodiscard]] HeldFrames& get_held_frames() { return held_frames_; }
   void handle_keyframe_grant() { is_keyframe_granted_ = true; }
   /// Records a loss and reports it to the application.
   void record_loss(const LossNotice& notice, Timestamp now);
@@ -74,6 +76,7 @@ class FrameSender {
   std::deque<WaitingFrame> queue_;
   std::size_t queued_size_ = 0;
   Timestamp poll_time_;
+  HeldFrames held_frames_;
   LossMap losses_;
   LossMap reported_losses_;  // Those of `losses_` that the application knows.
   bool is_keyframe_granted_ = false;

@@ -77,6 +77,7 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
                           coalesce_timers(now);
                           is_valid = flow == nullptr || flow->handle_frame(std::move(record), body, now);
                         },
+                        [&](const FrameOffer& offer) { is_valid = flow == nullptr || flow->handle_offer(offer, now); },
                         [&](const CursorUpdate& update) {
                           is_valid = update.payload.size() <= kMaxMessagePayloadSize;
                           if (is_valid && flow != nullptr) flow->handle_cursor(update, now);

@@ -80,6 +80,7 @@ void MessageForwarder::send_bulk_to_desktop(const PeerMessage& message, VideoFlo
   upstream_bulk_limit_.set_rate(std::max(share - flow.get_encoder().get_offered_rate(), kMinUpstreamBulkRate));
   const Traffic traffic = peers_.get_connection()->get_path().compute_message_traffic(message.payload.size());
   upstream_bulk_limit_.charge_bytes(traffic.wire_bytes, now);
+  peers_.get_connection()->record_upstream_channel(traffic);
   desktop.send_common_message(message);
 }
 
