@@ -95,9 +95,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} can send less than its uplink_mbps."
-          action: >-
-            In `vuora status --gateway ID`, the sessions' bottleneck is gateway_uplink or gateway_cpu. Repair the
-            uplink, add cores, or correct uplink_mbps.
+          action: Read pacing_constraint in `vuora status`. Repair the uplink, add cores, or correct uplink_mbps.
       - alert: VuoraStandbyMissing
         expr: vuora_sessions_without_standby > 0 and vuora_fleet_members > 1
         for: 5m

@@ -65,6 +65,12 @@ void add_uplink_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
                     snapshot.config.scheduler.uplink_rate.bytes_per_second);
   metrics.add_value("uplink_effective_bytes_per_second", "Wire rate that the uplink and the CPU currently sustain.",
                     uplink.pacing_rate.bytes_per_second / UplinkPacer::kPacingFraction);
+  EnumArray<PacingConstraint, int> constraint;
+  constraint[uplink.constraint] = 1;
+  metrics.add_values("pacing_constraint", "1 for what limits the effective rate.", "constraint", constraint);
+  metrics.add_value("uplink_loss_ratio", "Recent loss on the gateway's own uplink.",
+                    uplink.health.uplink_loss_fraction);
+  metrics.add_value("stall_ratio", "Recent share of time in which a worker was stalled.", uplink.health.stall_fraction);
   metrics.add_value("uplink_offered_bytes_per_second", "Wire rate that the sessions offer.",
                     uplink.offered_rate.bytes_per_second);
   metrics.add_value("fair_share_bytes_per_second", "Max-min fair wire rate per unit of weight.",

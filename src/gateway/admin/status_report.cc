@@ -100,7 +100,8 @@ Json summarize_gateway(const GatewaySnapshot& snapshot) {
           {"pacing_mbps", status.uplink.pacing_rate.to_mbps()},
           {"share_mbps", status.uplink.share_per_weight.to_mbps()},
           {"uplink_mbps", snapshot.config.scheduler.uplink_rate.to_mbps()},
-          {"effective_uplink_mbps", status.uplink.pacing_rate.to_mbps() / UplinkPacer::kPacingFraction}};
+          {"effective_uplink_mbps", status.uplink.pacing_rate.to_mbps() / UplinkPacer::kPacingFraction},
+          {"pacing_constraint", get_enum_name(status.uplink.constraint)}};
 }
 
 Json describe_gateway(const GatewaySnapshot& snapshot) {
@@ -108,6 +109,8 @@ Json describe_gateway(const GatewaySnapshot& snapshot) {
   Json report = summarize_gateway(snapshot);
   report.update({{"debt_bytes", snapshot.status.uplink.debt.count},
                  {"forgiven_debt_bytes", snapshot.status.uplink.forgiven_debt.count},
+                 {"uplink_loss_percent", snapshot.status.uplink.health.uplink_loss_fraction * 100},
+                 {"stall_percent", snapshot.status.uplink.health.stall_fraction * 100},
                  {"shown_frames", snapshot.ledger.shown_frame_count},
                  {"lost_frames", sum_causes(snapshot.ledger.lost_frame_counts)},
                  {"fleet_members", snapshot.member_count},

@@ -60,5 +60,23 @@ TEST(MetricsTest, HasCumulativeBucketsAndExactLargeCounts) {
   EXPECT_THAT(text, HasSubstr("vuora_ledger_wire_bytes{state=\"sent\",cause=\"\"} 1234567890123457\n"));
 }
 
+TEST(FleetReportTest, ShowsBothRatesOfADegradedGatewayAndCountsNoCapacityForIt) {
+  GatewaySnapshot healthy;
+  healthy.status.uplink.pacing_rate = WireRate::from_mbps(9'600);
+  GatewaySnapshot degraded;
+  degraded.status.availability = Availability::degraded;
+  degraded.status.uplink = {.pacing_rate = WireRate::from_mbps(4'800), .constraint = PacingConstraint::uplink};
+
+  const Json report = describe_fleet({summarize_gateway(healthy), summarize_gateway(degraded)});
+
+  EXPECT_EQ(report["degraded_gateways"], 1);
+  EXPECT_EQ(report["tolerated_gateway_failures"], 0);
+  const Json& row = report["gateways"][1];
+  EXPECT_EQ(row["state"], "degraded");
+  EXPECT_EQ(row["pacing_constraint"], "uplink");
+  EXPECT_DOUBLE_EQ(row["uplink_mbps"].get<double>(), 10'000);
+  EXPECT_DOUBLE_EQ(row["effective_uplink_mbps"].get<double>(), 5'000);
+}
+
 }  // namespace
 }  // namespace vuora
