@@ -3,7 +3,9 @@
 import csv
 import json
 import re
+import signal
 import subprocess
+import time
 import urllib.parse
 
 from fleet import allocate_address, is_listening, send_request
@@ -74,6 +76,18 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
     wait_until(lambda: (False, "uplink_share") in get_bottlenecks())
     history = gateway.run_command("status", "--session", 1, "--minutes", 5)["history"]
     assert sum(row["shown_frames"] for row in history) == session.shown_count
+
+
+def test_gateway_that_keeps_stalling_is_degraded_in_status_and_metrics(fleet, open_session):
+    (gateway,) = fleet.start_gateways(1)
+    open_session([gateway], 1).wait_for_frames()
+    for _ in range(8):
+        gateway.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.4)
+        gateway.process.send_signal(signal.SIGCONT)
+        time.sleep(0.1)
+    wait_until(lambda: read_metrics(gateway)['vuora_availability{state="degraded"}'] == 1)
+    assert gateway.run_command("status")["degraded_gateways"] == 1
 
 
 def test_promtool_accepts_the_metrics_and_every_referenced_metric_exists(fleet):
