@@ -14,6 +14,7 @@ auto select_target() {
   const std::map<std::string_view, void (*)(ByteView)> targets{{"bad_desktop", fuzz_bad_desktop},
                                                                {"bad_client", fuzz_bad_client},
                                                                {"bad_gateway", fuzz_bad_gateway},
+                                                               {"channels", fuzz_channels},
                                                                {"stream_records", fuzz_stream_records},
                                                                {"token", fuzz_token},
                                                                {"token_identity", fuzz_token_identity},

@@ -11,6 +11,7 @@ void fuzz_bad_desktop(ByteView input);
 void fuzz_bad_client(ByteView input);
 void fuzz_bad_gateway(ByteView input);
 
+void fuzz_channels(ByteView input);
 void fuzz_stream_records(ByteView input);
 void fuzz_token(ByteView input);
 void fuzz_token_identity(ByteView input);
