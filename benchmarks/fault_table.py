@@ -17,6 +17,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
 
 from scenario_runs import Figures, SampledRun, load_scenario, measure_scenario
 
+from failover_cases import GRAY_FAILURES
 from fleet import Fleet, Gateway
 from lab import GATEWAY_FAULTS, ExternalService, query_ledger, query_run_archive, wait_until
 from live_session import LiveSession
@@ -80,6 +81,13 @@ def measure_moves(run: SampledRun) -> Figures:
 def define_gateway_fault(event_text: str) -> Callable[[], Figures]:
     event = tomllib.loads(event_text) | {"at_s": FAULT_TIME_S, "gateway": 0}
     scenario = load_scenario("failover") | {"events": [event]}
+    return partial(measure_scenario, scenario, RESUME, analyses=(measure_sessions, measure_load))
+
+
+def define_distant_fault() -> Callable[[], Figures]:
+    """The slow links get 150 ms of one-way delay, the most that promise 5 covers within 2 s."""
+    scenario = load_scenario("failover")
+    next(group for group in scenario["groups"] if group["name"] == SLOW_GROUP)["link"]["delay_ms"] = 150
     return partial(measure_scenario, scenario, RESUME, analyses=(measure_sessions, measure_load))
 
 
@@ -168,10 +176,14 @@ def measure_session_control(sample_count: int = 5, uplink_mbps: int = 20) -> Fig
 KILL = {"at_s": FAULT_TIME_S, "action": "kill_gateway", "gateway": 0, "silent": True}
 FAULT_CASES: dict[str, Callable[[], Figures]] = {
     **{name: define_gateway_fault(event_text) for name, event_text in GATEWAY_FAULTS.items()},
+    **{f"gray {name}": define_gateway_fault(event_text) for name, event_text in GRAY_FAILURES.items()},
+    "distant clients": define_distant_fault(),
     "stalls and client outages": partial(
         measure_scenario, load_scenario("no_failover"), "", analyses=(measure_moves, measure_load)
     ),
-    "rolling restart": partial(measure_scenario, load_scenario("rolling_restart"), "oldest_picture_ms"),
+    "rolling restart": partial(
+        measure_scenario, load_scenario("rolling_restart"), "oldest_picture_ms moves.worst_gap_ms"
+    ),
     "services down": define_service_fault(
         {"at_s": 2, "action": "stop_service", "service": "archive", "duration_s": 8},
         {"at_s": 2, "action": "stop_service", "service": "directory", "duration_s": 8},

@@ -1,10 +1,16 @@
 """Failover in a loaded fleet. Time limits are judged on the virtual clock, and correctness also with real processes."""
 
-import json
+from functools import partial
 
 import pytest
 
-from lab import GATEWAY_FAULTS, PROJECT_ROOT, run_vuora
+from failover_cases import count_moves, format_event, format_group, format_scenario, get_row, simulate_text
+from lab import GATEWAY_FAULTS, PROJECT_ROOT
+
+# The worst link that promise 5 covers without extra round trips.
+DISTANT_GROUP = format_group(
+    "gateway = 0\nlink = { capacity_mbps = 4, loss_percent = 2, delay_ms = 150 }", 20, "office"
+)
 
 
 def read_scenario(name):
@@ -14,22 +20,7 @@ def read_scenario(name):
 @pytest.fixture
 def simulate_scenario(tmp_path):
     """Returns a function that simulates a scenario's text, requires every promise and returns the summary."""
-    (tmp_path / "data").symlink_to(PROJECT_ROOT / "data")
-    (tmp_path / "scenarios").mkdir()
-
-    def simulate_text(text):
-        path = tmp_path / "scenarios/scenario.toml"
-        path.write_text(text)
-        result = run_vuora("simulate", path, "--output", tmp_path / "output", check=False)
-        assert result.returncode == 0, result.stdout + result.stderr
-        return json.loads((tmp_path / "output/summary.json").read_text())
-
-    return simulate_text
-
-
-def get_row(summary, table, **columns):
-    (row,) = (row for row in summary[table] if columns.items() <= row.items())
-    return row
+    return partial(simulate_text, tmp_path)
 
 
 @pytest.mark.parametrize("fault", GATEWAY_FAULTS)
@@ -39,7 +30,9 @@ def test_sessions_resume_once_after_gateway_fault(simulate_scenario, fault):
 
     recovery = get_row(summary, "faults")
     assert recovery["moved"] == recovery["sessions"] > 0
-    assert get_row(summary, "clauses", clause="failover_cause")["judged"] == recovery["moved"]
+    # Once a fault has ended, sessions may return from the overloaded survivors.
+    assert count_moves(summary) - count_moves(summary, cause="load") == recovery["moved"]
+    assert "kill" not in fault or count_moves(summary, cause="load") == 0
     assert recovery["worst_resume_ms"] <= 2000
     assert recovery["median_resume_ms"] <= 1000
     assert all(gateway["wire_percent"] >= 80 for gateway in summary["gateways"][1:])
@@ -83,11 +76,11 @@ def test_ends_meet_when_a_cut_leaves_no_standby(simulate_scenario, fault, at_s):
 
 def test_lost_notices_and_echoes_cause_no_false_reason_or_move(simulate_scenario):
     summary = simulate_scenario("""
-        duration_s = 30
+        duration_s = 57
         cluster = { gateway_count = 2 }
         events = [
-          { at_s = 3, action = "pause_gateway", gateway = 0, duration_s = 0.3, repeat_every_s = 1, repeat_count = 25 },
-          { at_s = 29.8, action = "kill_gateway", gateway = 0, silent = true },
+        { at_s = 3, action = "pause_gateway", gateway = 0, duration_s = 0.3, repeat_every_s = 2.1, repeat_count = 25 },
+        { at_s = 56.8, action = "kill_gateway", gateway = 0, silent = true },
         ]
         [[groups]]
         name = "lossy"
@@ -98,6 +91,52 @@ def test_lost_notices_and_echoes_cause_no_false_reason_or_move(simulate_scenario
     """)
 
     assert get_row(summary, "clauses", clause="true_reason")["judged"] > 10_000
+    assert count_moves(summary) == 0
+
+
+@pytest.mark.parametrize("fault", GATEWAY_FAULTS)
+@pytest.mark.parametrize("failed_count", [1, 2])
+def test_distant_sessions_resume(simulate_scenario, fault, failed_count):
+    events = [format_event(GATEWAY_FAULTS[fault], 6, gateway) for gateway in range(failed_count)]
+    summary = simulate_scenario(format_scenario(DISTANT_GROUP, *events, duration_s=12))
+
+    recovery = get_row(summary, "faults", target="gateway 0")
+    assert recovery["moved"] == count_moves(summary) == 20
+    assert recovery["worst_resume_ms"] <= 2000
+
+
+def test_distant_sessions_resume_without_any_standby(simulate_scenario):
+    group = format_group("gateway = 0\nlink = { capacity_mbps = 4, delay_ms = 150 }", 20, "office")
+    events = [format_event(GATEWAY_FAULTS["silent_kill"], 6, gateway) for gateway in range(4)]
+    summary = simulate_scenario(format_scenario(group, *events, cluster="gateway_count = 5"))
+
+    assert get_row(summary, "faults", target="gateway 0")["worst_resume_ms"] <= 2000
+
+
+@pytest.mark.parametrize(("first_delay_ms", "second_delay_ms"), [(300, 5), (5, 300), (40, 150)])
+def test_distance_and_route_changes_move_no_session(simulate_scenario, first_delay_ms, second_delay_ms):
+    group = format_group(f"cursor_hz = 60\nlink = {{ delay_ms = {first_delay_ms}, loss_percent = 0.5 }}")
+    event = f'[[events]]\nat_s = 9\naction = "set_link"\ngroup = "users"\ndelay_ms = {second_delay_ms}'
+
+    assert count_moves(simulate_scenario(format_scenario(group, event, duration_s=15))) == 0
+
+
+@pytest.mark.parametrize("fault", ["silent_kill", "cut_clients_both"])
+def test_tunnelled_sessions_resume(simulate_scenario, fault):
+    link = "link = { block_udp = true, capacity_mbps = 4, loss_percent = 2, delay_ms = 40 }"
+    group = format_group(f"gateway = 0\n{link}", 30, "office")
+    recovery = get_row(simulate_scenario(format_scenario(group, format_event(GATEWAY_FAULTS[fault]))), "faults")
+
+    assert recovery["moved"] == 30
+    assert recovery["worst_resume_ms"] <= 2000
+
+
+def test_light_sessions_resume_on_an_uplink_that_they_fill(simulate_scenario):
+    group = format_group("cursor_hz = 60\ninput_hz = 20\nramp_s = 3\nlink.delay_ms = 15", 150)
+    event = format_event(GATEWAY_FAULTS["kill"], 5)
+    summary = simulate_scenario(format_scenario(group, event, cluster="gateway_count = 2, uplink_mbps = 100"))
+
+    assert get_row(summary, "faults")["worst_resume_ms"] <= 2000
 
 
 def test_newest_client_takes_over_and_the_old_one_is_told_why(fleet, open_session):

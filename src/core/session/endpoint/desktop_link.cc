@@ -41,6 +41,10 @@ std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& upd
   }
   if (update.client) {
     if (!attachment_) attachment_ = Attachment{};
+    const auto get_received = [](const AttachedClient& client) {
+      return client.checkpoint.transport.confirmed.received;
+    };
+    if (get_received(attachment_->client) != get_received(*update.client)) attachment_->delivery_time = now;
     attachment_->client = *update.client;
   }
   return last_checkpoint;
@@ -70,7 +74,9 @@ bool DesktopLink::reaches_peer() const {
 }
 
 bool DesktopLink::is_reported_failed(Timestamp now) const {
-  return attachment_ && attachment_->failure_report_time > now - kFailureReportLifetime;
+  // A full queue in the access link can drop every echo of the busier connection for a while.
+  return attachment_ && attachment_->failure_report_time > now - kFailureReportLifetime &&
+         !has_delivered_since(now - kFrameDeadline);
 }
 
 bool DesktopLink::is_ready(Timestamp now) const {

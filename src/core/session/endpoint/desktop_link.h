@@ -19,6 +19,7 @@ class DesktopLink final : public GatewayLink {
     AttachedClient client;
     bool is_replaced = false;                      // A newer client instance exists.
     std::optional<Timestamp> failure_report_time;  // When the client last reported the connection as failed.
+    Timestamp delivery_time = Timestamp::min();    // When a checkpoint last showed that more datagrams had arrived.
     std::uint64_t announced_state_version = 0;
     bool is_end_announced = false;
     std::optional<std::uint64_t> handed_over_version;  // Of the checkpoint.
@@ -46,7 +47,12 @@ class DesktopLink final : public GatewayLink {
   [[nodiscard]] bool has_session_slot() const;
   /// Returns whether the gateway is responsive and has recent feedback from the current client.
   [[nodiscard]] bool reaches_peer() const;
+  /// Returns whether the client has reported the connection as failed, and its own feedback does not refute that.
   [[nodiscard]] bool is_reported_failed(Timestamp now) const;
+  /// Returns whether the client has confirmed a datagram of this gateway after `time`.
+  [[nodiscard]] bool has_delivered_since(Timestamp time) const {
+    return attachment_ && attachment_->delivery_time > time;
+  }
   /// Returns whether the session could be activated here now.
   [[nodiscard]] bool is_ready(Timestamp now) const;
   /// Returns whether the client should connect to this gateway.

@@ -159,13 +159,21 @@ void EpochController::update_links(Timestamp now) {
   announce_state(primary_ == nullptr && (decision.is_fleet_full || state_.is_fleet_full));
 }
 
+bool EpochController::is_primary_stalling(Timestamp now) const {
+  const auto sum_stalls = [now](const DesktopLink& link) {
+    return link.get_echoes().summarize_stalls(kHealthWindow, now).total;
+  };
+  const Duration margin = sum_stalls(*primary_) - 2 * kMaxLoneStall;
+  return margin >= 0ns && links_.find_link([&](const DesktopLink& link) {
+    return &link != primary_ && sum_stalls(link) > margin;
+  }) == nullptr;
+}
+
 std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
   if (primary_ == nullptr) return move_cause_;
   if (primary_->is_reported_failed(now) && !primary_->get_echoes().has_failed()) return MoveCause::client_report;
   const EchoMonitor& echoes = primary_->get_echoes();
-  // The reports from which the gateway judges itself may wait behind the backlog of a stalling stream.
-  const bool is_stalling = echoes.summarize_stalls(kHealthWindow, now).total >= 2 * kMaxLoneStall;
-  if ((primary_->is_degraded() || is_stalling) && !echoes.has_failed()) return MoveCause::gateway_degraded;
+  if ((primary_->is_degraded() || is_primary_stalling(now)) && !echoes.has_failed()) return MoveCause::gateway_degraded;
   if (echoes.is_silent() || (placement_.is_client_distant() && echoes.get_unanswered_time() >= kEarlySearchTimeout)) {
     return MoveCause::gateway_silent;
   }

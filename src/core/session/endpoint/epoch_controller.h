@@ -67,6 +67,9 @@ class EpochController {
   void handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record, Timestamp now);
   void handle_move_request(const DesktopLink& link, const MoveRequest& request, Timestamp now);
   void hand_over_checkpoint(DesktopLink& link);
+  /// Returns whether the primary's stream stalls far more than any other. The reports from which the gateway judges
+  /// itself may then wait behind that stream's backlog.
+  [[nodiscard]] bool is_primary_stalling(Timestamp now) const;
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
   /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.

@@ -41,7 +41,8 @@ Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::
                                                Timestamp now) {
   mark_usable_links(now);
   DesktopLink* standby = find_standby(primary, move_cause, now);
-  const bool has_standby = standby != nullptr || find_standby(primary, std::nullopt, now) != nullptr;
+  const bool has_standby = standby != nullptr || (move_cause && is_planned_move(*move_cause) &&
+                                                  find_standby(primary, std::nullopt, now) != nullptr);
   const bool is_balancing = move_cause && is_balancing_move(*move_cause);
   DesktopLink* top_link = nullptr;
   std::size_t impaired_count = 0;
@@ -84,6 +85,8 @@ DesktopLink* Placement::find_standby(const DesktopLink* primary, std::optional<M
   DesktopLink* standby = nullptr;
   for (DesktopLink& link : links_) {
     if (&link == primary || !link.is_ready(now) || is_excluded(link, move_cause, now)) continue;
+    // A client in trouble probes all its gateways, so it is also cut off from one that has not heard it just now.
+    if (move_cause == MoveCause::client_report && !link.has_delivered_since(now - kUrgentReadyTimeout)) continue;
     if (standby == nullptr || get_preference(link) > get_preference(*standby)) standby = &link;
   }
   return standby;

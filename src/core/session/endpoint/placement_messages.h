@@ -24,8 +24,7 @@ struct DesktopState {
 /// Connections that the client has lost or that no longer echo. Repeated while the client has no working primary.
 struct FailureReport {
   std::vector<ConnectionId> connection_ids;
-  PathEstimate path;    // The last one that a desktop sent, which a restarted desktop needs.
-  Duration path_age{};  // Since the last frame arrived, until when the desktop kept `path` current.
+  PathEstimate path;  // The last one that a desktop sent, which a restarted desktop needs.
 };
 
 }  // namespace vuora

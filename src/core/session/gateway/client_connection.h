@@ -51,9 +51,10 @@ class ClientConnection final : private PathSender::Observer {
   [[nodiscard]] bool is_attached() const { return echoes_.get_request_count() > 0 && path_.get_status().is_validated; }
   /// Returns whether the client has accepted this connection's epoch and has not moved on to a later one.
   [[nodiscard]] bool is_epoch_confirmed() const { return status_.highest_epoch == record_.identity.epoch; }
-  /// Frames follow the activation's echo without waiting a round trip for its confirmation.
+  /// Returns whether the client has not moved on. What follows the activation's echo needs no confirmation of it.
+  [[nodiscard]] bool is_epoch_current() const { return status_.highest_epoch <= record_.identity.epoch; }
   [[nodiscard]] bool may_send_frames(Timestamp now) const {
-    return is_epoch_confirmed() || (status_.highest_epoch < record_.identity.epoch && !is_silent(now));
+    return is_epoch_confirmed() || (is_epoch_current() && !is_silent(now));
   }
   [[nodiscard]] const EchoResponder& get_echoes() const { return echoes_; }
   /// Returns the time since the last ClientStatus, or since the activation if that is later.

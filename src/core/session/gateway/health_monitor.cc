@@ -23,6 +23,7 @@ constexpr double kMinComparedRequestCount = 500;
 constexpr Duration kTotalProbeInterval = 1500us;
 /// Equal loss passes this many standard deviations in one of 30,000 tests.
 constexpr double kMinStandardScore = 4;
+constexpr double kInconclusiveEvidence = 0.5;
 /// After these times, a comparison that found excess loss, or did not, is repeated.
 constexpr Duration kConfirmationDelay = 3s;
 constexpr Duration kExplanationLifetime = 30s;
@@ -36,11 +37,11 @@ double update_weighted_mean(WeightedFraction& mean, WeightedFraction sample, dou
 
 }  // namespace
 
-bool HealthMonitor::Comparison::shows_excess_loss() const {
-  // The ratio excludes the slight bias of a full queue against whichever probe arrives second.
-  const double excess = loss_count - reference_loss_count;
-  return excess > std::max({kMinStandardScore * std::sqrt(loss_count + reference_loss_count),
-                            kSuspiciousLoss * request_count, reference_loss_count});
+double HealthMonitor::Comparison::compute_evidence() const {
+  // The last term excludes the slight bias of a full queue against whichever probe arrives second.
+  return (loss_count - reference_loss_count) /
+         std::max({kMinStandardScore * std::sqrt(loss_count + reference_loss_count + 1),
+                   kSuspiciousLoss * request_count, reference_loss_count});
 }
 
 void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_fraction, Timestamp now) {
@@ -80,9 +81,12 @@ void HealthMonitor::update_comparison(const LossComparison& counts, double loss,
   comparison_->request_count += counts.request_count;
   comparison_->loss_count += counts.loss_count;
   comparison_->reference_loss_count += counts.reference_loss_count;
-  has_excess_loss_ = comparison_->shows_excess_loss();
+  const double evidence = comparison_->compute_evidence();
+  has_excess_loss_ = evidence >= 1;
+  // A fault that began late in the comparison has left only part of the evidence.
+  const Duration duration = evidence >= kInconclusiveEvidence ? 2 * kMinComparisonDuration : kMinComparisonDuration;
   const bool is_complete =
-      comparison_->request_count >= kMinComparedRequestCount && now >= comparison_->start_time + kMinComparisonDuration;
+      comparison_->request_count >= kMinComparedRequestCount && now >= comparison_->start_time + duration;
   if (!has_excess_loss_ && !is_complete) return;
   if (has_excess_loss_) record_evidence(DegradationCause::uplink_loss, now);
   explained_loss_ = has_excess_loss_ ? 0 : comparison_->min_loss;

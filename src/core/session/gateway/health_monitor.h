@@ -49,7 +49,8 @@ class HealthMonitor {
     double loss_count = 0;
     double reference_loss_count = 0;
 
-    [[nodiscard]] bool shows_excess_loss() const;
+    /// Returns this gateway's excess loss as a multiple of the least that is both significant and harmful.
+    [[nodiscard]] double compute_evidence() const;
   };
 
   void record_evidence(DegradationCause cause, Timestamp now);

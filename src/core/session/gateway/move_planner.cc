@@ -9,8 +9,9 @@ constexpr double kLimitedShareFraction = 0.6;
 constexpr double kSaturatedFraction = 0.8;
 /// Longer than the keyframes after a failover take, which moving sessions would only prolong.
 constexpr int kMinLimitedSecondCount = 4;
-/// A session is balanced at most once in this time.
-constexpr Duration kBalancingInterval = 20s;
+/// A session that has left a loaded or degraded gateway is not balanced for this long, so it cannot move back and
+/// forth.
+constexpr Duration kBalancingInterval = 31s;
 /// The sessions of a draining gateway arrive within one second.
 constexpr PayloadBytes kMaxMoveKeyframeBudget{80'000};
 
@@ -37,7 +38,8 @@ void MovePlanner::expire_reservation(Timestamp now) {
 }
 
 bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {
-  earliest_balancing_time_ = is_balancing_move(cause) ? now + kBalancingInterval : now;
+  earliest_balancing_time_ =
+      is_balancing_move(cause) || cause == MoveCause::gateway_degraded ? now + kBalancingInterval : now;
   limited_second_count_ = 0;
   request_time_.reset();
   return std::exchange(reservation_expiry_time_, std::nullopt) || core_.acquire_session_slot();

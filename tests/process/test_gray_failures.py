@@ -1,0 +1,87 @@
+"""Sessions leave a gateway that fails halfway, and stay when another one would be no better."""
+
+import signal
+import time
+
+import pytest
+
+from failover_cases import (
+    GRAY_FAILURES,
+    count_moves,
+    format_event,
+    format_group,
+    format_scenario,
+    get_row,
+    simulate_text,
+)
+from lab import wait_until
+
+
+@pytest.mark.parametrize("failure", GRAY_FAILURES)
+def test_sessions_leave_a_gray_failure_once(tmp_path, failure):
+    summary = simulate_text(tmp_path, format_scenario(format_group(), format_event(GRAY_FAILURES[failure])))
+
+    recovery = get_row(summary, "faults", time_s=4)
+    assert recovery["moved"] == count_moves(summary) == 10
+    assert recovery["worst_resume_ms"] <= 3000
+
+
+@pytest.mark.parametrize("session_count", [1, 10])
+def test_uplink_loss_is_found_behind_distant_lossy_links(tmp_path, session_count):
+    group = format_group("gateway = 0\nlink = { capacity_mbps = 4, loss_percent = 2, delay_ms = 150 }", session_count)
+    event = format_event(GRAY_FAILURES["uplink_loss_10"], 6)
+    recovery = get_row(simulate_text(tmp_path, format_scenario(group, event)), "faults")
+
+    assert recovery["moved"] == session_count
+    assert recovery["worst_resume_ms"] <= 3000
+
+
+@pytest.mark.parametrize("failure", ["uplink_loss_10", "ingest_loss_10"])
+def test_emptied_gateway_takes_no_session_while_its_fault_lasts(tmp_path, failure):
+    late_group = format_group("start_s = 30", name="late")
+    text = format_scenario(
+        format_group(""), late_group, format_event(GRAY_FAILURES[failure]), duration_s=36, cluster="gateway_count = 2"
+    )
+    summary = simulate_text(tmp_path, text)
+
+    assert count_moves(summary, group="users") > 0
+    assert count_moves(summary, group="late") == 0
+
+
+@pytest.mark.parametrize("failure", ["rare_stalls", "short_stalls", "uplink_loss_10", "flapping_clients_out"])
+def test_sessions_stay_when_every_gateway_is_degraded_alike(tmp_path, failure):
+    events = [format_event(GRAY_FAILURES[failure], 4 + gateway * 0.04, gateway) for gateway in range(3)]
+
+    assert count_moves(simulate_text(tmp_path, format_scenario(format_group("", 20), *events, duration_s=14))) == 0
+
+
+@pytest.mark.parametrize("session_count", [1, 10])
+@pytest.mark.parametrize("link", ["loss_percent = 10", "loss_percent = 5, loss_burst_length = 8"])
+def test_own_lossy_link_moves_no_session(tmp_path, session_count, link):
+    group = format_group(f"gateway = 0\nlink = {{ {link} }}", session_count)
+
+    assert count_moves(simulate_text(tmp_path, format_scenario(group, duration_s=40))) == 0
+
+
+def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, open_session):
+    gateways = fleet.start_gateways(2)
+    session = open_session(gateways, 1)
+    session.wait_for_frames()
+    stalling = gateways[session.desktop.gateway_id]
+
+    def stall_gateway():
+        stalling.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.15)
+        stalling.process.send_signal(signal.SIGCONT)
+        time.sleep(0.15)
+        return session.desktop.gateway_id != stalling.gateway_id and stalling.get_status()["state"] == "degraded"
+
+    wait_until(stall_gateway)
+    session.wait_for_frames()
+    assert session.desktop.activation_causes == ["session_start", "gateway_degraded"]
+
+    for session_id in range(2, 8):
+        new_session = open_session(gateways, session_id)
+        new_session.wait_for_frames()
+        assert new_session.desktop.gateway_id != stalling.gateway_id
+    wait_until(lambda: stalling.get_status()["state"] == "available")

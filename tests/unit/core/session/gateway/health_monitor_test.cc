@@ -1,0 +1,91 @@
+#include "core/session/gateway/health_monitor.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace vuora {
+namespace {
+
+/// Three clients that probe at the interval that the monitor asks for.
+class MonitoredClients {
+ public:
+  explicit MonitoredClients(std::uint64_t seed) : generator_(seed) { monitor_.add_session_count(kClientCount); }
+
+  /// Returns whether the gateway was degraded at any time.
+  bool run_for(Duration duration, double loss, double reference_loss) {
+    bool was_degraded = false;
+    for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += kSampleInterval / kClientCount) {
+      HealthSample sample{.downstream_loss = {static_cast<double>(draw_losses(30, loss)), 30}};
+      if (const std::optional<Duration> interval = monitor_.get_comparison_interval()) {
+        const auto count = static_cast<std::uint32_t>(kSampleInterval / *interval);
+        sample.comparison = {count, draw_losses(count, loss), draw_losses(count, reference_loss)};
+        probing_duration_ += kSampleInterval / kClientCount;
+      }
+      monitor_.add_sample(sample, 0, now_);
+      was_degraded = was_degraded || monitor_.is_degraded(now_);
+    }
+    return was_degraded;
+  }
+
+  [[nodiscard]] std::optional<DegradationCause> find_degradation() const { return monitor_.find_degradation(now_); }
+  [[nodiscard]] Duration get_probing_duration() const { return probing_duration_; }
+
+ private:
+  static constexpr int kClientCount = 3;
+  static constexpr Duration kSampleInterval = 200ms;
+
+  std::uint32_t draw_losses(std::uint32_t count, double loss) {
+    return std::binomial_distribution<std::uint32_t>(count, loss)(generator_);
+  }
+
+  std::mt19937_64 generator_;
+  HealthMonitor monitor_;
+  Timestamp now_;
+  Duration probing_duration_{};
+};
+
+TEST(HealthMonitorTest, FindsUplinkLossAndItsEnd) {
+  for (std::uint64_t seed = 0; seed < 50; ++seed) {
+    MonitoredClients clients(seed);
+    EXPECT_FALSE(clients.run_for(5s, 0.01, 0.01)) << seed;
+    EXPECT_TRUE(clients.run_for(2500ms, 0.11, 0.01)) << seed;
+    clients.run_for(30s, 0.11, 0.01);
+    EXPECT_EQ(clients.find_degradation(), DegradationCause::uplink_loss) << seed;
+    clients.run_for(kRecoveryDelay + 1s, 0.01, 0.01);
+    EXPECT_EQ(clients.find_degradation(), std::nullopt) << seed;
+  }
+}
+
+TEST(HealthMonitorTest, AttributesEqualLossToClientsAndRarelyProbesThem) {
+  for (const double loss : {0.02, 0.05, 0.1, 0.3, 0.6}) {
+    MonitoredClients clients(1);
+    EXPECT_FALSE(clients.run_for(1h, loss, loss)) << loss;
+    EXPECT_LT(clients.get_probing_duration(), 8min) << loss;
+  }
+}
+
+TEST(HealthMonitorTest, SeparatesOwnStallsFromThoseOfStreams) {
+  const auto find_cause = [](double stream_stall_fraction, double process_stall_fraction) {
+    HealthMonitor monitor;
+    monitor.add_sample({.stream_stall = {20 * stream_stall_fraction, 20}}, process_stall_fraction, {});
+    return monitor.find_degradation({});
+  };
+  EXPECT_EQ(find_cause(0.15, 0.15), std::nullopt);
+  EXPECT_EQ(find_cause(0.15, 0.3), DegradationCause::process_stalls);
+  EXPECT_EQ(find_cause(0.15, 0), DegradationCause::ingest_stalls);
+}
+
+TEST(HealthMonitorTest, IgnoresFalseReportsOfOneSessionInHundred) {
+  HealthMonitor monitor;
+  for (int index = 0; index < 10'000; ++index) {
+    const WeightedFraction fraction = index % 100 == 99 ? WeightedFraction{1e9, 1e9} : WeightedFraction{0, 12};
+    const LossComparison comparison = index % 100 == 99 ? LossComparison{1'000, 1'000, 0} : LossComparison{};
+    const Timestamp now{index * 2ms};
+    monitor.add_sample({fraction, fraction, fraction, comparison}, 0, now);
+    ASSERT_FALSE(monitor.is_degraded(now));
+  }
+}
+
+}  // namespace
+}  // namespace vuora
