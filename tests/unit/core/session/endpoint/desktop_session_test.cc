@@ -218,6 +218,9 @@ TEST_F(DesktopSessionTest, ContinuesSearchAfterRefusedActivation) {
 
 TEST_F(DesktopSessionTest, MovesOnClientReportAndIgnoresItsRepetition) {
   start_session();
+  // The client's probes reach the standby.
+  ++get_ranked_gateway(1).client->checkpoint.transport.confirmed.received.datagram_count;
+  run_for(50ms);
   const FailureReport report{{get_ranked_gateway(0).client->checkpoint.identity.connection_id}};
   for (int count = 0; count < 300; ++count) send_from_client(1, report);
 
