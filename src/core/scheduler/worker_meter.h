@@ -9,7 +9,7 @@
 namespace vuora {
 
 /// A worker that runs this much later than it was due has stalled. Less is the jitter of timers and threads.
-inline constexpr Duration kMinStallDuration = 10ms;
+inline constexpr Duration kMinStallDuration = 5ms;
 
 struct WorkerLoad {
   double saturated_fraction = 0;  // Of the time since the previous sample, the part in which it had work left over.
@@ -21,13 +21,18 @@ class WorkerMeter {
  public:
   /// Records a cycle that was due at `scheduled_time`.
   void record_cycle(Timestamp scheduled_time, Timestamp now) {
-    if (scheduled_time < now - kMinStallDuration) stalls_.push_back({scheduled_time, now});
+    const Timestamp previous_time = std::min(std::exchange(cycle_time_, now), scheduled_time);
+    if (scheduled_time >= now - kMinStallDuration) return;
+    // The stall began at an unknown time while the worker slept.
+    stalls_.push_back({previous_time + ((scheduled_time - previous_time) / 2), now});
   }
+  /// Returns how often a worker with little traffic must run to measure its stalls.
+  [[nodiscard]] Duration get_tick_interval() const { return stalls_.empty() ? 20ms : kMinStallDuration; }
 
   /// Records the end of one round of reading and sending, and whether it left input overdue or turns untaken.
   void record_iteration(bool has_work_left, Timestamp now) {
     const bool follows_stall = !stalls_.empty() && stalls_.back().end_time > iteration_end_time_ &&
-                               now - iteration_end_time_ > 3 * kMinStallDuration;
+                               now - iteration_end_time_ > kMaxIterationDuration;
     if (had_work_left_ && !follows_stall) saturated_duration_ += now - iteration_end_time_;
     had_work_left_ = has_work_left;
     iteration_end_time_ = now;
@@ -44,11 +49,15 @@ class WorkerMeter {
   }
 
  private:
+  /// A longer one was stopped. A shorter one may have shared its core, which is a lack of CPU time.
+  static constexpr Duration kMaxIterationDuration = 25ms;
+
   struct Stall {
     Timestamp start_time;
     Timestamp end_time;
   };
 
+  Timestamp cycle_time_ = kNever;
   bool had_work_left_ = false;
   Timestamp iteration_end_time_;
   Duration saturated_duration_{};

@@ -10,8 +10,6 @@ namespace {
 /// A batch stays in the L2 cache between sealing and the kernel's copy.
 constexpr std::size_t kBatchBufferSize = 3 * kMaxBurstSize;
 constexpr Duration kPrefetchListLifetime = 500ms;
-/// A shard with little traffic still measures stalls and publishes its load. All shards tick in one wake-up.
-constexpr Duration kShardTickInterval = 20ms;
 constexpr Duration kTraceInterval = 10ms;
 
 /// For one session. Each client connection costs a ledger slot and a stored record. Redialling ends stay well below it.
@@ -142,7 +140,9 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
     context_.tracer->record_uplink(context_.core.get_uplink().get_status(), now);
     trace_time_ = now + kTraceInterval;
   }
-  const Timestamp tick_time{(now.time_since_epoch() / kShardTickInterval + 1) * kShardTickInterval};
+  // The ticks keep the load current. They are aligned, so that one wake-up serves all shards of a thread.
+  const Duration tick_interval = worker_meter_.get_tick_interval();
+  const Timestamp tick_time{(now.time_since_epoch() / tick_interval + 1) * tick_interval};
   scheduled_time_ = is_empty() ? kNever : std::min({turn_time, find_next_timer_time(), trace_time_, tick_time});
   return scheduled_time_;
 }

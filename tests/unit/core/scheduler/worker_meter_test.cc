@@ -10,7 +10,7 @@ constexpr Timestamp kMeterStartTime{10s};
 TEST(WorkerMeterTest, StallCountsForOneWindow) {
   WorkerMeter meter;
   meter.record_cycle(kMeterStartTime, kMeterStartTime + 300ms);
-  meter.record_cycle(kMeterStartTime + 1s, kMeterStartTime + 1005ms);
+  meter.record_cycle(kMeterStartTime + 1s, kMeterStartTime + 1004ms);
   EXPECT_DOUBLE_EQ(meter.take_load(50ms, kMeterStartTime + 2s).stall_fraction, 0.15);
   EXPECT_DOUBLE_EQ(meter.take_load(50ms, kMeterStartTime + 2200ms).stall_fraction, 0.05);
   EXPECT_DOUBLE_EQ(meter.take_load(50ms, kMeterStartTime + 2300ms).stall_fraction, 0);
