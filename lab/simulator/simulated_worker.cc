@@ -186,7 +186,7 @@ void SimulatedWorker::run_timed_step(Timestamp now) {
     charge_operation(CpuOperation::iteration, 0);
     if (!shard_.has_ready_turn() || cpu_->get_idle_time() >= *slice_end_time_) {
       slice_end_time_.reset();
-      shard_.record_iteration(cpu_->is_input_overdue(now), process_.get_local_time());
+      shard_.record_iteration(cpu_->get_input_delay(now), process_.get_local_time());
     }
   } else {
     cpu_->read_packets([this](const ReceivedPacket& packet) { read_packet(packet); }, shard_.has_ready_turn(), now);

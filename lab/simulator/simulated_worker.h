@@ -34,6 +34,9 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
   Timestamp send_bursts(std::span<OutgoingBurst> bursts) override;
   void send_stream_message(StreamId stream_id, ByteView message) override;
   [[nodiscard]] bool is_stream_writable(StreamId stream_id) override;
+  void expect_input(StreamId stream_id, std::size_t size) override {
+    if (cpu_) cpu_->expect_input(stream_id, size);
+  }
   void close_stream(StreamId stream_id) override;
 
   void record_frame(SessionId session_id, const FrameTransfer& transfer) override {

@@ -23,10 +23,13 @@ class WorkerCpu {
   [[nodiscard]] Timestamp get_idle_time() const { return idle_time_; }
 
   void queue_packet(const ReceivedPacket& packet, Timestamp now);
+  void expect_input(std::uint64_t flow_id, std::size_t size) {
+    streams_[stream_indexes_.at(flow_id)].profile.expect_input(size);
+  }
   /// Passes one cycle's input to `handle_packet`, and charges for it.
   void read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, bool has_turns_left,
                     Timestamp now);
-  [[nodiscard]] bool is_input_overdue(Timestamp now) const { return readable_streams_.is_overdue(now); }
+  [[nodiscard]] Duration get_input_delay(Timestamp now) const { return readable_streams_.get_input_delay(now); }
   [[nodiscard]] bool has_input() const { return !readable_streams_.is_empty() || !datagrams_.empty(); }
 
  private:

@@ -30,6 +30,7 @@ class StreamSocket {
   /// Returns when the input rate limit permits the next read. Until then, TCP holds the sender back.
   [[nodiscard]] Timestamp get_read_time() const { return input_limit_.get_ready_time(); }
 
+  void expect_input(std::size_t size) { profile_.expect_input(size); }
   [[nodiscard]] const StreamProfile& get_profile() const { return profile_; }
 
   /// Queues a message for flush_output.

@@ -14,9 +14,10 @@ constexpr Duration kWindowDuration = 200ms;
 
 }  // namespace
 
-ThreadCountController::ThreadCountController(std::size_t worker_count, Timestamp now)
+ThreadCountController::ThreadCountController(std::size_t worker_count, Timestamp now, std::size_t core_count)
     : worker_count_(worker_count),
-      thread_count_(worker_count),
+      max_thread_count_(std::min(worker_count, core_count)),
+      thread_count_(max_thread_count_),
       increase_time_(now),
       window_start_time_(now),
       busy_durations_(worker_count) {}
@@ -29,7 +30,7 @@ bool ThreadCountController::report_load(std::size_t thread_index, Duration busy_
   if (busy_duration > (now - start_time) * kMaxUtilization) {
     // An interval that mostly preceded an increase does not show its effect.
     if (now - increase_time_ >= kReportInterval) {
-      thread_count_ = std::min(2 * previous_count, worker_count_);
+      thread_count_ = std::min(2 * previous_count, max_thread_count_);
       increase_time_ = now;
     }
   } else if (now - window_start_time_ >= kWindowDuration) {

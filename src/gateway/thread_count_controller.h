@@ -15,8 +15,8 @@ class ThreadCountController {
   /// The interval over which a thread measures its utilization.
   static constexpr Duration kReportInterval = 10ms;
 
-  /// Starts with a thread for each worker.
-  ThreadCountController(std::size_t worker_count, Timestamp now);
+  /// Starts with a thread for each worker, or for each core if those are fewer.
+  ThreadCountController(std::size_t worker_count, Timestamp now, std::size_t core_count = SIZE_MAX);
 
   [[nodiscard]] std::size_t get_thread_count() const { return thread_count_; }
   /// Records that one thread has run its workers for `busy_duration` since `start_time`. Returns whether the thread
@@ -25,6 +25,7 @@ class ThreadCountController {
 
  private:
   std::size_t worker_count_;
+  std::size_t max_thread_count_;
   std::atomic<std::size_t> thread_count_;
   std::mutex mutex_;
   Timestamp increase_time_;

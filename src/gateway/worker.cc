@@ -112,7 +112,7 @@ EventCounts Worker::run_iteration() {
   } while (shard_.has_ready_turn() && now < slice_end_time);
   flush_streams(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
-  shard_.record_iteration(readable_streams_.is_overdue(now), now);
+  shard_.record_iteration(readable_streams_.get_input_delay(now), now);
   if (has_unread_datagrams_ || !readable_streams_.is_empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
   return counts;

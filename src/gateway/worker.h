@@ -58,6 +58,9 @@ class Worker final : private GatewayIo {
   [[nodiscard]] SocketAddress get_peer_address(StreamId stream_id) override {
     return find_stream(stream_id)->socket.get_peer_address();
   }
+  void expect_input(StreamId stream_id, std::size_t size) override {
+    find_stream(stream_id)->socket.expect_input(size);
+  }
   void close_stream(StreamId stream_id) override;
 
   std::future<void> post_task(std::packaged_task<void()> task);

@@ -37,7 +37,7 @@ void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event
 WorkerPool::WorkerPool(std::vector<std::unique_ptr<Worker>> workers)
     : workers_(std::move(workers)),
       run_states_(workers_.size()),
-      controller_(workers_.size(), get_monotonic_time()),
+      controller_(workers_.size(), get_monotonic_time(), count_available_cores()),
       thread_events_(workers_.size()) {
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     threads_.emplace_back([this, index] { run_thread(index); });

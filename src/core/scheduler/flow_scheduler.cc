@@ -15,9 +15,14 @@ constexpr double kLightBucketSize = 5;
 /// A backlog of this many buckets may be the start of a storm, in which tokens would be service beyond the share.
 constexpr double kMaxBacklogPerBucket = 1.5;
 
-/// A frame that can barely meet its deadline borrows service. One that cannot leaves it for the flow's next frame.
-constexpr double kMarginalTagOffset = -1;
-constexpr double kMissedTagOffset = 1.5;
+/// How far a tag may trail virtual time after the flow could not send. Between the bursts of other flows, an overloaded
+/// one is served faster than its path permits, so it keeps more while it is blocked.
+constexpr double kMaxCredit = 1;
+constexpr double kMaxBlockedCredit = 4;
+constexpr double kMaxIngestCredit = 1;
+
+/// A frame that will probably expire ranks this much later, which leaves the service to the flow's next frame.
+constexpr double kSpeculativeTagOffset = 1.5;
 
 /// How far bulk service may leave tag order. A shard that leads needs a higher balance, so it uses only link time that
 /// the others leave. A briefly preempted shard thus idles no link, and catches up afterwards.
@@ -32,23 +37,10 @@ constexpr Duration kMaxPriorityOverdraft = 500us;
 /// An overdraft is a queue on the uplink, which a smaller frame cannot overtake. A backlog of this size gets half.
 constexpr double kHalfOverdraftBacklog = 0.125;
 
-/// Returns how far a flow's tag may trail virtual time after a period of `activity`.
 double get_max_credit(FlowActivity activity, FlowClass flow_class) {
   if (flow_class == FlowClass::path_limited) return 0;
-  if (activity == FlowActivity::starved) return 2;
-  return activity == FlowActivity::idle || flow_class == FlowClass::overloaded ? 4 : 1;
-}
-
-double get_tag_offset(DeadlineForecast forecast) {
-  switch (forecast) {
-    case DeadlineForecast::marginal:
-      return kMarginalTagOffset;
-    case DeadlineForecast::missed:
-      return kMissedTagOffset;
-    case DeadlineForecast::safe:
-      break;
-  }
-  return 0;
+  if (activity == FlowActivity::idle) return kMaxIngestCredit;
+  return flow_class == FlowClass::overloaded && activity != FlowActivity::starved ? kMaxBlockedCredit : kMaxCredit;
 }
 
 }  // namespace
@@ -119,7 +111,7 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
     priority_queue_.lower_key(flow_id, backlog);
   } else {
     priority_queue_.erase(flow_id);
-    bulk_queue_.lower_key(flow_id, flow.tag + (get_tag_offset(state.deadline_forecast) * permit_.quantum));
+    bulk_queue_.lower_key(flow_id, flow.tag + (state.is_speculative ? kSpeculativeTagOffset * permit_.quantum : 0));
   }
 }
 

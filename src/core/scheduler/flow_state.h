@@ -21,15 +21,12 @@ enum class FlowClass : std::uint8_t {
   overloaded,    // The encoder offers more than the share.
 };
 
-/// Whether the current frame of an overloaded flow can finish in time at its share.
-enum class DeadlineForecast : std::uint8_t { safe, marginal, missed };
-
 struct FlowState {
   FlowActivity activity = FlowActivity::idle;
   bool has_urgent_traffic = false;
   // The fields below apply to a flow that is ready.
   FlowClass flow_class = FlowClass::normal;
-  DeadlineForecast deadline_forecast = DeadlineForecast::safe;
+  bool is_speculative = false;  // It is overloaded, and its current frame will probably miss its deadline.
   std::uint32_t weight = 1;
   WireBytes backlog;          // Repairs, the rest of the current frame and the queued frames.
   WireBytes path_burst_size;  // The most that the path takes in one turn.

@@ -5,14 +5,17 @@
 namespace vuora {
 namespace {
 
-/// The part of its time for which the busiest worker may have work left over. Above it, frames queue in the ingest
-/// sockets, where neither weights nor priorities apply; see journal/cpu-limit.md.
-constexpr double kTargetSaturation = 0.7;
-/// A wave of keyframes saturates a worker for one interval, which must not lower the rate.
-constexpr double kSaturationSampleWeight = 0.4;
-/// The relative change of the limit in one update, for each unit of saturation off the target.
-constexpr double kCpuLimitGain = 0.1;
-/// The limit falls at most this fast towards the rate that saturated workers send.
+/// How long heavy streams may wait for the busiest worker. Waiting makes the worker more efficient, because each read
+/// returns more frames, but weights do not apply in the sockets; see journal/cpu-limit.md.
+constexpr Duration kTargetInputDelay = 40ms;
+/// Encoders follow a new limit late, so the limit follows the delay that is expected this many updates ahead.
+constexpr int kInputDelayHorizon = 4;
+/// The relative change of the limit in one update, if that delay is 0 or twice the target.
+constexpr double kCpuLimitGain = 0.04;
+/// A worker that leaves turns for this part of two intervals cannot send at the pacing rate.
+constexpr double kMaxSaturatedFraction = 0.9;
+/// A falling limit that is over this multiple of the sent rate has no effect, so it falls by kMaxCpuLimitStep.
+constexpr double kMaxUnusedLimitRatio = 1.1;
 constexpr double kMaxCpuLimitStep = 0.85;
 /// Under this mean rate, a flow's messages cost far more CPU time than its bytes, so a lower limit would gain nothing.
 constexpr WireRate kMinCpuLimitPerFlow = WireRate::from_mbps(3);
@@ -24,8 +27,7 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   if (now < update_time_ + kLoadInterval) return;
   const Duration interval = now - std::exchange(update_time_, now);
   TrafficRates rates{.sent = (sent - std::exchange(sent_, sent)) / interval};
-  double saturated_fraction = 0;
-  health_.stall_fraction = 0;
+  WorkerLoad worst;
   std::size_t flow_count = 0;
   paths_.clear();
   for (const ShardLoad& load : loads) {
@@ -33,9 +35,11 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
     flow_count += load.demands.size();
     rates.covered = rates.covered + load.covered_rate;
     rates.delivered = rates.delivered + load.delivered_rate;
-    saturated_fraction = std::max(saturated_fraction, load.worker.saturated_fraction);
-    health_.stall_fraction = std::max(health_.stall_fraction, load.worker.stall_fraction);
+    worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
+             std::max(worst.input_delay, load.worker.input_delay),
+             std::max(worst.stall_fraction, load.worker.stall_fraction)};
   }
+  health_.stall_fraction = worst.stall_fraction;
   const TrafficRates previous = std::exchange(previous_rates_, rates);
   const WireRate covered_rate = (rates.covered + previous.covered) / 2;
   UplinkObservation observation{.sent_rate = (rates.sent + previous.sent) / 2,
@@ -44,18 +48,19 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   if (covered_rate > observation.delivered_rate)
     observation.loss_fraction = 1 - (observation.delivered_rate / covered_rate);
   uplink_.update_limit(observation, interval, now);
-  update_cpu_limit(saturated_fraction, observation.sent_rate, flow_count);
+  update_cpu_limit(worst, observation.sent_rate, flow_count);
   update_loss_fraction(observation.common.loss_fraction, now);
   VUORA_CHECK_INVARIANT(get_rate() > WireRate{} && get_rate() <= configured_rate_);
 }
 
-void PacingRateController::update_cpu_limit(double saturated_fraction, WireRate sent_rate, std::size_t flow_count) {
-  saturated_fraction_ += (std::min(saturated_fraction, 1.0) - saturated_fraction_) * kSaturationSampleWeight;
-  const double slack = kTargetSaturation - saturated_fraction_;
-  if (slack < 0) cpu_limit_ = std::clamp(sent_rate, cpu_limit_ * kMaxCpuLimitStep, cpu_limit_);
-  cpu_limit_ = std::min(std::max({cpu_limit_ * (1 + (kCpuLimitGain * slack)),
-                                  kMinCpuLimitPerFlow * static_cast<double>(flow_count), kMinCpuLimit}),
-                        configured_rate_);
+void PacingRateController::update_cpu_limit(const WorkerLoad& worst, WireRate sent_rate, std::size_t flow_count) {
+  const WorkerLoad previous = std::exchange(previous_worker_load_, worst);
+  const Duration trend = std::min((worst.input_delay - previous.input_delay) * kInputDelayHorizon, worst.input_delay);
+  double slack = std::clamp(1 - (to_seconds(worst.input_delay + trend) / to_seconds(kTargetInputDelay)), -1.0, 1.0);
+  if (std::min(worst.saturated_fraction, previous.saturated_fraction) > kMaxSaturatedFraction) slack = -1;
+  if (slack < 0) cpu_limit_ = std::clamp(sent_rate * kMaxUnusedLimitRatio, cpu_limit_ * kMaxCpuLimitStep, cpu_limit_);
+  const WireRate min_limit = std::max(kMinCpuLimitPerFlow * static_cast<double>(flow_count), kMinCpuLimit);
+  cpu_limit_ = std::min(std::max(cpu_limit_ * (1 + (kCpuLimitGain * slack)), min_limit), configured_rate_);
 }
 
 void PacingRateController::update_loss_fraction(double sample, Timestamp now) {

@@ -46,7 +46,7 @@ class PacingRateController {
     WireRate delivered;
   };
 
-  void update_cpu_limit(double saturated_fraction, WireRate sent_rate, std::size_t flow_count);
+  void update_cpu_limit(const WorkerLoad& worst, WireRate sent_rate, std::size_t flow_count);
   void update_loss_fraction(double sample, Timestamp now);
 
   WireRate configured_rate_;
@@ -55,7 +55,7 @@ class PacingRateController {
   Timestamp update_time_;
   WireBytes sent_;
   TrafficRates previous_rates_;
-  double saturated_fraction_ = 0;  // A moving average.
+  WorkerLoad previous_worker_load_;
   std::vector<PathSample> paths_;
   std::deque<std::pair<Timestamp, double>> loss_samples_;
   UplinkHealth health_;

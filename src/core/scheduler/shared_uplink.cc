@@ -9,8 +9,6 @@ namespace {
 constexpr Duration kQuantumDuration = 20ms;
 constexpr WireBytes kMinQuantum{1'600};
 constexpr WireBytes kMaxQuantum{48'000};
-/// The long-run share follows a steep fall of the service rate late, so this multiple of that rate limits it.
-constexpr double kMaxQuantumRateRatio = 2;
 
 /// With no backlogged flow to follow, virtual time advances at this multiple of the share, which refills the buckets.
 constexpr double kUncontendedShareRatio = 2;
@@ -39,11 +37,10 @@ SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_coun
       reports_(shard_count),
       report_time_(now),
       loads_(shard_count),
-      rate_controller_(get_pacing_rate(), now),
-      service_meter_(get_pacing_rate(), now) {}
+      rate_controller_(get_pacing_rate(), now) {}
 
 SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardReport& report, Timestamp now) {
-  const WireRate share = std::min(shares_.get_storm_share(1), shares_.get_service_rate(1) * kMaxQuantumRateRatio);
+  const WireRate share = std::min(shares_.get_storm_share(1), shares_.get_service_rate(1));
   const WireBytes quantum = std::clamp(share * kQuantumDuration, kMinQuantum, kMaxQuantum);
   const std::scoped_lock lock(pacer_mutex_);
   const Duration interval = std::max(now - report_time_, 0ns);
@@ -85,14 +82,12 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
     delayed_flow_count += shard.delayed_flow_count;
   }
   std::unique_lock pacer_lock(pacer_mutex_);
-  const auto [now, sent, virtual_time] = std::tuple(report_time_, sent_, virtual_time_);
+  const auto [now, sent] = std::tuple(report_time_, sent_);
   pacer_lock.unlock();
 
   rate_controller_.update_rate(loads_, sent, now);
   const WireRate pacing_rate = rate_controller_.get_rate();
-  WireRate level = kind_ == SchedulerKind::fifo ? pacing_rate : compute_share_per_weight(demands_, pacing_rate);
-  // The baselines' keys are not amounts of service.
-  if (kind_ == SchedulerKind::fair) level = service_meter_.limit_level(level, pacing_rate, virtual_time, sent, now);
+  const WireRate level = kind_ == SchedulerKind::fifo ? pacing_rate : compute_share_per_weight(demands_, pacing_rate);
   shares_.update_shares(demands_, pacing_rate, level);
   offered_rate_ = offered_rate;
   grant_pacer_.adapt_grant_rate(pacing_rate, delayed_flow_count * 4 > demands_.size());

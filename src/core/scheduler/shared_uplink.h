@@ -5,8 +5,8 @@
 #include "core/scheduler/fair_shares.h"
 #include "core/scheduler/grant_pacer.h"
 #include "core/scheduler/pacing_rate_controller.h"
-#include "core/scheduler/service_meter.h"
 #include "core/scheduler/uplink_pacer.h"
+#include "core/scheduler/virtual_time.h"
 
 namespace vuora {
 
@@ -42,13 +42,6 @@ class SharedUplink {
   [[nodiscard]] FairShares& get_shares() { return shares_; }
   [[nodiscard]] const FairShares& get_shares() const { return shares_; }
   [[nodiscard]] GrantPacer& get_grant_pacer() { return grant_pacer_; }
-  [[nodiscard]] GrantTicket reserve_grant(WireBytes size, Timestamp now) {
-    return grant_pacer_.reserve_grant(size, now);
-  }
-  [[nodiscard]] Timestamp get_grant_time(GrantTicket ticket, Timestamp now) {
-    return grant_pacer_.get_grant_time(ticket, now);
-  }
-  [[nodiscard]] WireRate get_grant_rate() const { return grant_pacer_.get_grant_rate(); }
 
   [[nodiscard]] SchedulerKind get_kind() const { return kind_; }
   [[nodiscard]] WireRate get_pacing_rate() const { return shares_.get_pacing_rate(); }
@@ -86,7 +79,6 @@ class SharedUplink {
   std::vector<ShardLoad> loads_;               // By shard.
   std::vector<FlowDemand> demands_;
   PacingRateController rate_controller_;
-  ServiceMeter service_meter_;
 };
 
 }  // namespace vuora

@@ -12,7 +12,8 @@ namespace vuora {
 inline constexpr Duration kMinStallDuration = 5ms;
 
 struct WorkerLoad {
-  double saturated_fraction = 0;  // Of the time since the previous sample, the part in which it had work left over.
+  double saturated_fraction = 0;  // The part of the interval in which it left turns that the pacer permitted.
+  Duration input_delay{};         // The least wait of its most overdue stream in the interval.
   double stall_fraction = 0;      // Of the last kHealthWindow.
 };
 
@@ -29,12 +30,13 @@ class WorkerMeter {
   /// Returns how often a worker with little traffic must run to measure its stalls.
   [[nodiscard]] Duration get_tick_interval() const { return stalls_.empty() ? 20ms : kMinStallDuration; }
 
-  /// Records the end of one round of reading and sending, and whether it left input overdue or turns untaken.
-  void record_iteration(bool has_work_left, Timestamp now) {
+  /// Records the end of one round of reading and sending.
+  void record_iteration(Duration input_delay, bool has_turns_left, Timestamp now) {
+    min_input_delay_ = std::min(min_input_delay_.value_or(input_delay), input_delay);
     const bool follows_stall = !stalls_.empty() && stalls_.back().end_time > iteration_end_time_ &&
                                now - iteration_end_time_ > kMaxIterationDuration;
-    if (had_work_left_ && !follows_stall) saturated_duration_ += now - iteration_end_time_;
-    had_work_left_ = has_work_left;
+    if (had_turns_left_ && !follows_stall) saturated_duration_ += now - iteration_end_time_;
+    had_turns_left_ = has_turns_left;
     iteration_end_time_ = now;
   }
 
@@ -45,6 +47,7 @@ class WorkerMeter {
     Duration stall_duration{};
     for (const Stall& stall : stalls_) stall_duration += stall.end_time - std::max(stall.start_time, window_start_time);
     return {.saturated_fraction = to_seconds(std::exchange(saturated_duration_, {})) / to_seconds(interval),
+            .input_delay = std::exchange(min_input_delay_, {}).value_or(0ns),
             .stall_fraction = to_seconds(stall_duration) / to_seconds(kHealthWindow)};
   }
 
@@ -58,8 +61,9 @@ class WorkerMeter {
   };
 
   Timestamp cycle_time_ = kNever;
-  bool had_work_left_ = false;
+  bool had_turns_left_ = false;
   Timestamp iteration_end_time_;
+  std::optional<Duration> min_input_delay_;
   Duration saturated_duration_{};
   std::deque<Stall> stalls_;
 };

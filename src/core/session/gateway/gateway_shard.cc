@@ -240,6 +240,7 @@ bool GatewayShard::is_empty() const { return session_flow_ids_.empty(); }
 
 void GatewayShard::collect_status(GatewayStatus& status, Timestamp now) const {
   status.availability = context_.core.get_availability(now);
+  status.degradation_cause = context_.core.get_health().find_degradation(now);
   status.uplink = context_.core.get_uplink().get_status();
   add_counters(context_.counters, status.counters);
   for (const SessionSlot& slot : slots_) {

@@ -34,10 +34,10 @@ class GatewayShard {
   [[nodiscard]] Timestamp run_cycle(Timestamp now);
   /// Returns whether the last cycle stopped only because its batch was full.
   [[nodiscard]] bool has_ready_turn() const { return has_ready_turn_; }
-  /// A driver whose work takes time calls it after each round of reading and sending, with IngestQueue::is_overdue.
+  /// A driver whose work takes time calls it after each round of reading and sending; see IngestQueue.
   /// The pacing rate falls while a driver cannot keep up.
-  void record_iteration(bool is_input_overdue, Timestamp now) {
-    worker_meter_.record_iteration(is_input_overdue || has_ready_turn_, now);
+  void record_iteration(Duration input_delay, Timestamp now) {
+    worker_meter_.record_iteration(input_delay, has_ready_turn_, now);
   }
 
   /// Applies the access policy to one session, or to all if `session_id` is unset.

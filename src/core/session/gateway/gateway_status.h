@@ -50,6 +50,7 @@ struct GatewayCounters {
 
 struct GatewayStatus {
   Availability availability = Availability::available;
+  std::optional<DegradationCause> degradation_cause;
   std::size_t active_session_count = 0;
   std::size_t standby_session_count = 0;
   std::size_t missing_standby_count = 0;  // Active sessions whose desktop has no live standby.

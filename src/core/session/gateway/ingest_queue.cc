@@ -18,13 +18,12 @@ constexpr Duration kReadDelayPerByte = 60ns;
 constexpr Duration kContinuedReadDelay = 1ms;
 /// A frame that is read and never sent is wasted work, so sending may take this many slices from the heavy streams.
 constexpr int kMaxSkippedSliceCount = 3;
-/// Up to this delay, waiting makes a worker more efficient, because each read returns more records.
-constexpr Duration kMaxReadLateness = 12ms;
 
 }  // namespace
 
 void StreamProfile::record_read(std::size_t size, bool is_full, Timestamp now) {
   expected_read_size_ = is_full ? size : ((expected_read_size_ * 7) + size) / 8;
+  awaited_size_ = size < awaited_size_ ? awaited_size_ - size : std::min<std::size_t>(awaited_size_, is_full ? 1 : 0);
   window_size_ += {static_cast<std::int64_t>(size)};
   const Duration duration = now - window_start_time_;
   const bool is_heavy = window_size_ > kMinHeavyRate * std::max(duration, kRateWindowDuration);
@@ -36,12 +35,13 @@ void StreamProfile::record_read(std::size_t size, bool is_full, Timestamp now) {
 
 void IngestQueue::add_stream(std::size_t stream_index, const StreamProfile& profile, Timestamp now) {
   const auto expected_size = static_cast<std::int64_t>(profile.get_expected_read_size());
-  queues_[static_cast<std::size_t>(profile.get_class())].lower_key(stream_index,
-                                                                   now + (kReadDelayPerByte * expected_size));
+  IndexedQueue<Timestamp>& heavy_queue = profile.is_awaited() ? awaited_queue_ : heavy_queue_;
+  IndexedQueue<Timestamp>& queue = profile.get_class() == StreamClass::light ? light_queue_ : heavy_queue;
+  queue.lower_key(stream_index, now + (kReadDelayPerByte * expected_size));
 }
 
 void IngestQueue::remove_stream(std::size_t stream_index) {
-  for (auto& queue : queues_) queue.erase(stream_index);
+  for (auto* const queue : {&light_queue_, &awaited_queue_, &heavy_queue_}) queue->erase(stream_index);
 }
 
 void IngestQueue::read_streams(StreamClass stream_class, bool has_turns_left,
@@ -50,8 +50,10 @@ void IngestQueue::read_streams(StreamClass stream_class, bool has_turns_left,
     if (has_turns_left && skipped_slice_count_++ < kMaxSkippedSliceCount) return;
     skipped_slice_count_ = 0;
   }
-  IndexedQueue<Timestamp>& queue = queues_[static_cast<std::size_t>(stream_class)];
-  for (std::size_t cost = 0; cost < kReadSliceSize && !queue.empty();) {
+  for (std::size_t cost = 0; cost < kReadSliceSize;) {
+    IndexedQueue<Timestamp>& heavy_queue = awaited_queue_.empty() ? heavy_queue_ : awaited_queue_;
+    IndexedQueue<Timestamp>& queue = stream_class == StreamClass::light ? light_queue_ : heavy_queue;
+    if (queue.empty()) return;
     const Timestamp deadline = queue.top().key;
     const std::size_t stream_index = queue.pop();
     const StreamRead result = read_stream(stream_index);
@@ -60,9 +62,12 @@ void IngestQueue::read_streams(StreamClass stream_class, bool has_turns_left,
   }
 }
 
-bool IngestQueue::is_overdue(Timestamp now) const {
-  return std::ranges::any_of(
-      queues_, [&](const auto& queue) { return !queue.empty() && queue.top().key < now - kMaxReadLateness; });
+Duration IngestQueue::get_input_delay(Timestamp now) const {
+  Duration delay{};
+  for (const auto* const queue : {&light_queue_, &awaited_queue_, &heavy_queue_}) {
+    if (!queue->empty()) delay = std::max(delay, now - queue->top().key);
+  }
+  return delay;
 }
 
 }  // namespace vuora

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <functional>
 
 #include "core/base/indexed_queue.h"
@@ -25,12 +24,16 @@ class StreamProfile {
  public:
   /// `is_full` is whether the read filled its buffer.
   void record_read(std::size_t size, bool is_full, Timestamp now);
+  /// See GatewayIo::expect_input.
+  void expect_input(std::size_t size) { awaited_size_ = size; }
+  [[nodiscard]] bool is_awaited() const { return awaited_size_ > 0; }
   [[nodiscard]] StreamClass get_class() const { return class_; }
   [[nodiscard]] std::size_t get_expected_read_size() const { return expected_read_size_; }
 
  private:
   StreamClass class_ = StreamClass::light;
   std::size_t expected_read_size_ = 0;
+  std::size_t awaited_size_ = 0;
   Timestamp window_start_time_;
   WireBytes window_size_;
 };
@@ -47,12 +50,14 @@ class IngestQueue {
   void read_streams(StreamClass stream_class, bool has_turns_left,
                     const std::function<StreamRead(std::size_t)>& read_stream);
 
-  [[nodiscard]] bool is_empty() const { return queues_[0].empty() && queues_[1].empty(); }
-  /// Returns whether a stream has waited so long that the worker is not keeping up with its input.
-  [[nodiscard]] bool is_overdue(Timestamp now) const;
+  [[nodiscard]] bool is_empty() const { return light_queue_.empty() && awaited_queue_.empty() && heavy_queue_.empty(); }
+  /// Returns how long the most overdue stream has waited beyond its deadline.
+  [[nodiscard]] Duration get_input_delay(Timestamp now) const;
 
  private:
-  std::array<IndexedQueue<Timestamp>, 2> queues_;  // By StreamClass, each by deadline.
+  IndexedQueue<Timestamp> light_queue_;    // Each by deadline.
+  IndexedQueue<Timestamp> awaited_queue_;  // The heavy streams that have a requested frame.
+  IndexedQueue<Timestamp> heavy_queue_;
   int skipped_slice_count_ = 0;
 };
 

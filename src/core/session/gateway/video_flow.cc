@@ -197,6 +197,7 @@ void VideoFlow::start_next_frame(Timestamp now) {
   requested_frame_ = std::move(frame);
   newest_requested_index_ = current_frame_index_;
   desktop_.send_message(FrameRequest{current_frame_index_});
+  context_.io.expect_input(desktop_.get_id(), requested_frame_->offered_size);
 }
 
 void VideoFlow::start_frame(Frame frame, Timestamp now) {
@@ -358,8 +359,7 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
 
 void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
   constexpr Duration kPathBurstDuration = 4ms;
-  constexpr Duration kMaxMarginalLateness = 25ms;
-  constexpr Duration kForecastError = 10ms;
+  constexpr Duration kForecastError = 25ms;
   const SharedUplink& uplink = context_.core.get_uplink();
   const PathStatus& path = connection_.get_path().get_status();
   const WireRate share = uplink.get_fair_share(state.weight);
@@ -372,11 +372,8 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
     state.flow_class = FlowClass::path_limited;
   } else if (encoder_.get_offered_rate() > share) {
     state.flow_class = FlowClass::overloaded;
-    if (connection_.get_path().can_start_frame()) return;
-    const Duration lateness = now + started_size / share - queue_.get_started_deadline();
-    if (lateness > -kForecastError) {
-      state.deadline_forecast = lateness > kMaxMarginalLateness ? DeadlineForecast::missed : DeadlineForecast::marginal;
-    }
+    state.is_speculative = !connection_.get_path().can_start_frame() &&
+                           now + started_size / share - kForecastError > queue_.get_started_deadline();
   } else if (uplink.is_overloaded() && encoder_.is_light(storm_share)) {
     state.flow_class = FlowClass::light;
   }

@@ -16,7 +16,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     WireBytes backlog;
     WireBytes sent;
     FlowClass flow_class = FlowClass::normal;
-    DeadlineForecast deadline_forecast = DeadlineForecast::safe;
+    bool is_speculative = false;
     Duration ingest_delay{};
   };
 
@@ -38,7 +38,7 @@ class FlowSchedulerTest : public testing::TestWithParam<std::size_t> {
     schedulers_[flow.shard_index].update_flow(flow_id,
                                               {.activity = flow.backlog.count > 0 ? activity : FlowActivity::idle,
                                                .flow_class = flow.flow_class,
-                                               .deadline_forecast = flow.deadline_forecast,
+                                               .is_speculative = flow.is_speculative,
                                                .weight = flow.weight,
                                                .backlog = flow.backlog,
                                                .ingest_delay = flow.ingest_delay});
@@ -154,11 +154,11 @@ TEST_P(FlowSchedulerTest, KeepsDebtWhileSocketsAreReadAfterStall) {
 
 TEST_P(FlowSchedulerTest, SpeculativeFrameLeavesCreditForTheNextFrame) {
   for (int index = 0; index < 10; ++index) add_flow(1);
-  flows_[0].deadline_forecast = DeadlineForecast::missed;
+  flows_[0].is_speculative = true;
   run_for(50ms);
   EXPECT_NEAR(flows_[1].sent.count - flows_[0].sent.count, 72'000, 32'000);
   const WireBytes deficit = flows_[1].sent - flows_[0].sent;
-  flows_[0].deadline_forecast = DeadlineForecast::safe;
+  flows_[0].is_speculative = false;
   run_for(50ms);
   EXPECT_NEAR(flows_[0].sent.count - flows_[1].sent.count, deficit.count, 32'000);
 }

@@ -18,10 +18,10 @@ TEST(WorkerMeterTest, StallCountsForOneWindow) {
 
 TEST(WorkerMeterTest, StallIsNoSaturation) {
   WorkerMeter meter;
-  meter.record_iteration(true, kMeterStartTime);
-  meter.record_iteration(true, kMeterStartTime + 5ms);
+  meter.record_iteration(0ms, true, kMeterStartTime);
+  meter.record_iteration(0ms, true, kMeterStartTime + 5ms);
   meter.record_cycle(kMeterStartTime + 5ms, kMeterStartTime + 45ms);
-  meter.record_iteration(false, kMeterStartTime + 46ms);
+  meter.record_iteration(0ms, false, kMeterStartTime + 46ms);
   EXPECT_DOUBLE_EQ(meter.take_load(50ms, kMeterStartTime + 50ms).saturated_fraction, 0.1);
 }
 
