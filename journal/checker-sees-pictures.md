@@ -45,7 +45,7 @@ targets, which the figures show.
   `resume_time` found that. The traces now bound how long a screen can stand still.
 - Requiring 240 ms beyond the one-way delay for `late`, with no allowance for clocks, passed every replayed seed. It was
   dropped because it leaves a client no room to be cautious about `show_deadline`, which ten of those seeds broke. The
-  allowance is a round trip, up to 80 ms plus the jitter.
+  allowance is a round trip, up to 125 ms plus the jitter.
 
 ## Validity for each session
 

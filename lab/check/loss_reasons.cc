@@ -10,12 +10,10 @@ namespace {
 
 /// A node may give up this much before the deadline, besides its clock uncertainty, to allow for its own timers.
 constexpr Duration kDeadlineMargin = 10ms;
-/// A running client's newest measurement of the round trip started within this time.
-constexpr Duration kMaxEchoAge = 250ms;
 /// Clocks that do not agree leave a frame's age uncertain by up to a round trip. A longer path adds only propagation
 /// delay, which a client can tell from a queue.
-constexpr Duration kMaxClockUncertainty = 80ms;
-/// A client takes a longer route for a queue for up to this long.
+constexpr Duration kMaxClockUncertainty = promise::kFrameDeadline / 2;
+/// A client learns of a changed route within this time.
 constexpr Duration kRouteLearningTime = 3s;
 /// A desktop moves only to a gateway that has sent the client a datagram within this time.
 constexpr Duration kMaxStandbySilence = 1s;
@@ -47,21 +45,13 @@ bool may_have_been_sent(const LostFrame& loss) {
 /// Returns whether the frame's age beyond the propagation delay was near the deadline.
 bool has_deadline_passed(const LostFrame& loss) {
   const LinkHistory& link = loss.run.get_group(loss.session).link;
-  const auto get_round_trip = [&](Duration time) {
-    return 2 * (link.get_settings(time).delay + link.get_settings(time).jitter);
-  };
-  Duration uncertainty = std::max(get_round_trip(loss.frame.capture_time), get_round_trip(loss.outcome.time));
-  // A client that was paused at the capture last measured the round trip before that pause.
-  for (const Fault& fault : loss.run.get_group(loss.session).faults) {
-    if (fault.event->action == Action::pause_clients && fault.interval.contains(loss.frame.capture_time)) {
-      const Duration begin = fault.interval.begin;
-      uncertainty = std::max({uncertainty, get_round_trip(begin), get_round_trip(begin - kMaxEchoAge)});
-    }
-  }
-  uncertainty = std::min(uncertainty, kMaxClockUncertainty + (2 * link.get_settings(loss.frame.capture_time).jitter));
-  const Duration delay =
-      link.find_delay_range({loss.frame.capture_time - kRouteLearningTime, loss.outcome.time}).minimum;
-  return loss.outcome.time - loss.frame.capture_time - delay >= promise::kFrameDeadline - uncertainty - kDeadlineMargin;
+  const LinkHistory::DelayRange delay =
+      link.find_delay_range({loss.frame.capture_time - kRouteLearningTime, loss.outcome.time});
+  const Duration jitter =
+      std::max(link.get_settings(loss.frame.capture_time).jitter, link.get_settings(loss.outcome.time).jitter);
+  const Duration uncertainty = std::min(2 * delay.maximum, kMaxClockUncertainty) + (2 * jitter);
+  return loss.outcome.time - loss.frame.capture_time - delay.minimum >=
+         promise::kFrameDeadline - uncertainty - kDeadlineMargin;
 }
 
 bool has_relay_drop(const LostFrame& loss) {

@@ -317,15 +317,13 @@ TEST(ResumeChecksTest, FailsKeyframeTooLargeAsReasonIfTheLinkHadTheCapacity) {
             "true_reason keyframe_size");
 }
 
-TEST(LossReasonsTest, AcceptsEarlyLateVerdictOnlyForFrameCapturedInPause) {
-  for (const std::string pause_s : {"0.9", "1.1"}) {
+TEST(LossReasonsTest, AcceptsEarlyLateVerdictOnlyWithinThreeSecondsOfLongerRoute) {
+  for (const std::string change_s : {"2.9", "3"}) {
     SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 40") +
-                     "[[events]]\nat_s = 5.1\naction = 'set_link'\ngroup = 'a'\ndelay_ms = 5\n"
-                     "[[events]]\nat_s = 5\naction = 'pause_clients'\ngroup = 'a'\nduration_s = " +
-                     pause_s);
+                     "[[events]]\naction = 'set_link'\ngroup = 'a'\ndelay_ms = 5\nat_s = " + change_s);
     run.add_stream({});
     run.get_rows<OutcomeRow>().back() = {.frame_index = 299, .time = 6180ms, .reason = LossReason::late};
-    EXPECT_EQ(run.find_broken_clauses(), pause_s == "0.9" ? "true_reason" : "");
+    EXPECT_EQ(run.find_broken_clauses(), change_s == "2.9" ? "true_reason" : "");
   }
 }
 

@@ -133,12 +133,12 @@ TEST_F(FrameChecksTest, FailsChannelBytesThatAreWrongRepeatedOrInvented) {
 }
 
 TEST(LateFrameTest, FailsLateVerdictThatCountsPropagationDelay) {
-  for (const Duration age : {459ms, 460ms}) {
+  for (const Duration age : {414ms, 415ms}) {
     SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 300"));
     run.add_stream({});
     run.make_frames_late({5980ms, 6s});
     run.get_rows<OutcomeRow>().back().time = 5980ms + age;
-    EXPECT_EQ(run.find_broken_clauses(), age == 459ms ? "true_reason" : "");
+    EXPECT_EQ(run.find_broken_clauses(), age == 414ms ? "true_reason" : "");
   }
 }
 
