@@ -10,7 +10,7 @@ the five `pacing_rate` seeds pass because a recorded rate over 1.25 times the ca
 
 This is the triage of all replayed seeds, with 60 of the bottleneck range, after the client began to leave the propagation
 delay out of a frame's age, and before the new rate controller and scheduler. The causes are from the checker's messages.
-No seed was traced further, because the code at fault was being replaced.
+Only one seed was traced further, because the code at fault was being replaced.
 
 | Clause | Seeds | What fails |
 | --- | --- | --- |
@@ -19,4 +19,4 @@ No seed was traced further, because the code at fault was being replaced.
 | `show_deadline` | 10 | The client shows a frame that is over 250 ms old beyond the propagation delay. |
 | `pacing_rate`, `link_rate` | 9 | The rate controller exceeds a link of the bottleneck range. |
 | `picture_age`, `screen_refresh` | 9 | No current picture on a link of the bottleneck range. |
-| `resume_time` | 3 | Failover. Seed 1022003145 resumes 2.18 s after a pause. |
+| `resume_time` | 3 | Two of the bottleneck range. In seed 1022003145, the checker let a start that had waited for a drain end a later kill, which is fixed. |

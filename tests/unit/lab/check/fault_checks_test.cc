@@ -187,6 +187,16 @@ TEST(ResumeChecksTest, CountsFromRestartIfNoGatewaySurvives) {
   }
 }
 
+TEST(ResumeChecksTest, DoesNotEndKillWithEarlierStartThatWaitedForDrain) {
+  SyntheticRun run(format_fault_scenario("action = 'drain_gateway'\n", "", 1) +
+                   "[[events]]\nat_s = 2.1\ngateway = 0\naction = 'start_gateway'\n"
+                   "[[events]]\nat_s = 2.2\ngateway = 0\n" +
+                   std::string(kKill));
+  run.get_rows<EventRow>()[1].time = 2210ms;
+  run.add_stream({.end = 2200ms});
+  EXPECT_EQ(run.find_broken_clauses(), "");
+}
+
 TEST(ResumeChecksTest, GivesFourMoreRoundTripsOnlyBeyond150Milliseconds) {
   EXPECT_EQ(judge_failover(format_fault_scenario(kKill, "link.delay_ms = 150"), 2001ms), "resume_time");
   EXPECT_EQ(judge_failover(format_fault_scenario(kKill, "link.delay_ms = 160"), 3280ms), "");
