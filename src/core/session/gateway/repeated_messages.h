@@ -14,7 +14,7 @@ class LossNoticeSender {
   void add_notice(const LossNotice& notice, Timestamp send_time);
   /// Sends the unacknowledged notices, also before get_send_time.
   void send_notices(Timestamp now);
-  [[nodiscard]] Timestamp get_send_time() const { return connection_.is_epoch_confirmed() ? send_time_ : kNever; }
+  [[nodiscard]] Timestamp get_send_time() const { return connection_.is_epoch_current() ? send_time_ : kNever; }
   [[nodiscard]] std::span<const LossNotice> get_unacknowledged_notices();
 
  private:
@@ -32,8 +32,8 @@ class CursorSender {
   bool set_cursor(const CursorUpdate& update, Timestamp now);
   void send_cursor(Timestamp now);
   [[nodiscard]] Timestamp get_send_time() const {
-    return connection_.is_epoch_confirmed() && connection_.get_client_status().next_cursor_index <= index_ ? send_time_
-                                                                                                           : kNever;
+    return connection_.is_epoch_current() && connection_.get_client_status().next_cursor_index <= index_ ? send_time_
+                                                                                                         : kNever;
   }
 
  private:
