@@ -12,3 +12,8 @@ The core needed one change: intel-ipsec-mb is used only on Linux. The rest is `s
   after it has freed the storage. That was not reproduced.
 - **OpenSSL** comes from conda-forge, as two DLLs. A static build from Debian's source would give a single DLL, at several
   minutes for each clean CI run.
+
+One run in six of the proxy test hung: neither program printed a line or reached a gateway for 30 s. Debian starts Wine's
+server with `-p0`, so it was shutting down after `wineboot` just as both programs started. The fixture now keeps the server
+running. The delay before the first connection fell from 2.4 s to 0.6 s, and four runs passed. The hang itself was not
+reproduced, so that cause is likely but not proven.

@@ -122,7 +122,11 @@ def test_tshark_finds_sni_and_only_tls_records(network, tmp_path):
     fragment_sizes = [len(text) // 2 for text in list_values("tls.app_data")]
     assert 17 <= min(fragment_sizes) <= max(fragment_sizes) <= 2**14 + 17
     assert len(fragment_sizes) > 200
-    assert sum(5 + int(size) for size in list_values("tls.record.length")) == sum(map(int, list_values("tcp.len")))
+    # Sequence numbers count a retransmitted byte once. They are relative, and the SYN takes the first.
+    segments = zip(*map(list_values, ("tcp.stream", "tcp.srcport", "tcp.seq", "tcp.len")), strict=True)
+    ends = sorted((int(start) + int(size) - 1, stream, port) for stream, port, start, size in segments if size != "0")
+    stream_sizes = {(stream, port): end for end, stream, port in ends}
+    assert sum(5 + int(size) for size in list_values("tls.record.length")) == sum(stream_sizes.values())
 
 
 def set_udp_send_buffers(process: subprocess.Popen[bytes], size: int) -> None:

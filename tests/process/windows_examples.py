@@ -28,6 +28,9 @@ def network(fleet):
             "WINEDLLOVERRIDES": "mscoree,mshtml,winemenubuilder.exe=",
         }
         isolated_network.callback(run_program, "wineserver", "--kill", env=environment, check=False)
+        # By default the server shuts down when wineboot exits, just as the test's programs start.
+        WINE_PREFIX.mkdir(exist_ok=True)
+        assert isolated_network.start_process("wineserver", "--persistent").wait(30) == 0
         assert isolated_network.start_process("wine", "wineboot").wait(300) == 0
         isolated_network.stream_command = ["wine", PROGRAM_DIRECTORY / "stream.exe"]
         for path in list_state_files():
