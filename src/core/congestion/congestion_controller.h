@@ -22,6 +22,7 @@ struct RateDecision {
   WireRate pacing_rate = kInitialCapacity;   // Within a frame.
   WireRate content_rate = kInitialCapacity;  // The part of the budget that video, repair and messages should fill.
   WireRate carried_share_limit;              // For the next gateway; 0 if there is none.
+  Duration max_own_queue = kFrameDeadline;   // That pacing above the peak rate may build in the link.
   Duration in_flight_allowance = 110ms;      // The in-flight limit is the budget over the round trip plus this.
   Duration queue_delay{};
   Duration foreign_queue_delay{};
@@ -45,8 +46,8 @@ class CongestionController {
   virtual void handle_feedback_timeout(Duration excess_delay) = 0;
   /// Sets whether the encoder ignores its rate target, so that only the budget keeps the flow within its link.
   virtual void set_unresponsive(bool /*is_unresponsive*/) {}
-  /// Sets the size of the keyframes of an encoder that ignores byte budgets; 0 for any other.
-  virtual void set_fixed_keyframe_size(WireBytes /*size*/) {}
+  /// The route or its MTU has changed, so the recent losses were not congestion.
+  virtual void handle_path_change() {}
 
   /// The reference stays valid, and follows the controller's state.
   [[nodiscard]] virtual const RateDecision& get_decision() const = 0;

@@ -43,12 +43,25 @@ DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod)
 void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
   update_base_delay(report, now);
   queue_delay_ = foreign_queue_delay_ = kMaxQueueDelay;
+  WireBytes lost_size = report.covered_size;
+  for (const DeliverySample& sample : report.samples) lost_size -= sample.size;
   for (const DeliverySample& sample : report.samples) {
-    measure_jitter(sample, peak_rate, now);
     const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
+    if (sample.is_probe) probe_finish_time_ = departure_time;
+    // A sample shows the path's own delay unless it waited behind earlier ones.
+    if (sample.first_send_time >= std::max(own_finish_time_, probe_finish_time_) &&
+        (!previous_ || previous_->train_id != sample.train_id)) {
+      const WireBytes size_difference{std::abs((sample.size - std::exchange(first_sample_size_, sample.size)).count)};
+      forward_range_.add_delay(sample.arrival_time - sample.send_time, size_difference / peak_rate);
+    }
     const Duration transmission_time = sample.size / peak_rate;
-    own_finish_time_ = std::min(std::max(own_finish_time_, sample.return_time) + transmission_time, departure_time);
+    // A lost datagram may have taken its time on the link.
+    const Duration lost_time =
+        sample.follows_loss ? std::max(std::exchange(lost_size, {}), WireBytes{}) / peak_rate : 0ns;
+    own_finish_time_ =
+        std::min(std::max(own_finish_time_, sample.return_time) + transmission_time + lost_time, departure_time);
     foreign_queue_delay_ = std::min(foreign_queue_delay_, departure_time - own_finish_time_);
+    measure_jitter(sample, std::min(departure_time - own_finish_time_, kMaxQueueDelay), now);
     queue_delay_ = std::clamp(departure_time - sample.return_time - transmission_time, 0ns, queue_delay_);
   }
   has_longer_route_ = detect_longer_route(report.return_delay, now);
@@ -56,7 +69,7 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
 
 WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const {
   const BaseDelay& base = base_.get_value();
-  const Duration elapsed = std::clamp(arrival_time - send_time - base.delay, 0ns, kMaxQueueDelay) +
+  const Duration elapsed = std::clamp(compute_excess_delay(send_time, arrival_time), 0ns, kMaxQueueDelay) +
                            (kMinTimingError / 2) + from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
   // The base delay hides the transmission of its own burst, which took less than the round trip.
   return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
@@ -64,7 +77,7 @@ WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, T
 
 void DelayEstimator::claim_queue() {
   if (previous_) own_finish_time_ = previous_->arrival_time - base_.get_value().delay;
-  foreign_queue_delay_ = {};
+  foreign_queue_delay_ = burst_foreign_delay_ = {};
 }
 
 void DelayEstimator::update_base_delay(const DeliveryReport& report, Timestamp now) {
@@ -72,34 +85,27 @@ void DelayEstimator::update_base_delay(const DeliveryReport& report, Timestamp n
   for (const DeliverySample& sample : report.samples) {
     lowest = std::min(lowest, {sample.arrival_time - sample.send_time, std::max(sample.size, sample.burst_size)});
   }
-  min_round_trip_.add_sample(std::clamp(lowest.delay + report.return_delay, 0ns, kMaxQueueDelay), now);
+  min_round_trip_.add_sample({std::clamp(lowest.delay + report.return_delay, 0ns, kMaxQueueDelay), lowest.size}, now);
   // A clock that slews lengthens one direction by as much as it shortens the other, and leaves the round trip alone.
-  const Duration min_base = min_round_trip_.get_value() - report.return_delay;
+  const Duration min_base = get_min_round_trip() - report.return_delay;
   if (base_.get_value().delay < min_base - kReturnDelayError - (get_jitter() / 4)) {
-    base_.reset_value({min_base, lowest.size}, now);
+    base_.reset_value({min_base, min_round_trip_.get_value().size}, now);
   }
   base_.add_sample(lowest, now);
   return_base_.add_sample(report.return_delay, now);
   return_range_.add_delay(report.return_delay);
 }
 
-void DelayEstimator::measure_jitter(const DeliverySample& sample, WireRate peak_rate, Timestamp now) {
+void DelayEstimator::measure_jitter(const DeliverySample& sample, Duration foreign_delay, Timestamp now) {
   if (now >= period_end_time_) {
     compression_maxima_ = {0ns, compression_maxima_[0], compression_maxima_[1]};
     period_end_time_ = now + kCompressionPeriod;
   }
   const DeliverySample previous = std::exchange(previous_, sample).value_or(sample);
   const Duration send_gap = sample.send_time - previous.send_time;
-  const Duration arrival_gap = sample.arrival_time - previous.arrival_time;
-  // The first arrival of a train shows the path's delay, unless it waited behind the previous train.
-  const bool is_first = sample.train_id != previous.train_id && !sample.is_probe && !previous.is_probe;
-  if (is_first && previous.arrival_time - base_.get_value().delay < sample.send_time + get_timing_error()) {
-    const WireBytes size_difference{std::abs((sample.size - std::exchange(first_sample_size_, sample.size)).count)};
-    forward_range_.add_delay(sample.arrival_time - sample.send_time, size_difference / peak_rate);
-  }
   if (send_gap <= 0ns) return;
-  compression_ = arrival_gap < send_gap * kCompressionRatio ? compression_ + send_gap - arrival_gap : 0ns;
-  compression_ = std::min(compression_, kMaxJitter);
+  const Duration decrease = std::exchange(burst_foreign_delay_, foreign_delay) - foreign_delay;
+  compression_ = decrease > send_gap * (1 - kCompressionRatio) ? std::min(compression_ + decrease, kMaxJitter) : 0ns;
   compression_maxima_[0] = std::max(compression_maxima_[0], compression_);
 }
 
@@ -115,8 +121,8 @@ Duration DelayEstimator::get_timing_error() const {
 
 /// A longer route delays the reports by as much as the datagrams, and the link's queue does not.
 bool DelayEstimator::detect_longer_route(Duration return_delay, Timestamp now) {
-  const Duration increase = std::min(return_delay - return_base_.get_value(), queue_delay_);
-  if (increase < kMinRouteIncrease + get_jitter()) {
+  const Duration increase = return_delay - return_base_.get_value();
+  if (std::min(increase, queue_delay_) < kMinRouteIncrease + get_jitter()) {
     route_increase_ = Duration::max();
     route_change_time_ = kNever;
     return false;
@@ -124,10 +130,11 @@ bool DelayEstimator::detect_longer_route(Duration return_delay, Timestamp now) {
   route_increase_ = std::min(route_increase_, increase);
   route_change_time_ = std::min(route_change_time_, now + kMinRouteDuration);
   if (now < route_change_time_) return false;
+  route_increase_ = std::min(route_increase_, queue_delay_ + kMinRouteIncrease);
   base_.reset_value({base_.get_value().delay + route_increase_, base_.get_value().size}, now);
   return_base_.reset_value(return_base_.get_value() + route_increase_, now);
-  min_round_trip_.reset_value(min_round_trip_.get_value() + 2 * route_increase_, now);
-  queue_delay_ -= route_increase_;
+  min_round_trip_.reset_value({get_min_round_trip() + 2 * route_increase_, base_.get_value().size}, now);
+  queue_delay_ -= std::min(route_increase_, queue_delay_);
   claim_queue();
   route_increase_ = Duration::max();
   route_change_time_ = kNever;

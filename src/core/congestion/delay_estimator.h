@@ -18,10 +18,14 @@ class DelayEstimator {
   /// Counts the whole current queue as the flow's own. Call when the peak rate has proved too high.
   void claim_queue();
 
+  /// Returns the time from `send_time` to `arrival_time`, above the base delay.
+  [[nodiscard]] Duration compute_excess_delay(Timestamp send_time, Timestamp arrival_time) const {
+    return arrival_time - send_time - base_.get_value().delay;
+  }
   /// Returns the least rate at which the link has carried `size` bytes that were sent from `send_time` on and had
   /// arrived by `arrival_time`. It holds however the arrivals were batched.
   [[nodiscard]] WireRate compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const;
-  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.get_value(); }
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.get_value().delay; }
   /// Returns the lowest excess delay of the latest report, which a frame's own transmission does not raise.
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
   /// Returns the part of it that the flow's own bytes do not explain.
@@ -56,21 +60,23 @@ class DelayEstimator {
   };
 
   void update_base_delay(const DeliveryReport& report, Timestamp now);
-  void measure_jitter(const DeliverySample& sample, WireRate peak_rate, Timestamp now);
+  void measure_jitter(const DeliverySample& sample, Duration foreign_delay, Timestamp now);
   [[nodiscard]] bool detect_longer_route(Duration return_delay, Timestamp now);
 
   WindowedExtremum<BaseDelay> base_;
   WindowedExtremum<Duration> return_base_;
-  WindowedExtremum<Duration> min_round_trip_;
+  WindowedExtremum<BaseDelay> min_round_trip_;
   Duration queue_delay_{};
   Duration foreign_queue_delay_{};
   Timestamp own_finish_time_ = Timestamp::min();  // When an unshared link would have sent the latest sample.
+  Timestamp probe_finish_time_ = Timestamp::min();
   std::optional<DeliverySample> previous_;
   WireBytes first_sample_size_;  // Of the latest train that `forward_range_` has seen.
   RangeMeter forward_range_;
   RangeMeter return_range_;
   Duration compression_{};                        // By how much the current run of arrivals is shorter than its sends.
   std::array<Duration, 3> compression_maxima_{};  // Of the current period and the two before it.
+  Duration burst_foreign_delay_{};                // Of the first sample of the latest burst.
   Timestamp period_end_time_ = Timestamp::min();
   Duration route_increase_ = Duration::max();
   Timestamp route_change_time_ = kNever;

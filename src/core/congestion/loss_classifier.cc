@@ -14,9 +14,9 @@ constexpr double kMaxRandomLossRate = 0.12;
 constexpr double kRandomLossMargin = 1.5;
 constexpr double kToleratedLossRate = 0.03;
 constexpr double kToleratedQueueLossRate = 0.002;
-/// The excess of losses that is significant. One behind a queue has more weight.
+/// The excess of losses that is significant. A loss has up to this much more weight where few are tolerated.
 constexpr double kSignificantExcessCount = 10;
-constexpr double kQueueLossWeight = 4;
+constexpr double kQueueLossWeight = 3;
 /// A run of losses is one event, so it counts as at most this many.
 constexpr std::int64_t kMaxCountedRunLength = 3;
 /// Heavier loss is congestion without a test.
@@ -35,7 +35,8 @@ void LossClassifier::update_random_loss(const LossSample& sample) {
 }
 
 LossVerdict LossClassifier::add_sample(const LossSample& sample, bool has_queue, Timestamp now) {
-  if (!has_queue) update_random_loss(sample);
+  // A queue that is limited in datagrams drops small ones too, so it can raise the estimate only this far.
+  if (!has_queue || small_lost_count_ < small_count_ * kToleratedLossRate) update_random_loss(sample);
   const bool is_testing = missing_test_count_ > 0 && now < next_test_time_;
   missing_test_count_ -= is_testing ? sample.small_count : 0;
 
@@ -46,7 +47,7 @@ LossVerdict LossClassifier::add_sample(const LossSample& sample, bool has_queue,
       std::min(sample.lost_count, (sample.lost_count - sample.consecutive_count) * kMaxCountedRunLength);
   excursion_.excess_count +=
       (static_cast<double>(counted_count) - (tolerated_rate * static_cast<double>(sample.datagram_count))) *
-      (has_queue ? kQueueLossWeight : 1);
+      (1 + (kQueueLossWeight * kToleratedQueueLossRate / tolerated_rate));
   excursion_.datagram_count += sample.datagram_count;
   excursion_.lost_count += sample.lost_count;
   if (excursion_.excess_count <= 0) excursion_ = {};

@@ -7,8 +7,10 @@ namespace {
 constexpr Duration kBudgetDepth = 100ms;
 /// Messages always leave, so without a limit on the debt they could stop the video for good.
 constexpr Duration kMaxBudgetDebt = 100ms;
-/// Background traffic may run this far ahead of the budget, which absorbs a late wake-up.
+/// Background traffic makes up for a wake-up that is this late.
 constexpr Duration kBackgroundSlack = 1ms;
+/// A long frame stays this far above the peak rate, so that the link still stretches it if that rate is slightly low.
+constexpr double kOwnQueueGain = 1.03;
 constexpr Duration kMinBurstDuration = 400us;
 constexpr Duration kTunnelReserve = 2ms;
 /// About 0.04 ms per second, so that a shallow buffer rarely overflows again.
@@ -17,14 +19,19 @@ constexpr Duration kRecoveryPerReport = 1us;
 }  // namespace
 
 PathPacer::PathPacer(Timestamp now)
-    : bucket_(kInitialCapacity, kDepth, now), budget_(kInitialCapacity, kBudgetDepth, now) {}
+    : bucket_(kInitialCapacity, kDepth, now),
+      budget_(kInitialCapacity, kBudgetDepth, now),
+      content_(kInitialCapacity, kBackgroundSlack, now),
+      link_idle_time_(now) {}
 
 void PathPacer::set_rates(const RateDecision& decision) {
-  // Pacing above the peak rate also fills a shallow buffer, so that excess shrinks with the bursts.
+  bucket_.set_rate(decision.pacing_rate);
+  peak_rate_ = std::min(std::max(decision.peak_rate * kOwnQueueGain, decision.budget), decision.pacing_rate);
+  // The queue of a shallow buffer shrinks with the bursts.
   const double burst_ratio = to_seconds(burst_duration_) / to_seconds(kMaxBurstDuration);
-  const WireRate safe_rate = std::min(decision.peak_rate, decision.pacing_rate);
-  bucket_.set_rate(safe_rate + (decision.pacing_rate - safe_rate) * (burst_ratio * burst_ratio));
+  max_own_queue_ = from_seconds(to_seconds(decision.max_own_queue) * burst_ratio * burst_ratio * burst_ratio);
   budget_.set_rate(decision.budget);
+  content_.set_rate(decision.content_rate);
 }
 
 void PathPacer::set_tunnelled(bool is_tunnelled) { reserve_ = is_tunnelled ? kTunnelReserve : 0ms; }
@@ -37,10 +44,12 @@ void PathPacer::adapt_burst_duration(int tail_loss_count, int other_loss_count) 
 }
 
 void PathPacer::charge_bytes(WireBytes size, Timestamp now) {
-  bucket_.charge_bytes(size, now);
+  const Duration duration = size / peak_rate_;
+  const bool is_queue_full = link_idle_time_ > now + max_own_queue_;
+  link_idle_time_ = std::clamp(link_idle_time_, now, now + max_own_queue_ + kDepth) + duration;
+  bucket_.charge_bytes(is_queue_full ? std::max(get_rate() * duration, size) : size, now);
   if (budget_.get_ready_time() < now + kMaxBudgetDebt) budget_.charge_bytes(size, now);
+  if (content_.get_ready_time() < now + kMaxBudgetDebt) content_.charge_bytes(size, now);
 }
-
-Timestamp PathPacer::get_background_time() const { return budget_.get_ready_time() + kBudgetDepth - kBackgroundSlack; }
 
 }  // namespace vuora

@@ -6,8 +6,9 @@
 namespace vuora {
 
 /// Enforces a RateDecision. One bucket keeps all of a flow's traffic within `pacing_rate × (t + 5 ms)` plus one
-/// datagram, and another keeps its mean within the budget. Bulk traffic leaves part of the first bucket to urgent
-/// datagrams, and its bursts shrink while a shallow buffer drops their tails.
+/// datagram, and another keeps its mean within the budget. Traffic slows to the peak rate once it has built a queue of
+/// `max_own_queue`. Bulk traffic leaves part of the first bucket to urgent datagrams, and its bursts shrink while a
+/// shallow buffer drops their tails.
 class PathPacer {
  public:
   explicit PathPacer(Timestamp now);
@@ -26,8 +27,8 @@ class PathPacer {
   [[nodiscard]] Timestamp get_urgent_time() const { return bucket_.get_ready_time() + reserve_; }
   /// Returns when the budget permits the first burst of a frame. The rest of the frame may overdraw it.
   [[nodiscard]] Timestamp get_frame_time() const { return budget_.get_ready_time(); }
-  /// Returns when the budget has paid for everything sent, so that background traffic delays no frame.
-  [[nodiscard]] Timestamp get_background_time() const;
+  /// Returns when the content rate has paid for everything sent, so that background traffic delays no frame.
+  [[nodiscard]] Timestamp get_background_time() const { return content_.get_ready_time(); }
 
   /// Returns when `size` bulk bytes may leave, or three quarters of a full burst if that is less. The last quarter
   /// absorbs a late wake-up.
@@ -51,6 +52,10 @@ class PathPacer {
 
   TokenBucket bucket_;
   TokenBucket budget_;
+  TokenBucket content_;
+  WireRate peak_rate_ = kInitialCapacity;
+  Timestamp link_idle_time_;  // When a link of `peak_rate_` has sent everything.
+  Duration max_own_queue_{};
   Duration burst_duration_ = kMaxBurstDuration;
   Duration reserve_{};
 };

@@ -1,5 +1,6 @@
 #include "core/congestion/peak_rate_filter.h"
 
+#include <cmath>
 #include <utility>
 
 namespace vuora {
@@ -14,6 +15,8 @@ constexpr double kEvidenceSegmentCount = 3;
 constexpr Duration kEvidenceDuration = 25ms;
 /// A smaller difference confirms the estimate.
 constexpr double kRateTolerance = 1.01;
+/// Noise does not stretch two segments to rates within this factor.
+constexpr double kExactRateRatio = 1.03;
 /// Measurements that do not contradict the estimate are averaged over this many segment durations.
 constexpr double kAveragedSegmentCount = 8;
 
@@ -36,62 +39,80 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
   const bool continues_train = previous && previous->train_id == sample.train_id;
   if (!continues_train) {
     finish_segment(timing_error);
-    train_start_time_ = expected_finish_time_ = sample.first_send_time;
-    train_size_ = {};
+    bound_start_time_ = expected_finish_time_ = sample.first_send_time;
+    train_size_ = bound_start_size_ = {};
   }
   const Timestamp finish_time = std::max(expected_finish_time_ + sample.size / rate_,
                                          sample.return_time + std::min(sample.size, sample.burst_size) / rate_);
-  // A lost datagram may or may not have taken its time on the link.
-  if (continues_train && !sample.follows_loss) {
+  const Duration excess_delay = delays.compute_excess_delay(sample.send_time, sample.arrival_time);
+  const bool follows_bucket = std::exchange(
+      has_passed_bucket_, shaper_.get_rate() < kMaxCapacity && excess_delay < ShaperDetector::kMaxInstantDelay);
+  // A lost datagram may or may not have taken its time on the link, and a shaper's last tokens shorten an interval.
+  if (continues_train && !sample.follows_loss && !follows_bucket) {
     segment_.size += sample.size;
     segment_.arrival_duration += std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 0ns, 10s);
     segment_.send_duration += sample.send_time - previous->send_time;
     segment_.expected_duration += finish_time - expected_finish_time_;
   }
   expected_finish_time_ = finish_time;
+  if (continues_train && sample.follows_loss) ++segment_.part_count;
 
   train_size_ += sample.size;
+  if (train_size_ / rate_ > scale_duration(timing_error, kErrorsPerMeasurement)) measurement_time_ = sample.send_time;
+  shaper_.add_sample(sample, !continues_train, excess_delay);
+  if (!continues_train && sample.size >= ShaperDetector::kMinTimedSize) {
+    is_train_late_ = excess_delay > scale_duration(sample.size / rate_, kMaxShaperGain) + timing_error / 2;
+  }
   segment_.lower_bound =
-      std::max({segment_.lower_bound, delays.compute_min_rate(train_size_, train_start_time_, sample.arrival_time),
+      std::max({segment_.lower_bound,
+                delays.compute_min_rate(train_size_ - bound_start_size_, bound_start_time_, sample.arrival_time),
                 delays.compute_min_rate(sample.burst_size, sample.send_time, sample.arrival_time)});
 }
 
 void PeakRateFilter::finish_segment(Duration timing_error) {
   const Segment segment = std::exchange(segment_, {});
+  timing_error = scale_duration(timing_error, std::sqrt(segment.part_count));
   const bool is_measurement = segment.arrival_duration >= scale_duration(timing_error, kErrorsPerMeasurement);
-  const Duration margin = is_measurement ? timing_error / 4 : timing_error;
+  const Duration margin = is_measurement ? timing_error / 2 : timing_error * 3 / 2;
   WireRate lower_bound = segment.lower_bound;
   // Behind a queue, only the spacing of the arrivals counts. Batching can shorten it, but not below that of the sends.
   const bool is_paced = is_measurement && segment.send_duration >= std::max(kSegmentDuration / 2, timing_error);
   if (is_paced) {
     lower_bound =
-        std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin));
+        std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin / 2));
   }
+  lower_bound = std::min(lower_bound, shaper_.get_rate() * kMaxShaperGain);
   const Duration min_duration = segment.arrival_duration - margin;
   if (segment.size > WireBytes{}) {
     upper_bound_ = min_duration > segment.send_duration + margin ? segment.size / min_duration : kMaxCapacity;
   }
 
   if (min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
-    add_evidence(segment.size / segment.arrival_duration, segment.arrival_duration);
+    add_evidence(segment.size / (is_measurement ? segment.arrival_duration : min_duration), segment.arrival_duration);
   } else if (lower_bound > rate_ * kRateTolerance) {
     add_evidence(lower_bound, segment.arrival_duration);
   } else if (is_measurement || (evidence_.rate < rate_ && segment.size > WireBytes{})) {
     evidence_ = {};
     const double error = to_seconds(segment.expected_duration - segment.arrival_duration) /
                          to_seconds(std::max({segment.arrival_duration, segment.expected_duration, kSegmentDuration}));
-    if (is_paced) set_rate(rate_ * (1 + (error / kAveragedSegmentCount)));
+    if (is_paced && segment.send_duration < segment.size / rate_)
+      set_rate(rate_ * (1 + (error / kAveragedSegmentCount)));
   }
   if (previous_ && segment.size > WireBytes{}) {
     // The next segment must not inherit a bound from before a fall of the capacity.
-    train_start_time_ = previous_->send_time;
-    train_size_ = previous_->burst_size;
+    bound_start_time_ = previous_->send_time;
+    bound_start_size_ = train_size_ - std::min(previous_->burst_size, train_size_);
   }
 }
 
 void PeakRateFilter::add_evidence(WireRate rate, Duration duration) {
   const bool is_increase = rate > rate_;
   if (evidence_.segment_count == 0 || (evidence_.rate > rate_) != is_increase) evidence_ = {.rate = rate};
+  const bool is_exact = evidence_.segment_count > 0 && evidence_.duration + duration >= kSegmentDuration &&
+                        rate < evidence_.rate * kExactRateRatio && evidence_.rate < rate * kExactRateRatio;
+  is_exact_ = is_exact;
+  if (!is_increase && is_exact)
+    shaper_.record_exact_rate(std::max(rate, kMinCapacity), train_size_, previous_->send_time);
   evidence_.rate = is_increase ? std::min(evidence_.rate, rate) : std::max(evidence_.rate, rate);
   evidence_.duration += duration;
   if (++evidence_.segment_count >= (evidence_.duration >= kEvidenceDuration ? 2 : kEvidenceSegmentCount)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/congestion/delay_estimator.h"
+#include "core/congestion/shaper_detector.h"
 
 namespace vuora {
 
@@ -8,15 +9,28 @@ namespace vuora {
 /// from above if the link stretched it. The estimate moves only when consecutive segments contradict it.
 class PeakRateFilter {
  public:
+  /// Only a flow above a shaper's rate can notice a rise. This stays under promise 3's 1.25.
+  static constexpr double kMaxShaperGain = 1.19;
+
   /// `delays` must have seen `report`.
   void add_report(const DeliveryReport& report, const DelayEstimator& delays);
-  void set_rate(WireRate rate) { rate_ = std::clamp(rate, kMinCapacity, kMaxCapacity); }
+  void set_rate(WireRate rate) {
+    rate_ = std::clamp(rate, kMinCapacity, std::min(shaper_.get_rate() * kMaxShaperGain, kMaxCapacity));
+  }
 
   [[nodiscard]] WireRate get_rate() const { return rate_; }
   /// Returns whether the latest segments were slower than the estimate, but are too few to lower it.
   [[nodiscard]] bool is_decrease_pending() const { return evidence_.segment_count > 0 && evidence_.rate < rate_; }
   /// Returns the upper bound of the latest segment of several samples, or kMaxCapacity.
   [[nodiscard]] WireRate get_upper_bound() const { return std::max(upper_bound_, rate_); }
+  /// Returns whether the latest change came from long segments of equal rate, as only an unshared link gives.
+  [[nodiscard]] bool is_exact() const { return is_exact_; }
+  /// Returns whether the latest train's first sample arrived later than the estimate explains.
+  [[nodiscard]] bool is_train_late() const { return is_train_late_; }
+  /// Returns when the latest train that was long enough to be a measurement left.
+  [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
+  /// See ShaperDetector::get_rate.
+  [[nodiscard]] WireRate get_shaper_rate() const { return shaper_.get_rate(); }
 
  private:
   struct Segment {
@@ -25,6 +39,7 @@ class PeakRateFilter {
     Duration send_duration{};
     Duration expected_duration{};  // On a link of the estimated rate.
     WireRate lower_bound;
+    int part_count = 1;  // Losses divide the segment, and each part has its own timing error.
   };
 
   /// Consecutive segments that contradict the estimate in one direction.
@@ -41,11 +56,17 @@ class PeakRateFilter {
   WireRate rate_ = kInitialCapacity;
   WireRate upper_bound_ = kMaxCapacity;
   std::optional<DeliverySample> previous_;
-  Timestamp train_start_time_;
+  Timestamp bound_start_time_;  // Of the part of the train over which the lower bound is taken.
+  WireBytes bound_start_size_;
   WireBytes train_size_;
   Timestamp expected_finish_time_;
+  Timestamp measurement_time_ = Timestamp::min();
   Segment segment_;
   Evidence evidence_;
+  ShaperDetector shaper_;
+  bool is_train_late_ = false;
+  bool is_exact_ = false;
+  bool has_passed_bucket_ = false;  // A shaper did not delay the latest sample.
 };
 
 }  // namespace vuora

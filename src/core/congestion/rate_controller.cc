@@ -10,13 +10,17 @@ namespace {
 
 /// Trains above the peak rate reveal a rise. They stay under promise 3's 1.25 even if the estimate is 8% too high.
 constexpr double kPeakPacingGain = 1.15;
+/// A longer queue measures nothing more, and could overflow the link's buffer.
+constexpr Duration kMaxOwnQueue = 4ms;
 /// Frames that leave much faster than their share overflow a short shared queue or a policer's bucket.
 constexpr double kSharePacingGain = 1.5;
+constexpr double kOverflowPacingGain = 1.1;
+constexpr double kUnusedGrowthFactor = 0.3;
 /// Probes leave fast enough to prove kInitialCapacity through jitter.
 constexpr double kProbePacingGain = 2;
-/// The train that checks the peak rate of a light flow, once every delay has been too high for it for this long.
-constexpr WireBytes kVerificationSize{4'500};
-constexpr Duration kVerificationDelay = 1s;
+/// The peak rate grows this slowly while it limits the flow and no train has measured it for this long.
+constexpr double kBlindGrowthPerSecond = 0.15;
+constexpr Duration kBlindGrowthDelay = 1s;
 
 // Spending.
 
@@ -58,6 +62,7 @@ constexpr double kLinkLimitedFraction = 0.7;
 /// The target queue is this plus the time of kTargetBacklog at the flow's rate, so faster flows yield first.
 constexpr Duration kMinTargetDelay = 8ms;
 constexpr double kTargetBacklog = 1500;
+constexpr double kMinTargetMbps = 0.6;
 /// A longer hold empties its queue within each cycle, so it does not raise the lowest delay.
 constexpr Duration kMaxTargetJitter = 45ms;
 /// One frame of another flow, or a late host, delays datagrams for a shorter time.
@@ -69,16 +74,16 @@ constexpr Duration kReactionDelay = 100ms;
 constexpr double kDecreaseFactor = 0.9;
 /// A cut starts from at most this multiple of the recent send rate, because a higher limit restrains nothing.
 constexpr double kMaxUnusedFactor = 1.3;
+constexpr double kLossUnusedFactor = 1;
+constexpr double kLossDecreaseFactor = 0.9;
 /// A brief queue must not cut a light flow to its mean rate.
 constexpr double kMinCutFactor = 0.5;
-/// A peak rate that falls to within this ratio of its previous low has been raised only by a shaper's bucket.
-constexpr double kShaperRateRatio = 1.07;
 /// The square root of the limit in Mbps grows by the first of these per second, plus the second times the cube of the
 /// seconds since the last cut. Lower limits thus grow relatively faster, and an obsolete limit is gone within seconds.
 constexpr double kLinearGrowth = 0.03;
 constexpr double kCubicGrowth = 0.012;
 /// Spans a dozen frames.
-constexpr Duration kSendRateWindow = 200ms;
+constexpr Duration kDeliveryRateWindow = 200ms;
 /// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
 constexpr Duration kCompetitionDuration = 1500ms;
 /// The wire size of a ping, and the fraction of the budget that the pings of a loss test take.
@@ -90,12 +95,14 @@ constexpr Duration kMinPingInterval = 3ms;
 }  // namespace
 
 RateController::RateController()
-    : send_rate_(kSendRateWindow), max_send_rate_(kSendRateWindow), standing_delay_(kCompetitionDuration / 2) {}
+    : delivery_rate_(kDeliveryRateWindow),
+      max_delivery_rate_(kDeliveryRateWindow),
+      standing_delay_(kCompetitionDuration / 2) {}
 
 ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestamp now) {
   report_time_ = growth_time_ = now;
-  verification_time_ = now + kVerificationDelay;
-  state_ = carried.capacity > WireRate{} ? State::growing : State::probing;
+  // A lower estimate may come from an outage, and measuring is faster than growing from it.
+  state_ = carried.capacity > kUnmeasuredRate / 2 ? State::growing : State::probing;
   if (state_ == State::growing) peak_.set_rate(carried.capacity);
   if (carried.share_limit > WireRate{}) share_limit_ = std::clamp(carried.share_limit, kMinCapacity, kMaxCapacity);
   update_decision(0ns);
@@ -107,8 +114,10 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
   delays_.add_report(report, previous_peak_rate, now);
   decision_.has_longer_route = delays_.has_longer_route();
   if (state_ == State::standby) return {};
-  send_rate_.add_bytes(report.covered_size, report.samples.back().send_time);
-  max_send_rate_.add_sample(send_rate_.get_rate(), now);
+  WireBytes delivered_size;
+  for (const DeliverySample& sample : report.samples) delivered_size += sample.size;
+  delivery_rate_.add_bytes(delivered_size, report.samples.back().send_time);
+  max_delivery_rate_.add_sample(delivery_rate_.get_rate(), now);
   standing_delay_.add_sample(delays_.get_queue_delay(), now);
 
   ProbeRequest request;
@@ -119,7 +128,7 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
     apply_peak_rate(previous_peak_rate, now);
     apply_delay(now);
     request = apply_loss(report, now);
-    if (needs_verification(now)) request.train_size = kVerificationSize;
+    request.train_size = verify_peak_rate(now);
   }
   report_time_ = now;
   update_decision(delays_.get_queue_delay());
@@ -128,6 +137,12 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
 
 void RateController::handle_feedback_timeout(Duration excess_delay) {
   if (state_ != State::standby) update_decision(std::max(excess_delay, delays_.get_queue_delay()));
+}
+
+void RateController::handle_path_change() {
+  share_limit_ = kMaxCapacity;
+  losses_ = {};
+  growth_time_ = report_time_ + compute_response_time() + kFrameDeadline;
 }
 
 WireBytes RateController::continue_probing(const DeliveryReport& report) {
@@ -141,39 +156,42 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
   return train_size;
 }
 
-/// Frames of one datagram cannot tell a slower link from a short queue.
-bool RateController::needs_verification(Timestamp now) {
-  const bool is_light = send_rate_.get_rate() < kUnmeasuredRate && share_limit_ > peak_.get_rate();
-  if (!is_light || state_ == State::competing ||
-      delays_.get_foreign_queue_delay() <= delays_.get_timing_error() / 2 + delays_.get_jitter() / 2) {
-    verification_time_ = now + kVerificationDelay;
-    return false;
-  }
-  if (now < verification_time_ - (peak_.is_decrease_pending() ? kVerificationDelay - kReactionDelay : 0ns))
-    return false;
-  verification_time_ = now + kVerificationDelay;
-  return send_rate_.get_rate() > kMinCapacity;
+WireBytes RateController::verify_peak_rate(Timestamp now) {
+  const WireRate rate = delivery_rate_.get_rate();
+  const bool is_light =
+      rate > kMinCapacity && rate < kUnmeasuredRate && share_limit_ > peak_.get_rate() && state_ == State::growing;
+  return is_light ? verifier_.poll_train_size(peak_, now) : WireBytes{};
 }
 
 void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
   volatility_ /= 1 + (to_seconds(now - report_time_) / to_seconds(kVolatilityWindow));
+  // Jitter hides a rise from frames that are too short to measure it, so a flow that fills its rate tries a higher one.
+  const bool is_rate_filled =
+      delivery_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction && previous_rate < share_limit_;
+  if (is_rate_filled && now > peak_.get_measurement_time() + kBlindGrowthDelay &&
+      delays_.get_queue_delay() < compute_target_delay()) {
+    peak_.set_rate(peak_.get_rate() *
+                   (1 + (kBlindGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)))));
+  }
   const WireRate rate = peak_.get_rate();
-  // Other flows' frames also lower the peak rate, but the share limit then governs.
   if (rate >= previous_rate) return;
-  if (rate < std::min(previous_rate * kDecreaseFactor, send_rate_.get_rate())) delays_.claim_queue();
-  if (rate > previous_rate / kShaperRateRatio) return;
-  const WireRate previous_low = std::exchange(low_peak_rate_, rate);
-  if (rate < previous_low * kShaperRateRatio && previous_low < rate * kShaperRateRatio &&
-      previous_rate > rate * kPeakPacingGain) {
-    cut_share_limit(std::min(share_limit_, rate), now);
-  } else if (previous_rate < share_limit_) {
+  if (rate < previous_rate * kDecreaseFactor && (peak_.is_exact() || rate < delivery_rate_.get_rate())) {
+    delays_.claim_queue();
+    if (peak_.is_exact() && now < growth_time_) share_limit_ = uncongested_limit_;
+  }
+  if (rate < previous_rate * kDecreaseFactor && previous_rate < share_limit_ &&
+      peak_.get_shaper_rate() == kMaxCapacity) {
     volatility_ += 1 - (rate / previous_rate);
   }
 }
 
 void RateController::apply_delay(Timestamp now) {
-  const bool is_queue_long = delays_.get_foreign_queue_delay() > compute_target_delay();
-  if (delays_.has_longer_route() && state_ != State::growing) {
+  // A cut must not end the congestion by raising the target.
+  if (state_ == State::growing) target_rate_ = std::max(get_available_rate(), WireRate::from_mbps(kMinTargetMbps));
+  const bool is_queue_long =
+      delays_.get_foreign_queue_delay() >
+      std::max(compute_target_delay(), state_ == State::growing ? delays_.get_queue_delay() / 2 : 0ns);
+  if (delays_.has_longer_route() && now < growth_time_ + kReactionDelay) {
     share_limit_ = std::max(share_limit_, uncongested_limit_);
     state_ = State::growing;
   }
@@ -185,22 +203,26 @@ void RateController::apply_delay(Timestamp now) {
   } else if (state_ == State::growing) {
     state_ = State::congested;
     congestion_time_ = now;
-    uncongested_limit_ = share_limit_;
   } else if (now > congestion_time_ + kCompetitionDuration + delays_.get_min_round_trip()) {
     state_ = State::competing;
     congestion_time_ = now;
     share_limit_ = uncongested_limit_;
   } else if (now >= congestion_time_ + kMinCongestionDuration + delays_.get_jitter()) {
-    cut_share_limit(compute_used_limit() * kDecreaseFactor, now);
+    cut_share_limit(compute_used_limit(kMaxUnusedFactor) * kDecreaseFactor, now);
   }
   if (state_ != State::congested) grow_share_limit(now);
 }
 
 ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp now) {
-  const bool has_queue =
-      state_ != State::competing && delays_.get_foreign_queue_delay() > kMinOverflowDelay + delays_.get_jitter();
+  const bool has_queue = state_ != State::competing &&
+                         delays_.get_foreign_queue_delay() >
+                             std::max(kMinOverflowDelay + delays_.get_jitter(), delays_.get_queue_delay() / 2);
   const LossVerdict verdict = losses_.add_sample(report.losses, has_queue, now);
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
+  // A flow that has overloaded a link of its own slows down with the peak rate.
+  const bool has_own_queue =
+      delays_.get_queue_delay() - delays_.get_foreign_queue_delay() > compute_target_delay() + kMaxOwnQueue;
+  if (has_own_queue && !has_queue && state_ != State::competing && verdict != LossVerdict::undecided) return {};
   switch (verdict) {
     case LossVerdict::random:
       break;
@@ -208,10 +230,13 @@ ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp 
       return {.ping_count = LossClassifier::kTestDatagramCount,
               .ping_interval = std::max(kPingSize / (decision_.budget * kPingBudgetFraction), kMinPingInterval)};
     case LossVerdict::congestion: {
-      // A flow that has overloaded a link of its own has already slowed down with the peak rate.
-      if (!has_queue && delays_.get_queue_delay() > compute_target_delay() && state_ != State::competing) break;
-      const double delivered_fraction = std::max(1 - losses_.get_loss_rate(), 0.5);
-      cut_share_limit(compute_used_limit() * std::min(delivered_fraction, kDecreaseFactor), now);
+      cut_share_limit(
+          (has_queue || state_ == State::competing
+               ? compute_used_limit(kLossUnusedFactor)
+               : std::min(share_limit_, std::max(max_delivery_rate_.get_value() * kLossUnusedFactor,
+                                                 get_available_rate() * (kMinCutFactor * kMinCutFactor / 2)))) *
+              kLossDecreaseFactor,
+          now);
       break;
     }
   }
@@ -220,37 +245,43 @@ ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp 
 
 void RateController::grow_share_limit(Timestamp now) {
   if (now <= growth_time_ || share_limit_ >= kMaxCapacity) return;
-  const double interval_s = to_seconds(std::min(now - report_time_, kSendRateWindow));
-  const double age_s = to_seconds(now - growth_time_);
+  const double interval_s = to_seconds(std::min(now - report_time_, kDeliveryRateWindow));
+  const bool is_used = max_delivery_rate_.get_value() > share_limit_ / 2 || !is_limited_by_loss_;
+  growth_age_s_ += interval_s * (is_used ? 1 : kUnusedGrowthFactor);
+  const double age_s = growth_age_s_;
   const double queue_fraction =
       state_ == State::competing ? 0
                                  : to_seconds(delays_.get_foreign_queue_delay()) / to_seconds(compute_target_delay());
   const double root = std::sqrt(share_limit_.to_mbps()) +
-                      ((kLinearGrowth + (kCubicGrowth * age_s * age_s * age_s)) * (1 - queue_fraction) * interval_s);
+                      ((kLinearGrowth + (kCubicGrowth * age_s * age_s * age_s)) * std::max(1 - queue_fraction, 0.0) *
+                       (is_used ? 1 : kUnusedGrowthFactor) * interval_s);
   share_limit_ = std::min(WireRate::from_mbps(root * root), kMaxCapacity);
 }
 
 void RateController::cut_share_limit(WireRate limit, Timestamp now) {
   if (now < growth_time_) return;
+  if (now > growth_time_ + kReactionDelay) uncongested_limit_ = share_limit_;
   share_limit_ = std::max(limit, kMinCapacity);
+  growth_age_s_ = 0;
+  is_limited_by_loss_ = decision_.max_random_loss_rate < 1;
   growth_time_ = now + compute_response_time();
 }
 
-WireRate RateController::compute_used_limit() const {
+WireRate RateController::compute_used_limit(double max_unused_factor) const {
   return std::min(share_limit_,
-                  std::max(max_send_rate_.get_value() * kMaxUnusedFactor, get_available_rate() * kMinCutFactor));
+                  std::max(max_delivery_rate_.get_value() * max_unused_factor, get_available_rate() * kMinCutFactor));
 }
 
 Duration RateController::compute_target_delay() const {
-  return kMinTargetDelay + from_seconds(kTargetBacklog / get_available_rate().bytes_per_second) +
+  return kMinTargetDelay + from_seconds(kTargetBacklog / target_rate_.bytes_per_second) +
          std::min(delays_.get_jitter(), kMaxTargetJitter);
 }
 
 Duration RateController::compute_response_time() const { return delays_.get_min_round_trip() + kReactionDelay; }
 
 double RateController::compute_budget_gain(Duration excess_delay) const {
-  const double uncertainty = std::min(to_seconds(delays_.get_jitter()) / to_seconds(kMaxUncertainJitter), 1.0);
-  const bool is_draining = report_time_.time_since_epoch() % kDrainPeriod < kSendRateWindow;
+  const double uncertainty = std::min(to_seconds(delays_.get_timing_error()) / to_seconds(kMaxUncertainJitter), 1.0);
+  const bool is_draining = report_time_.time_since_epoch() % kDrainPeriod < kDeliveryRateWindow;
   const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kPeakPacingGain : kPeakPacingGain, uncertainty);
   return std::min(max_gain,
                   std::lerp(max_gain, kMinBudgetGain,
@@ -277,9 +308,12 @@ void RateController::update_decision(Duration queue_delay) {
   const double drain_factor = std::clamp(
       1 - (to_seconds(excess_delay) / to_seconds(kDrainDuration + delays_.get_min_round_trip())), kMinDrainFactor, 1.0);
   decision_.peak_rate = peak_.get_rate();
+  decision_.max_own_queue = kMaxOwnQueue + decision_.jitter;
   decision_.max_peak_rate = peak_.get_upper_bound();
-  decision_.budget = get_available_rate() * compute_budget_gain(excess_delay);
-  decision_.pacing_rate = std::min(peak_.get_rate() * kPeakPacingGain, share_limit_ * kSharePacingGain);
+  decision_.budget = std::min(peak_.get_rate() * compute_budget_gain(excess_delay), share_limit_);
+  decision_.pacing_rate =
+      std::min({peak_.get_rate() * kPeakPacingGain, peak_.get_shaper_rate() * PeakRateFilter::kMaxShaperGain,
+                share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain)});
   const double peak_utilization =
       std::clamp(std::min(1 - ((volatility_ - kStableVolatility) * kHeadroomPerVolatility),
                           to_seconds(kMaxSmoothDelay - decision_.jitter) / to_seconds(kEncoderBufferDuration)),
@@ -289,8 +323,8 @@ void RateController::update_decision(Duration queue_delay) {
   decision_.carried_share_limit = !is_unresponsive_ && share_limit_ < peak_.get_rate() ? share_limit_ : WireRate{};
   decision_.in_flight_allowance =
       (is_unresponsive_ ? kUnresponsiveAllowance : kInFlightAllowance) + 2 * decision_.jitter + standing_delay;
-  decision_.is_link_limited =
-      send_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction && send_rate_.get_rate() > kUnmeasuredRate;
+  decision_.is_link_limited = delivery_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction &&
+                              delivery_rate_.get_rate() > kUnmeasuredRate;
 }
 
 }  // namespace vuora

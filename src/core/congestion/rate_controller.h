@@ -2,7 +2,7 @@
 
 #include "core/congestion/congestion_controller.h"
 #include "core/congestion/loss_classifier.h"
-#include "core/congestion/peak_rate_filter.h"
+#include "core/congestion/peak_rate_verifier.h"
 #include "core/congestion/rate_meter.h"
 #include "core/congestion/startup_prober.h"
 
@@ -18,6 +18,7 @@ class RateController final : public CongestionController {
   ProbeRequest activate_path(const PathEstimate& carried, Timestamp now) override;
   ProbeRequest handle_report(const DeliveryReport& report, Timestamp now) override;
   void handle_feedback_timeout(Duration excess_delay) override;
+  void handle_path_change() override;
   void set_unresponsive(bool is_unresponsive) override { is_unresponsive_ = is_unresponsive; }
   [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
 
@@ -31,7 +32,7 @@ class RateController final : public CongestionController {
   };
 
   [[nodiscard]] WireBytes continue_probing(const DeliveryReport& report);
-  [[nodiscard]] bool needs_verification(Timestamp now);
+  [[nodiscard]] WireBytes verify_peak_rate(Timestamp now);
   void apply_peak_rate(WireRate previous_rate, Timestamp now);
   void apply_delay(Timestamp now);
   [[nodiscard]] ProbeRequest apply_loss(const DeliveryReport& report, Timestamp now);
@@ -41,7 +42,7 @@ class RateController final : public CongestionController {
 
   [[nodiscard]] WireRate get_available_rate() const { return std::min(peak_.get_rate(), share_limit_); }
   /// Returns the part of the share limit that the flow uses, from which a cut starts.
-  [[nodiscard]] WireRate compute_used_limit() const;
+  [[nodiscard]] WireRate compute_used_limit(double max_unused_factor) const;
   [[nodiscard]] double compute_budget_gain(Duration excess_delay) const;
   [[nodiscard]] Duration compute_target_delay() const;
   /// Returns the time from a change of the rate until the reports show its effect.
@@ -50,21 +51,23 @@ class RateController final : public CongestionController {
   RateDecision decision_;
   State state_ = State::standby;
   bool is_unresponsive_ = false;
+  bool is_limited_by_loss_ = false;  // At the latest cut, the link was dropping datagrams.
   WireRate share_limit_ = kMaxCapacity;
-  WireRate uncongested_limit_ = kMaxCapacity;  // The share limit when the state last became `congested`.
-  WireRate low_peak_rate_;                     // After its latest fall.
+  WireRate uncongested_limit_ = kMaxCapacity;  // The share limit before the latest series of cuts.
+  WireRate target_rate_ = kInitialCapacity;    // The available rate when the state was last `growing`.
+  double growth_age_s_ = 0;
   double volatility_ = 0;
   Timestamp report_time_;
-  Timestamp verification_time_;
   Timestamp congestion_time_;  // In `congested`, when that state began. In `competing`, when the queue was last long.
   Timestamp growth_time_;      // The end of the response time of the latest cut.
-  RateMeter send_rate_;
-  WindowedExtremum<WireRate, std::greater<>> max_send_rate_;
+  RateMeter delivery_rate_;
+  WindowedExtremum<WireRate, std::greater<>> max_delivery_rate_;
   WindowedExtremum<Duration> standing_delay_;
   DelayEstimator delays_;
   PeakRateFilter peak_;
   LossClassifier losses_;
   StartupProber prober_;
+  PeakRateVerifier verifier_;
 };
 
 }  // namespace vuora

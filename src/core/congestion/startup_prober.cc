@@ -9,7 +9,10 @@ namespace {
 constexpr WireBytes kFirstTrainSize{6'000};
 constexpr std::int64_t kTrainGrowthFactor = 4;
 /// A frame behind a train of this duration is still on time.
-constexpr Duration kMaxTrainDuration = 150ms;
+constexpr Duration kMaxTrainDuration = 100ms;
+/// Proves kInitialCapacity through 40 ms of jitter.
+constexpr WireBytes kMaxTrainSize{400'000};
+constexpr int kErrorsPerPreciseTrain = 4;
 /// Jitter and batching merge arrivals, so this many separate ones, and one per millisecond or datagram, show a link
 /// without them.
 constexpr int kMinSeparateArrivalCount = 8;
@@ -25,7 +28,11 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples) {
   Train& train = trains_.back();
   for (const DeliverySample& sample : samples) {
     if (!sample.is_probe) continue;
-    if (train.sample_count++ == 0) train.send_time = sample.first_send_time;
+    if (train.sample_count++ == 0) {
+      train.send_time = sample.first_send_time;
+      train.first_arrival_time = sample.arrival_time;
+      train.first_size = sample.size;
+    }
     train.arrival_time = sample.arrival_time;
     train.size += sample.size;
   }
@@ -41,12 +48,18 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   if (trains_.size() == kMaxTrainCount) return {};
   trains_.emplace_back();
   if (train.sample_count == 0) return train_size_;
-  const std::int64_t possible_count =
-      std::min(train.size.count / 2'000, train.size / std::max(proven_rate_, kMinCapacity) / 1ms);
+  const Duration span = std::clamp<Duration>(train.arrival_time - train.first_arrival_time, 1us, 10s);
+  const Duration timing_error = delays.get_timing_error();
+  const std::int64_t possible_count = std::min(train.size.count / 2'000, span / 1ms);
   const bool is_evenly_spaced = train.sample_count >= std::max<std::int64_t>(kMinSeparateArrivalCount, possible_count);
+  // The spacing of separate arrivals also measures a link with a queue.
+  if (is_evenly_spaced)
+    proven_rate_ = std::max(proven_rate_, (train.size - train.first_size) / (span + timing_error / 4));
+  const bool is_precise = is_evenly_spaced && span > kErrorsPerPreciseTrain * timing_error;
   const bool is_fast = proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize;
-  const WireBytes next_size = std::min(train_size_ * kTrainGrowthFactor, proven_rate_ * kMaxTrainDuration);
-  if (is_evenly_spaced || is_fast || next_size < train_size_ * 3 / 2) return {};
+  const WireRate max_rate = train.size / std::max(span - timing_error, span / 2);
+  const WireBytes next_size = std::min({train_size_ * kTrainGrowthFactor, max_rate * kMaxTrainDuration, kMaxTrainSize});
+  if (is_precise || is_fast || next_size < train_size_ * 3 / 2) return {};
   return train_size_ = next_size;
 }
 

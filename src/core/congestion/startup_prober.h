@@ -26,6 +26,8 @@ class StartupProber {
     WireBytes size;
     Timestamp send_time;
     Timestamp arrival_time;
+    WireBytes first_size;  // Of the first sample.
+    Timestamp first_arrival_time;
   };
 
   WireBytes train_size_;

@@ -24,7 +24,7 @@ constexpr double kSpareParityRatio = 0.17;
 /// If losses follow each other more often than this, that much parity repairs too few of them.
 constexpr double kMaxSpareContinuationRate = 0.3;
 /// Beyond this, one retransmission makes the picture over 150 ms old.
-constexpr Duration kLongRoundTrip = 100ms;
+constexpr Duration kSlowRepairRoundTrip = 100ms;
 /// Half of one block's parity. The first parity fragment of a frame gains the most, so it may also borrow this much.
 constexpr double kMaxParityCredit = 11'500;
 /// A higher loss rate suggests congestion, which duplicates would worsen.
@@ -71,7 +71,7 @@ double RepairPolicy::compute_parity_allowance(const FragmentLayout& layout, cons
     const WireRate data_rate{recent_frame_bytes_ / recent_seconds_ * data_size / body_size};
     return static_cast<double>(((rate - data_rate) * frame_interval).count);
   };
-  const bool is_repair_slow = is_last_round(conditions) || conditions.round_trip > kLongRoundTrip;
+  const bool is_repair_slow = is_last_round(conditions) || conditions.round_trip > kSlowRepairRoundTrip;
   const bool is_loss_independent = loss_model_.compute_continuation_rate() < kMaxSpareContinuationRate;
   const WireRate light_rate = std::min(kLightFlowRate, conditions.available_rate * kLightFlowUtilization);
   // Parity lowers the encoder's target, so taking all of the unused rate would keep it unused.

@@ -10,6 +10,9 @@ namespace {
 
 /// A longer queue also drops the tails of bursts when it overflows, but shorter bursts would not prevent that.
 constexpr Duration kMaxShallowQueueDelay = 10ms;
+/// A burst of losses may take a ping too.
+constexpr double kLossyTailPingCount = 8;
+constexpr Duration kTailPingInterval = 5ms;
 constexpr Duration kOverheadWindow = 500ms;
 /// Frames keep this fraction of the content rate, whatever the messages take.
 constexpr double kMinVideoFraction = 0.25;
@@ -79,12 +82,13 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   const LossSample losses = previously_covered.datagram_count < route_start_sequence_ ? LossSample{} : digest.losses;
   const RateDecision& decision = controller_->get_decision();
   mtu_.finish_report();
+  if (mtu_.get_datagram_size() < status_.estimate.max_datagram_size) controller_->handle_path_change();
   Duration hold_time{};
   if (!digest.samples.empty()) {
     const DeliverySample& newest = digest.samples.back();
     hold_time = feedback.report_time - newest.arrival_time;
     const Duration round_trip = arrival_time - newest.send_time - hold_time;
-    if (round_trip > 0ns) round_trip_.add_sample(round_trip, now);
+    if (round_trip > 0ns && !newest.is_probe) round_trip_.add_sample(round_trip, now);
     adapt_burst_duration(digest);
     const DeliveryReport report{.samples = {digest.samples.data(), digest.samples.size()},
                                 .losses = losses,
@@ -96,7 +100,11 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     if (decision.has_longer_route) round_trip_.reset_minimum(round_trip - decision.queue_delay, now);
   }
   LossModel& loss_model = frames_.get_repair_policy().get_loss_model();
-  loss_model.add_sample(losses);
+  // A run of losses behind a long queue is an overflow.
+  if (losses.consecutive_count == 0 || decision.has_standing_queue ||
+      decision.queue_delay < 2 * kMaxShallowQueueDelay + decision.jitter) {
+    loss_model.add_sample(losses);
+  }
   loss_model.limit_loss_rate(decision.max_random_loss_rate);
   update_status();
   if (digest.losses.datagram_count > 0) tail_timer_.record_report(hold_time, arrival_time);
@@ -128,7 +136,10 @@ bool PathSender::is_replaced(const SentBurst& datagram) const { return frames_.i
 void PathSender::switch_route(const Route& route, Timestamp now) {
   const bool is_port_change =
       route.address.ip == status_.route.address.ip && route.is_tunnelled == status_.route.is_tunnelled;
-  if (is_active_ && !is_port_change) mtu_.start_search(kMinDatagramSize, route.address.ip_version);
+  if (is_active_ && !is_port_change) {
+    mtu_.start_search(kMinDatagramSize, route.address.ip_version);
+    controller_->handle_path_change();
+  }
   status_.route = route;
   status_.is_validated = true;
   writer_.get_pacer().set_tunnelled(route.is_tunnelled);
@@ -256,7 +267,8 @@ void PathSender::handle_tail_timeout(Timestamp now) {
   const std::span<const SentBurst> bursts = history_.get_unreported_bursts();
   const auto newest = std::find_if(bursts.rbegin(), bursts.rend(), std::mem_fn(&SentBurst::has_fragments));
   if (newest != bursts.rend()) frames_.repeat_last_fragment(*newest);
-  queue_.push_probes({.ping_count = 1}, now);
+  queue_.push_probes(
+      {.ping_count = is_lossy() ? static_cast<int>(kLossyTailPingCount) : 1, .ping_interval = kTailPingInterval}, now);
   tail_timer_.record_expiry(now);
 }
 

@@ -28,10 +28,7 @@ class PathSender final : private SentHistory::Listener {
 
   /// Sets whether the encoder ignores its rate target, so that only the pacer can keep the flow within its link.
   void set_unresponsive(bool is_unresponsive) { controller_->set_unresponsive(is_unresponsive); }
-  /// `size` is that of the keyframes of an encoder that ignores byte budgets, and otherwise 0.
-  void set_fixed_keyframe_size(PayloadBytes size) {
-    controller_->set_fixed_keyframe_size(compute_frame_traffic(size.count).wire_bytes);
-  }
+  void set_fixed_keyframe_size(PayloadBytes /*size*/) {}
 
   /// Processes the feedback in a datagram, and returns its encoded messages, which may be empty.
   /// Returns nothing if it is malformed, forged or replayed, or acknowledges a number that was never sent.

@@ -67,7 +67,8 @@ class SentHistory::SampleBuilder {
       : feedback_(feedback), digest_(digest), arrivals_(feedback.arrivals.data(), feedback.arrivals.size()) {}
 
   void add_delivery(const SentBurst& datagrams) {
-    if (datagrams.train_id != sample_.train_id) sample_ = {.train_id = datagrams.train_id};
+    if (datagrams.train_id != sample_.train_id)
+      sample_ = {.train_id = datagrams.train_id, .follows_loss = sample_.follows_loss};
     if (datagrams.send_time != sample_.send_time) sample_.burst_size = {};
     sample_.send_time = datagrams.send_time;
     sample_.return_time = datagrams.return_time;
@@ -92,7 +93,9 @@ class SentHistory::SampleBuilder {
  private:
   void extend_sample(const SentBurst& datagrams) {
     if (sample_.size == WireBytes{}) sample_.first_send_time = datagrams.send_time;
-    if (datagrams.kind == BurstKind::capacity_probe && datagrams.datagram_count > 0) sample_.is_probe = true;
+    if ((datagrams.kind == BurstKind::capacity_probe || datagrams.kind == BurstKind::mtu_probe) &&
+        datagrams.datagram_count > 0)
+      sample_.is_probe = true;
     sample_.size += datagrams.get_traffic().wire_bytes;
     sample_.burst_size += datagrams.get_traffic().wire_bytes;
   }

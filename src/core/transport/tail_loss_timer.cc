@@ -4,7 +4,7 @@ namespace vuora {
 namespace {
 
 /// On a path that is nearly free of loss, an overdue report more likely means a late host than a loss.
-constexpr Duration kLateHostAllowance = 15ms;
+constexpr Duration kLateHostAllowance = 12ms;
 /// The timeout doubles after this many expiries, and then again up to the limit.
 constexpr int kPromptTailTimeoutCount = 2;
 constexpr int kMaxTailBackoffShift = 3;

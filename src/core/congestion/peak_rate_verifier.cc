@@ -1,0 +1,35 @@
+#include "core/congestion/peak_rate_verifier.h"
+
+namespace vuora {
+namespace {
+
+/// Leaves time for three trains within the 3 s that promise 3 allows after a change. It doubles while frames stay late.
+constexpr Duration kVerificationDelay = 1s;
+constexpr int kMaxVerificationShift = 4;
+/// Of the trains that follow a slow one.
+constexpr Duration kFollowUpInterval = 100ms;
+/// A train lasts a dozen of the least timing errors, and has at least three datagrams.
+constexpr Duration kVerificationDuration = 1ms;
+constexpr WireBytes kMinVerificationSize{4'500};
+constexpr WireBytes kMaxVerificationSize{18'000};
+
+}  // namespace
+
+WireBytes PeakRateVerifier::poll_train_size(const PeakRateFilter& peak, Timestamp now) {
+  wait_start_time_ = std::min(wait_start_time_, now);
+  if (!peak.is_train_late() && train_time_ != Timestamp::min()) {
+    wait_start_time_ = now;
+    backoff_shift_ = 0;
+  }
+  if (now >= wait_start_time_ + kVerificationDelay * (1 << backoff_shift_)) {
+    wait_start_time_ = now;
+    backoff_shift_ = std::min(backoff_shift_ + 1, kMaxVerificationShift);
+  } else if (!peak.is_decrease_pending() || now < train_time_ + kFollowUpInterval ||
+             now > train_time_ + kVerificationDelay) {
+    return {};
+  }
+  train_time_ = now;
+  return std::clamp(peak.get_rate() * kVerificationDuration, kMinVerificationSize, kMaxVerificationSize);
+}
+
+}  // namespace vuora
