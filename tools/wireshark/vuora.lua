@@ -4,9 +4,10 @@
 local vuora = Proto("vuora", "Vuora Desk datagram")
 
 local FRAGMENT_TYPES = { [0x01] = true, [0x05] = true, [0x06] = true, [0x07] = true }
-local FIRST_CLIENT_TYPE = 0x11
+local CLIENT_TYPES = { [0x11] = true, [0x12] = true, [0x13] = true }
 local IPV6_FLAG = 0x08
-local TYPE_MASK = 0xff - IPV6_FLAG
+local BASE_SIZE_FLAG = 0x40
+local TYPE_MASK = 0xff - IPV6_FLAG - BASE_SIZE_FLAG
 local TAG_SIZE = 16
 local TYPE_NAMES = {
   [0x01] = "Fragment",
@@ -18,6 +19,9 @@ local TYPE_NAMES = {
   [0x07] = "Prompt fragment",
   [0x11] = "Feedback",
   [0x12] = "Client messages",
+  [0x13] = "Feedback part",
+  [0x20] = "Bulk messages",
+  [0x21] = "Message part",
 }
 
 local fields = {
@@ -60,7 +64,7 @@ function vuora.dissector(buffer, packet_info, root)
   tree:add(fields.type, buffer(0, 1))
   tree:add(fields.ipv6, buffer(0, 1))
 
-  local layout = datagram_type >= FIRST_CLIENT_TYPE and CLIENT_LAYOUT or CONTROL_LAYOUT
+  local layout = CLIENT_TYPES[datagram_type] and CLIENT_LAYOUT or CONTROL_LAYOUT
   local offset = add_fields(layout, buffer, 1, packet_info, tree)
   if FRAGMENT_TYPES[datagram_type] then
     offset = add_fields(FRAGMENT_LAYOUT, buffer, offset, packet_info, tree)

@@ -8,9 +8,6 @@
 
 namespace vuora {
 
-/// Promise 3 limits the pacing rate 3 s after a link's last change, so no older evidence may permit a rate.
-inline constexpr Duration kPacingLimitLifetime = 2800ms;
-
 /// What a gateway has learned of the client's access link. The desktop carries it to the next gateway.
 struct PathEstimate {
   WireRate capacity;  // 0 until measured.

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "core/session/endpoint/clock_offset.h"
-#include "core/session/endpoint/peer_messages.h"
+#include "core/protocol/rate_messages.h"
 
 namespace vuora {
 
@@ -9,9 +8,6 @@ namespace vuora {
 /// The client keeps a copy, which survives a restart of the desktop.
 class CarriedPath {
  public:
-  CarriedPath() = default;
-  explicit CarriedPath(Timestamp /*now*/) {}
-
   /// Stores the estimate of the primary. Returns whether the client needs it as a new copy.
   [[nodiscard]] bool update_estimate(const PathEstimate& path, Timestamp now);
   /// Takes the client's copy. Only a desktop that has not activated a gateway yet calls this.
@@ -19,12 +15,6 @@ class CarriedPath {
   /// The new client may be on another link.
   void handle_client_change() { *this = {}; }
   [[nodiscard]] const PathEstimate& get_estimate() const { return path_; }
-
-  [[nodiscard]] bool update_estimate(const PathEstimate& path, const ClockOffset& /*clock*/, Timestamp now) {
-    return update_estimate(path, now);
-  }
-  void restore_copy(const FailureReport& report, Timestamp /*now*/) { restore_copy(report.path); }
-  [[nodiscard]] PathEstimate prepare_activation(Epoch, Timestamp, const ClockOffset&, Timestamp) const { return path_; }
 
  private:
   PathEstimate path_;
