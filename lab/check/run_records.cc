@@ -76,10 +76,10 @@ void add_applied_event(RunRecords& run, const EventRow& row) {
         // A pause ends with the process that it stopped.
         if (fault.event->action == Action::pause_gateway)
           fault.interval.end = std::min(fault.interval.end, interval.end);
-        // A start that waited for a drain is applied before a later kill, whatever times the two record.
-        if (fault.interval.end == kEndOfTime && fault.event < &event) {
-          fault = {fault.event, {fault.interval.begin, interval.end}, event.wipe};
-        }
+        if (fault.interval.end != kEndOfTime) continue;
+        fault.is_disk_lost |= event.wipe;
+        // A start that waited for a drain does not undo a kill that the scenario has after it.
+        if (fault.event < &event) fault.interval.end = interval.end;
       }
       break;
     default:
@@ -288,7 +288,11 @@ RunRecords::RunRecords(const fs::path& run_directory)
   });
   load_placement(*this, run_directory);
   std::vector<EventRow> events = read_valid_table<EventRow>(run_directory, scenario);
-  std::ranges::sort(events, {}, [](const EventRow& row) { return std::pair(row.time, row.event_index); });
+  // A start that waited for a draining gateway's exit follows the kill that caused that exit.
+  std::ranges::sort(events, {}, [this](const EventRow& row) {
+    const Event& event = scenario.events[row.event_index];
+    return std::tuple(row.time, event.action == Action::start_gateway && row.time > event.time, row.event_index);
+  });
   for (const EventRow& row : events) add_applied_event(*this, row);
   for (GroupRecords& group : groups) compute_search_bounds(group.faults);
   for (GatewayId gateway = 0; gateway < gateways.size(); ++gateway) {
