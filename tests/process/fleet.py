@@ -79,6 +79,7 @@ class Gateway:
         }
         self.process = None
         self.environment = {}
+        self.command_prefix = []
 
     def write_config(self, static_members=()):
         text = format_toml(self.settings)
@@ -89,7 +90,7 @@ class Gateway:
 
     def spawn_process(self, **options):
         with self.log_file.open("a") as log:
-            command = [VUORA_BINARY, "gateway", "--config", self.config_file]
+            command = [*self.command_prefix, VUORA_BINARY, "gateway", "--config", self.config_file]
             self.process = subprocess.Popen(command, stderr=log, **{"env": os.environ | self.environment, **options})
 
     def wait_until_ready(self):

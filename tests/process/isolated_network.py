@@ -2,7 +2,6 @@
 
 import collections
 import contextlib
-import ctypes
 import ipaddress
 import os
 import signal
@@ -11,34 +10,16 @@ import struct
 import subprocess
 import threading
 import time
-from pathlib import Path
 
 from fleet import is_listening
+from kernel_network import enter_network_namespace, run_ip
 from lab import PROJECT_ROOT, VUORA_BINARY, run_program, wait_until
 
-CLONE_NEWNET = 0x40000000
 # Clients run in this group, so that a firewall rule can select them.
 CLIENT_GROUP_ID = 4242
 PROXY_ADDRESS = "127.0.0.1:3128"
 PROXY_URL = f"http://staff:s%65cret@{PROXY_ADDRESS}"
 RECORD_TYPES = {4: 1, 6: 28}  # A and AAAA, by IP version.
-
-
-@contextlib.contextmanager
-def enter_network_namespace():
-    """Moves the calling thread to a new network namespace. The processes and sockets that it creates stay there."""
-    libc = ctypes.CDLL(None, use_errno=True)
-    with Path("/proc/thread-self/ns/net").open("rb") as previous_namespace:
-        assert libc.unshare(CLONE_NEWNET) == 0, os.strerror(ctypes.get_errno())
-        try:
-            run_ip("link set lo up")
-            yield
-        finally:
-            assert libc.setns(previous_namespace.fileno(), CLONE_NEWNET) == 0
-
-
-def run_ip(*commands):
-    run_program("ip", "-batch", "-", input="\n".join(commands))
 
 
 class DnsServer(socketserver.UDPServer):

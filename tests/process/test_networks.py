@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from isolated_network import PROXY_ADDRESS, PROXY_URL, IsolatedNetwork, enter_network_namespace, run_ip
+from isolated_network import PROXY_ADDRESS, PROXY_URL, IsolatedNetwork
+from kernel_network import enter_network_namespace, run_ip
 from lab import run_program, wait_until
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creating a network namespace needs root")
