@@ -44,14 +44,14 @@ void ChannelSender::handle_acknowledgment(const ChannelAcknowledgment& acknowled
   const std::size_t acknowledged_count =
       std::erase_if(flight_, [this](const Transmission& transmission) { return is_acknowledged(transmission.index); });
   // As in RACK, a segment is lost once one that left a quarter of a round trip later has arrived.
-  const Timestamp lost_send_time = sample.local_send_time - (window_.get_round_trip() / 4);
+  const Timestamp lost_send_time = sample.local_send_time - (pacer_.get_round_trip() / 4);
   std::size_t lost_count = 0;
   for (; !flight_.empty() && flight_.front().send_time < lost_send_time; ++lost_count) {
     queued_indexes_.insert(flight_.front().index);
     flight_.pop_front();
   }
   if (acknowledged_count == 0) return;
-  if (flight_count > 0) window_.record_acknowledgment(sample, flight_count, acknowledged_count, lost_count);
+  if (flight_count > 0) pacer_.record_acknowledgment(sample, flight_count, acknowledged_count, lost_count);
   timeout_count_ = 0;
   start_retransmission_timer(now);
 }
@@ -81,7 +81,7 @@ bool ChannelSender::is_acknowledged(std::uint64_t index) const {
 
 void ChannelSender::restart_transmission(Duration round_trip, Timestamp now) {
   for (const Transmission& transmission : std::exchange(flight_, {})) queued_indexes_.insert(transmission.index);
-  window_ = ChannelWindow(profile_, round_trip);
+  pacer_ = ChannelPacer(profile_, round_trip);
   timeout_count_ = 0;
   retransmission_time_ = kNever;
   if (!streams_.empty()) poll_time_ = now;
@@ -91,7 +91,7 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
   if (now < get_next_timeout()) return std::nullopt;
   const bool is_probe = now >= retransmission_time_;
   if (is_probe) handle_retransmission_timeout();
-  const bool may_send = is_probe || window_.is_open(flight_.size());
+  const bool may_send = is_probe || pacer_.is_open(flight_.size());
   if (!may_send || (queued_indexes_.empty() && !create_segment())) {
     poll_time_ = kNever;
     const bool is_blocked =
@@ -104,7 +104,7 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
     return std::nullopt;
   }
   poll_time_ = now;
-  pacing_time_ = std::max(pacing_time_, now - kSegmentBurstDuration) + window_.record_send(flight_.size(), now);
+  pacing_time_ = std::max(pacing_time_, now - 2 * kSegmentBurstDuration) + pacer_.record_send(flight_.size(), now);
   const std::uint64_t index = queued_indexes_.extract(queued_indexes_.begin()).value();
   flight_.push_back({index, now, flight_.size() + 1});
   if (retransmission_time_ == kNever) start_retransmission_timer(now);
@@ -142,7 +142,7 @@ bool ChannelSender::create_segment() {
 }
 
 void ChannelSender::start_retransmission_timer(Timestamp now) {
-  retransmission_time_ = now + (window_.get_round_trip() + kSegmentTimeoutMargin) * (1 << timeout_count_);
+  retransmission_time_ = now + (pacer_.get_round_trip() + kSegmentTimeoutMargin) * (1 << timeout_count_);
 }
 
 }  // namespace vuora

@@ -3,8 +3,8 @@
 #include <deque>
 #include <set>
 
+#include "core/session/endpoint/channel_pacer.h"
 #include "core/session/endpoint/channel_receiver.h"
-#include "core/session/endpoint/channel_window.h"
 
 namespace vuora {
 
@@ -12,7 +12,7 @@ namespace vuora {
 /// The channels take turns, and one whose reader is slow delays no other.
 class ChannelSender {
  public:
-  explicit ChannelSender(const ChannelWindow::Profile& profile) : profile_(profile), window_(profile) {}
+  explicit ChannelSender(const ChannelPacer::Profile& profile) : profile_(profile), pacer_(profile) {}
 
   /// Returns how many leading bytes of `data` fit the kChannelBufferSize that may be unacknowledged.
   [[nodiscard]] std::size_t write_bytes(ChannelNumber channel, ByteView data, Timestamp now);
@@ -57,8 +57,8 @@ class ChannelSender {
   [[nodiscard]] bool create_segment();
   void start_retransmission_timer(Timestamp now);
 
-  ChannelWindow::Profile profile_;
-  ChannelWindow window_;
+  ChannelPacer::Profile profile_;
+  ChannelPacer pacer_;
   std::map<ChannelNumber, Stream> streams_;
   ChannelNumber last_channel_ = 0;
   std::deque<Segment> segments_;

@@ -13,7 +13,7 @@ void check_channel_number(ChannelNumber channel) {
 }  // namespace
 
 ReliableChannels::ReliableChannels(Role role)
-    : profile_(role == Role::desktop ? ChannelWindow::kDownstreamProfile : ChannelWindow::kUpstreamProfile),
+    : profile_(role == Role::desktop ? ChannelPacer::kDownstreamProfile : ChannelPacer::kUpstreamProfile),
       sender_(profile_) {}
 
 std::optional<std::size_t> ReliableChannels::write_bytes(ChannelNumber channel, ByteView data, Timestamp now) {

@@ -36,7 +36,7 @@ class ReliableChannels {
   [[nodiscard]] ChannelReceiver& get_receiver() { return receiver_; }
 
  private:
-  ChannelWindow::Profile profile_;
+  ChannelPacer::Profile profile_;
   ChannelSender sender_;
   ChannelReceiver receiver_;
   ChannelSet changed_channels_;

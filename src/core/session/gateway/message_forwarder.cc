@@ -9,6 +9,8 @@ namespace {
 constexpr WireRate kMinUpstreamBulkRate = WireRate::from_mbps(0.25);
 /// Admits the segments that a stall delays.
 constexpr Duration kUpstreamBulkDepth = 50ms;
+/// Half of the backlog at which the gateway closes a stream.
+constexpr std::size_t kMaxUnconfirmedBulkSize = 128'000;
 
 }  // namespace
 
@@ -72,7 +74,11 @@ void MessageForwarder::send_bulk_to_client(const PeerMessage& message) {
 
 void MessageForwarder::send_bulk_to_desktop(const PeerMessage& message, VideoFlow& flow, Timestamp now) {
   PeerStream& desktop = peers_.get_desktop()->stream;
-  if (upstream_bulk_limit_.get_ready_time() > now || !context_.io.is_stream_writable(desktop.get_id())) {
+  // A stream is not writable between a write and the end of the worker's cycle, so one refusal shows no backlog.
+  if (unconfirmed_bulk_size_ > kMaxUnconfirmedBulkSize / 4 && context_.io.is_stream_writable(desktop.get_id())) {
+    unconfirmed_bulk_size_ = 0;
+  }
+  if (upstream_bulk_limit_.get_ready_time() > now || unconfirmed_bulk_size_ > kMaxUnconfirmedBulkSize) {
     context_.count_rejection(Rejection::message_rate_limit);
     return;
   }
@@ -81,6 +87,7 @@ void MessageForwarder::send_bulk_to_desktop(const PeerMessage& message, VideoFlo
   const Traffic traffic = peers_.get_connection()->get_path().compute_message_traffic(message.payload.size());
   upstream_bulk_limit_.charge_bytes(traffic.wire_bytes, now);
   peers_.get_connection()->record_upstream_channel(traffic);
+  unconfirmed_bulk_size_ += message.payload.size();
   desktop.send_common_message(message);
 }
 

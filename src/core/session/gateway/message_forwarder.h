@@ -29,6 +29,7 @@ class MessageForwarder {
   ShardContext& context_;
   SessionPeers& peers_;
   TokenBucket upstream_bulk_limit_;
+  std::size_t unconfirmed_bulk_size_ = 0;  // Written to the desktop since its stream was last seen writable.
   EnumArray<Role, StoredKeyShare> key_shares_;
 };
 

@@ -4,23 +4,24 @@
 
 namespace vuora {
 
-/// The congestion window of the reliable channels in one direction, in segments. Like LEDBAT, it keeps a short queue
-/// on the forward path, so it yields to all other traffic.
-class ChannelWindow {
+/// The congestion control of the reliable channels in one direction. Like LEDBAT, it keeps a short queue on the forward
+/// path, so it yields to all other traffic. It sets a rate, because a window would turn each delay of the
+/// acknowledgments into a burst.
+class ChannelPacer {
  public:
   /// The queue may hold `target_delay` or `target_segment_count`, whichever is more.
   struct Profile {
     Duration target_delay{};
     double target_segment_count = 0;
-    double loss_gain = 0;  // A round trip shrinks the window by this multiple of its fraction of lost segments.
+    double loss_gain = 0;  // A round trip lowers the rate by this multiple of its fraction of lost segments.
   };
 
   /// Segments wait in the gateway, which sends them when video leaves capacity and handles the access link's loss.
-  static constexpr Profile kDownstreamProfile{.target_delay = 0ms, .target_segment_count = 48, .loss_gain = 0.5};
+  static constexpr Profile kDownstreamProfile{.target_delay = 0ms, .target_segment_count = 40, .loss_gain = 0.5};
   /// Segments share the access link's queue with input, audio and feedback.
-  static constexpr Profile kUpstreamProfile{.target_delay = 4ms, .target_segment_count = 1.5, .loss_gain = 3};
+  static constexpr Profile kUpstreamProfile{.target_delay = 3ms, .target_segment_count = 1, .loss_gain = 2};
 
-  explicit ChannelWindow(const Profile& profile, Duration round_trip = {})
+  explicit ChannelPacer(const Profile& profile, Duration round_trip = {})
       : profile_(profile), round_trip_(round_trip) {}
 
   /// `flight_count` segments, including the sampled one, were unacknowledged when it was sent.
@@ -34,26 +35,32 @@ class ChannelWindow {
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 
  private:
-  static constexpr double kInitialSize = 16;
+  static constexpr double kInitialWindow = 16;
 
   struct Round {
     Timestamp start_time = Timestamp::min();
+    Timestamp send_time;     // Of the last segment before the round.
+    Timestamp receive_time;  // Of the same, on the receiver's clock.
     Duration min_queue_delay = Duration::max();
-    std::size_t acknowledged_count = 0;
-    std::size_t lost_count = 0;
-    bool is_window_limited = false;
+    double acknowledged_count = 0;
+    double lost_count = 0;
   };
 
-  void finish_round(Timestamp now);
-  [[nodiscard]] double compute_excess_count(Duration queue_delay) const;
+  void update_rate(const Round& next_round);
+  [[nodiscard]] double compute_loss_decrease() const;
+  [[nodiscard]] Duration compute_target_delay(double segment_rate) const;
 
   Profile profile_;
-  double size_ = kInitialSize;
-  bool is_slow_start_ = true;
+  std::optional<double> slow_start_window_ = kInitialWindow;  // In segments. It replaces the rate until a queue forms.
+  double segment_rate_ = 0;                                   // Per second.
+  double previous_rate_ = 0;    // At which the segments that this round acknowledges were sent.
+  double growth_fraction_ = 0;  // Of the rate, in the next round trip without a queue.
   ClockOffset path_delay_;
   Timestamp path_measurement_time_ = Timestamp::min();  // When `path_delay_` was last measured with an empty queue.
   bool is_draining_ = false;
-  Duration previous_queue_delay_{};
+  Timestamp last_send_time_ = Timestamp::min();
+  Timestamp last_receive_time_;  // On the receiver's clock.
+  Duration queue_delay_{};
   Duration round_trip_{};
   Round round_;
 };

@@ -1,0 +1,120 @@
+#include "core/session/endpoint/channel_pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace vuora {
+namespace {
+
+// About 40 kbit/s.
+constexpr double kMinSegmentRate = 5;
+// About 50 Mbit/s. A desktop then stays under the gateway's limit of stream records, past which frames would wait too.
+constexpr double kMaxSegmentRate = 6'000;
+constexpr double kMaxSegmentRateGrowth = 0.125;
+// Several acknowledgments, which a measurement of the delivery rate needs.
+constexpr Duration kMinRoundDuration = 40ms;
+// The sender continues for this long when acknowledgments are delayed.
+constexpr Duration kAcknowledgmentSlack = 30ms;
+// A slightly longer route looks like a queue, so the queue is drained and the path measured again at this interval.
+constexpr Duration kPathMeasurementInterval = 10s;
+// A transfer after a longer pause starts with slow start.
+constexpr Duration kSegmentRateLifetime = 1s;
+
+}  // namespace
+
+bool ChannelPacer::is_open(std::size_t flight_count) const {
+  const double window = (segment_rate_ * to_seconds(round_trip_ - queue_delay_ + kAcknowledgmentSlack)) +
+                        profile_.target_segment_count + 1;
+  return static_cast<double>(flight_count) < (is_draining_ ? 1 : slow_start_window_.value_or(window));
+}
+
+Duration ChannelPacer::record_send(std::size_t flight_count, Timestamp now) {
+  if (flight_count == 0 && last_send_time_ < now - round_trip_ - kSegmentRateLifetime) {
+    *this = ChannelPacer(profile_, round_trip_ - queue_delay_);
+  }
+  last_send_time_ = now;
+  is_draining_ = path_measurement_time_ < now - kPathMeasurementInterval;
+  if (is_draining_ && flight_count == 0) {
+    is_draining_ = false;
+    path_delay_ = {};
+    path_measurement_time_ = now;
+  }
+  // Slow start doubles its window in each round trip, so it sends one in half of that time.
+  const double interval_s = slow_start_window_ ? to_seconds(round_trip_) / *slow_start_window_ / 2 : 1 / segment_rate_;
+  return from_seconds(std::max(interval_s, 1 / kMaxSegmentRate));
+}
+
+void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std::size_t flight_count,
+                                         std::size_t acknowledged_count, std::size_t lost_count) {
+  const Timestamp now = sample.local_receive_time;
+  path_delay_.add_sample(sample);
+  round_trip_ = std::max<Duration>(now - sample.local_send_time, 1us);
+  const Duration previous_delay =
+      std::exchange(queue_delay_, std::min(path_delay_.get_outbound_queue_delay(), round_trip_));
+  round_.min_queue_delay = std::min(round_.min_queue_delay, queue_delay_);
+  round_.acknowledged_count += static_cast<double>(acknowledged_count);
+  round_.lost_count += static_cast<double>(lost_count);
+  const bool is_round_complete =
+      sample.local_send_time >= round_.start_time && now - kMinRoundDuration >= round_.start_time;
+  const Round next_round{
+      .start_time = now, .send_time = sample.local_send_time, .receive_time = sample.gateway_receive_time};
+
+  if (slow_start_window_) {
+    // Between two segments that have both waited, the bottleneck was busy, so this is then its capacity.
+    const Duration interval = next_round.receive_time - std::exchange(last_receive_time_, next_round.receive_time);
+    const double delivery_rate =
+        static_cast<double>(acknowledged_count) / to_seconds(std::clamp<Duration>(interval, 1ms, 1s));
+    if (static_cast<double>(2 * flight_count) >= *slow_start_window_ || *slow_start_window_ < 2 * kInitialWindow) {
+      *slow_start_window_ += static_cast<double>(acknowledged_count);
+    }
+    // One delayed sample may be jitter, or a wait behind a frame.
+    if (std::min(queue_delay_, previous_delay) > 2 * compute_target_delay(delivery_rate) ||
+        (is_round_complete && compute_loss_decrease() > kMaxSegmentRateGrowth)) {
+      slow_start_window_.reset();
+      const double mean_rate = static_cast<double>(flight_count) / to_seconds(round_trip_);
+      previous_rate_ = segment_rate_ = std::clamp(std::max(delivery_rate, mean_rate), kMinSegmentRate, kMaxSegmentRate);
+      growth_fraction_ = kMaxSegmentRateGrowth / 4;
+      round_ = next_round;
+    }
+  } else if (is_round_complete) {
+    update_rate(next_round);
+  }
+  if (is_round_complete) round_ = next_round;
+}
+
+void ChannelPacer::update_rate(const Round& next_round) {
+  const double send_duration_s = to_seconds(std::max(next_round.send_time - round_.send_time, kMinRoundDuration / 2));
+  const double receive_duration_s =
+      to_seconds(std::max(next_round.receive_time - round_.receive_time, kMinRoundDuration / 2));
+  const double delivery_rate = (round_.acknowledged_count + round_.lost_count) / receive_duration_s;
+  const Duration target_delay = compute_target_delay(segment_rate_);
+  // A change of the rate shows only in the next round but one, so a faster correction would oscillate.
+  const double round_duration_s = to_seconds(std::max(round_trip_, kMinRoundDuration));
+  const double correction = to_seconds(target_delay - round_.min_queue_delay) / (4 * round_duration_s);
+  const double measured_rate = std::exchange(previous_rate_, segment_rate_);
+  const bool is_rate_limited = delivery_rate > segment_rate_ / 2;
+  if (correction < 0 || (is_rate_limited && round_.min_queue_delay > target_delay / 4)) {
+    // A bottleneck with a queue stretches the round by the ratio of the rate to its capacity.
+    segment_rate_ =
+        measured_rate * std::clamp((send_duration_s / receive_duration_s) + correction, 0.5, 1 + kMaxSegmentRateGrowth);
+    growth_fraction_ = 0;
+  } else if (is_rate_limited) {
+    growth_fraction_ = std::min(std::max(2 * growth_fraction_, correction), kMaxSegmentRateGrowth);
+    segment_rate_ *= 1 + growth_fraction_;
+  }
+  // Loss may be random, so it never lowers the rate below that of TCP Reno, whose window is 1.22 / sqrt(loss fraction).
+  const double reno_rate =
+      1.22 * std::sqrt(round_.acknowledged_count / std::max(round_.lost_count, 1.0)) / round_duration_s;
+  segment_rate_ = std::max(segment_rate_ * (1 - compute_loss_decrease()), std::min(segment_rate_, reno_rate));
+  segment_rate_ = std::clamp(segment_rate_, kMinSegmentRate, kMaxSegmentRate);
+}
+
+double ChannelPacer::compute_loss_decrease() const {
+  return std::min(profile_.loss_gain * round_.lost_count / (round_.acknowledged_count + round_.lost_count), 0.5);
+}
+
+Duration ChannelPacer::compute_target_delay(double segment_rate) const {
+  return std::max(profile_.target_delay, from_seconds(profile_.target_segment_count / segment_rate));
+}
+
+}  // namespace vuora
