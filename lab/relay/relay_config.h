@@ -25,7 +25,7 @@ struct GatewayRoute {
 struct RelayConfig {
   std::uint32_t host_index = 0;
   std::uint32_t thread_count = 1;
-  /// A busy desktop or client thread wakes at most once in this time.
+  /// A busy relay thread wakes at most once in this time.
   Duration wake_interval{};
   bool has_priority = false;  // Over the other nodes, when they compete for cores.
   /// Saves a quarter of the relay's CPU time at 10 Gbps, but hides the spacing of a burst's datagrams from the capacity

@@ -95,7 +95,7 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
   loop.set_lateness_handler(kMinRigDelay, [&](Duration lateness, Timestamp now) {
     delay_table.append_row({node.role, node.index, now - start_time, lateness});
   });
-  loop.set_wake_interval(plan.relay.wake_interval);
+  loop.set_wake_interval(process.wake_interval);
   loop.close_on_signals();
   loop.run_until_closed();
 }

@@ -15,12 +15,16 @@ constexpr Duration kCpuTimePerEvent = 40us;  // For a frame, a cursor update, an
 constexpr double kCoresPerGbps = 0.2;
 /// A busier thread queues work, which adds to the measured frame delay.
 constexpr double kTargetCoresPerThread = 0.35;
+/// A thread with more work for each wake-up needs less CPU time for it. So the relay and the heavy sessions use only
+/// this many threads, until each has this estimated load, at which it is half busy; see journal/rig-cost.md.
+constexpr double kBulkThreadCount = 5;
+constexpr double kMaxBulkCoresPerThread = 1.35;
 /// The heartbeats, echoes and checkpoints of a session that has a standby.
 constexpr double kFailoverEventHz = 50;
 /// With fewer, dividing a gateway's sessions by their standby would give uneven parts.
 constexpr std::uint32_t kMinStandbyCountPerHost = 4;
 /// Faster sessions stay on their gateway's host: they load the network between hosts more than they load a core.
-constexpr PayloadRate kMaxRemoteSessionRate = PayloadRate::from_mbps(2);
+constexpr PayloadRate kMaxLightSessionRate = PayloadRate::from_mbps(2);
 /// Above this rate, dividing bursts into chunks of 1 ms takes over 3% of a host's CPU time.
 constexpr PayloadRate kMaxChunkedRatePerCore = PayloadRate::from_mbps(500);
 /// After a failover, the relay carries the keyframes of several uplinks at once, so it gets more of any spare cores.
@@ -118,51 +122,89 @@ bool needs_own_processes(const Scenario& scenario, std::size_t group_index) {
          });
 }
 
+/// The estimated load of one host's desktops, which is also that of its clients and that of its relay.
+struct RigLoad {
+  double total_cores = 0;
+  std::uint32_t host_core_count = 1;
+
+  [[nodiscard]] double get_utilization() const { return total_cores * kEnumSize<ProcessRole> / host_core_count; }
+
+  /// Desktops, clients and the relay each get a third of the cores. More threads than that only add wake-ups.
+  [[nodiscard]] double get_max_thread_count() const {
+    return std::clamp(std::ceil(total_cores / kTargetCoresPerThread), 1.0,
+                      std::max(std::round(host_core_count / 3.0), 1.0));
+  }
+
+  /// Returns the load of a thread with light sessions.
+  [[nodiscard]] double get_light_thread_load() const {
+    return std::max(total_cores / get_max_thread_count(), kTargetCoresPerThread);
+  }
+
+  /// Returns the load of a thread of the relay, or with heavy sessions.
+  [[nodiscard]] double get_bulk_thread_load() const {
+    return std::max(get_light_thread_load(), std::min(total_cores / kBulkThreadCount, kMaxBulkCoresPerThread));
+  }
+
+  [[nodiscard]] double count_threads(double cores, double thread_load) const {
+    constexpr double kOverloadTolerance = 0.01;
+    return std::clamp(std::ceil((cores / thread_load) - kOverloadTolerance), 1.0, get_max_thread_count());
+  }
+};
+
 /// Sessions that may share processes.
 struct SessionSet {
   std::vector<SessionId> session_ids;
   double load = 0;
 };
 
+/// Raises the relay's settings, which all hosts share, to what one host needs.
+void adjust_relay(const Scenario& scenario, std::uint32_t host_index, const RigLoad& load, PayloadRate total_rate,
+                  HostPlacement& placement) {
+  const bool is_full = load.get_utilization() > 1;
+  const bool has_several_uplinks = std::ranges::count(placement.gateway_hosts, host_index) > 1;
+  const double thread_count = load.count_threads(load.total_cores, load.get_bulk_thread_load()) *
+                              (has_several_uplinks && !is_full ? kRelayPeakFactor : 1);
+  const std::uint32_t max_thread_count = std::max(kMaxRelaySocketCount / scenario.cluster.gateway_count, 1U);
+  placement.relay_thread_count =
+      std::clamp(static_cast<std::uint32_t>(thread_count), placement.relay_thread_count, max_thread_count);
+  placement.wake_interval =
+      std::max(placement.wake_interval, choose_wake_interval(load.get_utilization(), load.get_max_thread_count()));
+  placement.has_full_host |= is_full;
+  placement.delivers_whole_bursts |= is_full && total_rate > kMaxChunkedRatePerCore * load.host_core_count;
+}
+
 /// `group_sessions` holds one host's sessions, by group.
 void add_host_processes(const Scenario& scenario, std::uint32_t host_index,
                         const std::vector<std::vector<SessionId>>& group_sessions, std::uint32_t core_count,
                         HostPlacement& placement) {
   std::vector<double> group_loads;
-  double total_load = 0;
+  RigLoad load{.host_core_count = core_count};
   PayloadRate total_rate;
   for (const std::vector<SessionId>& sessions : group_sessions) {
     total_rate =
         total_rate + compute_initial_rate(scenario.groups[group_loads.size()]) * static_cast<double>(sessions.size());
     group_loads.push_back(static_cast<double>(sessions.size()) * estimate_session_load(scenario, group_loads.size()));
-    total_load += group_loads.back();
+    load.total_cores += group_loads.back();
   }
-  // Desktops, clients and the relay each get a third of the cores. More threads than that only add wake-ups.
-  const double max_thread_count = std::max(std::round(core_count / 3.0), 1.0);
-  const double thread_count = std::clamp(std::ceil(total_load / kTargetCoresPerThread), 1.0, max_thread_count);
-  const double thread_load = std::max(total_load / thread_count, kTargetCoresPerThread);
-  const std::uint32_t max_relay_thread_count = std::max(kMaxRelaySocketCount / scenario.cluster.gateway_count, 1U);
-  const double utilization = total_load * kEnumSize<ProcessRole> / core_count;
-  const bool has_several_uplinks = std::ranges::count(placement.gateway_hosts, host_index) > 1;
-  const double relay_thread_count = thread_count * (has_several_uplinks && utilization <= 1 ? kRelayPeakFactor : 1);
-  placement.relay_thread_count =
-      std::clamp(static_cast<std::uint32_t>(relay_thread_count), placement.relay_thread_count, max_relay_thread_count);
-  placement.wake_interval = std::max(placement.wake_interval, choose_wake_interval(utilization, thread_count));
-  placement.has_full_host = placement.has_full_host || utilization > 1;
-  placement.delivers_whole_bursts |= utilization > 1 && total_rate > kMaxChunkedRatePerCore * core_count;
+  adjust_relay(scenario, host_index, load, total_rate, placement);
 
   std::map<std::optional<std::size_t>, SessionSet> sets;  // By EndpointProcessPlan::group_index.
   for (std::size_t index = 0; index < group_sessions.size(); ++index) {
-    const bool is_shared = utilization > 1 && !needs_own_processes(scenario, index);
+    const bool is_shared = load.get_utilization() > 1 && !needs_own_processes(scenario, index);
     SessionSet& set = sets[is_shared ? std::nullopt : std::optional(index)];
     std::ranges::copy(group_sessions[index], std::back_inserter(set.session_ids));
     set.load += group_loads[index];
   }
   for (const auto& [group_index, set] : sets) {
-    const double needed_count = std::min(std::ceil(set.load / thread_load), thread_count);
-    const std::size_t process_count = std::min(static_cast<std::size_t>(needed_count), set.session_ids.size());
+    const bool is_heavy = group_index && compute_initial_rate(scenario.groups[*group_index]) > kMaxLightSessionRate;
+    const double thread_load = is_heavy ? load.get_bulk_thread_load() : load.get_light_thread_load();
+    const Duration wake_interval =
+        std::chrono::round<Duration>(choose_wake_interval(load.get_utilization(), load.get_max_thread_count()) *
+                                     thread_load / load.get_light_thread_load());
+    const std::size_t process_count =
+        std::min(static_cast<std::size_t>(load.count_threads(set.load, thread_load)), set.session_ids.size());
     const std::size_t first_index = placement.endpoint_processes.size();
-    placement.endpoint_processes.resize(first_index + process_count, {host_index, group_index});
+    placement.endpoint_processes.resize(first_index + process_count, {host_index, group_index, {}, wake_interval});
     for (std::size_t index = 0; index < set.session_ids.size(); ++index) {
       placement.endpoint_processes[first_index + (index % process_count)].session_ids.push_back(set.session_ids[index]);
     }
@@ -183,7 +225,7 @@ HostPlacement compute_placement(const Scenario& scenario, std::uint32_t host_cou
   std::vector<std::uint32_t> link_hosts;  // A shared access link is modelled on the host of its first session.
   for (const SessionPlan& session : scenario.sessions) {
     if (session.link_index == link_hosts.size()) {
-      const bool is_heavy = group_rates[session.group_index] > kMaxRemoteSessionRate;
+      const bool is_heavy = group_rates[session.group_index] > kMaxLightSessionRate;
       link_hosts.push_back(choose_session_host(scenario, session, host_count, is_heavy, link_counts));
     }
     placement.session_hosts.push_back(link_hosts.at(session.link_index));

@@ -13,6 +13,7 @@ struct EndpointProcessPlan {
   std::uint32_t host_index = 0;
   std::optional<std::size_t> group_index;  // Unset if several groups share the process.
   std::vector<SessionId> session_ids;
+  Duration wake_interval{};  // While it is busy, each of the two wakes at most once in this time.
 };
 
 /// What `vuora run` tells the relay, desktop and client processes of its host, through the run directory.

@@ -60,6 +60,24 @@ def find_process_id(run, command):
     return next(process_id for process_id, name in find_processes(run).items() if name == command)
 
 
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="needs a core for the gateway and one for the rig")
+def test_confined_gateway_shares_no_core_and_its_drops_have_causes(start_scenario):
+    run = start_scenario(
+        "duration_s = 4\ncluster.gateway_core_count = 1\n"
+        "events = [{at_s = 0, action = 'set_uplink', gateway = 0, loss_percent = 5},\n"
+        "          {at_s = 1, action = 'set_ingest', gateway = 0, loss_percent = 2}]\n"
+        + format_group("policed", "adaptive = false\nlink = {policer_mbps = 1, policer_burst_kb = 4}", session_count=4)
+    )
+    run.wait_until_started()
+    gateway_cores = os.sched_getaffinity(find_process_id(run, "gateway"))
+    assert len(gateway_cores) == 1
+    for role in ("desktop", "relay", "client"):
+        assert os.sched_getaffinity(find_process_id(run, role)) == os.sched_getaffinity(0) - gateway_cores
+    run.wait_for_results()
+    assert_ledger_equals_wire(run)
+    assert {"policer", "uplink_loss"} <= {row["cause"] for row in run.read_table("relay_drops")}
+
+
 @pytest.mark.sanitizer
 def test_concurrent_runs_count_every_datagram(start_scenario):
     groups = format_group("lossy", "link = {loss_percent = 5, duplicate_percent = 5, reorder_percent = 5}")

@@ -109,5 +109,18 @@ TEST(HostPlacementTest, SplitsOnlyBusyGroupsAndOnlyWithSpareCores) {
   EXPECT_GT(std::ranges::count(large.endpoint_processes, 1, &EndpointProcessPlan::group_index), 3);
 }
 
+TEST(HostPlacementTest, GivesLightSessionsMoreThreadsAndWakeUpsThanHeavyOnes) {
+  const Scenario scenario = parse_scenario(R"(
+duration_s = 10
+groups = [
+  {name = "light", session_count = 800, trace = "traces/idle.csv"},
+  {name = "heavy", session_count = 700, trace = "traces/video.csv"},
+])");
+  const auto processes = compute_placement(scenario, 1, 32).endpoint_processes;
+  EXPECT_GT(std::ranges::count(processes, 0, &EndpointProcessPlan::group_index),
+            std::ranges::count(processes, 1, &EndpointProcessPlan::group_index));
+  EXPECT_LT(processes.front().wake_interval, processes.back().wake_interval);
+}
+
 }  // namespace
 }  // namespace vuora
