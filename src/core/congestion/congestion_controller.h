@@ -46,8 +46,8 @@ class CongestionController {
   virtual void handle_feedback_timeout(Duration excess_delay) = 0;
   /// Sets whether the encoder ignores its rate target, so that only the budget keeps the flow within its link.
   virtual void set_unresponsive(bool /*is_unresponsive*/) {}
-  /// The route or its MTU has changed, so the recent losses were not congestion.
-  virtual void handle_path_change() {}
+  /// Undoes the latest cuts, whose cause was not the access link's congestion.
+  virtual void forget_congestion() {}
 
   /// The reference stays valid, and follows the controller's state.
   [[nodiscard]] virtual const RateDecision& get_decision() const = 0;

@@ -40,9 +40,6 @@ constexpr Duration kVolatilityWindow = 8s;
 constexpr double kStableVolatility = 1;
 constexpr double kHeadroomPerVolatility = 0.15;
 constexpr double kMinVolatileUtilization = 0.6;
-/// A frame that fills an encoder's buffer must cross the link in time for a smooth picture, after the longest hold.
-constexpr Duration kEncoderBufferDuration = 100ms;
-constexpr Duration kMaxSmoothDelay = 145ms;
 /// A shorter queue is one frame of this or another flow.
 constexpr Duration kMinDrainedDelay = 4ms;
 /// The encoder slows down to drain an excess queue within this time.
@@ -65,6 +62,8 @@ constexpr double kTargetBacklog = 1500;
 constexpr double kMinTargetMbps = 0.6;
 /// A longer hold empties its queue within each cycle, so it does not raise the lowest delay.
 constexpr Duration kMaxTargetJitter = 45ms;
+/// Behind such holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
+constexpr Duration kMaxHeldDelay = 110ms;
 /// One frame of another flow, or a late host, delays datagrams for a shorter time.
 constexpr Duration kMinCongestionDuration = 50ms;
 /// A shorter queue during a loss may be a timing error.
@@ -127,6 +126,7 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
     peak_.add_report(report, delays_);
     apply_peak_rate(previous_peak_rate, now);
     apply_delay(now);
+    apply_holds(report.samples.front(), now);
     request = apply_loss(report, now);
     request.train_size = verify_peak_rate(now);
   }
@@ -139,10 +139,10 @@ void RateController::handle_feedback_timeout(Duration excess_delay) {
   if (state_ != State::standby) update_decision(std::max(excess_delay, delays_.get_queue_delay()));
 }
 
-void RateController::handle_path_change() {
-  share_limit_ = kMaxCapacity;
+void RateController::forget_congestion() {
+  if (report_time_ < growth_time_ + kCompetitionDuration) share_limit_ = std::max(share_limit_, uncongested_limit_);
   losses_ = {};
-  growth_time_ = report_time_ + compute_response_time() + kFrameDeadline;
+  growth_time_ = report_time_ + compute_response_time();
 }
 
 WireBytes RateController::continue_probing(const DeliveryReport& report) {
@@ -188,9 +188,8 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
 void RateController::apply_delay(Timestamp now) {
   // A cut must not end the congestion by raising the target.
   if (state_ == State::growing) target_rate_ = std::max(get_available_rate(), WireRate::from_mbps(kMinTargetMbps));
-  const bool is_queue_long =
-      delays_.get_foreign_queue_delay() >
-      std::max(compute_target_delay(), state_ == State::growing ? delays_.get_queue_delay() / 2 : 0ns);
+  const bool is_queue_long = delays_.get_foreign_queue_delay() >
+                             std::max(compute_target_delay(), is_unresponsive_ ? delays_.get_queue_delay() / 2 : 0ns);
   if (delays_.has_longer_route() && now < growth_time_ + kReactionDelay) {
     share_limit_ = std::max(share_limit_, uncongested_limit_);
     state_ = State::growing;
@@ -211,6 +210,15 @@ void RateController::apply_delay(Timestamp now) {
     cut_share_limit(compute_used_limit(kMaxUnusedFactor) * kDecreaseFactor, now);
   }
   if (state_ != State::congested) grow_share_limit(now);
+}
+
+void RateController::apply_holds(const DeliverySample& sample, Timestamp now) {
+  const Duration jitter = delays_.get_jitter();
+  if (jitter > kMaxTargetJitter && state_ != State::competing &&
+      delays_.compute_excess_delay(sample.first_send_time, sample.arrival_time) >
+          std::max(kMaxHeldDelay, jitter + kMinTargetDelay)) {
+    cut_share_limit(compute_used_limit(kLossUnusedFactor) * kDecreaseFactor, now);
+  }
 }
 
 ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp now) {
@@ -315,9 +323,7 @@ void RateController::update_decision(Duration queue_delay) {
       std::min({peak_.get_rate() * kPeakPacingGain, peak_.get_shaper_rate() * PeakRateFilter::kMaxShaperGain,
                 share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain)});
   const double peak_utilization =
-      std::clamp(std::min(1 - ((volatility_ - kStableVolatility) * kHeadroomPerVolatility),
-                          to_seconds(kMaxSmoothDelay - decision_.jitter) / to_seconds(kEncoderBufferDuration)),
-                 kMinVolatileUtilization, 1.0);
+      std::clamp(1 - ((volatility_ - kStableVolatility) * kHeadroomPerVolatility), kMinVolatileUtilization, 1.0);
   decision_.content_rate = std::min(peak_.get_rate() * peak_utilization, share_limit_) * (kUtilization * drain_factor);
   // An unresponsive encoder's first keyframe must not wait for a limit that the failed gateway may have caused.
   decision_.carried_share_limit = !is_unresponsive_ && share_limit_ < peak_.get_rate() ? share_limit_ : WireRate{};

@@ -18,7 +18,7 @@ class RateController final : public CongestionController {
   ProbeRequest activate_path(const PathEstimate& carried, Timestamp now) override;
   ProbeRequest handle_report(const DeliveryReport& report, Timestamp now) override;
   void handle_feedback_timeout(Duration excess_delay) override;
-  void handle_path_change() override;
+  void forget_congestion() override;
   void set_unresponsive(bool is_unresponsive) override { is_unresponsive_ = is_unresponsive; }
   [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
 
@@ -35,6 +35,7 @@ class RateController final : public CongestionController {
   [[nodiscard]] WireBytes verify_peak_rate(Timestamp now);
   void apply_peak_rate(WireRate previous_rate, Timestamp now);
   void apply_delay(Timestamp now);
+  void apply_holds(const DeliverySample& sample, Timestamp now);
   [[nodiscard]] ProbeRequest apply_loss(const DeliveryReport& report, Timestamp now);
   void grow_share_limit(Timestamp now);
   void cut_share_limit(WireRate limit, Timestamp now);

@@ -16,6 +16,8 @@ constexpr double kTargetFrameFailureRate = 0.002;
 constexpr WireRate kLightFlowRate = WireRate::from_mbps(8);
 constexpr double kLightFlowUtilization = 0.5;
 constexpr double kMaxLightWireRatio = 1.85;
+/// From about 4% of independent loss, a small frame needs more than one parity fragment, and that ratio grows.
+constexpr double kWireRatioPerLossRate = 22;
 /// Parity per frame byte for other flows: what they pay from their video, what they pay if a retransmission is slow,
 /// and what they spend of an unused budget.
 constexpr double kParityRatio = 0.05;
@@ -74,11 +76,15 @@ double RepairPolicy::compute_parity_allowance(const FragmentLayout& layout, cons
   const bool is_repair_slow = is_last_round(conditions) || conditions.round_trip > kSlowRepairRoundTrip;
   const bool is_loss_independent = loss_model_.compute_continuation_rate() < kMaxSpareContinuationRate;
   const WireRate light_rate = std::min(kLightFlowRate, conditions.available_rate * kLightFlowUtilization);
+  const double max_wire_ratio = is_loss_independent
+                                    ? std::clamp(1 + (kWireRatioPerLossRate * loss_model_.get_loss_rate()),
+                                                 kMaxLightWireRatio, 2 * kMaxLightWireRatio)
+                                    : kMaxLightWireRatio;
   // Parity lowers the encoder's target, so taking all of the unused rate would keep it unused.
   return std::max({body_size * (is_repair_slow ? kSlowRepairParityRatio : kParityRatio),
                    std::min(is_loss_independent ? body_size * kSpareParityRatio : 0,
                             compute_unused_size(conditions.available_rate) / 2),
-                   std::min((body_size * kMaxLightWireRatio) - data_size, compute_unused_size(light_rate))});
+                   std::min((body_size * max_wire_ratio) - data_size, compute_unused_size(light_rate))});
 }
 
 FrameCoding RepairPolicy::plan_adaptive_parity(const FragmentLayout& plain_layout, const RepairConditions& conditions,

@@ -12,8 +12,9 @@ constexpr std::array<std::size_t, 10> kCandidateMtus{1'500, 1'492, 1'420, 1'400,
                                                      1'280, 1'200, 1'100, 1'000, 800};
 /// A probe may be lost at random, so the first repetitions come soon.
 constexpr std::array<Duration, 4> kSearchIntervals{500ms, 2s, 8s, 30s};
-/// An outage ends in one report of loss. A black hole causes one each time that a small datagram arrives.
-constexpr int kBlackHoleReportCount = 3;
+/// An outage ends in one report of loss, and a policer soon passes a large datagram. A black hole causes one each time
+/// that a small datagram arrives.
+constexpr int kBlackHoleReportCount = 6;
 
 }  // namespace
 

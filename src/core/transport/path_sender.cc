@@ -13,6 +13,10 @@ constexpr Duration kMaxShallowQueueDelay = 10ms;
 /// A burst of losses may take a ping too.
 constexpr double kLossyTailPingCount = 8;
 constexpr Duration kTailPingInterval = 5ms;
+/// On a slower link, only a small datagram that waits behind no frame shows the base delay. One precedes every this
+/// many frames.
+constexpr WireRate kSlowLinkRate = WireRate::from_mbps(15);
+constexpr FrameIndex kBaseDelayFrameCount = 64;
 constexpr Duration kOverheadWindow = 500ms;
 /// Frames keep this fraction of the content rate, whatever the messages take.
 constexpr double kMinVideoFraction = 0.25;
@@ -82,7 +86,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
   const LossSample losses = previously_covered.datagram_count < route_start_sequence_ ? LossSample{} : digest.losses;
   const RateDecision& decision = controller_->get_decision();
   mtu_.finish_report();
-  if (mtu_.get_datagram_size() < status_.estimate.max_datagram_size) controller_->handle_path_change();
+  if (mtu_.get_datagram_size() < status_.estimate.max_datagram_size) controller_->forget_congestion();
   Duration hold_time{};
   if (!digest.samples.empty()) {
     const DeliverySample& newest = digest.samples.back();
@@ -126,7 +130,9 @@ void PathSender::handle_loss(const SentBurst& datagram, DropCause cause) {
   if (datagram.first_sequence >= route_start_sequence_) frames_.record_loss(datagram, cause);
   if (datagram.kind == BurstKind::mtu_probe) {
     mtu_.record_probe_result(datagram.datagram_size, false);
-  } else if (cause == DropCause::network_loss) {
+  } else if (cause == DropCause::network_loss &&
+             (status_.has_standing_queue || status_.queue_delay < 1ms + status_.jitter)) {
+    // A full queue drops large datagrams too.
     mtu_.record_loss(datagram.datagram_size);
   }
 }
@@ -138,7 +144,7 @@ void PathSender::switch_route(const Route& route, Timestamp now) {
       route.address.ip == status_.route.address.ip && route.is_tunnelled == status_.route.is_tunnelled;
   if (is_active_ && !is_port_change) {
     mtu_.start_search(kMinDatagramSize, route.address.ip_version);
-    controller_->handle_path_change();
+    controller_->forget_congestion();
   }
   status_.route = route;
   status_.is_validated = true;
@@ -211,6 +217,8 @@ void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) 
   overhead_rate_.add_bytes({static_cast<std::int64_t>(kFrameOverhead + (header_size * unused_size / fragment_size))},
                            now);
   if (frame.body.size() > fragment_size) mtu_.repeat_search(now);
+  if (frame.descriptor.index % kBaseDelayFrameCount == 0 && status_.peak_rate < kSlowLinkRate)
+    queue_.push_probes({.ping_count = 1}, now);
   writer_.record_frame_start(now);
   frames_.start_frame(std::move(frame), uplink_share, now);
 }
