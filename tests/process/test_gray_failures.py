@@ -77,6 +77,7 @@ def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, op
         return session.desktop.gateway_id != stalling.gateway_id and stalling.get_status()["state"] == "degraded"
 
     wait_until(stall_gateway)
+    assert stalling.get_status()["degradation_cause"] == "process_stalls"
     session.wait_for_frames()
     assert session.desktop.activation_causes == ["session_start", "gateway_degraded"]
 

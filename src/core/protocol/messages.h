@@ -224,7 +224,7 @@ struct ClientEcho {
   bool is_degraded = false;
   std::uint32_t request_count = 0;  // From the EchoRequest.
   std::uint32_t lost_request_count = 0;
-  std::uint32_t echo_count = 0;  // On this connection, including this echo.
+  std::uint32_t echo_count = 0;  // The datagrams with an echo on this connection, including this one.
   /// Unless 0, the client requests echoes from all its gateways at this interval, and reports a LossComparison.
   ShortDuration comparison_interval;
 };

@@ -106,11 +106,13 @@ Json summarize_gateway(const GatewaySnapshot& snapshot) {
 
 Json describe_gateway(const GatewaySnapshot& snapshot) {
   const LedgerHealth& health = snapshot.ledger_health;
+  const std::optional<DegradationCause> cause = snapshot.status.degradation_cause;
   Json report = summarize_gateway(snapshot);
   report.update({{"debt_bytes", snapshot.status.uplink.debt.count},
                  {"forgiven_debt_bytes", snapshot.status.uplink.forgiven_debt.count},
                  {"uplink_loss_percent", snapshot.status.uplink.health.uplink_loss_fraction * 100},
                  {"stall_percent", snapshot.status.uplink.health.stall_fraction * 100},
+                 {"degradation_cause", cause ? Json(get_enum_name(*cause)) : Json()},
                  {"shown_frames", snapshot.ledger.shown_frame_count},
                  {"lost_frames", sum_causes(snapshot.ledger.lost_frame_counts)},
                  {"fleet_members", snapshot.member_count},

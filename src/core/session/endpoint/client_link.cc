@@ -22,6 +22,8 @@ constexpr int kRequestSlackDivisor = 8;
 constexpr Duration kFirstDatagramDelay = 10ms;
 // The activation's echo is repeated about once for each frame.
 constexpr std::size_t kMaxEarlyFrameCount = 64;
+// Above the jitter that remains in the lowest of a few round trips.
+constexpr Duration kMaxComparableQueueDelay = 15ms;
 
 }  // namespace
 
@@ -78,6 +80,16 @@ void ClientLink::record_gateway_health(const ClientEcho& echo) {
   const Duration interval = echo.comparison_interval.to_duration();
   requested_comparison_interval_ = interval > 0ns ? std::optional(interval) : std::nullopt;
   losses_.record_echo(echo, comparison_interval_ && !is_tunnelled());
+}
+
+void ClientLink::compare_losses(const ClientLink& reference) {
+  // A full queue drops more of the primary's probes, which travel among its bursts.
+  losses_.compare_losses(reference.losses_, reference.get_connection_id(),
+                         !has_queue_delay() && !reference.has_queue_delay());
+}
+
+bool ClientLink::has_queue_delay() const {
+  return get_echoes().get_round_trip() > get_clock().get_min_round_trip() + kMaxComparableQueueDelay;
 }
 
 void ClientLink::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {

@@ -43,9 +43,9 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   }
   /// Replaces the heartbeat interval. Links with the same interval request their echoes at the same instants.
   void set_comparison_interval(std::optional<Duration> interval) { comparison_interval_ = interval; }
-  void compare_losses(const ClientLink& reference) {
-    losses_.compare_losses(reference.losses_, reference.get_connection_id());
-  }
+  void compare_losses(const ClientLink& reference);
+  /// Returns whether the echoes wait in a queue.
+  [[nodiscard]] bool has_queue_delay() const;
   /// Call for each new echo. `unanswered_time` is the silence that it ended.
   void set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now);
   /// Returns for how long the stream may have delivered nothing. Echoes resume as soon as a cut ends, but the stream

@@ -47,7 +47,8 @@ void DesktopSearch::compare_gateways() {
         [&](const ClientLink& other) { return &other != &link && is_comparable(other) && !other.is_degraded(); });
     if (reference == nullptr) continue;
     link.compare_losses(*reference);
-    interval = std::min(interval.value_or(Duration::max()), *requested_interval);
+    const Duration min_interval = reference->has_queue_delay() ? kProbeHeartbeatInterval : Duration{};
+    interval = std::min(interval.value_or(Duration::max()), std::max(*requested_interval, min_interval));
   }
   for (ClientLink& link : links_) link.set_comparison_interval(interval);
 }
@@ -76,7 +77,8 @@ void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
       (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * links_.get_round_trip();
   const auto is_viable = [&](const ClientLink& link) {
     const LinkParameters& parameters = link.get_parameters();
-    return link.is_responsive() || (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
+    return (link.is_responsive() && !link.is_overdue()) ||
+           (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
   };
   const std::size_t search_width = compute_search_width(now - *search_start_time_);
   if (search_width == 0) {
@@ -97,7 +99,8 @@ std::size_t DesktopSearch::compute_search_width(Duration search_duration) const 
   // A new client may be the successor of one that was streaming, so it does not wait long for a dead gateway.
   if (!has_been_active_ && search_duration < kUrgentReadyTimeout) return 1;
   const std::int64_t exponent = (has_been_active_ ? 2 : 1) + (search_duration / kWideningInterval);
-  return std::size_t{1} << std::min(exponent, kMaxWidthExponent);
+  // A distant client's second standby counts towards the width until it is overdue, which takes a round trip.
+  return (std::size_t{1} << std::min(exponent, kMaxWidthExponent)) + (links_.get_round_trip() > kLongRoundTrip ? 1 : 0);
 }
 
 }  // namespace vuora

@@ -13,8 +13,8 @@ class EchoLossCounter {
   /// Unless `is_comparing`, the echo only updates the counts.
   void record_echo(const ClientEcho& echo, bool is_comparing);
   /// Extends the comparison up to the newest request time that both counters have an echo for.
-  /// `reference_id` identifies the connection of `reference`.
-  void compare_losses(const EchoLossCounter& reference, ConnectionId reference_id);
+  /// `reference_id` identifies the connection of `reference`. Unless `is_counted`, those requests are skipped.
+  void compare_losses(const EchoLossCounter& reference, ConnectionId reference_id, bool is_counted = true);
   [[nodiscard]] const LossComparison& get_comparison() const { return comparison_; }
 
  private:

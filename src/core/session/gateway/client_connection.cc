@@ -59,11 +59,11 @@ void ClientConnection::close_record() {
 
 void ClientConnection::handle_status(const ClientStatus& status, Timestamp arrival_time, Timestamp now) {
   replication_window_.acknowledge_count(record_.transport.confirmed.covered.datagram_count);
+  if (status.echo_request) echoes_.handle_request(*status.echo_request, status.client_time, arrival_time, now);
   if (has_status_ && status.client_time < status_.client_time) return;
   has_status_ = true;
   status_ = status;
   status_arrival_time_ = arrival_time;
-  if (status.echo_request) echoes_.handle_request(*status.echo_request, status.client_time, arrival_time, now);
 }
 
 bool ClientConnection::is_silent(Timestamp now) const {
@@ -154,7 +154,7 @@ void ClientConnection::send_echo(Timestamp now) {
   if (!is_attached()) return;
   if (status_.highest_epoch < record_.identity.epoch && !is_silent(now))
     echoes_.schedule_echo(now + kActivationEchoInterval);
-  ClientEcho echo = echoes_.create_echo(now);
+  ClientEcho echo = echoes_.create_echo(record_.transport.sent.datagram_count, now);
   echo.epoch = record_.identity.epoch;
   echo.first_frame_index = first_frame_index_;
   const bool is_distant = echoes_.get_round_trip().to_duration() > kLongRoundTrip;

@@ -22,11 +22,12 @@ class EchoResponder {
   void cancel_echo() { echo_time_ = kNever; }
   [[nodiscard]] Timestamp get_echo_time() const { return echo_time_; }
 
-  /// Returns the next echo, with its times and counts set.
-  [[nodiscard]] ClientEcho create_echo(Timestamp now) {
+  /// Returns the next echo, with its times and counts set. Echoes that are queued at the same `sent_datagram_count`
+  /// share a datagram, and so count as one.
+  [[nodiscard]] ClientEcho create_echo(std::int64_t sent_datagram_count, Timestamp now) {
     last_echo_time_ = now;
     echo_.hold_time = now - echo_.receive_time;
-    ++echo_.echo_count;
+    if (std::exchange(sent_datagram_count_, sent_datagram_count) != sent_datagram_count) ++echo_.echo_count;
     return echo_;
   }
 
@@ -36,11 +37,12 @@ class EchoResponder {
   [[nodiscard]] const LossComparison& get_comparison() const { return comparison_; }
 
  private:
-  /// Requests that a stall or a link has bunched get one echo, whose loss then counts once.
+  /// Bounds the echoes that a client can cause.
   static constexpr Duration kMinEchoInterval = 3ms;
 
   Timestamp echo_time_ = kNever;
   Timestamp last_echo_time_ = Timestamp::min();
+  std::int64_t sent_datagram_count_ = 0;
   ClientEcho echo_;
   ShortDuration round_trip_;
   LossComparison comparison_;
