@@ -27,6 +27,27 @@ std::array<std::uint8_t, kTlsHeaderSize> encode_tls_header(std::size_t fragment_
   return header;
 }
 
+/// Returns how many leading bytes of a record's content the stream secret seals.
+std::size_t compute_sealed_size(RecordType type, std::size_t content_size) {
+  switch (type) {
+    case RecordType::message:
+      return content_size;
+    case RecordType::frame:
+      return std::min(content_size, kSealedPrefixSize);
+    case RecordType::datagram:
+      break;
+  }
+  return 0;
+}
+
+/// Passes the first `sealed_size` bytes of `input` through `cipher`, copies the rest, and reduces `sealed_size`.
+void transfer_content(AeadCipher& cipher, ByteView input, std::size_t& sealed_size, std::uint8_t* output) {
+  const std::size_t size = std::min(sealed_size, input.size());
+  if (size > 0) cipher.process_bytes(input.first(size), output);
+  std::copy_n(input.data() + size, input.size() - size, output + size);
+  sealed_size -= size;
+}
+
 /// Removes at most `max_size` bytes from the front of `input` and returns them.
 ByteView take_bytes(ByteView& input, std::size_t max_size) {
   const std::size_t size = std::min(max_size, input.size());
@@ -62,7 +83,10 @@ std::size_t RecordWriter::get_message_record_size(std::size_t plaintext_size) {
 void RecordWriter::write_message(ByteView message, ByteView payload, MutableByteView output) {
   std::size_t unwritten_size = message.size() + payload.size() + kAeadTagSize;
   std::size_t free_size = compute_fragment_size(kRecordPrefixSize + unwritten_size) - kRecordPrefixSize;
-  const RecordHeader header = encode_record_header(RecordType::message, unwritten_size);
+  const RecordType type =
+      payload.empty() || message.size() > kSealedPrefixSize ? RecordType::message : RecordType::frame;
+  std::size_t sealed_size = compute_sealed_size(type, message.size() + payload.size());
+  const RecordHeader header = encode_record_header(type, unwritten_size);
   std::uint8_t* position = std::ranges::copy(header, output.data()).out;
   cipher_.start_message(AeadOperation::seal, sequence_++, header);
   for (ByteView plaintext : {message, payload}) {
@@ -72,7 +96,7 @@ void RecordWriter::write_message(ByteView message, ByteView payload, MutableByte
         position = std::ranges::copy(encode_tls_header(free_size), position).out;
       }
       const ByteView bytes = take_bytes(plaintext, free_size);
-      cipher_.process_bytes(bytes, position);
+      transfer_content(cipher_, bytes, sealed_size, position);
       position += bytes.size();
       free_size -= bytes.size();
       unwritten_size -= bytes.size();
@@ -105,16 +129,19 @@ std::optional<StreamRecord> RecordReader::read_record(ByteView& input) {
 bool RecordReader::read_header(ByteView& input) {
   if (header_.size() == kRecordHeaderSize) return true;
   if (!fill_field(header_, input)) return false;
-  const bool is_message = RecordType{header_[kTlsHeaderSize]} == RecordType::message;
-  const RecordType type = is_message ? RecordType::message : RecordType::datagram;
+  const RecordType declared_type{header_[kTlsHeaderSize]};
+  const bool is_message = declared_type == RecordType::message || declared_type == RecordType::frame;
+  const RecordType type = is_message ? declared_type : RecordType::datagram;
   const std::size_t size = boost::endian::load_big_u32(&header_[kTlsHeaderSize + 1]);
   const std::size_t tag_size = is_message ? kAeadTagSize : 0;
   has_failed_ = !std::ranges::equal(header_, encode_record_header(type, size)) || size < tag_size ||
                 size - tag_size > max_body_size_;
   if (has_failed_) return false;
-  record_ = {.type = type, .body = pool_->acquire_buffer(size - tag_size)};
+  record_ = {.type = is_message ? RecordType::message : RecordType::datagram,
+             .body = pool_->acquire_buffer(size - tag_size)};
   unfilled_bytes_ = record_.body.get_bytes();
   unread_body_size_ = size;
+  unread_sealed_size_ = compute_sealed_size(type, size - tag_size);
   unread_fragment_size_ = compute_fragment_size(kRecordPrefixSize + size) - kRecordPrefixSize;
   if (is_message) cipher_.start_message(AeadOperation::open, sequence_++, {header_.data(), header_.size()});
   return true;
@@ -134,11 +161,7 @@ void RecordReader::read_fragment(ByteView& input) {
   unread_fragment_size_ -= bytes.size();
   unread_body_size_ -= bytes.size();
   const ByteView content = take_bytes(bytes, unfilled_bytes_.size());
-  if (record_.type == RecordType::message) {
-    cipher_.process_bytes(content, unfilled_bytes_.data());
-  } else {
-    std::copy_n(content.data(), content.size(), unfilled_bytes_.data());
-  }
+  transfer_content(cipher_, content, unread_sealed_size_, unfilled_bytes_.data());
   unfilled_bytes_ = unfilled_bytes_.subspan(content.size());
   fill_field(tag_, bytes);
 }

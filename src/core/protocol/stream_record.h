@@ -15,7 +15,11 @@ namespace vuora {
 enum class RecordType : std::uint8_t {
   message = 0x40,   // One message, sealed with the stream secret.
   datagram = 0x41,  // One tunnelled datagram, exactly as UDP would carry it.
+  frame = 0x42,     // A message and a payload that is sealed end to end. Only kSealedPrefixSize bytes are sealed again.
 };
+
+/// Holds the message of a `frame` record, which includes the frame's descriptor.
+inline constexpr std::size_t kSealedPrefixSize = 128;
 
 /// The header of a TLS record: the content type, the legacy version and the fragment size.
 inline constexpr std::size_t kTlsHeaderSize = 5;
@@ -34,6 +38,7 @@ class RecordWriter {
   [[nodiscard]] static std::size_t get_message_record_size(std::size_t plaintext_size);
 
   /// Writes the record whose plaintext is `message` followed by `payload`. `output` has the record's exact size.
+  /// `payload` must be sealed end to end, because the record may neither encrypt nor authenticate its bytes.
   void write_message(ByteView message, ByteView payload, MutableByteView output);
   /// `output` has `kRecordHeaderSize + datagram.size()` bytes. `datagram` must fit in one TLS record.
   static void write_datagram(ByteView datagram, MutableByteView output);
@@ -44,8 +49,8 @@ class RecordWriter {
 };
 
 struct StreamRecord {
-  RecordType type = RecordType::message;
-  PooledBuffer body;  // The plaintext of a message, or the datagram.
+  RecordType type = RecordType::message;  // A `frame` record is returned as a `message`.
+  PooledBuffer body;                      // A message followed by its payload, or the datagram.
 };
 
 class RecordReader {
@@ -54,7 +59,7 @@ class RecordReader {
   RecordReader(const Secret& secret, std::size_t max_body_size, BufferPool& pool);
 
   /// Consumes bytes from the front of `input` and returns the next record. Returns nothing once `input` is empty or
-  /// the stream has failed. Bytes are decrypted straight from `input` into the record's buffer.
+  /// the stream has failed. Bytes go straight from `input` into the record's buffer.
   [[nodiscard]] std::optional<StreamRecord> read_record(ByteView& input);
 
   /// Returns whether a record had an invalid header, exceeded `max_body_size` or was not authentic.
@@ -77,6 +82,7 @@ class RecordReader {
   StreamRecord record_;
   MutableByteView unfilled_bytes_;  // The end of `record_.body`.
   std::size_t unread_body_size_ = 0;
+  std::size_t unread_sealed_size_ = 0;
   std::size_t unread_fragment_size_ = 0;
   bool has_failed_ = false;
 };

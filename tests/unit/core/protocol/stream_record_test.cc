@@ -101,6 +101,28 @@ TEST_F(StreamRecordTest, DeliversNothingAfterModifiedByte) {
   }
 }
 
+TEST_F(StreamRecordTest, AuthenticatesFrameRecordExceptPayloadAfterPrefix) {
+  const ByteVector message = generate_bytes(40, generator_);
+  const ByteVector payload = generate_bytes(300, generator_);
+  stream_.resize(RecordWriter::get_message_record_size(message.size() + payload.size()));
+  writer_.write_message(message, payload, stream_);
+  EXPECT_TRUE(std::ranges::search(stream_, message).empty());
+  for (std::size_t index = 0; index < stream_.size(); ++index) {
+    const bool is_unsealed = index >= kRecordHeaderSize + kSealedPrefixSize && index < stream_.size() - kAeadTagSize;
+    stream_[index] ^= 2;  // Also turns the type `frame` into `message`.
+    EXPECT_EQ(read_records().size(), is_unsealed ? 1U : 0U) << "index " << index;
+    stream_[index] ^= 2;
+  }
+}
+
+TEST_F(StreamRecordTest, SealsMessageLongerThanPrefix) {
+  const ByteVector message(kSealedPrefixSize + 1);
+  stream_.resize(RecordWriter::get_message_record_size(2 * message.size()));
+  writer_.write_message(message, message, stream_);
+  stream_[kRecordHeaderSize + kSealedPrefixSize] ^= 1;
+  EXPECT_TRUE(read_records().empty() && has_failed_);
+}
+
 TEST_F(StreamRecordTest, RefusesReplayedRecord) {
   write_record(RecordType::message, 20);
   const ByteVector record = stream_;
