@@ -1,6 +1,6 @@
 #pragma once
 
-// The layout of datagrams. Each is a cleartext header, which is the associated data, then a sealed payload.
+// The layout of datagrams. Each is a cleartext header, which is the associated data, then a payload and a tag.
 // docs/access-links.md describes the fields, and tools/wireshark/vuora.lua decodes them.
 
 #include <boost/endian/arithmetic.hpp>
@@ -47,6 +47,8 @@ struct GatewayHeader {
   static constexpr std::uint8_t kIpv6Flag = 0x08;
   /// Set if the path is known to carry kBaseDatagramSize, so that the client need not divide its payloads.
   static constexpr std::uint8_t kBaseSizeFlag = 0x40;
+  /// Set if a fragment's payload is the desktop's ciphertext as it is, and the tag covers only the headers.
+  static constexpr std::uint8_t kPassThroughFlag = 0x80;
 
   std::uint8_t type_and_flag;
   boost::endian::big_uint64_t session_id;
@@ -55,7 +57,7 @@ struct GatewayHeader {
   boost::endian::big_uint32_t wire_offset;  // Wire bytes sent before this one.
 
   [[nodiscard]] DatagramType get_type() const {
-    return static_cast<DatagramType>(type_and_flag & ~(kIpv6Flag | kBaseSizeFlag));
+    return static_cast<DatagramType>(type_and_flag & ~(kIpv6Flag | kBaseSizeFlag | kPassThroughFlag));
   }
   [[nodiscard]] IpVersion get_ip_version() const {
     return (type_and_flag & kIpv6Flag) != 0 ? IpVersion::v6 : IpVersion::v4;
@@ -67,6 +69,15 @@ struct FragmentHeader {
   boost::endian::big_uint32_t frame_number;  // The low bits of the frame index.
   boost::endian::big_uint24_t body_size;
   boost::endian::big_uint16_t fragment_index;
+};
+
+/// What the tag of a pass-through fragment authenticates.
+struct PassThroughHeaders {
+  GatewayHeader gateway;
+  FragmentHeader fragment;
+  boost::endian::big_uint32_t payload_size;  // Not sent: the datagram's size gives it.
+
+  [[nodiscard]] ByteView get_bytes() const { return {reinterpret_cast<const std::uint8_t*>(this), sizeof(*this)}; }
 };
 
 /// Starts each datagram from the client.
@@ -81,6 +92,7 @@ inline constexpr std::size_t kFragmentOverhead = kControlOverhead + sizeof(Fragm
 inline constexpr std::size_t kClientOverhead = sizeof(ClientHeader) + kAeadTagSize;
 
 static_assert(sizeof(GatewayHeader) == 19 && sizeof(FragmentHeader) == 9 && sizeof(ClientHeader) == 13);
+static_assert(sizeof(PassThroughHeaders) == 32);
 static_assert(offsetof(GatewayHeader, session_id) == kSessionIdOffset);
 static_assert(offsetof(ClientHeader, session_id) == kSessionIdOffset);
 

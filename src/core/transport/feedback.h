@@ -44,6 +44,7 @@ struct Feedback {
   std::uint32_t described_count = 0;
   boost::container::static_vector<ReportedGap, kMaxGapCount> gaps;              // Oldest first.
   boost::container::static_vector<ReportedArrival, kMaxArrivalCount> arrivals;  // Since the last report, oldest first.
+  bool requires_full_seal = false;  // Ends the pass-through fragments of this connection.
 };
 
 }  // namespace vuora

@@ -1,7 +1,5 @@
 #include "core/transport/gateway_datagram_codec.h"
 
-#include "core/base/prefetch.h"
-
 namespace vuora {
 
 GatewayDatagramCodec::GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets)
@@ -9,33 +7,37 @@ GatewayDatagramCodec::GatewayDatagramCodec(SessionId session_id, const ChannelSe
       send_cipher_(secrets.send, kDatagramKeyUpdateShift),
       receive_cipher_(secrets.receive, kDatagramKeyUpdateShift) {}
 
-void GatewayDatagramCodec::seal_datagram(const SentBurst& burst, Traffic sent_before, const FragmentHeader* fragment,
-                                         ByteView payload, MutableByteView output) {
+GatewayHeader GatewayDatagramCodec::build_header(const SentBurst& burst, Traffic sent_before) const {
   const int flags = (burst.ip_version == IpVersion::v6 ? GatewayHeader::kIpv6Flag : 0) |
                     (has_base_size_ ? GatewayHeader::kBaseSizeFlag : 0);
-  const GatewayHeader header{.type_and_flag = static_cast<std::uint8_t>(static_cast<std::uint8_t>(burst.type) | flags),
-                             .session_id = session_id_,
-                             .nonce = static_cast<std::uint32_t>(send_nonce_),
-                             .sequence = static_cast<std::uint32_t>(sent_before.datagram_count),
-                             .wire_offset = static_cast<std::uint32_t>(sent_before.wire_bytes.count)};
-  std::memcpy(output.data(), &header, sizeof(header));
-  std::size_t header_size = sizeof(header);
-  if (fragment != nullptr) {
-    std::memcpy(&output[header_size], fragment, sizeof(*fragment));
-    header_size += sizeof(*fragment);
-  }
-  send_cipher_.seal_message(send_nonce_++, output.first(header_size), payload, &output[header_size]);
+  return {.type_and_flag = static_cast<std::uint8_t>(static_cast<std::uint8_t>(burst.type) | flags),
+          .session_id = session_id_,
+          .nonce = static_cast<std::uint32_t>(send_nonce_),
+          .sequence = static_cast<std::uint32_t>(sent_before.datagram_count),
+          .wire_offset = static_cast<std::uint32_t>(sent_before.wire_bytes.count)};
 }
 
 void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame,
                                           MutableByteView output) {
+  constexpr std::size_t kHeaderSize = sizeof(GatewayHeader) + sizeof(FragmentHeader);
+  static_assert(kMaxFrameDescriptorSize < FragmentLayout::kMinDividedFragmentSize);
   const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
     const std::size_t index = burst.first_fragment_index + offset;
-    const FragmentHeader header = frame.get_header(index);
     const ByteView payload = frame.get_payload(index);
-    if (offset + 2 < burst.datagram_count) prefetch_bytes(payload.data() + payload.size(), payload.size());
-    seal_datagram(burst, sent_before, &header, payload, output.subspan(offset * burst.datagram_size));
+    // The end-to-end seal does not cover the whole descriptor, which is in fragment 0 or is restored with parity.
+    const bool is_pass_through = false;
+    PassThroughHeaders headers{build_header(burst, sent_before), frame.get_header(index),
+                               static_cast<std::uint32_t>(payload.size())};
+    if (is_pass_through) headers.gateway.type_and_flag |= GatewayHeader::kPassThroughFlag;
+    const MutableByteView datagram = output.subspan(offset * burst.datagram_size, burst.datagram_size);
+    std::memcpy(datagram.data(), &headers, kHeaderSize);
+    if (is_pass_through) {
+      std::memcpy(&datagram[kHeaderSize], payload.data(), payload.size());
+      send_cipher_.seal_message(send_nonce_++, headers.get_bytes(), {}, datagram.last(kAeadTagSize).data());
+    } else {
+      send_cipher_.seal_message(send_nonce_++, datagram.first(kHeaderSize), payload, &datagram[kHeaderSize]);
+    }
   }
 }
 
@@ -45,7 +47,10 @@ void GatewayDatagramCodec::seal_control_burst(const SentBurst& burst, Traffic se
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
     const std::size_t size = burst.datagram_size - kControlOverhead;
     const ByteView payload = payloads.subspan(payloads.size() == size ? 0 : offset * size, size);
-    seal_datagram(burst, sent_before, nullptr, payload, output.subspan(offset * burst.datagram_size));
+    const GatewayHeader header = build_header(burst, sent_before);
+    const MutableByteView datagram = output.subspan(offset * burst.datagram_size);
+    std::memcpy(datagram.data(), &header, sizeof(header));
+    send_cipher_.seal_message(send_nonce_++, datagram.first(sizeof(header)), payload, &datagram[sizeof(header)]);
   }
 }
 

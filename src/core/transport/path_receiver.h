@@ -44,6 +44,8 @@ class PathReceiver {
   void release_frames_before(FrameIndex index);
 
   [[nodiscard]] const ReceiveCounters& get_counters() const { return history_.get_counters(); }
+  /// Asks the gateway to send no more pass-through fragments. A modified fragment is then repaired like a lost one.
+  void require_full_seal() { is_full_seal_required_ = true; }
   void select_tunnel() { tunnel_selector_.select_tunnel(); }
   [[nodiscard]] bool is_lossy() const;
   [[nodiscard]] bool is_tunnelled() const { return tunnel_selector_.is_tunnelled(); }
@@ -67,6 +69,7 @@ class PathReceiver {
   Timestamp probe_feedback_time_ = kNever;
   Timestamp pause_feedback_time_ = kNever;
   bool should_repeat_report_ = false;
+  bool is_full_seal_required_ = false;
   bool has_base_size_ = false;  // See GatewayHeader::kBaseSizeFlag.
   std::optional<PathChallenge> challenge_;
   int remaining_response_count_ = 0;
