@@ -110,6 +110,7 @@ SIMULATED_SECTIONS: dict[str, Cases] = {
 COMMAND_SECTIONS = {
     "estimators": "benchmarks/compare_transport.py estimator data/traces/synthetic_wifi.csv",
     "repair": "benchmarks/compare_transport.py repair",
+    "webrtc": "scripts/setup --no-build webrtc && benchmarks/webrtc/compare_webrtc.py --run-count $RUN_COUNT",
     "membership": "scripts/setup --no-build test && benchmarks/membership.py --repeat-count $RUN_COUNT",
     "commands": "scripts/setup --no-build test && benchmarks/command_times.py --run-count $RUN_COUNT",
     "security_cost": "for run in $(seq $RUN_COUNT); do build/benchmarks/security_cost; done",
