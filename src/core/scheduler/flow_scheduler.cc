@@ -106,7 +106,7 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
   const VirtualTime depth = permit_.quantum * (state.flow_class == FlowClass::light ? kLightBucketSize : kBucketSize);
   const bool is_heavy = state.flow_class == FlowClass::overloaded || backlog > depth * kMaxBacklogPerBucket;
   flow.tokens = std::min(flow.tokens, is_heavy ? 0 : depth);
-  if (backlog < flow.tokens) {
+  if (backlog < flow.tokens && state.flow_class != FlowClass::background) {
     bulk_queue_.erase(flow_id);
     priority_queue_.lower_key(flow_id, backlog);
   } else {

@@ -18,6 +18,7 @@ enum class FlowClass : std::uint8_t {
   normal,
   light,         // The uplink is overloaded, and the encoder has offered well under its share for some seconds.
   path_limited,  // The path is at most a little faster than the share, so it cannot make up for a late turn.
+  background,    // It has only data of a reliable channel to send.
   overloaded,    // The encoder offers more than the share.
 };
 

@@ -36,6 +36,7 @@ class PacingRateController {
 
   [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_limit_); }
   [[nodiscard]] WireRate get_configured_rate() const { return configured_rate_; }
+  [[nodiscard]] std::uint32_t get_drain_count() const { return uplink_.get_drain_count(); }
   [[nodiscard]] PacingConstraint get_constraint() const;
   [[nodiscard]] const UplinkHealth& get_health() const { return health_; }
 

@@ -89,6 +89,7 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
   const WireRate pacing_rate = rate_controller_.get_rate();
   const WireRate level = kind_ == SchedulerKind::fifo ? pacing_rate : compute_share_per_weight(demands_, pacing_rate);
   shares_.update_shares(demands_, pacing_rate, level);
+  drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
   grant_pacer_.adapt_grant_rate(pacing_rate, delayed_flow_count * 4 > demands_.size());
   pacer_lock.lock();

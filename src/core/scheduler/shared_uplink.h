@@ -56,6 +56,8 @@ class SharedUplink {
   /// Returns how long the frames of a flow under its share wait while a stall's debt is repaid. If such flows caught up
   /// at once, the overloaded ones would bear the whole debt: 10% of their second if they use 40% of the uplink.
   [[nodiscard]] Duration get_debt_delay(WireRate offered_rate) const;
+  /// See UplinkEstimator::get_drain_count.
+  [[nodiscard]] std::uint32_t get_drain_count() const { return drain_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] UplinkHealth get_health() const;
   [[nodiscard]] UplinkStatus get_status() const;
 
@@ -66,6 +68,7 @@ class SharedUplink {
   GrantPacer grant_pacer_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<Duration> recent_debt_;
+  std::atomic<std::uint32_t> drain_count_ = 0;
 
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.
   UplinkPacer pacer_;

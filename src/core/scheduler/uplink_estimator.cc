@@ -32,6 +32,8 @@ constexpr Duration kUplinkDrainTimeout = 400ms;
 constexpr double kProbeStartFraction = 0.95;
 constexpr double kSlowGrowthRate = 0.04;
 constexpr double kFastGrowthRate = 1.5;
+/// The part of the sent rate that the uplink carried when a probe built a short queue.
+constexpr double kProbedCapacityFraction = 0.985;
 /// Growth is fast once this multiple of the capacity is delivered, or after kSlowProbeDuration if too little is offered
 /// to test the limit.
 constexpr double kCapacityRiseRatio = 1.05;
@@ -47,6 +49,7 @@ void UplinkEstimator::update_limit(const UplinkObservation& observation, Duratio
   const CommonImpairment& common = observation.common;
   if (state_ == State::draining) {
     continue_draining(observation, now);
+    if (state_ == State::probing) ++drain_count_;
     return;
   }
   const double decay = std::exp(-kIgnoredDecayRate * to_seconds(interval));
@@ -88,8 +91,11 @@ void UplinkEstimator::continue_draining(const UplinkObservation& observation, Ti
   const WireRate carried_rate =
       std::max(observation.delivered_rate / (1 - ignored_loss_fraction_), max_rate_ * kMinUplinkFraction);
   // The first observation may include time before the fall, and the next ones still describe a busy link.
-  if (elapsed == 0ns || (elapsed < kUplinkDrainDuration && (queue_delay > kEntryQueueDelay || has_loss(observation)))) {
+  const bool is_overrun = queue_delay > ignored_delay_ + kEntryQueueDelay || has_loss(observation);
+  if (is_overrun && elapsed < kUplinkDrainDuration) {
     capacity_ = carried_rate;
+  } else if (elapsed == 0ns) {
+    capacity_ = observation.sent_rate * kProbedCapacityFraction;  // It is less noisy than the clients' reports.
   }
   double fraction = kProbeStartFraction;
   if (elapsed < kUplinkDrainDuration || elapsed >= kReportLag) {

@@ -22,6 +22,8 @@ class UplinkEstimator {
   /// Call it about every 50 ms. `interval` is the time since the previous call.
   void update_limit(const UplinkObservation& observation, Duration interval, Timestamp now);
   [[nodiscard]] WireRate get_limit() const { return limit_; }
+  /// Returns how often a lower limit has removed delay or loss, which the paths must then not blame on their links.
+  [[nodiscard]] std::uint32_t get_drain_count() const { return drain_count_; }
 
  private:
   enum class State : std::uint8_t {
@@ -41,6 +43,7 @@ class UplinkEstimator {
   WireRate limit_;
   WireRate capacity_;
   State state_ = State::unlimited;
+  std::uint32_t drain_count_ = 0;
   Timestamp congestion_start_time_ = kNever;
   Timestamp drain_start_time_;
   UplinkObservation congestion_;  // The highest delay and loss before the last drain took effect.

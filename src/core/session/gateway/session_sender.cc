@@ -57,6 +57,7 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
     schedule.flow.activity = FlowActivity::ready;
     backlog_ = demand.bulk_size + flow->get_queued_size();
     flow->describe_flow(schedule.flow, demand.bulk_size, now);
+    if (demand.is_background) schedule.flow.flow_class = FlowClass::background;
   }
   return schedule;
 }

@@ -177,7 +177,7 @@ TEST_P(FlowSchedulerTest, StreamOfSmallFramesGetsOnlyItsShare) {
   EXPECT_GT((sent / Duration{1s}).to_mbps(), 96 * 0.95);
 }
 
-TEST_P(FlowSchedulerTest, FrameThatWasReadLateKeepsItsPosition) {
+TEST_P(FlowSchedulerTest, FrameThatWasReadLateEarnsBoundedCredit) {
   for (int index = 0; index < 50; ++index) add_flow(1);
   const FlowId late_flow_id = add_flow(1, {});
   run_for(500ms);
@@ -185,8 +185,12 @@ TEST_P(FlowSchedulerTest, FrameThatWasReadLateKeepsItsPosition) {
   flows_[late_flow_id].ingest_delay = 50ms;
   update_flow(late_flow_id);
   run_for(200ms);
-  // 50 ms at a share of 19.2 Mbps, give or take the turns of the two flows.
-  EXPECT_NEAR(flows_[late_flow_id].sent.count - flows_[0].sent.count, 120'000, 45'000);
+  WireBytes other_size;
+  for (const ModelFlow& flow : std::span(flows_).first(50)) other_size += flow.sent;
+  // The credit is one quantum, and the new flow's first turn comes early.
+  const WireBytes surplus = flows_[late_flow_id].sent - other_size / 50;
+  EXPECT_GE(surplus.count, 40'000);
+  EXPECT_LE(surplus.count, 100'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, FlowSchedulerTest, testing::Values(1, 2, 4));
