@@ -22,6 +22,17 @@ ByteVector open_datagram(AeadCipher& cipher, std::uint64_t nonce, std::size_t he
   return bytes;
 }
 
+/// Returns a pass-through fragment without its flag, so that it is sealed again like any other datagram.
+ByteVector open_gateway_datagram(AeadCipher& cipher, ByteView datagram) {
+  const auto header = load_header<GatewayHeader>(datagram);
+  if ((header.type_and_flag & GatewayHeader::kPassThroughFlag) == 0) {
+    return open_datagram(cipher, header.nonce, get_header_size(header), datagram);
+  }
+  ByteVector bytes(datagram.begin(), datagram.end() - kAeadTagSize);
+  bytes[0] ^= GatewayHeader::kPassThroughFlag;
+  return bytes;
+}
+
 ByteVector seal_datagram(AeadCipher& cipher, std::uint64_t nonce, std::size_t header_size, ByteView bytes) {
   ByteVector datagram(bytes.size() + kAeadTagSize);
   std::copy_n(bytes.begin(), header_size, datagram.begin());
@@ -173,11 +184,10 @@ Timestamp TestGateway::send_bursts(std::span<OutgoingBurst> bursts) {
     for (ByteView rest = burst.bytes; !rest.empty(); ++accepted_count) {
       const ByteView datagram = rest.first(std::min<std::size_t>(rest.size(), burst.segment_size));
       rest = rest.subspan(datagram.size());
-      const auto header = load_header<GatewayHeader>(datagram);
       send_packet({.stream_id = stream_id,
                    .is_to_gateway = false,
                    .is_datagram = true,
-                   .bytes = open_datagram(cipher, header.nonce, get_header_size(header), datagram)});
+                   .bytes = open_gateway_datagram(cipher, datagram)});
     }
   }
   return now_;
