@@ -61,7 +61,7 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
     own_finish_time_ =
         std::min(std::max(own_finish_time_, sample.return_time) + transmission_time + lost_time, departure_time);
     foreign_queue_delay_ = std::min(foreign_queue_delay_, departure_time - own_finish_time_);
-    measure_jitter(sample, std::min(departure_time - own_finish_time_, kMaxQueueDelay), now);
+    measure_jitter(sample, std::min(departure_time - own_finish_time_, kMaxQueueDelay), peak_rate, now);
     queue_delay_ = std::clamp(departure_time - sample.return_time - transmission_time, 0ns, queue_delay_);
   }
   has_longer_route_ = detect_longer_route(report.return_delay, now);
@@ -92,20 +92,29 @@ void DelayEstimator::update_base_delay(const DeliveryReport& report, Timestamp n
     base_.reset_value({min_base, min_round_trip_.get_value().size}, now);
   }
   base_.add_sample(lowest, now);
+  const Duration min_return_base = get_min_round_trip() - lowest.delay;
+  if (return_base_.get_value() < min_return_base - kMinRouteIncrease / 2)
+    return_base_.reset_value(min_return_base, now);
   return_base_.add_sample(report.return_delay, now);
   return_range_.add_delay(report.return_delay);
 }
 
-void DelayEstimator::measure_jitter(const DeliverySample& sample, Duration foreign_delay, Timestamp now) {
+void DelayEstimator::measure_jitter(const DeliverySample& sample, Duration foreign_delay, WireRate peak_rate,
+                                    Timestamp now) {
   if (now >= period_end_time_) {
     compression_maxima_ = {0ns, compression_maxima_[0], compression_maxima_[1]};
     period_end_time_ = now + kCompressionPeriod;
   }
   const DeliverySample previous = std::exchange(previous_, sample).value_or(sample);
   const Duration send_gap = sample.send_time - previous.send_time;
+  held_size_ += sample.size;
   if (send_gap <= 0ns) return;
+  // If the peak rate is too high, the flow's own queue also drains between its frames, but at the link's lower rate.
+  const Duration arrival_gap = sample.arrival_time - std::exchange(burst_arrival_time_, sample.arrival_time);
+  const bool is_released_at_once = arrival_gap <= std::exchange(held_size_, {}) / peak_rate * 5 / 4;
   const Duration decrease = std::exchange(burst_foreign_delay_, foreign_delay) - foreign_delay;
-  compression_ = decrease > send_gap * (1 - kCompressionRatio) ? std::min(compression_ + decrease, kMaxJitter) : 0ns;
+  const bool was_held = is_released_at_once && decrease > send_gap * (1 - kCompressionRatio);
+  compression_ = was_held ? std::min(compression_ + decrease, kMaxJitter) : 0ns;
   compression_maxima_[0] = std::max(compression_maxima_[0], compression_);
 }
 

@@ -36,6 +36,8 @@ class DelayEstimator {
   [[nodiscard]] Duration get_timing_error() const;
   /// Returns whether the latest report moved the base delay to a longer route.
   [[nodiscard]] bool has_longer_route() const { return has_longer_route_; }
+  /// Returns whether both directions have recently become slower, but not yet for long enough to tell.
+  [[nodiscard]] bool is_route_change_pending() const { return route_change_time_ != kNever; }
 
  private:
   /// A one-way delay plus the unknown clock offset. It includes the transmission of `size` bytes.
@@ -60,7 +62,7 @@ class DelayEstimator {
   };
 
   void update_base_delay(const DeliveryReport& report, Timestamp now);
-  void measure_jitter(const DeliverySample& sample, Duration foreign_delay, Timestamp now);
+  void measure_jitter(const DeliverySample& sample, Duration foreign_delay, WireRate peak_rate, Timestamp now);
   [[nodiscard]] bool detect_longer_route(Duration return_delay, Timestamp now);
 
   WindowedExtremum<BaseDelay> base_;
@@ -77,6 +79,8 @@ class DelayEstimator {
   Duration compression_{};                        // By how much the current run of arrivals is shorter than its sends.
   std::array<Duration, 3> compression_maxima_{};  // Of the current period and the two before it.
   Duration burst_foreign_delay_{};                // Of the first sample of the latest burst.
+  Timestamp burst_arrival_time_;
+  WireBytes held_size_;  // Since that sample.
   Timestamp period_end_time_ = Timestamp::min();
   Duration route_increase_ = Duration::max();
   Timestamp route_change_time_ = kNever;

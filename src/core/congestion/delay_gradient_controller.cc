@@ -55,7 +55,7 @@ WireBytes DelayGradientController::continue_probing(const DeliveryReport& report
     probe_time_ = kNever;
     return prober_.start_probing();
   }
-  prober_.add_samples(report.samples);
+  prober_.add_samples(report.samples, delays_);
   if (!report.ends_probe) return {};
   const WireBytes train_size = prober_.finish_train(delays_);
   if (train_size > WireBytes{}) return train_size;

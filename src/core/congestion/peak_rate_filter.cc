@@ -15,7 +15,8 @@ constexpr double kEvidenceSegmentCount = 3;
 constexpr Duration kEvidenceDuration = 25ms;
 /// A smaller difference confirms the estimate.
 constexpr double kRateTolerance = 1.01;
-/// Noise does not stretch two segments to rates within this factor.
+/// Noise does not give two segments, or this many intervals, rates within this factor.
+constexpr int kMinEvenIntervalCount = 3;
 constexpr double kExactRateRatio = 1.03;
 /// Measurements that do not contradict the estimate are averaged over this many segment durations.
 constexpr double kAveragedSegmentCount = 8;
@@ -45,12 +46,14 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
   const Timestamp finish_time = std::max(expected_finish_time_ + sample.size / rate_,
                                          sample.return_time + std::min(sample.size, sample.burst_size) / rate_);
   const Duration excess_delay = delays.compute_excess_delay(sample.send_time, sample.arrival_time);
-  const bool follows_bucket = std::exchange(
-      has_passed_bucket_, shaper_.get_rate() < kMaxCapacity && excess_delay < ShaperDetector::kMaxInstantDelay);
-  // A lost datagram may or may not have taken its time on the link, and a shaper's last tokens shorten an interval.
-  if (continues_train && !sample.follows_loss && !follows_bucket) {
+  // A lost datagram may or may not have taken its time on the link.
+  if (continues_train && !sample.follows_loss) {
     segment_.size += sample.size;
-    segment_.arrival_duration += std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 0ns, 10s);
+    const Duration interval = std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 1ns, 10s);
+    segment_.arrival_duration += interval;
+    segment_.min_rate = std::min(segment_.min_rate, sample.size / interval);
+    segment_.max_rate = std::max(segment_.max_rate, sample.size / interval);
+    ++segment_.interval_count;
     segment_.send_duration += sample.send_time - previous->send_time;
     segment_.expected_duration += finish_time - expected_finish_time_;
   }
@@ -60,6 +63,7 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
   train_size_ += sample.size;
   if (train_size_ / rate_ > scale_duration(timing_error, kErrorsPerMeasurement)) measurement_time_ = sample.send_time;
   shaper_.add_sample(sample, !continues_train, excess_delay);
+  set_rate(rate_);
   if (!continues_train && sample.size >= ShaperDetector::kMinTimedSize) {
     is_train_late_ = excess_delay > scale_duration(sample.size / rate_, kMaxShaperGain) + timing_error / 2;
   }
@@ -71,7 +75,10 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
 
 void PeakRateFilter::finish_segment(Duration timing_error) {
   const Segment segment = std::exchange(segment_, {});
-  timing_error = scale_duration(timing_error, std::sqrt(segment.part_count));
+  const bool is_even =
+      segment.interval_count >= kMinEvenIntervalCount && segment.max_rate < segment.min_rate * kExactRateRatio;
+  timing_error = is_even ? std::min(timing_error, segment.arrival_duration / 32)
+                         : scale_duration(timing_error, std::sqrt(segment.part_count));
   const bool is_measurement = segment.arrival_duration >= scale_duration(timing_error, kErrorsPerMeasurement);
   const Duration margin = is_measurement ? timing_error / 2 : timing_error * 3 / 2;
   WireRate lower_bound = segment.lower_bound;
@@ -108,11 +115,8 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
 void PeakRateFilter::add_evidence(WireRate rate, Duration duration) {
   const bool is_increase = rate > rate_;
   if (evidence_.segment_count == 0 || (evidence_.rate > rate_) != is_increase) evidence_ = {.rate = rate};
-  const bool is_exact = evidence_.segment_count > 0 && evidence_.duration + duration >= kSegmentDuration &&
-                        rate < evidence_.rate * kExactRateRatio && evidence_.rate < rate * kExactRateRatio;
-  is_exact_ = is_exact;
-  if (!is_increase && is_exact)
-    shaper_.record_exact_rate(std::max(rate, kMinCapacity), train_size_, previous_->send_time);
+  is_exact_ = evidence_.segment_count > 0 && evidence_.duration + duration >= kSegmentDuration / 4 &&
+              rate < evidence_.rate * kExactRateRatio && evidence_.rate < rate * kExactRateRatio;
   evidence_.rate = is_increase ? std::min(evidence_.rate, rate) : std::max(evidence_.rate, rate);
   evidence_.duration += duration;
   if (++evidence_.segment_count >= (evidence_.duration >= kEvidenceDuration ? 2 : kEvidenceSegmentCount)) {

@@ -17,6 +17,7 @@ class PeakRateFilter {
   void set_rate(WireRate rate) {
     rate_ = std::clamp(rate, kMinCapacity, std::min(shaper_.get_rate() * kMaxShaperGain, kMaxCapacity));
   }
+  void set_shaper_rate(WireRate rate, Timestamp now) { shaper_.set_rate(rate, now); }
 
   [[nodiscard]] WireRate get_rate() const { return rate_; }
   /// Returns whether the latest segments were slower than the estimate, but are too few to lower it.
@@ -39,6 +40,9 @@ class PeakRateFilter {
     Duration send_duration{};
     Duration expected_duration{};  // On a link of the estimated rate.
     WireRate lower_bound;
+    WireRate min_rate = kMaxCapacity;  // Of an interval between two arrivals.
+    WireRate max_rate;
+    int interval_count = 0;
     int part_count = 1;  // Losses divide the segment, and each part has its own timing error.
   };
 
@@ -66,7 +70,6 @@ class PeakRateFilter {
   ShaperDetector shaper_;
   bool is_train_late_ = false;
   bool is_exact_ = false;
-  bool has_passed_bucket_ = false;  // A shaper did not delay the latest sample.
 };
 
 }  // namespace vuora

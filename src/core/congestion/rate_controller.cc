@@ -32,6 +32,8 @@ constexpr double kBudgetGain = 0.98;
 /// per period so that the base delay stays true.
 constexpr Duration kMaxUncertainJitter = 5ms;
 constexpr Duration kDrainPeriod = 5s;
+/// A lower carried estimate comes from an outage.
+constexpr WireRate kMinCarriedRate = WireRate::from_mbps(0.5);
 /// The encoder's rate until the first probe is reported.
 constexpr WireRate kUnmeasuredRate = WireRate::from_mbps(2);
 /// A peak rate that keeps falling will fall again, faster than an encoder can follow. The volatility is the sum of its
@@ -75,6 +77,8 @@ constexpr double kDecreaseFactor = 0.9;
 constexpr double kMaxUnusedFactor = 1.3;
 constexpr double kLossUnusedFactor = 1;
 constexpr double kLossDecreaseFactor = 0.9;
+constexpr double kInitialShare = 0.25;
+constexpr double kInitialGrowthAge = 2;
 /// A brief queue must not cut a light flow to its mean rate.
 constexpr double kMinCutFactor = 0.5;
 /// The square root of the limit in Mbps grows by the first of these per second, plus the second times the cube of the
@@ -100,9 +104,9 @@ RateController::RateController()
 
 ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestamp now) {
   report_time_ = growth_time_ = now;
-  // A lower estimate may come from an outage, and measuring is faster than growing from it.
-  state_ = carried.capacity > kUnmeasuredRate / 2 ? State::growing : State::probing;
-  if (state_ == State::growing) peak_.set_rate(carried.capacity);
+  state_ = carried.capacity > WireRate{} ? State::growing : State::probing;
+  if (state_ == State::growing) peak_.set_rate(std::max(carried.capacity, kMinCarriedRate));
+  if (carried.shaper_rate > WireRate{}) peak_.set_shaper_rate(carried.shaper_rate, now);
   if (carried.share_limit > WireRate{}) share_limit_ = std::clamp(carried.share_limit, kMinCapacity, kMaxCapacity);
   update_decision(0ns);
   return {.train_size = state_ == State::probing ? prober_.start_probing() : WireBytes{}};
@@ -113,6 +117,7 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
   delays_.add_report(report, previous_peak_rate, now);
   decision_.has_longer_route = delays_.has_longer_route();
   if (state_ == State::standby) return {};
+  peak_.add_report(report, delays_);
   WireBytes delivered_size;
   for (const DeliverySample& sample : report.samples) delivered_size += sample.size;
   delivery_rate_.add_bytes(delivered_size, report.samples.back().send_time);
@@ -123,7 +128,6 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
   if (state_ == State::probing) {
     request.train_size = continue_probing(report);
   } else {
-    peak_.add_report(report, delays_);
     apply_peak_rate(previous_peak_rate, now);
     apply_delay(now);
     apply_holds(report.samples.front(), now);
@@ -146,14 +150,19 @@ void RateController::forget_congestion() {
 }
 
 WireBytes RateController::continue_probing(const DeliveryReport& report) {
-  prober_.add_samples(report.samples);
+  prober_.add_samples(report.samples, delays_);
   if (!report.ends_probe) return {};
   const WireBytes train_size = prober_.finish_train(delays_);
-  if (train_size == WireBytes{}) {
-    peak_.set_rate(prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kUnmeasuredRate);
-    state_ = State::growing;
+  if (train_size > WireBytes{} && peak_.get_shaper_rate() == kMaxCapacity) return train_size;
+  peak_.set_rate(prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kUnmeasuredRate);
+  // A flow that joins a busy link must not send its first keyframe as if it were alone.
+  if (delays_.get_timing_error() + delays_.get_foreign_queue_delay() > 2 * delays_.get_jitter() + kMinDrainedDelay &&
+      !is_unresponsive_) {
+    share_limit_ = std::max(peak_.get_rate() * kInitialShare, kMinCapacity);
+    growth_age_s_ = kInitialGrowthAge;
   }
-  return train_size;
+  state_ = State::growing;
+  return {};
 }
 
 WireBytes RateController::verify_peak_rate(Timestamp now) {
@@ -169,15 +178,18 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
   const bool is_rate_filled =
       delivery_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction && previous_rate < share_limit_;
   if (is_rate_filled && now > peak_.get_measurement_time() + kBlindGrowthDelay &&
-      delays_.get_queue_delay() < compute_target_delay()) {
-    peak_.set_rate(peak_.get_rate() *
-                   (1 + (kBlindGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)))));
+      delays_.get_queue_delay() < kMinOverflowDelay + delays_.get_jitter() * 3 / 4) {
+    const double gain = 1 + (kBlindGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
+    peak_.set_rate(peak_.get_rate() * gain);
+    unproven_gain_ *= gain;
+  } else if (std::abs((peak_.get_rate() / previous_rate) - 1) > 1 - kUtilization) {
+    unproven_gain_ = 1;
   }
   const WireRate rate = peak_.get_rate();
   if (rate >= previous_rate) return;
   if (rate < previous_rate * kDecreaseFactor && (peak_.is_exact() || rate < delivery_rate_.get_rate())) {
     delays_.claim_queue();
-    if (peak_.is_exact() && now < growth_time_) share_limit_ = uncongested_limit_;
+    if (peak_.is_exact() && (now < growth_time_ || share_limit_ > previous_rate)) forget_congestion();
   }
   if (rate < previous_rate * kDecreaseFactor && previous_rate < share_limit_ &&
       peak_.get_shaper_rate() == kMaxCapacity) {
@@ -206,7 +218,8 @@ void RateController::apply_delay(Timestamp now) {
     state_ = State::competing;
     congestion_time_ = now;
     share_limit_ = uncongested_limit_;
-  } else if (now >= congestion_time_ + kMinCongestionDuration + delays_.get_jitter()) {
+  } else if (now >= congestion_time_ + kMinCongestionDuration + delays_.get_jitter() &&
+             !delays_.is_route_change_pending()) {
     cut_share_limit(compute_used_limit(kMaxUnusedFactor) * kDecreaseFactor, now);
   }
   if (state_ != State::congested) grow_share_limit(now);
@@ -227,10 +240,6 @@ ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp 
                              std::max(kMinOverflowDelay + delays_.get_jitter(), delays_.get_queue_delay() / 2);
   const LossVerdict verdict = losses_.add_sample(report.losses, has_queue, now);
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
-  // A flow that has overloaded a link of its own slows down with the peak rate.
-  const bool has_own_queue =
-      delays_.get_queue_delay() - delays_.get_foreign_queue_delay() > compute_target_delay() + kMaxOwnQueue;
-  if (has_own_queue && !has_queue && state_ != State::competing && verdict != LossVerdict::undecided) return {};
   switch (verdict) {
     case LossVerdict::random:
       break;
@@ -270,6 +279,9 @@ void RateController::cut_share_limit(WireRate limit, Timestamp now) {
   if (now < growth_time_) return;
   if (now > growth_time_ + kReactionDelay) uncongested_limit_ = share_limit_;
   share_limit_ = std::max(limit, kMinCapacity);
+  const WireRate proven_rate =
+      std::max(peak_.get_rate() / std::exchange(unproven_gain_, 1), max_delivery_rate_.get_value());
+  peak_.set_rate(std::min(peak_.get_rate(), proven_rate));
   growth_age_s_ = 0;
   is_limited_by_loss_ = decision_.max_random_loss_rate < 1;
   growth_time_ = now + compute_response_time();
@@ -320,13 +332,15 @@ void RateController::update_decision(Duration queue_delay) {
   decision_.max_peak_rate = peak_.get_upper_bound();
   decision_.budget = std::min(peak_.get_rate() * compute_budget_gain(excess_delay), share_limit_);
   decision_.pacing_rate =
-      std::min({peak_.get_rate() * kPeakPacingGain, peak_.get_shaper_rate() * PeakRateFilter::kMaxShaperGain,
+      std::min({peak_.get_rate() * std::max(kPeakPacingGain / unproven_gain_, 1 / kUtilization),
+                peak_.get_shaper_rate() * PeakRateFilter::kMaxShaperGain,
                 share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain)});
   const double peak_utilization =
       std::clamp(1 - ((volatility_ - kStableVolatility) * kHeadroomPerVolatility), kMinVolatileUtilization, 1.0);
   decision_.content_rate = std::min(peak_.get_rate() * peak_utilization, share_limit_) * (kUtilization * drain_factor);
   // An unresponsive encoder's first keyframe must not wait for a limit that the failed gateway may have caused.
   decision_.carried_share_limit = !is_unresponsive_ && share_limit_ < peak_.get_rate() ? share_limit_ : WireRate{};
+  decision_.shaper_rate = peak_.get_shaper_rate() < kMaxCapacity ? peak_.get_shaper_rate() : WireRate{};
   decision_.in_flight_allowance =
       (is_unresponsive_ ? kUnresponsiveAllowance : kInFlightAllowance) + 2 * decision_.jitter + standing_delay;
   decision_.is_link_limited = delivery_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction &&

@@ -57,6 +57,7 @@ class RateController final : public CongestionController {
   WireRate uncongested_limit_ = kMaxCapacity;  // The share limit before the latest series of cuts.
   WireRate target_rate_ = kInitialCapacity;    // The available rate when the state was last `growing`.
   double growth_age_s_ = 0;
+  double unproven_gain_ = 1;  // By which the peak rate has grown without a measurement.
   double volatility_ = 0;
   Timestamp report_time_;
   Timestamp congestion_time_;  // In `congested`, when that state began. In `competing`, when the queue was last long.

@@ -4,8 +4,8 @@
 
 namespace vuora {
 
-/// Recognizes a token-bucket shaper: a link that has stretched long trains to an exact rate, and yet passes the start
-/// of a train in no time. Such a start proves no higher rate until more bytes have passed than the bucket can explain.
+/// Recognizes a token-bucket shaper: a link that passes the start of a train at a far higher rate than the evenly
+/// spaced rest. What passes at once proves no higher rate until it exceeds what the bucket can explain.
 class ShaperDetector {
  public:
   /// A datagram that takes no longer has met no measurable rate limit.
@@ -13,22 +13,40 @@ class ShaperDetector {
   /// The transmission of a smaller sample is too short to time on any link.
   static constexpr WireBytes kMinTimedSize{500};
 
-  /// Call when the link has stretched a train of `train_size` bytes so far to exactly `rate`.
-  void record_exact_rate(WireRate rate, WireBytes train_size, Timestamp send_time);
   /// `excess_delay` is the sample's one-way delay above the base delay.
   void add_sample(const DeliverySample& sample, bool starts_train, Duration excess_delay);
+  /// Starts from the rate that another gateway measured.
+  void set_rate(WireRate rate, Timestamp now);
 
   /// Returns the shaper's rate, or kMaxCapacity if there is no sign of one.
-  [[nodiscard]] WireRate get_rate() const { return has_bucket_ ? exact_rate_ : kMaxCapacity; }
+  [[nodiscard]] WireRate get_rate() const { return rate_; }
 
  private:
-  WireRate exact_rate_ = kMaxCapacity;
-  WireBytes excess_size_;  // Delivered beyond `exact_rate_`, which is what a shaper's bucket would lack.
+  /// Consecutive samples that left the link's queue at one rate.
+  struct EvenRun {
+    int sample_count = 0;
+    WireBytes size;
+    Duration duration{};
+  };
+
+  /// What has arrived of the latest train.
+  struct Train {
+    Timestamp send_time;
+    WireBytes size;
+    Duration duration{};
+    WireRate max_rate;  // Of its fastest burst.
+  };
+
+  void extend_run(const DeliverySample& sample, Duration interval);
+
+  WireRate rate_ = kMaxCapacity;
+  WireBytes excess_size_;  // Delivered beyond `rate_`, which is what the bucket would lack.
   WireBytes bucket_size_;
+  Train train_;
+  int slow_start_count_ = 0;
+  EvenRun run_;
   Timestamp arrival_time_;  // Of the latest sample.
   Timestamp expiry_time_ = Timestamp::min();
-  int slow_start_count_ = 0;  // Consecutive trains whose first sample took its time at `exact_rate_`.
-  bool has_bucket_ = false;
 };
 
 }  // namespace vuora

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/congestion/shaper_detector.h"
+
 namespace vuora {
 namespace {
 
@@ -12,6 +14,8 @@ constexpr std::int64_t kTrainGrowthFactor = 4;
 constexpr Duration kMaxTrainDuration = 100ms;
 /// Proves kInitialCapacity through 40 ms of jitter.
 constexpr WireBytes kMaxTrainSize{400'000};
+/// Empties a shaper's bucket of 64 KB.
+constexpr WireBytes kBucketTestSize{96'000};
 constexpr int kErrorsPerPreciseTrain = 4;
 /// Jitter and batching merge arrivals, so this many separate ones, and one per millisecond or datagram, show a link
 /// without them.
@@ -24,7 +28,7 @@ WireBytes StartupProber::start_probing() {
   return train_size_ = kFirstTrainSize;
 }
 
-void StartupProber::add_samples(std::span<const DeliverySample> samples) {
+void StartupProber::add_samples(std::span<const DeliverySample> samples, const DelayEstimator& delays) {
   Train& train = trains_.back();
   for (const DeliverySample& sample : samples) {
     if (!sample.is_probe) continue;
@@ -35,6 +39,8 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples) {
     }
     train.arrival_time = sample.arrival_time;
     train.size += sample.size;
+    if (delays.compute_excess_delay(sample.send_time, sample.arrival_time) < ShaperDetector::kMaxInstantDelay)
+      train.instant_size += sample.size;
   }
 }
 
@@ -55,8 +61,11 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   // The spacing of separate arrivals also measures a link with a queue.
   if (is_evenly_spaced)
     proven_rate_ = std::max(proven_rate_, (train.size - train.first_size) / (span + timing_error / 4));
-  const bool is_precise = is_evenly_spaced && span > kErrorsPerPreciseTrain * timing_error;
-  const bool is_fast = proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize;
+  // A longer train overcomes jitter, but would only add to other traffic's queue.
+  const bool is_precise = is_evenly_spaced && train.instant_size < train.size / 4 &&
+                          span > kErrorsPerPreciseTrain * std::min(timing_error, delays.get_jitter() + 5ms);
+  const bool is_fast = proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize &&
+                       (train_size_ >= kBucketTestSize || train.instant_size < train.size / 4);
   const WireRate max_rate = train.size / std::max(span - timing_error, span / 2);
   const WireBytes next_size = std::min({train_size_ * kTrainGrowthFactor, max_rate * kMaxTrainDuration, kMaxTrainSize});
   if (is_precise || is_fast || next_size < train_size_ * 3 / 2) return {};

@@ -11,7 +11,7 @@ class StartupProber {
  public:
   /// Returns the size of the first train.
   [[nodiscard]] WireBytes start_probing();
-  void add_samples(std::span<const DeliverySample> samples);
+  void add_samples(std::span<const DeliverySample> samples, const DelayEstimator& delays);
   /// Returns the size of the next train, or 0 if the proven rate is final.
   [[nodiscard]] WireBytes finish_train(const DelayEstimator& delays);
   /// Returns the highest rate at which the link has carried a whole train; 0 before the first.
@@ -24,6 +24,7 @@ class StartupProber {
   struct Train {
     int sample_count = 0;
     WireBytes size;
+    WireBytes instant_size;  // Of the samples that may have passed a shaper's bucket.
     Timestamp send_time;
     Timestamp arrival_time;
     WireBytes first_size;  // Of the first sample.

@@ -14,6 +14,7 @@ struct PathEstimate {
   std::uint16_t max_datagram_size = 0;
   std::uint32_t loss_per_million = 0;
   WireRate share_limit;  // The flow's part of a shared or policed link; 0 if only `capacity` limits it.
+  WireRate shaper_rate;  // Of a link whose bucket passes short trains faster; 0 if there is none.
 };
 
 struct EncoderCapabilities {

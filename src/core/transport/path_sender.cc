@@ -171,7 +171,8 @@ void PathSender::update_status() {
   status_.estimate = {.capacity = decision.is_measured ? decision.peak_rate : WireRate{},
                       .max_datagram_size = datagram_size,
                       .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_model().get_loss_rate() * 1e6),
-                      .share_limit = decision.carried_share_limit};
+                      .share_limit = decision.carried_share_limit,
+                      .shaper_rate = decision.shaper_rate};
   status_.pacing_rate = writer_.get_pacer().get_rate();
   status_.drain_rate = decision.budget;
   status_.peak_rate = decision.peak_rate;
@@ -209,7 +210,7 @@ void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time)
 
 void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) {
   // `payload_fraction` covers the headers of full datagrams, but not those of a frame's remainder, nor its descriptor.
-  constexpr std::size_t kFrameOverhead = 32;
+  constexpr std::size_t kFrameOverhead = 20 + kSealOverhead;
   const std::size_t fragment_size = mtu_.get_datagram_size() - kFragmentOverhead;
   const std::size_t unused_size = fragment_size - 1 - ((frame.body.size() - 1) % fragment_size);
   const auto header_size =

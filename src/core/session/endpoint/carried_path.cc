@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "core/congestion/delivery_report.h"
+
 namespace vuora {
 namespace {
 
@@ -18,6 +20,12 @@ bool CarriedPath::update_estimate(const PathEstimate& path, Timestamp now) {
   copied_capacity_ = path.capacity;
   copy_time_ = now + kMinPathCopyInterval;
   return true;
+}
+
+void CarriedPath::handle_client_change() {
+  // The new client may be on the same link or on another, so it starts at the lower of the two rates.
+  path_ = {.capacity = std::min(path_.capacity, kInitialCapacity), .shaper_rate = path_.shaper_rate};
+  copied_capacity_ = {};
 }
 
 }  // namespace vuora

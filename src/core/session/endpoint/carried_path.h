@@ -12,8 +12,7 @@ class CarriedPath {
   [[nodiscard]] bool update_estimate(const PathEstimate& path, Timestamp now);
   /// Takes the client's copy. Only a desktop that has not activated a gateway yet calls this.
   void restore_copy(const PathEstimate& path) { path_ = path; }
-  /// The new client may be on another link.
-  void handle_client_change() { *this = {}; }
+  void handle_client_change();
   [[nodiscard]] const PathEstimate& get_estimate() const { return path_; }
 
  private:
