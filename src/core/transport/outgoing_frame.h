@@ -24,6 +24,7 @@ class OutgoingFrame {
   }
   [[nodiscard]] ByteView get_payload(std::size_t fragment_index) const;
 
+  [[nodiscard]] bool has_parity() const { return !parity_.get_bytes().empty(); }
   [[nodiscard]] bool is_released() const { return frame_.body.empty(); }
   [[nodiscard]] bool is_delivered() const { return delivered_.can_decode_frame(); }
   [[nodiscard]] bool is_replaced(std::size_t fragment_index) const {

@@ -47,9 +47,11 @@ TEST_F(InvalidInputTest, RefusesReplayedTruncatedAndAlteredDatagrams) {
     EXPECT_TRUE(submit(datagram));
     EXPECT_FALSE(submit(datagram));
   };
-  expect_single_acceptance(path.sent_datagrams.back().bytes, [&](ByteVector datagram) {
-    return path.receiver.handle_datagram({.bytes = datagram, .arrival_time = path.now}, path.now);
-  });
+  const auto is_first_fragment = [](const WireDatagram& datagram) { return datagram.is_fragment(0); };
+  expect_single_acceptance(
+      std::ranges::find_if(path.sent_datagrams, is_first_fragment)->bytes, [&](ByteVector datagram) {
+        return path.receiver.handle_datagram({.bytes = datagram, .arrival_time = path.now}, path.now);
+      });
   path.receiver.send_feedback({}, path.now);
   expect_single_acceptance(path.last_client_datagram,
                            [&](const ByteVector& datagram) { return submit_datagram(datagram); });
