@@ -75,7 +75,8 @@ void ClientLink::set_epoch(Epoch epoch) {
   for (PooledBuffer& body : std::exchange(early_frame_bodies_, {})) delivery_.frame_bodies.push_back(std::move(body));
 }
 
-void ClientLink::record_gateway_health(const ClientEcho& echo) {
+void ClientLink::record_gateway_health(const ClientEcho& echo, Timestamp arrival_time) {
+  echo_queue_delay_ = get_clock().get_unqueued_send_time(arrival_time) - echo.receive_time - echo.hold_time;
   is_degraded_ = echo.is_degraded;
   const Duration interval = echo.comparison_interval.to_duration();
   requested_comparison_interval_ = interval > 0ns ? std::optional(interval) : std::nullopt;
@@ -84,8 +85,10 @@ void ClientLink::record_gateway_health(const ClientEcho& echo) {
 
 void ClientLink::compare_losses(const ClientLink& reference) {
   // A full queue drops more of the primary's probes, which travel among its bursts.
-  losses_.compare_losses(reference.losses_, reference.get_connection_id(),
-                         !has_queue_delay() && !reference.has_queue_delay());
+  const bool has_queue = has_queue_delay() || reference.has_queue_delay();
+  const bool has_downstream_queue =
+      has_queue && std::max(echo_queue_delay_, reference.echo_queue_delay_) > kMaxComparableQueueDelay / 2;
+  losses_.compare_losses(reference.losses_, reference.get_connection_id(), {!has_queue, !has_downstream_queue});
 }
 
 bool ClientLink::has_queue_delay() const {

@@ -35,7 +35,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   /// Adds the frames that overtook the activation's echo to the current Delivery.
   void set_epoch(Epoch epoch);
   /// Call for each echo, also a repeated one.
-  void record_gateway_health(const ClientEcho& echo);
+  void record_gateway_health(const ClientEcho& echo, Timestamp arrival_time);
   [[nodiscard]] bool is_degraded() const { return is_degraded_; }
   /// Returns the interval at which the gateway asks for a comparison with another gateway, if it does.
   [[nodiscard]] std::optional<Duration> get_requested_comparison_interval() const {
@@ -107,6 +107,7 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   EchoLossCounter losses_;
   std::optional<Duration> requested_comparison_interval_;
   std::optional<Duration> comparison_interval_;
+  Duration echo_queue_delay_{};
   bool is_degraded_ = false;
   ByteVector outgoing_messages_;
   Encoder peer_encoder_;

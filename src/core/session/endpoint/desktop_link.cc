@@ -18,6 +18,8 @@ constexpr std::size_t kMaxUnsentSize = 128'000;
 constexpr Duration kStaticReportInterval = 1s;
 // Longer than TCP's retransmission timeout. An earlier probe would repair a loss quickly, and so hide it.
 constexpr Duration kUnansweredProbeInterval = 250ms;
+// At 10% loss, 99% of the streams stall within this time of probing.
+constexpr Duration kStreamTestDuration = 550ms;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -32,6 +34,7 @@ DesktopLink::DesktopLink(LinkParameters parameters) : GatewayLink(std::move(para
 
 std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(now, last_heartbeat_time_ + kMinAcknowledgmentInterval);
+  probe_start_time_ = get_probe_time() != kNever ? std::min(probe_start_time_, now) : kNever;
   availability_ = update.availability;
   is_probe_requested_ = update.is_probe_requested;
   std::optional<GatewayRecord> last_checkpoint;
@@ -86,6 +89,12 @@ bool DesktopLink::is_ready(Timestamp now) const {
 bool DesktopLink::has_recurring_stalls(Timestamp now) const {
   const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(kRecoveryDelay, now);
   return stalls.total > stalls.longest;
+}
+
+bool DesktopLink::may_be_impaired(const DesktopLink& primary, Timestamp now) const {
+  const bool has_passed_test = probe_start_time_ <= now - kStreamTestDuration &&
+                               get_echoes().summarize_stalls(kStreamTestDuration, now).total == 0ns;
+  return is_degraded() || has_recurring_stalls(now) || (primary.has_stalled(now) && !has_passed_test);
 }
 
 bool DesktopLink::is_candidate() const {

@@ -78,6 +78,8 @@ class DesktopLink final : public GatewayLink {
     return get_echoes().summarize_stalls(kHealthWindow, now).total > 0ns;
   }
   [[nodiscard]] bool has_recurring_stalls(Timestamp now) const;
+  /// Returns whether this gateway may be no better than `primary`.
+  [[nodiscard]] bool may_be_impaired(const DesktopLink& primary, Timestamp now) const;
   [[nodiscard]] Timestamp get_heartbeat_time() const { return std::min(acknowledgment_time_, get_probe_time()); }
   void send_heartbeat(Timestamp now);
   /// Sends a heartbeat that the gateway echoes at once.
@@ -101,6 +103,7 @@ class DesktopLink final : public GatewayLink {
   std::optional<Timestamp> usable_time_;
   std::optional<LossNotice> static_ticks_;  // Those that the gateway has not been told of.
   Timestamp static_report_time_ = Timestamp::min();
+  Timestamp probe_start_time_ = kNever;
   bool is_probe_requested_ = false;
   Reservation reservation_;
   Timestamp last_heartbeat_time_ = Timestamp::min();

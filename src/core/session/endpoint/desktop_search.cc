@@ -23,7 +23,7 @@ bool DesktopSearch::handle_desktop_state(const DesktopState& state, Timestamp no
 }
 
 bool DesktopSearch::handle_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
-  link.record_gateway_health(echo);
+  link.record_gateway_health(echo, arrival_time);
   const Timestamp send_time = echo.receive_time + echo.hold_time;
   const Duration unanswered_time = link.get_echoes().has_echoed() ? link.get_echoes().get_unanswered_time() : 0s;
   const bool is_new =

@@ -19,21 +19,26 @@ void EchoLossCounter::record_echo(const ClientEcho& echo, bool is_comparing) {
     return;
   }
   if (samples_.size() == kMaxLossSampleCount) samples_.erase(samples_.begin());
-  samples_.push_back({echo.echoed_client_time, echo.request_count, echo.lost_request_count + lost_echo_count_});
+  samples_.push_back({echo.echoed_client_time, echo.request_count, echo.lost_request_count, lost_echo_count_});
 }
 
-void EchoLossCounter::compare_losses(const EchoLossCounter& reference, ConnectionId reference_id, bool is_counted) {
+void EchoLossCounter::compare_losses(const EchoLossCounter& reference, ConnectionId reference_id,
+                                     CountedLosses counted) {
+  const auto count_losses = [counted](const Sample& first, const Sample& last) {
+    return (counted.has_requests ? last.lost_request_count - first.lost_request_count : 0) +
+           (counted.has_echoes ? last.lost_echo_count - first.lost_echo_count : 0);
+  };
   if (position_ && position_->reference_id != reference_id) position_.reset();
   for (auto sample = samples_.rbegin(); sample != samples_.rend(); ++sample) {
     if (position_ && sample->request_time <= position_->sample.request_time) return;
     const auto match = std::ranges::find(reference.samples_, sample->request_time, &Sample::request_time);
     if (match == reference.samples_.end()) continue;
-    if (position_ && is_counted) {
+    if (position_ && (counted.has_requests || counted.has_echoes)) {
       comparison_.request_count += sample->request_count - position_->sample.request_count;
-      comparison_.loss_count += sample->loss_count - position_->sample.loss_count;
-      comparison_.reference_loss_count += match->loss_count - position_->reference_loss_count;
+      comparison_.loss_count += count_losses(position_->sample, *sample);
+      comparison_.reference_loss_count += count_losses(position_->reference_sample, *match);
     }
-    position_ = {reference_id, *sample, match->loss_count};
+    position_ = {reference_id, *sample, *match};
     return;
   }
 }

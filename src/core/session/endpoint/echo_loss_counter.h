@@ -10,24 +10,30 @@ namespace vuora {
 /// Both cross the same access link at the same instants, so only a difference says something about a gateway.
 class EchoLossCounter {
  public:
+  struct CountedLosses {
+    bool has_requests = true;
+    bool has_echoes = true;
+  };
+
   /// Unless `is_comparing`, the echo only updates the counts.
   void record_echo(const ClientEcho& echo, bool is_comparing);
   /// Extends the comparison up to the newest request time that both counters have an echo for.
-  /// `reference_id` identifies the connection of `reference`. Unless `is_counted`, those requests are skipped.
-  void compare_losses(const EchoLossCounter& reference, ConnectionId reference_id, bool is_counted = true);
+  /// `reference_id` identifies the connection of `reference`.
+  void compare_losses(const EchoLossCounter& reference, ConnectionId reference_id, CountedLosses counted);
   [[nodiscard]] const LossComparison& get_comparison() const { return comparison_; }
 
  private:
   struct Sample {
     Timestamp request_time;
     std::uint32_t request_count = 0;
-    std::uint32_t loss_count = 0;
+    std::uint32_t lost_request_count = 0;
+    std::uint32_t lost_echo_count = 0;
   };
   /// The counts of both connections at the end of the compared requests.
   struct Position {
     ConnectionId reference_id = 0;
     Sample sample;
-    std::uint32_t reference_loss_count = 0;
+    Sample reference_sample;
   };
 
   std::uint32_t echo_count_ = 0;

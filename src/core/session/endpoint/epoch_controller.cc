@@ -186,6 +186,7 @@ std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
 bool EpochController::prepare_move(DesktopLink& destination, MoveCause cause, Timestamp now) {
   Reservation& reservation = destination.get_reservation();
   if (reservation.get_state() == Reservation::State::none) {
+    if (cause != MoveCause::drain && destination.may_be_impaired(*primary_, now)) return false;
     MoveRequest request = pending_move_ ? pending_move_->request : MoveRequest{};
     request.cause = cause;
     reservation.record_request(now);
@@ -215,7 +216,7 @@ void EpochController::move_session(DesktopLink& destination, MoveCause cause, bo
   if (primary_ != nullptr) {
     // Silence starts the search at once, but counts only after another gateway has kept echoing.
     if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
-    if (cause == MoveCause::gateway_silent && (destination.is_degraded() || destination.has_recurring_stalls(now)) &&
+    if (cause == MoveCause::gateway_silent && destination.may_be_impaired(*primary_, now) &&
         primary_->get_echoes().get_unanswered_time() < kImpairedFleetSilenceTimeout) {
       return;
     }

@@ -69,10 +69,9 @@ TEST(ResumeTest, SendsRepeatedKeyframeBeforeDeltasOnLongPath) {
 }
 
 TEST(ResumeTest, HalvesBudgetOfEachRepeatedResumeKeyframe) {
-  const SimulatedRun run(
-      "cluster.gateway_count = 2\n" +
-      format_resume_scenario("gateway = 0\nlink = {block_udp = true, delay_ms = 60, loss_percent = 2}",
-                             "{at_s = 4, action = 'kill_gateway', gateway = 0}"));
+  const SimulatedRun run("cluster.gateway_count = 2\n" + format_resume_scenario("gateway = 0\nlink.delay_ms = 60", R"(
+    {at_s = 4, action = 'kill_gateway', gateway = 0},
+    {at_s = 4.05, action = 'pause_clients', group = 'users', duration_s = 0.5, repeat_every_s = 0.55, repeat_count = 2})"));
   std::set<std::uint32_t> keyframe_sizes;
   for (const CapturedRow& frame : run.read_rows<CapturedRow>()) {
     if (frame.is_keyframe && frame.capture_time > 4s) keyframe_sizes.insert(frame.size_bytes);
@@ -84,7 +83,8 @@ TEST(ResumeTest, SettlesOutcomesAndLedgerBehindOneSecondQueue) {
   const SimulatedRun run(format_resume_scenario(
       "link = {capacity_mbps = 4, queue_ms = 1000, cross_traffic_flows = 2}",
       "{at_s = 2, action = 'kill_gateway', gateway = 0}, {at_s = 2.1, action = 'start_gateway', gateway = 0}"));
-  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  // Promise 2 forbids showing any frame behind this queue.
+  EXPECT_THAT(run.get_failures(), testing::Each(testing::HasSubstr("never showed a frame")));
 }
 
 TEST(ResumeTest, StaysOnItsGatewayWhenUdpBecomesBlocked) {

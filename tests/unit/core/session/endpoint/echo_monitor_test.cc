@@ -69,16 +69,16 @@ TEST(EchoLossCounterTest, ComparesOnlyUpToRequestThatBothGatewaysEchoed) {
   EchoLossCounter standby;
   primary.record_echo(create_echo(1), true);
   standby.record_echo(create_echo(1), true);
-  primary.compare_losses(standby, 7);
+  primary.compare_losses(standby, 7, {});
   // An outage of the client's link ends, and the primary's echo is the first to arrive.
   primary.record_echo(create_echo(61), true);
-  primary.compare_losses(standby, 7);
+  primary.compare_losses(standby, 7, {});
   EXPECT_EQ(primary.get_comparison().loss_count, 0);
 
   standby.record_echo(create_echo(62), true);
   primary.record_echo(create_echo(62), true);
   primary.record_echo(create_echo(62), true);
-  primary.compare_losses(standby, 7);
+  primary.compare_losses(standby, 7, {});
   EXPECT_EQ(primary.get_comparison().request_count, 61);
   EXPECT_EQ(primary.get_comparison().loss_count, 59);
   EXPECT_EQ(primary.get_comparison().reference_loss_count, 60);
