@@ -19,7 +19,7 @@ constexpr double kMaxBacklogPerBucket = 1.5;
 /// one is served faster than its path permits, so it keeps more while it is blocked.
 constexpr double kMaxCredit = 1;
 constexpr double kMaxBlockedCredit = 4;
-constexpr double kMaxIngestCredit = 1;
+constexpr double kMaxIngestCredit = 2;
 
 /// A frame that will probably expire ranks this much later, which leaves the service to the flow's next frame.
 constexpr double kSpeculativeTagOffset = 1.5;

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kStallMargin = 45ms;
 /// Keeps successive keyframes that all narrowly miss the forecast from replacing each other, with none finished.
 constexpr Duration kReplacementMargin = 20ms;
+/// A share varies by less than this within a deadline.
+constexpr double kMaxRequestedRateRatio = 1.15;
 /// More than a 1,000 Hz encoder produces within the deadline.
 constexpr std::size_t kMaxFrameCount = 256;
 
@@ -74,6 +76,8 @@ bool FrameQueue::replaces_started_frame(const Entry& keyframe, const ServiceFore
   if (forecast.started_size == WireBytes{} || forecast.started_size / forecast.rate <= started_time_left) return false;
   // If the forecast is against both frames, the one that needs the lower rate has the better chance.
   const WireRate required_rate = keyframe.size / (keyframe.frame.send_deadline - forecast.now);
+  // Requesting a frame that has no chance either would only cost the CPU time of reading it.
+  if (keyframe.frame.offered_size > 0 && required_rate > forecast.rate * kMaxRequestedRateRatio) return false;
   return required_rate <= forecast.rate ||
          forecast.started_size / required_rate > started_time_left + kReplacementMargin;
 }

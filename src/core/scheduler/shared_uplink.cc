@@ -18,7 +18,7 @@ constexpr Duration kMaxTurnDuration = 250us;
 /// Shards can spend the same balance at once, each up to two turns. This keeps their sum within the burst ceiling.
 constexpr Duration kMaxConcurrentTurnDuration = 1250us;
 /// A backlogged flow's one-second share is off by up to one turn, so a turn is at most this long at that share.
-constexpr Duration kMaxTurnDurationAtShare = 25ms;
+constexpr Duration kMaxTurnDurationAtShare = 13ms;
 
 /// Returns the 5 ms burst ceiling, less the urgent overdraft and two turns of at least a datagram for each shard.
 Duration compute_max_burst(WireRate uplink_rate, Duration turn_duration, std::size_t shard_count) {

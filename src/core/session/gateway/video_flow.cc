@@ -60,13 +60,13 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       next_frame_index_(request.first_frame_index),
       current_frame_index_(request.first_frame_index),
       current_enqueue_time_(now),
+      uplink_drain_count_(context.core.get_uplink().get_drain_count()),
       notices_(connection),
       cursor_(connection, now),
       encoder_(context, connection, request, now),
       first_frame_index_(request.first_frame_index),
       resume_deadline_(now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
-  connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
   connection_.activate_connection(request, *this, now);
   if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
   encoder_.update_rate_target(desktop_.get_weight(), 0ms);
@@ -100,7 +100,8 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
   if (descriptor.index < next_frame_index_ || descriptor.index > Decoder::kMaxMagnitude) return false;
   next_frame_index_ = descriptor.index + 1;
   is_newest_frame_missing_ = false;
-  const bool repeats_resume = descriptor.is_keyframe() && current_frame_index_ > newest_keyframe_index_ &&
+  const bool repeats_resume = descriptor.is_keyframe() &&
+                              connection_.get_client_status().next_frame_index > newest_keyframe_index_ &&
                               !connection_.get_client_status().last_decoded_index;
   if (descriptor.is_keyframe()) newest_keyframe_index_ = descriptor.index;
   ++context_.counters.received_frame_count;
@@ -117,10 +118,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
   }
   const WireBytes size = connection_.get_path().estimate_frame_size(frame.get_body_size());
   const bool is_granted = encoder_.record_frame(frame, size);
-  if (is_granted) {
-    keyframe_monitor_.record_granted_frame(descriptor.index);
-    connection_.get_path().set_fixed_keyframe_size(encoder_.get_admission().get_fixed_keyframe_size());
-  }
+  if (is_granted) keyframe_monitor_.record_granted_frame(descriptor.index);
   if (is_granted && repeats_resume) {
     // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
     queue_.discard_frames(LossReason::superseded, now);
@@ -304,8 +302,8 @@ bool VideoFlow::needs_grant() const {
   // An epoch resumes at a keyframe that is shown. One that arrived late was only decoded.
   const ClientStatus& client = connection_.get_client_status();
   // A static screen sends no later frame that would replace a lost or late one.
-  const bool is_picture_stale =
-      is_newest_frame_missing_ || (client.newest_late_index && *client.newest_late_index + 1 >= next_frame_index_);
+  const bool is_picture_stale = (is_newest_frame_missing_ && is_settled()) ||
+                                (client.newest_late_index && *client.newest_late_index + 1 >= next_frame_index_);
   return queue_.needs_recovery() || is_picture_stale ||
          (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
 }
@@ -394,11 +392,15 @@ Duration VideoFlow::get_send_budget() const {
 
 void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   constexpr Duration kMaxNormalDelay = 30ms;
+  const std::uint32_t drain_count = context_.core.get_uplink().get_drain_count();
+  if (std::exchange(uplink_drain_count_, drain_count) != drain_count) connection_.get_path().forget_congestion();
   encoder_.update_offered_rates(interval);
   connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
   FlowDemand& demand =
       load.demands.emplace_back(encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size()));
-  demand.rate = std::min(demand.rate, max_rate_);
+  // Data of a reliable channel that is waiting would take any share.
+  const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
+  demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   const PathStatus& path = connection_.get_path().get_status();

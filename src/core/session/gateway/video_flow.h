@@ -102,6 +102,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   Duration ingest_delay_{};  // Of the newest frame, from capture.
   Duration min_ingest_delay_ = kFrameDeadline;
   std::uint32_t backlogged_weight_ = 0;
+  std::uint32_t uplink_drain_count_;
   WireRate max_rate_ = kUnlimitedRate;
   PathLossMeter loss_meter_;
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.

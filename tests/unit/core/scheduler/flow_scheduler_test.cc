@@ -187,10 +187,10 @@ TEST_P(FlowSchedulerTest, FrameThatWasReadLateEarnsBoundedCredit) {
   run_for(200ms);
   WireBytes other_size;
   for (const ModelFlow& flow : std::span(flows_).first(50)) other_size += flow.sent;
-  // The credit is one quantum, and the new flow's first turn comes early.
+  // The credit is two quanta, and the new flow's first turn comes early.
   const WireBytes surplus = flows_[late_flow_id].sent - other_size / 50;
-  EXPECT_GE(surplus.count, 40'000);
-  EXPECT_LE(surplus.count, 100'000);
+  EXPECT_GE(surplus.count, 80'000);
+  EXPECT_LE(surplus.count, 140'000);
 }
 
 INSTANTIATE_TEST_SUITE_P(ShardCounts, FlowSchedulerTest, testing::Values(1, 2, 4));
