@@ -1,140 +1,174 @@
-"""Promises 1, 2 and 5: the outcome and the age of each frame, and the time to resume."""
+"""Promises 1, 2 and 5: the outcome and the age of each frame, the time to resume, and the age of the picture."""
 
 from collections.abc import Iterator
+from typing import Any
 
+import numpy as np
 import pandas as pd
 
-from records import FRAME_KEY, KILL_DELAY_NS, MILLISECOND, SECOND, Finding, Run, judge_cases
+from ledger_promises import count_link_traffic
+from records import (
+    FAULTS,
+    FRAME_KEY,
+    MILLISECOND,
+    RESTARTS,
+    SECOND,
+    SESSION_OUTAGES,
+    STATE_ACTIVE,
+    Finding,
+    Run,
+    judge_cases,
+)
 
 DEADLINE_NS = 250 * MILLISECOND
 RESUME_LIMIT_NS = 2 * SECOND
+GRAY_RESUME_LIMIT_NS = 3 * SECOND
+MAX_PICTURE_AGE_NS = 2 * SECOND
+FIRST_PICTURE_LIMIT_NS = 5 * SECOND
+# The events of which one must precede a loss with that reason. No workload gives cause for the reasons that have none.
+REASON_EVENTS = {
+    "gateway_failed": FAULTS,
+    "client_restarted": ("client_restart",),
+    "desktop_restarted": ("desktop_restart",),
+    "session_closed": ("revocation",),
+    **dict.fromkeys(["unknown", "encoder_skipped", "encoder_dropped", "authentication_failed", "frame_too_large"], ()),
+}
 
 
 def check_outcomes(run: Run) -> Iterator[Finding]:
-    captured, shown = run.tables["captured"], run.shown
-    counts = pd.concat({name: run.tables[name].value_counts(FRAME_KEY) for name in ("captured", "outcomes")}, axis=1)
-    yield judge_cases("1 one_outcome", counts, (counts == 1).all(axis=1))
-    steps = shown.groupby("session_id")[["frame_index", "time_ns"]].diff().fillna(1)
-    yield judge_cases("1 frame_order", shown, (steps.frame_index > 0) & (steps.time_ns >= 0))
-    yield judge_cases("1 checksum", shown, shown.checksum == shown.checksum_captured)
-
-    ticks = captured.sort_values(FRAME_KEY).join(run.sessions.group, on="session_id")
-    ticks["gap_ns"] = ticks.groupby("session_id").capture_ns.diff().fillna(1)
-    is_regular = ticks.gap_ns.between(1, 17 * MILLISECOND)
-    for event in run.list_events("restart_desktops"):
-        spans_restart = (ticks.capture_ns - event["end_ns"]).between(0, ticks.gap_ns)
-        is_regular |= (ticks.group == event["group"]) & spans_restart
-    yield judge_cases("1 every_tick_recorded", ticks, is_regular)
+    outcomes = run.tables["outcomes"]
+    yield judge_cases("1 frame_order", outcomes, outcomes.groupby("instance").frame_index.diff().fillna(1) == 1)
+    cases = run.captured.join(outcomes.value_counts(FRAME_KEY).rename("outcome_count"), on=FRAME_KEY)
+    cases = cases[~(cases.capture_ns > cases.session_id.map(run.sessions.revoked_ns) - DEADLINE_NS)]
+    # No client gets the frames between one that is killed and its successor.
+    last_indexes = outcomes.groupby("session_id").frame_index.shift()
+    for first in outcomes.assign(last_index=last_indexes).groupby("instance").head(1).itertuples():
+        is_in_gap = cases.frame_index.between(first.last_index, first.frame_index)
+        cases = cases[~(is_in_gap & (cases.session_id == first.session_id))]
+    yield judge_cases("1 has_outcome", cases, cases.outcome_count > 0)
+    cases = run.frames.query("size_bytes > 0 or outcome == 'shown'")
+    # A desktop prints a frame's row after it has submitted the frame, and a kill can fall between the two.
+    intervals = cases.assign(begin_ns=cases.time_ns, end_ns=cases.time_ns)
+    cases = cases[cases.capture_ns.notna() | ~run.find_overlaps(intervals, ("desktop_restart",), 0)]
+    yield judge_cases(
+        "1 checksum", cases, cases.eval("checksum == checksum_captured and keyframe == keyframe_captured")
+    )
 
 
 def check_references(run: Run) -> Iterator[Finding]:
-    decode_times_ns = run.decoded.groupby(FRAME_KEY).time_ns.min().rename("reference_time_ns")
-    frames = run.frames.join(decode_times_ns, on=["session_id", "reference_index"])
-    has_reference = frames.reference_time_ns <= frames.time_ns
-    for event in run.list_events("restart_clients"):
-        spans_restart = (frames.reference_time_ns < event["end_ns"]) & (frames.time_ns > event["end_ns"])
-        has_reference &= ~((frames.group == event["group"]) & spans_restart)
-    is_shown = frames.outcome == "shown"
-    yield judge_cases("1 reference_decoded", frames[is_shown], (has_reference | (frames.keyframe == 1))[is_shown])
-    has_reason = frames.reason == "reference_lost"
-    yield judge_cases(
-        "1 reason_reference_lost", frames[has_reason], (~has_reference & (frames.keyframe == 0))[has_reason]
-    )
+    decode_times_ns = run.decoded.groupby(["instance", "frame_index"]).time_ns.min().rename("reference_time_ns")
+    frames = run.frames.dropna(subset="capture_ns").join(decode_times_ns, on=["instance", "reference_index"])
+    is_decodable = (frames.reference_time_ns <= frames.time_ns) | (frames.keyframe_captured == 1)
+    is_decoded, has_reason = frames.size_bytes > 0, frames.outcome == "reference_lost"
+    yield judge_cases("1 reference_decoded", frames[is_decoded], is_decodable[is_decoded])
+    yield judge_cases("1 reason_reference_lost", frames[has_reason], ~is_decodable[has_reason])
 
 
 def check_reasons(run: Run) -> Iterator[Finding]:
-    lost = run.frames.query("outcome != 'shown'")
+    frames = run.frames.assign(begin_ns=run.frames.capture_ns.fillna(run.frames.time_ns), end_ns=run.frames.time_ns)
+    for reason, actions in REASON_EVENTS.items():
+        cases = frames[frames.outcome == reason].drop(columns="gateway")
+        yield judge_cases("1 reason_has_event", cases, run.find_overlaps(cases, actions, RESUME_LIMIT_NS))
+    traffic = count_link_traffic(run)
+    drop_counts = (traffic.kernel_sent - traffic.kernel_received).datagram_count.groupby("address").sum()
+    cases = frames.query("outcome == 'network_loss'").join(run.sessions.address, on="session_id")
     yield judge_cases(
-        "1 reason_given", lost, (lost.outcome == "lost") & lost.reason.notna() & (lost.reason != "unknown")
+        "1 reason_network_loss", cases, cases.groupby("address").cumcount() < cases.address.map(drop_counts)
     )
-    frames = run.frames
-    yield judge_cases(
-        "1 reason_encoder_skipped", frames, (frames.size_bytes == 0) == (frames.reason == "encoder_skipped")
-    )
-    cases = lost.query("reason == 'network_loss'")
-    yield judge_cases("1 reason_network_loss", cases, cases.session_id.isin(run.tables["relay_drops"].session_id))
-    for group, late in lost.query("reason == 'late'").groupby("group"):
-        # Without agreeing clocks, a client knows a frame's age only to within a round trip.
-        round_trip_ns = 2 * run.get_link(group)["delay_ms"] * MILLISECOND
-        yield judge_cases("1 reason_late", late, late.age_ns >= DEADLINE_NS - round_trip_ns)
-    cases = lost.query("reason == 'gateway_failed'")
-    is_near_fault = pd.Series(False, index=cases.index)
-    for fault in run.list_gateway_faults():
-        is_near_fault |= (cases.capture_ns - fault["time_ns"]).between(-SECOND, RESUME_LIMIT_NS)
-    yield judge_cases("1 reason_gateway_failed", cases, is_near_fault)
+    # No clocks agree, so docs/protocol.md lets a client call a frame late somewhat early.
+    cases = frames.query("outcome == 'late'")
+    yield judge_cases("1 reason_late", cases, cases.age_ns >= DEADLINE_NS - 25 * MILLISECOND)
 
 
 def check_deadlines(run: Run) -> Iterator[Finding]:
-    sends = run.tables["sends"].merge(run.tables["captured"][[*FRAME_KEY, "capture_ns"]], on=FRAME_KEY, how="left")
-    yield judge_cases("2 one_send_row", sends, ~sends.duplicated([*FRAME_KEY, "gateway"]))
-    sent = sends.dropna(subset="first_send_ns")
-    yield judge_cases(
-        "2 send_times_ordered", sent, sent.eval("capture_ns <= enqueue_ns <= first_send_ns <= last_send_ns")
+    last_sends = run.tables["wire"].query("frame_index >= 0").groupby([*FRAME_KEY, "gateway"]).time_ns.max()
+    cases = last_sends.reset_index(name="end_ns").merge(run.captured).rename(columns={"capture_ns": "begin_ns"})
+    yield run.judge_durations("2 send_deadline", cases, DEADLINE_NS)
+    cases = run.shown.rename(columns={"capture_ns": "begin_ns", "time_ns": "end_ns"}).dropna(subset="begin_ns")
+    yield run.judge_durations("2 show_deadline", cases, DEADLINE_NS + cases.delay_ns)
+    cases = run.frames.groupby("session_id").tail(1).join(run.sessions.revoked_ns, on="session_id")
+    cases = cases[cases.revoked_ns.isna()]
+    yield judge_cases("2 screen_refresh", cases, cases.outcome == "shown")
+
+
+def list_affected_sessions(run: Run, fault: Any) -> pd.DataFrame:
+    """Returns the sessions that the gateway of `fault` carried at its start, each with its time to resume."""
+    states = (
+        run.tables["states"].query(f"role == 'desktop' and time_ns <= {fault.begin_ns}").groupby("session_id").last()
     )
-    yield judge_cases("2 send_deadline", sent, sent.last_send_ns - sent.capture_ns <= DEADLINE_NS)
-    queued = sends.dropna(subset="dequeue_ns")
-    queue_ns = queued.dequeue_ns - queued.enqueue_ns
-    for pause in run.list_gateway_faults(action="pause_gateway"):
-        # A stopped process cannot empty its queue. `send_deadline` shows that it sends none of it afterwards.
-        queue_ns = queue_ns.mask(
-            (queued.gateway == pause["gateway"])
-            & (queued.enqueue_ns < pause["end_ns"])
-            & (queued.dequeue_ns > pause["time_ns"]),
-            0,
-        )
-    yield judge_cases("2 queue_time", queued, queue_ns <= DEADLINE_NS)
-    yield judge_cases("2 show_deadline", run.shown, run.shown.age_ns.between(0, DEADLINE_NS))
-    shown = run.shown.merge(sent[[*FRAME_KEY, "gateway", "first_send_ns"]], how="left")
-    for kill in run.list_events("kill_gateway"):
-        # A gateway writes a frame's row after the send call, and a kill can fall between the two.
-        is_open = (kill["time_ns"] - shown.capture_ns).between(-KILL_DELAY_NS, DEADLINE_NS)
-        is_open &= shown.time_ns > kill["time_ns"]
-        shown = shown[~(is_open & (shown.gateway == kill["gateway"]))]
-    yield judge_cases("2 shown_was_sent", shown, shown.first_send_ns <= shown.time_ns)
+    sessions = run.sessions.loc[states.query(f"state == {STATE_ACTIVE} and gateway == {fault.gateway}").index]
+    limit_ns = GRAY_RESUME_LIMIT_NS if fault.action == "gray" else RESUME_LIMIT_NS
+    limits_ns = limit_ns + 8 * sessions.delay_ns.where(sessions.delay_ms > 150, 0)
+    return sessions[["group"]].assign(
+        action=fault.action, gateway=fault.gateway, begin_ns=fault.begin_ns, limit_ns=limits_ns
+    )
+
+
+def list_resumptions(run: Run) -> Iterator[pd.DataFrame]:
+    for fault in run.list_events(*FAULTS):
+        keyframes = run.shown.query(f"keyframe == 1 and gateway != {fault.gateway} and time_ns > {fault.begin_ns}")
+        yield list_affected_sessions(run, fault).join(keyframes.groupby("session_id").time_ns.min().rename("end_ns"))
 
 
 def check_resumption(run: Run) -> Iterator[Finding]:
-    shown = run.shown.assign(previous_gateway=run.shown.groupby("session_id").gateway.shift())
-    moves = shown.dropna(subset="previous_gateway").query("gateway != previous_gateway")
-    # A late keyframe is decoded, so frames after it may be shown. Only a shown keyframe ends the resume time.
-    decoded = run.decoded
-    visit_indexes = decoded.groupby("session_id").gateway.transform(lambda gateways: gateways.diff().ne(0).cumsum())
-    has_keyframe = decoded.groupby(["session_id", visit_indexes]).keyframe.cummax()
-    yield judge_cases("5 resume_keyframe", moves, has_keyframe[moves.index] == 1)
-    has_cause = pd.Series(False, index=moves.index)
-    for fault in run.list_gateway_faults():
-        last_shown = shown[shown.time_ns <= fault["time_ns"]].groupby("session_id")[["gateway", "group"]].last()
-        is_departure = (moves.previous_gateway == fault["gateway"]) & (moves.time_ns > fault["time_ns"])
-        keyframes = shown.query(f"keyframe == 1 and gateway != {fault['gateway']} and time_ns > {fault['time_ns']}")
-        resume_ns = keyframes.groupby("session_id").time_ns.min() - fault["time_ns"]
-        affected = last_shown.assign(fault_s=fault["at_s"], resume_ns=resume_ns)[last_shown.gateway == fault["gateway"]]
-        yield judge_cases("5 resume_time", affected, affected.resume_ns <= RESUME_LIMIT_NS)
-        has_cause |= is_departure & (moves.time_ns <= fault["time_ns"] + RESUME_LIMIT_NS)
-    for event in run.list_events("restart_clients", "restart_desktops"):
-        has_cause |= (moves.group == event["group"]) & (moves.time_ns - event["end_ns"]).between(0, RESUME_LIMIT_NS)
-    yield judge_cases("5 move_has_cause", moves, has_cause)
+    for cases in list_resumptions(run):
+        yield run.judge_durations("5 resume_time", cases, cases.limit_ns)
+    cases = run.decoded[run.decoded.groupby("session_id").gateway.diff() != 0]
+    yield judge_cases("5 resume_keyframe", cases, cases.keyframe == 1)
+    cases = run.frames.query("keyframe_captured == 1")
+    yield judge_cases("5 keyframe_size", cases, cases.outcome != "keyframe_too_large")
 
 
-def check_messages(run: Run) -> Iterator[Finding]:
-    messages = run.tables["messages"].dropna(subset="received_ns").sort_values("message_index")
-    step_ns = messages.groupby(["session_id", "channel"]).received_ns.diff().fillna(0)
-    yield judge_cases("1 message_order", messages, (step_ns >= 0) & (messages.received_ns >= messages.sent_ns))
-
-
-def check_event_times(run: Run) -> Iterator[Finding]:
-    cases = run.tables["events"].join(
-        pd.DataFrame(run.scheduled_events, columns=["at_s", "action"]), rsuffix="_planned"
+def check_moves(run: Run) -> Iterator[Finding]:
+    states = run.tables["states"].query(f"role == 'desktop' and state == {STATE_ACTIVE}")
+    moves = (
+        states[["session_id", "cause"]]
+        .join(run.sessions.group, on="session_id")
+        .assign(begin_ns=states.time_ns, end_ns=states.time_ns, gateway=states.groupby("instance").gateway.shift())
     )
-    is_on_time = (cases.time_ns - cases.at_s * SECOND).between(-1, DEADLINE_NS)
-    yield judge_cases("interface events", cases, is_on_time & (cases.action == cases.action_planned))
+    moves = moves[moves.gateway.notna() & (moves.gateway != states.gateway)]
+    has_event = run.find_overlaps(moves, (*FAULTS, *RESTARTS, "drain", "slow_uplink"), RESUME_LIMIT_NS)
+    is_for_load = moves.cause.isin(["overload", "rebalance"]) & (run.sessions.video_mbps.sum() > run.uplink_mbps)
+    yield judge_cases("5 move_has_cause", moves, has_event | is_for_load)
+
+
+def compute_picture_intervals(run: Run) -> pd.DataFrame:
+    """Returns, for each frame, the time from its earliest possible arrival until it or a newer frame was shown."""
+    frames = run.captured[[*FRAME_KEY, "capture_ns"]].join(
+        run.sessions[["group", "delay_ns", "revoked_ns"]], on="session_id"
+    )
+    frames = frames.join(run.shown.groupby(FRAME_KEY).time_ns.min(), on=FRAME_KEY)
+    end_ns = frames.groupby("session_id").time_ns.bfill().fillna(run.list_events("idle")[0].end_ns)
+    frames = frames.assign(begin_ns=frames.capture_ns + frames.delay_ns, end_ns=end_ns)
+    return frames[~(frames.begin_ns > frames.revoked_ns - DEADLINE_NS)]
+
+
+def check_pictures(run: Run) -> Iterator[Finding]:
+    cases = compute_picture_intervals(run)
+    cases = cases[~cases.session_id.map(run.sessions.ignores_targets)].assign(exempt_ns=0)
+    exemptions = [
+        (event.begin_ns, cases.group.map({event.group: event.end_ns})) for event in run.list_events(*SESSION_OUTAGES)
+    ]
+    exemptions += [
+        (fault.begin_ns, fault.begin_ns + cases.session_id.map(list_affected_sessions(run, fault).limit_ns))
+        for fault in run.list_events(*FAULTS)
+    ]
+    for begin_ns, end_ns in exemptions:
+        cases["exempt_ns"] += (np.minimum(cases.end_ns, end_ns) - cases.begin_ns.clip(begin_ns)).clip(0).fillna(0)
+    yield run.judge_durations("5 picture_age", cases, MAX_PICTURE_AGE_NS + cases.exempt_ns)
+    cases = run.sessions[["group"]].assign(
+        begin_ns=run.tables["states"].groupby("session_id").time_ns.min(),
+        end_ns=run.shown.groupby("session_id").time_ns.min(),
+    )
+    yield run.judge_durations("5 first_picture", cases[run.sessions.revoked_ns.isna()], FIRST_PICTURE_LIMIT_NS)
 
 
 CHECKS = [
-    check_event_times,
     check_outcomes,
     check_references,
     check_reasons,
-    check_messages,
     check_deadlines,
     check_resumption,
+    check_moves,
+    check_pictures,
 ]

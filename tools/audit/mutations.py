@@ -1,93 +1,103 @@
-"""Shows that every check can fail: each must report a small mutation of a run that it otherwise passes."""
+"""Shows that every check can fail: each must report a small mutation of the short scenario's record."""
 
 import copy
-import subprocess
-from collections.abc import Callable, Iterator
-from pathlib import Path
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
 
-import pandas as pd
+from records import Finding, Run
 
-from records import COUNTS, Finding, Run
 
-SCENARIO_PATH = Path(__file__).resolve().parent / "mutation_control.toml"
-FRAME = "session_id == 0 and frame_index == 30"
-# By check: a table, a query whose first row is mutated, a column, and the expression of its new value.
+class Mutation(NamedTuple):
+    """Evaluates `assignment` on the last `row_count` rows of `table` that match `query`."""
+
+    table: str
+    query: str
+    assignment: str
+    row_count: int = 1
+
+
+ALL_ROWS = 10**9
+# Session 1 is light, with 10 ms of delay on 50 Mbps, and session 3 is in the storm. No fault precedes the third second.
+FRAME = "session_id == 1 and time_ns < 3e9 and outcome == 'shown'"
+INPUT = "session_id == 1 and time_ns < 3e9 and kind == 'input'"
+LEDGER = "source == 'ledger-gateway0'"
+# This session starts after the last fault, so nothing about it is in doubt.
+EXACT_LEDGER = f"{LEDGER} and session_id == 11 and epoch == 1"
 MUTATIONS = {
-    "interface events": ("events", "time_ns > 0", "time_ns", "time_ns + 251_000_000"),
-    "1 one_outcome": ("outcomes", FRAME, "frame_index", "frame_index - 1"),
-    "1 frame_order": ("outcomes", FRAME, "frame_index", "frame_index + 2"),
-    "1 checksum": ("outcomes", FRAME, "checksum", "'1'"),
-    "1 every_tick_recorded": ("captured", FRAME, "capture_ns", "capture_ns + 1_000_000"),
-    "1 reference_decoded": ("outcomes", FRAME, "outcome", "'lost'"),
-    "1 reason_reference_lost": ("outcomes", FRAME, "reason", "'reference_lost'"),
-    "1 reason_given": ("outcomes", "outcome == 'lost'", "reason", "'unknown'"),
-    "1 reason_encoder_skipped": ("outcomes", "reason == 'gateway_failed'", "reason", "'encoder_skipped'"),
-    "1 reason_network_loss": ("outcomes", "outcome == 'lost' and session_id == 2", "reason", "'network_loss'"),
-    "1 reason_late": ("outcomes", "outcome == 'lost' and session_id == 2", "reason", "'late'"),
-    "1 reason_gateway_failed": ("outcomes", "outcome == 'lost' and time_ns > 5e9", "reason", "'gateway_failed'"),
-    "1 message_order": ("messages", "message_index == 9", "received_ns", "received_ns + 200_000_000"),
-    "2 one_send_row": ("sends", FRAME, "frame_index", "frame_index - 1"),
-    "2 send_times_ordered": ("sends", FRAME, "first_send_ns", "enqueue_ns - 1"),
-    "2 send_deadline": ("sends", FRAME, "last_send_ns", "enqueue_ns + 250_000_001"),
-    "2 queue_time": ("sends", FRAME, "dequeue_ns", "enqueue_ns + 250_000_001"),
-    "2 show_deadline": ("outcomes", FRAME, "time_ns", "time_ns + 240_000_000"),
-    "2 shown_was_sent": ("sends", FRAME, "frame_index", "frame_index - 1"),
-    "3 gateway_burst": ("wire", "time_ns > 1e9", "wire_bytes", "12_501"),
-    "3 flow_burst": ("wire", "time_ns > 4e9 and session_id == 0", "wire_bytes", "9_400"),
-    "3 pacing_rate": ("sends", "first_send_ns > 3e9 and session_id == 0", "pacing_mbps", "12.51"),
-    "3 wire_rate": ("wire", "time_ns > 4e9 and session_id == 0", "wire_bytes", "9_400"),
-    "3 fair_share": ("wire", "time_ns > 4e9 and session_id == 2", "wire_bytes", "300_000"),
-    "4 ledger_rows": ("ledger", "state == 'delivered'", "state", "'in_flight'"),
-    "4 ledger_balance": ("ledger", "state == 'sent'", "wire_bytes", "wire_bytes + 1"),
-    "4 ledger_sent": ("ledger", "state == 'sent' and gateway == 1", "wire_bytes", "wire_bytes - 1"),
-    "4 ledger_delivered": ("ledger", "state == 'delivered' and gateway == 1", "wire_bytes", "wire_bytes + 1_538"),
-    "4 ledger_network_loss": ("ledger", "state == 'delivered' and gateway == 1", "cause", "'network_loss'"),
-    "4 ledger_settled": ("ledger", "state == 'delivered' and epoch == 1", "state", "'dropped'"),
-    "5 resume_keyframe": ("captured", "keyframe == 1 and capture_ns > 2e9 and session_id == 0", "keyframe", "0"),
-    "5 resume_time": ("captured", "keyframe == 1 and capture_ns > 2e9 and session_id == 0", "keyframe", "0"),
-    "5 move_has_cause": ("outcomes", FRAME, "gateway", "1 - gateway"),
-    "counters kernel": ("wire", "time_ns > 0", "wire_bytes", "wire_bytes + 1"),
-    "counters metrics": ("wire", "time_ns > 0", "datagram_count", "datagram_count + 1"),
-    "counters status": ("outcomes", FRAME, "outcome", "'lost'"),
-    "summary frame_delay": ("captured", "capture_ns > 4e9", "capture_ns", "0"),
-    "summary picture": ("outcomes", "time_ns > 4e9 and outcome == 'shown'", "outcome", "'lost'"),
-    "summary traffic": ("wire", "time_ns > 4e9", "wire_bytes", "wire_bytes + 1_538"),
-    "summary ledger": ("ledger", "state == 'sent'", "datagram_count", "datagram_count + 10"),
-    "summary losses": ("outcomes", "outcome == 'lost' and time_ns > 5e9", "reason", "'late'"),
-    "summary message_delay": ("messages", "sent_ns > 4e9", "received_ns", "received_ns + 200_000_000"),
-    "summary gbps_per_core": ("processes", "role == 'gateway'", "cpu_s", "cpu_s + 1"),
-    "summary report": ("report", "summary > 0", "report", "report + 0.02"),
+    "1 frame_order": Mutation("outcomes", FRAME, "frame_index = frame_index - 1"),
+    "1 has_outcome": Mutation("outcomes", FRAME, "frame_index = frame_index - 1"),
+    "1 checksum": Mutation("outcomes", FRAME, "checksum = checksum + 1"),
+    "1 reference_decoded": Mutation("outcomes", FRAME, "size_bytes = 0"),
+    "1 reason_reference_lost": Mutation("outcomes", FRAME, "outcome = 'reference_lost'"),
+    "1 reason_has_event": Mutation("outcomes", FRAME, "outcome = 'gateway_failed'"),
+    "1 reason_network_loss": Mutation("outcomes", "session_id == 11", "outcome = 'network_loss'"),
+    "1 reason_late": Mutation("outcomes", FRAME, "outcome = 'late'"),
+    "2 send_deadline": Mutation("wire", "frame_index == 100", "time_ns = time_ns + 250_000_000"),
+    "2 show_deadline": Mutation("outcomes", FRAME, "time_ns = time_ns + 250_000_000"),
+    "2 screen_refresh": Mutation("outcomes", "session_id == 1", "outcome = 'shed'"),
+    "3 gateway_burst": Mutation("wire", "session_id == 1", "wire_bytes = 18_751"),
+    "3 flow_burst": Mutation("wire", "session_id == 1", "wire_bytes = 40_601"),
+    "3 link_rate": Mutation("wire", "session_id == 7", "wire_bytes = 4 * wire_bytes", ALL_ROWS),
+    "3 fair_share": Mutation("wire", "session_id == 3", "wire_bytes = 0.88 * wire_bytes", ALL_ROWS),
+    "3 gateway_rate": Mutation("wire", "session_id > 0", "wire_bytes = 0.88 * wire_bytes", ALL_ROWS),
+    "4 capture_complete": Mutation("wire", "session_id == 1", "wire_bytes = wire_bytes + 1"),
+    "4 ledger_balance": Mutation("ledgers", LEDGER, "sent_bytes = sent_bytes + 1"),
+    "4 ledger_closed": Mutation("ledgers", LEDGER, "in_flight_datagrams = 1"),
+    "4 ledger_agreement": Mutation("ledgers", LEDGER, "sent_bytes = sent_bytes + 1"),
+    "4 ledger_sent": Mutation("ledgers", EXACT_LEDGER, "sent_bytes = sent_bytes - 1"),
+    "4 ledger_delivered": Mutation("ledgers", EXACT_LEDGER, "delivered_bytes = sent_bytes + 1_538"),
+    "4 ledger_settled": Mutation("ledgers", EXACT_LEDGER, "delivered_datagrams = 0.9 * delivered_datagrams"),
+    "4 ledger_network_loss": Mutation("ledgers", EXACT_LEDGER, "dropped_network_loss_datagrams = 1"),
+    "4 ledger_frames": Mutation("ledgers", EXACT_LEDGER, "shown_frames = shown_frames + 1"),
+    "4 metrics_sent": Mutation("metrics", "gateway == 0", "wire_bytes = 0.99 * wire_bytes"),
+    "5 resume_time": Mutation("events", "action == 'kill'", "begin_ns = begin_ns - 2_000_000_000"),
+    "5 resume_keyframe": Mutation("outcomes", "session_id == 1 and time_ns > 3e9", "keyframe = 0", ALL_ROWS),
+    "5 keyframe_size": Mutation("outcomes", "keyframe == 1", "outcome = 'keyframe_too_large'"),
+    "5 move_has_cause": Mutation("events", "action == 'kill'", "action = 'stall'"),
+    "5 picture_age": Mutation("outcomes", FRAME, "outcome = 'shed'", 122),
+    "5 first_picture": Mutation("outcomes", "session_id == 1 and time_ns < 5.5e9", "outcome = 'shed'", ALL_ROWS),
+    "message_order": Mutation("received", INPUT, "message_index = message_index - 1"),
+    "message_checksum": Mutation("received", "kind == 'audio'", "checksum = checksum + 1"),
+    "reliable_delivery": Mutation("received", "session_id == 1 and kind == 'channel0'", "kind = 'audio'"),
+    "channel_reset": Mutation("received", INPUT, "kind = 'channel_reset'"),
+    "cursor_newest": Mutation("received", "session_id == 1 and kind == 'cursor'", "kind = 'audio'", 5),
+    "cursor_freeze": Mutation(
+        "received", "session_id == 1 and kind == 'cursor' and time_ns < 3e9", "kind = 'audio'", 11
+    ),
+    "revocation_closes": Mutation("states", "session_id == 9", "time_ns = time_ns + 3_500_000_000"),
+    "revocation_persists": Mutation("captured", "session_id == 1", "session_id = 10"),
+    "exit_code": Mutation("exits", "exit_code == 0", "exit_code = -6"),
+    "log_has_no_token": Mutation("log", "line != ''", "line = 'vuora1_00'"),
 }
 
 
-def mutate_run(run: Run, table: str, query: str, column: str, expression: str) -> Run:
-    rows = run.tables[table].copy()
-    row = rows.query(query).head(1)
-    rows.loc[row.index, column] = row.eval(expression)
-    mutated = copy.copy(run)
-    mutated.tables = run.tables | {table: rows}
-    mutated.join_frames()
+def remove_stalls(run: Run) -> Run:
+    """Returns a copy of `run` in which no miss is inconclusive."""
+    result = copy.copy(run)
+    result.tables = run.tables | {"stalls": run.tables["stalls"].head(0)}
+    return result
+
+
+def mutate_run(run: Run, mutation: Mutation) -> Run:
+    mutated = remove_stalls(run)
+    rows = mutated.tables[mutation.table] = run.tables[mutation.table].copy()
+    selected = rows.query(mutation.query).tail(mutation.row_count)
+    column, expression = mutation.assignment.split(" = ")
+    rows.loc[selected.index, column] = selected.eval(expression)
+    mutated.join_tables()
     return mutated
 
 
-def write_exact_counters(run: Run) -> None:
-    """A simulation has no counters of its own, so these are the relay's and the clients' counts."""
-    counts = run.tables["wire"].groupby("gateway")[COUNTS].sum().assign(shown_frames=run.shown.gateway.value_counts())
-    sources = dict.fromkeys(["kernel", "metrics", "status"], counts)
-    pd.concat(sources, names=["source"]).to_csv(run.directory / "counters.csv")
+def count_violations(findings: Iterable[Finding], name: str) -> int:
+    return sum(finding.violation_count for finding in findings if finding.check == name)
 
 
-def check_mutations(program: Path, directory: Path, checks: list[Callable[[Run], Iterator[Finding]]]) -> list[Finding]:
-    subprocess.run([program, "simulate", SCENARIO_PATH, "--output", directory], check=True, capture_output=True)
-    run = Run(program, SCENARIO_PATH, directory)
-    run.tables["processes"] = pd.DataFrame({"role": ["gateway"], "cpu_s": 0.0})  # A simulation has no row to mutate.
-    write_exact_counters(run)
-    results = [(check, finding) for check in checks for finding in check(run)]
-    findings = [finding for _, finding in results if finding.violation_count]
-    checks_by_name = {finding.check: [check] for check, finding in results}
+def check_mutations(run: Run, checks: list[Callable[[Run], Iterator[Finding]]]) -> Iterator[Finding]:
+    baselines = {check: list(check(remove_stalls(run))) for check in checks}
+    checks_by_name = {finding.check: check for check, findings in baselines.items() for finding in findings}
     for name in sorted(checks_by_name.keys() | MUTATIONS.keys()):
-        mutated = mutate_run(run, *MUTATIONS[name])
-        mutated_findings = [finding for check in checks_by_name.get(name, checks) for finding in check(mutated)]
-        is_reported = any(finding.check == name and finding.violation_count for finding in mutated_findings)
-        findings.append(Finding("interface mutations", 1, int(not is_reported), f"{name} passed its mutation\n"))
-    return findings
+        check = checks_by_name[name]
+        is_reported = count_violations(check(mutate_run(run, MUTATIONS[name])), name) > count_violations(
+            baselines[check], name
+        )
+        yield Finding("mutations", 1, int(not is_reported), f"{name} passed its mutation\n")

@@ -1,33 +1,29 @@
-"""A run as an outside observer sees it: the scenario file and the contractual columns of `vuora export`."""
+"""The record of one run, as tables."""
 
-import io
-import subprocess
-import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pandas as pd
 
 MILLISECOND = 1_000_000
 SECOND = 1_000_000_000
-# The runner records a kill at most this long before the process dies.
-KILL_DELAY_NS = 10 * MILLISECOND
 FRAME_KEY = ["session_id", "frame_index"]
 COUNTS = ["datagram_count", "wire_bytes"]
-TABLE_COLUMNS = {
-    "sessions": "session_id group weight",
-    "captured": "session_id frame_index capture_ns size_bytes keyframe reference_index checksum",
-    "outcomes": "session_id frame_index time_ns outcome reason gateway checksum",
-    "wire": "session_id gateway time_ns datagram_count wire_bytes",
-    "relay_drops": "session_id gateway cause datagram_count wire_bytes",
-    "sends": "session_id gateway frame_index enqueue_ns first_send_ns last_send_ns dequeue_ns pacing_mbps",
-    "messages": "session_id channel message_index sent_ns received_ns",
-    "ledger": "session_id epoch gateway state cause datagram_count wire_bytes",
-    "events": "time_ns action gateway group",
-    "processes": "role index cpu_s max_rss_bytes",
+STATE_ACTIVE, STATE_CLOSED = 1, 3
+FAULTS = ("kill", "host_loss", "pause", "cut", "gray")
+RESTARTS = ("client_restart", "desktop_restart")
+SESSION_OUTAGES = (*RESTARTS, "end_pause", "link_outage")
+# The columns that recording_end.cc prints, and their names in each of its tables.
+END_COLUMNS = ["table", "time_ns", "gateway", "name", "message_index", "size_bytes", "checksum", "keyframe", "value"]
+END_TABLES = {
+    "captured": {"time_ns": "capture_ns", "message_index": "frame_index", "value": "reference_index"},
+    "outcomes": {"name": "outcome", "message_index": "frame_index", "value": "reported_age_ns"},
+    "states": {"name": "cause", "message_index": "epoch", "value": "state"},
+    **{table: {"name": "kind"} for table in ("sent", "received", "unconfirmed")},
 }
-DEFAULT_LINK = {"capacity_mbps": 100, "delay_ms": 10, "sessions_per_link": 1, "cross_traffic_flows": 0, "hold_ms": 0}
+FILE_TABLES = ["sessions", "events", "exits", "metrics", "wire", "tunnels", "kernel_sent", "kernel_received"]
 
 
 @dataclass
@@ -38,71 +34,91 @@ class Finding:
     case_count: int
     violation_count: int
     examples: str
+    inconclusive_count: int = 0
 
 
 def judge_cases(check: str, cases: pd.DataFrame, holds: pd.Series) -> Finding:
     """Returns a finding whose violations are the rows of `cases` for which `holds` is false."""
     violations = cases[~holds.astype(bool)]
-    return Finding(check, len(cases), len(violations), violations.head(3).to_csv(float_format="%.12g"))
+    return Finding(check, len(cases), len(violations), violations.head(3).to_csv(float_format="%.6g"))
 
 
-def export_table(program: Path, run_directory: Path, table: str) -> pd.DataFrame:
-    """Raises ValueError if `table` lacks a column of TABLE_COLUMNS. Extra columns are not read."""
-    output = subprocess.run([program, "export", run_directory, table], check=True, capture_output=True).stdout
-    types = {"checksum": str, "reason": str} | dict.fromkeys([*FRAME_KEY, *COUNTS, "time_ns"], int)
-    return pd.read_csv(io.BytesIO(output), usecols=TABLE_COLUMNS[table].split(), dtype=types)
+def read_end_rows(path: Path) -> pd.DataFrame:
+    _, session_id, role, instance = path.stem.split("-")
+    rows = pd.read_csv(path, names=END_COLUMNS, dtype=dict.fromkeys(END_COLUMNS, int) | {"table": str, "name": str})
+    return rows.assign(session_id=int(session_id), role=role, instance=int(instance))
 
 
 class Run:
-    def __init__(self, program: Path, scenario_path: Path, directory: Path) -> None:
-        self.program = program
-        self.directory = directory
-        self.scenario = tomllib.loads(scenario_path.read_text())
-        self.uplink_mbps = self.scenario.get("cluster", {}).get("uplink_mbps", 10000)
-        self.tables = {table: export_table(program, directory, table) for table in TABLE_COLUMNS}
-        self.sessions = self.tables["sessions"].set_index("session_id")
-        self.groups = {group["name"]: group for group in self.scenario["groups"]}
-        self.scheduled_events = sorted(
-            (
-                event | {"at_s": event["at_s"] + repeat * event.get("repeat_every_s", 0)}
-                for event in self.scenario.get("events", [])
-                for repeat in range(event.get("repeat_count", 1))
-            ),
-            key=lambda event: event["at_s"],
+    def __init__(self, directory: Path) -> None:
+        self.tables = {name: pd.read_csv(directory / f"{name}.csv") for name in FILE_TABLES}
+        rows = pd.concat(map(read_end_rows, directory.glob("end-*.csv")), ignore_index=True)
+        rows = rows.sort_values("time_ns", kind="stable")
+        for name, columns in END_TABLES.items():
+            self.tables[name] = rows[rows.table == name].drop(columns="table").rename(columns=columns)
+        self.tables["ledgers"] = pd.concat(
+            (pd.read_csv(path).assign(source=path.stem) for path in directory.glob("ledger-*.csv")), ignore_index=True
         )
-        self.join_frames()
+        lines = [line for path in directory.glob("gateway-*.log") for line in path.read_text().splitlines()]
+        self.tables["log"] = pd.DataFrame({"line": lines})
+        self.tables["stalls"] = pd.read_csv(directory / "stalls.csv", names=["begin_ns", "end_ns"], dtype=int)
+        # Every time counts from the first row of an end.
+        for table in self.tables.values():
+            for column in table.columns.intersection(["time_ns", "capture_ns", "start_ns", "begin_ns", "end_ns"]):
+                table[column] -= rows.time_ns.iat[0]
+        self.join_tables()
 
-    def join_frames(self) -> None:
+    def join_tables(self) -> None:
+        self.sessions = self.tables["sessions"].set_index("session_id").eval(f"delay_ns = delay_ms * {MILLISECOND}")
+        self.uplink_mbps = self.sessions.uplink_mbps.iat[0]
+        self.sessions["revoked_ns"] = self.sessions.group.map(
+            {event.group: event.begin_ns for event in self.list_events("revocation")}
+        )
+        captured = self.tables["captured"][[*FRAME_KEY, "capture_ns", "reference_index", "checksum", "keyframe"]]
+        # A restarted desktop reuses the indexes of which its client has not heard.
+        self.captured = captured.drop_duplicates(FRAME_KEY, keep="last")
         self.frames = (
             self.tables["outcomes"]
-            .merge(self.tables["captured"], on=FRAME_KEY, how="left", suffixes=("", "_captured"))
-            .join(self.sessions.group, on="session_id")
-            .eval("age_ns = time_ns - capture_ns")
+            .merge(self.captured, on=FRAME_KEY, how="left", suffixes=("", "_captured"))
+            .join(self.sessions[["group", "delay_ns"]], on="session_id")
+            .eval("age_ns = time_ns - capture_ns - delay_ns")
         )
         self.shown = self.frames.query("outcome == 'shown'")
-        # A late frame was decoded only if it was complete, which its checksum shows.
-        self.decoded = self.frames.query("outcome == 'shown' or (reason == 'late' and checksum == checksum_captured)")
+        self.decoded = self.frames.query("size_bytes > 0")
+        self.ledger = self.tables["ledgers"].query("source == 'ledger-gateway0'")
 
-    def list_events(self, *actions: str, **keys: Any) -> list[dict[str, Any]]:
-        """Returns the scenario's events that match, each with the `time_ns` at which it was applied and `end_ns`."""
-        return [
-            event | {"time_ns": time_ns, "end_ns": time_ns + event.get("duration_s", 0) * SECOND}
-            for event, time_ns in zip(self.scheduled_events, self.tables["events"].time_ns, strict=True)
-            if event["action"] in actions and keys.items() <= event.items()
-        ]
+    def list_events(self, *actions: str) -> list[Any]:
+        events = self.tables["events"]
+        return list(events[events.action.isin(actions)].itertuples())
 
-    def list_gateway_faults(self, **keys: Any) -> list[dict[str, Any]]:
-        """Returns kills, drains, and the cuts and pauses that outlast a frame's deadline."""
-        events = self.list_events("kill_gateway", "drain_gateway", "partition", "pause_gateway", **keys)
-        return [event for event in events if event.get("duration_s", 1) > 0.25]
+    def find_overlaps(self, cases: pd.DataFrame, actions: tuple[str, ...], margin_ns: int) -> pd.Series:
+        """Returns whether each case's `begin_ns` to `end_ns` overlaps an event of its gateway or group, or the
+        `margin_ns` after one. If `cases` has no gateway column, the events of all gateways count."""
+        has_overlap = pd.Series(False, index=cases.index)
+        for event in self.list_events(*actions):
+            is_affected = (cases.group == event.group) | (cases.get("gateway", event.gateway) == event.gateway)
+            has_overlap |= is_affected & (cases.end_ns >= event.begin_ns) & (cases.begin_ns <= event.end_ns + margin_ns)
+        return has_overlap
 
-    def get_link(self, group: str) -> dict[str, Any]:
-        return DEFAULT_LINK | self.groups[group].get("link", {})
+    def measure_stalls(self, begin_ns: Any, end_ns: Any) -> Any:
+        """Returns the time within each interval for which the machine withheld any of the run's cores."""
+        stalls = self.tables["stalls"].sort_values("begin_ns")
+        ends = stalls.end_ns.cummax()
+        begins = np.fmax(stalls.begin_ns, ends.shift())
+        totals = (ends - begins).cumsum()
+        times = [-np.inf, *np.column_stack([begins, ends]).ravel()]
+        values = [0, *np.column_stack([totals.shift(fill_value=0), totals]).ravel()]
+        return np.interp(end_ns, times, values) - np.interp(begin_ns, times, values)
 
-    def get_link_values(self, group: str, key: str, times_ns: pd.Series) -> pd.Series:
-        """Returns the value of the link's `key` at each time, after the `set_link` events up to that time."""
-        values = pd.Series(float(self.get_link(group)[key]), index=times_ns.index)
-        for event in self.list_events("set_link", group=group):
-            if key in event:
-                values[times_ns >= event["time_ns"]] = event[key]
-        return values
+    def judge_misses(self, check: str, cases: pd.DataFrame, miss_ns: pd.Series) -> Finding:
+        """A positive `miss_ns` is a violation. It is inconclusive if the machine stalled for at least as long between
+        the case's `begin_ns` and `end_ns`."""
+        cases = cases.assign(miss_ns=miss_ns.fillna(np.inf)).sort_values("miss_ns", ascending=False)
+        cases["stall_ns"] = self.measure_stalls(cases.begin_ns.astype(float), cases.end_ns.astype(float))
+        finding = judge_cases(check, cases, cases.miss_ns <= cases.stall_ns.fillna(0))
+        finding.inconclusive_count = (cases.miss_ns > 0).sum() - finding.violation_count
+        return finding
+
+    def judge_durations(self, check: str, cases: pd.DataFrame, limit_ns: pd.Series | int) -> Finding:
+        """Judges the time from each case's `begin_ns` to its `end_ns`, which is infinite if that is absent."""
+        return self.judge_misses(check, cases, cases.end_ns - cases.begin_ns - limit_ns)

@@ -1,0 +1,139 @@
+"""A packaged gateway on a host of its own, with a capture of the datagrams that it sends."""
+
+import ipaddress
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pandas as pd
+
+from fleet import Gateway
+from kernel_network import (
+    ETHERNET_HEADER_BYTES,
+    ETHERNET_OVERHEAD_BYTES,
+    INTERNAL_SUBNET,
+    Host,
+    KernelNetwork,
+    LinkSettings,
+)
+from lab import VUORA_BINARY, run_program, wait_until
+
+PCAP_HEADER_BYTES = 24
+# The cleartext header of docs/access-links.md, after those of Ethernet, IPv4 and UDP. No datagram is shorter.
+PACKET = np.dtype(
+    [
+        ("before_protocol", "V23"),
+        ("protocol", "u1"),
+        ("before_address", "V6"),
+        ("address", ">u4"),
+        ("udp_header", "V8"),
+        ("type", "u1"),
+        ("session_id", ">i8"),
+        ("counters", "V10"),
+        ("frame_index", ">u4"),
+    ]
+)
+PCAP_RECORD = np.dtype([("time_s", "u4"), ("time_ns", "u4"), ("kept_size", "u4"), ("size", "u4"), ("packet", PACKET)])
+# The segments that begin with a tunnelled datagram, by the record type of docs/security.md.
+TUNNEL_FILTER = "tcp[((tcp[12] & 0xf0) >> 2) + 5] = 0x41"
+FRAGMENT_TYPES = [0x01, 0x05, 0x06, 0x07]
+TYPE_MASK = 0xB7  # Without the flags for IPv6 and the base size.
+
+
+class GatewayHost(Gateway):
+    def __init__(self, network: KernelNetwork, directory: Path, gateway_id: int, settings: dict[str, Any]) -> None:
+        self.host = Host(f"gateway{gateway_id}")
+        self.links = {
+            "clients": network.add_link(self.host, LinkSettings(upstream_mbps=settings["uplink_mbps"], queue_ms=20)),
+            "desktops": network.add_link(self.host, LinkSettings(), INTERNAL_SUBNET),
+        }
+        self.disk_directory, self.snapshot_directory, self.shared_memory_directory = (
+            Path("/run", self.host.name, name) for name in ("disk", "snapshot", "shm")
+        )
+        defaults = {
+            "client_bind": f"{self.links['clients'].address}:7401",
+            "desktop_bind": f"{self.links['desktops'].address}:7400",
+            "peer_bind": f"{self.links['desktops'].address}:7402",
+            "data_directory": self.disk_directory / "data",
+            "archive": self.disk_directory / "archive.sqlite",
+        }
+        super().__init__(directory, gateway_id, defaults | settings)
+        self.data_directory = self.settings["data_directory"]
+        script = f'mkdir -p {self.disk_directory} "$0"; mount --bind "$0" /dev/shm; exec chrt --rr 5 "$@"'
+        self.command_prefix = ["ip", "netns", "exec", self.host.name, "sh", "-ec", script, self.shared_memory_directory]
+        self.start_capture(directory / f"gateway-{gateway_id}.pcap")
+
+    def start_capture(self, path: Path) -> None:
+        self.capture_path = path
+        self.clock_offset_ns = max(time.time_ns() - time.monotonic_ns() for _ in range(5))
+        command = f"tcpdump -i to_host -Q in -Z root -B 32768 --nano -s {PACKET.itemsize} -w"
+        self.capture = self.links["clients"].middle.start_process(
+            *command.split(), path, f"udp or {TUNNEL_FILTER}", stderr=subprocess.PIPE
+        )
+        first_line = self.capture.stderr.readline()
+        assert b"listening on" in first_line, first_line
+
+    def finish_capture(self) -> pd.DataFrame:
+        self.capture.send_signal(signal.SIGINT)
+        self.capture.communicate()
+        records = np.fromfile(self.capture_path, PCAP_RECORD, offset=PCAP_HEADER_BYTES)
+        packets = records["packet"]
+        columns = {
+            "time_ns": records["time_s"].astype(int) * 10**9 + records["time_ns"] - self.clock_offset_ns,
+            "is_udp": packets["protocol"] == socket.IPPROTO_UDP,
+            "address": pd.Categorical(packets["address"].astype(int)).map(ipaddress.IPv4Address),
+            "session_id": packets["session_id"].astype(int),
+            "frame_index": np.where(
+                np.isin(packets["type"] & TYPE_MASK, FRAGMENT_TYPES), packets["frame_index"].astype(int), -1
+            ),
+            "wire_bytes": records["size"].astype(int) + ETHERNET_OVERHEAD_BYTES - ETHERNET_HEADER_BYTES,
+        }
+        return pd.DataFrame(columns).assign(gateway=self.gateway_id, datagram_count=1)
+
+    def spawn_process(self, **options: Any) -> None:
+        self.start_ns = time.monotonic_ns()
+        super().spawn_process(**options)
+
+    def wait_until_ready(self) -> None:
+        with self.host.enter_namespace():
+            super().wait_until_ready()
+
+    def send_request(self, *arguments: Any, **options: Any) -> Any:
+        with self.host.enter_namespace():
+            return super().send_request(*arguments, **options)
+
+    def set_connected(self, is_connected: bool) -> None:
+        for link in self.links.values():
+            link.change_settings(**dict.fromkeys(["loss_percent", "upstream_loss_percent"], 0 if is_connected else 100))
+
+    def take_snapshot(self) -> None:
+        self.process.send_signal(signal.SIGSTOP)
+        shutil.copytree(self.disk_directory, self.snapshot_directory, symlinks=True)
+        self.process.send_signal(signal.SIGCONT)
+
+    def replace_disk(self) -> None:
+        """Leaves the host with empty memory, and with its snapshot as its disk if it has one."""
+        shutil.rmtree(self.shared_memory_directory)
+        shutil.rmtree(self.disk_directory)
+        if self.snapshot_directory.exists():
+            self.snapshot_directory.rename(self.disk_directory)
+
+    def query_ledger(self, *arguments: str) -> str:
+        command = [VUORA_BINARY, "ledger", "--format=csv", *(arguments or ["--config", self.config_file])]
+        return wait_until(lambda: run_program(*self.command_prefix, *command, check=False).stdout)
+
+    def read_metrics(self) -> dict[str, int]:
+        text = self.send_request("GET", "/metrics")[1]
+        metrics = dict(re.findall(r'^(\w+)\{state="sent".*\} (\S+)$', text, re.MULTILINE))
+        return {
+            "gateway": self.gateway_id,
+            "start_ns": self.start_ns,
+            "datagram_count": int(float(metrics["vuora_ledger_datagrams"])),
+            "wire_bytes": int(float(metrics["vuora_ledger_wire_bytes"])),
+        }
