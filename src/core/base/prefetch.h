@@ -36,14 +36,14 @@ class PrefetchList {
   }
 
  private:
-  static constexpr std::size_t kMaxRangeSize = 2'304;
+  static constexpr std::size_t kMaxRangeSize = 3'072;
 
   struct Range {
     const void* address;
     std::size_t size;
   };
 
-  boost::container::static_vector<Range, 16> ranges_;
+  boost::container::static_vector<Range, 20> ranges_;
 };
 
 }  // namespace vuora

@@ -48,7 +48,6 @@ FlowId GatewayShard::find_or_create_session(SessionId session_id, Timestamp now)
   if (!is_new) return position->second;
   if (free_flow_ids_.empty()) {
     slots_.emplace_back();
-    wake_times_.emplace_back();
   } else {
     position->second = free_flow_ids_.back();
     free_flow_ids_.pop_back();
@@ -126,7 +125,7 @@ void GatewayShard::handle_datagram(const DatagramArrival& arrival, Timestamp now
 Timestamp GatewayShard::run_cycle(Timestamp now) {
   worker_meter_.record_cycle(scheduled_time_, now);
   scheduler_.synchronize_uplink(scheduled_time_, now);
-  fire_timers(now);
+  timers_.visit_expired_timers(now, [this](FlowId flow_id) { modify_session(flow_id); });
   refresh_changed_sessions(now);
   now = send_batch(now);
   refresh_changed_sessions(now);
@@ -143,20 +142,8 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
   // The ticks keep the load current. They are aligned, so that one wake-up serves all shards of a thread.
   const Duration tick_interval = worker_meter_.get_tick_interval();
   const Timestamp tick_time{(now.time_since_epoch() / tick_interval + 1) * tick_interval};
-  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, find_next_timer_time(), trace_time_, tick_time});
+  scheduled_time_ = is_empty() ? kNever : std::min({turn_time, timers_.find_earliest_time(), trace_time_, tick_time});
   return scheduled_time_;
-}
-
-void GatewayShard::fire_timers(Timestamp now) {
-  while (find_next_timer_time() <= now) modify_session(timers_.pop());
-}
-
-Timestamp GatewayShard::find_next_timer_time() {
-  while (!timers_.empty() && timers_.top().key < wake_times_[timers_.top().id]) {
-    const FlowId flow_id = timers_.pop();
-    timers_.lower_key(flow_id, wake_times_[flow_id]);
-  }
-  return timers_.empty() ? kNever : timers_.top().key;
 }
 
 void GatewayShard::refresh_changed_sessions(Timestamp now) {
@@ -168,7 +155,7 @@ void GatewayShard::refresh_changed_sessions(Timestamp now) {
       session_flow_ids_.erase(slot.session->get_id());
       slot.session.reset();
       scheduler_.remove_flow(flow_id);
-      timers_.erase(flow_id);
+      timers_.set_time(flow_id, kNever);
       free_flow_ids_.push_back(flow_id);
     } else {
       if (now >= slot.prefetch_expiry_time) {
@@ -176,8 +163,7 @@ void GatewayShard::refresh_changed_sessions(Timestamp now) {
         slot.session->list_hot_memory(slot.hot_memory = {}, slot.feedback_memory = {});
       }
       scheduler_.update_flow(flow_id, schedule.flow);
-      wake_times_[flow_id] = schedule.wake_time;
-      timers_.lower_key(flow_id, std::max(schedule.wake_time, now + kMinTimerDelay));
+      timers_.set_time(flow_id, std::max(schedule.wake_time, now + kMinTimerDelay));
     }
   }
   changed_flow_ids_.clear();

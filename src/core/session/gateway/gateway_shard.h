@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "core/base/timer_table.h"
 #include "core/scheduler/flow_scheduler.h"
 #include "core/session/gateway/shard_context.h"
 
@@ -67,9 +68,6 @@ class GatewayShard {
   /// Returns the session, and schedules its state to be read again before the next batch.
   GatewaySession& modify_session(FlowId flow_id);
   void refresh_changed_sessions(Timestamp now);
-  void fire_timers(Timestamp now);
-  /// Requeues the timers that were postponed until the earliest one is current.
-  [[nodiscard]] Timestamp find_next_timer_time();
   void publish_load(Timestamp now);
   /// Returns the time after the batch was sent.
   Timestamp send_batch(Timestamp now);
@@ -81,8 +79,7 @@ class GatewayShard {
   std::vector<FlowId> free_flow_ids_;
   std::vector<FlowId> changed_flow_ids_;
   boost::unordered_flat_map<SessionId, FlowId> session_flow_ids_;
-  IndexedQueue<Timestamp> timers_;                               // A key can be earlier than the session's wake time.
-  std::vector<Timestamp> wake_times_;                            // By FlowId.
+  TimerTable timers_;                                            // By FlowId.
   boost::unordered_flat_map<SessionId, int> connection_counts_;  // Opened in the second before the reset time.
   Timestamp connection_count_reset_time_;
   ByteVector batch_buffer_;
