@@ -26,6 +26,8 @@ SHARES = "max_share_error_percent max_share_spread_percent"
 STORM = f"light_p99_ms light_p999_ms {SHARES} gateways.wire_mbps gateways.shown_percent"
 COST = "steady_cores middle_rss_mb final_rss_mb gateways.rss_mb"
 FULL_GATEWAY = f"{STORM} gbps_per_core {COST}"
+CORE_LIMIT = f"{STORM} gbps_per_core steady_cores"
+INGEST_STAGES = ("ingest", "udp_ingest", "udp_ingest_acknowledged")
 STALL = "gateways.expired gateways.shed_percent max_gateway_burst_ms stalls.repayment_ms"
 RESUME = "faults.median_resume_ms faults.worst_resume_ms faults.moved"
 
@@ -56,6 +58,13 @@ def define_gateways(scenario: dict[str, Any], *variants: str) -> Cases:
     return {variant: partial(measure_gateway, scenario, *variant.split()) for variant in variants}
 
 
+def load_full_peer_scenario() -> dict[str, Any]:
+    """Return peers_cost.toml with 1,000 sessions, whose frames have half the size so that they fit 10 Gbps."""
+    scenario = load_scenario("peers_cost", session_count=1000)
+    scenario["groups"][0]["size_scale"] = 0.5
+    return scenario
+
+
 def define_experiments(program: str, *variants: str, scenario_name: str = "full_gateway") -> Cases:
     def measure_variant(variant: str) -> Figures:
         command = [str(VUORA.parent / "experiments" / program), f"scenarios/{scenario_name}.toml", variant]
@@ -75,11 +84,15 @@ TIMED_SECTIONS: dict[str, Cases] = {
     "full_gateway": {"relay with GRO": define_run("full_gateway", FULL_GATEWAY)},
     "full_gateway_no_gro": {"relay without GRO": define_run("full_gateway", FULL_GATEWAY, "run --no-relay-gro")},
     "full_gateway_long": {"two minutes": define_long_storm(duration_s=120)},
+    "core_limits": {
+        f"{count} cores": define_run("full_gateway", CORE_LIMIT, gateway_core_count=count) for count in (4, 3, 2)
+    },
     "prefault": {
         "with prefaulted memory": define_run("full_gateway", FULL_GATEWAY),
         "without": define_run("full_gateway", FULL_GATEWAY, "run --no-prefault"),
     },
     "idle": {"1,000 sessions": define_run("idle", COST), "no sessions": define_run("no_sessions", COST)},
+    "static_screens": {"1,000 sessions": define_run("static_screens", COST)},
     "shift_start": {"1,000 sessions": define_run("shift_start", "admission_ms")},
     "storm_kill_spare": {"1 spare": define_storm_kill(gateway_count=2)},
     "storm_kill_fleet": {"7 spares": define_storm_kill(gateway_count=8)},
@@ -92,10 +105,11 @@ TIMED_SECTIONS: dict[str, Cases] = {
     ),
     "peers_cost": define_gateways(load_scenario("peers_cost"), "vuora", "vuora --thread-count=1", "tls", "srt"),
     "peers_cost_500": define_gateways(load_scenario("peers_cost", session_count=500), "vuora", "tls"),
+    "peers_cost_1000": define_gateways(load_full_peer_scenario(), "vuora", "tls"),
     "roofline": define_experiments(
-        "stage_cost", "ingest", "udp_ingest", "seal", "sendmmsg", "sendmmsg_zerocopy", "io_uring", "io_uring_zerocopy"
+        "stage_cost", *INGEST_STAGES, "seal", "sendmmsg", "sendmmsg_zerocopy", "io_uring", "io_uring_zerocopy"
     ),
-    "roofline_idle": define_experiments("stage_cost", "ingest", "udp_ingest", "sendmmsg", scenario_name="idle"),
+    "roofline_idle": define_experiments("stage_cost", *INGEST_STAGES, "sendmmsg", scenario_name="idle"),
     "threading": define_experiments("threading", "sharded", "central"),
 }
 
