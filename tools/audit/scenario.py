@@ -36,4 +36,5 @@ class Scenario:
     groups: list[Group]
     gateway_count: int = 3
     uplink_mbps: float = 30
+    thread_count: int = 1
     has_services: bool = False  # etcd and PostgreSQL replace a static list and an SQLite archive on each host.

@@ -43,6 +43,7 @@ STORM_GATEWAY = Scenario(
     ],
     gateway_count=1,
     uplink_mbps=60,
+    thread_count=2,
 )
 
 
@@ -140,7 +141,7 @@ SCENARIOS: dict[str, tuple[Scenario, list[Callable[[Deployment], None]]]] = {
 def record_scenario(name: str, program_directory: Path, output_directory: Path) -> None:
     scenario, steps = SCENARIOS[name]
     # A fault's length must not depend on the machine's load.
-    os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
+    os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(6))
     deployment = Deployment(scenario, program_directory, output_directory)
     for step in [*steps, Deployment.write_record]:
         time.sleep(STEP_INTERVAL_S)
