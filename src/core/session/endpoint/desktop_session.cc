@@ -13,6 +13,7 @@ namespace {
 
 // How long a closing desktop looks for a client that it reaches nowhere. It finds a running one within promise 5's 2 s.
 constexpr Duration kClientSearchTimeout = 3s;
+constexpr WireRate kSlowestResumeRate = WireRate::from_mbps(4);
 // Leaves the time to close the primary and to report the frames without an outcome.
 constexpr Duration kMaxClientSearchDuration = kMaxCloseDuration - 2800ms;
 
@@ -110,6 +111,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     epoch_ = activation.epoch;
     activation.encoder = encoder_;
     activation.path = path_.get_estimate();
+    // A running session may not probe faster than its link, so without an estimate it resumes at the rate of promise 5.
+    if (epoch_ > 1 && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
     frames_.start_epoch(link, activation, link.get_attachment().value().client.next_frame_index,
                         get_interruption_reason(activation.cause));
     deferred_grant_.reset();
