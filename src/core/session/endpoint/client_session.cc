@@ -205,6 +205,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     }
     const auto plaintext = get_cipher().open_payload(SealContext::from_frame(*descriptor), sealed);
     if (plaintext) handle_authentic_sender(link, plaintext->sender_id, now);
+    if (!plaintext && get_cipher().has_sender_keys(sealed)) primary_->require_full_seal();
     if (!plaintext || plaintext->sender_id != get_cipher().get_selected_id()) {
       sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed}, now);
       return;

@@ -7,6 +7,8 @@ namespace {
 
 // Two clocks diverge by at most 1 part in 5,000: twice the 100 ppm tolerance of a commodity crystal.
 constexpr int kDriftDivisor = 5'000;
+// chrony slews a clock by at most 1 part in 12.
+constexpr int kSlewDivisor = 12;
 // An ambiguity lapses at 10 ms a second, so that a slew behind a lasting queue does not make every frame late.
 constexpr int kAmbiguityDecayFactor = 50;
 // A smaller increase of the one-way delay may be jitter. It costs only this much of a frame's deadline.
@@ -35,22 +37,26 @@ void ClockOffset::add_sample(const Sample& sample) {
   outbound_queue_delay_ = queue_delay - downstream_delay;
   const Duration ambiguity = ambiguous_delay_ + 2 * std::min(step, min_round_trip_) - kAmbiguityDecayFactor * drift;
   ambiguous_delay_ = std::clamp(ambiguity, Duration{}, std::min(min_round_trip_, downstream_delay));
-  detect_route_change(std::min(downstream_delay, outbound_queue_delay_), now);
+  const Duration increase = detect_route_change(outbound_queue_delay_, downstream_delay, now);
+  min_round_trip_ += 2 * increase;
+  unqueued_offset_ = std::clamp(unqueued_offset_ - increase, lower_bound, lower_bound + queue_delay - 2 * increase);
 }
 
-void ClockOffset::detect_route_change(Duration increase, Timestamp now) {
-  if (increase < kMinRouteIncrease) {
+Duration ClockOffset::detect_route_change(Duration upstream_delay, Duration downstream_delay, Timestamp now) {
+  const Duration lower_delay = std::min(upstream_delay, downstream_delay);
+  // A slew since the change began moves delay from one direction to the other.
+  const Duration slew = route_change_ ? std::chrono::abs(now - route_change_->start_time) / kSlewDivisor : Duration{};
+  const Duration increase = std::min(lower_delay + slew, (upstream_delay + downstream_delay) / 2);
+  if (increase < kMinRouteIncrease || lower_delay < kMinRouteIncrease / 3) {
     route_change_.reset();
-    return;
+    return {};
   }
   if (!route_change_) route_change_ = RouteChange{.start_time = now, .increase = increase};
   route_change_->increase = std::min(route_change_->increase, increase);
   ++route_change_->sample_count;
-  if (route_change_->sample_count < kRouteConfirmationCount) return;
-  if (now - route_change_->start_time < kRouteConfirmationTime) return;
-  unqueued_offset_ -= route_change_->increase;
-  min_round_trip_ += 2 * route_change_->increase;
-  route_change_.reset();
+  if (route_change_->sample_count < kRouteConfirmationCount) return {};
+  if (now - route_change_->start_time < kRouteConfirmationTime) return {};
+  return std::exchange(route_change_, std::nullopt).value().increase;
 }
 
 }  // namespace vuora

@@ -44,8 +44,8 @@ class ClockOffset {
     int sample_count = 0;
   };
 
-  /// `increase` is the smaller of a sample's two one-way delays above their minimums.
-  void detect_route_change(Duration increase, Timestamp now);
+  /// Takes a sample's two one-way delays above their minimums. Returns a confirmed increase of each, or 0.
+  [[nodiscard]] Duration detect_route_change(Duration upstream_delay, Duration downstream_delay, Timestamp now);
 
   std::optional<Timestamp> last_sample_time_;
   Duration lower_bound_{};  // Of the gateway's clock minus the local one.

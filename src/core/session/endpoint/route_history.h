@@ -23,9 +23,10 @@ class RouteHistory {
   /// Returns how much queue delay the echoes may hide on a connection whose minimum is `min_round_trip`.
   [[nodiscard]] Duration estimate_hidden_delay(Duration min_round_trip) const {
     const Duration lowest = std::min(lowest_round_trip_, min_round_trip);
-    const Duration possible = std::min(min_round_trip, std::max(lowest, kMaxRouteRoundTrip));
-    return std::min(lowest / 2, kMaxUnobservedChange) + std::min(possible - lowest, kMaxSuspectedDelay) +
-           (min_round_trip - possible);
+    const Duration excess = min_round_trip - lowest;
+    const bool may_be_distance = min_round_trip <= kMaxRouteRoundTrip;
+    return std::min(lowest / 2, kMaxUnobservedChange) +
+           (may_be_distance ? std::min(excess, kMaxSuspectedDelay) : excess);
   }
 
  private:

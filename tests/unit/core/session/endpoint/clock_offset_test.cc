@@ -88,6 +88,20 @@ TEST(ClockOffsetTest, FollowsSlewInEitherDirection) {
   }
 }
 
+TEST(ClockOffsetTest, FollowsRouteChangeDuringSlew) {
+  for (const int slew_ppm : {-83'333, 83'333}) {
+    ClockOffset clock;
+    Duration error{};
+    for (Timestamp now; now < Timestamp{4s}; now += 100ms) {
+      const Duration offset = kOffset + now.time_since_epoch() * slew_ppm / 1'000'000;
+      const Duration delay = now < Timestamp{1s} ? 40ms : 140ms;
+      clock.add_sample(create_sample(now, delay, delay, offset));
+      error = clock.get_unqueued_send_time(now) - (now + offset - delay);
+    }
+    EXPECT_LT(std::chrono::abs(error), 40ms) << slew_ppm;
+  }
+}
+
 TEST(ClockOffsetTest, KeepsValidAndTightBoundsUnderDrift) {
   for (const int drift_ppm : {-150, 150}) {
     std::mt19937 generator(1);
