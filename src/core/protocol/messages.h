@@ -80,9 +80,22 @@ struct Close {
   Traffic sent;
 };
 
-/// Returns whether a gateway accepts handovers after a Close with `reason`.
+/// Returns whether the access policy closes a connection with `reason`.
+[[nodiscard]] constexpr bool is_access_refusal(CloseReason reason) {
+  return reason == CloseReason::session_ended || reason == CloseReason::session_revoked ||
+         reason == CloseReason::token_expired || reason == CloseReason::key_retired;
+}
+
+/// Returns whether a gateway accepts handovers from an attached peer after a Close with `reason`.
 [[nodiscard]] constexpr bool is_orderly_close(CloseReason reason) {
-  return reason == CloseReason::session_closed || reason == CloseReason::standby_released;
+  return reason == CloseReason::session_closed || reason == CloseReason::standby_released ||
+         reason == CloseReason::replaced || is_access_refusal(reason);
+}
+
+/// Returns for how long a gateway accepts records after a Close with `reason`. Each gateway applies the policy once a
+/// second, so a standby may close that much before the primary's final record exists.
+[[nodiscard]] constexpr Duration get_final_record_timeout(CloseReason reason) {
+  return is_access_refusal(reason) ? 2500ms : 900ms;
 }
 
 // Desktop and gateway.
@@ -100,7 +113,7 @@ struct DesktopHeartbeat {
   std::uint64_t checkpoint_version = 0;  // Of the newest checkpoint received for the attached client's connection.
   bool has_standby = false;
   ShortDuration max_echo_delay;  // The gateway sends a SessionUpdate within this time.
-  /// For how long this stream stalled within kHealthWindow, beyond one lone stall.
+  /// For how long this stream stalled within kHealthWindow.
   ShortDuration stall_duration;
 };
 

@@ -188,12 +188,11 @@ DesktopHeartbeat DesktopLink::create_heartbeat(Duration max_echo_delay, Timestam
   last_heartbeat_time_ = now;
   if (max_echo_delay <= kCheckpointInterval) last_probe_time_ = now;
   acknowledgment_time_ = kNever;
-  const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(kHealthWindow, now);
   return {.desktop_time = now,
           .checkpoint_version = attachment_ ? attachment_->client.checkpoint.version : 0,
           .has_standby = has_standby_,
           .max_echo_delay = ShortDuration::from_duration(max_echo_delay),
-          .stall_duration = ShortDuration::from_duration(stalls.total - std::min(stalls.longest, kMaxLoneStall))};
+          .stall_duration = ShortDuration::from_duration(get_echoes().summarize_stalls(kHealthWindow, now).total)};
 }
 
 }  // namespace vuora

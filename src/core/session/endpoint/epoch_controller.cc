@@ -7,8 +7,8 @@ namespace {
 
 // How long a planned move waits for its keyframe. It is well within kReservationLifetime.
 constexpr Duration kMoveKeyframeTimeout = 300ms;
-// When the standby's stream stalls too, a session waits out two consecutive retransmission timeouts.
-constexpr Duration kImpairedFleetSilenceTimeout = 1s;
+// When the standby's stream stalls too, a session waits out three consecutive retransmission timeouts.
+constexpr Duration kImpairedFleetSilenceTimeout = 1450ms;
 // How long a restarted desktop waits for the client's copy of the path estimate before it activates a gateway without
 // it.
 constexpr Duration kPathWaitTimeout = 500ms;

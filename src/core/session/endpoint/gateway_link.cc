@@ -9,8 +9,6 @@ constexpr Duration kSetupTimeout = 6s;
 constexpr Duration kRetrySetupTimeout = 3s;
 // Covers the gateway's last frames, which leave within kFrameDeadline, and a stall or a long round trip.
 constexpr Duration kCloseTimeout = 700ms;
-// A gateway accepts handovers for this long after its Close.
-constexpr Duration kLingerTimeout = 900ms;
 // A gateway closes a connection after 10 s of silence, and a partition may swallow that close.
 constexpr Duration kAbandonTimeout = 12s;
 // A handshake that took over two geostationary round trips was retransmitted, or waited in the gateway.
@@ -74,15 +72,19 @@ void GatewayLink::mark_stream_failed() {
   set_finished();
 }
 
+void GatewayLink::record_close_reason(CloseReason reason) {
+  if (phase_ != LinkPhase::dialling && is_orderly_close(reason)) close_reason_ = reason;
+}
+
 void GatewayLink::restrict_to_handovers() {
   phase_ = LinkPhase::lingering;
   is_retired_ = true;
 }
 
 bool GatewayLink::start_linger(Timestamp now) {
-  if (!has_stream_ || !has_received_close_) return false;
+  if (!has_stream_ || !close_reason_) return false;
   phase_ = LinkPhase::lingering;
-  deadline_ = now + kLingerTimeout;
+  deadline_ = now + get_final_record_timeout(*close_reason_);
   return true;
 }
 

@@ -16,7 +16,7 @@ using EndpointToGateway = boost::mp11::mp_take_c<DesktopToGateway, 5>;
 static_assert(std::same_as<EndpointToGateway, boost::mp11::mp_take_c<ClientToGateway, 5>>);
 
 /// A link is `established` from the gateway's Welcome. A `lingering` one has closed its connection, and only carries
-/// a closing session's handovers. A `finished` link is about to be removed.
+/// handovers. A `finished` link is about to be removed.
 enum class LinkPhase : std::uint8_t { dialling, established, closing, lingering, finished };
 
 struct LinkParameters {
@@ -71,7 +71,9 @@ class GatewayLink {
   void set_finished() { phase_ = LinkPhase::finished; }
   /// The driver has reported the stream's failure, so the link must send nothing more.
   void mark_stream_failed();
-  void mark_close_received() { has_received_close_ = true; }
+  void record_close_reason(CloseReason reason);
+  /// Returns whether the access policy ended an established connection. No gateway may then admit a new one.
+  [[nodiscard]] bool has_lost_access() const { return close_reason_ && is_access_refusal(*close_reason_); }
   /// Returns true on the first call.
   [[nodiscard]] bool mark_retired() { return !std::exchange(is_retired_, true); }
   /// Keeps the stream of a finished link if the gateway closed the connection in order, and returns whether it did.
@@ -107,7 +109,7 @@ class GatewayLink {
   Timestamp welcome_time_ = kNever;
   bool has_sent_hello_ = false;
   bool has_stream_ = true;
-  bool has_received_close_ = false;
+  std::optional<CloseReason> close_reason_;  // From the gateway, if it still accepts handovers.
   bool is_retired_ = false;
   bool is_overdue_polled_ = false;
   HandoverQueue::Cursor handover_cursor_;

@@ -99,6 +99,8 @@ class SessionConnections : public Interface {
     token_renewal_time_ = now;
     for (Link& link : links_) {
       if (link.is_established()) link.send_common_message(TokenRenewal{format_token(token)});
+      // A new connection can take the records now, and must not wait for this one.
+      if (link.get_phase() == LinkPhase::lingering && !is_closing()) link.set_finished();
     }
   }
 
@@ -226,7 +228,7 @@ class SessionConnections : public Interface {
 
   void handle_close(Link& link, const Close& close, Timestamp now) {
     const bool is_answer = link.is_closing();
-    if (is_orderly_close(close.reason)) link.mark_close_received();
+    link.record_close_reason(close.reason);
     link.handle_close(close, now);
     if (is_answer) return;
     links_.record_failure(link);
@@ -294,7 +296,7 @@ class SessionConnections : public Interface {
       link.set_finished();
       if (link.mark_retired()) {
         retire_link(link, now);
-        if (is_closing() && link.start_linger(now)) continue;
+        if ((is_closing() || link.has_lost_access()) && link.start_linger(now)) continue;
       }
       link.close_sockets();
     }

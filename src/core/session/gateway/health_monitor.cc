@@ -12,6 +12,8 @@ constexpr double kMaxSampleWeight = 20;
 constexpr double kPriorWeight = 20;
 /// Desktops' streams stall for longer than this at 10% loss, and almost never at 2%.
 constexpr double kDegradedStreamStallFraction = 0.03;
+/// The reports of one stall that all streams had in common arrive within this time.
+constexpr Duration kStallReportSpread = 500ms;
 
 /// Under half of promise 5's 10%, which the mean then passes within one time constant.
 constexpr double kSuspiciousLoss = 0.04;
@@ -53,9 +55,11 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   const auto [stall_sum, stall_weight] = sample.stream_stall;
   const double stream_stall =
       update_weighted_mean(stream_stall_, {stall_sum - (process_stall_fraction * stall_weight), stall_weight}, decay);
+  if (sample.has_new_stall && stall_times_[0] < now - kStallReportSpread) stall_times_ = {now, stall_times_[0]};
+  const bool is_stall_repeated = stall_times_[1] > now - kHealthWindow - kStallReportSpread;
   if (process_stall_fraction >= kDegradedStallFraction) {
     record_evidence(DegradationCause::process_stalls, now);
-  } else if (stream_stall >= kDegradedStreamStallFraction) {
+  } else if (is_stall_repeated && stream_stall >= kDegradedStreamStallFraction) {
     record_evidence(DegradationCause::ingest_stalls, now);
   }
   const double loss = std::max(update_weighted_mean(downstream_loss_, sample.downstream_loss, decay),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <mutex>
 
@@ -19,6 +20,7 @@ struct HealthSample {
   WeightedFraction upstream_loss;    // By echo request.
   WeightedFraction stream_stall;     // DesktopHeartbeat::stall_duration as a fraction of kHealthWindow, by heartbeat.
   LossComparison comparison;
+  bool has_new_stall = false;
 };
 
 /// Decides from all sessions' samples whether the gateway is degraded. Thread-safe.
@@ -66,6 +68,8 @@ class HealthMonitor {
   WeightedFraction downstream_loss_;
   WeightedFraction upstream_loss_;
   WeightedFraction stream_stall_;
+  std::array<Timestamp, 2> stall_times_{Timestamp::min(),
+                                        Timestamp::min()};  // Of the last separate stalls, newest first.
   std::optional<Comparison> comparison_;
   Timestamp comparison_end_time_ = Timestamp::min();
   bool has_excess_loss_ = false;  // The result of the last comparison.

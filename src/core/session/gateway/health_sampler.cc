@@ -9,13 +9,16 @@ HealthSampler::HealthSampler(GatewayCore& core, Timestamp now) : sample_time_(no
 HealthSampler::~HealthSampler() { core_.get_health().add_session_count(-1); }
 
 void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat) {
-  stream_stall_.sum += to_seconds(heartbeat.stall_duration.to_duration()) / to_seconds(kHealthWindow);
+  const Duration duration = heartbeat.stall_duration.to_duration();
+  if (duration > std::min(std::exchange(stall_duration_, duration), kHealthWindow / 2)) has_new_stall_ = true;
+  stream_stall_.sum += to_seconds(duration) / to_seconds(kHealthWindow);
   ++stream_stall_.weight;
 }
 
 void HealthSampler::submit_sample(const ClientConnection* connection, Timestamp now) {
   sample_time_ = now;
-  HealthSample sample{.stream_stall = std::exchange(stream_stall_, {})};
+  HealthSample sample{.stream_stall = std::exchange(stream_stall_, {}),
+                      .has_new_stall = std::exchange(has_new_stall_, false)};
   if (connection != nullptr && connection->is_attached()) {
     const GatewayRecord& record = connection->get_gateway_record();
     const EchoResponder& echoes = connection->get_echoes();

@@ -35,6 +35,8 @@ class HealthSampler {
 
   Timestamp sample_time_;
   WeightedFraction stream_stall_;
+  Duration stall_duration_{};  // From the last heartbeat.
+  bool has_new_stall_ = false;
   GatewayCore& core_;
   Counts counts_;
 };

@@ -5,8 +5,6 @@ namespace {
 
 /// How long a closing desktop's frames may take to get their outcomes.
 constexpr Duration kQueueDrainTimeout = kFrameDeadline + 50ms;
-/// How long a closed peer may take to send its final records.
-constexpr Duration kFinalRecordTimeout = 900ms;
 constexpr Duration kQueueDrainPollInterval = 10ms;
 
 }  // namespace
@@ -127,7 +125,7 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
   }
   if (&peer == desktop_) detach_desktop(reason, now);
   peer.stream.send_common_message(Close{.reason = reason});
-  peer.close_time = now + kFinalRecordTimeout;
+  peer.close_time = now + get_final_record_timeout(reason);
   if (!peer.accepts_handovers) peer.stream.close_stream();
 }
 
@@ -153,7 +151,7 @@ void SessionPeers::detach_client(CloseReason reason, Role closing_role, Timestam
   const GatewayRecord& record = connection_->get_gateway_record();
   client_->stream.send_checkpoint(record);
   client_->stream.send_common_message(Close{.reason = reason, .sent = record.transport.sent});
-  client_->close_time = now + kFinalRecordTimeout;
+  client_->close_time = now + get_final_record_timeout(reason);
   client_ = nullptr;
   connection_ = nullptr;
   if (desktop_ != nullptr) desktop_->stream.send_message(FinalCheckpoint{record});

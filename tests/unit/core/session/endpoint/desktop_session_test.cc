@@ -271,10 +271,10 @@ TEST_F(DesktopSessionTest, GivesSessionToNewestClientOnly) {
   EXPECT_THAT(observer_.inputs, ElementsAre("reset"));
 }
 
-TEST_F(DesktopSessionTest, NewClientInheritsNoCapacityEstimate) {
+TEST_F(DesktopSessionTest, NewClientInheritsCapacityUpToInitialEstimate) {
   start_session();
   FakeGateway& gateway = get_ranked_gateway(0);
-  for (const int capacity_mbps : {4, 100}) {
+  for (const auto& [capacity_mbps, expected_mbps] : {std::pair(4, 4), std::pair(100, 30)}) {
     gateway.client->path.capacity = WireRate::from_mbps(capacity_mbps);
     run_for(1s);
     const auto instance_id = gateway.client->instance_id + 1;
@@ -284,7 +284,7 @@ TEST_F(DesktopSessionTest, NewClientInheritsNoCapacityEstimate) {
     run_for(600ms);
 
     EXPECT_EQ(gateway.activations.back().connection_id, 77 + instance_id);
-    EXPECT_EQ(gateway.activations.back().path.capacity, WireRate{});
+    EXPECT_EQ(gateway.activations.back().path.capacity, WireRate::from_mbps(expected_mbps));
   }
 }
 

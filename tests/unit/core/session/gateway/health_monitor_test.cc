@@ -66,11 +66,14 @@ TEST(HealthMonitorTest, AttributesEqualLossToClientsAndRarelyProbesThem) {
 }
 
 TEST(HealthMonitorTest, SeparatesOwnStallsFromThoseOfStreams) {
-  const auto find_cause = [](double stream_stall_fraction, double process_stall_fraction) {
+  const auto find_cause = [](double stream_stall_fraction, double process_stall_fraction, bool is_repeated = true) {
     HealthMonitor monitor;
-    monitor.add_sample({.stream_stall = {20 * stream_stall_fraction, 20}}, process_stall_fraction, {});
-    return monitor.find_degradation({});
+    const WeightedFraction stall{20 * stream_stall_fraction, 20};
+    monitor.add_sample({.stream_stall = stall, .has_new_stall = true}, process_stall_fraction, {});
+    monitor.add_sample({.stream_stall = stall, .has_new_stall = is_repeated}, process_stall_fraction, Timestamp{1s});
+    return monitor.find_degradation(Timestamp{1s});
   };
+  EXPECT_EQ(find_cause(0.15, 0, false), std::nullopt);
   EXPECT_EQ(find_cause(0.15, 0.15), std::nullopt);
   EXPECT_EQ(find_cause(0.15, 0.3), DegradationCause::process_stalls);
   EXPECT_EQ(find_cause(0.15, 0), DegradationCause::ingest_stalls);
@@ -82,7 +85,7 @@ TEST(HealthMonitorTest, IgnoresFalseReportsOfOneSessionInHundred) {
     const WeightedFraction fraction = index % 100 == 99 ? WeightedFraction{1e9, 1e9} : WeightedFraction{0, 12};
     const LossComparison comparison = index % 100 == 99 ? LossComparison{1'000, 1'000, 0} : LossComparison{};
     const Timestamp now{index * 2ms};
-    monitor.add_sample({fraction, fraction, fraction, comparison}, 0, now);
+    monitor.add_sample({fraction, fraction, fraction, comparison, true}, 0, now);
     ASSERT_FALSE(monitor.is_degraded(now));
   }
 }
