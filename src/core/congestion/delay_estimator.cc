@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "core/congestion/shaper_detector.h"
+
 namespace vuora {
 namespace {
 
@@ -22,6 +24,8 @@ constexpr Duration kCompressionPeriod = 500ms;
 constexpr Duration kMaxJitter = 120ms;
 /// The lowest of many delays exceeds the propagation delay by at most this fraction of their range.
 constexpr double kBaseErrorFraction = 0.3;
+/// Two packets, below which no shaper can set its bucket.
+constexpr WireBytes kMinBucketSize{3'200};
 /// Of kernel timestamps and send calls.
 constexpr Duration kMinTimingError = 80us;
 
@@ -47,6 +51,10 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
   for (const DeliverySample& sample : report.samples) lost_size -= sample.size;
   for (const DeliverySample& sample : report.samples) {
     const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
+    if (sample.size > base_.get_value().size + ShaperDetector::kMinTimedSize &&
+        departure_time < sample.return_time + ShaperDetector::kMaxInstantDelay &&
+        get_jitter() < ShaperDetector::kMaxInstantDelay * 10)
+      has_instant_datagrams_ = true;
     if (sample.is_probe) probe_finish_time_ = departure_time;
     // A sample shows the path's own delay unless it waited behind earlier ones.
     if (sample.first_send_time >= std::max(own_finish_time_, probe_finish_time_) &&
@@ -71,9 +79,12 @@ WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, T
   const BaseDelay& base = base_.get_value();
   const Duration elapsed = std::clamp(compute_excess_delay(send_time, arrival_time), 0ns, kMaxQueueDelay) +
                            (kMinTimingError / 2) + from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
+  size -= get_bucket_size();
   // The base delay hides the transmission of its own burst, which took less than the round trip.
   return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
 }
+
+WireBytes DelayEstimator::get_bucket_size() const { return has_instant_datagrams_ ? kMinBucketSize : WireBytes{}; }
 
 void DelayEstimator::claim_queue() {
   if (previous_) own_finish_time_ = previous_->arrival_time - base_.get_value().delay;

@@ -25,6 +25,8 @@ class DelayEstimator {
   /// Returns the least rate at which the link has carried `size` bytes that were sent from `send_time` on and had
   /// arrived by `arrival_time`. It holds however the arrivals were batched.
   [[nodiscard]] WireRate compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const;
+  /// Returns what the link may pass in no time at the start of a train.
+  [[nodiscard]] WireBytes get_bucket_size() const;
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.get_value().delay; }
   /// Returns the lowest excess delay of the latest report, which a frame's own transmission does not raise.
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
@@ -85,6 +87,7 @@ class DelayEstimator {
   Duration route_increase_ = Duration::max();
   Timestamp route_change_time_ = kNever;
   bool has_longer_route_ = false;
+  bool has_instant_datagrams_ = false;
 };
 
 }  // namespace vuora

@@ -15,6 +15,8 @@ constexpr double kEvidenceSegmentCount = 3;
 constexpr Duration kEvidenceDuration = 25ms;
 /// A smaller difference confirms the estimate.
 constexpr double kRateTolerance = 1.01;
+/// One datagram of another flow stretches a short train by less than this.
+constexpr double kMinStretchRatio = 1.12;
 /// Noise does not give two segments, or this many intervals, rates within this factor.
 constexpr int kMinEvenIntervalCount = 3;
 constexpr double kExactRateRatio = 1.03;
@@ -47,7 +49,7 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
                                          sample.return_time + std::min(sample.size, sample.burst_size) / rate_);
   const Duration excess_delay = delays.compute_excess_delay(sample.send_time, sample.arrival_time);
   // A lost datagram may or may not have taken its time on the link.
-  if (continues_train && !sample.follows_loss) {
+  if (continues_train && !sample.follows_loss && train_size_ > delays.get_bucket_size()) {
     segment_.size += sample.size;
     const Duration interval = std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 1ns, 10s);
     segment_.arrival_duration += interval;
@@ -61,11 +63,11 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
   if (continues_train && sample.follows_loss) ++segment_.part_count;
 
   train_size_ += sample.size;
-  if (train_size_ / rate_ > scale_duration(timing_error, kErrorsPerMeasurement)) measurement_time_ = sample.send_time;
+  excess_delay_ = excess_delay;
   shaper_.add_sample(sample, !continues_train, excess_delay);
-  set_rate(rate_);
+  if (shaper_.get_rate() < kMaxCapacity) rate_ = shaper_.get_trial_rate();
   if (!continues_train && sample.size >= ShaperDetector::kMinTimedSize) {
-    is_train_late_ = excess_delay > scale_duration(sample.size / rate_, kMaxShaperGain) + timing_error / 2;
+    is_train_late_ = excess_delay > scale_duration(sample.size / rate_, kMinStretchRatio) + timing_error / 2;
   }
   segment_.lower_bound =
       std::max({segment_.lower_bound,
@@ -88,13 +90,19 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
     lower_bound =
         std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin / 2));
   }
-  lower_bound = std::min(lower_bound, shaper_.get_rate() * kMaxShaperGain);
   const Duration min_duration = segment.arrival_duration - margin;
   if (segment.size > WireBytes{}) {
-    upper_bound_ = min_duration > segment.send_duration + margin ? segment.size / min_duration : kMaxCapacity;
+    const bool has_queue = excess_delay_ > margin + kSegmentDuration / 8;
+    upper_bound_ = min_duration > (has_queue && is_paced ? 0ns : segment.send_duration + margin)
+                       ? segment.size / min_duration
+                       : kMaxCapacity;
+    lower_bound = std::min(lower_bound, upper_bound_);
   }
 
-  if (min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
+  if (previous_ && (is_paced || lower_bound * kMinStretchRatio > rate_)) measurement_time_ = previous_->send_time;
+  const bool is_stretched = segment.size >= ShaperDetector::kMinTimedSize &&
+                            min_duration > scale_duration(segment.send_duration, kMinStretchRatio);
+  if (is_stretched && min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
     add_evidence(segment.size / (is_measurement ? segment.arrival_duration : min_duration), segment.arrival_duration);
   } else if (lower_bound > rate_ * kRateTolerance) {
     add_evidence(lower_bound, segment.arrival_duration);
@@ -120,6 +128,8 @@ void PeakRateFilter::add_evidence(WireRate rate, Duration duration) {
   evidence_.rate = is_increase ? std::min(evidence_.rate, rate) : std::max(evidence_.rate, rate);
   evidence_.duration += duration;
   if (++evidence_.segment_count >= (evidence_.duration >= kEvidenceDuration ? 2 : kEvidenceSegmentCount)) {
+    if (evidence_.rate * kMinStretchRatio < shaper_.get_rate() && !is_increase)
+      shaper_.set_rate(kMaxCapacity, previous_->send_time);
     set_rate(std::exchange(evidence_, {}).rate);
   }
 }

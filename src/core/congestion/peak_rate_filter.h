@@ -9,14 +9,9 @@ namespace vuora {
 /// from above if the link stretched it. The estimate moves only when consecutive segments contradict it.
 class PeakRateFilter {
  public:
-  /// Only a flow above a shaper's rate can notice a rise. This stays under promise 3's 1.25.
-  static constexpr double kMaxShaperGain = 1.19;
-
   /// `delays` must have seen `report`.
   void add_report(const DeliveryReport& report, const DelayEstimator& delays);
-  void set_rate(WireRate rate) {
-    rate_ = std::clamp(rate, kMinCapacity, std::min(shaper_.get_rate() * kMaxShaperGain, kMaxCapacity));
-  }
+  void set_rate(WireRate rate) { rate_ = std::clamp(rate, kMinCapacity, shaper_.get_trial_rate()); }
   void set_shaper_rate(WireRate rate, Timestamp now) { shaper_.set_rate(rate, now); }
 
   [[nodiscard]] WireRate get_rate() const { return rate_; }
@@ -65,6 +60,7 @@ class PeakRateFilter {
   WireBytes train_size_;
   Timestamp expected_finish_time_;
   Timestamp measurement_time_ = Timestamp::min();
+  Duration excess_delay_{};  // Of the latest sample.
   Segment segment_;
   Evidence evidence_;
   ShaperDetector shaper_;

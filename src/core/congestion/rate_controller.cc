@@ -32,8 +32,10 @@ constexpr double kBudgetGain = 0.98;
 /// per period so that the base delay stays true.
 constexpr Duration kMaxUncertainJitter = 5ms;
 constexpr Duration kDrainPeriod = 5s;
-/// A lower carried estimate comes from an outage.
-constexpr WireRate kMinCarriedRate = WireRate::from_mbps(0.5);
+/// The slowest link that the promises cover. A lower carried estimate comes from an outage, and at less than this
+/// fraction of it the messages leave no room for the smallest keyframe.
+constexpr double kMinBudgetFraction = 0.7;
+constexpr WireRate kMinLinkRate = WireRate::from_mbps(0.5);
 /// The encoder's rate until the first probe is reported.
 constexpr WireRate kUnmeasuredRate = WireRate::from_mbps(2);
 /// A peak rate that keeps falling will fall again, faster than an encoder can follow. The volatility is the sum of its
@@ -62,6 +64,8 @@ constexpr double kLinkLimitedFraction = 0.7;
 constexpr Duration kMinTargetDelay = 8ms;
 constexpr double kTargetBacklog = 1500;
 constexpr double kMinTargetMbps = 0.6;
+/// A cut costs an unresponsive flow whole frames, so it yields only to a longer queue.
+constexpr Duration kUnresponsiveTargetDelay = 35ms;
 /// A longer hold empties its queue within each cycle, so it does not raise the lowest delay.
 constexpr Duration kMaxTargetJitter = 45ms;
 /// Behind such holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
@@ -105,7 +109,7 @@ RateController::RateController()
 ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestamp now) {
   report_time_ = growth_time_ = now;
   state_ = carried.capacity > WireRate{} ? State::growing : State::probing;
-  if (state_ == State::growing) peak_.set_rate(std::max(carried.capacity, kMinCarriedRate));
+  if (state_ == State::growing) peak_.set_rate(std::max(carried.capacity, kMinLinkRate));
   if (carried.shaper_rate > WireRate{}) peak_.set_shaper_rate(carried.shaper_rate, now);
   if (carried.share_limit > WireRate{}) share_limit_ = std::clamp(carried.share_limit, kMinCapacity, kMaxCapacity);
   update_decision(0ns);
@@ -114,7 +118,7 @@ ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestam
 
 ProbeRequest RateController::handle_report(const DeliveryReport& report, Timestamp now) {
   const WireRate previous_peak_rate = peak_.get_rate();
-  delays_.add_report(report, previous_peak_rate, now);
+  delays_.add_report(report, std::min(previous_peak_rate, peak_.get_shaper_rate()), now);
   decision_.has_longer_route = delays_.has_longer_route();
   if (state_ == State::standby) return {};
   peak_.add_report(report, delays_);
@@ -154,9 +158,14 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
   if (!report.ends_probe) return {};
   const WireBytes train_size = prober_.finish_train(delays_);
   if (train_size > WireBytes{} && peak_.get_shaper_rate() == kMaxCapacity) return train_size;
+  const WireRate unrefuted_rate = peak_.get_rate();
   peak_.set_rate(prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kUnmeasuredRate);
+  // Keyframes of a fixed size cannot wait for the estimate to rise through jitter, so it stays unless a probe refuted
+  // it.
+  if (is_unresponsive_ && delays_.get_jitter() > kMinOverflowDelay)
+    peak_.set_rate(std::max(peak_.get_rate(), std::min(unrefuted_rate, peak_.get_rate() * kProbePacingGain)));
   // A flow that joins a busy link must not send its first keyframe as if it were alone.
-  if (delays_.get_timing_error() + delays_.get_foreign_queue_delay() > 2 * delays_.get_jitter() + kMinDrainedDelay &&
+  if (delays_.get_timing_error() + delays_.get_foreign_queue_delay() > 2 * delays_.get_jitter() + kMinTargetDelay &&
       !is_unresponsive_) {
     share_limit_ = std::max(peak_.get_rate() * kInitialShare, kMinCapacity);
     growth_age_s_ = kInitialGrowthAge;
@@ -167,8 +176,8 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
 
 WireBytes RateController::verify_peak_rate(Timestamp now) {
   const WireRate rate = delivery_rate_.get_rate();
-  const bool is_light =
-      rate > kMinCapacity && rate < kUnmeasuredRate && share_limit_ > peak_.get_rate() && state_ == State::growing;
+  const bool is_light = rate > kMinCapacity && rate < std::min(kUnmeasuredRate, peak_.get_rate() / 2) &&
+                        share_limit_ > peak_.get_rate() && state_ == State::growing;
   return is_light ? verifier_.poll_train_size(peak_, now) : WireBytes{};
 }
 
@@ -178,7 +187,7 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
   const bool is_rate_filled =
       delivery_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction && previous_rate < share_limit_;
   if (is_rate_filled && now > peak_.get_measurement_time() + kBlindGrowthDelay &&
-      delays_.get_queue_delay() < kMinOverflowDelay + delays_.get_jitter() * 3 / 4) {
+      (state_ == State::competing || delays_.get_queue_delay() < kMinOverflowDelay + delays_.get_jitter() * 3 / 4)) {
     const double gain = 1 + (kBlindGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
     peak_.set_rate(peak_.get_rate() * gain);
     unproven_gain_ *= gain;
@@ -200,8 +209,10 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
 void RateController::apply_delay(Timestamp now) {
   // A cut must not end the congestion by raising the target.
   if (state_ == State::growing) target_rate_ = std::max(get_available_rate(), WireRate::from_mbps(kMinTargetMbps));
-  const bool is_queue_long = delays_.get_foreign_queue_delay() >
-                             std::max(compute_target_delay(), is_unresponsive_ ? delays_.get_queue_delay() / 2 : 0ns);
+  // Other flows' frames can lower the peak rate to the flow's own rate, and it would then take their queue for its own.
+  const bool is_peak_trusted = peak_.is_exact() || is_unresponsive_;
+  const bool is_queue_long = (is_peak_trusted ? delays_.get_foreign_queue_delay() : delays_.get_queue_delay()) >
+                             std::max(compute_target_delay(), is_unresponsive_ ? kUnresponsiveTargetDelay : 0ns);
   if (delays_.has_longer_route() && now < growth_time_ + kReactionDelay) {
     share_limit_ = std::max(share_limit_, uncongested_limit_);
     state_ = State::growing;
@@ -217,7 +228,7 @@ void RateController::apply_delay(Timestamp now) {
   } else if (now > congestion_time_ + kCompetitionDuration + delays_.get_min_round_trip()) {
     state_ = State::competing;
     congestion_time_ = now;
-    share_limit_ = uncongested_limit_;
+    share_limit_ = std::max(uncongested_limit_, peak_.get_rate() * kMinCutFactor);
   } else if (now >= congestion_time_ + kMinCongestionDuration + delays_.get_jitter() &&
              !delays_.is_route_change_pending()) {
     cut_share_limit(compute_used_limit(kMaxUnusedFactor) * kDecreaseFactor, now);
@@ -331,15 +342,19 @@ void RateController::update_decision(Duration queue_delay) {
   decision_.max_own_queue = kMaxOwnQueue + decision_.jitter;
   decision_.max_peak_rate = peak_.get_upper_bound();
   decision_.budget = std::min(peak_.get_rate() * compute_budget_gain(excess_delay), share_limit_);
+  // Behind a long queue of its own, a frame should rather wait in the gateway, which can replace it.
+  const bool has_own_queue = std::min(excess_delay, queue_delay - decision_.foreign_queue_delay) > 2 * kMinTargetDelay;
+  const double pacing_gain = has_own_queue ? kBudgetGain : std::max(kPeakPacingGain / unproven_gain_, 1 / kUtilization);
   decision_.pacing_rate =
-      std::min({peak_.get_rate() * std::max(kPeakPacingGain / unproven_gain_, 1 / kUtilization),
-                peak_.get_shaper_rate() * PeakRateFilter::kMaxShaperGain,
+      std::min({peak_.get_rate() * pacing_gain, peak_.get_shaper_rate() * ShaperDetector::kMaxGain,
                 share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain)});
   const double peak_utilization =
       std::clamp(1 - ((volatility_ - kStableVolatility) * kHeadroomPerVolatility), kMinVolatileUtilization, 1.0);
   decision_.content_rate = std::min(peak_.get_rate() * peak_utilization, share_limit_) * (kUtilization * drain_factor);
   // An unresponsive encoder's first keyframe must not wait for a limit that the failed gateway may have caused.
   decision_.carried_share_limit = !is_unresponsive_ && share_limit_ < peak_.get_rate() ? share_limit_ : WireRate{};
+  decision_.budget = std::max(decision_.budget, kMinLinkRate * kMinBudgetFraction);
+  decision_.pacing_rate = std::max(decision_.pacing_rate, kMinLinkRate);
   decision_.shaper_rate = peak_.get_shaper_rate() < kMaxCapacity ? peak_.get_shaper_rate() : WireRate{};
   decision_.in_flight_allowance =
       (is_unresponsive_ ? kUnresponsiveAllowance : kInFlightAllowance) + 2 * decision_.jitter + standing_delay;

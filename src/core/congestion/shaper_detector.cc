@@ -18,6 +18,8 @@ constexpr int kPlainLinkTrainCount = 3;
 constexpr Duration kMinBucketDuration = 2ms;
 /// A common size, for a shaper that another gateway has found.
 constexpr WireBytes kAssumedBucketSize{64'000};
+/// The queue that ends a trial stays under 20 ms, and a rise still shows within about a second.
+constexpr double kTrialGrowthPerSecond = 0.12;
 /// A light flow cannot outlast a bucket, so it stops assuming one after this time.
 constexpr Duration kShaperLifetime = 120s;
 
@@ -30,18 +32,21 @@ bool is_same_rate(WireRate rate, WireRate other_rate) {
 void ShaperDetector::set_rate(WireRate rate, Timestamp now) {
   rate_ = std::clamp(rate, kMinCapacity, kMaxCapacity);
   bucket_size_ = kAssumedBucketSize;
-  expiry_time_ = now + kShaperLifetime;
+  confirmation_time_ = now;
 }
 
 void ShaperDetector::add_sample(const DeliverySample& sample, bool starts_train, Duration excess_delay) {
   const Duration interval =
       std::clamp<Duration>(sample.arrival_time - std::exchange(arrival_time_, sample.arrival_time), 1ns, 10s);
   excess_size_ = std::max(excess_size_ - rate_ * interval, WireBytes{}) + sample.size;
-  if (excess_size_ > bucket_size_ * 3 || sample.send_time >= expiry_time_) rate_ = kMaxCapacity;
+  const Duration age = sample.send_time - confirmation_time_;
+  if (excess_size_ > bucket_size_ * 2 || age > kShaperLifetime) rate_ = kMaxCapacity;
+  trial_gain_ = std::clamp(1 + (kTrialGrowthPerSecond * to_seconds(age)), 1.0, kMaxGain);
   if (starts_train) {
     train_ = {.send_time = sample.first_send_time};
     // After a pause, a bucket would have passed the sample at once.
     const Duration duration = sample.size / rate_;
+    if (excess_delay > duration + kMinBucketDuration) confirmation_time_ = sample.send_time;
     if (sample.size >= kMinTimedSize && excess_delay < 2 * duration && interval > 2 * duration) {
       slow_start_count_ = excess_delay < duration / 2 ? 0 : slow_start_count_ + 1;
       if (slow_start_count_ >= kPlainLinkTrainCount) rate_ = kMaxCapacity;
@@ -71,7 +76,7 @@ void ShaperDetector::extend_run(const DeliverySample& sample, Duration interval)
   }
   rate_ = rate;
   bucket_size_ = std::max(bucket_size_, excess_size_);
-  expiry_time_ = sample.send_time + kShaperLifetime;
+  confirmation_time_ = sample.send_time;
 }
 
 }  // namespace vuora

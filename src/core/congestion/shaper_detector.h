@@ -8,6 +8,8 @@ namespace vuora {
 /// spaced rest. What passes at once proves no higher rate until it exceeds what the bucket can explain.
 class ShaperDetector {
  public:
+  /// Of the rates that exceed the shaper's. It stays under promise 3's 1.25.
+  static constexpr double kMaxGain = 1.19;
   /// A datagram that takes no longer has met no measurable rate limit.
   static constexpr Duration kMaxInstantDelay = 100us;
   /// The transmission of a smaller sample is too short to time on any link.
@@ -20,6 +22,8 @@ class ShaperDetector {
 
   /// Returns the shaper's rate, or kMaxCapacity if there is no sign of one.
   [[nodiscard]] WireRate get_rate() const { return rate_; }
+  /// Returns the rate to use. It exceeds the shaper's while the bucket lasts, because only then can a rise show.
+  [[nodiscard]] WireRate get_trial_rate() const { return std::min(rate_ * trial_gain_, kMaxCapacity); }
 
  private:
   /// Consecutive samples that left the link's queue at one rate.
@@ -45,8 +49,9 @@ class ShaperDetector {
   Train train_;
   int slow_start_count_ = 0;
   EvenRun run_;
-  Timestamp arrival_time_;  // Of the latest sample.
-  Timestamp expiry_time_ = Timestamp::min();
+  Timestamp arrival_time_;       // Of the latest sample.
+  Timestamp confirmation_time_;  // When the bucket was last empty.
+  double trial_gain_ = 1;
 };
 
 }  // namespace vuora

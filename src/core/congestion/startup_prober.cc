@@ -32,10 +32,10 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples, const D
   Train& train = trains_.back();
   for (const DeliverySample& sample : samples) {
     if (!sample.is_probe) continue;
-    if (train.sample_count++ == 0) {
-      train.send_time = sample.first_send_time;
+    if (train.sample_count++ == 0) train.send_time = sample.first_send_time;
+    if (train.size <= delays.get_bucket_size()) {
       train.first_arrival_time = sample.arrival_time;
-      train.first_size = sample.size;
+      train.first_size = train.size + sample.size;
     }
     train.arrival_time = sample.arrival_time;
     train.size += sample.size;

@@ -22,7 +22,7 @@ constexpr double kWireRatioPerLossRate = 22;
 /// and what they spend of an unused budget.
 constexpr double kParityRatio = 0.05;
 constexpr double kSlowRepairParityRatio = 0.25;
-constexpr double kSpareParityRatio = 0.17;
+constexpr double kSpareParityRatio = 0.15;
 /// If losses follow each other more often than this, that much parity repairs too few of them.
 constexpr double kMaxSpareContinuationRate = 0.3;
 /// Beyond this, one retransmission makes the picture over 150 ms old.
