@@ -13,10 +13,14 @@ class RouteHistory {
   /// Call for each echo on any connection, with that connection's minimum before and after the echo.
   void record_round_trip(Duration previous_minimum, Duration min_round_trip, Timestamp now) {
     const bool has_route_changed = previous_minimum > Duration{} && min_round_trip > previous_minimum;
-    if (min_round_trip > lowest_round_trip_ && now < expiry_time_ && !has_route_changed) return;
+    if (min_round_trip > lowest_round_trip_ && now < expiry_time_ && !has_route_changed) {
+      has_standing_queue_ = has_standing_queue_ || min_round_trip > kMaxRouteRoundTrip;
+      return;
+    }
     // A connection that has not yet confirmed a longer route repeats an outdated minimum.
     if (min_round_trip < lowest_round_trip_ && min_round_trip == previous_minimum) return;
     lowest_round_trip_ = min_round_trip;
+    has_standing_queue_ = false;
     expiry_time_ = now + kLifetime;
   }
 
@@ -24,9 +28,8 @@ class RouteHistory {
   [[nodiscard]] Duration estimate_hidden_delay(Duration min_round_trip) const {
     const Duration lowest = std::min(lowest_round_trip_, min_round_trip);
     const Duration excess = min_round_trip - lowest;
-    const bool may_be_distance = min_round_trip <= kMaxRouteRoundTrip;
     return std::min(lowest / 2, kMaxUnobservedChange) +
-           (may_be_distance ? std::min(excess, kMaxSuspectedDelay) : excess);
+           (has_standing_queue_ ? excess : std::min(excess, kMaxSuspectedDelay));
   }
 
  private:
@@ -40,6 +43,7 @@ class RouteHistory {
 
   Duration lowest_round_trip_ = Duration::max();
   Timestamp expiry_time_;
+  bool has_standing_queue_ = false;  // A connection's minimum was too high for any distance.
 };
 
 }  // namespace vuora

@@ -65,7 +65,8 @@ TEST(RouteHistoryTest, SuspectsQueueOnNewConnectionButLeavesTimeForDistantGatewa
   EXPECT_EQ(routes.estimate_hidden_delay(20ms), 10ms);
   EXPECT_GE(routes.estimate_hidden_delay(90ms), 70ms);
   EXPECT_LT(routes.estimate_hidden_delay(600ms), 130ms);
-  EXPECT_GT(routes.estimate_hidden_delay(1s), 250ms);
+  routes.record_round_trip({}, 1s, Timestamp{2s});
+  EXPECT_GT(routes.estimate_hidden_delay(600ms), 250ms);
 }
 
 TEST(RouteHistoryTest, FollowsLongerRouteBeforeEveryConnectionHasConfirmedIt) {
