@@ -13,6 +13,7 @@ FRAGMENT_TYPES = ("1", "5")
 FEEDBACK_TYPE = "17"
 IP_AND_ETHERNET_OVERHEAD_BYTES = 58
 MAX_FRAME_DESCRIPTOR_BYTES = 32
+SEAL_OVERHEAD_BYTES = 26
 DISSECTED_FIELDS = ["type", "session_id", "sequence", "wire_offset", "frame_number", "body_size"]
 
 
@@ -65,7 +66,8 @@ def test_tshark_decodes_captured_datagrams(start_scenario, tmp_path):
     fragments = [packet for packet in packets if packet["type"] in FRAGMENT_TYPES]
     assert len(fragments) > 30
     for packet in fragments:
-        assert 0 < int(packet["body_size"]) - frame_sizes[int(packet["frame_number"])] <= MAX_FRAME_DESCRIPTOR_BYTES
+        sealed_size = frame_sizes[int(packet["frame_number"])] + SEAL_OVERHEAD_BYTES
+        assert 0 < int(packet["body_size"]) - sealed_size <= MAX_FRAME_DESCRIPTOR_BYTES
 
     # A loopback capture holds a segmented send as one packet, so only some sequence numbers have a successor.
     sent = {int(packet["sequence"]): packet for packet in packets if packet["sequence"]}
