@@ -15,8 +15,8 @@
 namespace vuora {
 namespace {
 
-/// About half of what one thread can carry, which keeps its queueing delay small.
-constexpr WireRate kRatePerShard = WireRate::from_mbps(1'500);
+/// About two thirds of what one thread can carry. More workers wake more often; see journal/per-message-cost.md.
+constexpr WireRate kRatePerShard = WireRate::from_mbps(2'500);
 constexpr double kSessionsPerShard = 250;
 
 /// Makes the kernel deliver each datagram to the socket of GatewayCore::get_shard_index.

@@ -1,6 +1,7 @@
 #include "gateway/wake_policy.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -8,6 +9,9 @@ namespace {
 /// Delay ranks above CPU time, so one worker hardly waits, and many workers do not multiply the cost of waking.
 constexpr Duration kWakeIntervalPerWorker = 80us;
 constexpr Duration kMaxWakeInterval = 600us;
+/// Without heavy streams, a frame waits for no other, so it can wait this many times longer for its thread.
+constexpr int kLightLoadFactor = 3;
+constexpr Duration kHeavyInputLifetime = 2s;
 
 Duration compute_wake_interval(std::size_t worker_count) {
   return std::min(kWakeIntervalPerWorker * static_cast<int>(worker_count), kMaxWakeInterval);
@@ -16,18 +20,29 @@ Duration compute_wake_interval(std::size_t worker_count) {
 }  // namespace
 
 WakePolicy::WakePolicy(std::size_t worker_count)
-    : urgent_input_(compute_wake_interval(worker_count)), timers_(urgent_input_), deferrable_input_(kMaxDeferral) {}
+    : wake_interval_(compute_wake_interval(worker_count)),
+      urgent_input_(wake_interval_),
+      timers_(urgent_input_),
+      deferrable_input_(kMaxDeferral) {}
 
 void WakePolicy::count_events(EventCounts counts) {
+  has_heavy_input_ = has_heavy_input_ || counts.has_heavy_input;
   urgent_input_.count_events(counts.urgent);
   timers_.count_events(counts.get_total());
   deferrable_input_.count_events(counts.get_total());
 }
 
 WakeLimits WakePolicy::compute_limits(Timestamp wake_time) {
-  return {.urgent_input = wake_time + urgent_input_.update_interval(wake_time),
+  if (std::exchange(has_heavy_input_, false)) heavy_input_end_time_ = wake_time + kHeavyInputLifetime;
+  const Duration max_interval =
+      wake_time < heavy_input_end_time_ ? wake_interval_ : std::min(wake_interval_ * kLightLoadFactor, kMaxDeferral);
+  urgent_input_.set_max_interval(max_interval);
+  timers_.set_max_interval(max_interval);
+  const Duration urgent_interval = urgent_input_.update_interval(wake_time);
+  return {.urgent_input = wake_time + urgent_interval,
           .timer = wake_time + timers_.update_interval(wake_time),
-          .deferrable_input = wake_time + deferrable_input_.update_interval(wake_time)};
+          .deferrable_input = wake_time + deferrable_input_.update_interval(wake_time),
+          .expects_input = urgent_interval == max_interval};
 }
 
 }  // namespace vuora

@@ -8,6 +8,7 @@ namespace vuora {
 struct EventCounts {
   std::size_t urgent = 0;
   std::size_t deferrable = 0;
+  bool has_heavy_input = false;  // A high-rate stream was read.
 
   [[nodiscard]] std::size_t get_total() const { return urgent + deferrable; }
 };
@@ -17,6 +18,7 @@ struct WakeLimits {
   Timestamp urgent_input;
   Timestamp timer;
   Timestamp deferrable_input;
+  bool expects_input = false;  // Urgent input is so frequent that the thread need not wait for it after the limit.
 };
 
 /// Limits how often a worker thread wakes, separately for each cause; see journal/wake-ups.md.
@@ -31,6 +33,9 @@ class WakePolicy {
   [[nodiscard]] WakeLimits compute_limits(Timestamp wake_time);
 
  private:
+  Duration wake_interval_;
+  bool has_heavy_input_ = false;  // Since the last compute_limits.
+  Timestamp heavy_input_end_time_;
   WakeModerator urgent_input_;
   WakeModerator timers_;
   WakeModerator deferrable_input_;

@@ -104,6 +104,7 @@ EventCounts Worker::run_iteration() {
   }
   if (counts.urgent == 0) read_streams(StreamClass::light, has_turns_left);
   read_streams(StreamClass::heavy, has_turns_left);
+  counts.has_heavy_input = std::exchange(has_heavy_input_, false);
   now = get_monotonic_time();
   const Timestamp slice_end_time = now + kSendSlice;
   do {
@@ -222,6 +223,7 @@ StreamRead Worker::read_stream(Stream& stream) {
     deliver_record(stream, std::move(record), now);
   });
   update_epoll(stream);
+  has_heavy_input_ = has_heavy_input_ || stream.is_deferrable;
   if (stream.socket.get_read_time() > now) ++rejection_counts_[Rejection::message_rate_limit];
   if (const RecordStream& records = stream.socket.get_records(); records.has_failed()) {
     if (records.has_invalid_record()) ++rejection_counts_[Rejection::invalid_stream_message];

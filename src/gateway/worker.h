@@ -90,6 +90,7 @@ class Worker final : private GatewayIo {
   std::array<epoll_event, 1'024> events_{};
   std::size_t flood_event_count_ = 0;  // In this call of handle_events.
   bool has_input_ = false;             // In this iteration.
+  bool has_heavy_input_ = false;       // The same.
   Timestamp iteration_time_;
   Timestamp wake_time_;
   bool is_stopping_ = false;

@@ -16,6 +16,7 @@ constexpr Duration kTakeoverDelay = WakePolicy::kMaxDeferral + 300us;
 void wait_for_input(std::span<Worker* const> workers, EventCounter& thread_event, Timestamp wake_time,
                     const WakeLimits& limits) {
   delay_wake(limits.urgent_input);
+  if (limits.expects_input) return;
   wake_time = std::max(wake_time, limits.timer);
   const Timestamp now = get_monotonic_time();
   if (wake_time <= now) return;

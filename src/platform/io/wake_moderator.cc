@@ -16,9 +16,9 @@ Duration WakeModerator::update_interval(Timestamp now) {
                                      to_seconds(now - std::exchange(window_start_time_, now));
     const double load =
         std::clamp((2 * events_per_second * to_seconds(max_interval_) / kMinEventsPerWake) - 1, 0.0, 1.0);
-    min_interval_ = from_seconds(to_seconds(max_interval_) * load);
+    min_interval_ = std::chrono::round<Duration>(max_interval_ * load);
   }
-  return min_interval_;
+  return std::min(min_interval_, max_interval_);
 }
 
 void delay_wake(Timestamp time) {

@@ -10,6 +10,7 @@ class WakeModerator {
  public:
   explicit WakeModerator(Duration max_interval) : max_interval_(max_interval) {}
 
+  void set_max_interval(Duration max_interval) { max_interval_ = max_interval; }
   void count_events(std::size_t event_count) { window_event_count_ += event_count; }
   /// Returns the minimum interval between wake-ups. It rises from zero to `max_interval` with the event rate.
   [[nodiscard]] Duration update_interval(Timestamp now);

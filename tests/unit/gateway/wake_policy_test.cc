@@ -20,17 +20,24 @@ TEST(WakePolicyTest, DelaysNothingAtALowEventRate) {
   EXPECT_EQ(limits.urgent_input, kWakeTime);
   EXPECT_EQ(limits.timer, kWakeTime);
   EXPECT_EQ(limits.deferrable_input, kWakeTime);
+  EXPECT_FALSE(limits.expects_input);
 }
 
 TEST(WakePolicyTest, DeferrableInputDoesNotDelayUrgentInput) {
-  const WakeLimits limits = compute_limits_after({.urgent = 300, .deferrable = 100'000});
+  const WakeLimits limits = compute_limits_after({.urgent = 300, .deferrable = 100'000, .has_heavy_input = true});
   EXPECT_EQ(limits.urgent_input, kWakeTime);
   EXPECT_EQ(limits.timer, kWakeTime + 400us);
   EXPECT_EQ(limits.deferrable_input, kWakeTime + WakePolicy::kMaxDeferral);
 }
 
 TEST(WakePolicyTest, BoundsTheDelayOfFrequentUrgentInput) {
-  EXPECT_EQ(compute_limits_after({.urgent = 100'000}).urgent_input, kWakeTime + 400us);
+  const WakeLimits limits = compute_limits_after({.urgent = 100'000, .has_heavy_input = true});
+  EXPECT_EQ(limits.urgent_input, kWakeTime + 400us);
+  EXPECT_TRUE(limits.expects_input);
+}
+
+TEST(WakePolicyTest, WaitsLongerWithoutHeavyInput) {
+  EXPECT_EQ(compute_limits_after({.urgent = 100'000}).urgent_input, kWakeTime + WakePolicy::kMaxDeferral);
 }
 
 }  // namespace
