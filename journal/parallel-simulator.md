@@ -41,6 +41,10 @@ Single runs on 32-core AMD EPYC VMs with AVX-512.
 | Build | `simulate` and `check` | Of that, `check` | CPU time | Peak memory |
 | --- | --- | --- | --- | --- |
 | Before the new rate controller and end-to-end sealing | 281 s | 50 s | 3,095 s | 15.4 GB |
+| With both | 339 s | Not timed | 3,921 s | 22.3 GB |
+
+Every promise held in both. In the second, the worst resume took 1.11 s, the gray gateway's 796 sessions resumed within 0.98 s, and
+the largest share error was 5.2%.
 
 The cores were idle for 60% of a sample during the storm. The likely cause is that a step waits for its slowest domain, and the
 storm's gateway has three times the mean load. Longer steps or a domain for each worker would help, but the first delays desktops'
