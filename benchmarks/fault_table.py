@@ -173,6 +173,17 @@ def measure_session_control(sample_count: int = 5, uplink_mbps: int = 20) -> Fig
     }
 
 
+def measure_static_screens(session_count: int = 1_000) -> Figures:
+    """Return the cost of screens on which every tick is empty, so that only heartbeats and checkpoints remain."""
+    with tempfile.TemporaryDirectory() as directory:
+        trace_path = Path(directory) / "static.csv"
+        rows = (f"{index * 16_667},0,0\n" for index in range(1, 60_000))
+        trace_path.write_text("timestamp_us,size_bytes,keyframe\n0,20000,1\n" + "".join(rows))
+        scenario = load_scenario("idle", session_count)
+        scenario["groups"][0]["trace"] = str(trace_path)
+        return measure_scenario(scenario, "steady_cores traffic.wire_mbps")
+
+
 KILL = {"at_s": FAULT_TIME_S, "action": "kill_gateway", "gateway": 0, "silent": True}
 FAULT_CASES: dict[str, Callable[[], Figures]] = {
     **{name: define_gateway_fault(event_text) for name, event_text in GATEWAY_FAULTS.items()},
@@ -195,5 +206,6 @@ FAULT_CASES: dict[str, Callable[[], Figures]] = {
         {"at_s": 6, "action": "start_gateway", "gateway": 0, "wipe": True},
         {"at_s": 10, "action": "stop_service", "service": "archive", "duration_s": 0.5, "wipe": True},
     ),
+    "static screens": measure_static_screens,
     "session control": measure_session_control,
 }

@@ -16,10 +16,10 @@ constexpr Duration kFailureReportLifetime = 550ms;
 constexpr std::size_t kMaxUnsentSize = 128'000;
 // The client learns of a static screen's ticks at this interval, on its stream, where nothing needs repeating.
 constexpr Duration kStaticReportInterval = 1s;
-// Longer than TCP's retransmission timeout. An earlier probe would repair a loss quickly, and so hide it.
-constexpr Duration kUnansweredProbeInterval = 250ms;
-// At 10% loss, 99% of the streams stall within this time of probing.
-constexpr Duration kStreamTestDuration = 550ms;
+// At 10% loss, a retransmission delays a quarter of the probes by more than this.
+constexpr Duration kLateProbeDelay = 15ms;
+// A stream passes its test with this many probes, and as many more for each late one.
+constexpr int kTestProbeCount = 9;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -34,7 +34,12 @@ DesktopLink::DesktopLink(LinkParameters parameters) : GatewayLink(std::move(para
 
 std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(now, last_heartbeat_time_ + kMinAcknowledgmentInterval);
-  probe_start_time_ = get_probe_time() != kNever ? std::min(probe_start_time_, now) : kNever;
+  if (unechoed_probe_time_ && update.echoed_desktop_time >= unechoed_probe_time_) {
+    ++echoed_probe_count_;
+    if (now - *unechoed_probe_time_ > get_clock().get_min_round_trip() + kLateProbeDelay) ++late_probe_count_;
+    unechoed_probe_time_.reset();
+  }
+  if (get_probe_time() == kNever) echoed_probe_count_ = late_probe_count_ = 0;
   availability_ = update.availability;
   is_probe_requested_ = update.is_probe_requested;
   std::optional<GatewayRecord> last_checkpoint;
@@ -92,8 +97,7 @@ bool DesktopLink::has_recurring_stalls(Timestamp now) const {
 }
 
 bool DesktopLink::may_be_impaired(const DesktopLink& primary, Timestamp now) const {
-  const bool has_passed_test = probe_start_time_ <= now - kStreamTestDuration &&
-                               get_echoes().summarize_stalls(kStreamTestDuration, now).total == 0ns;
+  const bool has_passed_test = echoed_probe_count_ >= kTestProbeCount * (late_probe_count_ + 1);
   return is_degraded() || has_recurring_stalls(now) || (primary.has_stalled(now) && !has_passed_test);
 }
 
@@ -133,9 +137,7 @@ void DesktopLink::send_peer_message(PeerChannel channel, const DesktopToClient& 
 
 Timestamp DesktopLink::get_probe_time() const {
   const bool is_probing = get_heartbeat_interval() == kProbeHeartbeatInterval || is_probe_requested_;
-  if (!is_probing) return kNever;
-  return last_probe_time_ +
-         (get_echoes().has_echoed_since(last_probe_time_) ? kProbeHeartbeatInterval : kUnansweredProbeInterval);
+  return is_probing ? last_probe_time_ + kProbeHeartbeatInterval : kNever;
 }
 
 void DesktopLink::send_heartbeat(Timestamp now) {
@@ -150,7 +152,10 @@ void DesktopLink::send_heartbeat(Timestamp now) {
   }
 }
 
-void DesktopLink::send_probe(Timestamp now) { send_record(DesktopToGateway{create_heartbeat({}, now)}); }
+void DesktopLink::send_probe(Timestamp now) {
+  if (!unechoed_probe_time_) unechoed_probe_time_ = now;
+  send_record(DesktopToGateway{create_heartbeat({}, now)});
+}
 
 void DesktopLink::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
   flush_static_ticks();

@@ -103,7 +103,9 @@ class DesktopLink final : public GatewayLink {
   std::optional<Timestamp> usable_time_;
   std::optional<LossNotice> static_ticks_;  // Those that the gateway has not been told of.
   Timestamp static_report_time_ = Timestamp::min();
-  Timestamp probe_start_time_ = kNever;
+  int echoed_probe_count_ = 0;  // Since the probing began.
+  int late_probe_count_ = 0;
+  std::optional<Timestamp> unechoed_probe_time_;
   bool is_probe_requested_ = false;
   Reservation reservation_;
   Timestamp last_heartbeat_time_ = Timestamp::min();

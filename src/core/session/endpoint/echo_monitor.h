@@ -29,7 +29,6 @@ class EchoMonitor {
   void advance_time(Timestamp now);
 
   [[nodiscard]] bool has_echoed() const { return echoed_time_.has_value(); }
-  [[nodiscard]] bool has_echoed_since(Timestamp send_time) const { return echoed_time_ >= send_time; }
   /// Returns the minimum of the last few samples, which follows a change of route and ignores a stall.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   /// Returns for how long an echo has been due.
