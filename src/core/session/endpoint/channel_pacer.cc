@@ -1,6 +1,7 @@
 #include "core/session/endpoint/channel_pacer.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace vuora {

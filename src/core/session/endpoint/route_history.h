@@ -14,7 +14,8 @@ class RouteHistory {
   void record_round_trip(Duration previous_minimum, Duration min_round_trip, Timestamp now) {
     const bool has_route_changed = previous_minimum > Duration{} && min_round_trip > previous_minimum;
     if (min_round_trip > lowest_round_trip_ && now < expiry_time_ && !has_route_changed) {
-      has_standing_queue_ = has_standing_queue_ || min_round_trip > kMaxRouteRoundTrip;
+      has_standing_queue_ =
+          has_standing_queue_ || min_round_trip > std::max(kMaxRouteRoundTrip, lowest_round_trip_ + kMaxSuspectedDelay);
       return;
     }
     // A connection that has not yet confirmed a longer route repeats an outdated minimum.
@@ -28,8 +29,9 @@ class RouteHistory {
   [[nodiscard]] Duration estimate_hidden_delay(Duration min_round_trip) const {
     const Duration lowest = std::min(lowest_round_trip_, min_round_trip);
     const Duration excess = min_round_trip - lowest;
-    return std::min(lowest / 2, kMaxUnobservedChange) +
-           (has_standing_queue_ ? excess : std::min(excess, kMaxSuspectedDelay));
+    // The lowest round trip may then have been measured behind the same queue.
+    if (has_standing_queue_ && excess > kMaxSuspectedDelay) return min_round_trip;
+    return std::min(lowest / 2, kMaxUnobservedChange) + std::min(excess, kMaxSuspectedDelay);
   }
 
  private:

@@ -19,13 +19,13 @@ namespace {
 class WireFormatListing {
  public:
   template <typename Message>
-  void add_messages() {
+  void add_messages(const std::string& name) {
     if constexpr (codec_detail::Variant<Message>) {
-      boost::mp11::mp_for_each<Message>([this]<typename Alternative>(const Alternative& /*unused*/) {
-        add_sample<Message, Alternative>(get_type_name<Message>() + "." + get_type_name<Alternative>());
+      boost::mp11::mp_for_each<Message>([&]<typename Alternative>(const Alternative& /*unused*/) {
+        add_sample<Message, Alternative>(name + "." + get_type_name<Alternative>());
       });
     } else {
-      add_sample<Message, Message>(get_type_name<Message>());
+      add_sample<Message, Message>(name);
     }
   }
 
@@ -85,12 +85,18 @@ class WireFormatListing {
 };
 
 TEST(WireFormatTest, MatchesFixtureOfItsVersion) {
-  using Messages =
-      std::tuple<DesktopToGateway, GatewayToDesktop, ClientToGateway, GatewayToClient, ClientDatagramMessage,
-                 GatewayDatagramMessage, DesktopToClient, ClientToDesktop, SealedContent, FrameDescriptor, Feedback>;
   WireFormatListing listing;
-  boost::mp11::mp_for_each<Messages>(
-      [&]<typename Message>(const Message& /*unused*/) { listing.add_messages<Message>(); });
+  listing.add_messages<DesktopToGateway>("DesktopToGateway");
+  listing.add_messages<GatewayToDesktop>("GatewayToDesktop");
+  listing.add_messages<ClientToGateway>("ClientToGateway");
+  listing.add_messages<GatewayToClient>("GatewayToClient");
+  listing.add_messages<ClientDatagramMessage>("ClientDatagramMessage");
+  listing.add_messages<GatewayDatagramMessage>("GatewayDatagramMessage");
+  listing.add_messages<DesktopToClient>("DesktopToClient");
+  listing.add_messages<ClientToDesktop>("ClientToDesktop");
+  listing.add_messages<SealedContent>("SealedContent");
+  listing.add_messages<FrameDescriptor>("FrameDescriptor");
+  listing.add_messages<Feedback>("Feedback");
   std::ostringstream fixture;
   fixture << std::ifstream("tests/fixtures/protocol-v2/messages.txt").rdbuf();
   if (listing.format_text() == fixture.str()) return;
