@@ -101,16 +101,16 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
 
   if (previous_ && (is_paced || lower_bound * kMinStretchRatio > rate_)) measurement_time_ = previous_->send_time;
   const bool is_stretched = segment.size >= ShaperDetector::kMinTimedSize &&
-                            min_duration > scale_duration(segment.send_duration, kMinStretchRatio);
+                            (is_even || min_duration > scale_duration(segment.send_duration, kMinStretchRatio));
   if (is_stretched && min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
     add_evidence(segment.size / (is_measurement ? segment.arrival_duration : min_duration), segment.arrival_duration);
   } else if (lower_bound > rate_ * kRateTolerance) {
     add_evidence(lower_bound, segment.arrival_duration);
   } else if (is_measurement || (evidence_.rate < rate_ && segment.size > WireBytes{})) {
     evidence_ = {};
-    const double error = to_seconds(segment.expected_duration - segment.arrival_duration) /
+    const double error = to_seconds((segment.size / rate_) - segment.arrival_duration) /
                          to_seconds(std::max({segment.arrival_duration, segment.expected_duration, kSegmentDuration}));
-    if (is_paced && segment.send_duration < segment.size / rate_)
+    if (is_paced && segment.send_duration < scale_duration(segment.size / rate_, kExactRateRatio))
       set_rate(rate_ * (1 + (error / kAveragedSegmentCount)));
   }
   if (previous_ && segment.size > WireBytes{}) {

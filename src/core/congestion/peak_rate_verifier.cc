@@ -8,8 +8,8 @@ constexpr Duration kVerificationDelay = 1s;
 constexpr int kMaxVerificationShift = 4;
 /// Of the trains that follow a slow one.
 constexpr Duration kFollowUpInterval = 100ms;
-/// A train lasts a dozen of the least timing errors, and has at least three datagrams.
-constexpr Duration kVerificationDuration = 1ms;
+/// A train is one burst, and has at least three datagrams.
+constexpr Duration kVerificationDuration = 4ms;
 constexpr WireBytes kMinVerificationSize{4'500};
 constexpr WireBytes kMaxVerificationSize{18'000};
 

@@ -6,104 +6,117 @@
 namespace vuora {
 namespace {
 
-// Pacing.
+/// The slowest link that the promises cover. A lower carried estimate comes from an outage.
+constexpr WireRate kMinLinkRate = WireRate::from_mbps(0.5);
+/// Carries a call, a cursor and the smallest keyframe in time.
+constexpr WireRate kMinBudget = WireRate::from_mbps(0.35);
+/// Frames of a few datagrams. It is also the encoder's rate until the first probe is reported.
+constexpr WireRate kLightFlowRateLimit = WireRate::from_mbps(2);
+/// The feedback interval and an encoder's lag.
+constexpr Duration kReactionDelay = 100ms;
+/// Spans a dozen frames.
+constexpr Duration kDeliveryRateWindow = 200ms;
+/// A shorter queue may be a timing error.
+constexpr Duration kMinDetectableQueue = 1500us;
+/// A flow that delivers more of a rate may be limited by it.
+constexpr double kLimitedFraction = 0.7;
+
+// The peak rate and pacing.
 
 /// Trains above the peak rate reveal a rise. They stay under promise 3's 1.25 even if the estimate is 8% too high.
 constexpr double kPeakPacingGain = 1.15;
 /// A longer queue measures nothing more, and could overflow the link's buffer.
 constexpr Duration kMaxOwnQueue = 4ms;
-/// Frames that leave much faster than their share overflow a short shared queue or a policer's bucket.
-constexpr double kSharePacingGain = 1.5;
+/// Only a fall of the capacity builds a longer queue of the flow's own.
+constexpr Duration kLongOwnQueue = 16ms;
+/// Frames that leave faster than their share overflow a short shared queue or a policer's bucket. The first gain
+/// applies while that is recent.
 constexpr double kOverflowPacingGain = 1.1;
-constexpr double kUnusedGrowthFactor = 0.3;
+constexpr double kSharePacingGain = 1.5;
 /// Probes leave fast enough to prove kInitialCapacity through jitter.
 constexpr double kProbePacingGain = 2;
 /// The peak rate grows this slowly while it limits the flow and no train has measured it for this long.
-constexpr double kBlindGrowthPerSecond = 0.15;
-constexpr Duration kBlindGrowthDelay = 1s;
+constexpr double kUnprovenGrowthPerSecond = 0.12;
+constexpr Duration kUnprovenGrowthDelay = 1s;
+/// Flows that share a link leave it to one of them for a train at least this often.
+constexpr Duration kMaxPeakRateWindow = 30s;
 
 // Spending.
 
 /// The fraction of the available rate that an encoder should fill. The rest absorbs the variation of frame sizes.
 constexpr double kUtilization = 0.95;
 /// A backlogged flow sends this fraction of the peak rate, so its backlog waits in the gateway and not in the link.
+/// While it drains a queue, it stays within promise 3's 10% of its share.
 constexpr double kBudgetGain = 0.98;
-/// Jitter biases the peak rate low. At this much, the flow exceeds it until a queue forms, and empties that queue once
-/// per period so that the base delay stays true.
-constexpr Duration kMaxUncertainJitter = 5ms;
+constexpr double kMinBudgetGain = 0.94;
+/// Timing errors bias the peak rate low. At this much, a backlogged flow exceeds it until a queue forms, and empties
+/// that queue once per period so that the base delay stays true.
+constexpr Duration kMaxBiasingError = 5ms;
 constexpr Duration kDrainPeriod = 5s;
-/// The slowest link that the promises cover. A lower carried estimate comes from an outage, and at less than this
-/// fraction of it the messages leave no room for the smallest keyframe.
-constexpr double kMinBudgetFraction = 0.7;
-constexpr WireRate kMinLinkRate = WireRate::from_mbps(0.5);
-/// The encoder's rate until the first probe is reported.
-constexpr WireRate kUnmeasuredRate = WireRate::from_mbps(2);
 /// A peak rate that keeps falling will fall again, faster than an encoder can follow. The volatility is the sum of its
-/// relative falls in this window. One step of the capacity stays under kStableVolatility.
-constexpr Duration kVolatilityWindow = 8s;
-constexpr double kStableVolatility = 1;
+/// relative falls in this window. One step of the capacity adds less than 1, and costs no headroom.
+constexpr Duration kVolatilityWindow = 12s;
 constexpr double kHeadroomPerVolatility = 0.15;
 constexpr double kMinVolatileUtilization = 0.6;
-/// A shorter queue is one frame of this or another flow.
+/// The encoder slows down to drain a queue within kDrainDuration. A shorter one than this is a single frame.
 constexpr Duration kMinDrainedDelay = 4ms;
-/// The encoder slows down to drain an excess queue within this time.
 constexpr Duration kDrainDuration = 150ms;
 constexpr double kMinDrainFactor = 0.25;
-/// While it drains a queue, a backlogged flow stays within promise 3's 10% of its share.
-constexpr double kMinBudgetGain = 0.94;
 /// Two feedback intervals, so that one lost report stops nothing.
 constexpr Duration kInFlightAllowance = 110ms;
 /// An unresponsive flow cannot make up for a pause, so it sends for as long as its frames can be on time.
 constexpr Duration kUnresponsiveAllowance = 300ms;
-/// A flow that uses more of its budget is hurt by any fall of the capacity.
-constexpr double kLinkLimitedFraction = 0.7;
 
 // The share limit.
 
-/// The target queue is this plus the time of kTargetBacklog at the flow's rate, so faster flows yield first.
-constexpr Duration kMinTargetDelay = 8ms;
-constexpr double kTargetBacklog = 1500;
-constexpr double kMinTargetMbps = 0.6;
+/// The target queue is this plus the time of one datagram at the flow's rate, so faster flows yield first.
+constexpr Duration kMinTargetDelay = 7ms;
+constexpr WireBytes kTargetBacklog{1'300};
 /// A cut costs an unresponsive flow whole frames, so it yields only to a longer queue.
 constexpr Duration kUnresponsiveTargetDelay = 35ms;
-/// A longer hold empties its queue within each cycle, so it does not raise the lowest delay.
+/// More jitter comes from holds, which empty their queue in each cycle and so do not raise the lowest delay.
 constexpr Duration kMaxTargetJitter = 45ms;
 /// Behind such holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
-constexpr Duration kMaxHeldDelay = 110ms;
+constexpr Duration kMaxHeldDelay = 100ms;
+/// Each cycle must also carry the largest frames, so that cut starts from this fraction of the delivery rate.
+constexpr double kHeldCutFactor = 0.75;
 /// One frame of another flow, or a late host, delays datagrams for a shorter time.
-constexpr Duration kMinCongestionDuration = 50ms;
-/// A shorter queue during a loss may be a timing error.
-constexpr Duration kMinOverflowDelay = 1500us;
-/// The feedback interval and an encoder's lag.
-constexpr Duration kReactionDelay = 100ms;
+constexpr Duration kMinCongestionDuration = 35ms;
 constexpr double kDecreaseFactor = 0.9;
-/// A cut starts from at most this multiple of the recent send rate, because a higher limit restrains nothing.
+/// A cut starts from the recent delivery rate, because a higher limit restrains nothing. For delay it starts from this
+/// multiple, which leaves a light flow room for its next burst.
 constexpr double kMaxUnusedFactor = 1.3;
-constexpr double kLossUnusedFactor = 1;
-constexpr double kLossDecreaseFactor = 0.9;
-constexpr double kInitialShare = 0.25;
-constexpr double kInitialGrowthAge = 2;
-/// A brief queue must not cut a light flow to its mean rate.
+/// One brief queue must not cut a light flow to its mean rate. Loss without a queue is a policer, which is far below
+/// the peak rate.
 constexpr double kMinCutFactor = 0.5;
+constexpr double kMinPolicerCutFactor = 0.125;
 /// The square root of the limit in Mbps grows by the first of these per second, plus the second times the cube of the
 /// seconds since the last cut. Lower limits thus grow relatively faster, and an obsolete limit is gone within seconds.
 constexpr double kLinearGrowth = 0.03;
-constexpr double kCubicGrowth = 0.012;
-/// Spans a dozen frames.
-constexpr Duration kDeliveryRateWindow = 200ms;
+constexpr double kCubicGrowth = 0.008;
+/// Quiet content says nothing of a policer or a short queue, so a limit that they caused ages this much slower while it
+/// is unused.
+constexpr double kUnusedGrowthFactor = 0.3;
+/// A flow that joins a busy link starts at this fraction of it, and its limit grows as if cut this many seconds ago.
+constexpr double kInitialShare = 0.25;
+constexpr double kInitialGrowthAge = 2;
 /// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
 constexpr Duration kCompetitionDuration = 1500ms;
-/// The wire size of a ping, and the fraction of the budget that the pings of a loss test take.
-constexpr WireBytes kPingSize{101};
-constexpr double kPingBudgetFraction = 0.05;
-/// A policer would drop pings that follow each other more closely, as it does a large datagram.
+/// The pings of a loss test take a twentieth of the budget. A policer would drop closer ones, as it does a large
+/// datagram.
+constexpr WireBytes kBudgetPerPing{2'000};
 constexpr Duration kMinPingInterval = 3ms;
+
+double compute_ratio(Duration duration, Duration full_duration) {
+  return std::clamp(to_seconds(duration) / to_seconds(full_duration), 0.0, 1.0);
+}
 
 }  // namespace
 
 RateController::RateController()
     : delivery_rate_(kDeliveryRateWindow),
       max_delivery_rate_(kDeliveryRateWindow),
+      max_peak_rate_(kMaxPeakRateWindow),
       standing_delay_(kCompetitionDuration / 2) {}
 
 ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestamp now) {
@@ -157,16 +170,16 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
   prober_.add_samples(report.samples, delays_);
   if (!report.ends_probe) return {};
   const WireBytes train_size = prober_.finish_train(delays_);
-  if (train_size > WireBytes{} && peak_.get_shaper_rate() == kMaxCapacity) return train_size;
-  const WireRate unrefuted_rate = peak_.get_rate();
-  peak_.set_rate(prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kUnmeasuredRate);
-  // Keyframes of a fixed size cannot wait for the estimate to rise through jitter, so it stays unless a probe refuted
-  // it.
-  if (is_unresponsive_ && delays_.get_jitter() > kMinOverflowDelay)
-    peak_.set_rate(std::max(peak_.get_rate(), std::min(unrefuted_rate, peak_.get_rate() * kProbePacingGain)));
+  const Duration busy_delay = delays_.get_timing_error() + delays_.get_foreign_queue_delay() - 2 * delays_.get_jitter();
+  if (train_size > WireBytes{} && !is_shaped()) return train_size;
+  // Keyframes of a fixed size cannot wait for the estimate to rise through jitter, so they get a rate that no probe
+  // refuted.
+  const WireRate proven_rate = prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kLightFlowRateLimit;
+  const bool is_unproven_rate_needed = is_unresponsive_ && delays_.get_jitter() > kMinDetectableQueue;
+  peak_.set_rate(
+      std::clamp(peak_.get_rate(), proven_rate, proven_rate * (is_unproven_rate_needed ? kProbePacingGain : 1)));
   // A flow that joins a busy link must not send its first keyframe as if it were alone.
-  if (delays_.get_timing_error() + delays_.get_foreign_queue_delay() > 2 * delays_.get_jitter() + kMinTargetDelay &&
-      !is_unresponsive_) {
+  if (busy_delay > kLongOwnQueue && !is_unresponsive_) {
     share_limit_ = std::max(peak_.get_rate() * kInitialShare, kMinCapacity);
     growth_age_s_ = kInitialGrowthAge;
   }
@@ -176,51 +189,54 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
 
 WireBytes RateController::verify_peak_rate(Timestamp now) {
   const WireRate rate = delivery_rate_.get_rate();
-  const bool is_light = rate > kMinCapacity && rate < std::min(kUnmeasuredRate, peak_.get_rate() / 2) &&
-                        share_limit_ > peak_.get_rate() && state_ == State::growing;
-  return is_light ? verifier_.poll_train_size(peak_, now) : WireBytes{};
+  const bool is_light = rate > kMinCapacity && rate < std::min(kLightFlowRateLimit, peak_.get_rate() / 2);
+  const bool is_unshared = share_limit_ > peak_.get_rate() && state_ == State::growing;
+  return is_light && is_unshared ? verifier_.poll_train_size(peak_, now) : WireBytes{};
 }
 
 void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
+  const WireRate rate = peak_.get_rate();
+  max_peak_rate_.add_sample(rate, now);
   volatility_ /= 1 + (to_seconds(now - report_time_) / to_seconds(kVolatilityWindow));
+  const bool has_fallen = rate < previous_rate * kDecreaseFactor;
+  if (has_fallen || previous_rate < rate * kUtilization) unproven_gain_ = 1;
+  if (has_fallen) {
+    // The fall explains the queue and the losses, so they say nothing of other flows.
+    if (peak_.is_exact() || rate < delivery_rate_.get_rate()) delays_.claim_queue();
+    if (peak_.is_exact() && (now < growth_time_ || share_limit_ > previous_rate)) forget_congestion();
+    if (previous_rate < share_limit_ && !is_shaped()) volatility_ += 1 - (rate / previous_rate);
+    return;
+  }
   // Jitter hides a rise from frames that are too short to measure it, so a flow that fills its rate tries a higher one.
   const bool is_rate_filled =
-      delivery_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction && previous_rate < share_limit_;
-  if (is_rate_filled && now > peak_.get_measurement_time() + kBlindGrowthDelay &&
-      (state_ == State::competing || delays_.get_queue_delay() < kMinOverflowDelay + delays_.get_jitter() * 3 / 4)) {
-    const double gain = 1 + (kBlindGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
-    peak_.set_rate(peak_.get_rate() * gain);
-    unproven_gain_ *= gain;
-  } else if (std::abs((peak_.get_rate() / previous_rate) - 1) > 1 - kUtilization) {
-    unproven_gain_ = 1;
+      delivery_rate_.get_rate() > decision_.content_rate * kLimitedFraction && rate < share_limit_;
+  const bool has_no_queue = delays_.get_queue_delay() < kMinDetectableQueue + delays_.get_jitter() * 3 / 4;
+  if (is_rate_filled && now > peak_.get_measurement_time() + kUnprovenGrowthDelay &&
+      (has_no_queue || state_ == State::competing)) {
+    const double gain = 1 + (kUnprovenGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
+    peak_.set_rate(rate * gain);
+    unproven_gain_ *= peak_.get_rate() / rate;
   }
-  const WireRate rate = peak_.get_rate();
-  if (rate >= previous_rate) return;
-  if (rate < previous_rate * kDecreaseFactor && (peak_.is_exact() || rate < delivery_rate_.get_rate())) {
-    delays_.claim_queue();
-    if (peak_.is_exact() && (now < growth_time_ || share_limit_ > previous_rate)) forget_congestion();
-  }
-  if (rate < previous_rate * kDecreaseFactor && previous_rate < share_limit_ &&
-      peak_.get_shaper_rate() == kMaxCapacity) {
-    volatility_ += 1 - (rate / previous_rate);
-  }
+}
+
+bool RateController::is_queue_long() const {
+  if (is_unresponsive_)
+    return delays_.get_foreign_queue_delay() > std::max(compute_target_delay(), kUnresponsiveTargetDelay);
+  // Other flows' frames can lower the peak rate to the flow's own rate, and it would then take their queue for its own.
+  const bool is_peak_rate_trusted =
+      peak_.is_exact() || is_shaped() || peak_.get_rate() > max_peak_rate_.get_value() * kLimitedFraction;
+  return (is_peak_rate_trusted ? delays_.get_foreign_queue_delay() : delays_.get_queue_delay()) >
+         compute_target_delay();
 }
 
 void RateController::apply_delay(Timestamp now) {
   // A cut must not end the congestion by raising the target.
-  if (state_ == State::growing) target_rate_ = std::max(get_available_rate(), WireRate::from_mbps(kMinTargetMbps));
-  // Other flows' frames can lower the peak rate to the flow's own rate, and it would then take their queue for its own.
-  const bool is_peak_trusted = peak_.is_exact() || is_unresponsive_;
-  const bool is_queue_long = (is_peak_trusted ? delays_.get_foreign_queue_delay() : delays_.get_queue_delay()) >
-                             std::max(compute_target_delay(), is_unresponsive_ ? kUnresponsiveTargetDelay : 0ns);
-  if (delays_.has_longer_route() && now < growth_time_ + kReactionDelay) {
-    share_limit_ = std::max(share_limit_, uncongested_limit_);
-    state_ = State::growing;
-  }
+  if (state_ == State::growing) target_rate_ = std::max(get_available_rate(), kMinLinkRate);
+  if (delays_.has_longer_route() && now < growth_time_ + kReactionDelay) forget_congestion();
   if (state_ == State::competing) {
-    if (is_queue_long) congestion_time_ = now;
+    if (is_queue_long()) congestion_time_ = now;
     if (now > congestion_time_ + kCompetitionDuration) state_ = State::growing;
-  } else if (!is_queue_long) {
+  } else if (!is_queue_long()) {
     state_ = State::growing;
   } else if (state_ == State::growing) {
     state_ = State::congested;
@@ -231,92 +247,98 @@ void RateController::apply_delay(Timestamp now) {
     share_limit_ = std::max(uncongested_limit_, peak_.get_rate() * kMinCutFactor);
   } else if (now >= congestion_time_ + kMinCongestionDuration + delays_.get_jitter() &&
              !delays_.is_route_change_pending()) {
-    cut_share_limit(compute_used_limit(kMaxUnusedFactor) * kDecreaseFactor, now);
+    cut_share_limit(kMaxUnusedFactor, kMinCutFactor, now);
   }
   if (state_ != State::congested) grow_share_limit(now);
 }
 
 void RateController::apply_holds(const DeliverySample& sample, Timestamp now) {
   const Duration jitter = delays_.get_jitter();
+  const Duration delay = delays_.compute_excess_delay(sample.first_send_time, sample.arrival_time);
   if (jitter > kMaxTargetJitter && state_ != State::competing &&
-      delays_.compute_excess_delay(sample.first_send_time, sample.arrival_time) >
-          std::max(kMaxHeldDelay, jitter + kMinTargetDelay)) {
-    cut_share_limit(compute_used_limit(kLossUnusedFactor) * kDecreaseFactor, now);
+      delay > std::max(kMaxHeldDelay, jitter + kMinTargetDelay)) {
+    cut_share_limit(kHeldCutFactor, kMinPolicerCutFactor, now);
   }
 }
 
 ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp now) {
-  const bool has_queue = state_ != State::competing &&
-                         delays_.get_foreign_queue_delay() >
-                             std::max(kMinOverflowDelay + delays_.get_jitter(), delays_.get_queue_delay() / 2);
+  const Duration foreign_delay = delays_.get_foreign_queue_delay();
+  const Duration own_delay = delays_.get_queue_delay() - foreign_delay;
+  const bool is_competing = state_ == State::competing;
+  const bool has_queue =
+      !is_competing && foreign_delay > std::max(kMinDetectableQueue + delays_.get_jitter(), own_delay);
   const LossVerdict verdict = losses_.add_sample(report.losses, has_queue, now);
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
-  switch (verdict) {
-    case LossVerdict::random:
-      break;
-    case LossVerdict::undecided:
-      return {.ping_count = LossClassifier::kTestDatagramCount,
-              .ping_interval = std::max(kPingSize / (decision_.budget * kPingBudgetFraction), kMinPingInterval)};
-    case LossVerdict::congestion: {
-      cut_share_limit(
-          (has_queue || state_ == State::competing
-               ? compute_used_limit(kLossUnusedFactor)
-               : std::min(share_limit_, std::max(max_delivery_rate_.get_value() * kLossUnusedFactor,
-                                                 get_available_rate() * (kMinCutFactor * kMinCutFactor / 2)))) *
-              kLossDecreaseFactor,
-          now);
-      break;
-    }
+  if (verdict == LossVerdict::undecided) {
+    return {.ping_count = LossClassifier::kTestDatagramCount,
+            .ping_interval = std::max(kBudgetPerPing / decision_.budget, kMinPingInterval)};
+  }
+  if (verdict == LossVerdict::random) return {};
+  if (has_queue || is_competing) {
+    cut_share_limit(1, kMinCutFactor, now);
+  } else if (own_delay < 2 * kLongOwnQueue) {
+    cut_share_limit(1, kMinPolicerCutFactor, now);
   }
   return {};
 }
 
 void RateController::grow_share_limit(Timestamp now) {
   if (now <= growth_time_ || share_limit_ >= kMaxCapacity) return;
-  const double interval_s = to_seconds(std::min(now - report_time_, kDeliveryRateWindow));
-  const bool is_used = max_delivery_rate_.get_value() > share_limit_ / 2 || !is_limited_by_loss_;
-  growth_age_s_ += interval_s * (is_used ? 1 : kUnusedGrowthFactor);
-  const double age_s = growth_age_s_;
+  const bool is_untested = is_limited_by_loss_ && max_delivery_rate_.get_value() < share_limit_ / 2;
+  const double interval_s =
+      to_seconds(std::min(now - report_time_, kDeliveryRateWindow)) * (is_untested ? kUnusedGrowthFactor : 1);
+  growth_age_s_ += interval_s;
   const double queue_fraction =
-      state_ == State::competing ? 0
-                                 : to_seconds(delays_.get_foreign_queue_delay()) / to_seconds(compute_target_delay());
-  const double root = std::sqrt(share_limit_.to_mbps()) +
-                      ((kLinearGrowth + (kCubicGrowth * age_s * age_s * age_s)) * std::max(1 - queue_fraction, 0.0) *
-                       (is_used ? 1 : kUnusedGrowthFactor) * interval_s);
+      state_ == State::competing ? 0 : compute_ratio(delays_.get_foreign_queue_delay(), compute_target_delay());
+  const double growth = kLinearGrowth + (kCubicGrowth * growth_age_s_ * growth_age_s_ * growth_age_s_);
+  const double root = std::sqrt(share_limit_.to_mbps()) + (growth * (1 - queue_fraction) * interval_s);
   share_limit_ = std::min(WireRate::from_mbps(root * root), kMaxCapacity);
 }
 
-void RateController::cut_share_limit(WireRate limit, Timestamp now) {
+void RateController::cut_share_limit(double max_unused_factor, double min_cut_factor, Timestamp now) {
   if (now < growth_time_) return;
   if (now > growth_time_ + kReactionDelay) uncongested_limit_ = share_limit_;
-  share_limit_ = std::max(limit, kMinCapacity);
-  const WireRate proven_rate =
-      std::max(peak_.get_rate() / std::exchange(unproven_gain_, 1), max_delivery_rate_.get_value());
+  const WireRate delivery_rate = max_delivery_rate_.get_value();
+  const WireRate used_rate = std::max(delivery_rate * max_unused_factor, get_available_rate() * min_cut_factor);
+  share_limit_ = std::max(std::min(share_limit_, used_rate) * kDecreaseFactor, kMinCapacity);
+  const WireRate proven_rate = std::max(peak_.get_rate() / std::exchange(unproven_gain_, 1), delivery_rate);
   peak_.set_rate(std::min(peak_.get_rate(), proven_rate));
   growth_age_s_ = 0;
   is_limited_by_loss_ = decision_.max_random_loss_rate < 1;
   growth_time_ = now + compute_response_time();
 }
 
-WireRate RateController::compute_used_limit(double max_unused_factor) const {
-  return std::min(share_limit_,
-                  std::max(max_delivery_rate_.get_value() * max_unused_factor, get_available_rate() * kMinCutFactor));
-}
-
 Duration RateController::compute_target_delay() const {
-  return kMinTargetDelay + from_seconds(kTargetBacklog / target_rate_.bytes_per_second) +
-         std::min(delays_.get_jitter(), kMaxTargetJitter);
+  return kMinTargetDelay + (kTargetBacklog / target_rate_) + std::min(delays_.get_jitter(), kMaxTargetJitter);
 }
 
 Duration RateController::compute_response_time() const { return delays_.get_min_round_trip() + kReactionDelay; }
 
-double RateController::compute_budget_gain(Duration excess_delay) const {
-  const double uncertainty = std::min(to_seconds(delays_.get_timing_error()) / to_seconds(kMaxUncertainJitter), 1.0);
+WireRate RateController::compute_budget(Duration excess_delay) const {
   const bool is_draining = report_time_.time_since_epoch() % kDrainPeriod < kDeliveryRateWindow;
-  const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kPeakPacingGain : kPeakPacingGain, uncertainty);
-  return std::min(max_gain,
-                  std::lerp(max_gain, kMinBudgetGain,
-                            std::clamp(to_seconds(excess_delay) / to_seconds(2 * kMinTargetDelay), 0.0, 1.0)));
+  const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kPeakPacingGain : kPeakPacingGain,
+                                    compute_ratio(delays_.get_timing_error(), kMaxBiasingError));
+  const double gain =
+      std::lerp(max_gain, std::min(max_gain, kMinBudgetGain), compute_ratio(excess_delay, kLongOwnQueue));
+  return std::clamp(std::min(peak_.get_rate() * gain, share_limit_), kMinBudget, kMaxCapacity);
+}
+
+WireRate RateController::compute_pacing_rate(Duration own_delay) const {
+  // Behind a long queue of its own, a frame should rather wait in the gateway, which can replace it.
+  const double gain = own_delay > kLongOwnQueue ? kBudgetGain : std::max(kPeakPacingGain / unproven_gain_, 1.0);
+  WireRate rate = std::min(peak_.get_rate() * gain, peak_.get_shaper_rate() * ShaperDetector::kMaxGain);
+  if (is_limited_by_loss_ || is_unresponsive_) {
+    rate = std::min(rate, share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain));
+  }
+  return std::max(rate, kMinLinkRate);
+}
+
+WireRate RateController::compute_content_rate(Duration excess_delay) const {
+  const double drain_factor =
+      std::max(1 - compute_ratio(excess_delay, kDrainDuration + delays_.get_min_round_trip()), kMinDrainFactor);
+  const double peak_utilization =
+      std::clamp(1 - ((volatility_ - 1) * kHeadroomPerVolatility), kMinVolatileUtilization, 1.0);
+  return std::min(peak_.get_rate() * peak_utilization, share_limit_) * (kUtilization * drain_factor);
 }
 
 void RateController::update_decision(Duration queue_delay) {
@@ -326,40 +348,29 @@ void RateController::update_decision(Duration queue_delay) {
   decision_.is_measured = state_ != State::probing;
   decision_.has_standing_queue = state_ == State::competing;
   if (state_ == State::probing) {
-    const WireRate proven_rate = prober_.get_proven_rate();
-    decision_.peak_rate = decision_.budget = std::clamp(proven_rate, kInitialCapacity, kMaxCapacity);
+    const WireRate proven_rate = std::min(prober_.get_proven_rate(), kMaxCapacity);
+    decision_.peak_rate = decision_.budget = std::max(proven_rate, kInitialCapacity);
     decision_.pacing_rate = decision_.budget * kProbePacingGain;
-    decision_.content_rate = proven_rate > kMinCapacity ? proven_rate * kUtilization : kUnmeasuredRate;
+    decision_.content_rate = proven_rate > kMinCapacity ? proven_rate * kUtilization : kLightFlowRateLimit;
     decision_.max_random_loss_rate = 0;
     return;
   }
 
   const Duration standing_delay = state_ == State::competing ? standing_delay_.get_value() : 0ns;
   const Duration excess_delay = queue_delay - standing_delay - kMinDrainedDelay - decision_.jitter;
-  const double drain_factor = std::clamp(
-      1 - (to_seconds(excess_delay) / to_seconds(kDrainDuration + delays_.get_min_round_trip())), kMinDrainFactor, 1.0);
   decision_.peak_rate = peak_.get_rate();
-  decision_.max_own_queue = kMaxOwnQueue + decision_.jitter;
   decision_.max_peak_rate = peak_.get_upper_bound();
-  decision_.budget = std::min(peak_.get_rate() * compute_budget_gain(excess_delay), share_limit_);
-  // Behind a long queue of its own, a frame should rather wait in the gateway, which can replace it.
-  const bool has_own_queue = std::min(excess_delay, queue_delay - decision_.foreign_queue_delay) > 2 * kMinTargetDelay;
-  const double pacing_gain = has_own_queue ? kBudgetGain : std::max(kPeakPacingGain / unproven_gain_, 1 / kUtilization);
-  decision_.pacing_rate =
-      std::min({peak_.get_rate() * pacing_gain, peak_.get_shaper_rate() * ShaperDetector::kMaxGain,
-                share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain)});
-  const double peak_utilization =
-      std::clamp(1 - ((volatility_ - kStableVolatility) * kHeadroomPerVolatility), kMinVolatileUtilization, 1.0);
-  decision_.content_rate = std::min(peak_.get_rate() * peak_utilization, share_limit_) * (kUtilization * drain_factor);
+  decision_.shaper_rate = is_shaped() ? peak_.get_shaper_rate() : WireRate{};
+  decision_.budget = compute_budget(excess_delay);
+  decision_.pacing_rate = compute_pacing_rate(std::min(excess_delay, queue_delay - decision_.foreign_queue_delay));
+  decision_.content_rate = compute_content_rate(excess_delay);
   // An unresponsive encoder's first keyframe must not wait for a limit that the failed gateway may have caused.
   decision_.carried_share_limit = !is_unresponsive_ && share_limit_ < peak_.get_rate() ? share_limit_ : WireRate{};
-  decision_.budget = std::max(decision_.budget, kMinLinkRate * kMinBudgetFraction);
-  decision_.pacing_rate = std::max(decision_.pacing_rate, kMinLinkRate);
-  decision_.shaper_rate = peak_.get_shaper_rate() < kMaxCapacity ? peak_.get_shaper_rate() : WireRate{};
+  decision_.max_own_queue = kMaxOwnQueue + decision_.jitter;
   decision_.in_flight_allowance =
       (is_unresponsive_ ? kUnresponsiveAllowance : kInFlightAllowance) + 2 * decision_.jitter + standing_delay;
-  decision_.is_link_limited = delivery_rate_.get_rate() > decision_.content_rate * kLinkLimitedFraction &&
-                              delivery_rate_.get_rate() > kUnmeasuredRate;
+  decision_.is_link_limited =
+      delivery_rate_.get_rate() > std::max(decision_.content_rate * kLimitedFraction, kLightFlowRateLimit);
 }
 
 }  // namespace vuora

@@ -38,13 +38,16 @@ class RateController final : public CongestionController {
   void apply_holds(const DeliverySample& sample, Timestamp now);
   [[nodiscard]] ProbeRequest apply_loss(const DeliveryReport& report, Timestamp now);
   void grow_share_limit(Timestamp now);
-  void cut_share_limit(WireRate limit, Timestamp now);
+  /// Cuts from `max_unused_factor` times the delivery rate, but from at least `min_cut_factor` of the available rate.
+  void cut_share_limit(double max_unused_factor, double min_cut_factor, Timestamp now);
   void update_decision(Duration queue_delay);
 
   [[nodiscard]] WireRate get_available_rate() const { return std::min(peak_.get_rate(), share_limit_); }
-  /// Returns the part of the share limit that the flow uses, from which a cut starts.
-  [[nodiscard]] WireRate compute_used_limit(double max_unused_factor) const;
-  [[nodiscard]] double compute_budget_gain(Duration excess_delay) const;
+  [[nodiscard]] bool is_shaped() const { return peak_.get_shaper_rate() < kMaxCapacity; }
+  [[nodiscard]] bool is_queue_long() const;
+  [[nodiscard]] WireRate compute_budget(Duration excess_delay) const;
+  [[nodiscard]] WireRate compute_pacing_rate(Duration own_delay) const;
+  [[nodiscard]] WireRate compute_content_rate(Duration excess_delay) const;
   [[nodiscard]] Duration compute_target_delay() const;
   /// Returns the time from a change of the rate until the reports show its effect.
   [[nodiscard]] Duration compute_response_time() const;
@@ -64,6 +67,7 @@ class RateController final : public CongestionController {
   Timestamp growth_time_;      // The end of the response time of the latest cut.
   RateMeter delivery_rate_;
   WindowedExtremum<WireRate, std::greater<>> max_delivery_rate_;
+  WindowedExtremum<WireRate, std::greater<>> max_peak_rate_;
   WindowedExtremum<Duration> standing_delay_;
   DelayEstimator delays_;
   PeakRateFilter peak_;

@@ -18,8 +18,9 @@ constexpr int kPlainLinkTrainCount = 3;
 constexpr Duration kMinBucketDuration = 2ms;
 /// A common size, for a shaper that another gateway has found.
 constexpr WireBytes kAssumedBucketSize{64'000};
-/// The queue that ends a trial stays under 20 ms, and a rise still shows within about a second.
-constexpr double kTrialGrowthPerSecond = 0.12;
+/// At 1 Mbps. It grows with the root of the rate, because a slow link has no delay to spare for the queue that ends a
+/// trial.
+constexpr double kTrialGrowthPerSecond = 0.08;
 /// A light flow cannot outlast a bucket, so it stops assuming one after this time.
 constexpr Duration kShaperLifetime = 120s;
 
@@ -41,12 +42,12 @@ void ShaperDetector::add_sample(const DeliverySample& sample, bool starts_train,
   excess_size_ = std::max(excess_size_ - rate_ * interval, WireBytes{}) + sample.size;
   const Duration age = sample.send_time - confirmation_time_;
   if (excess_size_ > bucket_size_ * 2 || age > kShaperLifetime) rate_ = kMaxCapacity;
-  trial_gain_ = std::clamp(1 + (kTrialGrowthPerSecond * to_seconds(age)), 1.0, kMaxGain);
+  trial_gain_ = std::clamp(1 + (kTrialGrowthPerSecond * std::sqrt(rate_.to_mbps()) * to_seconds(age)), 1.0, kMaxGain);
   if (starts_train) {
     train_ = {.send_time = sample.first_send_time};
     // After a pause, a bucket would have passed the sample at once.
     const Duration duration = sample.size / rate_;
-    if (excess_delay > duration + kMinBucketDuration) confirmation_time_ = sample.send_time;
+    if (excess_delay > std::min(duration, kMinBucketDuration)) confirmation_time_ = sample.send_time;
     if (sample.size >= kMinTimedSize && excess_delay < 2 * duration && interval > 2 * duration) {
       slow_start_count_ = excess_delay < duration / 2 ? 0 : slow_start_count_ + 1;
       if (slow_start_count_ >= kPlainLinkTrainCount) rate_ = kMaxCapacity;

@@ -16,6 +16,8 @@ constexpr Duration kMaxTrainDuration = 100ms;
 constexpr WireBytes kMaxTrainSize{400'000};
 /// Empties a shaper's bucket of 64 KB.
 constexpr WireBytes kBucketTestSize{96'000};
+/// A larger error in the forward direction alone comes from other flows' frames.
+constexpr Duration kBusyTimingError = 8ms;
 constexpr int kErrorsPerPreciseTrain = 4;
 /// Jitter and batching merge arrivals, so this many separate ones, and one per millisecond or datagram, show a link
 /// without them.
@@ -64,11 +66,13 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   // A longer train overcomes jitter, but would only add to other traffic's queue.
   const bool is_precise = is_evenly_spaced && train.instant_size < train.size / 4 &&
                           span > kErrorsPerPreciseTrain * std::min(timing_error, delays.get_jitter() + 5ms);
-  const bool is_fast = proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize &&
-                       (train_size_ >= kBucketTestSize || train.instant_size < train.size / 4);
+  const bool is_fast =
+      proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize &&
+      (train_size_ >= kBucketTestSize || (train.instant_size < train.size / 4 && train.size / proven_rate_ > 1500us));
   const WireRate max_rate = train.size / std::max(span - timing_error, span / 2);
   const WireBytes next_size = std::min({train_size_ * kTrainGrowthFactor, max_rate * kMaxTrainDuration, kMaxTrainSize});
-  if (is_precise || is_fast || next_size < train_size_ * 3 / 2) return {};
+  const bool is_busy = timing_error > 8 * delays.get_jitter() + kBusyTimingError && train_size_ >= kBucketTestSize / 4;
+  if (is_busy || is_precise || is_fast || next_size < train_size_ * 3 / 2) return {};
   return train_size_ = next_size;
 }
 
