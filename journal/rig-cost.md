@@ -59,3 +59,14 @@ But the clients would then no longer run the product's sockets, whose timestamps
 Neither design changes a full host, which already had three threads for each role. On 8 cores of a VM with 12% of steal time,
 `restart.toml` and `stall.toml` each took 161 s of CPU time, 56 s of it in the gateways, and both were invalid. Waking every 1.5 to
 2 ms saved nothing measurable there. What remains is the product's own work for each message, in the endpoints and the gateway.
+
+## With frames sealed only once
+
+A later build sends sealed frames without a second cipher. In single runs on one VM with AVX-512 and 9% of steal time, its rig took
+195 s, and 350dc1b's rig and gateway 256 s and 87 s. That is 2.25 times for 2.95. Both 8-core runs were still invalid.
+
+## The fleet on one host
+
+`small_fleet.toml` was invalid in both runs on 32 cores. In the one examined, clients were up to 86 ms late in the 1.4 s after the
+kills, when 960 sessions move and dial new standbys. `fair_share` was inconclusive for the storm, with errors of 66% and 47%, whose
+cause was not found. `one_host_fleet.toml` has half the sessions. It passed three runs in a row, with share errors of 1%.
