@@ -75,6 +75,7 @@ class LinkSettings:
     upstream_mbps: float = 0
     queue_ms: float = 100
     shaper_burst_kb: float = 0
+    upstream_burst_kb: float = 0
     policer_mbps: float = 0
     policer_burst_kb: float = 64
     loss_percent: float = 0
@@ -184,14 +185,14 @@ class Link:
             self.apply_loss()
         if changed & {"capacity_mbps", "queue_ms", "shaper_burst_kb"}:
             self.apply_shaper("to_host", settings.capacity_mbps, settings.shaper_burst_kb)
-        if changed & {"upstream_mbps", "queue_ms"}:
-            self.apply_shaper("to_router", settings.upstream_mbps)
+        if changed & {"upstream_mbps", "queue_ms", "upstream_burst_kb"}:
+            self.apply_shaper("to_router", settings.upstream_mbps, settings.upstream_burst_kb)
         if changed & {"policer_mbps", "policer_burst_kb"}:
             # The bucket of nftables' limit holds at least a second, so the policer is a tbf that queues one packet.
             burst_bytes = settings.policer_burst_kb * 1000
             self.router.set_token_bucket(self.device, settings.policer_mbps, burst_bytes, MAX_WIRE_BYTES)
 
-    def apply_shaper(self, device, rate_mbps, burst_kb=0):
+    def apply_shaper(self, device, rate_mbps, burst_kb):
         bytes_per_ms = rate_mbps * 125
         # With a smaller bucket, the latency of tbf's timer lowers the rate.
         burst_bytes = max(burst_kb * 1000, 2 * MAX_WIRE_BYTES, bytes_per_ms / 2)

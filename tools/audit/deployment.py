@@ -61,7 +61,10 @@ class Deployment:
 
     def start_gateways(self) -> None:
         run_vuora("key", "generate", self.directory / "cluster.key")
-        settings: dict[str, Any] = {"uplink_mbps": self.scenario.uplink_mbps, "thread_count": self.scenario.thread_count}
+        settings: dict[str, Any] = {
+            "uplink_mbps": self.scenario.uplink_mbps,
+            "thread_count": self.scenario.thread_count,
+        }
         if self.services:
             settings |= {"archive": ARCHIVE_URL, "etcd_endpoints": [ETCD_URL]}
         self.gateways = [

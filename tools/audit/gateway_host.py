@@ -24,6 +24,8 @@ from kernel_network import (
 )
 from lab import VUORA_BINARY, run_program, wait_until
 
+# A gateway leaves only 4% of its uplink unused, so a late timer of the shaper must cost no capacity.
+UPLINK_BUCKET_MS = 3
 PCAP_HEADER_BYTES = 24
 # The cleartext header of docs/access-links.md, after those of Ethernet, IPv4 and UDP. No datagram is shorter.
 PACKET = np.dtype(
@@ -49,8 +51,12 @@ TYPE_MASK = 0xB7  # Without the flags for IPv6 and the base size.
 class GatewayHost(Gateway):
     def __init__(self, network: KernelNetwork, directory: Path, gateway_id: int, settings: dict[str, Any]) -> None:
         self.host = Host(f"gateway{gateway_id}")
+        uplink_mbps = settings["uplink_mbps"]
+        uplink = LinkSettings(
+            upstream_mbps=uplink_mbps, upstream_burst_kb=uplink_mbps * UPLINK_BUCKET_MS / 8, queue_ms=20
+        )
         self.links = {
-            "clients": network.add_link(self.host, LinkSettings(upstream_mbps=settings["uplink_mbps"], queue_ms=20)),
+            "clients": network.add_link(self.host, uplink),
             "desktops": network.add_link(self.host, LinkSettings(), INTERNAL_SUBNET),
         }
         self.disk_directory, self.snapshot_directory, self.shared_memory_directory = (

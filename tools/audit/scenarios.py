@@ -82,6 +82,7 @@ SCENARIOS: dict[str, tuple[Scenario, list[Callable[[Deployment], None]]]] = {
     ),
     "storm": (STORM_GATEWAY, [partial(faults.pause_gateway, duration_s=0.038)] * 2),
     "slow_uplink": (STORM_GATEWAY, [partial(faults.limit_uplink, capacity_mbps=40), faults.keep_streaming]),
+    "marginal_uplink": (STORM_GATEWAY, [partial(faults.limit_uplink, capacity_mbps=56.5)]),
     "deaths": (LOADED_FLEET, [faults.kill_gateway, faults.lose_host, partial(faults.lose_host, has_old_disk=True)]),
     "pauses": (LOADED_FLEET, [partial(faults.pause_gateway, duration_s=0.28), faults.pause_gateway]),
     **{
