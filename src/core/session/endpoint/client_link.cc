@@ -92,7 +92,8 @@ void ClientLink::compare_losses(const ClientLink& reference) {
 }
 
 bool ClientLink::has_queue_delay() const {
-  return get_echoes().get_round_trip() > get_clock().get_min_round_trip() + kMaxComparableQueueDelay;
+  // A slewing clock lengthens the measured round trip by up to a tenth.
+  return get_echoes().get_round_trip() > (get_clock().get_min_round_trip() * 11 / 10) + kMaxComparableQueueDelay;
 }
 
 void ClientLink::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {

@@ -30,7 +30,7 @@ void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timesta
   heartbeat_ = heartbeat;
   heartbeat_arrival_time_ = now;
   // Probes stall at a loss that frames tolerate, so they can keep a gateway degraded but not make it so.
-  if (flow_ || needs_probes(now)) health_.record_heartbeat(heartbeat);
+  if (flow_ || needs_probes(now)) health_.record_heartbeat(heartbeat, now);
   if (connection != nullptr) connection->handle_desktop_heartbeat(heartbeat, now);
   request_update(std::max(now + heartbeat.max_echo_delay.to_duration(), last_update_time_ + kMinUpdateInterval));
 }

@@ -1,6 +1,13 @@
 #include "core/session/gateway/health_sampler.h"
 
 namespace vuora {
+namespace {
+
+/// The gateway knows of its own stall this long after its end, and to this resolution.
+constexpr Duration kOwnStallReportDelay = 60ms;
+constexpr Duration kOwnStallResolution = 20ms;
+
+}  // namespace
 
 HealthSampler::HealthSampler(GatewayCore& core, Timestamp now) : sample_time_(now), core_(core) {
   core_.get_health().add_session_count(1);
@@ -8,17 +15,24 @@ HealthSampler::HealthSampler(GatewayCore& core, Timestamp now) : sample_time_(no
 
 HealthSampler::~HealthSampler() { core_.get_health().add_session_count(-1); }
 
-void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat) {
+void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now) {
   const Duration duration = heartbeat.stall_duration.to_duration();
-  if (duration > std::min(std::exchange(stall_duration_, duration), kHealthWindow / 2)) has_new_stall_ = true;
+  // A lasting backlog fills the window, and then counts as a new stall each time.
+  const Duration known_duration = std::min(std::exchange(stall_duration_, duration), kHealthWindow / 2);
+  if (duration > known_duration && new_stall_duration_ == 0ns)
+    sample_time_ = now - kSampleInterval + kOwnStallReportDelay;
+  new_stall_duration_ = std::max(new_stall_duration_, duration - known_duration);
   stream_stall_.sum += to_seconds(duration) / to_seconds(kHealthWindow);
   ++stream_stall_.weight;
 }
 
 void HealthSampler::submit_sample(const ClientConnection* connection, Timestamp now) {
   sample_time_ = now;
+  const double own_stall_fraction = core_.get_uplink().get_health().stall_fraction;
+  const double new_stall_fraction =
+      to_seconds(std::exchange(new_stall_duration_, {}) - kOwnStallResolution) / to_seconds(kHealthWindow);
   HealthSample sample{.stream_stall = std::exchange(stream_stall_, {}),
-                      .has_new_stall = std::exchange(has_new_stall_, false)};
+                      .has_new_stall = new_stall_fraction > own_stall_fraction};
   if (connection != nullptr && connection->is_attached()) {
     const GatewayRecord& record = connection->get_gateway_record();
     const EchoResponder& echoes = connection->get_echoes();
@@ -38,7 +52,7 @@ void HealthSampler::submit_sample(const ClientConnection* connection, Timestamp 
                            counts_.comparison.reference_loss_count - old.comparison.reference_loss_count};
     }
   }
-  core_.get_health().add_sample(sample, core_.get_uplink().get_health().stall_fraction, now);
+  core_.get_health().add_sample(sample, own_stall_fraction, now);
 }
 
 }  // namespace vuora

@@ -12,7 +12,7 @@ class HealthSampler {
   HealthSampler& operator=(const HealthSampler&) = delete;
   ~HealthSampler();
 
-  void record_heartbeat(const DesktopHeartbeat& heartbeat);
+  void record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   /// Submits a sample if one is due. `connection` may be null. It needs no timer, because heartbeats call it.
   void poll_sample(const ClientConnection* connection, Timestamp now) {
     if (now >= sample_time_ + kSampleInterval) submit_sample(connection, now);
@@ -35,8 +35,8 @@ class HealthSampler {
 
   Timestamp sample_time_;
   WeightedFraction stream_stall_;
-  Duration stall_duration_{};  // From the last heartbeat.
-  bool has_new_stall_ = false;
+  Duration stall_duration_{};      // From the last heartbeat.
+  Duration new_stall_duration_{};  // Reported since the last sample.
   GatewayCore& core_;
   Counts counts_;
 };
