@@ -57,6 +57,9 @@ WebRTC regained its rate in 15.4 to 17.9 s, and the product in 1.15 to 1.63 s. A
 
 The product missed seven of eight targets, although the simulator's ranking looked good.
 
+As a check of the rig, one run of the previous release on a busy machine reproduced its known results: 12 Mbps with a p99 of
+11 ms on the clean link and 52 ms with loss, no picture behind the policer or at 300 ms, and 170 kbps for a static screen.
+
 ## Why the kernel's links differed
 
 The simulated links had either no bucket or one of 32 KB and more. A real tbf cannot have less than a packet, and this one has
@@ -84,6 +87,29 @@ The rest of the shared link's delay is the share limit's cubic growth, 70% a sec
 | A queue over 8 ms restarts the growth | 80, 0.94 | | | |
 | Both, and a cut after 15 ms of congestion instead of 50 | 55, 0.94 | 3.3, 38 (one run) | 94.1 | 5.45 |
 | The same with a target queue of 12 ms instead of 20 | Similar settings: 44-47, 0.86-0.87 | 3.29-3.34, 28-32 | | |
+
+### The fixes broke the recovery from a dip
+
+With them, and with the first two packets of each train left out of its measurement, the dip took 2.6 to 3.4 s to regain, and
+once 14.6 s. A simulation of 26 sessions that dip to between 1 and 8 Mbps showed two causes. Its times are until the encoder
+is at 90%.
+
+| Code | 1 to 3.5 Mbps | 4 to 8 Mbps |
+| --- | --- | --- |
+| Before | Not within 15 s | 0.5-4.4 s |
+| The rest of a small frame was too short to measure, yet it stopped the blind growth. Accept a segment of 16 timing errors. | 1.3-7.7 s | 0.3-4.6 s |
+| Also: a lone flow had cut its share for its own queue. Trust the peak rate behind a known shaper. | 0.6-7.7 s | 0.3-1.1 s |
+
+The 7.7 s are from 1 Mbps, where whole frames fit the bucket and measure nothing. Raising each increase by a further 6% gained
+nothing.
+
+### The policer
+
+The wire ratio was 1.21 to 1.23 on the kernel's link, and 1.10 in the simulator, which counts one direction. The kernel's
+policer is a tbf with room for one packet, so it drops small datagrams too, and the controller takes those as a sign of random
+loss. With room for 2,200 bytes, the ratio was 1.15. The benchmark keeps the harder link. Ignoring small losses after
+congestion gave 1.20 to 1.21, which was not worth a rule. WebRTC has the far lower delay here, but it sends over twice
+its payload and shows little more than half the video.
 
 ## Pitfalls
 
