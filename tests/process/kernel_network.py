@@ -157,7 +157,8 @@ class Link:
         else:
             self.middle.run_ip(f"link add to_host type veth peer name {self.device} netns {host.name}")
         self.router.run_ip(
-            f"link set dev {self.device} {DEVICE_OPTIONS}", f"route add {subnet}.{number}.0/24 dev {self.device}"
+            f"link set dev {self.device} {DEVICE_OPTIONS}",
+            f"route add {subnet}.{number}.0/24 dev {self.device} src {subnet}.0.1",
         )
         self.middle.run_ip(
             f"link set to_router {DEVICE_OPTIONS}",

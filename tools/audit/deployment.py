@@ -63,6 +63,7 @@ class Deployment:
         run_vuora("key", "generate", self.directory / "cluster.key")
         settings: dict[str, Any] = {
             "uplink_mbps": self.scenario.uplink_mbps,
+            "max_sessions": 100,
             "thread_count": self.scenario.thread_count,
         }
         if self.services:

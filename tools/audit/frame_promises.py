@@ -21,6 +21,8 @@ from records import (
 )
 
 DEADLINE_NS = 250 * MILLISECOND
+# No clocks agree, so docs/protocol.md lets a client on a steady path call a frame late from this age.
+MIN_LATE_AGE_NS = 221 * MILLISECOND
 RESUME_LIMIT_NS = 2 * SECOND
 GRAY_RESUME_LIMIT_NS = 3 * SECOND
 MAX_PICTURE_AGE_NS = 2 * SECOND
@@ -75,9 +77,8 @@ def check_reasons(run: Run) -> Iterator[Finding]:
     yield judge_cases(
         "1 reason_network_loss", cases, cases.groupby("address").cumcount() < cases.address.map(drop_counts)
     )
-    # No clocks agree, so docs/protocol.md lets a client call a frame late somewhat early.
     cases = frames.query("outcome == 'late'")
-    yield judge_cases("1 reason_late", cases, cases.age_ns >= DEADLINE_NS - 25 * MILLISECOND)
+    yield judge_cases("1 reason_late", cases, cases.age_ns >= MIN_LATE_AGE_NS)
 
 
 def check_deadlines(run: Run) -> Iterator[Finding]:

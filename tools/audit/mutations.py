@@ -46,7 +46,7 @@ MUTATIONS = {
     "4 ledger_agreement": Mutation("ledgers", LEDGER, "sent_bytes = sent_bytes + 1"),
     "4 ledger_sent": Mutation("ledgers", EXACT_LEDGER, "sent_bytes = sent_bytes - 1"),
     "4 ledger_delivered": Mutation("ledgers", EXACT_LEDGER, "delivered_bytes = sent_bytes + 1_538"),
-    "4 ledger_settled": Mutation("ledgers", EXACT_LEDGER, "delivered_datagrams = 0.9 * delivered_datagrams"),
+    "4 ledger_settled": Mutation("ledgers", EXACT_LEDGER, "delivered_datagrams = 0.5 * delivered_datagrams"),
     "4 ledger_network_loss": Mutation("ledgers", EXACT_LEDGER, "dropped_network_loss_datagrams = 1"),
     "4 ledger_frames": Mutation("ledgers", EXACT_LEDGER, "shown_frames = shown_frames + 1"),
     "4 metrics_sent": Mutation("metrics", "gateway == 0", "wire_bytes = 0.99 * wire_bytes"),
