@@ -63,6 +63,7 @@ CommonImpairment find_common_impairment(std::vector<PathSample>& samples) {
   if (losses.size() >= kMinLossNetworkCount) {
     // Samples of one loss rate scatter, so the median estimates it. The quartile rejects loss on some of the networks.
     common.loss_fraction = std::min(select_quantile(losses, 0.5), 3 * select_quantile(losses, 0.25));
+    common.upper_loss_fraction = select_quantile(losses, 0.75);
   }
   return common;
 }

@@ -38,6 +38,7 @@ struct CommonImpairment {
   Duration queue_delay{};         // Nine in ten networks have at least this.
   Duration median_queue_delay{};  // Near `queue_delay` if one queue causes both.
   double loss_fraction = 0;
+  double upper_loss_fraction = 0;  // A quarter of the networks have at least this.
 };
 
 /// Each network counts once, with the lowest values of its clients. Reorders `samples`.

@@ -16,7 +16,8 @@ constexpr Duration kEntryQueueDelay = 3ms;
 constexpr Duration kProbeQueueDelay = 700us;
 /// One queue delays all paths equally, whereas the queues of separate links differ.
 constexpr double kMaxDelaySpread = 1.5;
-constexpr double kMinCommonLoss = 0.02;
+constexpr double kEntryLossFraction = 0.02;
+constexpr double kProbeLossFraction = 0.005;
 constexpr double kMaxIgnoredLoss = 0.5;
 
 /// The delivered rate is the capacity only if the link was busy throughout the observation.
@@ -73,9 +74,12 @@ bool UplinkEstimator::has_queue(const CommonImpairment& common) const {
 }
 
 bool UplinkEstimator::has_loss(const UplinkObservation& observation) const {
+  // A probe overflows a short queue only with the heavy flows' bursts.
+  const bool is_limited = state_ != State::unlimited;
+  const double common_fraction = is_limited ? observation.common.upper_loss_fraction : observation.common.loss_fraction;
   // A light path's loss fraction falls slowly, and that of all paths together shows that the loss has ended.
-  return std::min(observation.common.loss_fraction, observation.loss_fraction) >
-         (2 * ignored_loss_fraction_) + kMinCommonLoss;
+  return std::min(common_fraction, observation.loss_fraction) >
+         (2 * ignored_loss_fraction_) + (is_limited ? kProbeLossFraction : kEntryLossFraction);
 }
 
 void UplinkEstimator::start_draining(const UplinkObservation& observation, Timestamp now) {
@@ -117,10 +121,11 @@ void UplinkEstimator::finish_draining(const UplinkObservation& observation) {
   const bool has_removed_queue =
       has_queue(congestion_.common) &&
       observation.common.queue_delay < std::max(congestion_.common.queue_delay / 2, kEntryQueueDelay);
-  const bool has_removed_loss = congestion_.loss_fraction > (2 * observation.loss_fraction) + kMinCommonLoss;
+  const bool has_removed_loss = congestion_.loss_fraction > (2 * observation.loss_fraction) + kProbeLossFraction;
   ignored_delay_ = observation.common.queue_delay;
   if (has_loss(observation))
-    ignored_loss_fraction_ = std::min({observation.common.loss_fraction, observation.loss_fraction, kMaxIgnoredLoss});
+    ignored_loss_fraction_ =
+        std::min({observation.common.upper_loss_fraction, observation.loss_fraction, kMaxIgnoredLoss});
   state_ = has_removed_queue || has_removed_loss ? State::probing : State::unlimited;
   if (state_ == State::unlimited) limit_ = max_rate_;
 }
@@ -128,7 +133,8 @@ void UplinkEstimator::finish_draining(const UplinkObservation& observation) {
 void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {
   const bool is_untested =
       observation.sent_rate < limit_ * kMinTestedFraction && now - drain_start_time_ > kSlowProbeDuration;
-  const bool has_risen = std::min(observation.sent_rate, limit_) > capacity_ * kCapacityRiseRatio;
+  const double carried_fraction = 1 - std::max(observation.loss_fraction - ignored_loss_fraction_, 0.0);
+  const bool has_risen = std::min(observation.sent_rate, limit_) * carried_fraction > capacity_ * kCapacityRiseRatio;
   const double growth_rate = is_untested || has_risen ? kFastGrowthRate : kSlowGrowthRate;
   limit_ = std::min(limit_ * std::exp(growth_rate * to_seconds(interval)), max_rate_);
   if (limit_ == max_rate_) state_ = State::unlimited;
