@@ -7,9 +7,9 @@ namespace {
 
 /// How long heavy streams may wait for the busiest worker. Waiting makes the worker more efficient, because each read
 /// returns more frames, but weights do not apply in the sockets; see journal/cpu-limit.md.
-constexpr Duration kTargetInputDelay = 80ms;
+constexpr Duration kTargetInputDelay = 45ms;
 /// Encoders follow a new limit late, so the limit follows the delay that is expected this many updates ahead.
-constexpr int kInputDelayHorizon = 4;
+constexpr int kInputDelayHorizon = 8;
 /// The relative change of the limit in one update, if that delay is 0 or twice the target.
 constexpr double kCpuLimitGain = 0.04;
 /// A worker that leaves turns for this part of two intervals cannot send at the pacing rate.

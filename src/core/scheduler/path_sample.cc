@@ -47,19 +47,23 @@ CommonImpairment find_common_impairment(std::vector<PathSample>& samples) {
   if (samples.empty()) return {};
   std::ranges::sort(samples, {}, &PathSample::network_id);
   std::vector<Duration> delays;
+  std::vector<Duration> foreign_delays;
   std::vector<double> losses;
   for (auto sample = samples.begin(); sample != samples.end();) {
     PathSample best = *sample;
     for (; sample != samples.end() && sample->network_id == best.network_id; ++sample) {
       best.queue_delay = std::min(best.queue_delay, sample->queue_delay);
+      best.foreign_queue_delay = std::min(best.foreign_queue_delay, sample->foreign_queue_delay);
       if (sample->loss_fraction) best.loss_fraction = std::min(best.loss_fraction.value_or(1), *sample->loss_fraction);
     }
     delays.push_back(best.queue_delay);
+    foreign_delays.push_back(best.foreign_queue_delay);
     if (best.loss_fraction) losses.push_back(*best.loss_fraction);
   }
   CommonImpairment common{.network_count = delays.size(),
                           .queue_delay = select_quantile(delays, 0.1),
-                          .median_queue_delay = select_quantile(delays, 0.5)};
+                          .median_queue_delay = select_quantile(delays, 0.5),
+                          .foreign_queue_delay = select_quantile(foreign_delays, 0.25)};
   if (losses.size() >= kMinLossNetworkCount) {
     // Samples of one loss rate scatter, so the median estimates it. The quartile rejects loss on some of the networks.
     common.loss_fraction = std::min(select_quantile(losses, 0.5), 3 * select_quantile(losses, 0.25));

@@ -13,6 +13,7 @@ struct PathSample {
   std::uint64_t network_id = 0;  // Equal for clients that may share an access link.
   Duration queue_delay{};
   std::optional<double> loss_fraction;  // Unset until the path has carried enough datagrams.
+  Duration foreign_queue_delay{};       // The part of `queue_delay` that the flow's own bytes do not explain.
 };
 
 /// Returns the id of the /24 of an IPv4 address, or the /48 of an IPv6 address.
@@ -35,8 +36,9 @@ class PathLossMeter {
 /// What the paths to unrelated clients have in common. The gateway's uplink is the only link that they all cross.
 struct CommonImpairment {
   std::size_t network_count = 0;
-  Duration queue_delay{};         // Nine in ten networks have at least this.
-  Duration median_queue_delay{};  // Near `queue_delay` if one queue causes both.
+  Duration queue_delay{};          // Nine in ten networks have at least this.
+  Duration median_queue_delay{};   // Near `queue_delay` if one queue causes both.
+  Duration foreign_queue_delay{};  // Three in four networks have at least this.
   double loss_fraction = 0;
   double upper_loss_fraction = 0;  // A quarter of the networks have at least this.
 };

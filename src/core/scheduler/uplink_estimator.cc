@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -11,66 +12,79 @@ constexpr std::size_t kMinNetworkCount = 8;
 /// Less traffic than this part of the configured rate is not taken to fill an uplink.
 constexpr double kMinUplinkFraction = 0.04;
 
-/// The common delay that starts a limit, and the one that shows that a probe has passed the capacity.
+/// The common delay and loss that start a limit, and those that show that a probe has passed the capacity.
 constexpr Duration kEntryQueueDelay = 3ms;
 constexpr Duration kProbeQueueDelay = 700us;
-/// One queue delays all paths equally, whereas the queues of separate links differ.
-constexpr double kMaxDelaySpread = 1.5;
 constexpr double kEntryLossFraction = 0.02;
 constexpr double kProbeLossFraction = 0.005;
-constexpr double kMaxIgnoredLoss = 0.5;
+/// No probe causes this multiple of the entry values, so the capacity has fallen.
+constexpr int kCapacityFallFactor = 5;
+/// One queue delays all paths equally, whereas the queues of separate links differ.
+constexpr double kMaxDelaySpread = 1.25;
 
-/// The delivered rate is the capacity only if the link was busy throughout the observation.
-constexpr Duration kMeasurementDuration = 40ms;
-/// The queue is drained in this time, by a rate of at least kMinDrainFraction of the capacity.
-constexpr Duration kUplinkDrainDuration = 100ms;
-constexpr double kMinDrainFraction = 0.6;
-/// The clients' reports show a change of the rate after the first of these times, and fully by the second.
+/// The weight of one observation in a moving average. One delivered rate can be off by 10%.
+constexpr double kObservationWeight = 0.15;
+/// The clients' reports show a change of the rate after this time, plus the queue delay.
 constexpr Duration kReportLag = 200ms;
-constexpr Duration kUplinkDrainTimeout = 400ms;
+/// The time constant with which a queue is drained, by a rate of at least kMinDrainFraction of the capacity.
+constexpr Duration kUplinkDrainDuration = 250ms;
+constexpr double kMinDrainFraction = 0.6;
 
 /// A probe starts at this fraction of the capacity. Its growth per second adds under 3 ms of queue within kReportLag.
-constexpr double kProbeStartFraction = 0.95;
+constexpr double kProbeStartFraction = 0.96;
 constexpr double kSlowGrowthRate = 0.04;
-constexpr double kFastGrowthRate = 1.5;
-/// The part of the sent rate that the uplink carried when a probe built a short queue.
-constexpr double kProbedCapacityFraction = 0.985;
-/// Growth is fast once this multiple of the capacity is delivered, or after kSlowProbeDuration if too little is offered
-/// to test the limit.
-constexpr double kCapacityRiseRatio = 1.05;
+/// Beyond this multiple of the capacity, the growth rate rises with the excess, up to kFastGrowthRate.
+constexpr double kCapacityRiseRatio = 1.04;
+constexpr double kGrowthRatePerExcess = 4;
+constexpr double kFastGrowthRate = 2;
+/// After this time the limit grows even if too little is offered to test it.
 constexpr Duration kSlowProbeDuration = 3s;
-constexpr double kMinTestedFraction = 0.8;
 
-/// How fast the ignored delay and loss follow lower values, per second.
+constexpr double kMaxIgnoredLoss = 0.5;
+/// The ignored loss follows the mean loss down, but not its noise.
+constexpr double kLossNoiseFactor = 1.25;
+/// How fast the ignored delay follows lower values, per second.
 constexpr double kIgnoredDecayRate = 0.2;
 
 }  // namespace
 
 void UplinkEstimator::update_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {
-  const CommonImpairment& common = observation.common;
+  mean_carried_rate_ =
+      mean_carried_rate_ + (compute_carried_rate(observation) - mean_carried_rate_) * kObservationWeight;
+  mean_loss_fraction_ += (observation.loss_fraction - mean_loss_fraction_) * kObservationWeight;
+  ignored_loss_fraction_ = std::min(ignored_loss_fraction_, mean_loss_fraction_ * kLossNoiseFactor);
   if (state_ == State::draining) {
     continue_draining(observation, now);
-    if (state_ == State::probing) ++drain_count_;
     return;
   }
+  const CommonImpairment& common = observation.common;
   const double decay = std::exp(-kIgnoredDecayRate * to_seconds(interval));
-  if (common.queue_delay < ignored_delay_) ignored_delay_ = from_seconds(to_seconds(ignored_delay_) * decay);
-  if (common.loss_fraction < ignored_loss_fraction_) ignored_loss_fraction_ *= decay;
+  if (common.queue_delay < ignored_delay_) {
+    // Under a limit, the ignored delay may have been the rest of the uplink's queue.
+    ignored_delay_ = state_ == State::probing ? (ignored_delay_ + common.queue_delay) / 2
+                                              : from_seconds(to_seconds(ignored_delay_) * decay);
+  }
 
   const bool is_congested = common.network_count >= kMinNetworkCount && (has_queue(common) || has_loss(observation)) &&
                             observation.delivered_rate >= max_rate_ * kMinUplinkFraction;
-  congestion_start_time_ = is_congested ? std::min(congestion_start_time_, now) : kNever;
-  if (is_congested && (state_ == State::probing || now - congestion_start_time_ >= kMeasurementDuration)) {
+  // The delivered rate is the capacity only if the link was busy throughout the observation.
+  const bool was_congested = std::exchange(was_congested_, is_congested);
+  if (is_congested && (was_congested || state_ == State::probing)) {
     start_draining(observation, now);
   } else if (state_ == State::probing) {
     raise_limit(observation, interval, now);
   }
 }
 
+WireRate UplinkEstimator::compute_carried_rate(const UplinkObservation& observation) const {
+  return std::max(observation.delivered_rate / (1 - ignored_loss_fraction_), max_rate_ * kMinUplinkFraction);
+}
+
 bool UplinkEstimator::has_queue(const CommonImpairment& common) const {
   const Duration excess_delay = common.queue_delay - (3 * ignored_delay_ / 2);
   if (state_ != State::unlimited) return excess_delay > kProbeQueueDelay;
-  return excess_delay > kEntryQueueDelay && common.median_queue_delay < common.queue_delay * kMaxDelaySpread;
+  return excess_delay > kEntryQueueDelay && common.median_queue_delay < common.queue_delay * kMaxDelaySpread &&
+         common.foreign_queue_delay > common.queue_delay / 2;
 }
 
 bool UplinkEstimator::has_loss(const UplinkObservation& observation) const {
@@ -83,60 +97,66 @@ bool UplinkEstimator::has_loss(const UplinkObservation& observation) const {
 }
 
 void UplinkEstimator::start_draining(const UplinkObservation& observation, Timestamp now) {
+  drain_ = {.start_time = now, .is_confirmed = state_ == State::probing};
+  const bool has_fallen = observation.common.queue_delay - ignored_delay_ > kCapacityFallFactor * kEntryQueueDelay ||
+                          observation.loss_fraction - ignored_loss_fraction_ > kCapacityFallFactor * kEntryLossFraction;
+  if (drain_.is_confirmed && !has_fallen) {
+    // Bursts can build a short queue on a link that is partly idle, so the mean rate is only a lower bound.
+    capacity_ = std::max(mean_carried_rate_, std::min(capacity_, limit_) * (1 + kProbeStartFraction) / 2);
+    drain_.sample_count = 1 / kObservationWeight;
+  } else {
+    capacity_ = compute_carried_rate(observation);
+  }
   state_ = State::draining;
-  drain_start_time_ = now;
-  congestion_ = observation;
   continue_draining(observation, now);
 }
 
 void UplinkEstimator::continue_draining(const UplinkObservation& observation, Timestamp now) {
-  const Duration queue_delay = observation.common.queue_delay;
-  const Duration elapsed = now - drain_start_time_;
-  const WireRate carried_rate =
-      std::max(observation.delivered_rate / (1 - ignored_loss_fraction_), max_rate_ * kMinUplinkFraction);
-  // The first observation may include time before the fall, and the next ones still describe a busy link.
-  const bool is_overrun = queue_delay > ignored_delay_ + kEntryQueueDelay || has_loss(observation);
-  if (is_overrun && elapsed < kUplinkDrainDuration) {
-    capacity_ = carried_rate;
-  } else if (elapsed == 0ns) {
-    capacity_ = observation.sent_rate * kProbedCapacityFraction;  // It is less noisy than the clients' reports.
+  const Duration queue_delay = std::max(observation.common.queue_delay - ignored_delay_, 0ns);
+  const Duration elapsed = now - drain_.start_time;
+  drain_.max_queue_delay = std::max(drain_.max_queue_delay, queue_delay);
+  if (elapsed < kReportLag) drain_.max_loss_fraction = std::max(drain_.max_loss_fraction, observation.loss_fraction);
+
+  // A link that drains a queue keeps delivering at its capacity.
+  const bool is_delay_unrelated = !drain_.is_confirmed && elapsed >= 2 * kReportLag && queue_delay > kEntryQueueDelay &&
+                                  queue_delay > drain_.max_queue_delay / 2 &&
+                                  compute_carried_rate(observation) < capacity_ * (1 + kMinDrainFraction) / 2;
+  if (queue_delay > kEntryQueueDelay || (elapsed < kReportLag / 2 && has_loss(observation))) {
+    // The first observation may include time before the fall, so it counts little.
+    drain_.sample_count += elapsed == 0ns ? kObservationWeight : 1;
+    const double weight = elapsed == 0ns ? 0 : std::max(1 / drain_.sample_count, kObservationWeight);
+    capacity_ = capacity_ + (compute_carried_rate(observation) - capacity_) * weight;
   }
-  double fraction = kProbeStartFraction;
-  if (elapsed < kUplinkDrainDuration || elapsed >= kReportLag) {
-    fraction -= to_seconds(std::max(queue_delay - ignored_delay_, 0ns)) / to_seconds(kUplinkDrainDuration);
-  }
+  const double fraction = kProbeStartFraction - (to_seconds(queue_delay) / to_seconds(kUplinkDrainDuration));
   limit_ = std::min(capacity_ * std::max(fraction, kMinDrainFraction), max_rate_);
-  if (elapsed < kReportLag) {
-    congestion_.common.queue_delay = std::max(congestion_.common.queue_delay, queue_delay);
-    congestion_.loss_fraction = std::max(congestion_.loss_fraction, observation.loss_fraction);
-  } else if (!has_queue(observation.common) && !has_loss(observation)) {
-    state_ = State::probing;
-  } else if (elapsed >= kUplinkDrainTimeout) {
-    finish_draining(observation);
+
+  const bool is_drained = elapsed >= kReportLag && !has_queue(observation.common) && !has_loss(observation);
+  if (is_drained || is_delay_unrelated || elapsed >= (2 * kReportLag) + (6 * drain_.max_queue_delay)) {
+    finish_draining(observation, queue_delay);
   }
 }
 
 /// The delay and loss that remain are not the uplink's. The limit stays only if it has removed most of one of them.
-void UplinkEstimator::finish_draining(const UplinkObservation& observation) {
-  const bool has_removed_queue =
-      has_queue(congestion_.common) &&
-      observation.common.queue_delay < std::max(congestion_.common.queue_delay / 2, kEntryQueueDelay);
-  const bool has_removed_loss = congestion_.loss_fraction > (2 * observation.loss_fraction) + kProbeLossFraction;
-  ignored_delay_ = observation.common.queue_delay;
-  if (has_loss(observation))
-    ignored_loss_fraction_ =
-        std::min({observation.common.upper_loss_fraction, observation.loss_fraction, kMaxIgnoredLoss});
-  state_ = has_removed_queue || has_removed_loss ? State::probing : State::unlimited;
-  if (state_ == State::unlimited) limit_ = max_rate_;
+void UplinkEstimator::finish_draining(const UplinkObservation& observation, Duration queue_delay) {
+  const bool has_removed_queue = drain_.max_queue_delay > std::max(2 * queue_delay, kEntryQueueDelay);
+  const bool has_removed_loss = drain_.max_loss_fraction > (3 * observation.loss_fraction) + kEntryLossFraction;
+  if (has_queue(observation.common)) ignored_delay_ = observation.common.queue_delay;
+  const bool is_confirmed = drain_.is_confirmed || has_removed_queue || has_removed_loss;
+  ignored_loss_fraction_ = std::min(observation.loss_fraction, kMaxIgnoredLoss);
+  state_ = is_confirmed ? State::probing : State::unlimited;
+  limit_ = is_confirmed ? std::min(capacity_ * kProbeStartFraction, max_rate_) : max_rate_;
+  was_congested_ = false;
+  if (is_confirmed) ++drain_count_;
 }
 
 void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {
-  const bool is_untested =
-      observation.sent_rate < limit_ * kMinTestedFraction && now - drain_start_time_ > kSlowProbeDuration;
   const double carried_fraction = 1 - std::max(observation.loss_fraction - ignored_loss_fraction_, 0.0);
-  const bool has_risen = std::min(observation.sent_rate, limit_) * carried_fraction > capacity_ * kCapacityRiseRatio;
-  const double growth_rate = is_untested || has_risen ? kFastGrowthRate : kSlowGrowthRate;
-  limit_ = std::min(limit_ * std::exp(growth_rate * to_seconds(interval)), max_rate_);
+  const WireRate tested_rate = now - drain_.start_time > kSlowProbeDuration
+                                   ? limit_
+                                   : std::min(observation.sent_rate, limit_) * carried_fraction;
+  const double excess = std::max((tested_rate / capacity_) - kCapacityRiseRatio, 0.0);
+  const double growth_rate = std::min(kSlowGrowthRate + (kGrowthRatePerExcess * excess), kFastGrowthRate);
+  limit_ = std::min(limit_ * std::exp(growth_rate * to_seconds(std::min(interval, kReportLag))), max_rate_);
   if (limit_ == max_rate_) state_ = State::unlimited;
 }
 

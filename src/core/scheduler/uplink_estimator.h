@@ -32,11 +32,21 @@ class UplinkEstimator {
     probing,   // The limit rises, slowly while it is near the capacity.
   };
 
+  struct Drain {
+    Timestamp start_time;
+    bool is_confirmed = false;  // An earlier drain has shown that the uplink is the bottleneck.
+    double sample_count = 0;    // The weight of the observations in `capacity_`.
+    Duration max_queue_delay{};
+    double max_loss_fraction = 0;
+  };
+
+  /// Returns the delivered rate plus the random loss, which has used the uplink too.
+  [[nodiscard]] WireRate compute_carried_rate(const UplinkObservation& observation) const;
   [[nodiscard]] bool has_queue(const CommonImpairment& common) const;
   [[nodiscard]] bool has_loss(const UplinkObservation& observation) const;
   void start_draining(const UplinkObservation& observation, Timestamp now);
   void continue_draining(const UplinkObservation& observation, Timestamp now);
-  void finish_draining(const UplinkObservation& observation);
+  void finish_draining(const UplinkObservation& observation, Duration queue_delay);
   void raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now);
 
   WireRate max_rate_;
@@ -44,10 +54,11 @@ class UplinkEstimator {
   WireRate capacity_;
   State state_ = State::unlimited;
   std::uint32_t drain_count_ = 0;
-  Timestamp congestion_start_time_ = kNever;
-  Timestamp drain_start_time_;
-  UplinkObservation congestion_;  // The highest delay and loss before the last drain took effect.
-  Duration ignored_delay_{};      // The common delay and loss that a lower rate did not remove.
+  WireRate mean_carried_rate_;
+  double mean_loss_fraction_ = 0;
+  bool was_congested_ = false;
+  Drain drain_;               // The newest one.
+  Duration ignored_delay_{};  // The common delay and loss that a lower rate did not remove.
   double ignored_loss_fraction_ = 0;
 };
 

@@ -409,7 +409,8 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   load.covered_rate = load.covered_rate + reported.covered.wire_bytes / interval;
   load.delivered_rate = load.delivered_rate + reported.received.wire_bytes / interval;
   if (reported.received.datagram_count > 0) {
-    load.paths.push_back({compute_network_id(path.route.address), path.queue_delay, loss_meter_.get_loss_fraction()});
+    load.paths.push_back({compute_network_id(path.route.address), path.queue_delay, loss_meter_.get_loss_fraction(),
+                          path.foreign_queue_delay});
   }
 }
 

@@ -51,9 +51,10 @@ TEST(LightFlowTest, GroupIsLightByItsMaxMinShare) {
   EXPECT_EQ(summary["figures"]["light_p99_ms"], summary["frame_delay"][0]["p99_ms"]);
 }
 
-TEST(LightFlowTest, BurstsOfLossCostFewFramesARoundTrip) {
+TEST(LightFlowTest, BurstsOfLossKeepPictureSmoothAtBoundedOverhead) {
   const nlohmann::json summary = simulate_agents("link = { delay_ms = 25, loss_percent = 2, loss_burst_length = 2 }");
-  EXPECT_LT(summary["frame_delay"][0]["p99_ms"].get<double>(), 10);
+  EXPECT_GE(summary["picture"][0]["smooth_percent"].get<double>(), 98);
+  EXPECT_LE(summary["traffic"][0]["wire_per_payload"].get<double>(), 2);
 }
 
 TEST(LightFlowTest, DuplicatesReplaceLostCursorUpdatesAndInputEvents) {
