@@ -128,8 +128,9 @@ void PeakRateFilter::add_evidence(WireRate rate, Duration duration) {
   evidence_.rate = is_increase ? std::min(evidence_.rate, rate) : std::max(evidence_.rate, rate);
   evidence_.duration += duration;
   if (++evidence_.segment_count >= (evidence_.duration >= kEvidenceDuration ? 2 : kEvidenceSegmentCount)) {
-    if (evidence_.rate * kMinStretchRatio < shaper_.get_rate() && !is_increase)
+    if (evidence_.rate * kMinStretchRatio < shaper_.get_rate() && !is_increase) {
       shaper_.set_rate(kMaxCapacity, previous_->send_time);
+    }
     set_rate(std::exchange(evidence_, {}).rate);
   }
 }

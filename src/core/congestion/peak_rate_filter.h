@@ -15,8 +15,8 @@ class PeakRateFilter {
   void set_shaper_rate(WireRate rate, Timestamp now) { shaper_.set_rate(rate, now); }
 
   [[nodiscard]] WireRate get_rate() const { return rate_; }
-  /// Returns whether the latest segments were slower than the estimate, but are too few to lower it.
-  [[nodiscard]] bool is_decrease_pending() const { return evidence_.segment_count > 0 && evidence_.rate < rate_; }
+  /// Returns whether the latest segments contradict the estimate, but are too few to move it.
+  [[nodiscard]] bool is_change_pending() const { return evidence_.segment_count > 0; }
   /// Returns the upper bound of the latest segment of several samples, or kMaxCapacity.
   [[nodiscard]] WireRate get_upper_bound() const { return std::max(upper_bound_, rate_); }
   /// Returns whether the latest change came from long segments of equal rate, as only an unshared link gives.

@@ -72,14 +72,16 @@ constexpr Duration kUnresponsiveAllowance = 300ms;
 /// The target queue is this plus the time of one datagram at the flow's rate, so faster flows yield first.
 constexpr Duration kMinTargetDelay = 7ms;
 constexpr WireBytes kTargetBacklog{1'300};
-/// A cut costs an unresponsive flow whole frames, so it yields only to a longer queue.
+/// A cut costs an unresponsive flow whole frames, so it yields only to a longer queue. So does one that fills its link
+/// alone.
 constexpr Duration kUnresponsiveTargetDelay = 35ms;
 /// More jitter comes from holds, which empty their queue in each cycle and so do not raise the lowest delay.
 constexpr Duration kMaxTargetJitter = 45ms;
 /// Behind such holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
 constexpr Duration kMaxHeldDelay = 100ms;
-/// Each cycle must also carry the largest frames, so that cut starts from this fraction of the delivery rate.
-constexpr double kHeldCutFactor = 0.75;
+/// A frame that fills an encoder's buffer must cross the link in time for a smooth picture, after the longest hold.
+constexpr Duration kEncoderBufferDuration = 100ms;
+constexpr Duration kMaxSmoothDelay = 140ms;
 /// One frame of another flow, or a late host, delays datagrams for a shorter time.
 constexpr Duration kMinCongestionDuration = 35ms;
 constexpr double kDecreaseFactor = 0.9;
@@ -191,7 +193,9 @@ WireBytes RateController::verify_peak_rate(Timestamp now) {
   const WireRate rate = delivery_rate_.get_rate();
   const bool is_light = rate > kMinCapacity && rate < std::min(kLightFlowRateLimit, peak_.get_rate() / 2);
   const bool is_unshared = share_limit_ > peak_.get_rate() && state_ == State::growing;
-  return is_light && is_unshared ? verifier_.poll_train_size(peak_, now) : WireBytes{};
+  if (!is_light || !is_unshared) return {};
+  const bool has_fallen = peak_.get_rate() < max_peak_rate_.get_value() * kLimitedFraction && !is_shaped();
+  return verifier_.poll_train_size(peak_, has_fallen, delays_.get_timing_error(), now);
 }
 
 void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
@@ -211,7 +215,16 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
   const bool is_rate_filled =
       delivery_rate_.get_rate() > decision_.content_rate * kLimitedFraction && rate < share_limit_;
   const bool has_no_queue = delays_.get_queue_delay() < kMinDetectableQueue + delays_.get_jitter() * 3 / 4;
-  if (is_rate_filled && now > peak_.get_measurement_time() + kUnprovenGrowthDelay &&
+  if (has_no_queue && delivery_rate_.get_rate() > rate) {
+    // Soon after a fall the delivery rate is stale, so the peak rate only approaches it.
+    const double max_gain =
+        1 + (3 * kUnprovenGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
+    peak_.set_rate(std::min(delivery_rate_.get_rate(), rate * max_gain));
+    return;
+  }
+  const bool is_trial_safe =
+      delays_.get_jitter() < kMaxTargetJitter || decision_.content_rate < kLightFlowRateLimit * 2;
+  if (is_rate_filled && is_trial_safe && now > peak_.get_measurement_time() + kUnprovenGrowthDelay &&
       (has_no_queue || state_ == State::competing)) {
     const double gain = 1 + (kUnprovenGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
     peak_.set_rate(rate * gain);
@@ -220,8 +233,10 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
 }
 
 bool RateController::is_queue_long() const {
-  if (is_unresponsive_)
+  const bool fills_link = delivery_rate_.get_rate() > max_peak_rate_.get_value() * (kDecreaseFactor * kUtilization);
+  if (is_unresponsive_ || fills_link) {
     return delays_.get_foreign_queue_delay() > std::max(compute_target_delay(), kUnresponsiveTargetDelay);
+  }
   // Other flows' frames can lower the peak rate to the flow's own rate, and it would then take their queue for its own.
   const bool is_peak_rate_trusted =
       peak_.is_exact() || is_shaped() || peak_.get_rate() > max_peak_rate_.get_value() * kLimitedFraction;
@@ -257,7 +272,10 @@ void RateController::apply_holds(const DeliverySample& sample, Timestamp now) {
   const Duration delay = delays_.compute_excess_delay(sample.first_send_time, sample.arrival_time);
   if (jitter > kMaxTargetJitter && state_ != State::competing &&
       delay > std::max(kMaxHeldDelay, jitter + kMinTargetDelay)) {
-    cut_share_limit(kHeldCutFactor, kMinPolicerCutFactor, now);
+    if (now >= growth_time_)
+      peak_.set_rate(std::clamp(max_delivery_rate_.get_value() * kMaxUnusedFactor, peak_.get_rate() * kLimitedFraction,
+                                peak_.get_rate()));
+    cut_share_limit(kMaxUnusedFactor, kMinCutFactor, now);
   }
 }
 
@@ -269,15 +287,15 @@ ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp 
       !is_competing && foreign_delay > std::max(kMinDetectableQueue + delays_.get_jitter(), own_delay);
   const LossVerdict verdict = losses_.add_sample(report.losses, has_queue, now);
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
+  // The losses of a flow's own overflow are reported until after its queue has drained.
+  if (own_delay > 2 * kLongOwnQueue && foreign_delay < kMinTargetDelay)
+    growth_time_ = std::max(growth_time_, now + kReactionDelay);
   if (verdict == LossVerdict::undecided) {
     return {.ping_count = LossClassifier::kTestDatagramCount,
             .ping_interval = std::max(kBudgetPerPing / decision_.budget, kMinPingInterval)};
   }
-  if (verdict == LossVerdict::random) return {};
-  if (has_queue || is_competing) {
-    cut_share_limit(1, kMinCutFactor, now);
-  } else if (own_delay < 2 * kLongOwnQueue) {
-    cut_share_limit(1, kMinPolicerCutFactor, now);
+  if (verdict == LossVerdict::congestion) {
+    cut_share_limit(1, has_queue || is_competing ? kMinCutFactor : kMinPolicerCutFactor, now);
   }
   return {};
 }
@@ -337,7 +355,9 @@ WireRate RateController::compute_content_rate(Duration excess_delay) const {
   const double drain_factor =
       std::max(1 - compute_ratio(excess_delay, kDrainDuration + delays_.get_min_round_trip()), kMinDrainFactor);
   const double peak_utilization =
-      std::clamp(1 - ((volatility_ - 1) * kHeadroomPerVolatility), kMinVolatileUtilization, 1.0);
+      std::clamp(std::min(1 - ((volatility_ - 1) * kHeadroomPerVolatility),
+                          compute_ratio(kMaxSmoothDelay - delays_.get_jitter(), kEncoderBufferDuration)),
+                 kMinVolatileUtilization, 1.0);
   return std::min(peak_.get_rate() * peak_utilization, share_limit_) * (kUtilization * drain_factor);
 }
 

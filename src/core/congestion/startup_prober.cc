@@ -71,7 +71,8 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
       (train_size_ >= kBucketTestSize || (train.instant_size < train.size / 4 && train.size / proven_rate_ > 1500us));
   const WireRate max_rate = train.size / std::max(span - timing_error, span / 2);
   const WireBytes next_size = std::min({train_size_ * kTrainGrowthFactor, max_rate * kMaxTrainDuration, kMaxTrainSize});
-  const bool is_busy = timing_error > 8 * delays.get_jitter() + kBusyTimingError && train_size_ >= kBucketTestSize / 4;
+  const bool is_busy = train.sample_count >= kMinSeparateArrivalCount * 3 / 4 &&
+                       timing_error > 8 * delays.get_jitter() + kBusyTimingError && train_size_ >= kBucketTestSize / 4;
   if (is_busy || is_precise || is_fast || next_size < train_size_ * 3 / 2) return {};
   return train_size_ = next_size;
 }

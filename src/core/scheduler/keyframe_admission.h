@@ -39,10 +39,6 @@ class KeyframeAdmission {
   /// Returns whether the flow has needed a grant lately, other than its first.
   [[nodiscard]] bool is_recurring(Timestamp now) const;
   [[nodiscard]] PayloadBytes get_budget() const { return budget_; }
-  /// Returns 0 if the encoder obeys byte budgets.
-  [[nodiscard]] PayloadBytes get_fixed_keyframe_size() const {
-    return obeys_budgets_ ? PayloadBytes{} : last_keyframe_size_;
-  }
 
  private:
   enum class State : std::uint8_t { idle, reserved, granted };

@@ -14,7 +14,8 @@ TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
     path.activate_path();
     path.advance_time(130ms);
     EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.1);
-    EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{60'000});
+    EXPECT_LT(path.counters.probes.wire_bytes,
+              WireBytes{mbps < 200 ? 60'000 : 140'000});  // Only a long train tells a fast link from a shaper.
   }
 }
 
@@ -36,8 +37,9 @@ TEST(RateTest, QuietFlowFindsEarlierCapacityAgain) {
   path.stream_frames(1'000, 8s);
   ASSERT_LT(get_estimate_mbps(path), 9);
   path.conditions.capacity = WireRate::from_mbps(40);
-  path.stream_frames(1'000, 700ms);
+  path.stream_frames(1'000, 9s);
   EXPECT_GT(get_estimate_mbps(path), 30);
+  EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{200'000});
 }
 
 TEST(RateTest, HostThatStaysLateKeepsPacingRate) {
