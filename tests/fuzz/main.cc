@@ -16,6 +16,7 @@ auto select_target() {
                                                                {"bad_gateway", fuzz_bad_gateway},
                                                                {"channels", fuzz_channels},
                                                                {"stream_records", fuzz_stream_records},
+                                                               {"message_parts", fuzz_message_parts},
                                                                {"token", fuzz_token},
                                                                {"token_identity", fuzz_token_identity},
                                                                {"client_hello", fuzz_client_hello},

@@ -26,6 +26,8 @@ constexpr Duration kMaxJitter = 120ms;
 constexpr double kBaseErrorFraction = 0.3;
 /// Two packets, below which no shaper can set its bucket.
 constexpr WireBytes kMinBucketSize{3'200};
+/// Jitter can make one datagram look undelayed, but a bucket does not let this many trains start slowly.
+constexpr int kBucketCredit = 100;
 /// Of kernel timestamps and send calls.
 constexpr Duration kMinTimingError = 80us;
 
@@ -53,12 +55,14 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
     const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
     if (sample.size > base_.get_value().size + ShaperDetector::kMinTimedSize &&
         departure_time < sample.return_time + ShaperDetector::kMaxInstantDelay &&
-        get_jitter() < ShaperDetector::kMaxInstantDelay * 10)
-      has_instant_datagrams_ = true;
+        get_jitter() < ShaperDetector::kMaxInstantDelay * 10) {
+      bucket_credit_ = kBucketCredit;
+    }
     if (sample.is_probe) probe_finish_time_ = departure_time;
     // A sample shows the path's own delay unless it waited behind earlier ones.
     if (sample.first_send_time >= std::max(own_finish_time_, probe_finish_time_) &&
         (!previous_ || previous_->train_id != sample.train_id)) {
+      if (bucket_credit_ > 0 && departure_time > sample.return_time + (sample.size / peak_rate / 2)) --bucket_credit_;
       const WireBytes size_difference{std::abs((sample.size - std::exchange(first_sample_size_, sample.size)).count)};
       forward_range_.add_delay(sample.arrival_time - sample.send_time, size_difference / peak_rate);
     }
@@ -84,7 +88,7 @@ WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, T
   return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
 }
 
-WireBytes DelayEstimator::get_bucket_size() const { return has_instant_datagrams_ ? kMinBucketSize : WireBytes{}; }
+WireBytes DelayEstimator::get_bucket_size() const { return bucket_credit_ > 0 ? kMinBucketSize : WireBytes{}; }
 
 void DelayEstimator::claim_queue() {
   if (previous_) own_finish_time_ = previous_->arrival_time - base_.get_value().delay;

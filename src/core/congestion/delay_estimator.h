@@ -87,7 +87,7 @@ class DelayEstimator {
   Duration route_increase_ = Duration::max();
   Timestamp route_change_time_ = kNever;
   bool has_longer_route_ = false;
-  bool has_instant_datagrams_ = false;
+  int bucket_credit_ = 0;  // The slow starts of trains after which the link no longer counts as having a bucket.
 };
 
 }  // namespace vuora

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kSegmentDuration = 15ms;
 /// A segment of this many timing errors is a measurement. A shorter one gives only bounds.
 constexpr double kErrorsPerMeasurement = 3;
+/// A segment that was sent over this many timing errors can show the gain of the pacing rate over the estimate.
+constexpr int kErrorsPerPacedSegment = 16;
 /// The estimate moves after this many segments, or after two that together last kEvidenceDuration.
 constexpr double kEvidenceSegmentCount = 3;
 constexpr Duration kEvidenceDuration = 25ms;
@@ -85,7 +87,8 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
   const Duration margin = is_measurement ? timing_error / 2 : timing_error * 3 / 2;
   WireRate lower_bound = segment.lower_bound;
   // Behind a queue, only the spacing of the arrivals counts. Batching can shorten it, but not below that of the sends.
-  const bool is_paced = is_measurement && segment.send_duration >= std::max(kSegmentDuration / 2, timing_error);
+  const Duration min_send_duration = std::min(kSegmentDuration / 2, kErrorsPerPacedSegment * timing_error);
+  const bool is_paced = is_measurement && segment.send_duration >= std::max(min_send_duration, timing_error);
   if (is_paced) {
     lower_bound =
         std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin / 2));
@@ -106,7 +109,7 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
     add_evidence(segment.size / (is_measurement ? segment.arrival_duration : min_duration), segment.arrival_duration);
   } else if (lower_bound > rate_ * kRateTolerance) {
     add_evidence(lower_bound, segment.arrival_duration);
-  } else if (is_measurement || (evidence_.rate < rate_ && segment.size > WireBytes{})) {
+  } else if (is_measurement || (evidence_.rate < rate_ && segment.size > WireBytes{} && !is_train_late_)) {
     evidence_ = {};
     const double error = to_seconds((segment.size / rate_) - segment.arrival_duration) /
                          to_seconds(std::max({segment.arrival_duration, segment.expected_duration, kSegmentDuration}));

@@ -191,7 +191,7 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
 
 WireBytes RateController::verify_peak_rate(Timestamp now) {
   const WireRate rate = delivery_rate_.get_rate();
-  const bool is_light = rate > kMinCapacity && rate < std::min(kLightFlowRateLimit, peak_.get_rate() / 2);
+  const bool is_light = rate > kMinCapacity && rate < std::min(kLightFlowRateLimit * 2, peak_.get_rate() / 2);
   const bool is_unshared = share_limit_ > peak_.get_rate() && state_ == State::growing;
   if (!is_light || !is_unshared) return {};
   const bool has_fallen = peak_.get_rate() < max_peak_rate_.get_value() * kLimitedFraction && !is_shaped();

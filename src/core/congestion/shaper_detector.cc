@@ -20,7 +20,7 @@ constexpr Duration kMinBucketDuration = 2ms;
 constexpr WireBytes kAssumedBucketSize{64'000};
 /// At 1 Mbps. It grows with the root of the rate, because a slow link has no delay to spare for the queue that ends a
 /// trial.
-constexpr double kTrialGrowthPerSecond = 0.08;
+constexpr double kTrialGrowthPerSecond = 0.1;
 /// A light flow cannot outlast a bucket, so it stops assuming one after this time.
 constexpr Duration kShaperLifetime = 120s;
 

@@ -180,5 +180,17 @@ TEST_F(TraceEncoderTest, GivesEveryFrameAndEveryTailDifferentBytes) {
   EXPECT_EQ(checksums.size(), 2'000);
 }
 
+TEST_F(TraceEncoderTest, AnswersGrantBetweenTicksOfStaticScreen) {
+  const std::shared_ptr<FrameTrace> trace = create_trace({800});
+  trace->period = 1'000s;
+  scenario.groups[0].trace = trace;
+  std::ignore = start_encoder();
+  const Duration next_tick = encoder->get_next_tick();
+  encoder->handle_keyframe_grant({.byte_budget = {1'000}}, next_tick - 900ms);
+  EXPECT_LE(encoder->get_next_tick(), next_tick - 700ms);
+  EXPECT_EQ(encode_frame().payload.size(), kMinKeyframeBudget.count);
+  EXPECT_EQ(encoder->get_next_tick(), next_tick);
+}
+
 }  // namespace
 }  // namespace vuora

@@ -1,0 +1,52 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+struct LinkTarget {
+  const char* name;
+  const char* trace;
+  int session_count;
+  const char* link_keys;
+  double min_shown_mbps;  // Of the mean session.
+  double max_wire_ratio;
+};
+
+class RateControlLinkTest : public testing::TestWithParam<LinkTarget> {};
+
+TEST_P(RateControlLinkTest, KeepsPromisesAndFillsLinkWithoutFreezes) {
+  const LinkTarget& target = GetParam();
+  const SimulatedRun run(
+      fmt::format("duration_s = 15\nwarmup_s = 5\n[[groups]]\nname = 'users'\nsession_count = {}\ntrace = "
+                  "'traces/{}.csv'\nlink = {{ {} }}",
+                  target.session_count, target.trace, target.link_keys));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+  const auto shown_mbps = summary["picture"][0]["shown_mbps"].get<double>();
+  EXPECT_GE(shown_mbps, target.min_shown_mbps);
+  EXPECT_LT(summary["picture"][0]["oldest_picture_ms"].get<double>(), 250);
+  EXPECT_LE(summary["traffic"][0]["wire_mbps"].get<double>(), shown_mbps * target.max_wire_ratio);
+  EXPECT_GE(summary["traffic"][0]["jain_index"].get<double>(), 0.95);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Links, RateControlLinkTest,
+    testing::Values(LinkTarget{"Shared", "video", 8, "capacity_mbps = 12, sessions_per_link = 8", 1.1, 1.25},
+                    LinkTarget{"Policer", "video", 1, "policer_mbps = 7", 5.2, 1.2},
+                    LinkTarget{"Shaper", "video", 1, "capacity_mbps = 8, shaper_burst_kb = 64", 6.8, 1.12},
+                    LinkTarget{"TwoPacketBucket", "video", 1, "capacity_mbps = 8, shaper_burst_kb = 3", 6.8, 1.12},
+                    LinkTarget{"Slow", "video", 1, "capacity_mbps = 0.512", 0.38, 1.3},
+                    LinkTarget{"PowerSave", "video", 1, "hold_ms = 90, hold_interval_ms = 102", 3, 1.2},
+                    LinkTarget{"SmallestMtu", "video", 1, "mtu = 576", 9, 1.3},
+                    LinkTarget{"Distant", "video", 1, "capacity_mbps = 8, delay_ms = 300", 6.5, 1.12},
+                    LinkTarget{"RandomLoss", "video", 1, "capacity_mbps = 20, loss_percent = 7", 9, 1.45}),
+    [](const testing::TestParamInfo<LinkTarget>& info) { return std::string(info.param.name); });
+
+}  // namespace
+}  // namespace vuora
