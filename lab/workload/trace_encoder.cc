@@ -21,7 +21,8 @@ void TraceEncoder::handle_keyframe_grant(const KeyframeGrant& grant, Duration ti
   get_newest_feedback().grant = grant;
   // An encoder of a static screen has no frames in its pipeline, so it answers no later than one at 20 fps.
   constexpr Duration kMaxPipelineInterval = 50ms;
-  answer_time_ = time + kMaxPipelineInterval * (group_.feedback_lag_frames + 1);
+  answer_time_ = std::max(time, player_.get_tick().time - player_.get_tick().interval) +
+                 kMaxPipelineInterval * (group_.feedback_lag_frames + 1);
   if (is_capturing_) return;
   is_capturing_ = true;
   while (player_.get_tick().time < time) player_.advance_tick();

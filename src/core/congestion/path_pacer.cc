@@ -27,6 +27,11 @@ PathPacer::PathPacer(Timestamp now)
 void PathPacer::set_rates(const RateDecision& decision) {
   bucket_.set_rate(decision.pacing_rate);
   peak_rate_ = std::min(std::max(decision.peak_rate * kOwnQueueGain, decision.budget), decision.pacing_rate);
+  // Congestion loss without a queue is a policer or a buffer of a few datagrams.
+  if (decision.is_measured && decision.max_random_loss_rate < 1 &&
+      decision.foreign_queue_delay < 1ms + decision.jitter) {
+    burst_duration_ = kMinBurstDuration;
+  }
   // The queue of a shallow buffer shrinks with the bursts.
   const double burst_ratio = to_seconds(burst_duration_) / to_seconds(kMaxBurstDuration);
   max_own_queue_ = from_seconds(to_seconds(decision.max_own_queue) * burst_ratio * burst_ratio * burst_ratio);

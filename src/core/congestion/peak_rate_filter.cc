@@ -96,10 +96,12 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
   const Duration min_duration = segment.arrival_duration - margin;
   if (segment.size > WireBytes{}) {
     const bool has_queue = excess_delay_ > margin + kSegmentDuration / 8;
-    upper_bound_ = min_duration > (has_queue && is_paced ? 0ns : segment.send_duration + margin)
-                       ? segment.size / min_duration
-                       : kMaxCapacity;
-    lower_bound = std::min(lower_bound, upper_bound_);
+    if ((has_queue && is_paced) || min_duration > segment.send_duration + margin) {
+      upper_bound_ = segment.size / min_duration;
+      lower_bound = std::min(lower_bound, upper_bound_);
+    } else {
+      upper_bound_ = kMaxCapacity;
+    }
   }
 
   if (previous_ && (is_paced || lower_bound * kMinStretchRatio > rate_)) measurement_time_ = previous_->send_time;

@@ -177,7 +177,7 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
   // Keyframes of a fixed size cannot wait for the estimate to rise through jitter, so they get a rate that no probe
   // refuted.
   const WireRate proven_rate = prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kLightFlowRateLimit;
-  const bool is_unproven_rate_needed = is_unresponsive_ && delays_.get_jitter() > kMinDetectableQueue;
+  const bool is_unproven_rate_needed = is_unresponsive_ && delays_.get_jitter() > kMaxBiasingError;
   peak_.set_rate(
       std::clamp(peak_.get_rate(), proven_rate, proven_rate * (is_unproven_rate_needed ? kProbePacingGain : 1)));
   // A flow that joins a busy link must not send its first keyframe as if it were alone.
@@ -186,6 +186,7 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
     growth_age_s_ = kInitialGrowthAge;
   }
   state_ = State::growing;
+  decision_.max_random_loss_rate = 1;
   return {};
 }
 
@@ -285,6 +286,7 @@ ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp 
   const bool is_competing = state_ == State::competing;
   const bool has_queue =
       !is_competing && foreign_delay > std::max(kMinDetectableQueue + delays_.get_jitter(), own_delay);
+  const bool had_congestion_loss = losses_.get_max_random_loss_rate(now) < 1;
   const LossVerdict verdict = losses_.add_sample(report.losses, has_queue, now);
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
   // The losses of a flow's own overflow are reported until after its queue has drained.
@@ -294,7 +296,11 @@ ProbeRequest RateController::apply_loss(const DeliveryReport& report, Timestamp 
     return {.ping_count = LossClassifier::kTestDatagramCount,
             .ping_interval = std::max(kBudgetPerPing / decision_.budget, kMinPingInterval)};
   }
-  if (verdict == LossVerdict::congestion) {
+  if (verdict == LossVerdict::congestion && !has_queue && !is_competing && !had_congestion_loss &&
+      share_limit_ > peak_.get_rate()) {
+    // The pacer first tries shorter bursts, which is all that a buffer of a few datagrams needs.
+    growth_time_ = std::max(growth_time_, now + compute_response_time());
+  } else if (verdict == LossVerdict::congestion) {
     cut_share_limit(1, has_queue || is_competing ? kMinCutFactor : kMinPolicerCutFactor, now);
   }
   return {};
@@ -379,7 +385,11 @@ void RateController::update_decision(Duration queue_delay) {
   const Duration standing_delay = state_ == State::competing ? standing_delay_.get_value() : 0ns;
   const Duration excess_delay = queue_delay - standing_delay - kMinDrainedDelay - decision_.jitter;
   decision_.peak_rate = peak_.get_rate();
-  decision_.max_peak_rate = peak_.get_upper_bound();
+  // Without jitter, a queue or a bucket, any datagram would show a much faster link.
+  const bool is_rise_visible = delays_.get_timing_error() + decision_.foreign_queue_delay < kMinDetectableQueue / 2 &&
+                               delays_.get_bucket_size() == WireBytes{};
+  decision_.max_peak_rate = std::min(
+      peak_.get_upper_bound(), is_rise_visible ? peak_.get_rate() * (kPeakPacingGain * kPeakPacingGain) : kMaxCapacity);
   decision_.shaper_rate = is_shaped() ? peak_.get_shaper_rate() : WireRate{};
   decision_.budget = compute_budget(excess_delay);
   decision_.pacing_rate = compute_pacing_rate(std::min(excess_delay, queue_delay - decision_.foreign_queue_delay));

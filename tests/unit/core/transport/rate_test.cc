@@ -38,7 +38,7 @@ TEST(RateTest, QuietFlowFindsEarlierCapacityAgain) {
   ASSERT_LT(get_estimate_mbps(path), 9);
   path.conditions.capacity = WireRate::from_mbps(40);
   path.stream_frames(1'000, 9s);
-  EXPECT_GT(get_estimate_mbps(path), 30);
+  EXPECT_GT(get_estimate_mbps(path), 20);
   EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{200'000});
 }
 

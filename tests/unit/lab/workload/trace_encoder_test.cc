@@ -129,8 +129,8 @@ TEST_F(TraceEncoderTest, ObeysFeedbackAfterLag) {
 
 TEST_F(TraceEncoderTest, RaisesBudgetToMinimum) {
   start_encoder();
-  encoder->handle_keyframe_grant({.byte_budget = {5'000}}, 0s);
-  EXPECT_EQ(encode_frame().payload.size(), 20'000);
+  encoder->handle_keyframe_grant({.byte_budget = {500}}, 0s);
+  EXPECT_EQ(encode_frame().payload.size(), 3'000);
 }
 
 TEST_F(TraceEncoderTest, NonAdaptiveEncoderIgnoresTargetAndBudget) {
