@@ -85,6 +85,12 @@ def check_deadlines(run: Run) -> Iterator[Finding]:
     last_sends = run.tables["wire"].query("frame_index >= 0").groupby([*FRAME_KEY, "gateway"]).time_ns.max()
     cases = last_sends.reset_index(name="end_ns").merge(run.captured).rename(columns={"capture_ns": "begin_ns"})
     yield run.judge_durations("2 send_deadline", cases, DEADLINE_NS)
+    # This also fails if a change of the datagram format hides fragments from `send_deadline`.
+    cases = run.shown.join(
+        run.tables["wire"].groupby([*FRAME_KEY, "gateway"]).wire_bytes.sum(), on=[*FRAME_KEY, "gateway"]
+    )
+    cases = cases[~cases.session_id.map(run.sessions.address).isin(run.tables["tunnels"].address)]
+    yield judge_cases("2 shown_was_sent", cases, cases.wire_bytes > cases.size_bytes)
     cases = run.shown.rename(columns={"capture_ns": "begin_ns", "time_ns": "end_ns"}).dropna(subset="begin_ns")
     yield run.judge_durations("2 show_deadline", cases, DEADLINE_NS + cases.delay_ns)
     cases = run.frames.groupby("session_id").tail(1).join(run.sessions.revoked_ns, on="session_id")

@@ -45,7 +45,7 @@ PCAP_RECORD = np.dtype([("time_s", "u4"), ("time_ns", "u4"), ("kept_size", "u4")
 # The segments that begin with a tunnelled datagram, by the record type of docs/security.md.
 TUNNEL_FILTER = "tcp[((tcp[12] & 0xf0) >> 2) + 5] = 0x41"
 FRAGMENT_TYPES = [0x01, 0x05, 0x06, 0x07]
-TYPE_MASK = 0xB7  # Without the flags for IPv6 and the base size.
+TYPE_MASK = 0x37  # The other bits are flags.
 
 
 class GatewayHost(Gateway):

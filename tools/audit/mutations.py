@@ -33,6 +33,7 @@ MUTATIONS = {
     "1 reason_network_loss": Mutation("outcomes", "session_id == 11", "outcome = 'network_loss'"),
     "1 reason_late": Mutation("outcomes", FRAME, "outcome = 'late'"),
     "2 send_deadline": Mutation("wire", "frame_index == 100", "time_ns = time_ns + 250_000_000"),
+    "2 shown_was_sent": Mutation("wire", "frame_index == 100", "frame_index = -1", ALL_ROWS),
     "2 show_deadline": Mutation("outcomes", FRAME, "time_ns = time_ns + 250_000_000"),
     "2 screen_refresh": Mutation("outcomes", "session_id == 1", "outcome = 'shed'"),
     "3 gateway_burst": Mutation("wire", "session_id == 1", "wire_bytes = 18_751"),
