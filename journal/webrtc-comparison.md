@@ -111,6 +111,21 @@ loss. With room for 2,200 bytes, the ratio was 1.15. The benchmark keeps the har
 congestion gave 1.20 to 1.21, which was not worth a rule. WebRTC has the far lower delay here, but it sends over twice
 its payload and shows little more than half the video.
 
+## After the fixes
+
+One run of the product at 362c6e7, on a busy 8-core machine at real-time priority, so the delays are only an indication.
+
+| Link | Result | Target |
+| --- | --- | --- |
+| Clean | 12 Mbps, p99 10.8 ms | Met |
+| 2% loss | 12 Mbps, p99 12.6 ms, wire ratio 1.26 | The ratio misses 1.25 |
+| 20, 5, 20 Mbps | Regained in 1.41 s | Met |
+| Policer | 8.33 Mbps, wire ratio 1.22 | The ratio misses 1.2 |
+| 512 kbps | 0.43 Mbps, p99 19 ms | Met |
+| 300 ms round trip | 12 Mbps, p99 11.1 ms | Met |
+| Four on 4 Mbps | 3.34 Mbps, p99 71 ms | The delay misses 28 ms |
+| Static screen | 13.6 kbps | Met |
+
 ## Pitfalls
 
 - A shared machine is useless for figures. Under load, Chromium encoded 71% of its ticks. Real-time priority helps the
