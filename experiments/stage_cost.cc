@@ -1,5 +1,5 @@
 // Measures one stage of a gateway on one thread that never sleeps; see journal/send-path.md.
-// Usage: stage_cost SCENARIO ingest|udp_ingest|seal|sendmmsg|sendmmsg_zerocopy|io_uring|io_uring_zerocopy
+// Usage: stage_cost SCENARIO STAGE, where STAGE is a value of the enum Stage.
 // Each sending stage includes `seal`. The other end runs on the same thread, outside the measured time.
 
 #include <fmt/core.h>
@@ -20,7 +20,8 @@
 
 namespace vuora {
 
-VUORA_ENUM(Stage, ingest, udp_ingest, seal, sendmmsg, sendmmsg_zerocopy, io_uring, io_uring_zerocopy);
+VUORA_ENUM(Stage, ingest, udp_ingest, udp_ingest_acknowledged, seal, sendmmsg, sendmmsg_zerocopy, io_uring,
+           io_uring_zerocopy);
 
 namespace {
 
@@ -123,7 +124,7 @@ class SendStage {
   UdpSender sender_;
 };
 
-/// Polls, reads and decrypts one TCP connection for each session.
+/// Polls and reads one TCP connection for each session.
 class IngestStage {
  public:
   explicit IngestStage(std::size_t session_count) {
@@ -139,7 +140,7 @@ class IngestStage {
 
   void process_frames(std::span<const OfferedFrame> frames, CpuStopwatch& stopwatch) {
     for (const OfferedFrame& frame : frames) {
-      desktops_[frame.session_id].queue_message(ByteView(payload_).first(std::min(frame.size, payload_.size())));
+      desktops_[frame.session_id].queue_message({}, ByteView(payload_).first(std::min(frame.size, payload_.size())));
     }
     for (std::size_t record_count = 0; record_count < frames.size();) {
       for (const OfferedFrame& frame : frames) desktops_[frame.session_id].flush_output();
@@ -161,11 +162,16 @@ class IngestStage {
   std::unordered_map<int, RecordStream> streams_;
 };
 
-/// Reads and decrypts every session's frames from one UDP socket with GRO. It sends no acknowledgments, so it is a
-/// lower bound.
+/// Reads every session's frames from one UDP socket with GRO. With `is_acknowledged`, it also sends the
+/// acknowledgments that a congestion window needs. Nothing is lost, so both forms are lower bounds.
 class UdpIngestStage {
  public:
-  explicit UdpIngestStage(const Scenario& scenario) : scenario_(scenario), sealer_(scenario.sessions.size()) {}
+  UdpIngestStage(const Scenario& scenario, bool is_acknowledged)
+      : scenario_(scenario),
+        is_acknowledged_(is_acknowledged),
+        sealer_(scenario.sessions.size()),
+        acknowledgment_sealer_(scenario.sessions.size()),
+        unacknowledged_sizes_(scenario.sessions.size()) {}
 
   void process_frames(std::span<const OfferedFrame> frames, CpuStopwatch& stopwatch) {
     const std::vector<TrafficBurst> bursts = list_bursts(scenario_, frames);
@@ -174,17 +180,34 @@ class UdpIngestStage {
       for (std::size_t burst_count = 0; burst_count < bursts.size();) {
         const std::span<const ReceivedSegments> batch = receiver_.receive_batch(sealer_.get_receiver_socket());
         if (batch.empty()) throw std::runtime_error("the receiver did not get every burst");
-        for (const ReceivedSegments& burst : batch)
-          sealer_.open_burst(burst, pool_.acquire_buffer(burst.bytes.size()).get_bytes());
+        for (const ReceivedSegments& burst : batch) handle_burst(burst);
         burst_count += batch.size();
       }
+      sender_.send_batch(acknowledgment_sealer_.get_socket(), acknowledgment_sealer_.seal_bursts(acknowledgments_));
     });
+    acknowledgments_.clear();
+    acknowledgment_sealer_.drain_receiver();
   }
 
  private:
+  /// Ten datagrams, as in QUIC implementations that thin their acknowledgments. A checkpoint acknowledges the rest.
+  static constexpr std::size_t kMaxUnacknowledgedSize = 14'720;
+  static constexpr std::size_t kAcknowledgmentSize = 16;
+
+  void handle_burst(const ReceivedSegments& burst) {
+    const SessionId session_id = sealer_.open_burst(burst, pool_.acquire_buffer(burst.bytes.size()).get_bytes());
+    if (!is_acknowledged_ || (unacknowledged_sizes_[session_id] += burst.bytes.size()) < kMaxUnacknowledgedSize) return;
+    unacknowledged_sizes_[session_id] = 0;
+    acknowledgments_.push_back({session_id, kAcknowledgmentSize});
+  }
+
   const Scenario& scenario_;
+  bool is_acknowledged_;
   BufferPool pool_;
   BurstSealer sealer_;
+  BurstSealer acknowledgment_sealer_;
+  std::vector<std::size_t> unacknowledged_sizes_;  // By session.
+  std::vector<TrafficBurst> acknowledgments_;
   UdpSender sender_;
   UdpReceiver receiver_{/*batch_size=*/16};
 };
@@ -204,7 +227,9 @@ void measure_stage(const Scenario& scenario, auto&& stage) {
 void run_experiment(const Scenario& scenario, std::string_view variant) {
   const auto stage = parse_variant<Stage>(variant);
   if (stage == Stage::ingest) return measure_stage(scenario, IngestStage(scenario.sessions.size()));
-  if (stage == Stage::udp_ingest) return measure_stage(scenario, UdpIngestStage(scenario));
+  if (stage == Stage::udp_ingest || stage == Stage::udp_ingest_acknowledged) {
+    return measure_stage(scenario, UdpIngestStage(scenario, stage == Stage::udp_ingest_acknowledged));
+  }
   measure_stage(scenario, SendStage(scenario, stage));
 }
 

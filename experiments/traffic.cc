@@ -89,8 +89,9 @@ std::span<OutgoingSegments> BurstSealer::seal_bursts(std::span<const TrafficBurs
       const ByteView fragment = get_segment(payload, kFragmentSize, index);
       const BurstHeader header{burst.session_id, sequence_++};
       std::memcpy(&buffer[size], &header, sizeof(header));
-      ciphers_[burst.session_id].seal_message(header.sequence, buffer.subspan(size, kHeaderSize), fragment,
-                                              &buffer[size + kHeaderSize]);
+      std::memcpy(&buffer[size + kHeaderSize], fragment.data(), fragment.size());
+      ciphers_[burst.session_id].seal_message(header.sequence, buffer.subspan(size, kHeaderSize), {},
+                                              &buffer[size + kHeaderSize + fragment.size()]);
       size += kHeaderSize + fragment.size() + kAeadTagSize;
     }
     batch_.push_back({buffer.first(size), kDatagramSize, destination_});
@@ -98,17 +99,18 @@ std::span<OutgoingSegments> BurstSealer::seal_bursts(std::span<const TrafficBurs
   return batch_;
 }
 
-void BurstSealer::open_burst(const ReceivedSegments& burst, MutableByteView output) {
+SessionId BurstSealer::open_burst(const ReceivedSegments& burst, MutableByteView output) {
+  BurstHeader header{};
   for (std::size_t index = 0; index < burst.get_datagram_count(); ++index) {
     const ByteView datagram = burst.get_datagram(index);
-    BurstHeader header{};
     std::memcpy(&header, datagram.data(), sizeof(header));
     if (!receiver_ciphers_.at(header.session_id)
-             .open_message(header.sequence, datagram.first(kHeaderSize), datagram.subspan(kHeaderSize),
-                           &output[index * kFragmentSize])) {
+             .open_message(header.sequence, datagram.first(kHeaderSize), datagram.last(kAeadTagSize), output.data())) {
       throw std::runtime_error("a received datagram is not authentic");
     }
+    std::memcpy(&output[index * kFragmentSize], &datagram[kHeaderSize], datagram.size() - kHeaderSize - kAeadTagSize);
   }
+  return header.session_id;
 }
 
 WireBytes BurstSealer::drain_receiver() {

@@ -29,7 +29,7 @@ struct TrafficBurst {
 [[nodiscard]] WireBytes compute_sealed_wire_size(std::size_t payload_size);
 [[nodiscard]] const Group& get_session_group(const Scenario& scenario, SessionId session_id);
 
-/// Seals bursts with one key per session, from a pool that exceeds the caches, for a receiver with GRO.
+/// Copies and tags bursts with one key per session, from a pool that exceeds the caches, for a receiver with GRO.
 class BurstSealer {
  public:
   explicit BurstSealer(std::size_t session_count);
@@ -38,8 +38,8 @@ class BurstSealer {
   [[nodiscard]] std::span<OutgoingSegments> seal_bursts(std::span<const TrafficBurst> bursts);
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   [[nodiscard]] int get_receiver_socket() const { return receiver_.get(); }
-  /// Decrypts a received burst into `output`. Throws if a datagram is not authentic.
-  void open_burst(const ReceivedSegments& burst, MutableByteView output);
+  /// Copies a received burst into `output`, and returns its session. Throws if a header is not authentic.
+  SessionId open_burst(const ReceivedSegments& burst, MutableByteView output);
   /// Discards the receiver's datagrams, and returns their wire size. A full receiver drops them in the send call.
   WireBytes drain_receiver();
 
