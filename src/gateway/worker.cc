@@ -194,6 +194,7 @@ void Worker::charge_event(Stream& stream, Timestamp now) {
 }
 
 void Worker::schedule_read(const Stream& stream, Timestamp now) {
+  shard_.prefetch_stream_slot(stream.id);
   readable_streams_.add_stream(stream.socket.get_descriptor(), stream.socket.get_profile(), now);
 }
 

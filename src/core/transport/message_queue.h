@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/prefetch.h"
 #include "core/transport/sent_history.h"
 
 namespace vuora {
@@ -25,6 +26,11 @@ class MessageQueue {
   /// Returns the queued payloads, one after the other.
   [[nodiscard]] ByteView get_payloads() const { return ByteView(bytes_).subspan(first_offset_); }
   void pop_payloads(std::size_t count);
+  void list_hot_memory(PrefetchList& list) const {
+    constexpr std::size_t kTypicalMessageSize = 64;
+    list.add_range(payloads_.data(), sizeof(Payload));
+    list.add_range(bytes_.data(), kTypicalMessageSize);
+  }
 
  private:
   struct Payload {

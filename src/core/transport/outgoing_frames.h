@@ -48,6 +48,14 @@ class OutgoingFrames {
     list.add_range(frames_.array_two().first, frames_.capacity() * sizeof(OutgoingFrame));
   }
 
+  /// Starts loading the storage that the next start_frame fills.
+  void prefetch_next_frame() const {
+    if (frames_.full()) return;
+    const OutgoingFrame* const storage = frames_.array_two().first;
+    const auto first_index = static_cast<std::size_t>(frames_.array_one().first - storage);
+    prefetch_bytes(storage + ((first_index + frames_.size()) % frames_.capacity()), sizeof(OutgoingFrame));
+  }
+
   void enable_send_reports() { reporter_.enable_reports(); }
   /// Forgets the pacing rates before the current one, at which the last burst is still on its way.
   void reset_peak_pacing_rate(Timestamp now) { peak_pacing_rate_.reset_value(path_.pacing_rate, now); }

@@ -48,7 +48,8 @@ void PathSender::activate_path(const PathEstimate& carried, Timestamp now) {
 
 void PathSender::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
   constexpr std::size_t kTypicalBurstCount = 8;
-  constexpr std::size_t kControllerSize = 768;
+  constexpr std::size_t kControllerSize = 1'024;
+  queue_.list_hot_memory(list);
   codec_.list_hot_memory(list, feedback_list);
   frames_.list_hot_memory(feedback_list);
   const SentBurst* const bursts = history_.get_unreported_bursts().data();

@@ -79,6 +79,7 @@ class PathSender final : private SentHistory::Listener {
 
   /// `feedback_list` gets the memory that only feedback touches.
   void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+  void prefetch_next_frame() const { frames_.prefetch_next_frame(); }
 
  private:
   void handle_delivery(const SentBurst& datagrams) override;

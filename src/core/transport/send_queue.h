@@ -35,6 +35,7 @@ class SendQueue {
   [[nodiscard]] bool is_probe_complete() const {
     return pending_probe_size_ <= WireBytes{} && counters_.confirmed.covered.datagram_count >= probe_end_sequence_;
   }
+  void list_hot_memory(PrefetchList& list) const { messages_.list_hot_memory(list); }
 
  private:
   OutgoingFrames& frames_;

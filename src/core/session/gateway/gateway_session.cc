@@ -69,10 +69,11 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
   if (&peer != peers_.get_desktop()) return handle_common_message(peer, *message, size, now);
   const ByteView body = record.get_bytes().subspan(head_size - decoder.get_remaining_bytes().size());
   VideoFlow* const flow = get_flow();
-  const ClientConnection* const connection = peers_.get_connection();
+  ClientConnection* const connection = peers_.get_connection();
   bool is_valid = true;
   // Without a flow, the desktop has not yet learned that its client left. It reports those frames itself.
   std::visit(Overloaded{[&](const FrameHeader& header) {
+                          if (connection != nullptr) connection->get_path().prefetch_next_frame();
                           control_.handle_heartbeat(header.heartbeat, now);
                           coalesce_timers(now);
                           is_valid = flow == nullptr || flow->handle_frame(std::move(record), body, now);
@@ -183,6 +184,16 @@ SessionStatus GatewaySession::get_status() const {
   status.has_standby = control_.has_standby();
   if (const VideoFlow* const flow = get_flow()) flow->collect_status(status);
   return status;
+}
+
+void GatewaySession::prefetch_load_state() const {
+  const VideoFlow* const flow = get_flow();
+  if (flow == nullptr) return;
+  prefetch_bytes(flow, sizeof(*flow) - sizeof(ReferenceTracker));
+  ClientConnection& connection = *peers_.get_connection();
+  prefetch_bytes(&connection.get_client_status(), sizeof(ClientStatus));
+  prefetch_bytes(&connection.get_gateway_record(), sizeof(GatewayRecord));
+  prefetch_bytes(&connection.get_path(), sizeof(PathSender));
 }
 
 void GatewaySession::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {

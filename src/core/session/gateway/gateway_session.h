@@ -32,6 +32,8 @@ class GatewaySession {
   /// Returns null on a standby.
   [[nodiscard]] VideoFlow* get_flow() const { return control_.get_flow(); }
   [[nodiscard]] SessionStatus get_status() const;
+  /// Starts loading what VideoFlow::collect_load reads.
+  void prefetch_load_state() const;
   void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
 
  private:

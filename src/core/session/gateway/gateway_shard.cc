@@ -84,6 +84,12 @@ void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& c
       .handle_stream_opened(stream_id, claims, datagram_secrets, now);
 }
 
+void GatewayShard::prefetch_stream_slot(StreamId stream_id) const {
+  const auto position = context_.stream_flow_ids.find(stream_id);
+  if (position == context_.stream_flow_ids.end()) return;
+  prefetch_bytes(&slots_[position->second], sizeof(SessionSlot) - sizeof(SessionSlot::feedback_memory));
+}
+
 void GatewayShard::prepare_stream_input(StreamId stream_id) {
   const auto position = context_.stream_flow_ids.find(stream_id);
   if (position != context_.stream_flow_ids.end()) modify_session(position->second);
@@ -201,7 +207,14 @@ void GatewayShard::publish_load(Timestamp now) {
   load_.demands.clear();
   load_.paths.clear();
   load_ = {.demands = std::move(load_.demands), .paths = std::move(load_.paths)};
-  for (const SessionSlot& slot : slots_) {
+  constexpr std::size_t kPrefetchDistance = 2;
+  const auto find_session = [&](FlowId flow_id) {
+    return flow_id < slots_.size() ? slots_[flow_id].session.get() : nullptr;
+  };
+  for (FlowId flow_id = 0; flow_id < slots_.size(); ++flow_id) {
+    prefetch_bytes(find_session(flow_id + (2 * kPrefetchDistance)), sizeof(GatewaySession));
+    if (const GatewaySession* const later = find_session(flow_id + kPrefetchDistance)) later->prefetch_load_state();
+    const SessionSlot& slot = slots_[flow_id];
     if (VideoFlow* const flow = slot.session ? slot.session->get_flow() : nullptr) flow->collect_load(load_, interval);
   }
   // An empty shard has no timer, so its last load must be zero.

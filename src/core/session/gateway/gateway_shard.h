@@ -22,6 +22,8 @@ class GatewayShard {
   /// Adds a connection whose handshake proved `claims`.
   void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& datagram_secrets,
                             Timestamp now);
+  /// Optional. Starts loading what prepare_stream_input reads, so that the misses of several streams overlap.
+  void prefetch_stream_slot(StreamId stream_id) const;
   /// Optional. Starts loading the session's state, so that its cache misses overlap the caller's read.
   void prepare_stream_input(StreamId stream_id);
   void handle_stream_message(StreamId stream_id, PooledBuffer message, Timestamp now);
