@@ -15,8 +15,8 @@
 namespace vuora {
 namespace {
 
-/// About two thirds of what one thread can carry. More workers wake more often; see journal/per-message-cost.md.
-constexpr WireRate kRatePerShard = WireRate::from_mbps(2'500);
+/// A thread usually carries two such workers. They get one each when small messages, such as audio, double their load.
+constexpr WireRate kRatePerShard = WireRate::from_mbps(1'250);
 constexpr double kSessionsPerShard = 250;
 
 /// Makes the kernel deliver each datagram to the socket of GatewayCore::get_shard_index.

@@ -24,13 +24,19 @@ class ThreadCountController {
   bool report_load(std::size_t thread_index, Duration busy_duration, Timestamp start_time, Timestamp now);
 
  private:
+  void increase_count(Timestamp now);
+  void decrease_count(Timestamp now);
+
   std::size_t worker_count_;
   std::size_t max_thread_count_;
   std::atomic<std::size_t> thread_count_;
   std::mutex mutex_;
-  Timestamp increase_time_;
+  Timestamp decrease_time_ = Timestamp::min();
   Timestamp window_start_time_;
-  std::vector<Duration> busy_durations_;  // In the window, by thread.
+  Duration window_duration_;
+  bool has_overload_ = false;                    // In this window.
+  std::vector<Duration> busy_durations_;         // By thread, in this window.
+  std::vector<Timestamp> overload_start_times_;  // By thread.
 };
 
 }  // namespace vuora

@@ -6,23 +6,23 @@
 namespace vuora {
 namespace {
 
-/// Delay ranks above CPU time, so one worker hardly waits, and many workers do not multiply the cost of waking.
-constexpr Duration kWakeIntervalPerWorker = 80us;
+/// Delay ranks above CPU time, so one thread hardly waits, and many threads do not multiply the cost of waking.
+constexpr Duration kWakeIntervalPerThread = 80us;
 constexpr Duration kMaxWakeInterval = 600us;
 /// Without heavy streams, a frame waits for no other, so it can wait this many times longer for its thread.
 constexpr int kLightLoadFactor = 3;
 constexpr Duration kHeavyInputLifetime = 2s;
 
-Duration compute_wake_interval(std::size_t worker_count) {
-  return std::min(kWakeIntervalPerWorker * static_cast<int>(worker_count), kMaxWakeInterval);
+Duration compute_wake_interval(std::size_t thread_count) {
+  return std::min(kWakeIntervalPerThread * static_cast<int>(thread_count), kMaxWakeInterval);
 }
 
 }  // namespace
 
 WakePolicy::WakePolicy(std::size_t worker_count)
-    : wake_interval_(compute_wake_interval(worker_count)),
-      urgent_input_(wake_interval_),
-      timers_(urgent_input_),
+    : worker_count_(worker_count),
+      urgent_input_(kMaxDeferral),
+      timers_(kMaxDeferral),
       deferrable_input_(kMaxDeferral) {}
 
 void WakePolicy::count_events(EventCounts counts) {
@@ -32,10 +32,11 @@ void WakePolicy::count_events(EventCounts counts) {
   deferrable_input_.count_events(counts.get_total());
 }
 
-WakeLimits WakePolicy::compute_limits(Timestamp wake_time) {
+WakeLimits WakePolicy::compute_limits(std::size_t thread_count, Timestamp wake_time) {
   if (std::exchange(has_heavy_input_, false)) heavy_input_end_time_ = wake_time + kHeavyInputLifetime;
-  const Duration max_interval =
-      wake_time < heavy_input_end_time_ ? wake_interval_ : std::min(wake_interval_ * kLightLoadFactor, kMaxDeferral);
+  const Duration max_interval = wake_time < heavy_input_end_time_
+                                    ? compute_wake_interval(std::max(thread_count, worker_count_ / 2))
+                                    : std::min(compute_wake_interval(worker_count_) * kLightLoadFactor, kMaxDeferral);
   urgent_input_.set_max_interval(max_interval);
   timers_.set_max_interval(max_interval);
   const Duration urgent_interval = urgent_input_.update_interval(wake_time);

@@ -29,11 +29,11 @@ class WakePolicy {
   explicit WakePolicy(std::size_t worker_count);
 
   void count_events(EventCounts counts);
-  /// Returns the limits for the wait after a round that started at `wake_time`.
-  [[nodiscard]] WakeLimits compute_limits(Timestamp wake_time);
+  /// Returns the limits for the wait after a round that started at `wake_time`, while `thread_count` threads run.
+  [[nodiscard]] WakeLimits compute_limits(std::size_t thread_count, Timestamp wake_time);
 
  private:
-  Duration wake_interval_;
+  std::size_t worker_count_;
   bool has_heavy_input_ = false;  // Since the last compute_limits.
   Timestamp heavy_input_end_time_;
   WakeModerator urgent_input_;

@@ -93,7 +93,7 @@ void WorkerPool::run_thread(std::size_t thread_index) {
     }
     if (round.wake_time == Worker::kNoWait) continue;
     wait_for_input({round.owned_workers.data(), round.owned_workers.size()}, thread_events_[thread_index],
-                   round.wake_time, policy.compute_limits(start_time));
+                   round.wake_time, policy.compute_limits(controller_.get_thread_count(), start_time));
   }
 }
 

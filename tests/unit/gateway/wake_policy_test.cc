@@ -10,9 +10,9 @@ constexpr Timestamp kWakeTime{2s};
 /// Returns the limits of a thread in a pool of five workers, after a second with `counts`.
 WakeLimits compute_limits_after(EventCounts counts) {
   WakePolicy policy(5);
-  static_cast<void>(policy.compute_limits(kWakeTime - 1s));
+  static_cast<void>(policy.compute_limits(5, kWakeTime - 1s));
   policy.count_events(counts);
-  return policy.compute_limits(kWakeTime);
+  return policy.compute_limits(5, kWakeTime);
 }
 
 TEST(WakePolicyTest, DelaysNothingAtALowEventRate) {
