@@ -173,13 +173,11 @@ RunAnalysis analyze_run(const RunRecords& run) {
         check_link_rates(context, analysis.clauses);
       },
       [&] { check_ledger(context, analysis.clauses); },
-      [&] {
-        analysis.recoveries = check_resumes(context, analysis.clauses);
-        gateway_table = build_gateway_table(run);
-      },
+      [&] { analysis.recoveries = check_resumes(context, analysis.clauses); },
       [&] {
         analysis.groups = compute_group_statistics(run, context.rig);
         analysis.tables = build_group_tables(run.scenario, analysis.groups);
+        gateway_table = build_gateway_table(run, analysis.groups);
       },
   });
   for (const Clause clause : kEnumValues<Clause>) analysis.clauses[clause].add_cases(sessions.clauses[clause]);

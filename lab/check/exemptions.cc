@@ -33,6 +33,17 @@ IntervalSet find_lossy_or_bloated_periods(const LinkHistory& link) {
   });
 }
 
+/// Returns when a gateway has a gray failure by loss. One by stalls exempts no share: promise 3 takes the stalls out.
+std::vector<Interval> find_gray_loss_periods(const GatewayRecords& gateway) {
+  std::vector<Interval> periods;
+  for (const UplinkPhase& phase : gateway.uplink_phases) {
+    if (phase.loss_percent >= promise::kMinGrayLossPercent && gateway.has_gray_failure(phase.interval)) {
+      periods.push_back(phase.interval);
+    }
+  }
+  return periods;
+}
+
 void add_link_exemptions(const Group& group, const LinkHistory& link, ExemptionList& list) {
   const IntervalSet outages = find_link_outages(group, link);
   const IntervalSet bad_periods = find_lossy_or_bloated_periods(link);
@@ -69,8 +80,11 @@ ExemptionList list_group_exemptions(const RunRecords& run, std::size_t group_ind
   const GroupRecords& records = run.groups[group_index];
   ExemptionList list;
   add_link_exemptions(group, records.link, list);
+  // A gateway with a gray failure is no target for a move, but still owes its sessions a picture.
+  const IntervalSet total_outages = find_fleet_outages(run, find_fault_periods);
   for (const Clause clause : kPictureClauses) {
-    list.add_intervals(clause, Reason::no_healthy_gateway, fleet_outages.get_intervals());
+    const IntervalSet& outages = clause == Clause::picture_age ? total_outages : fleet_outages;
+    list.add_intervals(clause, Reason::no_healthy_gateway, outages.get_intervals());
     for (const Fault& fault : records.faults) list.add_interval(clause, Reason::endpoint_fault, fault.interval);
   }
   for (const Fault& fault : records.faults) {
@@ -176,7 +190,7 @@ class SessionExemptionFinder {
       if (fault.permits_failover && fault.event->action != Action::drain_gateway)
         add_outage(Reason::resuming, fault.interval);
     }
-    for (const GrayFailure& failure : gateway.gray_failures) add_outage(Reason::resuming, failure.interval);
+    for (const Interval& period : find_gray_loss_periods(gateway)) add_outage(Reason::resuming, period);
     for (const Fault& fault : group_.faults) add_outage(Reason::endpoint_fault, fault.interval);
     for (const Interval& outage : group_.link.get_outages().get_intervals()) {
       if (outage.get_length() >= promise::kConnectionTimeout) add_outage(Reason::link_outage, outage);
@@ -187,10 +201,8 @@ class SessionExemptionFinder {
     const GatewayRecords& gateway = run_.gateways[attachment.gateway];
     // A stopped process cannot discard a frame. It must do so when it runs again.
     const Interval queued{attachment.interval.begin, attachment.last_frame_time + promise::kConnectionTimeout};
-    for (const IntervalSet* stops : {&gateway.stalls, &gateway.hangs}) {
-      list_.add_intervals(Clause::queue_time, Reason::gateway_stalled, stops->find_intersecting(queued),
-                          attachment.gateway);
-    }
+    list_.add_intervals(Clause::queue_time, Reason::gateway_stalled, gateway.stalls.find_intersecting(queued),
+                        attachment.gateway);
     for (const Fault& fault : gateway.faults) {
       const bool is_failure = fault.permits_failover && !fault.is_gray && fault.event->action != Action::drain_gateway;
       if (is_failure && attachment.interval.contains(fault.interval.begin)) {
@@ -234,7 +246,6 @@ class SessionExemptionFinder {
   /// What is sent before feedback can tell of a fall in capacity may make the link's queue longer than the frame
   /// deadline. Promise 2 then requires a pause.
   void add_queue_drains() {
-    constexpr Duration kDetectionTime = 100ms;
     const LinkHistory& link = group_.link;
     LinkHistory::Segment segment = link.find_segment(session_.plan.start_time);
     while (segment.end_time < session_.plan.stop_time) {
@@ -242,13 +253,14 @@ class SessionExemptionFinder {
       const WireRate previous_capacity = std::exchange(segment, link.find_segment(time)).capacity;
       if (segment.capacity >= previous_capacity) continue;
       const LinkSettings& settings = link.get_settings(time);
-      const Interval unaware{time, time + (2 * settings.delay) + kDetectionTime};
+      const Interval unaware{time, time + (2 * settings.delay) + kCapacityDetectionTime};
       const double excess = std::min(
           static_cast<double>((previous_capacity * unaware.get_length()).count) - link.compute_capacity(unaware),
           static_cast<double>(settings.queue_size.count));
       Interval drain{unaware.end, unaware.end + promise::kFrameDeadline};
       if (excess <= link.compute_capacity(drain)) continue;
-      while (drain.end < session_.plan.stop_time && link.compute_capacity(drain) < excess) drain.end += kDetectionTime;
+      while (drain.end < session_.plan.stop_time && link.compute_capacity(drain) < excess)
+        drain.end += kCapacityDetectionTime;
       list_.add_interval(Clause::fair_share, Reason::link_queue_draining, {time, drain.end});
     }
   }
@@ -324,9 +336,24 @@ void add_slot_shortage(const RunRecords& run, const SlotShortage& shortage, Exem
   }
 }
 
+/// Returns when `gateway` had lowered its pacing rate further than its real uplink explains.
+IntervalSet find_lowered_rate_periods(const RunRecords& run, GatewayId gateway) {
+  constexpr double kRoundingTolerance = 1e-6;
+  const std::vector<UplinkRow>& samples = run.gateways[gateway].uplink;
+  std::vector<Interval> periods;
+  for (std::size_t index = 0; index < samples.size(); ++index) {
+    const WireRate usable_rate = run.get_usable_rate(gateway, samples[index].time);
+    const double tolerance = usable_rate < run.get_pacing_rate() ? promise::kShareTolerance : kRoundingTolerance;
+    if (samples[index].status.pacing_rate >= usable_rate * (1 - tolerance)) continue;
+    periods.push_back({samples[index].time, index + 1 < samples.size() ? samples[index + 1].time : kEndOfTime});
+  }
+  return IntervalSet(std::move(periods));
+}
+
 void add_gateway_exemptions(const RunRecords& run, GatewayId gateway, ExemptionList& list) {
   if (run.scenario.cluster.gateway_core_count) {
-    list.add_interval(Clause::gateway_rate, Reason::cpu_limited, {0s, kEndOfTime}, gateway);
+    list.add_intervals(Clause::gateway_rate, Reason::cpu_limited,
+                       find_lowered_rate_periods(run, gateway).get_intervals(), gateway);
   }
   WireRate previous_rate = run.get_pacing_rate();
   for (const UplinkPhase& phase : run.gateways[gateway].uplink_phases) {
@@ -341,9 +368,7 @@ void add_gateway_exemptions(const RunRecords& run, GatewayId gateway, ExemptionL
     }
     previous_rate = rate;
   }
-  for (const GrayFailure& failure : run.gateways[gateway].gray_failures) {
-    list.add_interval(Clause::gateway_rate, Reason::resuming, failure.interval, gateway);
-  }
+  list.add_intervals(Clause::gateway_rate, Reason::resuming, find_gray_loss_periods(run.gateways[gateway]), gateway);
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ VUORA_ENUM(ExemptionReason, session_starting, session_stopped, cut_off_at_stop, 
            link_outage, link_below_promise, link_changed, link_queue_draining, cross_traffic, no_recorded_rate,
            gateway_killed, host_lost, not_known_read, report_lost, reordered_at_kill);
 
+/// A sender can tell a fall in capacity from jitter after this much feedback.
+inline constexpr Duration kCapacityDetectionTime = 100ms;
+
 struct Exemption {
   Clause clause = Clause::one_outcome;
   ExemptionReason reason = ExemptionReason::session_starting;

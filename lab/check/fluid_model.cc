@@ -28,6 +28,20 @@ bool was_started(const FluidFlow& flow, const CapturedRow& frame) {
                              [](const SendRow& send) { return send.first_send_time != kNoTime; });
 }
 
+/// `capacity` is that of `step`, and `queue` is the link's at its end.
+void update_overshoot(LinkOvershoot& overshoot, const LinkHistory& link, Interval step, double capacity, double queue) {
+  const Duration delay = link.get_settings(step.begin).delay;
+  if (capacity + 1 < std::exchange(overshoot.previous_capacity, capacity)) {
+    overshoot.feedback_time = step.begin + (2 * delay) + kCapacityDetectionTime;
+  }
+  if (step.end > overshoot.feedback_time) {
+    overshoot.initial_queue = queue;
+  } else if (queue > link.compute_capacity({step.end, step.end + promise::kFrameDeadline - delay})) {
+    overshoot.time = step.end;
+    overshoot.bytes = queue - overshoot.initial_queue;
+  }
+}
+
 std::vector<bool> find_groups_with_shared_links(const Scenario& scenario) {
   std::vector<bool> is_shared;
   for (const Group& group : scenario.groups) {
@@ -170,7 +184,8 @@ void FluidModel::drain_link_queue(std::span<const std::size_t> flow_indexes, Int
   double queued = 0;
   for (const std::size_t index : flow_indexes) queued += flows_[index].link_queue;
   const FluidFlow& first_flow = flows_[flow_indexes.front()];
-  const LinkSettings& link = run_.get_group(*first_flow.session).link.get_settings(step.begin);
+  const LinkHistory& history = run_.get_group(*first_flow.session).link;
+  const LinkSettings& link = history.get_settings(step.begin);
   // Over a window, a bucket absorbs a burst as a queue of its size does.
   const bool is_policed = link.policer_rate && *link.policer_rate < link.capacity;
   const WireBytes buffer_size = is_policed ? link.policer_burst_size : link.queue_size + link.shaper_burst_size;
@@ -180,6 +195,7 @@ void FluidModel::drain_link_queue(std::span<const std::size_t> flow_indexes, Int
     const double fraction = queued > 0 ? flows_[index].link_queue / queued : 0;
     get_current_totals(index).carried += carried * fraction;
     flows_[index].link_queue = retained * fraction;
+    update_overshoot(flows_[index].overshoot, history, step, first_flow.link_allowance, retained);
   }
 }
 

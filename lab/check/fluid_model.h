@@ -47,6 +47,15 @@ struct FlowTotals {
   }
 };
 
+/// What a flow sent into its link's queue before feedback could tell of a fall in capacity.
+struct LinkOvershoot {
+  double previous_capacity = 0;
+  Duration feedback_time = -kEndOfTime;
+  double initial_queue = 0;     // Before the fall.
+  Duration time = -kEndOfTime;  // When it last made the queue longer than the frame deadline.
+  double bytes = 0;
+};
+
 /// One attachment of a session to a gateway.
 struct FluidFlow {
   const SessionRecords* session = nullptr;
@@ -55,6 +64,7 @@ struct FluidFlow {
   IntervalSet disconnections;  // When a fault keeps it from using any share.
   IntervalSet cross_traffic_periods;
   IntervalSet queue_drains;
+  LinkOvershoot overshoot;
   std::span<const CapturedRow> remaining_frames;
   std::span<const WireRow> remaining_wire;
   std::span<const RelayDropRow> remaining_drops;

@@ -94,11 +94,7 @@ class SessionFrameChecker {
 
   void check_show_time(const CapturedRow& frame, const OutcomeRow& outcome) {
     const Interval transit{frame.capture_time, outcome.time};
-    const LinkHistory& link = run_.get_group(session_).link;
-    // A link keeps its order, so a longer route delays new datagrams until its own last one has arrived.
-    const Duration earlier_delay = link.find_delay_range({transit.begin - 1s, transit.end}).maximum;
-    const Duration age =
-        transit.get_length() - link.find_delay_range({transit.begin - earlier_delay, transit.end}).maximum;
+    const Duration age = transit.get_length() - run_.get_group(session_).link.compute_propagation_delay(transit);
     results_[Clause::show_deadline].judge_timed_case(
         age <= promise::kFrameDeadline,
         [&] { return rig_.explains_failure(session_, transit, age - promise::kFrameDeadline); },

@@ -135,9 +135,12 @@ void derive_gateway_health(RunRecords& run, GatewayId gateway_id) {
   gateway.interruptions = IntervalSet(std::move(interruptions));
 }
 
+IntervalSet find_fault_periods(const GatewayRecords& gateway) {
+  return IntervalSet(select_fault_intervals(gateway, [](const Fault& fault) { return fault.permits_failover; }));
+}
+
 IntervalSet find_unhealthy_periods(const GatewayRecords& gateway) {
-  std::vector<Interval> periods =
-      select_fault_intervals(gateway, [](const Fault& fault) { return fault.permits_failover; });
+  std::vector<Interval> periods = find_fault_periods(gateway).get_intervals();
   for (const GrayFailure& failure : gateway.gray_failures) periods.push_back(failure.interval);
   return IntervalSet(std::move(periods));
 }

@@ -12,6 +12,8 @@ void derive_gateway_health(RunRecords& run, GatewayId gateway_id);
 
 /// Returns when `gateway` is draining, or has a fault or a gray failure.
 [[nodiscard]] IntervalSet find_unhealthy_periods(const GatewayRecords& gateway);
+/// The same without its gray failures.
+[[nodiscard]] IntervalSet find_fault_periods(const GatewayRecords& gateway);
 
 /// Returns the times that `find_periods` returns for every gateway.
 [[nodiscard]] IntervalSet find_fleet_outages(const RunRecords& run, IntervalSet (*find_periods)(const GatewayRecords&));

@@ -47,6 +47,16 @@ std::vector<MeasuredLoad> measure_loads(const RunRecords& run) {
   return loads;
 }
 
+std::optional<double> compute_gateway_light_p99(std::span<const GroupStatistics> groups, GatewayId gateway) {
+  std::optional<double> p99;
+  for (const GroupStatistics& group : groups) {
+    const auto entry = group.frame_delays_by_gateway.find(gateway);
+    if (!group.is_light || entry == group.frame_delays_by_gateway.end()) continue;
+    p99 = std::max(p99, entry->second.compute_quantile(0.99));
+  }
+  return p99;
+}
+
 void add_stall_row(ResultTable& table, const RunRecords& run, GatewayId gateway_id, Interval stall) {
   const GatewayRecords& gateway = run.gateways[gateway_id];
   WireBytes max_debt;
@@ -88,7 +98,7 @@ std::optional<double> compute_gbps_per_core(const RunRecords& run, std::optional
   return compute_ratio(wire_bytes.count, cpu_seconds, 8e-9);
 }
 
-ResultTable build_gateway_table(const RunRecords& run) {
+ResultTable build_gateway_table(const RunRecords& run, std::span<const GroupStatistics> groups) {
   ResultTable table{"gateways", "Gateways (offered, wire and shown: of the uplink; shed: of the frames)"};
   const Interval measured = run.get_measured_interval();
   const double seconds = to_seconds(measured.get_length());
@@ -109,7 +119,8 @@ ResultTable build_gateway_table(const RunRecords& run) {
                    {"expired", load.discarded_counts[LossReason::deadline_expired]},
                    {"cpu_s", load.cpu_seconds},
                    {"gbps_per_core", compute_gbps_per_core(run, gateway)},
-                   {"rss_mb", load.max_rss_megabytes}});
+                   {"rss_mb", load.max_rss_megabytes},
+                   {"light_p99_ms", compute_gateway_light_p99(groups, gateway)}});
   }
   return table;
 }

@@ -62,8 +62,16 @@ void add_frames(const SessionRecords& session, const LinkHistory& link, const In
     const Duration origin_time = frame.capture_time + link.get_settings(frame.capture_time).delay;
     const Duration show_time = show_times[&frame - session.captured.data()];
     const Interval transit{frame.capture_time, std::min(show_time, origin_time + promise::kFrameDeadline)};
-    (late_periods.compute_overlap(transit) > 0s ? statistics.left_out_delays : delays)
-        .add_delay(origin_time, show_time);
+    if (late_periods.compute_overlap(transit) > 0s) {
+      statistics.left_out_delays.add_delay(origin_time, show_time);
+      continue;
+    }
+    delays.add_delay(origin_time, show_time);
+    const auto attachment = std::ranges::partition_point(
+        session.attachments, [&](const Attachment& item) { return item.interval.end <= frame.capture_time; });
+    if (attachment != session.attachments.end()) {
+      statistics.frame_delays_by_gateway[attachment->gateway].add_delay(origin_time, show_time);
+    }
   }
   if (const std::optional<double> p99 = delays.compute_quantile(0.99)) statistics.session_p99_delays.add_sample(*p99);
   statistics.frame_delays.add_samples(delays);

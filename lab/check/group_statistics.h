@@ -13,6 +13,7 @@ struct GroupStatistics {
   Distribution left_out_delays;  // Of the frames that were in transit then. `frame_delays` omits them.
 
   Distribution frame_delays;
+  std::map<GatewayId, Distribution> frame_delays_by_gateway;  // By the session's gateway at the capture.
   Distribution session_p99_delays;
   Distribution session_fps;
   std::int64_t shown_frame_count = 0;

@@ -61,6 +61,14 @@ LinkHistory::DelayRange LinkHistory::find_delay_range(Interval interval) const {
   return range;
 }
 
+Duration LinkHistory::compute_propagation_delay(Interval transit) const {
+  Duration delay{};
+  for (const Phase& phase : std::span(&find_phase(transit.begin - 1s), &find_phase(transit.end) + 1)) {
+    delay = std::max(delay, phase.settings->delay - std::max(transit.begin - phase.interval.end, Duration{}));
+  }
+  return delay;
+}
+
 double LinkHistory::compute_capacity(Interval interval) const {
   double bytes = 0;
   for (Duration time = interval.begin; time < interval.end;) {

@@ -35,6 +35,9 @@ class LinkHistory {
   /// Returns what the link passes at once beyond its sustained rate.
   [[nodiscard]] WireBytes get_bucket_size(Duration time) const;
   [[nodiscard]] DelayRange find_delay_range(Interval interval) const;
+  /// Returns the longest one-way delay in `transit`. A link keeps its order, so that includes the wait until the last
+  /// datagram of an earlier, longer route has arrived.
+  [[nodiscard]] Duration compute_propagation_delay(Interval transit) const;
   /// Returns when the link's settings and capacity satisfy `predicate`, until 2 s after the run.
   [[nodiscard]] IntervalSet find_periods(const std::function<bool(const LinkSettings&, WireRate)>& predicate) const;
   /// Returns whether `interval` has no set_link event, capacity trace or hold.

@@ -13,8 +13,10 @@ constexpr Duration kDeadlineMargin = 10ms;
 /// Clocks that do not agree leave a frame's age uncertain by up to a round trip. A longer path adds only propagation
 /// delay, which a client can tell from a queue.
 constexpr Duration kMaxClockUncertainty = promise::kFrameDeadline / 2;
-/// A client learns of a changed route within this time.
+/// A client tells a longer route from a queue within this time.
 constexpr Duration kRouteLearningTime = 3s;
+/// A running client's newest measurement of the round trip started within this time.
+constexpr Duration kMaxEchoAge = 250ms;
 /// A desktop moves only to a gateway that has sent the client a datagram within this time.
 constexpr Duration kMaxStandbySilence = 1s;
 
@@ -42,15 +44,27 @@ bool may_have_been_sent(const LostFrame& loss) {
   return std::ranges::any_of(sends, [](const SendRow& send) { return send.first_send_time != kNoTime; });
 }
 
+/// A client that was paused at the capture last measured its route before that pause.
+Duration find_route_measurement_time(const LostFrame& loss) {
+  Duration time = loss.frame.capture_time;
+  for (const Fault& fault : loss.run.get_group(loss.session).faults) {
+    if (fault.event->action == Action::pause_clients && fault.interval.contains(loss.frame.capture_time)) {
+      time = std::min(time, fault.interval.begin - kMaxEchoAge);
+    }
+  }
+  return time;
+}
+
 /// Returns whether the frame's age beyond the propagation delay was near the deadline.
 bool has_deadline_passed(const LostFrame& loss) {
   const LinkHistory& link = loss.run.get_group(loss.session).link;
-  const LinkHistory::DelayRange delay =
-      link.find_delay_range({loss.frame.capture_time - kRouteLearningTime, loss.outcome.time});
+  const Duration min_delay =
+      link.find_delay_range({loss.frame.capture_time - kRouteLearningTime, loss.outcome.time}).minimum;
+  const Duration max_delay = link.find_delay_range({find_route_measurement_time(loss), loss.outcome.time}).maximum;
   const Duration jitter =
       std::max(link.get_settings(loss.frame.capture_time).jitter, link.get_settings(loss.outcome.time).jitter);
-  const Duration uncertainty = std::min(2 * delay.maximum, kMaxClockUncertainty) + (2 * jitter);
-  return loss.outcome.time - loss.frame.capture_time - delay.minimum >=
+  const Duration uncertainty = std::min(2 * max_delay, kMaxClockUncertainty) + (2 * jitter);
+  return loss.outcome.time - loss.frame.capture_time - min_delay >=
          promise::kFrameDeadline - uncertainty - kDeadlineMargin;
 }
 

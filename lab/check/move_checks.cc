@@ -34,7 +34,9 @@ double compute_weight_load(const RunRecords& run, GatewayId gateway, Duration ti
 }
 
 bool is_more_loaded(const RunRecords& run, GatewayId source, GatewayId target, Duration time) {
-  return compute_wire_load(run, source, time) > std::max(kMinSaturatedLoad, compute_wire_load(run, target, time)) ||
+  // Loads within the tolerance of a share are alike.
+  const double alike_load = compute_wire_load(run, target, time) * (1 + promise::kShareTolerance);
+  return compute_wire_load(run, source, time) > std::max(kMinSaturatedLoad, alike_load) ||
          compute_weight_load(run, source, time) > std::max(1.0, compute_weight_load(run, target, time));
 }
 
@@ -67,11 +69,15 @@ MoveEvidence find_move_cause(const RunRecords& run, const SessionRecords& sessio
   if (has_failed || gateway.hangs.compute_overlap(before) > promise::kMaxStall) return MoveEvidence::fault;
   if (has_fault(gateway.faults, {Action::drain_gateway}, before)) return MoveEvidence::drain;
   if (may_have_rejoined(run.get_group(session), before)) return MoveEvidence::rejoin;
-  const Duration earliest_time = std::max(source.interval.begin, source.last_frame_time - kMaxDecisionTime);
-  for (Duration time = before.end - 1ns; time >= earliest_time; time -= 500ms) {
-    if (is_more_degraded(run, source.gateway, target, time)) return MoveEvidence::degraded;
-    if (is_more_loaded(run, source.gateway, target, time)) return MoveEvidence::load;
-  }
+  const auto has_evidence = [&](const auto& is_worse, Duration max_age) {
+    const Duration earliest_time = std::max(source.interval.begin, source.last_frame_time - max_age);
+    for (Duration time = before.end - 1ns; time > earliest_time; time -= 500ms) {
+      if (is_worse(run, source.gateway, target, time)) return true;
+    }
+    return is_worse(run, source.gateway, target, earliest_time);
+  };
+  if (has_evidence(is_more_degraded, kMaxGrayDecisionTime)) return MoveEvidence::degraded;
+  if (has_evidence(is_more_loaded, promise::kMaxResumeTime)) return MoveEvidence::load;
   return MoveEvidence::none;
 }
 

@@ -13,7 +13,7 @@ bool check_empty_screen(const CheckContext& context, const SessionRecords& sessi
   using enum ExemptionReason;
   const Interval lifetime{session.plan.start_time, session.plan.stop_time};
   const IntervalSet outages = context.get_exemptions(session).find_intervals(
-      Clause::picture_age, {}, {no_healthy_gateway, no_free_slot, endpoint_fault});
+      Clause::session_start, {}, {no_healthy_gateway, no_free_slot, endpoint_fault});
   const Duration healthy_time = lifetime.get_length() - outages.compute_overlap(lifetime);
   const Duration excess = healthy_time - promise::kMaxFirstPictureTime;
   if (excess < 0s) return false;

@@ -130,10 +130,7 @@ class ResumeChecker {
     }
     result_.judge_timed_case(
         resume_time <= deadline,
-        [&] {
-          return context_.rig.explains_failure(session, {start_time, resume_time}, resume_time - deadline) ||
-                 context_.rig.explains_interruption(session, {start_time, deadline});
-        },
+        [&] { return context_.rig.explains_failure(session, {start_time, resume_time}, resume_time - deadline); },
         [&] {
           const std::string delay = fmt::format("resumed {:.3f} s", to_seconds(resume_time - recovery.time));
           return fmt::format("{} {} after {}{} of {} at {:.3f} s", run_.describe_session(session),
@@ -194,7 +191,10 @@ void check_start(const CheckContext& context, const SessionRecords& session, Dur
     return;
   }
   result.judge_timed_case(
-      has_started, [&] { return context.rig.explains_interruption(session, remainder); },
+      has_started,
+      [&] {
+        return context.rig.explains_failure(session, remainder, remainder.get_length() - promise::kMaxResumeTime);
+      },
       [&] {
         return fmt::format("{} showed no frame from {:.3f} s to its end", context.run.describe_session(session),
                            to_seconds(time));
@@ -225,6 +225,9 @@ std::vector<FaultRecovery> check_resumes(const CheckContext& context, ClauseResu
       if (!fault.permits_failover || fault.is_gray) continue;
       recoveries_by_time.emplace(fault.interval.begin,
                                  checker.check_failure({gateway, fault.interval}, fault.event->action, false));
+    }
+    for (const Interval& hang : run.gateways[gateway].hangs.get_intervals()) {
+      recoveries_by_time.emplace(hang.begin, checker.check_failure({gateway, hang}, Action::pause_gateway, false));
     }
     for (const GrayFailure& failure : run.gateways[gateway].gray_failures) {
       recoveries_by_time.emplace(failure.interval.begin,

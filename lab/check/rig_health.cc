@@ -123,10 +123,11 @@ bool RigHealth::explains_failure(const SessionRecords& session, Interval interva
 bool RigHealth::explains_interruption(const SessionRecords& session, Interval interval) const {
   const auto was_ended_by_rig = [&](const Attachment& source) {
     const Interval before = include_recovery_time({source.last_frame_time, source.interval.end});
-    return source.interval.end != kEndOfTime && before.intersects(include_recovery_time(interval)) &&
+    return source.interval.end != kEndOfTime && before.intersects(interval) &&
            !run_.gateways[source.gateway].is_faulty(before) && explains_failure(session, before, promise::kMaxStall);
   };
-  return is_disturbed(session, interval) || std::ranges::any_of(session.attachments, was_ended_by_rig);
+  return is_disturbed(session, interval) ||
+         (get_late_periods(session).intersects(interval) && std::ranges::any_of(session.attachments, was_ended_by_rig));
 }
 
 bool RigHealth::is_disturbed(const SessionRecords& session, Interval interval) const {

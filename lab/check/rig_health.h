@@ -27,8 +27,8 @@ class RigHealth {
   /// Returns whether the session's rig was late in `interval` for at least `excess`, the time by which it missed a
   /// limit.
   [[nodiscard]] bool explains_failure(const SessionRecords& session, Interval interval, Duration excess) const;
-  /// Returns whether, in `interval`, the session was resuming from a move that its rig caused by being late for so long
-  /// that the gateway seemed to have failed.
+  /// Returns whether the session's rig was late in `interval`, and for so long that the session left a gateway that
+  /// seemed to have failed.
   [[nodiscard]] bool explains_interruption(const SessionRecords& session, Interval interval) const;
   /// Returns whether the run is invalid, and the session's rig was late in `interval` or shortly before. Such lateness
   /// acts as faults that no event records. Both functions above include this case.

@@ -230,6 +230,7 @@ const UplinkPhase& GatewayRecords::find_uplink_phase(Duration time) const {
 double GatewayRecords::compute_degradation(Interval window) const {
   double degradation = 0;
   for (const UplinkPhase& phase : uplink_phases) {
+    if (phase.loss_percent <= promise::kMaxResumeLossPercent) continue;
     const double fraction = to_seconds(phase.interval.compute_overlap(window)) / to_seconds(promise::kGrayWindow);
     degradation += fraction * phase.loss_percent / promise::kMinGrayLossPercent;
   }
@@ -250,7 +251,7 @@ bool GatewayRecords::has_gray_failure(Interval interval) const {
 
 bool GatewayRecords::has_failed(Interval interval) const {
   if (hangs.compute_overlap(interval) > promise::kMaxStall) return true;
-  if (compute_degradation({interval.begin - kMaxDecisionTime, interval.end}) > 0) return true;
+  if (compute_degradation({interval.begin - kMaxGrayDecisionTime, interval.end}) > 0) return true;
   return has_matching_fault(faults, interval, [](const Fault& fault) {
     return fault.permits_failover && fault.event->action != Action::drain_gateway;
   });

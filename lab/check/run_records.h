@@ -3,6 +3,7 @@
 #include <set>
 
 #include "lab/check/link_history.h"
+#include "lab/check/promise_limits.h"
 #include "lab/records/placement_rows.h"
 #include "lab/records/rows.h"
 #include "lab/records/run_directory.h"
@@ -59,8 +60,8 @@ struct SessionRecords {
 
 /// A gateway that sends this much of its rate holds sessions back, because encoders stay somewhat under their targets.
 inline constexpr double kMinSaturatedLoad = 0.75;
-/// From the evidence of degradation or overload to the move: a verdict, and the search for a destination.
-constexpr Duration kMaxDecisionTime = 5s;
+/// From the end of a window with degradation to the move. It is what promise 5 leaves after the first window.
+inline constexpr Duration kMaxGrayDecisionTime = promise::kMaxGrayResumeTime - promise::kGrayWindow;
 
 struct WireSample {
   Duration time{};
@@ -100,7 +101,7 @@ struct GatewayRecords {
 
   [[nodiscard]] const UplinkPhase& find_uplink_phase(Duration time) const;
   /// Returns how much of a gray failure the gateway had in `window`, which is 1 at promise 5's thresholds. Stalls of up
-  /// to 300 ms in all do not count, nor does a lone cut of under 10% of promise 5's window.
+  /// to 300 ms in all do not count, nor does loss of up to 2%, or a lone cut of under 10% of promise 5's window.
   [[nodiscard]] double compute_degradation(Interval window) const;
   [[nodiscard]] bool has_gray_failure(Interval interval) const;
   [[nodiscard]] WireBytes sum_wire_bytes(Interval interval) const;

@@ -139,9 +139,9 @@ class ShareChecker {
       if (!is_uplink_limited(index)) repaid_bytes += std::max(totals.sent - totals.served, 0.0);
     }
     // Where the scenario limits a gateway, the shares are of what it does carry. check_gateway_rate judges that total.
-    const bool has_slow_uplink = run_.get_usable_rate(gateway, window_.begin) < run_.get_pacing_rate();
-    if (model_.get_unknown_rate_periods(gateway).intersects(window_) ||
-        (has_slow_uplink && has_uplink_backlog(gateway))) {
+    const bool is_limited = run_.scenario.cluster.gateway_core_count ||
+                            run_.get_usable_rate(gateway, window_.begin) < run_.get_pacing_rate();
+    if (model_.get_unknown_rate_periods(gateway).intersects(window_) || (is_limited && has_uplink_backlog(gateway))) {
       return compute_water_level(demands_, sent_bytes - standby_bytes);
     }
     const double capacity =
@@ -159,6 +159,16 @@ class ShareChecker {
     double bytes = 0;
     for (const std::size_t index : model_.get_flows_by_gateway()[gateway]) {
       bytes += std::max(compute_demand(index, 1), is_link_limited(index) ? 0 : get_totals(index).owed);
+    }
+    return {bytes / to_seconds(promise::kShareWindow)};
+  }
+
+  /// Returns the part of the flows' shares that falls in the time for which their own rig was late.
+  [[nodiscard]] WireRate sum_left_out_shares(GatewayId gateway) const {
+    double bytes = 0;
+    for (const std::size_t index : model_.get_flows_by_gateway()[gateway]) {
+      const Duration late_time = rig_.get_late_periods(*get_flow(index).session).compute_overlap(get_causal_window());
+      bytes += get_totals(index).owed * std::min(to_seconds(late_time) / to_seconds(promise::kShareWindow), 1.0);
     }
     return {bytes / to_seconds(promise::kShareWindow)};
   }
@@ -187,16 +197,10 @@ class ShareChecker {
     // Where other flows leave part of their ideal service, the backlogged ones may have had all that they offered.
     const WireRate expected_rate =
         has_uplink_backlog(gateway) ? std::min(usable_rate, sum_demands(gateway)) : usable_rate;
-    const Duration excess = from_seconds(1 - promise::kShareTolerance - (*rate / expected_rate));
-    const auto is_late_backlog = [&](std::size_t index) {
-      return is_uplink_limited(index) && rig_.explains_failure(*get_flow(index).session, get_causal_window(), excess);
-    };
+    const WireRate floor = expected_rate * (1 - promise::kShareTolerance);
     rate_result_.judge_timed_case(
-        excess <= 0s,
-        [&] {
-          return rig_.is_relay_disturbed(gateway, window_) ||
-                 std::ranges::any_of(model_.get_flows_by_gateway()[gateway], is_late_backlog);
-        },
+        *rate >= floor,
+        [&] { return rig_.is_relay_disturbed(gateway, window_) || *rate + sum_left_out_shares(gateway) >= floor; },
         [&] {
           return fmt::format(
               "gateway {} was saturated at {:.2f} Mbps in the second from {:.2f} s, but can use {:.2f} Mbps", gateway,
@@ -256,7 +260,7 @@ class ShareChecker {
   }
 
   /// The minimum also applies to `carried`, because bytes that overflow a limiting link's queue are no service.
-  /// While the gateway must let that queue drain, a deficit of `sent` alone is exempt.
+  /// While the gateway must let that queue drain, a deficit of `sent` alone is exempt, up to the unavoidable overshoot.
   void judge_window(std::size_t index, double sent, double carried, ShareRange share, const auto& describe_subject) {
     const FluidFlow& flow = get_flow(index);
     if (uplink_falls_[flow.attachment.gateway].intersects(window_)) {
@@ -264,7 +268,10 @@ class ShareChecker {
       return;
     }
     const double floor = share.minimum * (1 - promise::kShareTolerance);
-    if (sent < floor && carried >= floor && flow.queue_drains.intersects(window_)) {
+    const bool is_draining_overshoot = sent + flow.overshoot.bytes >= floor &&
+                                       flow.overshoot.time >= window_.begin - promise::kShareWindow &&
+                                       flow.overshoot.time <= window_.end;
+    if (sent < floor && carried >= floor && is_draining_overshoot && flow.queue_drains.intersects(window_)) {
       ++result_.exempt_count;
       return;
     }

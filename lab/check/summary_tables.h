@@ -16,7 +16,7 @@ namespace vuora {
                                            std::span<const std::vector<SessionMove>> moves_by_session);
 [[nodiscard]] ResultTable build_link_change_table(const RunRecords& run);
 
-[[nodiscard]] ResultTable build_gateway_table(const RunRecords& run);
+[[nodiscard]] ResultTable build_gateway_table(const RunRecords& run, std::span<const GroupStatistics> groups);
 [[nodiscard]] ResultTable build_stall_table(const RunRecords& run);
 [[nodiscard]] ResultTable build_fault_table(std::span<const FaultRecovery> recoveries);
 [[nodiscard]] ResultTable build_ledger_table(const RunRecords& run);

@@ -109,6 +109,33 @@ TEST(ValidityTest, MarksRunInvalidOverFivePercentOfAnyGatewayGroupOrFault) {
   EXPECT_THAT(list_validity_failures(110ms, true), ElementsAre(HasSubstr("kill_gateway 0 at 3.000 s")));
 }
 
+TEST(ValidityTest, DoesNotExcuseFailureAfterMoveThatLateRigCaused) {
+  SyntheticRun run("cluster.gateway_count = 2" + SyntheticRun::format_group("a", 3));
+  run.add_stream({.end = 5s});
+  run.add_stream({.gateway = 1, .begin = 5s});
+  run.make_frames_late({5500ms, 5520ms});
+  for (const std::uint32_t session_id : {1, 2}) {
+    run.add_stream({.session_id = session_id, .gateway = session_id - 1});
+    run.add_row(SessionHostRow{.session_id = session_id, .process_index = 1});
+  }
+  run.add_row(RigDelayRow{.role = ProcessRole::client, .time = 5s, .lateness = 310ms});
+  EXPECT_THAT(run.analyze_rows().failures, testing::ElementsAre(HasSubstr("true_reason: broken")));
+}
+
+TEST(GatewayTableTest, ReportsLightP99OfTheFramesCapturedOnEachGateway) {
+  SyntheticRun run("cluster.gateway_count = 3" + SyntheticRun::format_group("a", 1));
+  run.add_stream({.end = 3s});
+  run.add_stream({.gateway = 1, .begin = 3s});
+  run.make_frames_late({2500ms, 3s});
+  run.write_run();
+  std::ostringstream output;
+  std::ignore = check_run(run.get_path(), output);
+  const auto gateways = nlohmann::json::parse(read_text_file(run.get_path() / kSummaryFileName))["gateways"];
+  EXPECT_EQ(gateways[0]["light_p99_ms"], "inf");
+  EXPECT_EQ(gateways[1]["light_p99_ms"], 16);
+  EXPECT_EQ(gateways[2]["light_p99_ms"], nullptr);
+}
+
 TEST_F(CheckTest, ReportsPromiseWithoutJudgedCaseAsNotExercised) {
   const nlohmann::json summary = read_summary();
   EXPECT_EQ(summary["promises"][0]["verdict"], "holds");

@@ -250,10 +250,10 @@ std::string judge_moves(double wire_mbps, std::vector<Duration> move_times) {
 }
 
 TEST(MoveChecksTest, AcceptsDelayedMoveOnlyAfterFaultOrOver300MillisecondsOfStalls) {
-  const auto judge_delayed_move = [](const std::string& fault_keys) {
+  const auto judge_delayed_move = [](const std::string& fault_keys, Duration move_time = 5s) {
     SyntheticRun run(format_fault_scenario(fault_keys));
-    run.add_stream({.end = 5500ms});
-    run.add_stream({.gateway = 1, .begin = 5500ms});
+    run.add_stream({.end = move_time});
+    run.add_stream({.gateway = 1, .begin = move_time});
     return run.find_broken_clauses();
   };
   const std::string two_stalls = "action = 'pause_gateway'\nrepeat_every_s = 0.5\nrepeat_count = 2\nduration_s = ";
@@ -261,12 +261,46 @@ TEST(MoveChecksTest, AcceptsDelayedMoveOnlyAfterFaultOrOver300MillisecondsOfStal
   EXPECT_EQ(judge_delayed_move(two_stalls + "0.16"), "");
   EXPECT_EQ(judge_delayed_move("action = 'partition'\nduration_s = 0.19"), "failover_cause");
   EXPECT_EQ(judge_delayed_move("action = 'partition'\nduration_s = 0.2"), "");
+  EXPECT_EQ(judge_delayed_move("action = 'partition'\nduration_s = 0.2", 5300ms), "failover_cause");
+  EXPECT_EQ(judge_delayed_move("action = 'set_uplink'\nloss_percent = 2"), "failover_cause");
+  EXPECT_EQ(judge_delayed_move("action = 'set_uplink'\nloss_percent = 5"), "");
 }
 
 TEST(MoveChecksTest, AcceptsRebalancingOnlyFromSaturatedGatewayAndNeverBack) {
   EXPECT_EQ(judge_moves(8, {2s}), "");
   EXPECT_EQ(judge_moves(6, {2s}), "failover_cause");
   EXPECT_EQ(judge_moves(8, {2s, 4s}), "failover_cause");
+}
+
+TEST(MoveChecksTest, FailsMoveBetweenGatewaysThatAreLoadedAlike) {
+  for (const double target_mbps : {7.0, 7.5}) {
+    SyntheticRun run("cluster = { gateway_count = 2, uplink_mbps = 10 }" + SyntheticRun::format_group("a", 2));
+    run.add_stream({.end = 4s, .wire_mbps = 8});
+    run.add_stream({.gateway = 1, .begin = 4s});
+    run.add_stream({.session_id = 1, .gateway = 1, .wire_mbps = target_mbps});
+    EXPECT_EQ(run.find_broken_clauses(), target_mbps == 7 ? "" : "failover_cause");
+  }
+}
+
+TEST(ResumeChecksTest, RequiresPictureWhenEveryGatewayHasGrayFailure) {
+  SyntheticRun run(SyntheticRun::format_group("a", 1) +
+                   "[[events]]\nat_s = 0\ngateway = 0\naction = 'set_uplink'\nloss_percent = 10");
+  run.add_stream({});
+  run.make_frames_late({3500ms, 6s});
+  EXPECT_EQ(run.count_violations(Clause::picture_age), 1);
+}
+
+TEST(ResumeChecksTest, JudgesHangThatNoEventInjected) {
+  for (const Duration resume_delay : {1900ms, 2100ms}) {
+    SyntheticRun run("cluster.gateway_count = 2" + SyntheticRun::format_group("a", 1));
+    add_failover(run, resume_delay);
+    run.add_row(UplinkRow{.time = 2s, .status = {.offered_rate = WireRate::from_mbps(1)}});
+    run.add_row(UplinkRow{.time = 5s});
+    run.add_delivery({.time = 5s, .datagram_count = 1, .wire_bytes = 100});
+    run.get_rows<SendRow>()[99].dequeue_time = 5s;
+    EXPECT_EQ(run.count_violations(Clause::resume_time), resume_delay > 2s ? 1 : 0);
+    EXPECT_EQ(run.count_violations(Clause::queue_time), 1);
+  }
 }
 
 TEST(ResumeChecksTest, FailsResumeAtDeltaFrame) {
@@ -327,13 +361,15 @@ TEST(ResumeChecksTest, FailsKeyframeTooLargeAsReasonIfTheLinkHadTheCapacity) {
             "true_reason keyframe_size");
 }
 
-TEST(LossReasonsTest, AcceptsEarlyLateVerdictOnlyWithinThreeSecondsOfLongerRoute) {
-  for (const std::string change_s : {"2.9", "3"}) {
+TEST(LossReasonsTest, AcceptsEarlyLateVerdictOnlyForFrameCapturedInPause) {
+  for (const std::string pause_s : {"0.9", "1.1"}) {
     SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 40") +
-                     "[[events]]\naction = 'set_link'\ngroup = 'a'\ndelay_ms = 5\nat_s = " + change_s);
+                     "[[events]]\nat_s = 5.1\naction = 'set_link'\ngroup = 'a'\ndelay_ms = 5\n"
+                     "[[events]]\nat_s = 5\naction = 'pause_clients'\ngroup = 'a'\nduration_s = " +
+                     pause_s);
     run.add_stream({});
     run.get_rows<OutcomeRow>().back() = {.frame_index = 299, .time = 6180ms, .reason = LossReason::late};
-    EXPECT_EQ(run.find_broken_clauses(), change_s == "2.9" ? "true_reason" : "");
+    EXPECT_EQ(run.find_broken_clauses(), pause_s == "0.9" ? "true_reason" : "");
   }
 }
 

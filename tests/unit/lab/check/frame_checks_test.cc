@@ -132,6 +132,16 @@ TEST_F(FrameChecksTest, FailsChannelBytesThatAreWrongRepeatedOrInvented) {
   }
 }
 
+TEST(LateFrameTest, CountsLongerRouteOnlyUntilItsLastDatagramHasArrived) {
+  for (const Duration age : {370ms, 371ms}) {
+    SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 300") +
+                     "[[events]]\nat_s = 5.8\naction = 'set_link'\ngroup = 'a'\ndelay_ms = 5");
+    run.add_stream({});
+    run.get_rows<OutcomeRow>().back().time = 5980ms + age;
+    EXPECT_EQ(run.find_broken_clauses(), age == 370ms ? "" : "show_deadline");
+  }
+}
+
 TEST(LateFrameTest, FailsLateVerdictThatCountsPropagationDelay) {
   for (const Duration age : {414ms, 415ms}) {
     SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 300"));

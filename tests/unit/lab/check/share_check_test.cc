@@ -136,6 +136,7 @@ TEST(ShareCheckTest, FailsPauseThatDrainsQueueWithinTheDeadline) {
 TEST(ShareCheckTest, FailsPauseThatDrainsAvoidableQueue) {
   EXPECT_GT(judge_link(500, 20, {{4s, 21.6}, {4300ms, 0}}).violation_count, 0);
   EXPECT_GT(judge_link(500, 4, {{3300ms, 20}, {4500ms, 0}}).violation_count, 0);
+  EXPECT_GT(judge_link(1000, 4, {{3240ms, 20}, {4100ms, 0}}).violation_count, 0);
 }
 
 TEST(ShareCheckTest, CountsNoBytesThatOverflowTheLinkQueue) {
@@ -173,6 +174,15 @@ TEST(ShareCheckTest, TakesOnlyStallTimeBeyond40MillisecondsOutOfWindow) {
   EXPECT_EQ(judge_silence(300ms, ""), "fair_share gateway_rate");
 }
 
+TEST(ShareCheckTest, JudgesSharesDuringGrayFailureByStalls) {
+  SyntheticRun run(format_scenario("") +
+                   "[[events]]\nat_s = 0.1\naction = 'pause_gateway'\ngateway = 0\nduration_s = 0.15\n"
+                   "repeat_every_s = 0.5\nrepeat_count = 12");
+  run.add_stream({.offered_mbps = 90, .wire_mbps = 60});
+  run.add_stream({.session_id = 1, .offered_mbps = 90, .wire_mbps = 10});
+  EXPECT_GT(run.count_violations(Clause::fair_share), 0);
+}
+
 TEST(ShareCheckTest, TakesOutTheShareOfTheStallItself) {
   // The floor is 0 from the start of the stall until 500 ms after the hold, so the stall excuses no deficit after it.
   const auto judge_pause = [](Duration pause) {
@@ -207,8 +217,13 @@ TEST(ShareCheckTest, CapsShareAtPolicerRate) {
 }
 
 /// Judges two flows that offer 90 Mbps each.
-std::string judge_limited_gateway(const std::string& scenario, double first_mbps, double second_mbps) {
+std::string judge_limited_gateway(const std::string& scenario, double first_mbps, double second_mbps,
+                                  Duration lowered_rate_end = 0s) {
   SyntheticRun run(scenario);
+  for (Duration time{}; time < 6s; time += 10ms) {
+    const double pacing_mbps = time < lowered_rate_end ? first_mbps + second_mbps : 96;
+    run.add_row(UplinkRow{.time = time, .status = {.pacing_rate = WireRate::from_mbps(pacing_mbps)}});
+  }
   run.add_stream({.offered_mbps = 90, .wire_mbps = first_mbps});
   run.add_stream({.session_id = 1, .offered_mbps = 90, .wire_mbps = second_mbps});
   return run.find_broken_clauses();
@@ -216,8 +231,9 @@ std::string judge_limited_gateway(const std::string& scenario, double first_mbps
 
 TEST(ShareCheckTest, DividesWhatCpuLimitedGatewayCarries) {
   const std::string scenario = "cluster.gateway_core_count = 1\n" + format_scenario("");
-  EXPECT_EQ(judge_limited_gateway(scenario, 21, 19), "");
-  EXPECT_EQ(judge_limited_gateway(scenario, 23, 17), "fair_share");
+  EXPECT_EQ(judge_limited_gateway(scenario, 21, 19, 6s), "");
+  EXPECT_EQ(judge_limited_gateway(scenario, 21, 19, 3s), "gateway_rate");
+  EXPECT_EQ(judge_limited_gateway(scenario, 23, 17, 6s), "fair_share");
 }
 
 TEST(ShareCheckTest, DividesAndRequiresWhatSlowerRealUplinkCarries) {
