@@ -39,8 +39,13 @@ When all three gateways lose 10%, ten sessions should stay. This target is misse
 | Require nine prompt probes from the destination | 11 |
 
 The last three differ by little more than chance. Some moves remain necessary: a stream that is silent for 1.5 s looks
-like a dead gateway, which must be left within 2 s. The kernel's retransmission counters would be a better signal, also for
-loss towards the desktops alone, but the lab's link model does not produce them.
+like a dead gateway, which must be left within 2 s. The kernel's retransmission counters would be a better signal,
+but the lab's link model does not produce them.
+
+## Stragglers on loaded gateways
+
+In real runs of `failover.toml`, the last session left 0.4 to 1.8 s after the median, once after 3.5 s. A standby's refusal of a
+balancing move also excluded it from the move off a degraded gateway, for up to 2 s. A refusal now applies only to its own kind.
 
 ## Balancing
 

@@ -32,6 +32,7 @@ def test_sessions_resume_once_after_gateway_fault(simulate_scenario, fault):
     assert recovery["moved"] == recovery["sessions"] > 0
     # Once a fault has ended, sessions may return from the overloaded survivors.
     assert count_moves(summary) - count_moves(summary, cause="load") == recovery["moved"]
+    assert all(row["max_moves_per_session"] == 1 for row in summary["moves"])
     assert "kill" not in fault or count_moves(summary, cause="load") == 0
     assert recovery["worst_resume_ms"] <= 2000
     assert recovery["median_resume_ms"] <= 1000
@@ -74,21 +75,26 @@ def test_ends_meet_when_a_cut_leaves_no_standby(simulate_scenario, fault, at_s):
     assert recovery["worst_resume_ms"] <= 2000
 
 
+def format_stalls_on_lossy_links(interval_s, duration_s):
+    group_keys = "gateway = 0\nlink = { loss_percent = 5, delay_ms = 40 }"
+    stalls = f'action = "pause_gateway"\nduration_s = 0.3\nrepeat_every_s = {interval_s}\nrepeat_count = 25'
+    return f"""
+        duration_s = {duration_s}
+        cluster.gateway_count = 2
+        {format_group(group_keys, 40, "idle")}
+        {format_event(stalls, 3)}
+        {format_event(GATEWAY_FAULTS["silent_kill"], duration_s - 0.2)}
+    """
+
+
+def test_lost_notices_and_echoes_cause_no_false_reason_in_a_gray_failure(simulate_scenario):
+    recovery = get_row(simulate_scenario(format_stalls_on_lossy_links(1, 30)), "faults", time_s=3)
+
+    assert recovery["moved"] == recovery["sessions"] > 0
+
+
 def test_lost_notices_and_echoes_cause_no_false_reason_or_move(simulate_scenario):
-    summary = simulate_scenario("""
-        duration_s = 57
-        cluster = { gateway_count = 2 }
-        events = [
-        { at_s = 3, action = "pause_gateway", gateway = 0, duration_s = 0.3, repeat_every_s = 2.1, repeat_count = 25 },
-        { at_s = 56.8, action = "kill_gateway", gateway = 0, silent = true },
-        ]
-        [[groups]]
-        name = "lossy"
-        session_count = 40
-        trace = "../data/traces/idle.csv"
-        gateway = 0
-        link = { loss_percent = 5, delay_ms = 40 }
-    """)
+    summary = simulate_scenario(format_stalls_on_lossy_links(2.1, 57))
 
     assert get_row(summary, "clauses", clause="true_reason")["judged"] > 10_000
     assert count_moves(summary) == 0

@@ -189,7 +189,7 @@ bool EpochController::prepare_move(DesktopLink& destination, MoveCause cause, Ti
     if (cause != MoveCause::drain && destination.may_be_impaired(*primary_, now)) return false;
     MoveRequest request = pending_move_ ? pending_move_->request : MoveRequest{};
     request.cause = cause;
-    reservation.record_request(now);
+    reservation.record_request(cause, now);
     destination.send_probe(now);
     destination.send_message(ReservationRequest{request});
     keyframe_deadline_.reset();

@@ -39,6 +39,7 @@ Placement::Placement(LinkSet<DesktopLink>& links, std::uint64_t seed)
 
 Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
                                                Timestamp now) {
+  for (DesktopLink& link : links_) link.get_reservation().expire_state(move_cause, now);
   mark_usable_links(now);
   DesktopLink* standby = find_standby(primary, move_cause, now);
   const bool has_standby = standby != nullptr || (move_cause && is_planned_move(*move_cause) &&
@@ -116,7 +117,6 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
 void Placement::mark_usable_links(Timestamp now) {
   const bool is_client_absent = links_.find_link(&DesktopLink::reaches_peer) == nullptr;
   for (DesktopLink& link : links_) {
-    link.get_reservation().expire_state(now);
     if (link.is_ready(now) || (is_client_absent && link.is_responsive() && link.has_session_slot()))
       link.mark_usable(now);
   }

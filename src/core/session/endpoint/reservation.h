@@ -9,7 +9,8 @@ class Reservation {
  public:
   enum class State : std::uint8_t { none, requested, granted, refused };
 
-  void record_request(Timestamp now) {
+  void record_request(MoveCause cause, Timestamp now) {
+    is_for_balancing_ = is_balancing_move(cause);
     state_ = State::requested;
     expiry_time_ = now + kReservationLifetime;
   }
@@ -21,8 +22,10 @@ class Reservation {
     if (state_ == State::refused) expiry_time_ = now + kDestinationSearchTimeout;
   }
 
-  void expire_state(Timestamp now) {
-    if (now >= expiry_time_) state_ = State::none;
+  /// A gateway that had no spare rate for a balancing move may still accept a move for another `cause`.
+  void expire_state(std::optional<MoveCause> cause, Timestamp now) {
+    const bool is_outdated = is_refused() && is_for_balancing_ && cause && !is_balancing_move(*cause);
+    if (now >= expiry_time_ || is_outdated) state_ = State::none;
   }
 
   [[nodiscard]] State get_state() const { return state_; }
@@ -33,6 +36,7 @@ class Reservation {
 
  private:
   State state_ = State::none;
+  bool is_for_balancing_ = false;
   Timestamp expiry_time_ = kNever;
   PayloadBytes keyframe_budget_;
 };

@@ -99,8 +99,11 @@ Availability DesktopControl::get_availability(Timestamp now) const {
   const Availability availability = context_.core.get_availability(now);
   if (availability != Availability::degraded) return availability;
   if (!flow_) return context_.core.has_session_slot() ? availability : Availability::full;
-  // An active session has no reason to leave once the fault has ended.
-  return context_.core.get_health().find_degradation(now, kHealthWindow) ? availability : Availability::available;
+  // An active session has no reason to leave once the fault has ended. Only the evidence of loss comes at intervals.
+  const HealthMonitor& health = context_.core.get_health();
+  const Duration max_age =
+      health.find_degradation(now) == DegradationCause::uplink_loss ? kHealthWindow : kHealthWindow / 2;
+  return health.find_degradation(now, max_age) ? availability : Availability::available;
 }
 
 bool DesktopControl::needs_probes(Timestamp now) const {

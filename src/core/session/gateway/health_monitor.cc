@@ -57,8 +57,11 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
       update_weighted_mean(stream_stall_, {stall_sum - (process_stall_fraction * stall_weight), stall_weight}, decay);
   if (sample.has_new_stall && stall_times_[0] < now - kStallReportSpread) stall_times_ = {now, stall_times_[0]};
   const bool is_stall_repeated = stall_times_[1] > now - kHealthWindow - kStallReportSpread;
+  peak_process_stall_fraction_ = std::max(
+      process_stall_fraction, peak_process_stall_fraction_ - (to_seconds(interval) / to_seconds(2 * kHealthWindow)));
   if (process_stall_fraction >= kDegradedStallFraction) {
-    record_evidence(DegradationCause::process_stalls, now);
+    // A fraction that falls fast is only what remains of a long pause.
+    if (process_stall_fraction >= peak_process_stall_fraction_) record_evidence(DegradationCause::process_stalls, now);
   } else if (is_stall_repeated && stream_stall >= kDegradedStreamStallFraction) {
     record_evidence(DegradationCause::ingest_stalls, now);
   }

@@ -70,6 +70,7 @@ class HealthMonitor {
   WeightedFraction stream_stall_;
   std::array<Timestamp, 2> stall_times_{Timestamp::min(),
                                         Timestamp::min()};  // Of the last separate stalls, newest first.
+  double peak_process_stall_fraction_ = 0;  // Decays half as fast as a finished stall leaves kHealthWindow.
   std::optional<Comparison> comparison_;
   Timestamp comparison_end_time_ = Timestamp::min();
   bool has_excess_loss_ = false;  // The result of the last comparison.

@@ -244,6 +244,18 @@ TEST_F(DesktopSessionTest, MovesToCongestedGatewayForDrainButNotForOverload) {
   EXPECT_TRUE(get_ranked_gateway(1).stored_records.back().is_closed);
 }
 
+TEST_F(DesktopSessionTest, LeavesDegradedGatewayForOneThatHasJustRefusedBalancing) {
+  start_session();
+  get_ranked_gateway(1).availability = Availability::congested;
+  get_ranked_gateway(0).outbox.emplace_back(MoveRequest{MoveCause::rebalance});
+  run_for(100ms);
+  get_ranked_gateway(1).availability = Availability::available;
+  get_ranked_gateway(0).availability = Availability::degraded;
+  run_for(100ms);
+
+  EXPECT_EQ(describe_state(), "active gateway_degraded rank 1 epoch 2");
+}
+
 TEST_F(DesktopSessionTest, FindsAvailableGatewayForOverloadMove) {
   start_session();
   for (std::size_t rank = 0; rank < 5; ++rank) get_ranked_gateway(rank).availability = Availability::congested;
