@@ -1,0 +1,30 @@
+# An uplink that carries less than is configured
+
+## Problem
+
+With the real uplink at half of `uplink_mbps`, its queue was always full. In a simulated storm of 60 sessions, light p99 was 55 ms
+and the share error 83%. Each path's controller saw congestion, but none could tell whose.
+
+## Design
+
+Every 50 ms, the gateway takes each client network's lowest queue delay and loss. The tenth percentile of the delays is the common
+one, if the median is near it: one queue delays all paths equally, and separate queues do not. A rise starts an experiment, which
+paces under the delivered rate. The limit stays only if the delay or loss goes away.
+
+Regaining the full rate in 5 s needs a probe at least every 3 s, and light flows may wait only 5 ms. A ramp of `s` a second builds a
+queue of `s t² / 2`, and reports lag by up to 200 ms, which gives 4% a second. I rejected a step probe, as in BBR, by the same
+arithmetic and did not build it: 25% for one report interval is 12 ms of queue.
+
+## What failed
+
+| Form | Result | Change |
+| --- | --- | --- |
+| The first delivered rate is the capacity. | It included time before the fall, and was 11% high. | It is measured again while the link is still busy. |
+| Any delay at the timeout refutes the limit. | A real run was left with 1.8 of 40 ms, returned to the full rate, and then ignored the full queue. | Removing most of the delay confirms it. |
+| Loss that outlasts the queue is random. | The reports lag, so overflow counted as random loss and inflated the capacity by 40%. | Only loss at the timeout is random. |
+| The paths recover by themselves. | Three of twelve flows kept a budget of 2 Mbps for 5 s: an error of 77%. | A confirmed drain undoes every path's recent cuts: 4.5%. |
+| A probe ends at loss on most networks. | A queue of 2 ms drops only the heavy flows' bursts, so the probe went on. Light p99 was 38 ms. | Under a limit, loss on a quarter of the networks ends it. |
+| A drain lasts 400 ms, and one report gives the capacity. | It passed my three scenarios, but 14 of 64 random ones failed, mostly with deep queues. | A drain lasts as long as its queue needs, and averages the reports. |
+| Equal delays on all paths are the uplink's. | Twelve links with one capacity trace kept the gateway limited for a third of the run. | Only delay that a flow's own bytes do not explain starts a limit. |
+| Five networks are enough. | `gateway_rate` broke in 18 of 1,500 seeds, against 8 with eight networks. | Eight. |
+
