@@ -32,6 +32,7 @@ TEST_P(LedgerFixtureTest, GatewayCompletesTheArchiveFromTheLog) {
 }
 
 INSTANTIATE_TEST_SUITE_P(FormatVersions, LedgerFixtureTest, testing::Values(1, 2));
+static_assert(kRecordFormatVersion == 3, "record the new format in tests/fixtures with record_fixture.py");
 
 VUORA_ENUM(OldCause, first, second);
 VUORA_ENUM(NewCause, first, second, third);
