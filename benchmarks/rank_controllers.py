@@ -45,7 +45,13 @@ class LinkGenerator(random.Random):
         defaults = {"delay_ms": self.choice([5, 10, 20, 35]), "queue_ms": self.choice([30, 100, 300])}
         defaults["shaper_burst_kb"] = self.choice([0, 3])  # Real shapers pass at least two packets at once.
         trace_path = str(FRAME_TRACE_DIRECTORY / f"{trace}.csv")
-        return {"name": "users", "session_count": 1, "trace": trace_path, "feedback_lag_frames": self.choice([3, 3, 6]), "link": defaults | link}
+        return {
+            "name": "users",
+            "session_count": 1,
+            "trace": trace_path,
+            "feedback_lag_frames": self.choice([3, 3, 6]),
+            "link": defaults | link,
+        }
 
     def draw_shared(self) -> Table:
         count = self.choice([2, 4, 8, 16, 40])

@@ -100,4 +100,7 @@ class CongestionController {
   [[nodiscard]] virtual const RateDecision& get_decision() const = 0;
 };
 
+/// Returns the size of a probe train that measures the link that `decision` describes.
+[[nodiscard]] WireBytes compute_probe_size(const RateDecision& decision);
+
 }  // namespace vuora::capacity_controller

@@ -54,8 +54,7 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
   for (const DeliverySample& sample : report.samples) {
     const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
     if (sample.size > base_.get_value().size + ShaperDetector::kMinTimedSize &&
-        departure_time < sample.return_time + ShaperDetector::kMaxInstantDelay &&
-        get_jitter() < ShaperDetector::kMaxInstantDelay * 10) {
+        departure_time < sample.return_time + ShaperDetector::kMaxInstantDelay && get_jitter() < kMinRouteIncrease) {
       bucket_credit_ = kBucketCredit;
     }
     if (sample.is_probe) probe_finish_time_ = departure_time;

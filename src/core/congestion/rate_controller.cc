@@ -354,6 +354,10 @@ WireRate RateController::compute_pacing_rate(Duration own_delay) const {
   if (is_limited_by_loss_ || is_unresponsive_) {
     rate = std::min(rate, share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain));
   }
+  // A heavy flow at its limit may be alone on a link whose peak rate noise has raised.
+  if (delivery_rate_.get_rate() > std::max(share_limit_ / 2, kLightFlowRateLimit) && !is_unresponsive_) {
+    rate = std::min(rate, share_limit_ * kPeakPacingGain);
+  }
   return std::max(rate, kMinLinkRate);
 }
 
