@@ -105,6 +105,10 @@ void DelayEstimator::update_base_delay(const DeliveryReport& report, Timestamp n
   if (base_.get_value().delay < min_base - kReturnDelayError - (get_jitter() / 4)) {
     base_.reset_value({min_base, min_round_trip_.get_value().size}, now);
   }
+  // A base delay that a slow clock keeps lowering would absorb a growing queue, which the round trip still shows.
+  if (lowest.delay < base_.get_value().delay - (kReturnDelayError / 4) && get_jitter() < kReturnDelayError * 4) {
+    base_.add_sample({min_base + kReturnDelayError, min_round_trip_.get_value().size}, now);
+  }
   base_.add_sample(lowest, now);
   const Duration min_return_base = get_min_round_trip() - lowest.delay;
   if (return_base_.get_value() < min_return_base - kMinRouteIncrease / 2)

@@ -105,6 +105,9 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
   }
 
   if (previous_ && (is_paced || lower_bound * kMinStretchRatio > rate_)) measurement_time_ = previous_->send_time;
+  if (is_even && segment.arrival_duration >
+                     std::max(kSegmentDuration / 2, scale_duration(segment.send_duration, kMinStretchRatio)))
+    is_exact_ = true;
   const bool is_stretched = segment.size >= ShaperDetector::kMinTimedSize &&
                             (is_even || min_duration > scale_duration(segment.send_duration, kMinStretchRatio));
   if (is_stretched && min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {

@@ -17,6 +17,8 @@ class PeakRateVerifier {
   Timestamp wait_start_time_ = kNever;
   Timestamp train_time_ = Timestamp::min();
   Duration timing_error_{};  // At `train_time_`.
+  WireRate train_rate_;
+  int follow_up_count_ = 0;  // Includes the train that they follow.
   int backoff_shift_ = 0;
 };
 

@@ -74,7 +74,7 @@ constexpr Duration kMinTargetDelay = 7ms;
 constexpr WireBytes kTargetBacklog{1'300};
 /// A cut costs an unresponsive flow whole frames, so it yields only to a longer queue. So does one that fills its link
 /// alone.
-constexpr Duration kUnresponsiveTargetDelay = 35ms;
+constexpr Duration kUnresponsiveTargetDelay = 70ms;
 /// More jitter comes from holds, which empty their queue in each cycle and so do not raise the lowest delay.
 constexpr Duration kMaxTargetJitter = 45ms;
 /// Behind such holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
@@ -96,12 +96,11 @@ constexpr double kMinPolicerCutFactor = 0.125;
 /// seconds since the last cut. Lower limits thus grow relatively faster, and an obsolete limit is gone within seconds.
 constexpr double kLinearGrowth = 0.03;
 constexpr double kCubicGrowth = 0.008;
+/// A backlogged flow must regain a cut within a fraction of the second over which its share is judged.
+constexpr double kUnresponsiveLinearGrowth = 1.2;
 /// Quiet content says nothing of a policer or a short queue, so a limit that they caused ages this much slower while it
 /// is unused.
 constexpr double kUnusedGrowthFactor = 0.3;
-/// A flow that joins a busy link starts at this fraction of it, and its limit grows as if cut this many seconds ago.
-constexpr double kInitialShare = 0.25;
-constexpr double kInitialGrowthAge = 2;
 /// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
 constexpr Duration kCompetitionDuration = 1500ms;
 /// The pings of a loss test take a twentieth of the budget. A policer would drop closer ones, as it does a large
@@ -172,7 +171,6 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
   prober_.add_samples(report.samples, delays_);
   if (!report.ends_probe) return {};
   const WireBytes train_size = prober_.finish_train(delays_);
-  const Duration busy_delay = delays_.get_timing_error() + delays_.get_foreign_queue_delay() - 2 * delays_.get_jitter();
   if (train_size > WireBytes{} && !is_shaped()) return train_size;
   // Keyframes of a fixed size cannot wait for the estimate to rise through jitter, so they get a rate that no probe
   // refuted.
@@ -180,11 +178,6 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
   const bool is_unproven_rate_needed = is_unresponsive_ && delays_.get_jitter() > kMaxBiasingError;
   peak_.set_rate(
       std::clamp(peak_.get_rate(), proven_rate, proven_rate * (is_unproven_rate_needed ? kProbePacingGain : 1)));
-  // A flow that joins a busy link must not send its first keyframe as if it were alone.
-  if (busy_delay > kLongOwnQueue && !is_unresponsive_) {
-    share_limit_ = std::max(peak_.get_rate() * kInitialShare, kMinCapacity);
-    growth_age_s_ = kInitialGrowthAge;
-  }
   state_ = State::growing;
   decision_.max_random_loss_rate = 1;
   return {};
@@ -216,7 +209,7 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
   const bool is_rate_filled =
       delivery_rate_.get_rate() > decision_.content_rate * kLimitedFraction && rate < share_limit_;
   const bool has_no_queue = delays_.get_queue_delay() < kMinDetectableQueue + delays_.get_jitter() * 3 / 4;
-  if (has_no_queue && delivery_rate_.get_rate() > rate) {
+  if (has_no_queue && delays_.get_jitter() < kMaxTargetJitter && delivery_rate_.get_rate() > rate) {
     // Soon after a fall the delivery rate is stale, so the peak rate only approaches it.
     const double max_gain =
         1 + (3 * kUnprovenGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
@@ -313,8 +306,11 @@ void RateController::grow_share_limit(Timestamp now) {
       to_seconds(std::min(now - report_time_, kDeliveryRateWindow)) * (is_untested ? kUnusedGrowthFactor : 1);
   growth_age_s_ += interval_s;
   const double queue_fraction =
-      state_ == State::competing ? 0 : compute_ratio(delays_.get_foreign_queue_delay(), compute_target_delay());
-  const double growth = kLinearGrowth + (kCubicGrowth * growth_age_s_ * growth_age_s_ * growth_age_s_);
+      state_ == State::competing ? 0
+                                 : compute_ratio(delays_.get_foreign_queue_delay(),
+                                                 is_unresponsive_ ? kUnresponsiveTargetDelay : compute_target_delay());
+  const double growth = (is_unresponsive_ && !is_limited_by_loss_ ? kUnresponsiveLinearGrowth : kLinearGrowth) +
+                        (kCubicGrowth * growth_age_s_ * growth_age_s_ * growth_age_s_);
   const double root = std::sqrt(share_limit_.to_mbps()) + (growth * (1 - queue_fraction) * interval_s);
   share_limit_ = std::min(WireRate::from_mbps(root * root), kMaxCapacity);
 }
@@ -340,7 +336,8 @@ Duration RateController::compute_response_time() const { return delays_.get_min_
 
 WireRate RateController::compute_budget(Duration excess_delay) const {
   const bool is_draining = report_time_.time_since_epoch() % kDrainPeriod < kDeliveryRateWindow;
-  const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kPeakPacingGain : kPeakPacingGain,
+  const double trial_gain = decision_.max_random_loss_rate < 1 ? 1 / kUtilization : kPeakPacingGain;
+  const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kPeakPacingGain : trial_gain,
                                     compute_ratio(delays_.get_timing_error(), kMaxBiasingError));
   const double gain =
       std::lerp(max_gain, std::min(max_gain, kMinBudgetGain), compute_ratio(excess_delay, kLongOwnQueue));

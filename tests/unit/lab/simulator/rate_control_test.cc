@@ -23,7 +23,7 @@ class RateControlLinkTest : public testing::TestWithParam<LinkTarget> {};
 TEST_P(RateControlLinkTest, KeepsPromisesAndFillsLinkWithoutFreezes) {
   const LinkTarget& target = GetParam();
   const SimulatedRun run(
-      fmt::format("duration_s = 15\nwarmup_s = 5\n[[groups]]\nname = 'users'\nsession_count = {}\ntrace = "
+      fmt::format("duration_s = 25\nwarmup_s = 5\n[[groups]]\nname = 'users'\nsession_count = {}\ntrace = "
                   "'traces/{}.csv'\nlink = {{ {} }}",
                   target.session_count, target.trace, target.link_keys));
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
