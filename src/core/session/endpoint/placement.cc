@@ -80,8 +80,11 @@ void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - kStartWait
 
 DesktopLink* Placement::find_standby(const DesktopLink* primary, std::optional<MoveCause> move_cause,
                                      Timestamp now) const {
-  const auto get_preference = [](const DesktopLink& link) {
-    return std::tuple(link.get_reservation().is_open(), !link.is_degraded(), is_available(link));
+  const auto get_preference = [&](const DesktopLink& link) {
+    // The first probes after a cut still confirm datagrams from before it.
+    const bool is_delivering =
+        move_cause == MoveCause::client_report && link.has_delivered_since(now - kUrgentReadyTimeout / 2);
+    return std::tuple(is_delivering, link.get_reservation().is_open(), !link.is_degraded(), is_available(link));
   };
   DesktopLink* standby = nullptr;
   for (DesktopLink& link : links_) {
