@@ -36,7 +36,9 @@ constexpr Duration kMinTimingError = 80us;
 void DelayEstimator::RangeMeter::add_delay(Duration delay, Duration tolerance) {
   constexpr int kAveragedCount = 16;
   const std::optional<Duration> previous_delay = std::exchange(previous_delay_, delay);
-  if (!previous_delay) return;
+  if (!previous_delay ||
+      (tolerance > range_ / 3 && std::chrono::abs(delay - *previous_delay) < tolerance && range_ > 1ms))
+    return;
   difference_count_ = std::min(difference_count_ + 1, kAveragedCount);
   // The mean difference of uniform values is a third of their range. The cap keeps one outage from counting.
   const Duration max_difference = difference_count_ < kAveragedCount / 2 ? kMaxJitter / 3 : 2 * range_ + 1ms;

@@ -110,7 +110,9 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
     is_exact_ = true;
   const bool is_stretched = segment.size >= ShaperDetector::kMinTimedSize &&
                             (is_even || min_duration > scale_duration(segment.send_duration, kMinStretchRatio));
-  if (is_stretched && min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
+  // Jitter can stretch each part between two losses, but only a slower link also builds a queue.
+  const bool is_fragmented = segment.part_count > 1 && !is_even && excess_delay_ < 2 * timing_error;
+  if (is_stretched && !is_fragmented && min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
     add_evidence(segment.size / (is_measurement ? segment.arrival_duration : min_duration), segment.arrival_duration);
   } else if (lower_bound > rate_ * kRateTolerance) {
     add_evidence(lower_bound, segment.arrival_duration);
@@ -130,6 +132,13 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
 
 void PeakRateFilter::add_evidence(WireRate rate, Duration duration) {
   const bool is_increase = rate > rate_;
+  if (is_increase && evidence_.segment_count > 0 && evidence_.rate > rate_) {
+    // The weak bound of a short frame does not limit that of a longer train.
+    const bool is_strong = rate > rate_ * (kMinStretchRatio * kMinStretchRatio);
+    const bool was_strong = evidence_.rate > rate_ * (kMinStretchRatio * kMinStretchRatio);
+    if (was_strong && !is_strong && duration < evidence_.duration / evidence_.segment_count / 2) return;
+    if (is_strong && !was_strong) evidence_ = {};
+  }
   if (evidence_.segment_count == 0 || (evidence_.rate > rate_) != is_increase) evidence_ = {.rate = rate};
   is_exact_ = evidence_.segment_count > 0 && evidence_.duration + duration >= kSegmentDuration / 4 &&
               rate < evidence_.rate * kExactRateRatio && evidence_.rate < rate * kExactRateRatio;

@@ -36,7 +36,7 @@ constexpr double kSharePacingGain = 1.5;
 /// Probes leave fast enough to prove kInitialCapacity through jitter.
 constexpr double kProbePacingGain = 2;
 /// The peak rate grows this slowly while it limits the flow and no train has measured it for this long.
-constexpr double kUnprovenGrowthPerSecond = 0.12;
+constexpr double kUnprovenGrowthPerSecond = 0.1;
 constexpr Duration kUnprovenGrowthDelay = 1s;
 /// Flows that share a link leave it to one of them for a train at least this often.
 constexpr Duration kMaxPeakRateWindow = 30s;
@@ -324,7 +324,8 @@ void RateController::cut_share_limit(double max_unused_factor, double min_cut_fa
   const WireRate proven_rate = std::max(peak_.get_rate() / std::exchange(unproven_gain_, 1), delivery_rate);
   peak_.set_rate(std::min(peak_.get_rate(), proven_rate));
   growth_age_s_ = 0;
-  is_limited_by_loss_ = decision_.max_random_loss_rate < 1;
+  // A deep queue absorbs whole frames, so it needs no lower pacing rate.
+  is_limited_by_loss_ = decision_.max_random_loss_rate < 1 && delays_.get_timing_error() < kMinTargetDelay;
   growth_time_ = now + compute_response_time();
 }
 
@@ -352,7 +353,7 @@ WireRate RateController::compute_pacing_rate(Duration own_delay) const {
     rate = std::min(rate, share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain));
   }
   // A heavy flow at its limit may be alone on a link whose peak rate noise has raised.
-  if (delivery_rate_.get_rate() > std::max(share_limit_ / 2, kLightFlowRateLimit) && !is_unresponsive_) {
+  if (delivery_rate_.get_rate() > std::max(share_limit_ / 2, kLightFlowRateLimit * 1.5) && !is_unresponsive_) {
     rate = std::min(rate, share_limit_ * kPeakPacingGain);
   }
   return std::max(rate, kMinLinkRate);

@@ -41,6 +41,7 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples, const D
     }
     train.arrival_time = sample.arrival_time;
     train.size += sample.size;
+    train.last_send_time = sample.send_time;
     if (delays.compute_excess_delay(sample.send_time, sample.arrival_time) < ShaperDetector::kMaxInstantDelay)
       train.instant_size += sample.size;
   }
@@ -53,6 +54,12 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
     proven_rate_ = std::max(proven_rate_, delays.compute_min_rate(train.size, train.send_time, train.arrival_time));
   }
   const Train train = trains_.back();
+  // A busy uplink has spread this train, and the link has not delayed its end, so nothing refutes the assumed capacity.
+  const Duration end_delay = delays.compute_excess_delay(train.last_send_time, train.arrival_time);
+  if (train.size > kFirstTrainSize * 2 && end_delay < WireBytes{2'000} / kInitialCapacity &&
+      delays.get_timing_error() < kBusyTimingError / 4) {
+    proven_rate_ = std::max(proven_rate_, kInitialCapacity);
+  }
   if (trains_.size() == kMaxTrainCount) return {};
   trains_.emplace_back();
   if (train.sample_count == 0) return train_size_;
@@ -64,7 +71,8 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   if (is_evenly_spaced)
     proven_rate_ = std::max(proven_rate_, (train.size - train.first_size) / (span + timing_error / 4));
   // A longer train overcomes jitter, but would only add to other traffic's queue.
-  const bool is_precise = is_evenly_spaced && train.instant_size < train.size / 4 &&
+  const bool is_precise = is_evenly_spaced && span > train.last_send_time - train.send_time + 1ms &&
+                          train.instant_size < train.size / 4 &&
                           span > kErrorsPerPreciseTrain * std::min(timing_error, delays.get_jitter() + 5ms);
   const bool is_fast =
       proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize &&

@@ -26,6 +26,7 @@ class StartupProber {
     WireBytes size;
     WireBytes instant_size;  // Of the samples that may have passed a shaper's bucket.
     Timestamp send_time;
+    Timestamp last_send_time;
     Timestamp arrival_time;
     WireBytes first_size;  // Up to the first sample that the link has spaced.
     Timestamp first_arrival_time;

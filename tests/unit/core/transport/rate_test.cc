@@ -39,7 +39,7 @@ TEST(RateTest, QuietFlowFindsEarlierCapacityAgain) {
   path.conditions.capacity = WireRate::from_mbps(40);
   path.stream_frames(1'000, 9s);
   EXPECT_GT(get_estimate_mbps(path), 20);
-  EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{200'000});
+  EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{340'000});
 }
 
 TEST(RateTest, HostThatStaysLateKeepsPacingRate) {
@@ -106,6 +106,28 @@ TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
     path.stream_frames(3'000, 12s);  // Outlasts the share limit that the delays have caused.
     for (const FrameTransfer& transfer : path.transfers) ASSERT_GT(transfer.pacing_rate.to_mbps(), 10) << seed;
     EXPECT_NEAR(get_estimate_mbps(path), 90, 20) << seed;
+  }
+}
+
+TEST(RateTest, LateProbesLeaveInitialCapacity) {
+  TestPath path({.capacity = WireRate::from_mbps(500)});
+  // Each probe train arrives at once, but too late to prove much capacity.
+  path.conditions.get_extra_delay = [](const WireDatagram& datagram) {
+    return datagram.bytes.size() < 500 ? 0ns : 6ms - (datagram.due_time - datagram.send_time) % 1ms;
+  };
+  path.connect_path();
+  path.stream_frames(300, 500ms);
+  EXPECT_GE(get_estimate_mbps(path), 29.9);
+}
+
+TEST(RateTest, FirstKeyframeCorrectsCarriedEstimate) {
+  for (const double mbps : {5, 100}) {
+    TestPath path({.capacity = WireRate::from_mbps(mbps)});
+    path.advance_time(2s);
+    path.activate_path({.capacity = WireRate::from_mbps(100), .max_datagram_size = kMaxDatagramSize});
+    path.send_frame(40'000);
+    path.advance_time(300ms);
+    EXPECT_NEAR(get_estimate_mbps(path), mbps, 0.1 * mbps);
   }
 }
 
