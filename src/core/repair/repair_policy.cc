@@ -11,6 +11,12 @@ constexpr std::size_t kFixedDataPerParity = 5;
 
 /// A retransmission also delays the next few frames, so this keeps over 99% of frames free of a round trip.
 constexpr double kTargetFrameFailureRate = 0.002;
+/// A longer round trip leaves no time for a retransmission. Each frame that parity does not repair then freezes the
+/// picture for half a second, so the target is lower, and loss is assumed until enough frames have measured it.
+constexpr Duration kMaxRepairableRoundTrip = 180ms;
+constexpr double kAssumedLossRate = 0.01;
+constexpr std::int64_t kLossMeasurementFrameCount = 240;
+constexpr double kUnrepairableFrameFailureRate = 0.0001;
 /// Parity may raise a light flow to this rate, to this fraction of its available rate, and to this many wire bytes per
 /// frame byte, which leaves room for messages under a factor of 2.
 constexpr WireRate kLightFlowRate = WireRate::from_mbps(8);
@@ -23,6 +29,7 @@ constexpr double kWireRatioPerLossRate = 22;
 constexpr double kParityRatio = 0.05;
 constexpr double kSlowRepairParityRatio = 0.25;
 constexpr double kSpareParityRatio = 0.15;
+constexpr double kUnrepairableSpareParityRatio = 0.6;
 /// If losses follow each other more often than this, that much parity repairs too few of them.
 constexpr double kMaxSpareContinuationRate = 0.3;
 /// Beyond this, one retransmission makes the picture over 150 ms old.
@@ -37,6 +44,8 @@ constexpr Duration kDetectionDelay = 30ms;
 bool is_last_round(const RepairConditions& conditions) {
   return conditions.time_left < conditions.round_trip + kDetectionDelay;
 }
+
+bool is_unrepairable(const RepairConditions& conditions) { return conditions.round_trip > kMaxRepairableRoundTrip; }
 
 double compute_coded_size(const FrameCoding& coding, const RepairConditions& conditions) {
   return static_cast<double>((coding.layout.get_data_count() + coding.parity_count) *
@@ -55,7 +64,7 @@ FrameCoding RepairPolicy::plan_frame(std::size_t body_size, std::size_t max_frag
   FrameCoding coding{.layout = {body_size, max_fragment_size}};
   if (mode_ == RepairMode::fixed_parity) {
     coding.parity_count = (coding.layout.get_data_count() + kFixedDataPerParity - 1) / kFixedDataPerParity;
-  } else if (mode_ == RepairMode::adaptive_parity && is_path_lossy()) {
+  } else if (mode_ == RepairMode::adaptive_parity && (is_path_lossy() || is_unrepairable(conditions))) {
     coding = plan_adaptive_parity(coding.layout, conditions, frame_interval);
   }
   const auto parity_size = static_cast<double>(coding.parity_count * coding.layout.get_fragment_size());
@@ -80,10 +89,11 @@ double RepairPolicy::compute_parity_allowance(const FragmentLayout& layout, cons
                                     ? std::clamp(1 + (kWireRatioPerLossRate * loss_model_.get_loss_rate()),
                                                  kMaxLightWireRatio, 2 * kMaxLightWireRatio)
                                     : kMaxLightWireRatio;
+  const double repairable_ratio = is_loss_independent ? kSpareParityRatio : 0;
+  const double spare_ratio = is_unrepairable(conditions) ? kUnrepairableSpareParityRatio : repairable_ratio;
   // Parity lowers the encoder's target, so taking all of the unused rate would keep it unused.
   return std::max({body_size * (is_repair_slow ? kSlowRepairParityRatio : kParityRatio),
-                   std::min(is_loss_independent ? body_size * kSpareParityRatio : 0,
-                            compute_unused_size(conditions.available_rate) / 2),
+                   std::min(body_size * spare_ratio, compute_unused_size(conditions.available_rate) / 2),
                    std::min((body_size * max_wire_ratio) - data_size, compute_unused_size(light_rate))});
 }
 
@@ -95,9 +105,14 @@ FrameCoding RepairPolicy::plan_adaptive_parity(const FragmentLayout& plain_layou
   const std::size_t half_size = (plain_layout.get_body_size() + 1) / 2;
   const bool is_halved = plain_layout.get_data_count() == 1 && half_size >= FragmentLayout::kMinDividedFragmentSize;
   const FragmentLayout layout = is_halved ? FragmentLayout(plain_layout.get_body_size(), half_size) : plain_layout;
-  const double block_failure_rate = kTargetFrameFailureRate / static_cast<double>(layout.get_block_count());
+  const double failure_rate = is_unrepairable(conditions) ? kUnrepairableFrameFailureRate : kTargetFrameFailureRate;
+  const double block_failure_rate = failure_rate / static_cast<double>(layout.get_block_count());
+  LossModel model = loss_model_;
+  if (is_unrepairable(conditions) && ++unrepairable_frame_count_ <= kLossMeasurementFrameCount) {
+    model.seed_loss_rate(std::max(model.get_loss_rate(), kAssumedLossRate));
+  }
   const std::size_t needed_count =
-      layout.get_block_count() * loss_model_.compute_parity_count(layout.get_block_data_count(0), block_failure_rate);
+      layout.get_block_count() * model.compute_parity_count(layout.get_block_data_count(0), block_failure_rate);
   const double plain_size = compute_coded_size({.layout = plain_layout}, conditions);
   for (FrameCoding coding{.layout = layout, .parity_count = needed_count}; coding.parity_count > 0;
        --coding.parity_count) {

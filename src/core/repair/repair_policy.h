@@ -58,6 +58,7 @@ class RepairPolicy {
   double recent_frame_bytes_ = 0;
   double recent_repair_bytes_ = 0;
   double parity_credit_ = 0;  // In wire bytes.
+  std::int64_t unrepairable_frame_count_ = 0;
   std::size_t latest_parity_count_ = 0;
   Timestamp decay_time_;
 };
