@@ -1,5 +1,6 @@
 #include "traffic.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "lab/workload/trace_player.h"
