@@ -63,6 +63,7 @@ void FlowScheduler::update_flow(FlowId flow_id, const FlowState& state) {
   flow.weight = state.weight;
   if (state.has_urgent_traffic) urgent_queue_.lower_key(flow_id, 0);
   if (state.activity != FlowActivity::ready) {
+    flow.is_background = false;
     flow.lowest_activity = std::min(flow.lowest_activity, state.activity);
     priority_queue_.erase(flow_id);
     bulk_queue_.erase(flow_id);
@@ -106,7 +107,12 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
   const VirtualTime depth = permit_.quantum * (state.flow_class == FlowClass::light ? kLightBucketSize : kBucketSize);
   const bool is_heavy = state.flow_class == FlowClass::overloaded || backlog > depth * kMaxBacklogPerBucket;
   flow.tokens = std::min(flow.tokens, is_heavy ? 0 : depth);
-  if (backlog < flow.tokens && state.flow_class != FlowClass::background) {
+  flow.total_tag = std::max(flow.total_tag, permit_.virtual_time - (kMaxCredit * permit_.quantum));
+  flow.is_background = state.flow_class == FlowClass::background;
+  if (flow.is_background) {
+    priority_queue_.erase(flow_id);
+    bulk_queue_.lower_key(flow_id, flow.total_tag);
+  } else if (backlog < flow.tokens) {
     bulk_queue_.erase(flow_id);
     priority_queue_.lower_key(flow_id, backlog);
   } else {
@@ -158,10 +164,13 @@ void FlowScheduler::charge_turn(const Turn& turn, WireBytes size, bool is_backlo
   const VirtualTime service = static_cast<double>(size.count) / flow.weight;
   const VirtualTime spent_tokens = turn.service_class == ServiceClass::priority ? std::min(service, flow.tokens) : 0;
   flow.tokens -= spent_tokens;
-  flow.tag += service - spent_tokens;
+  if (!flow.is_background) flow.tag += service - spent_tokens;
+  flow.total_tag += service;
   VUORA_CHECK_INVARIANT(service >= 0 && flow.tokens >= 0);
   batch_size_ += size;
-  if (is_backlogged && turn.service_class == ServiceClass::bulk) batch_tag_ = std::min(batch_tag_, flow.tag);
+  if (is_backlogged && turn.service_class == ServiceClass::bulk) {
+    batch_tag_ = std::min(batch_tag_, flow.is_background ? flow.total_tag : flow.tag);
+  }
 }
 
 Timestamp FlowScheduler::get_next_turn_time(Timestamp now) const {

@@ -41,9 +41,12 @@ class FlowScheduler {
  private:
   struct Flow {
     VirtualTime tag = 0;
+    /// Also counts background traffic, which `tag` does not, so that a transfer never delays its own session's frames.
+    VirtualTime total_tag = 0;
     VirtualTime tokens = std::numeric_limits<VirtualTime>::max();
     VirtualTime refill_time = 0;  // The virtual time at the last refill_tokens.
     std::uint32_t weight = 1;
+    bool is_background = false;
     FlowActivity lowest_activity = FlowActivity::idle;  // Since it was last ready.
   };
 

@@ -310,7 +310,8 @@ bool VideoFlow::needs_grant() const {
 
 WireBytes VideoFlow::get_started_size() const {
   const PathSender& path = connection_.get_path();
-  return path.get_demand(context_.core.get_uplink().get_max_turn_size()).bulk_size +
+  const PathDemand demand = path.get_demand(context_.core.get_uplink().get_max_turn_size());
+  return (demand.is_background ? WireBytes{} : demand.bulk_size) +
          (requested_frame_ ? path.estimate_frame_size(requested_frame_->get_body_size()) : WireBytes{});
 }
 
