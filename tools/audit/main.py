@@ -30,8 +30,9 @@ CORES_PER_SCENARIO = 4
 def prepare_programs(package_directory: Path | None, directory: Path) -> None:
     """Unpacks the packages into `directory`, and compiles the audit's own programs against them."""
     if not package_directory:
-        components = "-DCPACK_COMPONENTS_ALL=gateway;library;development"
-        run_program("cpack", components, "-B", package_directory := directory / "packages", cwd=VUORA_BINARY.parent)
+        package_directory = directory / "packages"
+        components = "CPACK_COMPONENTS_ALL=gateway;library;development"
+        run_program("cpack", "-D", components, "-B", package_directory, cwd=VUORA_BINARY.parent)
     for name in ("vuora-gateway", "libvuora0", "libvuora-dev"):
         if len(paths := list(package_directory.glob(f"{name}_*.deb"))) != 1:
             sys.exit(f"audit: expected one package {name} in {package_directory}, found {len(paths)}")
