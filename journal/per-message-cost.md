@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.1.0 (350dc1b) carries 2.1 to 2.2 wire Gbps for each core in `full_gateway.toml`, and the target was twice that.
-**It is missed by far.** The figure rose by 13 to 27%, and [a cheaper rig](test-rig.md) alone accounts for 13%.
+**It is missed by far.** The figure rose by 13 to 27%, and [a cheaper rig](rig-cost.md) alone accounts for 13%.
 
 ## Result
 
@@ -97,6 +97,21 @@ saves, and it split them after any busy 10 ms. A pair now tolerates 40 ms, and a
 | Huge pages for the heap | 2.95 against 2.92 and 2.98 |
 | Pinned threads | 3.21, with more steal time |
 | Taking over a late worker after 4 ms in place of 1.3 | Idle 1.46 against 1.42 |
+
+## UDP ingest
+
+`scripts/benchmark roofline roofline_idle`, in cores, as the range of three runs on family 25:
+
+| Stage | `full_gateway.toml`, all that it offers | `idle.toml` |
+| --- | --- | --- |
+| TCP ingest | 0.64 to 0.68 | 0.30 to 0.32 |
+| UDP ingest | 0.39 to 0.40 | 0.09 |
+| UDP ingest, with an acknowledgment after a burst that completes 14 KB | 0.57 to 0.62 | 0.10 |
+| Tags, copy and `sendmmsg` | 0.61 to 0.63 | 0.24 to 0.25 |
+
+The acknowledgments that a congestion window needs take back most of the gain at full load: 0.03 to 0.10 core remains, before
+any retransmission or reordering. Idle sessions would gain 0.2. Neither reaches a target, so UDP ingest stays an experiment.
+Both ends of the probe share a thread, which spares TCP the transfers between cores, so it may understate the gain.
 
 ## Not built
 
