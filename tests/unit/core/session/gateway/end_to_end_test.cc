@@ -234,6 +234,24 @@ TEST_F(EndToEndTest, ReportsChangedFrameAndRecovers) {
   EXPECT_EQ(desktop_events_.grants[0].reference_index, keyframe_index);
 }
 
+TEST_F(EndToEndTest, ChangedFrameEndsPassThrough) {
+  start_session();
+  const FrameIndex keyframe_index = submit_frame("first");
+  gateway_.filter_packet = [](TestPacket& packet) {
+    if (packet.bytes.size() > 5'000) packet.bytes[2'500] ^= 1;
+    return true;
+  };
+  submit_frame(std::string(5'000, 'x'), keyframe_index);
+  run_for(500ms);
+  ASSERT_GT(std::exchange(gateway_.pass_through_count, 0), 0);
+  const std::string content(4'000, 'y');
+  submit_frame(content);
+  run_for(100ms);
+
+  EXPECT_EQ(client_events_.outcomes.back(), content);
+  EXPECT_EQ(gateway_.pass_through_count, 0);
+}
+
 TEST_F(EndToEndTest, RestartOfEitherEndRenewsKeysAndResetsChannels) {
   start_session();
   send_all_content(kContent);

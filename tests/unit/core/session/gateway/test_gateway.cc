@@ -184,6 +184,7 @@ Timestamp TestGateway::send_bursts(std::span<OutgoingBurst> bursts) {
     for (ByteView rest = burst.bytes; !rest.empty(); ++accepted_count) {
       const ByteView datagram = rest.first(std::min<std::size_t>(rest.size(), burst.segment_size));
       rest = rest.subspan(datagram.size());
+      if ((datagram[0] & GatewayHeader::kPassThroughFlag) != 0) ++pass_through_count;
       send_packet({.stream_id = stream_id,
                    .is_to_gateway = false,
                    .is_datagram = true,
