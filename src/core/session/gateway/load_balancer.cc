@@ -30,8 +30,7 @@ WireRate LoadBalancer::record_load(const UplinkLoad& load, Timestamp now) {
   return update_periods(load, now).min_share_per_weight.value_or(load.share_per_weight);
 }
 
-bool LoadBalancer::admit_move(const MoveRequest& request, std::uint32_t weight, const UplinkLoad& load,
-                              Timestamp now) {
+bool LoadBalancer::admit_move(const MoveRequest& request, std::uint32_t weight, const UplinkLoad& load, Timestamp now) {
   const std::scoped_lock lock(mutex_);
   const Period recent = update_periods(load, now);
   const WireRate required_share = request.share * kMinShareGain;
