@@ -68,6 +68,8 @@ Some seeds still break `fair_share` on gateways of under ten sessions. I traced 
 
 - Five have a stall of 76 to 283 ms in the window. Its first 40 ms count, and the rest shortens the window, so they weigh up
   to 6.5%. The flows under their share then catch up, because debt beyond 50 ms is forgiven, and a minority of overloaded flows
-  bears all 40 ms. Keeping the others 200 ms late until the window has passed would satisfy the clause and help no user, so I did
-  not build it. Half the bucket, three quanta of credit, and a sixth of the debt allowance each fixed none of the five.
+  bears all 40 ms. The debt delay now also covers up to 100 ms of forgiven time.
+  At 70 ms, that cut the failing windows of seed 41013266 from 170 to 97, and of 717 from 88 to 54. A quantum of credit for flows on slow
+  paths helped two seeds, but a keyframe too large for its link then lost its reason. Half the bucket, three quanta of
+  credit, a sixth of the debt allowance, and keeping the debt through idle moments each fixed none of the five.
 - In one, the share swings between 3 and 13 Mbps as other links are held. The flow sheds by the low share and is then idle.

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kStallIngestDuration = 10ms;
 /// A smaller debt fits the tolerance of the one-second shares, whichever flows bear it.
 constexpr Duration kMinRecentDebt = 8ms;
+/// With kMaxDebt, frames that are this late still keep the picture smooth.
+constexpr Duration kMaxRecentForgivenDuration = 100ms;
 /// A 40 ms stall is repaid by then.
 constexpr Duration kMaxRecentDebtAge = 1s;
 
@@ -31,6 +33,7 @@ WireBytes UplinkPacer::get_balance(Timestamp now) const {
 void UplinkPacer::charge_bytes(WireBytes size, Timestamp now) {
   const Timestamp capped_schedule_time = now - get_lag(now);
   forgiven_debt_ += pacing_rate_ * (capped_schedule_time - schedule_time_);
+  recent_forgiven_duration_ += capped_schedule_time - schedule_time_;
   schedule_time_ = capped_schedule_time + size / pacing_rate_;
   repayment_bucket_.charge_bytes(size, now);
   VUORA_CHECK_INVARIANT(size.count >= 0 && get_debt_duration(now) <= kMaxDebt);
@@ -55,6 +58,7 @@ void UplinkPacer::record_cycle(Timestamp scheduled_time, Timestamp now) {
 void UplinkPacer::set_backlogged(bool is_backlogged, Timestamp now) {
   is_backlogged_ = is_backlogged;
   debt_start_time_ = get_debt_duration(now) < kMinRecentDebt ? kNever : std::min(debt_start_time_, now);
+  if (debt_start_time_ == kNever) recent_forgiven_duration_ = {};
 }
 
 Duration UplinkPacer::get_debt_duration(Timestamp now) const {
@@ -64,7 +68,11 @@ Duration UplinkPacer::get_debt_duration(Timestamp now) const {
 WireBytes UplinkPacer::get_debt(Timestamp now) const { return pacing_rate_ * get_debt_duration(now); }
 
 Duration UplinkPacer::get_recent_debt(Timestamp now) const {
-  return debt_start_time_ <= now && now <= debt_start_time_ + kMaxRecentDebtAge ? get_debt_duration(now) : 0ns;
+  if (now < debt_start_time_ || now > debt_start_time_ + kMaxRecentDebtAge) return 0ns;
+  // The frames of the forgiven time are still queued, and they catch up as the debt is repaid.
+  const Duration forgiven_duration = std::min(recent_forgiven_duration_, kMaxRecentForgivenDuration);
+  return from_seconds(to_seconds(get_debt_duration(now)) *
+                      (1 + (to_seconds(forgiven_duration) / to_seconds(kMaxDebt))));
 }
 
 }  // namespace vuora

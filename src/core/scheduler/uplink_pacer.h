@@ -51,6 +51,7 @@ class UplinkPacer {
   Timestamp schedule_time_;  // When the bytes charged so far are due at the pacing rate.
   TokenBucket repayment_bucket_;
   WireBytes forgiven_debt_;
+  Duration recent_forgiven_duration_{};  // Since `debt_start_time_`.
   bool is_backlogged_ = false;
   Timestamp debt_start_time_ = kNever;
   Timestamp ingest_end_time_ = Timestamp::min();
