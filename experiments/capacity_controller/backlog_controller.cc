@@ -48,7 +48,7 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   record_report(report, link, now);
   const std::span<const Point> interval = select_interval(compute_measurement_duration(link.jitter));
   const bool is_continuous = !interval.empty() && interval.front().arrival_time >= pause_end_time_;
-  WireRate capacity = follow_trains(interval, link);
+  WireRate capacity = estimate_capacity_from_trains(interval, link);
   const WireRate collapse_bound = collapse_.compute_upper_bound();
   if (collapse_bound < capacity * kSteepDecreaseFactor) capacity = collapse_bound;
   if (capacity < link.capacity) collapse_time_ = points_.back().arrival_time;
@@ -68,7 +68,7 @@ std::optional<WireRate> BacklogController::add_report(const DeliveryReport& repo
   return capacity;
 }
 
-WireRate BacklogController::follow_trains(std::span<const Point> interval, const Link& link) const {
+WireRate BacklogController::estimate_capacity_from_trains(std::span<const Point> interval, const Link& link) const {
   if (link.train_capacity <= link.capacity) {
     const bool is_steep = link.train_capacity < link.capacity * kSteepDecreaseFactor;
     return is_steep && is_congested(link) ? link.train_capacity : link.capacity;

@@ -46,7 +46,7 @@ class BacklogController {
   void update_overflow_rate(const Point& previous, const Link& link);
   [[nodiscard]] bool is_congested(const Link& link) const;
   /// Returns `link.train_capacity` if it applies to this flow, and otherwise `link.capacity`.
-  [[nodiscard]] WireRate follow_trains(std::span<const Point> interval, const Link& link) const;
+  [[nodiscard]] WireRate estimate_capacity_from_trains(std::span<const Point> interval, const Link& link) const;
   /// Returns `capacity`, or a higher rate that the link has carried.
   WireRate raise_capacity(WireRate capacity, const Link& link, Timestamp now);
   /// Returns the highest rate that the link has provably carried up to the newest point.

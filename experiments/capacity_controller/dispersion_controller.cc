@@ -32,7 +32,7 @@ constexpr Duration kSlowStartDuration = 1500ms;
 /// A carried limit lasts at least until the first probes are answered, because the first keyframe is sized for it.
 constexpr Duration kMinCarriedLifetime = 300ms;
 /// The initial guess may last until the first frame, so it needs this much of the session's start-up limit.
-constexpr Duration kMaxGuessDuration = 800ms;
+constexpr Duration kMaxUnmeasuredDuration = 800ms;
 /// On a fast link, a light flow's trains are single bursts, which need no gain. Its few measurements correct an
 /// overestimate slowly, so it keeps more margin.
 constexpr WireRate kFastLinkCapacity = WireRate::from_mbps(25);
@@ -82,13 +82,13 @@ double compute_excess_ratio(Duration delay, Duration scale) {
 
 void DispersionController::activate_path(const PathEstimate& carried, Timestamp now) {
   const PacingLimit& limit = carried.pacing_limit;
-  const bool is_guessing = carried.capacity <= WireRate{};
-  if (limit.expiry_time > now + (is_guessing && is_startup_limit(limit) ? kMaxGuessDuration : 0ms)) {
+  const bool is_unmeasured = carried.capacity <= WireRate{};
+  if (limit.expiry_time > now + (is_unmeasured && is_startup_limit(limit) ? kMaxUnmeasuredDuration : 0ms)) {
     limiter_.add_limit(
         {limit.rate, std::clamp(limit.expiry_time, now + kMinCarriedLifetime, now + kPacingLimitLifetime)});
   }
   limiter_.expire_limits(now);
-  if (is_guessing) {
+  if (is_unmeasured) {
     slow_start_end_time_ = now + kSlowStartDuration;
   } else {
     const bool follows_outage = carried.capacity < kMinCarriedCapacity;
