@@ -101,14 +101,22 @@ void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
     entries.push_back(std::move(entry));
     if (entries.size() == kMaxEntriesPerBatch) commit_entries(end_offset);
   };
-  const SegmentDamage damage = scan_segment(storage_, segment, watermark.size, add_entry);
-  record_damage(segment.id, damage);
-  if (damage != SegmentDamage::none) {
-    // A frame that was damaged before its first upload has no other copy than the cache's.
+  // An entry that the disk lost before its first upload has no other copy than the cache's.
+  const auto add_cached_entries = [&] {
     for (const SharedEntries& batch : history_.get_cached_batches(segment.id)) {
       for (LedgerEntry entry : *batch) add_entry(entry, watermark.size);
     }
+  };
+  SegmentDamage damage = SegmentDamage::none;
+  try {
+    damage = scan_segment(storage_, segment, watermark.size, add_entry);
+  } catch (const StorageError&) {
+    add_cached_entries();
+    if (!entries.empty()) commit_entries(watermark.size);
+    throw;
   }
+  record_damage(segment.id, damage);
+  if (damage != SegmentDamage::none) add_cached_entries();
   commit_entries(segment.size);
 }
 

@@ -101,6 +101,23 @@ TEST_F(LedgerTest, FullDiskDelaysNeitherTheArchiveNorNewConnections) {
   EXPECT_EQ(get_health().disk.current_error, "");
 }
 
+TEST_F(LedgerTest, ArchivesLoggedRecordWhenDiskFailsBeforeItsUpload) {
+  archive_.set_available(false);
+  ASSERT_TRUE(add_closed_connection(10));
+  advance_time(1s);
+  ASSERT_EQ(read_log_totals().sent, make_traffic(10));
+
+  storage_.set_fault(DiskFault::unavailable);
+  archive_.set_available(true);
+  advance_time(5s);
+  EXPECT_EQ(read_archive_totals().sent, make_traffic(10));
+
+  storage_.set_fault(DiskFault::none);
+  advance_time(5min);
+  EXPECT_EQ(read_archive_totals().sent, make_traffic(10));
+  EXPECT_EQ(get_health().archive_backlog_bytes, 0);
+}
+
 TEST_F(LedgerTest, RefusesWorkAndLosesNothingWhileDiskAndArchiveBothFail) {
   storage_.set_fault(DiskFault::unavailable);
   archive_.set_available(false);
