@@ -23,19 +23,19 @@ constexpr Duration kSegmentRateLifetime = 1s;
 
 }  // namespace
 
-bool ChannelPacer::is_open(std::size_t flight_count) const {
+bool ChannelPacer::is_window_open(std::size_t in_flight_count) const {
   const double window = (segment_rate_ * to_seconds(round_trip_ - queue_delay_ + kAcknowledgmentSlack)) +
                         profile_.target_segment_count + 1;
-  return static_cast<double>(flight_count) < (is_draining_ ? 1 : slow_start_window_.value_or(window));
+  return static_cast<double>(in_flight_count) < (is_draining_ ? 1 : slow_start_window_.value_or(window));
 }
 
-Duration ChannelPacer::record_send(std::size_t flight_count, Timestamp now) {
-  if (flight_count == 0 && last_send_time_ < now - round_trip_ - kSegmentRateLifetime) {
+Duration ChannelPacer::record_send(std::size_t in_flight_count, Timestamp now) {
+  if (in_flight_count == 0 && last_send_time_ < now - round_trip_ - kSegmentRateLifetime) {
     *this = ChannelPacer(profile_, round_trip_ - queue_delay_);
   }
   last_send_time_ = now;
   is_draining_ = path_measurement_time_ < now - kPathMeasurementInterval;
-  if (is_draining_ && flight_count == 0) {
+  if (is_draining_ && in_flight_count == 0) {
     is_draining_ = false;
     path_delay_ = {};
     path_measurement_time_ = now;
@@ -45,7 +45,7 @@ Duration ChannelPacer::record_send(std::size_t flight_count, Timestamp now) {
   return from_seconds(std::max(interval_s, 1 / kMaxSegmentRate));
 }
 
-void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std::size_t flight_count,
+void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std::size_t in_flight_count,
                                          std::size_t acknowledged_count, std::size_t lost_count) {
   const Timestamp now = sample.local_receive_time;
   path_delay_.add_sample(sample);
@@ -65,14 +65,14 @@ void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std:
     const Duration interval = next_round.receive_time - std::exchange(last_receive_time_, next_round.receive_time);
     const double delivery_rate =
         static_cast<double>(acknowledged_count) / to_seconds(std::clamp<Duration>(interval, 1ms, 1s));
-    if (static_cast<double>(2 * flight_count) >= *slow_start_window_ || *slow_start_window_ < 2 * kInitialWindow) {
+    if (static_cast<double>(2 * in_flight_count) >= *slow_start_window_ || *slow_start_window_ < 2 * kInitialWindow) {
       *slow_start_window_ += static_cast<double>(acknowledged_count);
     }
     // One delayed sample may be jitter, or a wait behind a frame.
     if (std::min(queue_delay_, previous_delay) > 2 * compute_target_delay(delivery_rate) ||
         (is_round_complete && compute_loss_decrease() > kMaxSegmentRateGrowth)) {
       slow_start_window_.reset();
-      const double mean_rate = static_cast<double>(flight_count) / to_seconds(round_trip_);
+      const double mean_rate = static_cast<double>(in_flight_count) / to_seconds(round_trip_);
       previous_rate_ = segment_rate_ = std::clamp(std::max(delivery_rate, mean_rate), kMinSegmentRate, kMaxSegmentRate);
       growth_fraction_ = kMaxSegmentRateGrowth / 4;
       round_ = next_round;
@@ -89,7 +89,7 @@ void ChannelPacer::update_rate(const Round& next_round) {
       to_seconds(std::max(next_round.receive_time - round_.receive_time, kMinRoundDuration / 2));
   const double delivery_rate = (round_.acknowledged_count + round_.lost_count) / receive_duration_s;
   const Duration target_delay = compute_target_delay(segment_rate_);
-  // A change of the rate shows only in the next round but one, so a faster correction would oscillate.
+  // A change of the rate affects the acknowledgments two rounds later, so a faster correction would oscillate.
   const double round_duration_s = to_seconds(std::max(round_trip_, kMinRoundDuration));
   const double correction = to_seconds(target_delay - round_.min_queue_delay) / (4 * round_duration_s);
   const double measured_rate = std::exchange(previous_rate_, segment_rate_);

@@ -24,13 +24,13 @@ class ChannelPacer {
   explicit ChannelPacer(const Profile& profile, Duration round_trip = {})
       : profile_(profile), round_trip_(round_trip) {}
 
-  /// `flight_count` segments, including the sampled one, were unacknowledged when it was sent.
-  void record_acknowledgment(const ClockOffset::Sample& sample, std::size_t flight_count,
+  /// `in_flight_count` segments, including the sampled one, were unacknowledged when it was sent.
+  void record_acknowledgment(const ClockOffset::Sample& sample, std::size_t in_flight_count,
                              std::size_t acknowledged_count, std::size_t lost_count);
-  /// Returns whether a segment may join `flight_count` unacknowledged ones.
-  [[nodiscard]] bool is_open(std::size_t flight_count) const;
-  /// Records a segment that joins `flight_count` others, and returns the pacing interval until the next one.
-  [[nodiscard]] Duration record_send(std::size_t flight_count, Timestamp now);
+  /// Returns whether a segment may join `in_flight_count` unacknowledged ones.
+  [[nodiscard]] bool is_window_open(std::size_t in_flight_count) const;
+  /// Records a segment that joins `in_flight_count` others, and returns the pacing interval until the next one.
+  [[nodiscard]] Duration record_send(std::size_t in_flight_count, Timestamp now);
   /// Returns the newest round trip, including the receiver's delay.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 

@@ -39,19 +39,19 @@ void ChannelSender::handle_acknowledgment(const ChannelAcknowledgment& acknowled
   mark_acknowledged(acknowledgment);
   poll_time_ = std::min(poll_time_, now);
 
-  const auto sampled = std::ranges::upper_bound(flight_, sample.local_send_time, {}, &Transmission::send_time);
-  const std::size_t flight_count = sampled == flight_.begin() ? 0 : std::prev(sampled)->flight_count;
-  const std::size_t acknowledged_count =
-      std::erase_if(flight_, [this](const Transmission& transmission) { return is_acknowledged(transmission.index); });
+  const auto sampled = std::ranges::upper_bound(in_flight_, sample.local_send_time, {}, &Transmission::send_time);
+  const std::size_t in_flight_count = sampled == in_flight_.begin() ? 0 : std::prev(sampled)->in_flight_count;
+  const std::size_t acknowledged_count = std::erase_if(
+      in_flight_, [this](const Transmission& transmission) { return is_acknowledged(transmission.index); });
   // As in RACK, a segment is lost once one that left a quarter of a round trip later has arrived.
   const Timestamp lost_send_time = sample.local_send_time - (pacer_.get_round_trip() / 4);
   std::size_t lost_count = 0;
-  for (; !flight_.empty() && flight_.front().send_time < lost_send_time; ++lost_count) {
-    queued_indexes_.insert(flight_.front().index);
-    flight_.pop_front();
+  for (; !in_flight_.empty() && in_flight_.front().send_time < lost_send_time; ++lost_count) {
+    queued_indexes_.insert(in_flight_.front().index);
+    in_flight_.pop_front();
   }
   if (acknowledged_count == 0) return;
-  if (flight_count > 0) pacer_.record_acknowledgment(sample, flight_count, acknowledged_count, lost_count);
+  if (in_flight_count > 0) pacer_.record_acknowledgment(sample, in_flight_count, acknowledged_count, lost_count);
   timeout_count_ = 0;
   start_retransmission_timer(now);
 }
@@ -80,7 +80,7 @@ bool ChannelSender::is_acknowledged(std::uint64_t index) const {
 }
 
 void ChannelSender::restart_transmission(Duration round_trip, Timestamp now) {
-  for (const Transmission& transmission : std::exchange(flight_, {})) queued_indexes_.insert(transmission.index);
+  for (const Transmission& transmission : std::exchange(in_flight_, {})) queued_indexes_.insert(transmission.index);
   pacer_ = ChannelPacer(profile_, round_trip);
   timeout_count_ = 0;
   retransmission_time_ = kNever;
@@ -91,7 +91,7 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
   if (now < get_next_timeout()) return std::nullopt;
   const bool is_probe = now >= retransmission_time_;
   if (is_probe) handle_retransmission_timeout();
-  const bool may_send = is_probe || pacer_.is_open(flight_.size());
+  const bool may_send = is_probe || pacer_.is_window_open(in_flight_.size());
   if (!may_send || (queued_indexes_.empty() && !create_segment())) {
     poll_time_ = kNever;
     const bool is_blocked =
@@ -104,9 +104,9 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
     return std::nullopt;
   }
   poll_time_ = now;
-  pacing_time_ = std::max(pacing_time_, now - 2 * kSegmentBurstDuration) + pacer_.record_send(flight_.size(), now);
+  pacing_time_ = std::max(pacing_time_, now - 2 * kSegmentBurstDuration) + pacer_.record_send(in_flight_.size(), now);
   const std::uint64_t index = queued_indexes_.extract(queued_indexes_.begin()).value();
-  flight_.push_back({index, now, flight_.size() + 1});
+  in_flight_.push_back({index, now, in_flight_.size() + 1});
   if (retransmission_time_ == kNever) start_retransmission_timer(now);
   const Segment& segment = segments_[index - base_index_];
   return ChannelSegment{index, now, segment.channel, segment.data};
@@ -120,7 +120,7 @@ void ChannelSender::handle_retransmission_timeout() {
   if (segments_.empty() && blocked != streams_.end()) segments_.push_back({.channel = blocked->first});
   if (segments_.empty()) return;
   timeout_count_ = std::min(timeout_count_ + 1, kMaxSegmentTimeoutExponent);
-  std::erase_if(flight_, [this](const Transmission& transmission) { return transmission.index == base_index_; });
+  std::erase_if(in_flight_, [this](const Transmission& transmission) { return transmission.index == base_index_; });
   queued_indexes_.insert(base_index_);
 }
 

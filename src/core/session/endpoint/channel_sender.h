@@ -8,8 +8,8 @@
 
 namespace vuora {
 
-/// Divides the bytes of all reliable channels into segments, and repeats each until the other end acknowledges it.
-/// The channels take turns, and one whose reader is slow delays no other.
+/// Divides the bytes of all reliable channels into segments, and retransmits each until the other end acknowledges it.
+/// The channels are served round-robin, and one whose reader is slow blocks no other.
 class ChannelSender {
  public:
   explicit ChannelSender(const ChannelPacer::Profile& profile) : profile_(profile), pacer_(profile) {}
@@ -20,7 +20,7 @@ class ChannelSender {
   [[nodiscard]] bool is_used(ChannelNumber channel) const { return streams_.contains(channel); }
 
   void handle_acknowledgment(const ChannelAcknowledgment& acknowledgment, Timestamp now);
-  /// Repeats every unacknowledged segment on a new path, whose round trip is about `round_trip`.
+  /// Retransmits every unacknowledged segment on a new path, whose round trip is about `round_trip`.
   void restart_transmission(Duration round_trip, Timestamp now);
 
   /// Returns when poll_segment must be called.
@@ -47,7 +47,7 @@ class ChannelSender {
   struct Transmission {
     std::uint64_t index = 0;
     Timestamp send_time;
-    std::size_t flight_count = 0;  // Including this one.
+    std::size_t in_flight_count = 0;  // Including this one.
   };
 
   void mark_acknowledged(const ChannelAcknowledgment& acknowledgment);
@@ -64,7 +64,7 @@ class ChannelSender {
   std::deque<Segment> segments_;
   std::uint64_t base_index_ = 0;            // Of segments_.front().
   std::set<std::uint64_t> queued_indexes_;  // Of the segments that are lost or not yet sent.
-  std::deque<Transmission> flight_;         // In order of sending.
+  std::deque<Transmission> in_flight_;      // In order of sending.
   Timestamp pacing_time_ = Timestamp::min();
   Timestamp poll_time_ = kNever;
   Timestamp retransmission_time_ = kNever;

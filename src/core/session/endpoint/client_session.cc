@@ -116,7 +116,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
     const Duration previous_minimum = link.get_clock().get_min_round_trip();
     if (search_.handle_echo(link, echo, arrival_time, now)) {
-      routes_.record_round_trip(previous_minimum, link.get_clock().get_min_round_trip(), now);
+      routes_.record_round_trip(previous_minimum, link.get_clock(), now);
       if (&link == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
     if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);
@@ -214,8 +214,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     const Duration queue_delay = std::max(clock.get_unqueued_send_time(now) - descriptor->capture_time, Duration{});
     const Duration propagation_delay = clock.get_min_round_trip() / 2;
     descriptor->capture_time = now - queue_delay - propagation_delay;
-    const Duration excluded_delay = propagation_delay - routes_.estimate_hidden_delay(clock.get_min_round_trip());
-    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, excluded_delay}, now);
+    const Duration hidden_delay =
+        std::min(routes_.estimate_hidden_delay(clock.get_min_round_trip()), clock.get_max_hidden_delay());
+    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, propagation_delay - hidden_delay}, now);
   }
 
   void handle_outcome(FrameOutcome outcome, Timestamp now) override {
@@ -355,7 +356,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     sequencer_.handle_timeout(now);
     input_.handle_timeout(now);
     send_input_batches(now);
-    run_channels(now);
+    handle_channel_timeout(now);
     for (ClientLink& link : links_) {
       if (now >= link.get_feedback_time()) send_heartbeat(link, now);
     }

@@ -2,9 +2,12 @@
 
 #include <optional>
 
-#include "core/base/time.h"
+#include "core/session/endpoint/slew_detector.h"
 
 namespace vuora {
+
+/// The longest queue of other traffic behind which the promises require a picture.
+inline constexpr Duration kMaxAccessQueueDelay = 200ms;
 
 /// Relates a gateway's clock to the local one, and separates propagation from queue delay, by timestamp echoes.
 /// The lowest delay seen is the propagation delay. A lasting increase in both directions is a longer route, an
@@ -30,12 +33,19 @@ class ClockOffset {
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + lower_bound_; }
   /// Returns when a datagram left the gateway, on its clock, if it arrives at `local_time` and waited in no queue.
   [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const {
-    return local_time + unqueued_offset_ + ambiguous_delay_;
+    return local_time + unqueued_offset_ + ambiguous_delay_ + slew_.predict_slew(local_time - prediction_start_time_);
   }
   /// Returns the minimum on the current route.
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
+  /// Returns the most by which get_unqueued_send_time can be too early: the path may have no propagation delay.
+  [[nodiscard]] Duration get_max_hidden_delay() const { return min_round_trip_ - ambiguous_delay_; }
   /// Returns how long the newest sample's request waited in queues.
   [[nodiscard]] Duration get_outbound_queue_delay() const { return outbound_queue_delay_; }
+  /// Returns how much of the minimum round trip may be a queue that has never been empty. Unlike propagation delay
+  /// a queue varies, so this is `delay_per_variation` times the mean round trip's excess over the minimum.
+  [[nodiscard]] Duration estimate_standing_delay(int delay_per_variation) const;
+  /// Returns the number of samples behind that estimate, up to a limit.
+  [[nodiscard]] int get_averaged_count() const { return averaged_count_; }
 
  private:
   struct RouteChange {
@@ -44,6 +54,9 @@ class ClockOffset {
     int sample_count = 0;
   };
 
+  /// Returns how far the offset had to fall beyond any detected slew.
+  [[nodiscard]] Duration update_unqueued_offset(const SlewDetector::OffsetBounds& bounds);
+  void average_round_trip(Duration round_trip, Timestamp now);
   /// Takes a sample's two one-way delays above their minimums. Returns a confirmed increase of each, or 0.
   [[nodiscard]] Duration detect_route_change(Duration upstream_delay, Duration downstream_delay, Timestamp now);
 
@@ -51,7 +64,17 @@ class ClockOffset {
   Duration lower_bound_{};  // Of the gateway's clock minus the local one.
   // The same difference less the downstream propagation delay. An allowance for drift would absorb a lasting queue.
   Duration unqueued_offset_{};
+  Duration uncorrected_offset_{};     // The same without the corrections of `slew_`.
+  Duration interval_start_offset_{};  // `unqueued_offset_` at the start of the current interval of `slew_`.
+  Duration interval_start_outbound_delay_{};
+  SlewDetector slew_;
+  Timestamp prediction_start_time_;  // When the newest echo would have arrived if it had waited in no queue.
   Duration min_round_trip_{};
+  Duration mean_round_trip_{};
+  Duration min_mean_round_trip_{};
+  int averaged_count_ = 0;
+  Timestamp averaging_start_time_;
+  Duration downstream_delay_{};
   Duration outbound_queue_delay_{};
   // A shorter route behind a downstream queue looks like a clock step. This much of that queue may be hidden.
   Duration ambiguous_delay_{};

@@ -11,7 +11,7 @@
 namespace vuora {
 namespace {
 
-// How long a closing desktop looks for a client that it reaches nowhere. It finds a running one within promise 5's 2 s.
+// How long a closing desktop searches for an unreachable client. It finds a running one within promise 5's 2 s.
 constexpr Duration kClientSearchTimeout = 3s;
 constexpr WireRate kSlowestResumeRate = WireRate::from_mbps(4);
 // Leaves the time to close the primary and to report the frames without an outcome.
@@ -270,7 +270,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (now >= cursor_retry_time_) send_newest_cursor(now);
     const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
     if (acknowledgment) send_sealed_message(PeerChannel::control, *acknowledgment, now);
-    run_channels(now);
+    handle_channel_timeout(now);
   }
 
   DesktopObserver& observer_;

@@ -38,7 +38,7 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
 
 void FrameSender::start_epoch(DesktopLink& link, Activate activation, std::optional<FrameIndex> client_next_index,
                               LossReason interruption_reason) {
-  // Each of the two positions may be out of date, and an unset one is the lower.
+  // Either report of the client's next index may be outdated, and an unset one compares lower.
   const FrameIndex first_open_index = std::max(client_next_index, client_next_index_).value_or(next_index_);
   if (first_open_index > next_index_) {
     next_index_ = first_open_index;

@@ -11,7 +11,7 @@
 namespace vuora {
 
 /// Numbers a desktop's frames and gives each index to the primary, in order, as a frame or a LossNotice.
-/// It remembers every loss until the client has passed it, so that the next gateway can report it.
+/// It remembers every loss until the client has confirmed its outcome, so that the next gateway can report it.
 class FrameSender {
  public:
   FrameSender(FrameIndex next_index, PeerCipher& cipher, DesktopObserver& observer)
@@ -37,7 +37,7 @@ class FrameSender {
   void acknowledge_outcomes(FrameIndex index);
   /// Reports each frame for which neither the client nor a notice has confirmed an outcome as `session_closed`.
   void report_unconfirmed_frames(Timestamp now);
-  /// Forgets the position of the previous client.
+  /// Discards the next frame index that the previous client reported.
   void reset_client_position() { client_next_index_.reset(); }
   [[nodiscard]] bool has_unacknowledged_frames() const { return client_next_index_.value_or(0) < next_index_; }
   [[nodiscard]] const LossMap& get_losses() const { return losses_; }
@@ -66,7 +66,7 @@ class FrameSender {
   DesktopObserver& observer_;
   DesktopLink* link_ = nullptr;
   FrameIndex next_index_;
-  FrameIndex unconfirmed_index_;  // The first frame of this process that no client is known to have passed.
+  FrameIndex unconfirmed_index_;  // The first frame of this process whose outcome no client has confirmed.
   std::optional<FrameIndex> last_encoded_index_;
   std::optional<FrameIndex> last_sent_index_;
   // The last frame sent before this epoch. The client may have decoded it, but it is no longer a valid reference.

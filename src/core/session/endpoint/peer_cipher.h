@@ -38,9 +38,9 @@ class PeerCipher {
   /// Derives the keys for a peer. Returns false if `share` is invalid or was made with another broker secret.
   [[nodiscard]] bool add_peer(const KeyShare& share);
   /// Seals for `instance_id` from now on. Returns false, and changes nothing, if that peer is selected already, is
-  /// unknown, or was selected before: a gateway could replay that one's traffic.
+  /// unknown, or was selected before: a gateway could replay that peer's traffic.
   bool select_peer(std::uint64_t instance_id);
-  /// Erases the keys of the selected peer for good.
+  /// Erases the keys of the selected peer, which cannot be selected again.
   void retire_peer();
   [[nodiscard]] std::optional<std::uint64_t> get_selected_id() const;
 

@@ -5,8 +5,8 @@
 namespace vuora {
 namespace {
 
-// A shorter pause is a busy processor, whose freeze the user sees.
-constexpr Duration kMinSuspension = 2s;
+// A shorter pause is CPU starvation, not a suspension, and the user sees it as a freeze.
+constexpr Duration kMinSuspensionDuration = 2s;
 // A laptop needs a few seconds to join its network again. A longer wait for a picture is counted.
 constexpr Duration kResumeTimeout = 10s;
 // Echoes that are further apart may hide an outage.
@@ -49,7 +49,7 @@ void PictureMonitor::record_contact(Timestamp now) {
 
 void PictureMonitor::record_activity(Timestamp now) {
   const Duration pause = now - std::exchange(activity_time_, now).value_or(now);
-  if (pause < kMinSuspension || second_end_time_ == kNever) return;
+  if (pause < kMinSuspensionDuration || second_end_time_ == kNever) return;
   count_seconds_until(now - pause);
   second_end_time_ = now + 1s;
   is_second_smooth_ = true;

@@ -5,7 +5,7 @@
 namespace vuora {
 
 /// One end of a session's kChannelCount ordered two-way byte streams. Each byte arrives exactly once, also across
-/// failovers. A restart of the other end resets the streams, and the next call on each one that was in use says so.
+/// failovers. A restart of the other end resets the streams, and the next call on each used stream reports that.
 /// The methods throw InputError for a channel number that is out of range.
 class ReliableChannels {
  public:

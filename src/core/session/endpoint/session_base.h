@@ -91,7 +91,7 @@ class SessionBase : public SessionConnections<Interface, Link> {
     return std::min(channels_->get_change_time(), can_seal() ? channels_->get_next_timeout() : kNever);
   }
 
-  void run_channels(Timestamp now) {
+  void handle_channel_timeout(Timestamp now) {
     if (now < get_channel_timeout()) return;
     const ChannelSet changed_channels = channels_->take_changed_channels();
     for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {

@@ -26,6 +26,12 @@ Duration sample_path(ClockOffset& clock, Timestamp& now, Duration duration, Dura
   return now + kOffset - clock.get_unqueued_send_time(now);
 }
 
+ClockOffset create_clock(Duration round_trip) {
+  ClockOffset clock;
+  clock.add_sample(create_sample({}, round_trip / 2, round_trip / 2, kOffset));
+  return clock;
+}
+
 TEST(ClockOffsetTest, FindsDownstreamPropagationDelayOfAsymmetricPath) {
   ClockOffset clock;
   Timestamp now;
@@ -60,20 +66,20 @@ TEST(ClockOffsetTest, DoesNotUnderestimateQueueThatHidesShorterRoute) {
 
 TEST(RouteHistoryTest, SuspectsQueueOnNewConnectionButLeavesTimeForDistantGateway) {
   RouteHistory routes;
-  routes.record_round_trip({}, 20ms, Timestamp{});
-  routes.record_round_trip({}, 600ms, Timestamp{1s});
+  routes.record_round_trip({}, create_clock(20ms), Timestamp{});
+  routes.record_round_trip({}, create_clock(600ms), Timestamp{1s});
   EXPECT_EQ(routes.estimate_hidden_delay(20ms), 10ms);
   EXPECT_GE(routes.estimate_hidden_delay(90ms), 70ms);
   EXPECT_LT(routes.estimate_hidden_delay(600ms), 130ms);
-  routes.record_round_trip({}, 1s, Timestamp{2s});
+  routes.record_round_trip({}, create_clock(1s), Timestamp{2s});
   EXPECT_GT(routes.estimate_hidden_delay(600ms), 250ms);
 }
 
 TEST(RouteHistoryTest, FollowsLongerRouteBeforeEveryConnectionHasConfirmedIt) {
   RouteHistory routes;
-  routes.record_round_trip({}, 20ms, Timestamp{});
-  routes.record_round_trip(20ms, 600ms, Timestamp{1s});
-  routes.record_round_trip(20ms, 20ms, Timestamp{2s});
+  routes.record_round_trip({}, create_clock(20ms), Timestamp{});
+  routes.record_round_trip(20ms, create_clock(600ms), Timestamp{1s});
+  routes.record_round_trip(20ms, create_clock(20ms), Timestamp{2s});
   EXPECT_EQ(routes.estimate_hidden_delay(600ms), 25ms);
 }
 
@@ -86,6 +92,53 @@ TEST(ClockOffsetTest, FollowsSlewInEitherDirection) {
       ASSERT_EQ(clock.get_unqueued_send_time(now), now + offset - 300ms);
       ASSERT_EQ(clock.get_earliest_gateway_time(now), now + offset - 300ms);
     }
+  }
+}
+
+TEST(ClockOffsetTest, FollowsSlewBehindDownstreamQueue) {
+  for (const int slew_ppm : {-83'333, 83'333}) {
+    ClockOffset clock;
+    Timestamp now;
+    sample_path(clock, now, 1s, 10ms, 10ms);
+    for (Duration elapsed{}; elapsed < 4s; elapsed += 100ms) {
+      const Duration offset = kOffset + std::min<Duration>(elapsed, 1200ms) * slew_ppm / 1'000'000;
+      const Timestamp time = now + elapsed;
+      clock.add_sample(create_sample(time, 10ms, 160ms, offset));
+      ASSERT_LT(std::chrono::abs(clock.get_unqueued_send_time(time) - (time + offset - 10ms)), 1ms) << slew_ppm;
+    }
+    EXPECT_EQ(clock.get_min_round_trip(), 20ms);
+  }
+}
+
+TEST(ClockOffsetTest, DoesNotTakeUploadsQueueForSlew) {
+  ClockOffset clock;
+  Timestamp now;
+  for (int index = 0; index < 500; ++index) {
+    ASSERT_EQ(sample_path(clock, now, 100ms, 10ms + (index % 50) * 6ms, 10ms), 10ms);
+  }
+}
+
+TEST(ClockOffsetTest, KeepsValidLowerBoundWhenClockSlewsDuringGatewayStalls) {
+  ClockOffset clock;
+  for (Timestamp now; now < Timestamp{2s}; now += 250ms) {
+    const Duration offset = kOffset - now.time_since_epoch() / 12;
+    clock.add_sample(create_sample(now, now == Timestamp{} ? 1ms : 150ms, 1ms, offset));
+    ASSERT_LE(clock.get_earliest_gateway_time(now), now + offset);
+  }
+}
+
+TEST(RouteHistoryTest, SuspectsQueueInVaryingRoundTripButNotInConstantOne) {
+  for (const Duration increment : {0ms, 1ms}) {
+    ClockOffset clock;
+    RouteHistory routes;
+    Timestamp now;
+    for (int index = 0; index < 90; ++index) {
+      const Duration previous_minimum = clock.get_min_round_trip();
+      sample_path(clock, now, 100ms, 5ms, 105ms + (index % 30) * increment);
+      routes.record_round_trip(previous_minimum, clock, now);
+    }
+    routes.record_round_trip({}, create_clock(109ms), now);
+    EXPECT_EQ(routes.estimate_hidden_delay(109ms), increment > 0ms ? 109ms : 25ms);
   }
 }
 
