@@ -215,7 +215,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     const Duration propagation_delay = clock.get_min_round_trip() / 2;
     descriptor->capture_time = now - queue_delay - propagation_delay;
     const Duration hidden_delay =
-        std::min(routes_.estimate_hidden_delay(clock.get_min_round_trip()), clock.get_max_hidden_delay());
+        clock.limit_hidden_delay(routes_.estimate_hidden_delay(clock.get_min_round_trip()), now);
     sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, propagation_delay - hidden_delay}, now);
   }
 

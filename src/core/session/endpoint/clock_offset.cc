@@ -87,6 +87,11 @@ Duration ClockOffset::estimate_standing_delay(int delay_per_variation) const {
   return std::clamp(std::min(delay, kMaxAccessQueueDelay - downstream_delay_), Duration{}, min_round_trip_);
 }
 
+Duration ClockOffset::limit_hidden_delay(Duration suspected_delay, Timestamp local_time) const {
+  const Duration predicted_slew = std::max(slew_.predict_slew(local_time - prediction_start_time_), Duration{});
+  return std::max(std::min(suspected_delay, min_round_trip_ - ambiguous_delay_) - predicted_slew, Duration{});
+}
+
 Duration ClockOffset::detect_route_change(Duration upstream_delay, Duration downstream_delay, Timestamp now) {
   const Duration lower_delay = std::min(upstream_delay, downstream_delay);
   // An undetected slew since the change began moves delay from one direction to the other.

@@ -37,8 +37,8 @@ class ClockOffset {
   }
   /// Returns the minimum on the current route.
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
-  /// Returns the most by which get_unqueued_send_time can be too early: the path may have no propagation delay.
-  [[nodiscard]] Duration get_max_hidden_delay() const { return min_round_trip_ - ambiguous_delay_; }
+  /// Returns the part of a `suspected_delay` that get_unqueued_send_time does not allow for already.
+  [[nodiscard]] Duration limit_hidden_delay(Duration suspected_delay, Timestamp local_time) const;
   /// Returns how long the newest sample's request waited in queues.
   [[nodiscard]] Duration get_outbound_queue_delay() const { return outbound_queue_delay_; }
   /// Returns how much of the minimum round trip may be a queue that has never been empty. Unlike propagation delay

@@ -9,7 +9,10 @@ namespace {
 
 // The fastest slew moves the offset by more than the usual jitter in this time.
 constexpr Duration kMinSlewInterval = 90ms;
-// chrony slews a clock by at most 1 part in 12. The rest allows for jitter.
+// chrony corrects a large error at its default limit, the fastest slew in common use.
+constexpr double kChronySlewRate = 1.0 / 12;
+constexpr double kSlewRateTolerance = 0.004;
+// That limit, and an allowance for jitter.
 constexpr double kMaxSlewRate = 0.11;
 // A slower change may be an upload that fills the upstream queue.
 constexpr double kMinSlewRate = 0.02;
@@ -31,6 +34,7 @@ std::optional<Duration> SlewDetector::measure_slew(const OffsetBounds& bounds) {
   const double lower_change_s = to_seconds(bounds.lower_bound) - to_seconds(start.lower_bound);
   const Duration interval = bounds.send_time - start.send_time;
   const double rate = upper_change_s / to_seconds(interval);
+  const Change previous = std::exchange(unconfirmed_change_, {});
   // A step of the upstream delay, as in a route change, says nothing of the clocks.
   const bool is_step = std::abs(rate) > kMaxSlewRate;
   if (!std::exchange(was_step_, is_step) && is_step) return predict_slew(interval);
@@ -38,10 +42,18 @@ std::optional<Duration> SlewDetector::measure_slew(const OffsetBounds& bounds) {
   // evidence that both bounds fell.
   const bool has_lower_bound_moved =
       rate > 0 ? std::abs(lower_change_s) > to_seconds(kMaxSteadyChange) : lower_change_s < upper_change_s / 2;
+  // Queues and stalls move the upper bound too, but neither at a constant rate nor at exactly chrony's.
+  const bool is_rate_exact = std::abs(rate - previous.rate) < kSlewRateTolerance ||
+                             std::abs(std::abs(rate) - (kChronySlewRate * (1 + rate))) < kSlewRateTolerance;
   const bool is_continued = rate * slew_rate_ > 0;
-  const bool is_slew = (has_lower_bound_moved || is_continued) && std::abs(rate) > kMinSlewRate && !is_step;
-  slew_rate_ = is_slew ? rate : 0;
-  return is_slew ? from_seconds(upper_change_s) : Duration{};
+  slew_rate_ = 0;
+  if (is_step || std::abs(rate) < kMinSlewRate) return Duration{};
+  if (!is_continued && !(has_lower_bound_moved && is_rate_exact)) {
+    unconfirmed_change_ = {rate, upper_change_s};
+    return Duration{};
+  }
+  slew_rate_ = rate;
+  return from_seconds(upper_change_s + (rate > 0 ? std::max(previous.change_s, 0.0) : 0));
 }
 
 Duration SlewDetector::predict_slew(Duration duration) const {

@@ -23,6 +23,12 @@ class SlewDetector {
   [[nodiscard]] Duration predict_slew(Duration duration) const;
 
  private:
+  struct Change {
+    double rate = 0;
+    double change_s = 0;
+  };
+
+  Change unconfirmed_change_;  // Of the upper bound in the newest interval, in which a slew may have begun.
   std::optional<OffsetBounds> interval_start_;
   double slew_rate_ = 0;  // In seconds per second, over the newest interval.
   bool was_step_ = false;

@@ -104,7 +104,9 @@ TEST(ClockOffsetTest, FollowsSlewBehindDownstreamQueue) {
       const Duration offset = kOffset + std::min<Duration>(elapsed, 1200ms) * slew_ppm / 1'000'000;
       const Timestamp time = now + elapsed;
       clock.add_sample(create_sample(time, 10ms, 160ms, offset));
-      ASSERT_LT(std::chrono::abs(clock.get_unqueued_send_time(time) - (time + offset - 10ms)), 1ms) << slew_ppm;
+      const Duration error = std::chrono::abs(clock.get_unqueued_send_time(time) - (time + offset - 10ms));
+      // Confirmation takes two intervals, and the ambiguity that the first one leaves decays within 2 s.
+      ASSERT_LT(error, elapsed < 2s ? 20ms : 1ms) << slew_ppm;
     }
     EXPECT_EQ(clock.get_min_round_trip(), 20ms);
   }
@@ -115,6 +117,14 @@ TEST(ClockOffsetTest, DoesNotTakeUploadsQueueForSlew) {
   Timestamp now;
   for (int index = 0; index < 500; ++index) {
     ASSERT_EQ(sample_path(clock, now, 100ms, 10ms + (index % 50) * 6ms, 10ms), 10ms);
+  }
+}
+
+TEST(ClockOffsetTest, DoesNotTakeBriefQueuesInBothDirectionsForSlew) {
+  ClockOffset clock;
+  Timestamp now;
+  for (const Duration queue_delay : {0ms, 4ms, 10ms, 13ms, 20ms}) {
+    ASSERT_EQ(sample_path(clock, now, 100ms, 10ms + queue_delay, 10ms + 3 * queue_delay), 10ms);
   }
 }
 
