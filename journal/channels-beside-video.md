@@ -1,0 +1,32 @@
+# What a transfer costs video
+
+A transfer may raise its session's frame p99 by 5 ms, and that held only on a clean link. Running each link with and
+without a transfer showed a worse fault: office video on 5 Mbps fell from 2.07 to 1.19 Mbps. The first guess was the
+upstream queue delaying feedback, but the controller's rates were right. The gateway counted the waiting segments as video
+backlog, and cut the encoder's target to drain them.
+
+| Change, in simulations of 18 to 25 s | Rise of the p99, before and after |
+| --- | --- |
+| Segments are not video backlog | Office on 5 Mbps: 28.0 and 0.8 ms. Call center on 20 Mbps: 6.6 and 0.9 ms. |
+| Background turns do not advance the tag that ranks frames | Four transfers that fill the uplink: 14.7 and 4.2 ms, measured with the first change. |
+| Up to 10% of headroom while the path has jitter or a queue | 150 ms with 3 ms of jitter: 14.0 and 1.7 ms. Transfers lose 4 to 10%. |
+| A fixed 7% of headroom | The same gain, but idle clean links pay it too. Not used. |
+| Bursts of 1 ms in place of 2 | Too short to measure the link: the estimate rose 10% above its capacity. Not used. |
+
+With the first three, and 100 Mbps offered in each direction, in one simulation each:
+
+| Case | Duration | p99 without and with, in ms |
+| --- | --- | --- |
+| Office on 20 Mbps, moving 1.17 GB down and 1.57 GB up | 760 s | 16.33, 17.17 |
+| Another session beside it | 760 s | 16.31, 16.31 |
+| Office at 150 ms with 3 ms of jitter | 200 s | 18.26, 19.10 |
+| Office with 5 ms of jitter | 200 s | 19.84, 21.60 |
+| Office with 1% loss and 2 Mbps up | 200 s | 17.40, 17.92 |
+| Call center with 2% loss | 200 s | 8.43, 8.86 |
+| Designer on 40 Mbps | 200 s | 12.47, 13.63 |
+| Office on 5 Mbps, 1 Mbps up | 200 s | 87.09, 87.22 |
+| **Call center on 4 Mbps, 1 Mbps up** | 200 s | **68.36, 84.01** |
+| Four sessions whose transfers fill a 100 Mbps uplink | 60 s | 9.45, 13.26 |
+| **Eight other sessions on that uplink** | 60 s | **8.15, 8.74** |
+
+The two rows in bold miss the target. The first is not diagnosed.
