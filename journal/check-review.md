@@ -7,6 +7,8 @@ test must be as strict, unless the promise itself changed.
 The method was to read both checkers side by side, narrow each suspect, and check the same 419 simulated runs before and after:
 every replayed seed, 120 of them from the bottleneck range, and two reported ones. The count of broken clauses went from 65 to 66.
 
+Of 300 further bottleneck seeds, 31 failed, and each of those also failed with the checker from before this review.
+
 ## Narrowed
 
 | Rule | Before | Now | Effect on the 419 runs |
@@ -63,13 +65,17 @@ changed. A scan of all test bodies found none without an assertion or a wait tha
 | --- | --- |
 | Regression seeds of 350dc1b are listed as known failures: 4005319, 4023811 | A weakening. They passed before. |
 | A new record format no longer needed a fixture | Restored, as a static assertion |
-| Two rate tests were deleted with the pacing limit, but also tested the estimate | A weakening, sent back |
-| A failover test stopped counting moves for load | A weakening, sent back |
-| Stalls of 300 ms come every 2.1 s, not every 1 s | Accepted: the old workload is now a gray failure, which has its own test |
+| Two rate tests were deleted with the pacing limit, but also tested the estimate | Restored |
+| A failover test stopped counting moves for load | Restored: at most one for each session |
+| Light p99 under bursty loss lost its limit of 10 ms | Rejected. The limit is back, and the test is a known failure at 52 ms. |
+| Three rate tests were loosened for the new controller: a quiet flow's recovery (30 Mbps in 0.7 s to 20 in 9 s), an overloaded host (20 to 10 Mbps) and probe bytes (60 to 140 KB) | Rejected: no promise changed. They are regressions of the product. |
+| A new test of a shared link went from 15 to 25 s after it failed | Rejected |
+| The scripted encoder's smallest keyframe is 3 KB, not 20 | Accepted: it follows a measurement of x264, which this review did not repeat. It makes slow links easier than in 350dc1b's figures. |
+| Stalls of 300 ms come every 2.1 s, not every 1 s | Accepted: the old workload is now a gray failure, and runs as a second test |
 | A client's first connection may take a standing queue for propagation delay | Accepted for the unit test, because promise 2 changed. `show_deadline` still fails it. |
 | Runs that never show a frame now expect `picture_age` | Accepted: a new clause |
 | Idle paths in two transport tests now carry light frames | Accepted: a static screen must send no probes |
-| Light flows get half the parity | Accepted: a new bound on their overhead replaces it |
+| Light flows get half the parity | Accepted for the unit test: a new bound on their overhead replaces it |
 | Halved keyframe budgets are provoked by client pauses, not by a tunnel | Accepted: the same assertion, and tunnelled resumes have their own test |
 | Tests of the pacing limiter, the service meter and the repayment cap | Accepted: deleted with their code |
 | The search's CPU limit for a seed is 120 s, not 60 | Accepted: it detects endless loops, and judges no promise |
