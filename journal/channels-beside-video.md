@@ -7,7 +7,7 @@ backlog, and cut the encoder's target to drain them.
 
 | Change, in simulations of 18 to 25 s | Rise of the p99, before and after |
 | --- | --- |
-| Segments are not video backlog | Office on 5 Mbps: 28.0 and 0.8 ms. Call center on 20 Mbps: 6.6 and 0.9 ms. |
+| Segments are not video backlog | Office on 5 Mbps: 28.0 and 0.8 ms. Call center on 20 Mbps: 6.6 and 0.9 ms. The rate controller also changed between these runs. |
 | Background turns do not advance the tag that ranks frames | Four transfers that fill the uplink: 14.7 and 4.2 ms, measured with the first change. |
 | Up to 10% of headroom while the path has jitter or a queue | 150 ms with 3 ms of jitter: 14.0 and 1.7 ms. Transfers lose 4 to 10%. |
 | A fixed 7% of headroom | The same gain, but idle clean links pay it too. Not used. |

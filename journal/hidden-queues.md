@@ -13,8 +13,8 @@ A slew has a constant rate and a queue does not.
 | Trust a steady round trip only after 2 s; carry a slew across a route change | 3 of that list. A download's queue is steady for half a second after each loss. |
 | Suspect a flat 75 ms in a session's first 3 s, because an overflowing queue is nearly constant | Fixed starts on shared links, but frames on a clean link were `late` too early after a shorter route. Replaced by a higher factor for those 3 s. |
 | The 1,000 seeds, and 2,000 of the first range | Shown too late: 23 to 4. `late` too early: 2 to 10, and 4 in the first range. The list had no thin upstream, whose brief queues passed for slews. |
-| Confirm a slew by two equal rates or by chrony's; do not add its prediction to the margin | 7 of those 14 seeds pass. |
-| Discount the slew's distortion of the round trip | No seed changed. Removed. |
+| Confirm a slew by two equal rates or by chrony's; do not add its prediction to the margin | 6 of those 14 seeds pass. |
+| Discount the slew's distortion of the round trip | No slewed seed passed. Removed. |
 
 A desktop kept its best bound on the gateway's clock while the gateway's stalls hid a slew, and a datagram left at 258 ms.
 It now drops a bound that a slew could have invalidated. Dropping it only after a delayed request brought the failure back.
@@ -27,6 +27,7 @@ a route change, holds or a long path still makes frames `late` too early (200000
 
 Seed 111834 looked like the result of its corrupted log, but the cause was the disk's failure afterwards. A closed record
 had reached the log and not yet the archive, and the uploader used its cache for damaged bytes but not for a failed read.
+The seed had already stopped failing through other changes of timing, so a unit test reproduces the sequence.
 
 Seed 414187 lacks one echo, sent 102 ms before its host was wiped. The desktop was down and the client was killed before
 reading it, so no end could hold a copy. The record is marked incomplete. Only a copy on another gateway would close this.

@@ -21,12 +21,11 @@ std::int64_t count_frames_shown_in(const SimulatedRun& run, Duration begin, Dura
   });
 }
 
-/// Excludes the first second.
-Duration compute_p99_frame_age(const SimulatedRun& run) {
+Duration compute_p99_frame_age(const SimulatedRun& run, Duration start_time = 1s) {
   const std::vector<CapturedRow> frames = run.read_rows<CapturedRow>();
   std::vector<Duration> ages;
   for (const OutcomeRow& row : run.read_rows<OutcomeRow>()) {
-    if (row.time > 1s)
+    if (row.time > start_time)
       ages.push_back(row.is_shown ? row.time - frames.at(row.frame_index).capture_time : Duration::max());
   }
   std::ranges::sort(ages);
@@ -100,6 +99,17 @@ TEST(EndpointTrafficTest, ChannelUsesOnlyWhatVideoLeaves) {
       to_milliseconds(compute_p99_frame_age(run) - compute_p99_frame_age(SimulatedRun(format_office_scenario(link)))),
       5);
   EXPECT_LE(to_seconds(measure_transfer_time(run, ChannelDirection::down, 15'000'000)), 11);
+}
+
+TEST(EndpointTrafficTest, ChannelDoesNotLowerVideoRateOnThinLink) {
+  const auto compute_video_size = [](std::string_view channel) {
+    const SimulatedRun run(format_office_scenario(
+        fmt::format("{}link = {{capacity_mbps = 5, upstream_mbps = 1, delay_ms = 20}}", channel)));
+    std::int64_t size = 0;
+    for (const CapturedRow& row : run.read_rows<CapturedRow>()) size += row.size_bytes;
+    return size;
+  };
+  EXPECT_GE(compute_video_size("channel_mbps = 30\n") * 100, compute_video_size("") * 93);
 }
 
 TEST(EndpointTrafficTest, ChannelContinuesThroughLossAndFailover) {
