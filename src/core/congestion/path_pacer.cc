@@ -9,6 +9,10 @@ constexpr Duration kBudgetDepth = 100ms;
 constexpr Duration kMaxBudgetDebt = 100ms;
 /// Background traffic makes up for a wake-up that is this late.
 constexpr Duration kBackgroundSlack = 1ms;
+/// Background traffic leaves this fraction of the content rate per second of queue delay and jitter, because the
+/// estimate may then be too high, and a transfer would keep a queue in front of every frame.
+constexpr double kBackgroundHeadroomPerSecond = 20;
+constexpr double kMaxBackgroundHeadroom = 0.1;
 /// A long frame stays this far above the peak rate, so that the link still stretches it if that rate is slightly low.
 constexpr double kOwnQueueGain = 1.03;
 constexpr Duration kMinBurstDuration = 400us;
@@ -36,7 +40,8 @@ void PathPacer::set_rates(const RateDecision& decision) {
   const double burst_ratio = to_seconds(burst_duration_) / to_seconds(kMaxBurstDuration);
   max_own_queue_ = from_seconds(to_seconds(decision.max_own_queue) * burst_ratio * burst_ratio * burst_ratio);
   budget_.set_rate(decision.budget);
-  content_.set_rate(decision.content_rate);
+  const double headroom = kBackgroundHeadroomPerSecond * to_seconds(decision.queue_delay + decision.jitter);
+  content_.set_rate(decision.content_rate * (1 - std::min(headroom, kMaxBackgroundHeadroom)));
 }
 
 void PathPacer::set_tunnelled(bool is_tunnelled) { reserve_ = is_tunnelled ? kTunnelReserve : 0ms; }

@@ -112,6 +112,13 @@ TEST(EndpointTrafficTest, ChannelDoesNotLowerVideoRateOnThinLink) {
   EXPECT_GE(compute_video_size("channel_mbps = 30\n") * 100, compute_video_size("") * 93);
 }
 
+TEST(EndpointTrafficTest, ChannelDelaysFramesLittleOnDistantLinkWithJitter) {
+  const std::string link = "link = {capacity_mbps = 20, upstream_mbps = 10, delay_ms = 150, jitter_ms = 3}";
+  const SimulatedRun run(format_office_scenario("channel_mbps = 30\n" + link));
+  const SimulatedRun reference_run(format_office_scenario(link));
+  EXPECT_LE(to_milliseconds(compute_p99_frame_age(run, 4s) - compute_p99_frame_age(reference_run, 4s)), 5);
+}
+
 TEST(EndpointTrafficTest, ChannelContinuesThroughLossAndFailover) {
   const SimulatedRun run(format_office_scenario(
       "channel_mbps = 2\nlink = {capacity_mbps = 20, upstream_mbps = 5, delay_ms = 20, loss_percent = 2}",
