@@ -22,7 +22,10 @@ WireBytes PeakRateVerifier::poll_train_size(const PeakRateFilter& peak, bool has
   const bool is_quieter = timing_error_ > 3 * timing_error + 200us;
   const bool has_just_risen = now < train_time_ + 2 * kVerificationDelay && peak.get_rate() > train_rate_ * 1.1;
   if (is_quieter || has_just_risen) backoff_shift_ = 0;
-  if (!peak.is_train_late() && !has_fallen && !is_quieter && !has_just_risen && train_time_ != Timestamp::min()) {
+  const bool is_unfinished =
+      train_time_ == Timestamp::min() ||
+      (peak.is_change_pending() && follow_up_count_ > kMaxFollowUpCount && timing_error < kVerificationDuration / 16);
+  if (!peak.is_train_late() && !has_fallen && !is_quieter && !has_just_risen && !is_unfinished) {
     wait_start_time_ = now;
     backoff_shift_ = 0;
   }

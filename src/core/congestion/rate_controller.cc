@@ -137,7 +137,10 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
   if (state_ == State::standby) return {};
   peak_.add_report(report, delays_);
   WireBytes delivered_size;
-  for (const DeliverySample& sample : report.samples) delivered_size += sample.size;
+  for (const DeliverySample& sample : report.samples) {
+    // The trains that verify a light flow's peak rate must not make it look heavy.
+    if (!sample.is_probe || state_ == State::probing) delivered_size += sample.size;
+  }
   delivery_rate_.add_bytes(delivered_size, report.samples.back().send_time);
   max_delivery_rate_.add_sample(delivery_rate_.get_rate(), now);
   standing_delay_.add_sample(delays_.get_queue_delay(), now);
@@ -186,7 +189,10 @@ WireBytes RateController::continue_probing(const DeliveryReport& report) {
 WireBytes RateController::verify_peak_rate(Timestamp now) {
   const WireRate rate = delivery_rate_.get_rate();
   const bool is_light = rate > kMinCapacity && rate < std::min(kLightFlowRateLimit * 2, peak_.get_rate() / 2);
-  const bool is_unshared = share_limit_ > peak_.get_rate() && state_ == State::growing;
+  // A limit outlasts its cause, so a path without any timing error also counts.
+  const bool is_quiet = delays_.get_timing_error() + delays_.get_foreign_queue_delay() < kMinDetectableQueue / 2 &&
+                        decision_.max_random_loss_rate >= 1 && rate < share_limit_ * kLimitedFraction;
+  const bool is_unshared = (share_limit_ > peak_.get_rate() || is_quiet) && state_ == State::growing;
   if (!is_light || !is_unshared) return {};
   const bool has_fallen = peak_.get_rate() < max_peak_rate_.get_value() * kLimitedFraction && !is_shaped();
   return verifier_.poll_train_size(peak_, has_fallen, delays_.get_timing_error(), now);

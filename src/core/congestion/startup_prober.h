@@ -18,7 +18,8 @@ class StartupProber {
   [[nodiscard]] WireRate get_proven_rate() const { return proven_rate_; }
 
  private:
-  static constexpr std::size_t kMaxTrainCount = 5;
+  /// Four trains reach the largest size. The others replace those whose reports were lost or reordered.
+  static constexpr std::size_t kMaxTrainCount = 10;
 
   /// What has arrived of a train.
   struct Train {

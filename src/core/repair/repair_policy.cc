@@ -89,10 +89,11 @@ double RepairPolicy::compute_parity_allowance(const FragmentLayout& layout, cons
                                     ? std::clamp(1 + (kWireRatioPerLossRate * loss_model_.get_loss_rate()),
                                                  kMaxLightWireRatio, 2 * kMaxLightWireRatio)
                                     : kMaxLightWireRatio;
+  const double guaranteed_ratio = is_repair_slow ? kSlowRepairParityRatio : kParityRatio;
   const double repairable_ratio = is_loss_independent ? kSpareParityRatio : 0;
   const double spare_ratio = is_unrepairable(conditions) ? kUnrepairableSpareParityRatio : repairable_ratio;
   // Parity lowers the encoder's target, so taking all of the unused rate would keep it unused.
-  return std::max({body_size * (is_repair_slow ? kSlowRepairParityRatio : kParityRatio),
+  return std::max({body_size * (is_path_lossy() ? guaranteed_ratio : 0),
                    std::min(body_size * spare_ratio, compute_unused_size(conditions.available_rate) / 2),
                    std::min((body_size * max_wire_ratio) - data_size, compute_unused_size(light_rate))});
 }
