@@ -20,3 +20,7 @@ Only one seed was traced further, because the code at fault was being replaced.
 | `pacing_rate`, `link_rate` | 9 | The rate controller exceeds a link of the bottleneck range. |
 | `picture_age`, `screen_refresh` | 9 | No current picture on a link of the bottleneck range. |
 | `resume_time` | 3 | Two of the bottleneck range. In seed 1022003145, the checker let a start that had waited for a drain end a later kill, which is fixed. |
+
+With the new rate controller and scheduler, about 50 replayed seeds fail, including regressions. Most of the
+new ones miss `fair_share` by under two points, with an encoder that ignores targets; seed 273 gets 44% less than its share.
+The others are bursts of 5.5 to 8.9 ms, and one case each of `link_rate`, `resume_time`, `show_deadline` and `true_reason`.
