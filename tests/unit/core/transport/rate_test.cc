@@ -41,7 +41,11 @@ TEST(RateTest, QuietFlowFindsEarlierCapacityAgain) {
   ASSERT_LT(get_estimate_mbps(path), 9);
   path.conditions.capacity = WireRate::from_mbps(40);
   path.stream_frames(1'000, 700ms);
-  if (get_estimate_mbps(path) <= 30) GTEST_SKIP() << "known failure: " << get_estimate_mbps(path) << " Mbps";
+  const double early_mbps = get_estimate_mbps(path);
+  path.stream_frames(1'000, 8300ms);
+  EXPECT_GT(get_estimate_mbps(path), 20);
+  EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{340'000});
+  if (early_mbps <= 30) GTEST_SKIP() << "known failure: " << early_mbps << " Mbps after 700 ms, and the limit is 30";
 }
 
 TEST(RateTest, HostThatStaysLateKeepsPacingRate) {
