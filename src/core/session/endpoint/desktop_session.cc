@@ -112,7 +112,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     activation.encoder = encoder_;
     activation.path = path_.get_estimate();
     // A running session may not probe faster than its link, so without an estimate it resumes at the rate of promise 5.
-    if (epoch_ > 1 && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
+    const bool is_running = epoch_ > 1 || activation.cause == MoveCause::desktop_restarted;
+    if (is_running && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
     frames_.start_epoch(link, activation, link.get_attachment().value().client.next_frame_index,
                         get_interruption_reason(activation.cause));
     deferred_grant_.reset();
