@@ -19,6 +19,8 @@ constexpr double kMaxUnusedLimitRatio = 1.1;
 constexpr double kMaxCpuLimitStep = 0.85;
 /// Under this mean rate, a flow's messages cost far more CPU time than its bytes, so a lower limit would gain nothing.
 constexpr WireRate kMinCpuLimitPerFlow = WireRate::from_mbps(3);
+/// Under this rate, an encoder that cannot shrink a keyframe of 300 KB would never recover.
+constexpr WireRate kMinCpuLimitPerUnresponsiveFlow = WireRate::from_mbps(12);
 constexpr WireRate kMinCpuLimit = WireRate::from_mbps(200);
 
 }  // namespace
@@ -28,11 +30,13 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   const Duration interval = now - std::exchange(update_time_, now);
   TrafficRates rates{.sent = (sent - std::exchange(sent_, sent)) / interval};
   WorkerLoad worst;
-  std::size_t flow_count = 0;
+  WireRate min_cpu_limit;
   paths_.clear();
   for (const ShardLoad& load : loads) {
     paths_.insert(paths_.end(), load.paths.begin(), load.paths.end());
-    flow_count += load.demands.size();
+    min_cpu_limit = min_cpu_limit +
+                    (kMinCpuLimitPerFlow * static_cast<double>(load.demands.size() - load.unresponsive_flow_count)) +
+                    (kMinCpuLimitPerUnresponsiveFlow * static_cast<double>(load.unresponsive_flow_count));
     rates.covered = rates.covered + load.covered_rate;
     rates.delivered = rates.delivered + load.delivered_rate;
     worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
@@ -48,18 +52,17 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   if (covered_rate > observation.delivered_rate)
     observation.loss_fraction = 1 - (observation.delivered_rate / covered_rate);
   uplink_.update_limit(observation, interval, now);
-  update_cpu_limit(worst, observation.sent_rate, flow_count);
+  update_cpu_limit(worst, observation.sent_rate, std::max(min_cpu_limit, kMinCpuLimit));
   update_loss_fraction(observation.common.loss_fraction, now);
   VUORA_CHECK_INVARIANT(get_rate() > WireRate{} && get_rate() <= configured_rate_);
 }
 
-void PacingRateController::update_cpu_limit(const WorkerLoad& worst, WireRate sent_rate, std::size_t flow_count) {
+void PacingRateController::update_cpu_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit) {
   const WorkerLoad previous = std::exchange(previous_worker_load_, worst);
   const Duration trend = std::min((worst.input_delay - previous.input_delay) * kInputDelayHorizon, worst.input_delay);
   double slack = std::clamp(1 - (to_seconds(worst.input_delay + trend) / to_seconds(kTargetInputDelay)), -1.0, 1.0);
   if (std::min(worst.saturated_fraction, previous.saturated_fraction) > kMaxSaturatedFraction) slack = -1;
   if (slack < 0) cpu_limit_ = std::clamp(sent_rate * kMaxUnusedLimitRatio, cpu_limit_ * kMaxCpuLimitStep, cpu_limit_);
-  const WireRate min_limit = std::max(kMinCpuLimitPerFlow * static_cast<double>(flow_count), kMinCpuLimit);
   cpu_limit_ = std::min(std::max(cpu_limit_ * (1 + (kCpuLimitGain * slack)), min_limit), configured_rate_);
 }
 

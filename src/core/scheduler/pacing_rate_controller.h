@@ -20,7 +20,8 @@ struct ShardLoad {
   WireRate offered_rate;
   WireRate covered_rate;  // The bytes that clients have reported as received or lost.
   WireRate delivered_rate;
-  std::size_t delayed_flow_count = 0;  // Flows whose frames wait outside the gateway's queue.
+  std::size_t delayed_flow_count = 0;       // Flows whose frames wait outside the gateway's queue.
+  std::size_t unresponsive_flow_count = 0;  // Flows whose encoder ignores its target.
   WorkerLoad worker;
 };
 
@@ -47,7 +48,7 @@ class PacingRateController {
     WireRate delivered;
   };
 
-  void update_cpu_limit(const WorkerLoad& worst, WireRate sent_rate, std::size_t flow_count);
+  void update_cpu_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit);
   void update_loss_fraction(double sample, Timestamp now);
 
   WireRate configured_rate_;

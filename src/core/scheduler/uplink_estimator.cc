@@ -35,6 +35,7 @@ constexpr double kProbeStartFraction = 0.96;
 constexpr double kSlowGrowthRate = 0.04;
 /// Beyond this multiple of the capacity, the growth rate rises with the excess, up to kFastGrowthRate.
 constexpr double kCapacityRiseRatio = 1.04;
+constexpr double kFirstCapacityRiseRatio = 1.08;  // The first estimate rests on a few observations.
 constexpr double kGrowthRatePerExcess = 4;
 constexpr double kFastGrowthRate = 2;
 /// After this time the limit grows even if too little is offered to test it.
@@ -154,7 +155,8 @@ void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration
   const WireRate tested_rate = now - drain_.start_time > kSlowProbeDuration
                                    ? limit_
                                    : std::min(observation.sent_rate, limit_) * carried_fraction;
-  const double excess = std::max((tested_rate / capacity_) - kCapacityRiseRatio, 0.0);
+  const double rise_ratio = drain_.is_confirmed ? kCapacityRiseRatio : kFirstCapacityRiseRatio;
+  const double excess = std::max((tested_rate / capacity_) - rise_ratio, 0.0);
   const double growth_rate = std::min(kSlowGrowthRate + (kGrowthRatePerExcess * excess), kFastGrowthRate);
   limit_ = std::min(limit_ * std::exp(growth_rate * to_seconds(std::min(interval, kReportLag))), max_rate_);
   if (limit_ == max_rate_) state_ = State::unlimited;

@@ -403,6 +403,7 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
   demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
+  if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   const PathStatus& path = connection_.get_path().get_status();
   if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay) ++load.delayed_flow_count;
