@@ -36,11 +36,30 @@ Three cores are at the edge, where single runs decide nothing. On a VM without s
 off, and 50 ms gave 9.1 Gbps with 0.8%. The simulator settled it: with five unequal workers on two cores, the worst share error was
 15.1% at 80 ms, 10.1% at 55 ms and 8.8% at 40 ms, and 8.1% with the delay's trend counted twice as far ahead. I chose 45 ms and that trend.
 
+## With cheaper messages
+
+After the gateway's cost had fallen, on a faster VM without steal time, one run each:
+
+| Cores | Variant | Wire Gbps | Light p99, ms | Worst share error |
+| --- | --- | --- | --- | --- |
+| No limit | | 9.6 | 2.1 | 6.8% |
+| No limit | Four quanta of credit for a late read | 9.6 | 2.0 | 4.8% |
+| 3 | | 9.6 | 4.6 | 12.5% |
+| 3 | A floor of 7 Mbps for each flow, not 3 | 9.1 | 4.4 | 28% |
+| 2 | | 9.5 | 3.9 | 15.5% |
+| 2 | Lower floors, which it never reached | 9.6 | 2.1 | 10.5% |
+| 2 | Read slices of 4 MB | 9.1 | 7.8 | 48% |
+| 2 | Sending may take 30 slices, not 3 | 8.3 | 2.8 | 75% |
+
+The fifth and sixth rows differ only by noise, so the second is no proof either, and that credit failed more simulated runs.
+
+With 1,000 fixed encoders on saturated workers, one benchmark showed almost no frames. I suspect that the limit left a share too low
+for any keyframe, so its floor is now 12 Mbps for such a flow. A similar run on three cores did not collapse with either floor.
+
 ## Open
 
-- No design kept every share within 10% on three cores or fewer, or on four with a busy loop on one. The first failing window is
-  usually the second in which all 1,000 sessions start.
-- On two cores the messages alone exceed the CPU time, and heavy frames expire in the sockets. Only fewer frames or sessions, or cheaper
+- No design kept every share within 10% on three cores or fewer, or on four with a busy loop on one.
+- On two cores of the slower VMs, the messages alone exceed the CPU time, and heavy frames expire in the sockets. Only fewer frames or sessions, or cheaper
   messages, can help there. Bytes per CPU-second fall to about half.
 
 ## The simulator's costs

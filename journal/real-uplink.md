@@ -28,3 +28,8 @@ arithmetic and did not build it: 25% for one report interval is 12 ms of queue.
 | Equal delays on all paths are the uplink's. | Twelve links with one capacity trace kept the gateway limited for a third of the run. | Only delay that a flow's own bytes do not explain starts a limit. |
 | Five networks are enough. | `gateway_rate` broke in 18 of 1,500 seeds, against 8 with eight networks. | Eight. |
 
+## Result
+
+In 64 simulated storms, the uplink fell to between 80% and 25%, with queues of 2 to 320 ms; a third had distant, jittery or lossy paths.
+I had used 20 of them to find the faults above. From 2 s after the fall, the worst share error was 5.9%, and the geometric mean of the idle
+group's p99 was 3.4 ms. That p99 was over 5 ms in eight runs, at worst 80 ms, and three of those broke `gateway_rate`.

@@ -1,6 +1,6 @@
 """Storms, stalls and worker takeovers on a gateway with several threads.
 
-No assertion has a real-time limit, so the sanitizer builds run these tests too.
+The only real-time limit is the frame deadline, so the sanitizer builds run these tests too.
 """
 
 import contextlib
