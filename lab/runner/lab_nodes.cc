@@ -85,7 +85,7 @@ void run_endpoint_node(const EndpointNodeOptions& options) {
                               .gateways = plan.gateways},
                              loop.get_pool());
   const EndpointProcessPlan& process = plan.endpoint_processes[options.process_index];
-  LinkOptions link_options{.address_overrides = build_address_overrides(plan, options.role)};
+  ConnectionOptions link_options{.address_overrides = build_address_overrides(plan, options.role)};
   for (const SessionId session_id : process.session_ids) {
     const SessionPlan& session = scenario.sessions[session_id];
     link_options.receive_buffer_bytes = scenario.groups[session.group_index].receive_buffer_bytes;

@@ -17,30 +17,31 @@ SimulatedEndpoint::SimulatedEndpoint(const SimulatedProcess& process, Workload& 
 }
 
 void SimulatedEndpoint::handle_packet(const ReceivedPacket& packet) {
-  const auto link =
-      std::ranges::find(links_, packet.header.flow_id, [](const Link& candidate) { return candidate.header.flow_id; });
-  if (link == links_.end()) {
+  const auto connection = std::ranges::find(connections_, packet.header.flow_id,
+                                            [](const Connection& candidate) { return candidate.header.flow_id; });
+  if (connection == connections_.end()) {
     network_.drop_packet(packet.header, packet.bytes);
     return;
   }
-  const LinkId link_id = link->link_id;
+  const ConnectionHandle connection_handle = connection->connection_handle;
   const Timestamp now = process_.get_local_time();
   switch (packet.header.kind) {
     case PacketKind::datagrams:
       packet.visit_datagrams(get_route(false), [&](const DatagramArrival& arrival) {
-        if (find_link(link_id) != nullptr) endpoint_->handle_datagram(link_id, arrival, now);
+        if (find_connection(connection_handle) != nullptr) endpoint_->handle_datagram(connection_handle, arrival, now);
       });
       break;
     case PacketKind::stream_open:
-      link->is_connected = true;
-      network_.write_stream(link->header, StreamContent::hello, view_as_bytes(token_));
+      connection->is_connected = true;
+      network_.write_stream(connection->header, StreamContent::hello, view_as_bytes(token_));
       break;
     case PacketKind::stream_data:
-      handle_stream_data(*link, packet);
+      handle_stream_data(*connection, packet);
       break;
     case PacketKind::stream_close: {
-      const LinkError error = link->is_connected ? LinkError::connection_closed : LinkError::unreachable;
-      endpoint_->handle_link_failed(link_id, error, now);
+      const ConnectionError error =
+          connection->is_connected ? ConnectionError::connection_closed : ConnectionError::unreachable;
+      endpoint_->handle_connection_failed(connection_handle, error, now);
       break;
     }
   }
@@ -49,74 +50,76 @@ void SimulatedEndpoint::handle_packet(const ReceivedPacket& packet) {
 
 void SimulatedEndpoint::update_timer() { timer_.set_expiry(process_.to_virtual_time(endpoint_->get_next_timeout())); }
 
-void SimulatedEndpoint::reset_links() {
-  while (!links_.empty()) close_link(links_.back().link_id);
+void SimulatedEndpoint::reset_connections() {
+  while (!connections_.empty()) close_connection(connections_.back().connection_handle);
 }
 
-void SimulatedEndpoint::open_link(LinkId link_id, const std::string& address, const Token& token) {
+void SimulatedEndpoint::open_connection(ConnectionHandle connection_handle, const std::string& address,
+                                        const Token& token) {
   const PacketHeader header{
       .direction = Direction::to_gateway,
       .peer_role = role_,
       .gateway = static_cast<GatewayId>(std::stoul(address)),
       .session_id = session_id_,
       .flow_id = network_.allocate_flow_id(process_.get_context().scenario.sessions[session_id_])};
-  links_.push_back({.link_id = link_id, .header = header});
+  connections_.push_back({.connection_handle = connection_handle, .header = header});
   token_ = format_token(token);
   network_.open_stream(header);
 }
 
-void SimulatedEndpoint::close_link(LinkId link_id) {
-  if (const Link* link = find_link(link_id)) network_.close_stream(link->header);
-  remove_link(link_id);
+void SimulatedEndpoint::close_connection(ConnectionHandle connection_handle) {
+  if (const Connection* connection = find_connection(connection_handle)) network_.close_stream(connection->header);
+  remove_connection(connection_handle);
 }
 
-void SimulatedEndpoint::send_stream_message(LinkId link_id, ByteView message, ByteView payload) {
-  if (const Link* link = find_link(link_id)) {
-    network_.write_stream(link->header, StreamContent::message, message, payload);
+void SimulatedEndpoint::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
+  if (const Connection* connection = find_connection(connection_handle)) {
+    network_.write_stream(connection->header, StreamContent::message, message, payload);
   }
 }
 
-std::size_t SimulatedEndpoint::get_unsent_size(LinkId link_id) const {
-  const Link* link = find_link(link_id);
-  return link == nullptr ? 0 : network_.get_unsent_size(link->header);
+std::size_t SimulatedEndpoint::get_unsent_size(ConnectionHandle connection_handle) const {
+  const Connection* connection = find_connection(connection_handle);
+  return connection == nullptr ? 0 : network_.get_unsent_size(connection->header);
 }
 
-void SimulatedEndpoint::send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) {
-  const Link* link = find_link(link_id);
-  if (link == nullptr) return;
+void SimulatedEndpoint::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) {
+  const Connection* connection = find_connection(connection_handle);
+  if (connection == nullptr) return;
   if (is_tunnelled) {
-    network_.write_stream(link->header, StreamContent::datagram, datagram);
+    network_.write_stream(connection->header, StreamContent::datagram, datagram);
   } else {
-    network_.send_datagrams(link->header, datagram);
+    network_.send_datagrams(connection->header, datagram);
   }
 }
 
-const SimulatedEndpoint::Link* SimulatedEndpoint::find_link(LinkId link_id) const {
-  const auto link = std::ranges::find(links_, link_id, &Link::link_id);
-  return link == links_.end() ? nullptr : &*link;
+const SimulatedEndpoint::Connection* SimulatedEndpoint::find_connection(ConnectionHandle connection_handle) const {
+  const auto connection = std::ranges::find(connections_, connection_handle, &Connection::connection_handle);
+  return connection == connections_.end() ? nullptr : &*connection;
 }
 
-void SimulatedEndpoint::remove_link(LinkId link_id) {
-  std::erase_if(links_, [&](const Link& link) { return link.link_id == link_id; });
+void SimulatedEndpoint::remove_connection(ConnectionHandle connection_handle) {
+  std::erase_if(connections_,
+                [&](const Connection& connection) { return connection.connection_handle == connection_handle; });
 }
 
 Route SimulatedEndpoint::get_route(bool is_tunnelled) const {
   return {.address = {.ip_version = process_.get_context().scenario.cluster.ip_version}, .is_tunnelled = is_tunnelled};
 }
 
-void SimulatedEndpoint::handle_stream_data(Link link, const ReceivedPacket& packet) {
+void SimulatedEndpoint::handle_stream_data(Connection connection, const ReceivedPacket& packet) {
   const Timestamp now = process_.get_local_time();
   const auto [content, body] = parse_stream_packet(packet.bytes);
   if (content == StreamContent::message) {
-    endpoint_->handle_stream_message(link.link_id, body, now);
+    endpoint_->handle_stream_message(connection.connection_handle, body, now);
   } else if (content == StreamContent::datagram) {
     endpoint_->handle_datagram(
-        link.link_id,
+        connection.connection_handle,
         {.bytes = body, .route = get_route(true), .arrival_time = now, .socket_drop_count = packet.socket_drop_count},
         now);
   } else {
-    network_.write_stream(link.header, StreamContent::finished);
-    endpoint_->handle_link_opened(link.link_id, network_.derive_secrets(link.header), now);
+    network_.write_stream(connection.header, StreamContent::finished);
+    endpoint_->handle_connection_opened(connection.connection_handle, network_.derive_secrets(connection.header), now);
   }
 }
 

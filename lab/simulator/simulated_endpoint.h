@@ -14,34 +14,34 @@ class SimulatedEndpoint final : private EndpointIo {
   void handle_packet(const ReceivedPacket& packet);
   void update_timer();
   /// Closes the connections without the endpoint's knowledge, as the kernel does after SIGKILL.
-  void reset_links();
+  void reset_connections();
   [[nodiscard]] bool is_closed() const { return endpoint_->is_closed(); }
 
  private:
-  struct Link {
-    LinkId link_id = 0;
+  struct Connection {
+    ConnectionHandle connection_handle = 0;
     PacketHeader header;  // Towards the gateway.
     bool is_connected = false;
   };
 
-  void open_link(LinkId link_id, const std::string& address, const Token& token) override;
-  void close_link(LinkId link_id) override;
-  void send_stream_message(LinkId link_id, ByteView message, ByteView payload) override;
-  [[nodiscard]] std::size_t get_unsent_size(LinkId link_id) const override;
-  void send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
+  void close_connection(ConnectionHandle connection_handle) override;
+  void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
+  [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
+  void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
-  [[nodiscard]] const Link* find_link(LinkId link_id) const;
-  void remove_link(LinkId link_id);
+  [[nodiscard]] const Connection* find_connection(ConnectionHandle connection_handle) const;
+  void remove_connection(ConnectionHandle connection_handle);
   [[nodiscard]] Route get_route(bool is_tunnelled) const;
-  void handle_stream_data(Link link, const ReceivedPacket& packet);
+  void handle_stream_data(Connection connection, const ReceivedPacket& packet);
   void handle_timer();
 
   const SimulatedProcess& process_;
   VirtualNetwork& network_;
   Role role_;
   SessionId session_id_;
-  std::vector<Link> links_;
-  std::string token_;  // Of the newest link.
+  std::vector<Connection> connections_;
+  std::string token_;  // Of the newest connection.
   VirtualTimer timer_;
   SpinDetector spin_detector_;
   std::unique_ptr<Endpoint> endpoint_;

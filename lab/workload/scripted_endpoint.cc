@@ -13,22 +13,25 @@ ScriptedEndpoint::ScriptedEndpoint(const SessionScript& script, TableWriter<Mess
       messages_(script.scenario, script.plan, script.config.role, script.resume_point.next_message_indexes,
                 message_writer) {}
 
-void ScriptedEndpoint::handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) {
-  session_->handle_link_opened(link_id, datagram_secrets, advance_clock(now));
+void ScriptedEndpoint::handle_connection_opened(ConnectionHandle connection_handle,
+                                                const ChannelSecrets& datagram_secrets, Timestamp now) {
+  session_->handle_connection_opened(connection_handle, datagram_secrets, advance_clock(now));
 }
 
-void ScriptedEndpoint::handle_link_failed(LinkId link_id, LinkError error, Timestamp now) {
-  session_->handle_link_failed(link_id, error, advance_clock(now));
+void ScriptedEndpoint::handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error,
+                                                Timestamp now) {
+  session_->handle_connection_failed(connection_handle, error, advance_clock(now));
 }
 
-void ScriptedEndpoint::handle_stream_message(LinkId link_id, ByteView message, Timestamp now) {
-  session_->handle_stream_message(link_id, message, advance_clock(now));
+void ScriptedEndpoint::handle_stream_message(ConnectionHandle connection_handle, ByteView message, Timestamp now) {
+  session_->handle_stream_message(connection_handle, message, advance_clock(now));
 }
 
-void ScriptedEndpoint::handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) {
+void ScriptedEndpoint::handle_datagram(ConnectionHandle connection_handle, const DatagramArrival& arrival,
+                                       Timestamp now) {
   DatagramArrival protocol_arrival = arrival;
   protocol_arrival.arrival_time = clock_.to_protocol_time(arrival.arrival_time);
-  session_->handle_datagram(link_id, protocol_arrival, advance_clock(now));
+  session_->handle_datagram(connection_handle, protocol_arrival, advance_clock(now));
 }
 
 Timestamp ScriptedEndpoint::get_next_timeout() const {

@@ -11,10 +11,11 @@ namespace vuora {
 /// The driver calls it with the driver's clock, and it calls the session with the protocol clock.
 class ScriptedEndpoint : public Endpoint {
  public:
-  void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) final;
-  void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) final;
-  void handle_stream_message(LinkId link_id, ByteView message, Timestamp now) final;
-  void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) final;
+  void handle_connection_opened(ConnectionHandle connection_handle, const ChannelSecrets& datagram_secrets,
+                                Timestamp now) final;
+  void handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) final;
+  void handle_stream_message(ConnectionHandle connection_handle, ByteView message, Timestamp now) final;
+  void handle_datagram(ConnectionHandle connection_handle, const DatagramArrival& arrival, Timestamp now) final;
   [[nodiscard]] Timestamp get_next_timeout() const final;
   void handle_timeout(Timestamp now) final;
   void close_session(Timestamp now) final;

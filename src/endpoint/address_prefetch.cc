@@ -11,7 +11,8 @@ namespace vuora {
 
 class AddressPrefetch : public std::enable_shared_from_this<AddressPrefetch> {
  public:
-  AddressPrefetch(boost::asio::io_context& context, const LinkOptions& options, std::span<const std::string> addresses)
+  AddressPrefetch(boost::asio::io_context& context, const ConnectionOptions& options,
+                  std::span<const std::string> addresses)
       : resolver_(options.resolver), timer_(context) {
     for (const std::string& text : addresses.first(std::min(addresses.size(), kMaxHostCount))) {
       try {
@@ -55,7 +56,8 @@ class AddressPrefetch : public std::enable_shared_from_this<AddressPrefetch> {
   std::size_t index_ = 0;
 };
 
-std::shared_ptr<AddressPrefetch> start_address_prefetch(boost::asio::io_context& context, const LinkOptions& options,
+std::shared_ptr<AddressPrefetch> start_address_prefetch(boost::asio::io_context& context,
+                                                        const ConnectionOptions& options,
                                                         std::span<const std::string> addresses) {
   auto prefetch = std::make_shared<AddressPrefetch>(context, options, addresses);
   prefetch->resolve_hosts();

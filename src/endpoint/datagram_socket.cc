@@ -17,7 +17,7 @@ constexpr std::size_t kMinBufferOverhead = 256;
 
 }  // namespace
 
-DatagramSocket::DatagramSocket(const SocketAddress& peer_address, const LinkOptions& options)
+DatagramSocket::DatagramSocket(const SocketAddress& peer_address, const ConnectionOptions& options)
     : route_{.address = peer_address},
       max_queued_size_(2 * static_cast<std::size_t>(options.receive_buffer_bytes)) {  // Linux doubles SO_RCVBUF.
   sockaddr_storage storage{};

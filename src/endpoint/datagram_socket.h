@@ -15,7 +15,7 @@ class DatagramSocket {
   using Handler = std::function<void(const DatagramArrival& arrival, Timestamp now)>;
 
   /// Throws std::system_error.
-  DatagramSocket(const SocketAddress& peer_address, const LinkOptions& options);
+  DatagramSocket(const SocketAddress& peer_address, const ConnectionOptions& options);
 
   [[nodiscard]] int get_socket() const { return socket_.get(); }
   /// A datagram that the kernel refuses is lost, as it could be in the network.

@@ -25,10 +25,10 @@ constexpr Duration kExhaustedDialPollInterval = 100ms;
 /// Longer than a handshake at a round trip of 600 ms, and leaves an application its answer within 3 s.
 constexpr Duration kDialStallTimeout = 1800ms;
 
-LinkError convert_proxy_status(int status_code) {
+ConnectionError convert_proxy_status(int status_code) {
   // Some proxies answer wrong credentials with 401. A 5xx code says that the proxy cannot reach the gateway.
-  if (status_code == 407 || status_code == 401) return LinkError::proxy_authentication_failed;
-  return status_code / 100 == 5 ? LinkError::unreachable : LinkError::proxy_refused;
+  if (status_code == 407 || status_code == 401) return ConnectionError::proxy_authentication_failed;
+  return status_code / 100 == 5 ? ConnectionError::unreachable : ConnectionError::proxy_refused;
 }
 
 }  // namespace
@@ -48,20 +48,20 @@ struct ConnectionAttempt {
 
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
-  Dial(asio::io_context& context, const LinkOptions& options, Token token, DialObserver& observer)
+  Dial(asio::io_context& context, const ConnectionOptions& options, Token token, DialObserver& observer)
       : options_(options), token_(std::move(token)), observer_(observer), timer_(context) {}
 
   void select_route(const std::string& address) {
     try {
       target_ = split_address(address);
     } catch (const InputError&) {
-      observer_.handle_dial_failure(LinkError::unreachable);
+      observer_.handle_dial_failure(ConnectionError::unreachable);
       return;
     }
     if (is_proxied(options_.proxy, target_)) {
       proxy_ = parse_proxy_url(options_.proxy.url);
       if (!proxy_) {
-        observer_.handle_dial_failure(LinkError::proxy_invalid);
+        observer_.handle_dial_failure(ConnectionError::proxy_invalid);
         return;
       }
     }
@@ -93,14 +93,15 @@ class Dial : public std::enable_shared_from_this<Dial> {
   }
 
   /// Names the step that the most advanced attempt has reached.
-  [[nodiscard]] LinkError get_current_error() const {
+  [[nodiscard]] ConnectionError get_current_error() const {
     if (attempts_.empty()) {
-      if (proxy_) return LinkError::proxy_unreachable;
-      return race_.get_attempt_count() == 0 ? LinkError::name_not_resolved : LinkError::unreachable;
+      if (proxy_) return ConnectionError::proxy_unreachable;
+      return race_.get_attempt_count() == 0 ? ConnectionError::name_not_resolved : ConnectionError::unreachable;
     }
     const Step step = std::ranges::max_element(attempts_, {}, &ConnectionAttempt::step)->step;
-    if (step == Step::tcp_connect) return proxy_ ? LinkError::proxy_unreachable : LinkError::connect_timeout;
-    return step == Step::proxy_request ? LinkError::proxy_timeout : LinkError::handshake_timeout;
+    if (step == Step::tcp_connect)
+      return proxy_ ? ConnectionError::proxy_unreachable : ConnectionError::connect_timeout;
+    return step == Step::proxy_request ? ConnectionError::proxy_timeout : ConnectionError::handshake_timeout;
   }
 
   void start_attempt(const SocketAddress& address) {
@@ -178,16 +179,16 @@ class Dial : public std::enable_shared_from_this<Dial> {
         break;
       case HandshakeStatus::connection_closed:
         if (proxy_) {
-          observer_.handle_dial_failure(LinkError::unreachable);  // The proxy itself was reached.
+          observer_.handle_dial_failure(ConnectionError::unreachable);  // The proxy itself was reached.
         } else {
           abandon_attempt(attempt);
         }
         break;
       case HandshakeStatus::authentication_failed:
-        observer_.handle_dial_failure(LinkError::authentication_failed);
+        observer_.handle_dial_failure(ConnectionError::authentication_failed);
         break;
       case HandshakeStatus::version_mismatch:
-        observer_.handle_dial_failure(LinkError::version_mismatch);
+        observer_.handle_dial_failure(ConnectionError::version_mismatch);
         break;
     }
   }
@@ -200,7 +201,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
                                    .is_proxied = proxy_.has_value()});
   }
 
-  const LinkOptions& options_;
+  const ConnectionOptions& options_;
   Token token_;
   DialObserver& observer_;
   asio::steady_timer timer_;
@@ -211,8 +212,8 @@ class Dial : public std::enable_shared_from_this<Dial> {
   std::list<ConnectionAttempt> attempts_;
 };
 
-std::shared_ptr<Dial> start_dial(asio::io_context& context, const LinkOptions& options, const std::string& address,
-                                 const Token& token, DialObserver& observer) {
+std::shared_ptr<Dial> start_dial(asio::io_context& context, const ConnectionOptions& options,
+                                 const std::string& address, const Token& token, DialObserver& observer) {
   auto dial = std::make_shared<Dial>(context, options, token, observer);
   asio::post(context, bind_weakly(*dial, [&dial = *dial, address] { dial.select_route(address); }));
   return dial;

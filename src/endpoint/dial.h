@@ -22,16 +22,16 @@ class DialObserver {
 
   /// After either of these two, the observer must release the dial.
   virtual void handle_dial_success(DialResult result) = 0;
-  virtual void handle_dial_failure(LinkError error) = 0;
+  virtual void handle_dial_failure(ConnectionError error) = 0;
   /// Called at most once. The dial continues.
-  virtual void handle_dial_stall(LinkError error) = 0;
+  virtual void handle_dial_stall(ConnectionError error) = 0;
 };
 
 class Dial;
 
 /// Resolves `address` or its proxy, and races the IP addresses until one has completed the TLS handshake. It makes no
 /// call before it returns. Releasing the result cancels the dial; `options` and `observer` must last until then.
-[[nodiscard]] std::shared_ptr<Dial> start_dial(boost::asio::io_context& context, const LinkOptions& options,
+[[nodiscard]] std::shared_ptr<Dial> start_dial(boost::asio::io_context& context, const ConnectionOptions& options,
                                                const std::string& address, const Token& token, DialObserver& observer);
 
 }  // namespace vuora

@@ -3,7 +3,7 @@
 #include <boost/container/flat_map.hpp>
 
 #include "endpoint/address_prefetch.h"
-#include "endpoint/socket_link.h"
+#include "endpoint/socket_connection.h"
 
 namespace vuora {
 
@@ -12,11 +12,11 @@ class EndpointDriver;
 /// Has exactly one entry for each endpoint that is not closed.
 using EndpointTimerQueue = std::multimap<Timestamp, EndpointDriver*>;
 
-/// Connects one endpoint to its links and to its entry in the timer queue.
-class EndpointDriver final : public EndpointIo, public LinkOwner {
+/// Connects one endpoint to its connections and to its entry in the timer queue.
+class EndpointDriver final : public EndpointIo, public ConnectionOwner {
  public:
-  EndpointDriver(LinkEnvironment& environment, EndpointTimerQueue& timers,
-                 const EndpointLoop::EndpointFactory& create_endpoint, LinkOptions options);
+  EndpointDriver(ConnectionEnvironment& environment, EndpointTimerQueue& timers,
+                 const EndpointLoop::EndpointFactory& create_endpoint, ConnectionOptions options);
   EndpointDriver(const EndpointDriver&) = delete;
   EndpointDriver& operator=(const EndpointDriver&) = delete;
   ~EndpointDriver() override;
@@ -26,27 +26,27 @@ class EndpointDriver final : public EndpointIo, public LinkOwner {
 
   void fire_timer();
 
-  void open_link(LinkId link_id, const std::string& address, const Token& token) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
   void prefetch_addresses(std::span<const std::string> addresses) override;
-  void close_link(LinkId link_id) override;
-  void send_stream_message(LinkId link_id, ByteView message, ByteView payload) override;
-  [[nodiscard]] std::size_t get_unsent_size(LinkId link_id) const override;
-  void send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) override;
+  void close_connection(ConnectionHandle connection_handle) override;
+  void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
+  [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
+  void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
   [[nodiscard]] Endpoint& get_endpoint() override { return *endpoint_; }
-  [[nodiscard]] const LinkOptions& get_options() const override { return options_; }
+  [[nodiscard]] const ConnectionOptions& get_options() const override { return options_; }
   void update_timer() override;
-  void handle_link_failure(LinkId link_id, LinkError error) override;
+  void handle_connection_failure(ConnectionHandle connection_handle, ConnectionError error) override;
 
  private:
-  [[nodiscard]] SocketLink* find_link(LinkId link_id) const;
-  void release_links_and_timer();
+  [[nodiscard]] SocketConnection* find_connection(ConnectionHandle connection_handle) const;
+  void release_connections_and_timer();
 
-  LinkEnvironment& environment_;
+  ConnectionEnvironment& environment_;
   EndpointTimerQueue& timers_;
-  LinkOptions options_;
+  ConnectionOptions options_;
   std::shared_ptr<AddressPrefetch> prefetch_;
-  boost::container::flat_map<LinkId, std::shared_ptr<SocketLink>> links_;
+  boost::container::flat_map<ConnectionHandle, std::shared_ptr<SocketConnection>> connections_;
   std::unique_ptr<Endpoint> endpoint_;
   EndpointTimerQueue::iterator timer_;  // The queue's end once the endpoint is closed.
   Timestamp timer_update_time_;

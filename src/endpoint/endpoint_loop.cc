@@ -46,7 +46,7 @@ class EndpointLoop::State {
   friend class EndpointLoop;
 
   [[nodiscard]] bool has_work() const {
-    return !context_.stopped() && (!timers_.empty() || environment_.closing_link_count > 0);
+    return !context_.stopped() && (!timers_.empty() || environment_.closing_connection_count > 0);
   }
 
   [[nodiscard]] Timestamp get_next_timeout() const { return timers_.empty() ? kNever : timers_.begin()->first; }
@@ -123,7 +123,7 @@ class EndpointLoop::State {
   ByteVector stream_scratch_ = ByteVector(kStreamReadSize);
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context_.get_executor()};
-  LinkEnvironment environment_{.context = context_, .pool = pool_, .stream_scratch = stream_scratch_};
+  ConnectionEnvironment environment_{.context = context_, .pool = pool_, .stream_scratch = stream_scratch_};
   asio::steady_timer wake_timer_{context_};
   Timestamp wake_time_ = kNever;
   WakeModerator moderator_{kDefaultWakeInterval};
@@ -146,7 +146,7 @@ EndpointLoop::~EndpointLoop() = default;
 
 BufferPool& EndpointLoop::get_pool() { return state_->pool_; }
 
-void EndpointLoop::add_endpoint(const EndpointFactory& create_endpoint, LinkOptions options) {
+void EndpointLoop::add_endpoint(const EndpointFactory& create_endpoint, ConnectionOptions options) {
   state_->drivers_.emplace_back(state_->environment_, state_->timers_, create_endpoint, std::move(options));
 }
 

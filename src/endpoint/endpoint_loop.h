@@ -10,8 +10,8 @@
 
 namespace vuora {
 
-/// Applies to every link of one endpoint.
-struct LinkOptions {
+/// Applies to every connection of one endpoint.
+struct ConnectionOptions {
   int receive_buffer_bytes = 2'000'000;  // Of each UDP socket.
   /// On Linux: batched reads with GRO, kernel timestamps and the overflow counter. Off selects the portable code.
   bool use_fast_path = true;
@@ -38,7 +38,7 @@ class EndpointLoop {
   ~EndpointLoop();
 
   [[nodiscard]] BufferPool& get_pool();
-  void add_endpoint(const EndpointFactory& create_endpoint, LinkOptions options = {});
+  void add_endpoint(const EndpointFactory& create_endpoint, ConnectionOptions options = {});
 
   /// Reports each timer that fires over `threshold` late, and once per `threshold` a datagram that is read so late.
   /// The reported intervals end at `now`.

@@ -154,7 +154,7 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
     auto observer = std::make_unique<Observer>(*require_pointer(config, "config"),
                                                [session] { read_statistics(*session, session->final_statistics); });
     EndpointLoop& loop = session->thread.get_loop();
-    LinkOptions options;
+    ConnectionOptions options;
     // A desktop shares a network with the gateways, whatever proxy its host uses for the Internet.
     if constexpr (std::same_as<Observer, ClientCallbackObserver>) options.proxy = read_proxy_environment();
     loop.add_endpoint(

@@ -31,13 +31,15 @@ struct RecordingEndpoint final : Endpoint {
     if (const auto& reaction = script.reactions[script.events.emplace_back(event)]) reaction();
   }
 
-  void handle_link_opened(LinkId, const ChannelSecrets&, Timestamp) override { record_event("opened"); }
-  void handle_link_failed(LinkId, LinkError error, Timestamp) override {
+  void handle_connection_opened(ConnectionHandle, const ChannelSecrets&, Timestamp) override { record_event("opened"); }
+  void handle_connection_failed(ConnectionHandle, ConnectionError error, Timestamp) override {
     record_event(get_enum_name(error));
     script.is_closed = true;
   }
-  void handle_stream_message(LinkId, ByteView message, Timestamp) override { record_event(view_as_text(message)); }
-  void handle_datagram(LinkId, const DatagramArrival& arrival, Timestamp now) override {
+  void handle_stream_message(ConnectionHandle, ByteView message, Timestamp) override {
+    record_event(view_as_text(message));
+  }
+  void handle_datagram(ConnectionHandle, const DatagramArrival& arrival, Timestamp now) override {
     EXPECT_LE(arrival.arrival_time, now);
     script.socket_drop_count = arrival.socket_drop_count;
     record_event((arrival.route.is_tunnelled ? "tunnel " : "udp ") + std::string(view_as_text(arrival.bytes)));
@@ -55,15 +57,15 @@ struct RecordingEndpoint final : Endpoint {
 
 class EndpointLoopTest : public testing::Test, protected RecordingEndpoint::Script {
  protected:
-  static constexpr LinkId kLink = 7;
+  static constexpr ConnectionHandle kConnection = 7;
 
-  void run_link(const std::string& address, const Token& token = issue_test_token()) {
+  void run_connection(const std::string& address, const Token& token = issue_test_token()) {
     timeout = kNever;
     is_closed = false;
     loop_.add_endpoint(
         [&](EndpointIo& io, Timestamp) {
           io_ = &io;
-          io.open_link(kLink, address, token);
+          io.open_connection(kConnection, address, token);
           return std::make_unique<RecordingEndpoint>(static_cast<Script&>(*this));
         },
         options_);
@@ -83,7 +85,7 @@ class EndpointLoopTest : public testing::Test, protected RecordingEndpoint::Scri
   std::optional<TestAcceptor> acceptor_{std::in_place};
   std::string address_ = format_address(acceptor_->get_address());
   BufferPool gateway_pool_;
-  LinkOptions options_;
+  ConnectionOptions options_;
   EndpointLoop loop_;
   EndpointIo* io_ = nullptr;
 };
@@ -99,17 +101,17 @@ TEST_F(EndpointLoopTest, ResolvesHostNameAndDeliversRecordsBeforeClose) {
     return std::vector{resolve_address(ip_version == IpVersion::v4 ? "127.0.0.1:0" : "[::1]:0")};
   });
   options_.address_overrides[address_] = "gateway.test:" + std::to_string(acceptor_->get_address().port);
-  run_link(address_);
+  run_connection(address_);
   EXPECT_THAT(events, ElementsAre("opened", "welcome", "tunnel video", "connection_closed"));
 }
 
-TEST_F(EndpointLoopTest, ReportsCauseOfFailedLink) {
+TEST_F(EndpointLoopTest, ReportsCauseOfFailedConnection) {
   const FileDescriptor closed_listener = open_tcp_listener(resolve_address("127.0.0.1:0"));
   const std::string closed_address = format_address(get_local_address(closed_listener.get()));
   ::shutdown(closed_listener.get(), SHUT_RDWR);
-  run_link(closed_address);
-  run_link("no port");
-  run_link(address_, issue_test_token(Role::desktop));
+  run_connection(closed_address);
+  run_connection("no port");
+  run_connection(address_, issue_test_token(Role::desktop));
   EXPECT_THAT(events, ElementsAre("unreachable", "unreachable", "authentication_failed"));
 }
 
@@ -130,11 +132,11 @@ TEST_F(EndpointLoopTest, SendsWholeBacklogAfterCloseAndDeliversNoFurtherEvent) {
     return total_size;
   });
   reactions["opened"] = [&] {
-    for (std::size_t count = 0; count < kFrameCount; ++count) io_->send_stream_message(kLink, {}, frame);
-    io_->close_link(kLink);
+    for (std::size_t count = 0; count < kFrameCount; ++count) io_->send_stream_message(kConnection, {}, frame);
+    io_->close_connection(kConnection);
     is_closed = true;
   };
-  run_link(address_);
+  run_connection(address_);
   EXPECT_EQ(received_size.get(), kFrameCount * RecordWriter::get_message_record_size(frame.size()));
   EXPECT_THAT(events, ElementsAre("opened"));
 }
@@ -159,7 +161,7 @@ TEST_F(EndpointLoopTest, ReadsInputBeforeFiringTimerAfterPauseAndReportsLateness
     std::this_thread::sleep_for(kPause);
   };
   reactions["timeout"] = [&] { stream.reset(); };
-  run_link(address_);
+  run_connection(address_);
   EXPECT_THAT(events, ElementsAre("opened", "set timer", "pause", "echo", "timeout", "connection_closed"));
   EXPECT_GE(reported_lateness, kPause);
 }
@@ -176,7 +178,7 @@ class DatagramBacklogTest : public EndpointLoopTest {
     }
     reactions["opened"] = [this] {
       RecordStream stream = accept_stream();
-      io_->send_datagram(kLink, view_as_bytes("ping"), false);
+      io_->send_datagram(kConnection, view_as_bytes("ping"), false);
       ASSERT_TRUE(wait_for_socket(socket_.get(), POLLIN, get_monotonic_time() + kTestTimeout));
       std::array<char, 16> buffer{};
       socklen_t length = sizeof(storage_);
@@ -202,14 +204,14 @@ TEST_F(DatagramBacklogTest, PrecedesLaterStreamRecordsOnFastAndPortablePaths) {
   for (const bool use_fast_path : {true, false}) {
     events.clear();
     options_.use_fast_path = use_fast_path;
-    run_link(address_);
+    run_connection(address_);
     EXPECT_EQ(events, expected);
   }
 }
 
-TEST_F(DatagramBacklogTest, ReadsTheTunnelBeforeATimerCanCloseTheLink) {
+TEST_F(DatagramBacklogTest, ReadsTheTunnelBeforeATimerCanCloseTheConnection) {
   reactions["opened"] = [this, send_backlog = reactions["opened"]] {
-    io_->send_datagram(kLink, view_as_bytes("trial"), true);
+    io_->send_datagram(kConnection, view_as_bytes("trial"), true);
     reactions["timeout"] = send_backlog;
     timeout = get_monotonic_time();
   };
@@ -219,13 +221,13 @@ TEST_F(DatagramBacklogTest, ReadsTheTunnelBeforeATimerCanCloseTheLink) {
     timeout = get_monotonic_time();
     std::this_thread::sleep_for(1ms);  // Ends the loop's time slice for input.
   };
-  run_link(address_);
+  run_connection(address_);
   EXPECT_THAT(events, testing::Contains("tunnel last"));
 }
 
 TEST_F(DatagramBacklogTest, TunnelledDatagramReportsPrecedingOverflow) {
   options_.receive_buffer_bytes = 10'000;
-  run_link(address_);
+  run_connection(address_);
   EXPECT_GT(socket_drop_count, 0U);
   EXPECT_EQ(std::ranges::count(events, "udp ping") + socket_drop_count, kEchoCount);
 }
@@ -240,7 +242,7 @@ TEST_F(DatagramBacklogTest, CountsAsLateness) {
     send_backlog();
     std::this_thread::sleep_for(kPause);
   };
-  run_link(address_);
+  run_connection(address_);
   EXPECT_GE(reported_lateness, kPause);
 }
 
@@ -248,7 +250,7 @@ TEST_F(EndpointLoopTest, DeliversTunnelledDatagramBeforeADueTimer) {
   std::optional<RecordStream> stream;
   reactions["opened"] = [&] {
     stream = accept_stream();
-    io_->send_datagram(kLink, view_as_bytes("trial"), true);
+    io_->send_datagram(kConnection, view_as_bytes("trial"), true);
     stream->queue_datagram(view_as_bytes("challenge"));
     stream->flush_output();
     timeout = get_monotonic_time();
@@ -258,13 +260,13 @@ TEST_F(EndpointLoopTest, DeliversTunnelledDatagramBeforeADueTimer) {
     stream.reset();
     is_closed = true;
   };
-  run_link(address_);
+  run_connection(address_);
   EXPECT_THAT(events, ElementsAre("opened", "tunnel challenge", "timeout"));
 }
 
 TEST_F(EndpointLoopTest, EndsAlthoughGatewayNeverCloses) {
   reactions["opened"] = [&] { loop_.close_endpoints(); };
-  run_link(address_);
+  run_connection(address_);
   EXPECT_THAT(events, ElementsAre("opened"));
 }
 

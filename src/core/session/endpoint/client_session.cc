@@ -16,7 +16,8 @@ constexpr std::size_t kMaxUnopenedFrameCount = 256;
 // After SessionEnd, the primary has this long to send its last frames and close.
 constexpr Duration kEndTimeout = 800ms;
 
-class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, private FrameSequencer::Observer {
+class ClientStateMachine final : public SessionBase<ClientSession, ClientSideConnection>,
+                                 private FrameSequencer::Observer {
  public:
   ClientStateMachine(const EndpointConfig& config, EndpointIo& io, BufferPool& pool, ClientObserver& observer,
                      Timestamp now)
@@ -25,33 +26,35 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
         pool_(pool),
         sequencer_(config.next_frame_index, *this),
         input_(observer),
-        search_(links_, config.next_frame_index > 0) {}
+        search_(connections_, config.next_frame_index > 0) {}
 
-  void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) override {
-    if (ClientLink* link = find_link(link_id)) {
-      link->open_path(get_token().claims.session_id, datagram_secrets, pool_, now);
-      if (is_udp_blocked_) link->select_tunnel();
+  void handle_connection_opened(ConnectionHandle connection_handle, const ChannelSecrets& datagram_secrets,
+                                Timestamp now) override {
+    if (ClientSideConnection* connection = find_connection(connection_handle)) {
+      connection->open_path(get_token().claims.session_id, datagram_secrets, pool_, now);
+      if (is_udp_blocked_) connection->select_tunnel();
     }
-    SessionBase::handle_link_opened(link_id, datagram_secrets, now);
+    SessionBase::handle_connection_opened(connection_handle, datagram_secrets, now);
   }
 
-  void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) override {
-    ClientLink* link = find_link(link_id);
-    if (link == nullptr || link->get_phase() == LinkPhase::lingering) return;
-    is_udp_blocked_ = arrival.route.is_tunnelled && link->is_tunnelled();
-    ClientLink::Delivery& delivery = link->receive_datagram(arrival, now);
+  void handle_datagram(ConnectionHandle connection_handle, const DatagramArrival& arrival, Timestamp now) override {
+    ClientSideConnection* connection = find_connection(connection_handle);
+    if (connection == nullptr || connection->get_phase() == ConnectionPhase::lingering) return;
+    is_udp_blocked_ = arrival.route.is_tunnelled && connection->is_tunnelled();
+    ClientSideConnection::Delivery& delivery = connection->receive_datagram(arrival, now);
     for (Decoder decoder(delivery.encoded_messages); !decoder.get_remaining_bytes().empty();) {
       const auto message = decoder.decode_value<GatewayDatagramMessage>();
       if (!message) break;
-      std::visit(Overloaded{[&](const ClientEcho& echo) { handle_client_echo(*link, echo, arrival.arrival_time, now); },
-                            [&](const PeerMessage& peer_message) { handle_peer_message(*link, peer_message, now); },
-                            [&](const CursorUpdate& update) { handle_cursor(*link, update, now); },
-                            [&](const LossNotice& notice) { handle_notice(*link, notice, now); }},
-                 *message);
+      std::visit(
+          Overloaded{[&](const ClientEcho& echo) { handle_client_echo(*connection, echo, arrival.arrival_time, now); },
+                     [&](const PeerMessage& peer_message) { handle_peer_message(*connection, peer_message, now); },
+                     [&](const CursorUpdate& update) { handle_cursor(*connection, update, now); },
+                     [&](const LossNotice& notice) { handle_notice(*connection, notice, now); }},
+          *message);
     }
-    for (PooledBuffer& body : delivery.frame_bodies) handle_frame_body(*link, std::move(body), now);
-    link->finish_if_drained(now);
-    if (link->get_phase() == LinkPhase::finished) request_update(now);
+    for (PooledBuffer& body : delivery.frame_bodies) handle_frame_body(*connection, std::move(body), now);
+    connection->finish_if_drained(now);
+    if (connection->get_phase() == ConnectionPhase::finished) request_update(now);
   }
 
   std::optional<std::uint64_t> send_input(ByteView payload, Timestamp now) override {
@@ -68,33 +71,35 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   }
 
   [[nodiscard]] SessionStatistics get_statistics() const override {
-    SessionStatistics statistics = add_link_statistics(picture_.get_statistics());
+    SessionStatistics statistics = add_connection_statistics(picture_.get_statistics());
     statistics.is_tunnelled = primary_ != nullptr && primary_->is_tunnelled();
     return statistics;
   }
 
  private:
-  void handle_role_message(ClientLink& link, const GatewayToClient& message, Timestamp now) override {
-    if (const auto* peer_message = std::get_if<PeerMessage>(&message)) handle_peer_message(link, *peer_message, now);
+  void handle_role_message(ClientSideConnection& connection, const GatewayToClient& message, Timestamp now) override {
+    if (const auto* peer_message = std::get_if<PeerMessage>(&message))
+      handle_peer_message(connection, *peer_message, now);
     if (const auto* checkpoint = std::get_if<SignedCheckpoint>(&message)) {
       handovers_.save_open_record(*checkpoint);
-      link.handle_checkpoint(*checkpoint);
+      connection.handle_checkpoint(*checkpoint);
     }
     // The stream may overtake the datagrams of a frame that is merely unacknowledged.
     const auto* notice = std::get_if<LossNotice>(&message);
     if (notice == nullptr) return;
-    if (notice->reason != LossReason::late) handle_notice(link, *notice, now);
-    if (&link == primary_) noticed_end_index_ = std::max(noticed_end_index_, notice->get_end_index());
+    if (notice->reason != LossReason::late) handle_notice(connection, *notice, now);
+    if (&connection == primary_) noticed_end_index_ = std::max(noticed_end_index_, notice->get_end_index());
   }
 
-  void handle_link_established(ClientLink& link) override {
+  void handle_connection_established(ClientSideConnection& connection) override {
     const ClientToDesktop share = get_cipher().get_key_share();
-    link.send_common_message(PeerMessage{PeerChannel::key_share, Encoder().encode_message(share)});
+    connection.send_common_message(PeerMessage{PeerChannel::key_share, Encoder().encode_message(share)});
   }
 
-  void handle_authentic_sender(const ClientLink& link, std::uint64_t sender_id, Timestamp now) override {
-    if (&link != primary_) {
-      if (link.get_epoch() == 0) early_sender_ids_[link.get_parameters().id] = sender_id;
+  void handle_authentic_sender(const ClientSideConnection& connection, std::uint64_t sender_id,
+                               Timestamp now) override {
+    if (&connection != primary_) {
+      if (connection.get_epoch() == 0) early_sender_ids_[connection.get_parameters().id] = sender_id;
       return;
     }
     if (std::exchange(is_sender_confirmed_, true)) return;
@@ -113,21 +118,23 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     }
   }
 
-  void handle_client_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
-    const Duration previous_minimum = link.get_clock().get_min_round_trip();
-    if (search_.handle_echo(link, echo, arrival_time, now)) {
-      routes_.record_round_trip(previous_minimum, link.get_clock(), now);
-      if (&link == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
+  void handle_client_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
+                          Timestamp now) {
+    const Duration previous_minimum = connection.get_clock().get_min_round_trip();
+    if (search_.handle_echo(connection, echo, arrival_time, now)) {
+      routes_.record_round_trip(previous_minimum, connection.get_clock(), now);
+      if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
-    if (echo.epoch != 0 && link.get_epoch() == 0 && link.is_established()) handle_activation(link, echo, now);
+    if (echo.epoch != 0 && connection.get_epoch() == 0 && connection.is_established())
+      handle_activation(connection, echo, now);
   }
 
-  void handle_activation(ClientLink& link, const ClientEcho& echo, Timestamp now) {
-    link.set_epoch(echo.epoch);
+  void handle_activation(ClientSideConnection& connection, const ClientEcho& echo, Timestamp now) {
+    connection.set_epoch(echo.epoch);
     request_update(now);
     if (echo.epoch <= epoch_) {
       // A restarted desktop repeats an epoch if it chose from an outdated report. No gateway has failed then.
-      link.start_close(echo.epoch == epoch_ ? CloseReason::peer_detached : CloseReason::session_moved, now);
+      connection.start_close(echo.epoch == epoch_ ? CloseReason::peer_detached : CloseReason::session_moved, now);
       return;
     }
     if (primary_ != nullptr) {
@@ -135,27 +142,27 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
       handovers_.add_record(update_record(*primary_, now));
       primary_->start_close(CloseReason::session_moved, now);
     }
-    primary_ = &link;
+    primary_ = &connection;
     epoch_ = echo.epoch;
     noticed_end_index_ = 0;
     sequencer_.start_epoch(echo.first_frame_index);
-    send_heartbeat(link, now);
-    input_.restart_transmission(link.get_clock().get_min_round_trip());
-    restart_channels(link.get_clock().get_min_round_trip(), now);
+    send_heartbeat(connection, now);
+    input_.restart_transmission(connection.get_clock().get_min_round_trip());
+    restart_channels(connection.get_clock().get_min_round_trip(), now);
     is_sender_confirmed_ = false;
     unopened_frames_.clear();
-    if (const auto sender = early_sender_ids_.extract(link.get_parameters().id)) {
-      handle_authentic_sender(link, sender.mapped(), now);
+    if (const auto sender = early_sender_ids_.extract(connection.get_parameters().id)) {
+      handle_authentic_sender(connection, sender.mapped(), now);
     }
     if (!has_secret_mismatch()) report_state(SessionState::active, "", now);
   }
 
-  void handle_peer_message(ClientLink& link, const PeerMessage& peer_message, Timestamp now) {
+  void handle_peer_message(ClientSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
     if (!message) return;
     std::visit(Overloaded{[&](const KeyShare& share) { handle_key_share(share, now); },
-                          [&](const SealedMessage& sealed) { handle_sealed_message(link, sealed, now); },
-                          [&](const DesktopState& state) { handle_desktop_state(link, state, now); },
+                          [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
+                          [&](const DesktopState& state) { handle_desktop_state(connection, state, now); },
                           [&](const LossList& list) {
                             for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
                           },
@@ -165,10 +172,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     send_input_batches(now);
   }
 
-  void handle_desktop_state(ClientLink& link, const DesktopState& state, Timestamp now) {
+  void handle_desktop_state(ClientSideConnection& connection, const DesktopState& state, Timestamp now) {
     if (!search_.handle_desktop_state(state, now)) return;
     input_.set_stream_id(state.input_stream_id, now);
-    if (epoch_ > 0 && !has_working_primary()) send_heartbeat(link, now);  // A restarted desktop awaits the report.
+    if (epoch_ > 0 && !has_working_primary())
+      send_heartbeat(connection, now);  // A restarted desktop awaits the report.
     if (state.is_fleet_full && primary_ == nullptr) report_state(SessionState::refused, kFleetFullCause, now);
   }
 
@@ -178,24 +186,24 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     request_close(CloseReason::session_closed, now);
   }
 
-  void handle_cursor(ClientLink& link, const CursorUpdate& update, Timestamp now) {
-    if (&link != primary_) return;
+  void handle_cursor(ClientSideConnection& connection, const CursorUpdate& update, Timestamp now) {
+    if (&connection != primary_) return;
     const std::optional<ByteView> payload =
-        open_message(link, {PayloadKind::cursor, update.index}, update.payload, now);
+        open_message(connection, {PayloadKind::cursor, update.index}, update.payload, now);
     // The desktop repeats its newest update on each new primary.
-    if (!payload || !link.accept_cursor(update) || update.index <= cursor_index_) return;
+    if (!payload || !connection.accept_cursor(update) || update.index <= cursor_index_) return;
     cursor_index_ = update.index;
     observer_.handle_cursor(*payload, now);
   }
 
-  void handle_notice(const ClientLink& link, const LossNotice& notice, Timestamp now) {
-    if (&link == primary_ || is_closing()) sequencer_.add_notice(notice, now);
+  void handle_notice(const ClientSideConnection& connection, const LossNotice& notice, Timestamp now) {
+    if (&connection == primary_ || is_closing()) sequencer_.add_notice(notice, now);
   }
 
-  void handle_frame_body(const ClientLink& link, PooledBuffer body, Timestamp now) {
+  void handle_frame_body(const ClientSideConnection& connection, PooledBuffer body, Timestamp now) {
     Decoder decoder(body.get_bytes());
     std::optional<FrameDescriptor> descriptor = decoder.decode_value<FrameDescriptor>();
-    if (&link != primary_ || !descriptor) return;
+    if (&connection != primary_ || !descriptor) return;
     const MutableByteView sealed = body.get_bytes().last(decoder.get_remaining_bytes().size());
     // The key share travels on the stream, which a frame can overtake. KeyConfirmation follows it there.
     if (!is_sender_confirmed_ && !get_cipher().has_sender_keys(sealed) &&
@@ -204,13 +212,13 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
       return;
     }
     const auto plaintext = get_cipher().open_payload(SealContext::from_frame(*descriptor), sealed);
-    if (plaintext) handle_authentic_sender(link, plaintext->sender_id, now);
+    if (plaintext) handle_authentic_sender(connection, plaintext->sender_id, now);
     if (!plaintext && get_cipher().has_sender_keys(sealed)) primary_->require_full_seal();
     if (!plaintext || plaintext->sender_id != get_cipher().get_selected_id()) {
       sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed}, now);
       return;
     }
-    const ClockOffset& clock = link.get_clock();
+    const ClockOffset& clock = connection.get_clock();
     const Duration queue_delay = std::max(clock.get_unqueued_send_time(now) - descriptor->capture_time, Duration{});
     const Duration propagation_delay = clock.get_min_round_trip() / 2;
     descriptor->capture_time = now - queue_delay - propagation_delay;
@@ -244,29 +252,29 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->reaches_peer(); }
 
-  void send_status(ClientLink& link, Timestamp now) {
+  void send_status(ClientSideConnection& connection, Timestamp now) {
     ClientStatus status = sequencer_.get_status();
     status.highest_epoch = epoch_;
     // The gateway takes the feedback as proof that its count has a copy here.
-    if (link.get_connection_id() != 0) handovers_.save_open_record(link.update_counters());
-    link.send_status(status, now);
+    if (connection.get_connection_id() != 0) handovers_.save_open_record(connection.update_counters());
+    connection.send_status(status, now);
   }
 
-  void send_heartbeat(ClientLink& link, Timestamp now) override {
-    if (link.is_record_due(now)) {
-      link.queue_message(update_record(link, now));
+  void send_heartbeat(ClientSideConnection& connection, Timestamp now) override {
+    if (connection.is_record_due(now)) {
+      connection.queue_message(update_record(connection, now));
       // The stream is otherwise idle, so only a write reveals that the gateway's host has restarted.
-      if (link.is_established() && link.get_echoes().is_silent()) link.send_stream_record();
+      if (connection.is_established() && connection.get_echoes().is_silent()) connection.send_stream_record();
     }
-    // A silent link carries the report too, because it may be cut only towards the client.
-    if (!has_working_primary()) queue_failure_report(link, now);
-    send_status(link, now);
+    // A silent connection carries the report too, because it may be cut only towards the client.
+    if (!has_working_primary()) queue_failure_report(connection, now);
+    send_status(connection, now);
   }
 
-  void queue_failure_report(ClientLink& carrier, Timestamp now) {
+  void queue_failure_report(ClientSideConnection& carrier, Timestamp now) {
     FailureReport report{lost_connection_ids_, path_};
-    for (const ClientLink& link : links_) {
-      if (link.has_failed(now)) report.connection_ids.push_back(link.get_connection_id());
+    for (const ClientSideConnection& connection : connections_) {
+      if (connection.has_failed(now)) report.connection_ids.push_back(connection.get_connection_id());
     }
     if (!report.connection_ids.empty()) carrier.queue_peer_message(PeerChannel::control, report);
   }
@@ -285,49 +293,50 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     }
   }
 
-  const ClientRecord& update_record(ClientLink& link, Timestamp now) {
-    ClientRecord& record = link.update_record(now);
-    if (&link == primary_ || (primary_ == nullptr && is_closing())) picture_.flush_counts(record, now);
+  const ClientRecord& update_record(ClientSideConnection& connection, Timestamp now) {
+    ClientRecord& record = connection.update_record(now);
+    if (&connection == primary_ || (primary_ == nullptr && is_closing())) picture_.flush_counts(record, now);
     return record;
   }
 
-  void retire_link(ClientLink& link, Timestamp now) override {
-    early_sender_ids_.erase(link.get_parameters().id);
-    if (link.get_connection_id() == 0 && &link != primary_) return;
-    if (end_ && (&link == primary_ || primary_ == nullptr)) {
+  void retire_connection(ClientSideConnection& connection, Timestamp now) override {
+    early_sender_ids_.erase(connection.get_parameters().id);
+    if (connection.get_connection_id() == 0 && &connection != primary_) return;
+    if (end_ && (&connection == primary_ || primary_ == nullptr)) {
       sequencer_.settle_frames(end_->end_index, now);
       announce_end();
     }
-    hand_over_records(link, now);
-    link.send_stream_record();
+    hand_over_records(connection, now);
+    connection.send_stream_record();
     if (lost_connection_ids_.size() == kMaxLostConnectionCount) {
       lost_connection_ids_.erase(lost_connection_ids_.begin());
     }
-    lost_connection_ids_.push_back(link.get_connection_id());
-    if (&link != primary_) return;
+    lost_connection_ids_.push_back(connection.get_connection_id());
+    if (&connection != primary_) return;
     primary_ = nullptr;
     sequencer_.end_epoch();
     report_state(SessionState::connecting, get_enum_name(MoveCause::connection_closed), now);
   }
 
-  void update_links(Timestamp now) override { search_.choose_gateways(has_working_primary(), now); }
+  void update_connections(Timestamp now) override { search_.choose_gateways(has_working_primary(), now); }
 
-  void hand_over_records(ClientLink& link, Timestamp now) {
-    handovers_.add_record(update_record(link, now));
-    if (const std::optional<SignedCheckpoint> checkpoint = link.take_checkpoint()) handovers_.add_record(*checkpoint);
+  void hand_over_records(ClientSideConnection& connection, Timestamp now) {
+    handovers_.add_record(update_record(connection, now));
+    if (const std::optional<SignedCheckpoint> checkpoint = connection.take_checkpoint())
+      handovers_.add_record(*checkpoint);
   }
 
   /// An echo is often overdue on a lossy link, so a client whose desktop has the checkpoints waits for silence.
-  void back_up_records(ClientLink& link, Timestamp now) override {
-    const bool is_urgent = is_closing() || !has_working_primary() || link.get_echoes().is_silent();
-    if (is_urgent && link.poll_overdue_echo()) hand_over_records(link, now);
+  void back_up_records(ClientSideConnection& connection, Timestamp now) override {
+    const bool is_urgent = is_closing() || !has_working_primary() || connection.get_echoes().is_silent();
+    if (is_urgent && connection.poll_overdue_echo()) hand_over_records(connection, now);
   }
 
   void announce_end() {
     if (std::exchange(is_end_announced_, true)) return;
     const ClientEnd end{get_instance_id(), sequencer_.get_status().next_frame_index};
-    for (ClientLink& link : links_) {
-      if (link.get_connection_id() != 0) link.send_reliable_message(end);
+    for (ClientSideConnection& connection : connections_) {
+      if (connection.get_connection_id() != 0) connection.send_reliable_message(end);
     }
   }
 
@@ -347,7 +356,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
     Timestamp timeout = std::min({sequencer_.get_next_timeout(), input_.get_next_timeout(), get_channel_timeout()});
-    for (const ClientLink& link : links_) timeout = std::min(timeout, link.get_feedback_time());
+    for (const ClientSideConnection& connection : connections_)
+      timeout = std::min(timeout, connection.get_feedback_time());
     return timeout;
   }
 
@@ -357,8 +367,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
     input_.handle_timeout(now);
     send_input_batches(now);
     handle_channel_timeout(now);
-    for (ClientLink& link : links_) {
-      if (now >= link.get_feedback_time()) send_heartbeat(link, now);
+    for (ClientSideConnection& connection : connections_) {
+      if (now >= connection.get_feedback_time()) send_heartbeat(connection, now);
     }
   }
 
@@ -373,13 +383,14 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientLink>, 
   GatewayId last_gateway_id_ = 0;
   std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
   std::optional<std::uint64_t> cursor_index_;
-  bool is_sender_confirmed_ = false;                  // An authentic payload has arrived in this epoch.
-  std::map<LinkId, std::uint64_t> early_sender_ids_;  // Of a KeyConfirmation that has overtaken its epoch's echo.
+  bool is_sender_confirmed_ = false;  // An authentic payload has arrived in this epoch.
+  std::map<ConnectionHandle, std::uint64_t>
+      early_sender_ids_;  // Of a KeyConfirmation that has overtaken its epoch's echo.
   std::vector<PooledBuffer> unopened_frames_;
   std::optional<SessionEnd> end_;
   FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
   Timestamp end_deadline_ = kNever;
-  bool is_udp_blocked_ = false;  // As the newest datagram shows. It saves a new link the search for its route.
+  bool is_udp_blocked_ = false;  // As the newest datagram shows. It saves a new connection the search for its route.
   bool is_end_announced_ = false;
 };
 

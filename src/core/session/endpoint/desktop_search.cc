@@ -16,21 +16,23 @@ bool DesktopSearch::handle_desktop_state(const DesktopState& state, Timestamp no
   if (is_same_instance ? state.version <= desktop_.version : state.epoch < desktop_.epoch) return false;
   for (const GatewayId gateway_id : state.candidates) {
     const bool is_new = std::ranges::count(desktop_.candidates, gateway_id) == 0;
-    if (is_new) links_.get_ranking().clear_failures({.gateway_id = gateway_id}, now);
+    if (is_new) connections_.get_ranking().clear_failures({.gateway_id = gateway_id}, now);
   }
   desktop_ = state;
   return true;
 }
 
-bool DesktopSearch::handle_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now) {
-  link.record_gateway_health(echo, arrival_time);
+bool DesktopSearch::handle_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
+                                Timestamp now) {
+  connection.record_gateway_health(echo, arrival_time);
   const Timestamp send_time = echo.receive_time + echo.hold_time;
-  const Duration unanswered_time = link.get_echoes().has_echoed() ? link.get_echoes().get_unanswered_time() : 0s;
+  const Duration unanswered_time =
+      connection.get_echoes().has_echoed() ? connection.get_echoes().get_unanswered_time() : 0s;
   const bool is_new =
-      links_.handle_echo(link, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now);
+      connections_.handle_echo(connection, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now);
   if (is_new) {
-    if (echo.is_desktop_attached && !link.is_desktop_attached()) links_.cancel_parallel_dials(link);
-    link.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
+    if (echo.is_desktop_attached && !connection.is_desktop_attached()) connections_.cancel_parallel_dials(connection);
+    connection.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
   }
   compare_gateways();
   return is_new;
@@ -38,69 +40,76 @@ bool DesktopSearch::handle_echo(ClientLink& link, const ClientEcho& echo, Timest
 
 void DesktopSearch::compare_gateways() {
   // TCP hides a tunnel's losses.
-  const auto is_comparable = [](const ClientLink& link) { return link.is_responsive() && !link.is_tunnelled(); };
+  const auto is_comparable = [](const ClientSideConnection& connection) {
+    return connection.is_responsive() && !connection.is_tunnelled();
+  };
   std::optional<Duration> interval;
-  for (ClientLink& link : links_) {
-    const std::optional<Duration> requested_interval = link.get_requested_comparison_interval();
-    if (!requested_interval || !is_comparable(link)) continue;
-    const ClientLink* reference = links_.find_link(
-        [&](const ClientLink& other) { return &other != &link && is_comparable(other) && !other.is_degraded(); });
+  for (ClientSideConnection& connection : connections_) {
+    const std::optional<Duration> requested_interval = connection.get_requested_comparison_interval();
+    if (!requested_interval || !is_comparable(connection)) continue;
+    const ClientSideConnection* reference = connections_.find_connection([&](const ClientSideConnection& other) {
+      return &other != &connection && is_comparable(other) && !other.is_degraded();
+    });
     if (reference == nullptr) continue;
-    link.compare_losses(*reference);
+    connection.compare_losses(*reference);
     const Duration min_interval = reference->has_queue_delay() ? kProbeHeartbeatInterval : Duration{};
     interval = std::min(interval.value_or(Duration::max()), std::max(*requested_interval, min_interval));
   }
-  for (ClientLink& link : links_) link.set_comparison_interval(interval);
+  for (ClientSideConnection& connection : connections_) connection.set_comparison_interval(interval);
 }
 
 bool DesktopSearch::needs_early_search() const {
-  const auto is_late_primary = [](const ClientLink& link) {
-    return link.is_established() && link.get_epoch() != 0 &&
-           link.get_echoes().get_unanswered_time() >= kEarlySearchTimeout;
+  const auto is_late_primary = [](const ClientSideConnection& connection) {
+    return connection.is_established() && connection.get_epoch() != 0 &&
+           connection.get_echoes().get_unanswered_time() >= kEarlySearchTimeout;
   };
-  return links_.get_round_trip() > kLongRoundTrip && links_.find_link(is_late_primary) != nullptr;
+  return connections_.get_round_trip() > kLongRoundTrip && connections_.find_connection(is_late_primary) != nullptr;
 }
 
 void DesktopSearch::choose_gateways(bool has_working_primary, Timestamp now) {
-  for (const GatewayId gateway_id : desktop_.candidates) links_.require_gateway(gateway_id, now);
+  for (const GatewayId gateway_id : desktop_.candidates) connections_.require_gateway(gateway_id, now);
   if (has_working_primary && !needs_early_search()) {
     has_been_active_ = true;
     search_start_time_.reset();
-    links_.get_ranking().set_preferred_gateway(std::nullopt);
+    connections_.get_ranking().set_preferred_gateway(std::nullopt);
     return;
   }
   if (!search_start_time_) {
     search_start_time_ = now;
-    links_.restart_search(now);
+    connections_.restart_search(now);
   }
   const Duration dial_timeout =
-      (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * links_.get_round_trip();
-  const auto is_viable = [&](const ClientLink& link) {
-    const LinkParameters& parameters = link.get_parameters();
-    return (link.is_responsive() && !link.is_overdue()) ||
+      (has_been_active_ ? kUrgentReadyTimeout : kReadyTimeout) + kSetupRoundTripCount * connections_.get_round_trip();
+  const auto is_viable = [&](const ClientSideConnection& connection) {
+    const ConnectionParameters& parameters = connection.get_parameters();
+    return (connection.is_responsive() && !connection.is_overdue()) ||
            (!parameters.is_retry && now - parameters.dial_time < dial_timeout);
   };
   const std::size_t search_width = compute_search_width(now - *search_start_time_);
   if (search_width == 0) {
     // The standby may be dead too, and a released gateway is not dialled again for seconds.
-    for (ClientLink& link : links_) link.mark_needed(now);
+    for (ClientSideConnection& connection : connections_) connection.mark_needed(now);
   }
-  links_.require_ranked_links(search_width, nullptr, is_viable, now);
+  connections_.require_ranked_connections(search_width, nullptr, is_viable, now);
   const bool is_overdue = has_been_active_ || now > *search_start_time_ + kFirstDialRepeatDelay;
-  const auto is_working = [&](const ClientLink& link) { return link.reaches_peer() || link.loses_only_echoes(now); };
-  if (is_overdue && links_.find_link(is_working) == nullptr) links_.repeat_slow_dials(now);
+  const auto is_working = [&](const ClientSideConnection& connection) {
+    return connection.reaches_peer() || connection.loses_only_echoes(now);
+  };
+  if (is_overdue && connections_.find_connection(is_working) == nullptr) connections_.repeat_slow_dials(now);
 }
 
 std::size_t DesktopSearch::compute_search_width(Duration search_duration) const {
-  if (links_.find_link(&ClientLink::reaches_peer) != nullptr) {
+  if (connections_.find_connection(&ClientSideConnection::reaches_peer) != nullptr) {
     if (desktop_.is_fleet_full) return 2;
-    if (has_been_active_ && search_duration < kActivationTimeout && links_.get_round_trip() <= kLongRoundTrip) return 0;
+    if (has_been_active_ && search_duration < kActivationTimeout && connections_.get_round_trip() <= kLongRoundTrip)
+      return 0;
   }
   // A new client may be the successor of one that was streaming, so it does not wait long for a dead gateway.
   if (!has_been_active_ && search_duration < kUrgentReadyTimeout) return 1;
   const std::int64_t exponent = (has_been_active_ ? 2 : 1) + (search_duration / kWideningInterval);
   // A distant client's second standby counts towards the width until it is overdue, which takes a round trip.
-  return (std::size_t{1} << std::min(exponent, kMaxWidthExponent)) + (links_.get_round_trip() > kLongRoundTrip ? 1 : 0);
+  return (std::size_t{1} << std::min(exponent, kMaxWidthExponent)) +
+         (connections_.get_round_trip() > kLongRoundTrip ? 1 : 0);
 }
 
 }  // namespace vuora

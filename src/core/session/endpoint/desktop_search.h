@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/session/endpoint/client_link.h"
-#include "core/session/endpoint/link_set.h"
+#include "core/session/endpoint/client_side_connection.h"
+#include "core/session/endpoint/connection_set.h"
 
 namespace vuora {
 
@@ -9,13 +9,14 @@ namespace vuora {
 class DesktopSearch {
  public:
   /// `has_been_active` is true for a client that knows that it restarted.
-  DesktopSearch(LinkSet<ClientLink>& links, bool has_been_active) : links_(links), has_been_active_(has_been_active) {}
+  DesktopSearch(ConnectionSet<ClientSideConnection>& connections, bool has_been_active)
+      : connections_(connections), has_been_active_(has_been_active) {}
 
   /// Returns false, and changes nothing, if a newer state has already arrived through another gateway.
   bool handle_desktop_state(const DesktopState& state, Timestamp now);
-  /// Returns whether the echo is newer than every earlier one on `link`.
-  bool handle_echo(ClientLink& link, const ClientEcho& echo, Timestamp arrival_time, Timestamp now);
-  /// Dials and marks the links that the client needs.
+  /// Returns whether the echo is newer than every earlier one on `connection`.
+  bool handle_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time, Timestamp now);
+  /// Dials and marks the connections that the client needs.
   void choose_gateways(bool has_working_primary, Timestamp now);
 
  private:
@@ -25,7 +26,7 @@ class DesktopSearch {
   [[nodiscard]] bool needs_early_search() const;
   [[nodiscard]] std::size_t compute_search_width(Duration search_duration) const;
 
-  LinkSet<ClientLink>& links_;
+  ConnectionSet<ClientSideConnection>& connections_;
   DesktopState desktop_;
   bool has_been_active_;
   std::optional<Timestamp> search_start_time_;

@@ -41,7 +41,8 @@ LossReason get_interruption_reason(MoveCause cause) {
 // of stream records, past which its frames and heartbeats would wait too.
 TokenBucket create_message_limit() { return {{3'000}, 200ms, Timestamp::min() + 1s}; }
 
-class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink>, private EpochController::Observer {
+class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSideConnection>,
+                                  private EpochController::Observer {
  public:
   DesktopStateMachine(const EndpointConfig& config, EncoderCapabilities encoder, EndpointIo& io,
                       DesktopObserver& observer, Timestamp now)
@@ -50,7 +51,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
         encoder_(encoder),
         frames_(config.next_frame_index.value_or(0), get_cipher(), observer),
         input_(static_cast<InputStreamId>(get_instance_id()), observer),
-        epochs_(links_, handovers_, *this, get_instance_id(),
+        epochs_(connections_, handovers_, *this, get_instance_id(),
                 frames_.get_next_index() > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
@@ -67,23 +68,25 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   }
 
   [[nodiscard]] SessionStatistics get_statistics() const override {
-    SessionStatistics statistics = add_link_statistics(frames_.get_statistics());
+    SessionStatistics statistics = add_connection_statistics(frames_.get_statistics());
     statistics.rate_target = rate_target_;
     return statistics;
   }
 
   /// A desktop has no datagram socket.
-  void handle_datagram(LinkId /*link_id*/, const DatagramArrival& /*arrival*/, Timestamp /*now*/) override {}
+  void handle_datagram(ConnectionHandle /*connection_handle*/, const DatagramArrival& /*arrival*/,
+                       Timestamp /*now*/) override {}
 
  private:
-  void handle_role_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now) override {
-    std::visit(Overloaded{[&](const PeerMessage& peer_message) { handle_peer_message(link, peer_message, now); },
+  void handle_role_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now) override {
+    std::visit(Overloaded{[&](const PeerMessage& peer_message) { handle_peer_message(connection, peer_message, now); },
                           [&](const LossNotice& notice) { frames_.record_loss(notice, now); },
                           [&](const FrameRequest& request) {
-                            if (&link == primary_) frames_.get_held_frames().handle_request(link, request, now);
+                            if (&connection == primary_)
+                              frames_.get_held_frames().handle_request(connection, request, now);
                           },
-                          [&](const KeyframeGrant& grant) { handle_keyframe_grant(link, grant, now); },
-                          [&](const auto& /*other*/) { epochs_.handle_gateway_message(link, message, now); }},
+                          [&](const KeyframeGrant& grant) { handle_keyframe_grant(connection, grant, now); },
+                          [&](const auto& /*other*/) { epochs_.handle_gateway_message(connection, message, now); }},
                message);
   }
 
@@ -92,8 +95,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     report_state(is_refused ? SessionState::refused : state, is_refused ? kSecretMismatchCause : cause, now);
   }
 
-  void handle_link_established(DesktopLink& link) override {
-    link.send_peer_message(PeerChannel::key_share, get_cipher().get_key_share());
+  void handle_connection_established(DesktopSideConnection& connection) override {
+    connection.send_peer_message(PeerChannel::key_share, get_cipher().get_key_share());
   }
 
   /// Call when the epoch starts, and again for each key share until the client's has arrived.
@@ -106,15 +109,15 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (const auto grant = std::exchange(deferred_grant_, std::nullopt)) handle_keyframe_grant(*primary_, *grant, now);
   }
 
-  void handle_epoch_start(DesktopLink& link, Activate activation, Timestamp now) override {
-    primary_ = &link;
+  void handle_epoch_start(DesktopSideConnection& connection, Activate activation, Timestamp now) override {
+    primary_ = &connection;
     epoch_ = activation.epoch;
     activation.encoder = encoder_;
     activation.path = path_.get_estimate();
     // A running session may not probe faster than its link, so without an estimate it resumes at the rate of promise 5.
     const bool is_running = epoch_ > 1 || activation.cause == MoveCause::desktop_restarted;
     if (is_running && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
-    frames_.start_epoch(link, activation, link.get_attachment().value().client.next_frame_index,
+    frames_.start_epoch(connection, activation, connection.get_attachment().value().client.next_frame_index,
                         get_interruption_reason(activation.cause));
     deferred_grant_.reset();
     start_sealed_traffic(now);
@@ -160,14 +163,14 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
 
   [[nodiscard]] InputStreamId get_input_stream_id() const override { return input_.get_stream_id(); }
 
-  void handle_peer_message(const DesktopLink& link, const PeerMessage& peer_message, Timestamp now) {
+  void handle_peer_message(const DesktopSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<ClientToDesktop>();
-    if (!message || !link.is_established()) return;
+    if (!message || !connection.is_established()) return;
     std::visit(Overloaded{[&](const KeyShare& share) {
                             handle_key_share(share, now);
                             if (primary_ != nullptr && !can_seal()) start_sealed_traffic(now);
                           },
-                          [&](const SealedMessage& sealed) { handle_sealed_message(link, sealed, now); },
+                          [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
                           [&](const FailureReport& report) {
                             if (epoch_ == 0) path_.restore_copy(report.path);
                             epochs_.handle_failure_report(report, now);
@@ -186,8 +189,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     if (is_current_client && end.next_frame_index) frames_.acknowledge_outcomes(*end.next_frame_index);
   }
 
-  void handle_keyframe_grant(const DesktopLink& link, const KeyframeGrant& grant, Timestamp now) {
-    if (&link != primary_ || is_closing()) return;
+  void handle_keyframe_grant(const DesktopSideConnection& connection, const KeyframeGrant& grant, Timestamp now) {
+    if (&connection != primary_ || is_closing()) return;
     if (!can_seal()) {
       deferred_grant_ = grant;
       return;
@@ -197,7 +200,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     observer_.handle_keyframe_grant(grant, now);
   }
 
-  void send_heartbeat(DesktopLink& link, Timestamp now) override { link.send_heartbeat(now); }
+  void send_heartbeat(DesktopSideConnection& connection, Timestamp now) override { connection.send_heartbeat(now); }
 
   void send_to_peer(PeerChannel channel, const SealedMessage& message, Timestamp now) override {
     if (channel == PeerChannel::audio) {
@@ -207,9 +210,13 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
     primary_->send_peer_message(channel, message);
   }
 
-  void retire_link(DesktopLink& link, Timestamp now) override { epochs_.retire_link(link, now); }
-  void back_up_records(DesktopLink& link, Timestamp /*now*/) override { epochs_.back_up_records(link); }
-  void update_links(Timestamp now) override { epochs_.update_links(now); }
+  void retire_connection(DesktopSideConnection& connection, Timestamp now) override {
+    epochs_.retire_connection(connection, now);
+  }
+  void back_up_records(DesktopSideConnection& connection, Timestamp /*now*/) override {
+    epochs_.back_up_records(connection);
+  }
+  void update_connections(Timestamp now) override { epochs_.update_connections(now); }
 
   void send_newest_cursor(Timestamp now) {
     cursor_retry_time_ = kNever;
@@ -226,8 +233,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
   /// Returns whether a closing desktop may still find its client.
   [[nodiscard]] bool poll_client_search(Timestamp now) {
     // Only a gateway that answers can tell that the client is absent.
-    const bool is_client_absent = links_.find_link(&DesktopLink::is_responsive) != nullptr &&
-                                  links_.find_link(&DesktopLink::reaches_peer) == nullptr;
+    const bool is_client_absent = connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
+                                  connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr;
     if (!client_search_deadline_ || !is_client_absent) {
       client_search_deadline_ = std::min(now + kClientSearchTimeout, close_time_ + kMaxClientSearchDuration);
     }
@@ -248,7 +255,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopLink
       const SessionEnd end{frames_.get_next_index(), primary_ != nullptr
                                                          ? LossReason::connection_lost
                                                          : get_interruption_reason(epochs_.get_move_cause())};
-      for (DesktopLink& link : links_) link.announce_end(frames_.get_losses(), end);
+      for (DesktopSideConnection& connection : connections_) connection.announce_end(frames_.get_losses(), end);
       if (frames_.has_unacknowledged_frames() && poll_client_search(now)) {
         epochs_.continue_client_search(now);
         return false;

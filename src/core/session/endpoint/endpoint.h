@@ -8,7 +8,7 @@
 namespace vuora {
 
 /// Names one connection attempt of one endpoint. The endpoint chooses it and never reuses it.
-using LinkId = std::uint64_t;
+using ConnectionHandle = std::uint64_t;
 
 /// The outputs of an Endpoint. The event loop implements them with sockets, and the simulator in memory.
 /// No method calls back into the endpoint.
@@ -17,21 +17,21 @@ class EndpointIo {
   virtual ~EndpointIo() = default;
 
   /// Connects to `address` (host:port) and runs the handshake. For a client it also opens a UDP socket to `address`.
-  /// There is no timeout: the endpoint closes a link that takes too long.
-  virtual void open_link(LinkId link_id, const std::string& address, const Token& token) = 0;
-  /// Resolves the host names of `addresses` in the background and in order, so that a later open_link to one of them
-  /// does not wait for DNS. Replaces the previous list.
+  /// There is no timeout: the endpoint closes a connection that takes too long.
+  virtual void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) = 0;
+  /// Resolves the host names of `addresses` in the background and in order, so that a later open_connection to one of
+  /// them does not wait for DNS. Replaces the previous list.
   virtual void prefetch_addresses(std::span<const std::string> /*addresses*/) {}
-  /// Closes the link after the messages sent so far. The endpoint gets no further event for it.
-  virtual void close_link(LinkId link_id) = 0;
+  /// Closes the connection after the messages sent so far. The endpoint gets no further event for it.
+  virtual void close_connection(ConnectionHandle connection_handle) = 0;
   /// Sends one record whose plaintext is `message` followed by `payload`.
-  virtual void send_stream_message(LinkId link_id, ByteView message, ByteView payload) = 0;
+  virtual void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) = 0;
   /// Returns the stream bytes that the kernel has not accepted yet.
-  [[nodiscard]] virtual std::size_t get_unsent_size(LinkId link_id) const = 0;
-  virtual void send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) = 0;
+  [[nodiscard]] virtual std::size_t get_unsent_size(ConnectionHandle connection_handle) const = 0;
+  virtual void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) = 0;
 };
 
-VUORA_ENUM(LinkError, unreachable, authentication_failed, version_mismatch, connection_closed, name_not_resolved,
+VUORA_ENUM(ConnectionError, unreachable, authentication_failed, version_mismatch, connection_closed, name_not_resolved,
            connect_timeout, handshake_timeout, proxy_invalid, proxy_unreachable, proxy_authentication_failed,
            proxy_refused, proxy_timeout);
 
@@ -44,13 +44,15 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
 
-  virtual void handle_link_opened(LinkId link_id, const ChannelSecrets& datagram_secrets, Timestamp now) = 0;
-  /// The link's stream is gone, whether or not it had opened. Its datagrams are delivered until close_link.
-  virtual void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) = 0;
-  /// The link is slow to open, and `error` names the step that has not completed. The attempt continues.
-  virtual void handle_link_stalled(LinkId /*link_id*/, LinkError /*error*/, Timestamp /*now*/) {}
-  virtual void handle_stream_message(LinkId link_id, ByteView message, Timestamp now) = 0;
-  virtual void handle_datagram(LinkId link_id, const DatagramArrival& arrival, Timestamp now) = 0;
+  virtual void handle_connection_opened(ConnectionHandle connection_handle, const ChannelSecrets& datagram_secrets,
+                                        Timestamp now) = 0;
+  /// The connection's stream is gone, whether or not it had opened. Its datagrams are delivered until close_connection.
+  virtual void handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) = 0;
+  /// The connection is slow to open, and `error` names the step that has not completed. The attempt continues.
+  virtual void handle_connection_stalled(ConnectionHandle /*connection_handle*/, ConnectionError /*error*/,
+                                         Timestamp /*now*/) {}
+  virtual void handle_stream_message(ConnectionHandle connection_handle, ByteView message, Timestamp now) = 0;
+  virtual void handle_datagram(ConnectionHandle connection_handle, const DatagramArrival& arrival, Timestamp now) = 0;
 
   [[nodiscard]] virtual Timestamp get_next_timeout() const = 0;
   virtual void handle_timeout(Timestamp now) = 0;

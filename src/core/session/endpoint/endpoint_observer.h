@@ -33,7 +33,7 @@ struct SessionEvent {
   SessionState state = SessionState::connecting;
   GatewayId gateway_id = 0;  // When active.
   Epoch epoch = 0;
-  std::string_view cause;  // The static name of a MoveCause, LinkError or CloseReason, or a cause above.
+  std::string_view cause;  // The static name of a MoveCause, ConnectionError or CloseReason, or a cause above.
 };
 
 /// Counters are cumulative since the session object was created.

@@ -17,23 +17,25 @@ constexpr Duration kMaxStopDelay = 20ms;
 
 }  // namespace
 
-EpochController::EpochController(LinkSet<DesktopLink>& links, HandoverQueue& handovers, Observer& observer,
-                                 std::uint64_t instance_id, MoveCause start_cause, Timestamp now)
-    : links_(links),
+EpochController::EpochController(ConnectionSet<DesktopSideConnection>& connections, HandoverQueue& handovers,
+                                 Observer& observer, std::uint64_t instance_id, MoveCause start_cause, Timestamp now)
+    : connections_(connections),
       handovers_(handovers),
       observer_(observer),
       instance_id_(instance_id),
       creation_time_(now),
-      placement_(links, instance_id),
+      placement_(connections, instance_id),
       move_cause_(start_cause) {}
 
-void EpochController::handle_gateway_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now) {
+void EpochController::handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message,
+                                             Timestamp now) {
   std::visit(
-      Overloaded{[&](const SessionUpdate& update) { handle_update(link, update, now); },
-                 [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(link, checkpoint.record, now); },
-                 [&](const MoveRequest& request) { handle_move_request(link, request, now); },
-                 [&](const ReservationAnswer& answer) { link.get_reservation().handle_answer(answer, now); },
-                 [](const auto& /*other*/) {}},
+      Overloaded{
+          [&](const SessionUpdate& update) { handle_update(connection, update, now); },
+          [&](const FinalCheckpoint& checkpoint) { handle_final_checkpoint(connection, checkpoint.record, now); },
+          [&](const MoveRequest& request) { handle_move_request(connection, request, now); },
+          [&](const ReservationAnswer& answer) { connection.get_reservation().handle_answer(answer, now); },
+          [](const auto& /*other*/) {}},
       message);
 }
 
@@ -45,26 +47,27 @@ void EpochController::continue_client_search(Timestamp now) {
   announce_state(placement_.choose_gateways(primary_, find_move_cause(now), now).is_fleet_full);
 }
 
-void EpochController::handle_update(DesktopLink& link, const SessionUpdate& update, Timestamp now) {
+void EpochController::handle_update(DesktopSideConnection& connection, const SessionUpdate& update, Timestamp now) {
   if (update.echoed_desktop_time) {
-    links_.handle_echo(
-        link, {*update.echoed_desktop_time, update.gateway_time - update.hold_time, update.gateway_time, now}, now);
+    connections_.handle_echo(
+        connection, {*update.echoed_desktop_time, update.gateway_time - update.hold_time, update.gateway_time, now},
+        now);
   }
-  if (const auto last_checkpoint = link.handle_update(update, now)) handovers_.add_record(*last_checkpoint);
+  if (const auto last_checkpoint = connection.handle_update(update, now)) handovers_.add_record(*last_checkpoint);
   if (update.client) handovers_.save_open_record(update.client->checkpoint);
-  if (!update.client || !link.is_established() || !link.get_echoes().has_echoed()) return;
+  if (!update.client || !connection.is_established() || !connection.get_echoes().has_echoed()) return;
   // Until an echo is prompt, a delayed update looks current, and a dead client in it looks younger than its
   // successor.
   const bool is_known_client = client_ && client_->id == update.client->instance_id;
-  if (!is_known_client && link.get_clock().get_min_round_trip() > kFrameDeadline) {
-    hand_over_checkpoint(link);
-    link.get_attachment().reset();
+  if (!is_known_client && connection.get_clock().get_min_round_trip() > kFrameDeadline) {
+    hand_over_checkpoint(connection);
+    connection.get_attachment().reset();
     return;
   }
 
   // The update may have waited in a socket buffer, so its durations count from when the gateway wrote it.
-  const Timestamp update_time = now - (link.get_clock().get_earliest_gateway_time(now) - update.gateway_time);
-  identify_client(link, {update.client->instance_id, update_time - update.client->instance_age}, now);
+  const Timestamp update_time = now - (connection.get_clock().get_earliest_gateway_time(now) - update.gateway_time);
+  identify_client(connection, {update.client->instance_id, update_time - update.client->instance_age}, now);
   if (epoch_ == 0 && update.client->highest_epoch > 0) {
     move_cause_ = MoveCause::desktop_restarted;
     if (!path_wait_deadline_) path_wait_deadline_ = now + kPathWaitTimeout;
@@ -72,7 +75,8 @@ void EpochController::handle_update(DesktopLink& link, const SessionUpdate& upda
   placement_.set_client_round_trip(update.client->round_trip.to_duration());
   highest_client_epoch_ = std::max(highest_client_epoch_, update.client->highest_epoch);
   const auto& identity = update.client->checkpoint.identity;
-  if (&link != primary_ || update.answered_epoch != epoch_ || identity.connection_id != active_connection_id_) return;
+  if (&connection != primary_ || update.answered_epoch != epoch_ || identity.connection_id != active_connection_id_)
+    return;
   if (identity.epoch != epoch_) {
     end_epoch(move_cause_, now);  // The gateway refused the activation.
     return;
@@ -81,31 +85,34 @@ void EpochController::handle_update(DesktopLink& link, const SessionUpdate& upda
   observer_.handle_primary_update(update, update_time, now);
 }
 
-void EpochController::identify_client(DesktopLink& link, const ClientInstance& instance, Timestamp now) {
+void EpochController::identify_client(DesktopSideConnection& connection, const ClientInstance& instance,
+                                      Timestamp now) {
   if (!client_) client_ = instance;
   if (instance.id == client_->id) {
     client_->start_time = std::min(client_->start_time, instance.start_time);
   } else if (instance.start_time < client_->start_time) {
-    link.detach_client(instance.id);
+    connection.detach_client(instance.id);
   } else {
-    for (DesktopLink& other : links_) other.detach_client(client_->id);
+    for (DesktopSideConnection& other : connections_) other.detach_client(client_->id);
     client_ = instance;
     observer_.handle_client_change(now);
     if (epoch_ > 0) end_epoch(MoveCause::client_changed, now);
   }
 }
 
-void EpochController::handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record, Timestamp now) {
+void EpochController::handle_final_checkpoint(DesktopSideConnection& connection, const GatewayRecord& record,
+                                              Timestamp now) {
   handovers_.add_record(record);
-  if (link.has_connection(record.identity.connection_id)) link.get_attachment().reset();
-  if (&link == primary_ && link.is_established() && record.identity.connection_id == active_connection_id_) {
+  if (connection.has_connection(record.identity.connection_id)) connection.get_attachment().reset();
+  if (&connection == primary_ && connection.is_established() &&
+      record.identity.connection_id == active_connection_id_) {
     end_epoch(MoveCause::client_disconnected, now);
     disconnect_time_ = now;
   }
 }
 
 void EpochController::handle_failure_report(const FailureReport& report, Timestamp now) {
-  for (DesktopLink& link : links_) link.handle_failure_report(report, now);
+  for (DesktopSideConnection& connection : connections_) connection.handle_failure_report(report, now);
   // Only the client that had the connection can report it, so no restarted client is about to return there.
   if (primary_ == nullptr && std::ranges::count(report.connection_ids, active_connection_id_) > 0 && epoch_ > 0) {
     placement_.cancel_wait(now);
@@ -113,42 +120,43 @@ void EpochController::handle_failure_report(const FailureReport& report, Timesta
   path_wait_deadline_ = now;
 }
 
-void EpochController::handle_move_request(const DesktopLink& link, const MoveRequest& request, Timestamp now) {
-  if (&link != primary_ || !is_planned_move(request.cause)) return;
+void EpochController::handle_move_request(const DesktopSideConnection& connection, const MoveRequest& request,
+                                          Timestamp now) {
+  if (&connection != primary_ || !is_planned_move(request.cause)) return;
   pending_move_ = {request, is_balancing_move(request.cause) ? now + kDestinationSearchTimeout : kNever};
   if (request.permits_search) placement_.permit_search(now);
 }
 
-void EpochController::retire_link(DesktopLink& link, Timestamp now) {
-  hand_over_checkpoint(link);
+void EpochController::retire_connection(DesktopSideConnection& connection, Timestamp now) {
+  hand_over_checkpoint(connection);
   // A gateway that stops closes the client's connection just before the desktop's.
   const bool was_primary = move_cause_ == MoveCause::client_disconnected && now < disconnect_time_ + kMaxStopDelay &&
-                           link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
-  if (&link != primary_ && !was_primary) return;
-  end_epoch(link.has_gateway_stopped() ? MoveCause::drain : MoveCause::connection_closed, now);
+                           connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
+  if (&connection != primary_ && !was_primary) return;
+  end_epoch(connection.has_gateway_stopped() ? MoveCause::drain : MoveCause::connection_closed, now);
 }
 
-void EpochController::back_up_records(DesktopLink& link) {
-  if (link.poll_overdue_echo()) hand_over_checkpoint(link);
+void EpochController::back_up_records(DesktopSideConnection& connection) {
+  if (connection.poll_overdue_echo()) hand_over_checkpoint(connection);
 }
 
-void EpochController::hand_over_checkpoint(DesktopLink& link) {
-  std::optional<DesktopLink::Attachment>& attachment = link.get_attachment();
+void EpochController::hand_over_checkpoint(DesktopSideConnection& connection) {
+  std::optional<DesktopSideConnection::Attachment>& attachment = connection.get_attachment();
   if (!attachment) return;
   const GatewayRecord& record = attachment->client.checkpoint;
   if (std::exchange(attachment->handed_over_version, record.version) != record.version) handovers_.add_record(record);
 }
 
-void EpochController::update_links(Timestamp now) {
+void EpochController::update_connections(Timestamp now) {
   if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
   const std::optional<MoveCause> cause = find_move_cause(now);
   const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
   const bool is_overdue =
       epoch_ > 0 || move_cause_ != MoveCause::session_start || now > creation_time_ + kFirstDialRepeatDelay;
-  const auto is_usable = [this](const DesktopLink& link) {
-    return link.is_responsive() && (&link == primary_ || link.has_session_slot());
+  const auto is_usable = [this](const DesktopSideConnection& connection) {
+    return connection.is_responsive() && (&connection == primary_ || connection.has_session_slot());
   };
-  if (is_overdue && links_.find_link(is_usable) == nullptr) links_.repeat_slow_dials(now);
+  if (is_overdue && connections_.find_connection(is_usable) == nullptr) connections_.repeat_slow_dials(now);
   if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
   if (!cause || decision.destination == nullptr) {
     keyframe_deadline_.reset();
@@ -160,12 +168,12 @@ void EpochController::update_links(Timestamp now) {
 }
 
 bool EpochController::is_primary_stalling(Timestamp now) const {
-  const auto sum_stalls = [now](const DesktopLink& link) {
-    return link.get_echoes().summarize_stalls(kHealthWindow, now).total;
+  const auto sum_stalls = [now](const DesktopSideConnection& connection) {
+    return connection.get_echoes().summarize_stalls(kHealthWindow, now).total;
   };
   const Duration margin = sum_stalls(*primary_) - 2 * kMaxLoneStall;
-  return margin >= 0ns && links_.find_link([&](const DesktopLink& link) {
-    return &link != primary_ && sum_stalls(link) > margin;
+  return margin >= 0ns && connections_.find_connection([&](const DesktopSideConnection& connection) {
+    return &connection != primary_ && sum_stalls(connection) > margin;
   }) == nullptr;
 }
 
@@ -183,7 +191,7 @@ std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
   return std::nullopt;
 }
 
-bool EpochController::prepare_move(DesktopLink& destination, MoveCause cause, Timestamp now) {
+bool EpochController::prepare_move(DesktopSideConnection& destination, MoveCause cause, Timestamp now) {
   Reservation& reservation = destination.get_reservation();
   if (reservation.get_state() == Reservation::State::none) {
     if (cause != MoveCause::drain && destination.may_be_impaired(*primary_, now)) return false;
@@ -204,13 +212,14 @@ bool EpochController::prepare_move(DesktopLink& destination, MoveCause cause, Ti
 
 void EpochController::handle_keyframe(Timestamp now) {
   if (!keyframe_deadline_ || !pending_move_) return;
-  DesktopLink* destination = links_.find_link([now](const DesktopLink& link) {
-    return link.get_reservation().get_state() == Reservation::State::granted && link.is_ready(now);
+  DesktopSideConnection* destination = connections_.find_connection([now](const DesktopSideConnection& connection) {
+    return connection.get_reservation().get_state() == Reservation::State::granted && connection.is_ready(now);
   });
   if (destination != nullptr) move_session(*destination, pending_move_->request.cause, true, now);
 }
 
-void EpochController::move_session(DesktopLink& destination, MoveCause cause, bool is_keyframe_next, Timestamp now) {
+void EpochController::move_session(DesktopSideConnection& destination, MoveCause cause, bool is_keyframe_next,
+                                   Timestamp now) {
   const auto& attachment = destination.get_attachment();
   if (!attachment || now < path_wait_deadline_) return;
   if (primary_ != nullptr) {
@@ -221,7 +230,7 @@ void EpochController::move_session(DesktopLink& destination, MoveCause cause, bo
       return;
     }
     if (cause == MoveCause::client_report && !primary_->is_reported_failed(now)) return;
-    links_.record_failure(*primary_);
+    connections_.record_failure(*primary_);
     primary_->start_close(CloseReason::session_moved, now);
     end_epoch(cause, now);
   }
@@ -229,7 +238,7 @@ void EpochController::move_session(DesktopLink& destination, MoveCause cause, bo
   destination.get_reservation() = {};
   epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
   active_connection_id_ = attachment->get_connection_id();
-  links_.get_ranking().set_preferred_gateway(std::nullopt);
+  connections_.get_ranking().set_preferred_gateway(std::nullopt);
   destination.send_probe(now);  // Its acknowledgment opens the replication window for the activation's echo.
   observer_.handle_epoch_start(
       destination,
@@ -240,7 +249,7 @@ void EpochController::move_session(DesktopLink& destination, MoveCause cause, bo
 void EpochController::end_epoch(MoveCause cause, Timestamp now) {
   // A gateway that only lost its client is the first choice when the client returns.
   if (primary_ != nullptr && primary_->is_established()) {
-    links_.get_ranking().set_preferred_gateway(primary_->get_gateway_id());
+    connections_.get_ranking().set_preferred_gateway(primary_->get_gateway_id());
   }
   primary_ = nullptr;
   move_cause_ = cause;
@@ -253,14 +262,14 @@ void EpochController::end_epoch(MoveCause cause, Timestamp now) {
 void EpochController::announce_state(bool is_fleet_full) {
   DesktopState state{instance_id_, std::max(epoch_, highest_client_epoch_), state_.version,
                      observer_.get_input_stream_id(), is_fleet_full};
-  for (const DesktopLink& link : links_) {
-    if (&link == primary_ || link.is_candidate()) state.candidates.push_back(link.get_gateway_id());
+  for (const DesktopSideConnection& connection : connections_) {
+    if (&connection == primary_ || connection.is_candidate()) state.candidates.push_back(connection.get_gateway_id());
   }
   if (state != state_) {
     state_ = std::move(state);
     ++state_.version;
   }
-  for (DesktopLink& link : links_) link.announce_state(state_);
+  for (DesktopSideConnection& connection : connections_) connection.announce_state(state_);
 }
 
 }  // namespace vuora

@@ -10,8 +10,8 @@ class EpochController {
   class Observer {
    public:
     virtual void handle_state(SessionState state, std::string_view cause, Timestamp now) = 0;
-    /// `link` is the new primary, and has a client. The observer completes `activation` and sends it.
-    virtual void handle_epoch_start(DesktopLink& link, Activate activation, Timestamp now) = 0;
+    /// `connection` is the new primary, and has a client. The observer completes `activation` and sends it.
+    virtual void handle_epoch_start(DesktopSideConnection& connection, Activate activation, Timestamp now) = 0;
     virtual void handle_epoch_end() = 0;
     /// Asks the encoder for the keyframe at which a planned move takes place. Returns false if it obeys no budget.
     virtual bool request_move_keyframe(PayloadBytes /*max_budget*/, Timestamp /*now*/) { return false; }
@@ -31,25 +31,25 @@ class EpochController {
     bool has_ended = false;
   };
 
-  EpochController(LinkSet<DesktopLink>& links, HandoverQueue& handovers, Observer& observer, std::uint64_t instance_id,
-                  MoveCause start_cause, Timestamp now);
+  EpochController(ConnectionSet<DesktopSideConnection>& connections, HandoverQueue& handovers, Observer& observer,
+                  std::uint64_t instance_id, MoveCause start_cause, Timestamp now);
 
   /// Ignores the messages that do not concern the choice of a gateway or the ledger.
-  void handle_gateway_message(DesktopLink& link, const GatewayToDesktop& message, Timestamp now);
+  void handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now);
   void handle_failure_report(const FailureReport& report, Timestamp now);
   void handle_client_end(std::uint64_t instance_id);
   /// Call before a keyframe is sent. It completes a planned move that was waiting for one.
   void handle_keyframe(Timestamp now);
   void handle_keyframe_grant(Timestamp now) { placement_.handle_keyframe_grant(now); }
 
-  /// Dials and marks the links that the session needs, and moves the session if it must and can.
-  void update_links(Timestamp now);
-  /// Replaces update_links in a closing session that still needs its client. It activates no gateway.
+  /// Dials and marks the connections that the session needs, and moves the session if it must and can.
+  void update_connections(Timestamp now);
+  /// Replaces update_connections in a closing session that still needs its client. It activates no gateway.
   void continue_client_search(Timestamp now);
-  /// Call before a finished link is removed.
-  void retire_link(DesktopLink& link, Timestamp now);
-  /// Queues the checkpoint of `link` for another gateway, if its own may have failed.
-  void back_up_records(DesktopLink& link);
+  /// Call before a finished connection is removed.
+  void retire_connection(DesktopSideConnection& connection, Timestamp now);
+  /// Queues the checkpoint of `connection` for another gateway, if its own may have failed.
+  void back_up_records(DesktopSideConnection& connection);
 
   /// Returns the cause of the current epoch, or of the next one while there is no primary.
   [[nodiscard]] MoveCause get_move_cause() const { return move_cause_; }
@@ -61,30 +61,30 @@ class EpochController {
     Timestamp expiry_time;
   };
 
-  void handle_update(DesktopLink& link, const SessionUpdate& update, Timestamp now);
+  void handle_update(DesktopSideConnection& connection, const SessionUpdate& update, Timestamp now);
   /// Keeps the youngest client instance, and detaches every other one.
-  void identify_client(DesktopLink& link, const ClientInstance& instance, Timestamp now);
-  void handle_final_checkpoint(DesktopLink& link, const GatewayRecord& record, Timestamp now);
-  void handle_move_request(const DesktopLink& link, const MoveRequest& request, Timestamp now);
-  void hand_over_checkpoint(DesktopLink& link);
+  void identify_client(DesktopSideConnection& connection, const ClientInstance& instance, Timestamp now);
+  void handle_final_checkpoint(DesktopSideConnection& connection, const GatewayRecord& record, Timestamp now);
+  void handle_move_request(const DesktopSideConnection& connection, const MoveRequest& request, Timestamp now);
+  void hand_over_checkpoint(DesktopSideConnection& connection);
   /// Returns whether the primary's stream stalls far more than any other. The reports from which the gateway judges
   /// itself may then wait behind that stream's backlog.
   [[nodiscard]] bool is_primary_stalling(Timestamp now) const;
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
   /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.
-  [[nodiscard]] bool prepare_move(DesktopLink& destination, MoveCause cause, Timestamp now);
-  void move_session(DesktopLink& destination, MoveCause cause, bool is_keyframe_next, Timestamp now);
+  [[nodiscard]] bool prepare_move(DesktopSideConnection& destination, MoveCause cause, Timestamp now);
+  void move_session(DesktopSideConnection& destination, MoveCause cause, bool is_keyframe_next, Timestamp now);
   void end_epoch(MoveCause cause, Timestamp now);
   void announce_state(bool is_fleet_full);
 
-  LinkSet<DesktopLink>& links_;
+  ConnectionSet<DesktopSideConnection>& connections_;
   HandoverQueue& handovers_;
   Observer& observer_;
   std::uint64_t instance_id_;
   Timestamp creation_time_;
   Placement placement_;
-  DesktopLink* primary_ = nullptr;
+  DesktopSideConnection* primary_ = nullptr;
   Epoch epoch_ = 0;
   MoveCause move_cause_;
   Timestamp disconnect_time_;  // When a primary last lost its client.

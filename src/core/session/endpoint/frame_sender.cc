@@ -25,7 +25,7 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   if (!frame.payload.empty()) last_encoded_index_ = descriptor.index;
   if (frame.is_keyframe && std::exchange(is_keyframe_granted_, false)) last_keyframe_size_ = size;
 
-  if (link_ == nullptr || (queue_.empty() && link_->is_writable())) {
+  if (connection_ == nullptr || (queue_.empty() && connection_->is_writable())) {
     send_frame(descriptor, loss_reason, frame.payload, now);
   } else {
     const ByteView payload = loss_reason ? ByteView{} : frame.payload;
@@ -36,8 +36,8 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   return descriptor.index;
 }
 
-void FrameSender::start_epoch(DesktopLink& link, Activate activation, std::optional<FrameIndex> client_next_index,
-                              LossReason interruption_reason) {
+void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activation,
+                              std::optional<FrameIndex> client_next_index, LossReason interruption_reason) {
   // Either report of the client's next index may be outdated, and an unset one compares lower.
   const FrameIndex first_open_index = std::max(client_next_index, client_next_index_).value_or(next_index_);
   if (first_open_index > next_index_) {
@@ -47,18 +47,18 @@ void FrameSender::start_epoch(DesktopLink& link, Activate activation, std::optio
   acknowledge_outcomes(first_open_index);
   losses_.add_range(first_open_index, next_index_, interruption_reason);
 
-  link_ = &link;
+  connection_ = &connection;
   held_frames_ = {};
   interrupted_index_ = last_sent_index_;
   interruption_reason_ = interruption_reason;
   activation.first_frame_index = next_index_;
   activation.last_keyframe_size = last_keyframe_size_;
-  link.send_message(activation);
-  for (const LossNotice& notice : losses_.list_notices()) link.send_message(notice);
+  connection.send_message(activation);
+  for (const LossNotice& notice : losses_.list_notices()) connection.send_message(notice);
 }
 
 void FrameSender::end_epoch() {
-  link_ = nullptr;
+  connection_ = nullptr;
   queue_.clear();
   queued_size_ = 0;
 }
@@ -90,7 +90,7 @@ void FrameSender::report_unconfirmed_frames(Timestamp now) {
 }
 
 void FrameSender::handle_timeout(Timestamp now) {
-  while (!queue_.empty() && (has_expired(queue_.front().descriptor, now) || link_->is_writable())) {
+  while (!queue_.empty() && (has_expired(queue_.front().descriptor, now) || connection_->is_writable())) {
     send_oldest_frame(now);
   }
   poll_time_ = now + kPollInterval;
@@ -100,7 +100,7 @@ std::optional<LossReason> FrameSender::find_loss_reason(const EncodedFrame& fram
                                                         const FrameDescriptor& descriptor) const {
   if (frame.payload.empty()) return frame.is_dropped ? LossReason::encoder_dropped : LossReason::encoder_skipped;
   if (std::ssize(frame.payload) > kMaxFrameSize.count) return LossReason::frame_too_large;
-  if (link_ == nullptr || !cipher_.get_selected_id()) return LossReason::no_gateway;
+  if (connection_ == nullptr || !cipher_.get_selected_id()) return LossReason::no_gateway;
   if (!frame.is_keyframe && descriptor.reference_distance == 0) return LossReason::reference_lost;
   if (!frame.is_keyframe && descriptor.get_reference_index() <= interrupted_index_) return interruption_reason_;
   if (queued_size_ + frame.payload.size() > kMaxQueuedSize) return LossReason::shed;
@@ -126,13 +126,13 @@ void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<Lo
                              Timestamp now) {
   if (!loss_reason && !has_expired(descriptor, now)) {
     VUORA_CHECK_INVARIANT(last_sent_index_ < descriptor.index);
-    held_frames_.send_frame(*link_, descriptor, cipher_.seal_payload(SealContext::from_frame(descriptor), payload),
-                            now);
+    held_frames_.send_frame(*connection_, descriptor,
+                            cipher_.seal_payload(SealContext::from_frame(descriptor), payload), now);
     last_sent_index_ = descriptor.index;
     return;
   }
   const LossNotice notice{descriptor.index, 1, loss_reason.value_or(LossReason::deadline_expired)};
-  if (link_ != nullptr) link_->send_message(notice);
+  if (connection_ != nullptr) connection_->send_message(notice);
   record_loss(notice, now);
 }
 

@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "core/session/endpoint/desktop_link.h"
 #include "core/session/endpoint/desktop_session.h"
+#include "core/session/endpoint/desktop_side_connection.h"
 #include "core/session/endpoint/held_frames.h"
 #include "core/session/endpoint/loss_map.h"
 #include "core/session/endpoint/peer_cipher.h"
@@ -20,9 +20,9 @@ class FrameSender {
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now);
   [[nodiscard]] FrameIndex get_next_index() const { return next_index_; }
 
-  /// Sends `activation` on `link` with its frame fields set, and then a notice for each earlier index from
-  /// `client_next_index` on. Those without a known reason get `interruption_reason`. Later frames go to `link`.
-  void start_epoch(DesktopLink& link, Activate activation, std::optional<FrameIndex> client_next_index,
+  /// Sends `activation` on `connection` with its frame fields set, and then a notice for each earlier index from
+  /// `client_next_index` on. Those without a known reason get `interruption_reason`. Later frames go to `connection`.
+  void start_epoch(DesktopSideConnection& connection, Activate activation, std::optional<FrameIndex> client_next_index,
                    LossReason interruption_reason);
   /// Waiting frames get their reason in start_epoch. Later frames are lost as `no_gateway`.
   void end_epoch();
@@ -64,7 +64,7 @@ class FrameSender {
 
   PeerCipher& cipher_;
   DesktopObserver& observer_;
-  DesktopLink* link_ = nullptr;
+  DesktopSideConnection* connection_ = nullptr;
   FrameIndex next_index_;
   FrameIndex unconfirmed_index_;  // The first frame of this process whose outcome no client has confirmed.
   std::optional<FrameIndex> last_encoded_index_;

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kMinBackoff = 250ms;
 // The longest back-off is 1 s, which bounds the time for which a restarted gateway is not a standby.
 constexpr std::uint32_t kMaxBackoffExponent = 2;
-// As many as one search can hold links.
+// As many as one search can hold connections.
 constexpr std::ptrdiff_t kMaxFormerMemberCount = 16;
 
 // The SplitMix64 output function. It is part of the protocol: both ends must rank gateways alike.

@@ -41,7 +41,7 @@ class GatewayRanking {
   void set_preferred_gateway(std::optional<GatewayId> gateway_id);
   [[nodiscard]] std::optional<GatewayId> get_preferred_gateway() const { return preferred_gateway_; }
 
-  /// Delays the next dial of `target`, exponentially and with jitter, counted from the failed link's `dial_time`.
+  /// Delays the next dial of `target`, exponentially and with jitter, counted from the failed connection's `dial_time`.
   void record_failure(const DialTarget& target, Timestamp dial_time);
   /// Clears the failures of `target`, which may be dialled again from `retry_time`.
   void clear_failures(const DialTarget& target, Timestamp retry_time);

@@ -9,8 +9,8 @@ namespace vuora {
 /// Holds the last ledger records of past connections until two gateways have confirmed that they are on disk.
 class HandoverQueue {
  public:
-  /// The progress of one link. A new link repeats what its gateway has confirmed, because the gateway may have lost its
-  /// disk since. A handover's id is the serial number of its last record.
+  /// The progress of one connection. A new connection repeats what its gateway has confirmed, because the gateway may
+  /// have lost its disk since. A handover's id is the serial number of its last record.
   struct Cursor {
     std::uint64_t sent_serial = 0;
     std::uint64_t confirmed_serial = 0;
@@ -25,7 +25,8 @@ class HandoverQueue {
   /// A full queue drops its oldest record.
   void add_record(const EndpointRecord& record);
 
-  /// Returns the message to send on the link of `cursor`, if one is due. It is repeated until its receipt arrives.
+  /// Returns the message to send on the connection of `cursor`, if one is due. It is repeated until its receipt
+  /// arrives.
   [[nodiscard]] std::optional<LedgerHandover> poll_handover(Cursor& cursor, Timestamp now);
   void handle_receipt(GatewayId gateway_id, Cursor& cursor, const LedgerReceipt& receipt, Timestamp now);
   /// Forgets the records that one gateway has confirmed, because a closed session expects no successor.

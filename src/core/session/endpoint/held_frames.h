@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "core/session/endpoint/desktop_link.h"
+#include "core/session/endpoint/desktop_side_connection.h"
 
 namespace vuora {
 
@@ -12,8 +12,9 @@ class HeldFrames {
  public:
   void set_credit(PayloadBytes frame_credit) { frame_credit_ = frame_credit; }
   /// Sends the frame, or holds it and sends a FrameOffer.
-  void send_frame(DesktopLink& link, const FrameDescriptor& descriptor, ByteView payload, Timestamp now);
-  void handle_request(DesktopLink& link, const FrameRequest& request, Timestamp now);
+  void send_frame(DesktopSideConnection& connection, const FrameDescriptor& descriptor, ByteView payload,
+                  Timestamp now);
+  void handle_request(DesktopSideConnection& connection, const FrameRequest& request, Timestamp now);
 
  private:
   struct HeldFrame {

@@ -23,52 +23,57 @@ Duration get_wait_timeout(MoveCause cause) {
   return is_start ? kStartWaitTimeout : Duration{};
 }
 
-bool is_available(const DesktopLink& link) { return link.get_availability() == Availability::available; }
+bool is_available(const DesktopSideConnection& connection) {
+  return connection.get_availability() == Availability::available;
+}
 
-/// Returns whether the session would rather stay on its primary than move to `link` for `cause`.
-bool is_excluded(const DesktopLink& link, std::optional<MoveCause> cause, Timestamp now) {
-  const bool is_impaired = link.is_degraded() || link.has_recurring_stalls(now);
+/// Returns whether the session would rather stay on its primary than move to `connection` for `cause`.
+bool is_excluded(const DesktopSideConnection& connection, std::optional<MoveCause> cause, Timestamp now) {
+  const bool is_impaired = connection.is_degraded() || connection.has_recurring_stalls(now);
   return cause && is_planned_move(*cause) &&
-         (link.get_reservation().is_refused() || (is_impaired && cause != MoveCause::drain));
+         (connection.get_reservation().is_refused() || (is_impaired && cause != MoveCause::drain));
 }
 
 }  // namespace
 
-Placement::Placement(LinkSet<DesktopLink>& links, std::uint64_t seed)
-    : links_(links), standby_delay_(kMinStandbyDelay + Duration{seed % kStandbyDelaySpread.count()}) {}
+Placement::Placement(ConnectionSet<DesktopSideConnection>& connections, std::uint64_t seed)
+    : connections_(connections), standby_delay_(kMinStandbyDelay + Duration{seed % kStandbyDelaySpread.count()}) {}
 
-Placement::Decision Placement::choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
-                                               Timestamp now) {
-  for (DesktopLink& link : links_) link.get_reservation().expire_state(move_cause, now);
-  mark_usable_links(now);
-  DesktopLink* standby = find_standby(primary, move_cause, now);
+Placement::Decision Placement::choose_gateways(const DesktopSideConnection* primary,
+                                               std::optional<MoveCause> move_cause, Timestamp now) {
+  for (DesktopSideConnection& connection : connections_) connection.get_reservation().expire_state(move_cause, now);
+  mark_usable_connections(now);
+  DesktopSideConnection* standby = find_standby(primary, move_cause, now);
   const bool has_standby = standby != nullptr || (move_cause && is_planned_move(*move_cause) &&
                                                   find_standby(primary, std::nullopt, now) != nullptr);
   const bool is_balancing = move_cause && is_balancing_move(*move_cause);
-  DesktopLink* top_link = nullptr;
+  DesktopSideConnection* top_connection = nullptr;
   std::size_t impaired_count = 0;
-  const auto visit_link = [&](DesktopLink& link) {
-    const bool is_refused = is_excluded(link, move_cause, now);
-    if (is_balancing && is_refused && !link.is_degraded()) return now >= search_deadline_;
-    if (link.is_responsive() && (link.is_degraded() || (is_refused && move_cause != MoveCause::drain))) {
+  const auto visit_connection = [&](DesktopSideConnection& connection) {
+    const bool is_refused = is_excluded(connection, move_cause, now);
+    if (is_balancing && is_refused && !connection.is_degraded()) return now >= search_deadline_;
+    if (connection.is_responsive() && (connection.is_degraded() || (is_refused && move_cause != MoveCause::drain))) {
       return ++impaired_count >= kMaxImpairedGatewayCount;
     }
-    if (!is_viable(link, move_cause, now)) return false;
-    if (top_link == nullptr) top_link = &link;
+    if (!is_viable(connection, move_cause, now)) return false;
+    if (top_connection == nullptr) top_connection = &connection;
     return true;
   };
-  links_.require_ranked_links(update_search(move_cause, has_standby, now), primary, visit_link, now);
-  if (standby != nullptr && (top_link == nullptr || !top_link->is_ready(now))) standby->mark_needed(now);
+  connections_.require_ranked_connections(update_search(move_cause, has_standby, now), primary, visit_connection, now);
+  if (standby != nullptr && (top_connection == nullptr || !top_connection->is_ready(now))) standby->mark_needed(now);
 
   if (move_cause && standby != nullptr) {
     activation_time_ = now;
     standby_dial_time_ = now + standby_delay_;
-    return {.destination = choose_destination(*move_cause, top_link, *standby, now), .has_standby = true};
+    return {.destination = choose_destination(*move_cause, top_connection, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
-  const auto has_session_slot = [](const DesktopLink& link) { return link.is_responsive() && link.has_session_slot(); };
-  const bool is_fleet_full = top_link == nullptr && links_.find_link(&DesktopLink::is_responsive) != nullptr &&
-                             links_.find_link(has_session_slot) == nullptr;
+  const auto has_session_slot = [](const DesktopSideConnection& connection) {
+    return connection.is_responsive() && connection.has_session_slot();
+  };
+  const bool is_fleet_full = top_connection == nullptr &&
+                             connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
+                             connections_.find_connection(has_session_slot) == nullptr;
   return {.has_standby = has_standby, .is_fleet_full = is_fleet_full && primary == nullptr};
 }
 
@@ -78,20 +83,21 @@ void Placement::handle_keyframe_grant(Timestamp now) {
 
 void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - kStartWaitTimeout; }
 
-DesktopLink* Placement::find_standby(const DesktopLink* primary, std::optional<MoveCause> move_cause,
-                                     Timestamp now) const {
-  const auto get_preference = [&](const DesktopLink& link) {
+DesktopSideConnection* Placement::find_standby(const DesktopSideConnection* primary,
+                                               std::optional<MoveCause> move_cause, Timestamp now) const {
+  const auto get_preference = [&](const DesktopSideConnection& connection) {
     // The first probes after a cut still confirm datagrams from before it.
     const bool is_delivering =
-        move_cause == MoveCause::client_report && link.has_delivered_since(now - kUrgentReadyTimeout / 2);
-    return std::tuple(is_delivering, link.get_reservation().is_open(), !link.is_degraded(), is_available(link));
+        move_cause == MoveCause::client_report && connection.has_delivered_since(now - kUrgentReadyTimeout / 2);
+    return std::tuple(is_delivering, connection.get_reservation().is_open(), !connection.is_degraded(),
+                      is_available(connection));
   };
-  DesktopLink* standby = nullptr;
-  for (DesktopLink& link : links_) {
-    if (&link == primary || !link.is_ready(now) || is_excluded(link, move_cause, now)) continue;
+  DesktopSideConnection* standby = nullptr;
+  for (DesktopSideConnection& connection : connections_) {
+    if (&connection == primary || !connection.is_ready(now) || is_excluded(connection, move_cause, now)) continue;
     // A client in trouble probes all its gateways, so it is also cut off from one that has not heard it just now.
-    if (move_cause == MoveCause::client_report && !link.has_delivered_since(now - kUrgentReadyTimeout)) continue;
-    if (standby == nullptr || get_preference(link) > get_preference(*standby)) standby = &link;
+    if (move_cause == MoveCause::client_report && !connection.has_delivered_since(now - kUrgentReadyTimeout)) continue;
+    if (standby == nullptr || get_preference(connection) > get_preference(*standby)) standby = &connection;
   }
   return standby;
 }
@@ -105,7 +111,7 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
   }
   if (!search_start_time_) {
     search_start_time_ = now;
-    links_.restart_search(now);
+    connections_.restart_search(now);
   }
   const Duration duration = now - *search_start_time_;
   if (move_cause == MoveCause::session_start && duration < kFirstDialTimeout) return 1;
@@ -117,35 +123,37 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
              : kUrgentSearchWidth;
 }
 
-void Placement::mark_usable_links(Timestamp now) {
-  const bool is_client_absent = links_.find_link(&DesktopLink::reaches_peer) == nullptr;
-  for (DesktopLink& link : links_) {
-    if (link.is_ready(now) || (is_client_absent && link.is_responsive() && link.has_session_slot()))
-      link.mark_usable(now);
+void Placement::mark_usable_connections(Timestamp now) {
+  const bool is_client_absent = connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr;
+  for (DesktopSideConnection& connection : connections_) {
+    if (connection.is_ready(now) || (is_client_absent && connection.is_responsive() && connection.has_session_slot()))
+      connection.mark_usable(now);
   }
 }
 
-bool Placement::is_viable(const DesktopLink& link, std::optional<MoveCause> move_cause, Timestamp now) const {
-  if (!link.has_session_slot() || link.get_echoes().is_silent() || link.is_reported_failed(now)) return false;
+bool Placement::is_viable(const DesktopSideConnection& connection, std::optional<MoveCause> move_cause,
+                          Timestamp now) const {
+  if (!connection.has_session_slot() || connection.get_echoes().is_silent() || connection.is_reported_failed(now))
+    return false;
   const bool needs_bandwidth = move_cause == MoveCause::session_start;
-  const bool is_preferred = link.get_gateway_id() == links_.get_ranking().get_preferred_gateway();
-  if (needs_bandwidth && !is_available(link) && !is_preferred) return false;
+  const bool is_preferred = connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
+  if (needs_bandwidth && !is_available(connection) && !is_preferred) return false;
   const bool is_urgent = move_cause && !needs_bandwidth && !is_balancing_move(*move_cause);
-  return link.get_usable_time() >
+  return connection.get_usable_time() >
          now - (is_urgent ? kUrgentReadyTimeout : kReadyTimeout) - kSetupRoundTripCount * client_round_trip_;
 }
 
-DesktopLink* Placement::choose_destination(MoveCause cause, DesktopLink* top_link, DesktopLink& standby,
-                                           Timestamp now) {
+DesktopSideConnection* Placement::choose_destination(MoveCause cause, DesktopSideConnection* top_connection,
+                                                     DesktopSideConnection& standby, Timestamp now) {
   if (get_wait_timeout(cause) == Duration{}) return &standby;
   if (!wait_start_time_) wait_start_time_ = now;
-  if (top_link == nullptr) return &standby;
-  const bool is_preferred = top_link->get_gateway_id() == links_.get_ranking().get_preferred_gateway();
+  if (top_connection == nullptr) return &standby;
+  const bool is_preferred = top_connection->get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
   const Duration timeout = (is_preferred || standby.is_degraded()) && cause == MoveCause::session_start
                                ? kReadyTimeout
                                : get_wait_timeout(cause);
   if (now - *wait_start_time_ >= timeout) return &standby;
-  return top_link->is_ready(now) ? top_link : nullptr;
+  return top_connection->is_ready(now) ? top_connection : nullptr;
 }
 
 }  // namespace vuora

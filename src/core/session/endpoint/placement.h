@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/session/endpoint/desktop_link.h"
-#include "core/session/endpoint/link_set.h"
+#include "core/session/endpoint/connection_set.h"
+#include "core/session/endpoint/desktop_side_connection.h"
 
 namespace vuora {
 
@@ -14,16 +14,16 @@ namespace vuora {
 class Placement {
  public:
   struct Decision {
-    DesktopLink* destination = nullptr;  // The link to activate now, if a move is needed and possible.
+    DesktopSideConnection* destination = nullptr;  // The connection to activate now, if a move is needed and possible.
     bool has_standby = false;
     bool is_fleet_full = false;
   };
 
   /// `seed` must be uniformly distributed.
-  Placement(LinkSet<DesktopLink>& links, std::uint64_t seed);
+  Placement(ConnectionSet<DesktopSideConnection>& connections, std::uint64_t seed);
 
-  /// Dials and marks the links that the session needs. `move_cause` is set while it needs another primary.
-  [[nodiscard]] Decision choose_gateways(const DesktopLink* primary, std::optional<MoveCause> move_cause,
+  /// Dials and marks the connections that the session needs. `move_cause` is set while it needs another primary.
+  [[nodiscard]] Decision choose_gateways(const DesktopSideConnection* primary, std::optional<MoveCause> move_cause,
                                          Timestamp now);
   /// The wait for the first grant shows how many keyframes the standby's handshakes would compete with.
   void handle_keyframe_grant(Timestamp now);
@@ -36,18 +36,20 @@ class Placement {
   [[nodiscard]] bool is_client_distant() const { return client_round_trip_ > kLongRoundTrip; }
 
  private:
-  /// Returns the ready link other than `primary` whose gateway is the best destination of a move for `move_cause`.
-  [[nodiscard]] DesktopLink* find_standby(const DesktopLink* primary, std::optional<MoveCause> move_cause,
-                                          Timestamp now) const;
+  /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
+  /// `move_cause`.
+  [[nodiscard]] DesktopSideConnection* find_standby(const DesktopSideConnection* primary,
+                                                    std::optional<MoveCause> move_cause, Timestamp now) const;
   /// Returns how many gateways to try at once.
   [[nodiscard]] std::size_t update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now);
-  void mark_usable_links(Timestamp now);
-  /// Returns whether `link` is ready, or can be expected to be ready soon.
-  [[nodiscard]] bool is_viable(const DesktopLink& link, std::optional<MoveCause> move_cause, Timestamp now) const;
-  [[nodiscard]] DesktopLink* choose_destination(MoveCause cause, DesktopLink* top_link, DesktopLink& standby,
-                                                Timestamp now);
+  void mark_usable_connections(Timestamp now);
+  /// Returns whether `connection` is ready, or can be expected to be ready soon.
+  [[nodiscard]] bool is_viable(const DesktopSideConnection& connection, std::optional<MoveCause> move_cause,
+                               Timestamp now) const;
+  [[nodiscard]] DesktopSideConnection* choose_destination(MoveCause cause, DesktopSideConnection* top_connection,
+                                                          DesktopSideConnection& standby, Timestamp now);
 
-  LinkSet<DesktopLink>& links_;
+  ConnectionSet<DesktopSideConnection>& connections_;
   Duration standby_delay_;
   Duration client_round_trip_{};
   Timestamp activation_time_;

@@ -15,8 +15,8 @@ inline void check_message_size(ByteView payload) {
 }
 
 /// The traffic between the two ends of a session that is the same in both directions.
-template <typename Interface, typename Link>
-class SessionBase : public SessionConnections<Interface, Link> {
+template <typename Interface, typename Connection>
+class SessionBase : public SessionConnections<Interface, Connection> {
  public:
   void send_audio(ByteView payload, Timestamp now) final {
     check_message_size(payload);
@@ -27,16 +27,17 @@ class SessionBase : public SessionConnections<Interface, Link> {
 
  protected:
   SessionBase(const EndpointConfig& config, EndpointIo& io, EndpointObserver& observer, Timestamp now)
-      : SessionConnections<Interface, Link>(config, io, observer, now),
+      : SessionConnections<Interface, Connection>(config, io, observer, now),
         observer_(observer),
-        cipher_(config.token.claims.session_id, Link::kRole, this->get_instance_id(), config.broker_secret) {}
+        cipher_(config.token.claims.session_id, Connection::kRole, this->get_instance_id(), config.broker_secret) {}
 
   /// Called only while there is a primary.
   virtual void send_to_peer(PeerChannel channel, const SealedMessage& message, Timestamp now) = 0;
   /// Handles the authentic messages that only this role receives.
   virtual void handle_role_content(const SealedContent& content, Timestamp now) = 0;
-  /// An authentic payload of instance `sender_id` has arrived on `link`.
-  virtual void handle_authentic_sender(const Link& /*link*/, std::uint64_t /*sender_id*/, Timestamp /*now*/) {}
+  /// An authentic payload of instance `sender_id` has arrived on `connection`.
+  virtual void handle_authentic_sender(const Connection& /*connection*/, std::uint64_t /*sender_id*/,
+                                       Timestamp /*now*/) {}
 
   [[nodiscard]] PeerCipher& get_cipher() { return cipher_; }
   [[nodiscard]] bool can_seal() const { return this->primary_ != nullptr && cipher_.get_selected_id().has_value(); }
@@ -59,20 +60,21 @@ class SessionBase : public SessionConnections<Interface, Link> {
   }
 
   /// Returns the plaintext, valid until the next call, if `sealed` is from the current instance of the other end.
-  std::optional<ByteView> open_message(const Link& link, const SealContext& context, ByteView sealed, Timestamp now) {
+  std::optional<ByteView> open_message(const Connection& connection, const SealContext& context, ByteView sealed,
+                                       Timestamp now) {
     opened_message_.assign(sealed.begin(), sealed.end());
     const std::optional<PeerCipher::Plaintext> plaintext = cipher_.open_payload(context, opened_message_);
     if (!plaintext) return std::nullopt;
-    handle_authentic_sender(link, plaintext->sender_id, now);
+    handle_authentic_sender(connection, plaintext->sender_id, now);
     return plaintext->sender_id == cipher_.get_selected_id() ? std::optional(plaintext->bytes) : std::nullopt;
   }
 
-  void handle_sealed_message(const Link& link, const SealedMessage& message, Timestamp now) {
-    const std::optional<ByteView> plaintext = open_message(link, {}, message.bytes, now);
+  void handle_sealed_message(const Connection& connection, const SealedMessage& message, Timestamp now) {
+    const std::optional<ByteView> plaintext = open_message(connection, {}, message.bytes, now);
     const auto content = Decoder(plaintext.value_or(ByteView{})).decode_value<SealedContent>();
     if (!content) return;
     std::visit(Overloaded{[&](const AudioMessage& audio) {
-                            if (&link != this->primary_ || !audio_.accept_message(audio)) return;
+                            if (&connection != this->primary_ || !audio_.accept_message(audio)) return;
                             observer_.handle_audio(audio.index, audio.payload, now);
                           },
                           [&](const ChannelSegment& segment) { channels_->handle_segment(segment, now); },
@@ -120,7 +122,7 @@ class SessionBase : public SessionConnections<Interface, Link> {
   EndpointObserver& observer_;
   PeerCipher cipher_;
   AudioChannel audio_;
-  std::shared_ptr<ReliableChannels> channels_ = std::make_shared<ReliableChannels>(Link::kRole);
+  std::shared_ptr<ReliableChannels> channels_ = std::make_shared<ReliableChannels>(Connection::kRole);
   Encoder content_encoder_;
   ByteVector opened_message_;
   Timestamp delivery_deadline_ = kNever;

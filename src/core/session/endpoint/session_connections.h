@@ -2,68 +2,72 @@
 
 #include "core/base/error.h"
 #include "core/base/overloaded.h"
+#include "core/session/endpoint/connection_set.h"
 #include "core/session/endpoint/handover_queue.h"
-#include "core/session/endpoint/link_set.h"
 #include "core/session/endpoint/token_holder.h"
 
 namespace vuora {
 
 /// A session's connections to gateways, in both roles: their life cycle, heartbeats, tokens, ledger handover and close.
-/// `Interface` is DesktopSession or ClientSession. Links are added and removed only in update_session, so an observer's
-/// callback may call the session's application methods.
-template <typename Interface, typename Link>
+/// `Interface` is DesktopSession or ClientSession. Connections are added and removed only in update_session, so an
+/// observer's callback may call the session's application methods.
+template <typename Interface, typename Connection>
 class SessionConnections : public Interface {
  public:
-  void handle_link_opened(LinkId link_id, const ChannelSecrets& /*datagram_secrets*/, Timestamp now) override {
-    Link* link = find_link(link_id);
-    if (link == nullptr) return;
-    links_.mark_opened(*link, now);
-    links_.record_answer(*link, now);
+  void handle_connection_opened(ConnectionHandle connection_handle, const ChannelSecrets& /*datagram_secrets*/,
+                                Timestamp now) override {
+    Connection* connection = find_connection(connection_handle);
+    if (connection == nullptr) return;
+    connections_.mark_opened(*connection, now);
+    connections_.record_answer(*connection, now);
     send_due_hellos(now);
   }
 
-  void handle_link_failed(LinkId link_id, LinkError error, Timestamp now) final {
-    Link* link = find_link(link_id);
-    if (link == nullptr) return;
-    if (!link->is_closing()) links_.record_failure(*link);
-    const bool was_dialling = link->get_phase() == LinkPhase::dialling;
-    link->handle_stream_failure(now);
-    if (was_dialling && links_.find_link(&Link::is_established) == nullptr) {
-      const bool is_refusal = error == LinkError::authentication_failed || error == LinkError::version_mismatch;
+  void handle_connection_failed(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) final {
+    Connection* connection = find_connection(connection_handle);
+    if (connection == nullptr) return;
+    if (!connection->is_closing()) connections_.record_failure(*connection);
+    const bool was_dialling = connection->get_phase() == ConnectionPhase::dialling;
+    connection->handle_stream_failure(now);
+    if (was_dialling && connections_.find_connection(&Connection::is_established) == nullptr) {
+      const bool is_refusal =
+          error == ConnectionError::authentication_failed || error == ConnectionError::version_mismatch;
       report_state(is_refusal ? SessionState::refused : SessionState::connecting, get_enum_name(error), now);
     }
     update_session(now);
   }
 
-  void handle_link_stalled(LinkId link_id, LinkError error, Timestamp now) final {
-    const bool is_unconnected = find_link(link_id) != nullptr && links_.find_link(&Link::is_established) == nullptr;
+  void handle_connection_stalled(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) final {
+    const bool is_unconnected = find_connection(connection_handle) != nullptr &&
+                                connections_.find_connection(&Connection::is_established) == nullptr;
     if (is_unconnected && event_.state != SessionState::refused) {
       report_state(SessionState::connecting, get_enum_name(error), now);
     }
   }
 
-  void handle_stream_message(LinkId link_id, ByteView bytes, Timestamp now) final {
-    Link* link = find_link(link_id);
-    if (link == nullptr) return;
-    if (const auto message = Decoder(bytes).decode_value<typename Link::Incoming>()) {
-      if (link->get_phase() == LinkPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message)) return;
+  void handle_stream_message(ConnectionHandle connection_handle, ByteView bytes, Timestamp now) final {
+    Connection* connection = find_connection(connection_handle);
+    if (connection == nullptr) return;
+    if (const auto message = Decoder(bytes).decode_value<typename Connection::Incoming>()) {
+      if (connection->get_phase() == ConnectionPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message))
+        return;
       std::visit(Overloaded{[&](const HelloRequest& /*request*/) {
                               if (!handover_deadline_)
-                                send_hello(*link, now);  // A closed session must not displace its successor.
+                                send_hello(*connection, now);  // A closed session must not displace its successor.
                             },
-                            [&](const Welcome& welcome) { handle_welcome(*link, welcome, now); },
-                            [&](const Close& close) { handle_close(*link, close, now); },
+                            [&](const Welcome& welcome) { handle_welcome(*connection, welcome, now); },
+                            [&](const Close& close) { handle_close(*connection, close, now); },
                             [&](const Membership& membership) { handle_membership(membership); },
                             [&](const TokenRenewal& renewal) { token_.apply_resumption_token(renewal.token); },
                             [&](const LedgerReceipt& receipt) {
-                              handovers_.handle_receipt(link->get_gateway_id(), link->get_handover_cursor(), receipt,
-                                                        now);
+                              handovers_.handle_receipt(connection->get_gateway_id(), connection->get_handover_cursor(),
+                                                        receipt, now);
                             },
-                            [&](const auto& /*other*/) { handle_role_message(*link, *message, now); }},
+                            [&](const auto& /*other*/) { handle_role_message(*connection, *message, now); }},
                  *message);
     } else {
-      links_.record_failure(*link);
-      link->start_close(CloseReason::protocol_error, now);
+      connections_.record_failure(*connection);
+      connection->start_close(CloseReason::protocol_error, now);
     }
     update_session(now);
   }
@@ -71,16 +75,16 @@ class SessionConnections : public Interface {
   [[nodiscard]] Timestamp get_next_timeout() const final {
     if (is_closed()) return kNever;
     Timestamp timeout = std::min(update_time_, get_role_timeout());
-    for (const Link& link : links_)
-      timeout = std::min({timeout, get_heartbeat_time(link), link.get_echoes().get_overdue_time()});
+    for (const Connection& connection : connections_)
+      timeout = std::min({timeout, get_heartbeat_time(connection), connection.get_echoes().get_overdue_time()});
     return timeout;
   }
 
   void handle_timeout(Timestamp now) final {
     if (is_closed()) return;
     handle_role_timeout(now);
-    for (Link& link : links_) {
-      if (now >= get_heartbeat_time(link)) send_heartbeat(link, now);
+    for (Connection& connection : connections_) {
+      if (now >= get_heartbeat_time(connection)) send_heartbeat(connection, now);
     }
     if (token_.poll_renewal(now)) observer_.handle_token_expiring(now);
     update_session(now);
@@ -97,10 +101,10 @@ class SessionConnections : public Interface {
     }
     token_.set_token(token, now);
     token_renewal_time_ = now;
-    for (Link& link : links_) {
-      if (link.is_established()) link.send_common_message(TokenRenewal{format_token(token)});
+    for (Connection& connection : connections_) {
+      if (connection.is_established()) connection.send_common_message(TokenRenewal{format_token(token)});
       // A new connection can take the records now, and must not wait for this one.
-      if (link.get_phase() == LinkPhase::lingering && !is_closing()) link.set_finished();
+      if (connection.get_phase() == ConnectionPhase::lingering && !is_closing()) connection.set_finished();
     }
   }
 
@@ -111,7 +115,7 @@ class SessionConnections : public Interface {
         start_time_(now),
         update_time_(now),
         token_(config.token, now - config.token_age),
-        links_(config, io, token_.get_token()),
+        connections_(config, io, token_.get_token()),
         handovers_(config.token.claims.session_id, config.record_region) {
     if (config.gateways.empty() && config.seed_addresses.empty()) {
       throw InputError("a session needs at least one gateway address");
@@ -119,17 +123,19 @@ class SessionConnections : public Interface {
   }
 
   /// Handles the stream messages that only this role receives.
-  virtual void handle_role_message(Link& link, const typename Link::Incoming& message, Timestamp now) = 0;
-  /// Called after the Welcome and before the first heartbeat, unless the link carries only handovers.
-  virtual void handle_link_established(Link& /*link*/) {}
-  virtual void send_heartbeat(Link& link, Timestamp now) = 0;
-  /// Called before a finished link is removed. It must reset `primary_` if that is `link`.
-  virtual void retire_link(Link& link, Timestamp now) = 0;
-  /// Queues the records of a link whose gateway may have failed, so that they do not depend on this process alone.
-  virtual void back_up_records(Link& link, Timestamp now) = 0;
-  /// Applies the role's policy to the links, and marks those that it needs.
-  virtual void update_links(Timestamp now) = 0;
-  /// Replaces update_links once the session is closing. Returns whether the frame outcomes are settled.
+  virtual void handle_role_message(Connection& connection, const typename Connection::Incoming& message,
+                                   Timestamp now) = 0;
+  /// Called after the Welcome and before the first heartbeat, unless the connection carries only handovers.
+  virtual void handle_connection_established(Connection& /*connection*/) {}
+  virtual void send_heartbeat(Connection& connection, Timestamp now) = 0;
+  /// Called before a finished connection is removed. It must reset `primary_` if that is `connection`.
+  virtual void retire_connection(Connection& connection, Timestamp now) = 0;
+  /// Queues the records of a connection whose gateway may have failed, so that they do not depend on this process
+  /// alone.
+  virtual void back_up_records(Connection& connection, Timestamp now) = 0;
+  /// Applies the role's policy to the connections, and marks those that it needs.
+  virtual void update_connections(Timestamp now) = 0;
+  /// Replaces update_connections once the session is closing. Returns whether the frame outcomes are settled.
   virtual bool settle_session(CloseReason reason, Timestamp now) = 0;
   [[nodiscard]] virtual Timestamp get_role_timeout() const = 0;
   virtual void handle_role_timeout(Timestamp now) = 0;
@@ -138,9 +144,9 @@ class SessionConnections : public Interface {
   [[nodiscard]] const Token& get_token() const { return token_.get_token(); }
   [[nodiscard]] bool is_closing() const { return close_reason_.has_value(); }
 
-  [[nodiscard]] Link* find_link(LinkId link_id) const {
-    return links_.find_link([&](const Link& link) {
-      return link.get_parameters().id == link_id && link.get_phase() != LinkPhase::finished;
+  [[nodiscard]] Connection* find_connection(ConnectionHandle connection_handle) const {
+    return connections_.find_connection([&](const Connection& connection) {
+      return connection.get_parameters().id == connection_handle && connection.get_phase() != ConnectionPhase::finished;
     });
   }
 
@@ -163,12 +169,13 @@ class SessionConnections : public Interface {
   }
 
   /// Returns `statistics` with the fields that describe the connection set.
-  [[nodiscard]] SessionStatistics add_link_statistics(SessionStatistics statistics) const {
+  [[nodiscard]] SessionStatistics add_connection_statistics(SessionStatistics statistics) const {
     statistics.state = event_.state;
     statistics.gateway_id = event_.gateway_id;
     statistics.epoch = epoch_;
-    statistics.has_standby =
-        links_.find_link([&](const Link& link) { return &link != primary_ && link.reaches_peer(); }) != nullptr;
+    statistics.has_standby = connections_.find_connection([&](const Connection& connection) {
+      return &connection != primary_ && connection.reaches_peer();
+    }) != nullptr;
     if (primary_ != nullptr) statistics.round_trip = primary_->get_clock().get_min_round_trip();
     return statistics;
   }
@@ -177,61 +184,62 @@ class SessionConnections : public Interface {
   // The resolution of dial, release and close timers, which need no timer of their own.
   static constexpr Duration kUpdateInterval = EchoMonitor::kMaxTimeStep;
   static constexpr Duration kUrgentUpdateInterval = 25ms;
-  // The rest is for the links' own close and linger timeouts.
+  // The rest is for the connections' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
   // Covers a handshake, a handover and a disk sync on a long path.
   static constexpr Duration kLastHandoverTimeout = 1s;
   // Two gateways that work, if the ranking starts with the failed primary and standby.
   static constexpr std::size_t kLastHandoverDialCount = 4;
 
-  void send_hello(Link& link, Timestamp now) {
-    link.send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
+  void send_hello(Connection& connection, Timestamp now) {
+    connection.send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
   }
 
   void send_due_hellos(Timestamp now) {
-    for (Link& link : links_) {
-      if (!link.poll_hello(now)) continue;
-      links_.cancel_parallel_dials(link);
-      send_hello(link, now);
+    for (Connection& connection : connections_) {
+      if (!connection.poll_hello(now)) continue;
+      connections_.cancel_parallel_dials(connection);
+      send_hello(connection, now);
     }
   }
 
-  void handle_welcome(Link& link, const Welcome& welcome, Timestamp now) {
-    const std::optional<GatewayId> expected_id = link.get_parameters().target.gateway_id;
-    if (link.get_phase() != LinkPhase::dialling || expected_id.value_or(welcome.gateway_id) != welcome.gateway_id) {
-      links_.record_failure(link);
-      link.set_finished();
+  void handle_welcome(Connection& connection, const Welcome& welcome, Timestamp now) {
+    const std::optional<GatewayId> expected_id = connection.get_parameters().target.gateway_id;
+    if (connection.get_phase() != ConnectionPhase::dialling ||
+        expected_id.value_or(welcome.gateway_id) != welcome.gateway_id) {
+      connections_.record_failure(connection);
+      connection.set_finished();
       return;
     }
-    link.handle_welcome(welcome, now);
-    links_.record_answer(link, now);
+    connection.handle_welcome(welcome, now);
+    connections_.record_answer(connection, now);
     if (handover_deadline_) {
-      link.restrict_to_handovers();
+      connection.restrict_to_handovers();
       return;
     }
     // A seed address may name the same gateway, where a second Hello would replace this connection.
-    for (Link& other : links_) {
+    for (Connection& other : connections_) {
       const GatewayId other_id = other.get_parameters().target.gateway_id.value_or(welcome.gateway_id);
-      if (&other != &link && other_id == welcome.gateway_id) other.set_finished();
+      if (&other != &connection && other_id == welcome.gateway_id) other.set_finished();
     }
-    if (token_renewal_time_ >= link.get_parameters().dial_time) {
-      link.send_common_message(TokenRenewal{format_token(get_token())});
+    if (token_renewal_time_ >= connection.get_parameters().dial_time) {
+      connection.send_common_message(TokenRenewal{format_token(get_token())});
     }
-    handle_link_established(link);
-    send_heartbeat(link, now);
+    handle_connection_established(connection);
+    send_heartbeat(connection, now);
   }
 
   void handle_membership(const Membership& membership) {
     if (std::exchange(membership_digest_, membership.digest) == membership.digest) return;
-    links_.set_gateways(membership.gateways);
+    connections_.set_gateways(membership.gateways);
   }
 
-  void handle_close(Link& link, const Close& close, Timestamp now) {
-    const bool is_answer = link.is_closing();
-    link.record_close_reason(close.reason);
-    link.handle_close(close, now);
+  void handle_close(Connection& connection, const Close& close, Timestamp now) {
+    const bool is_answer = connection.is_closing();
+    connection.record_close_reason(close.reason);
+    connection.handle_close(close, now);
     if (is_answer) return;
-    links_.record_failure(link);
+    connections_.record_failure(connection);
     switch (close.reason) {
       case CloseReason::session_closed:
       case CloseReason::session_ended:
@@ -249,58 +257,61 @@ class SessionConnections : public Interface {
       case CloseReason::session_moved:
       case CloseReason::peer_detached:
       case CloseReason::idle_timeout:
-        links_.get_ranking().clear_failures(link.get_parameters().target, now);
+        connections_.get_ranking().clear_failures(connection.get_parameters().target, now);
         break;
       default:
         break;
     }
   }
 
-  [[nodiscard]] Timestamp get_heartbeat_time(const Link& link) const {
-    if (link.get_phase() == LinkPhase::dialling || link.get_phase() > LinkPhase::closing) return kNever;
-    return link.get_heartbeat_time();
+  [[nodiscard]] Timestamp get_heartbeat_time(const Connection& connection) const {
+    if (connection.get_phase() == ConnectionPhase::dialling || connection.get_phase() > ConnectionPhase::closing)
+      return kNever;
+    return connection.get_heartbeat_time();
   }
 
   void update_heartbeat_intervals(bool is_probing) {
     const bool has_working_primary = primary_ != nullptr && primary_->reaches_peer();
-    for (Link& link : links_) {
-      Duration interval = get_primary_heartbeat_interval(link.get_echoes().get_round_trip());
-      if (has_working_primary && &link != primary_) interval = kStandbyHeartbeatInterval;
-      link.set_heartbeat_interval(is_probing || !link.get_echoes().has_echoed() ? kProbeHeartbeatInterval : interval);
+    for (Connection& connection : connections_) {
+      Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip());
+      if (has_working_primary && &connection != primary_) interval = kStandbyHeartbeatInterval;
+      connection.set_heartbeat_interval(is_probing || !connection.get_echoes().has_echoed() ? kProbeHeartbeatInterval
+                                                                                            : interval);
     }
   }
 
   void update_session(Timestamp now) {
-    for (Link& link : links_) link.get_echoes().advance_time(now);
+    for (Connection& connection : connections_) connection.get_echoes().advance_time(now);
     send_due_hellos(now);
-    remove_finished_links(now);
+    remove_finished_connections(now);
     if (close_reason_) {
       continue_close(*close_reason_, now);
     } else {
-      update_links(now);
-      links_.release_standbys(primary_, now);
+      update_connections(now);
+      connections_.release_standbys(primary_, now);
     }
     send_handovers(now);
     if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
-    const bool is_probing =
-        is_closing() || links_.find_link([now](const Link& link) { return link.needs_probes(now); }) != nullptr;
+    const bool is_probing = is_closing() || connections_.find_connection([now](const Connection& connection) {
+      return connection.needs_probes(now);
+    }) != nullptr;
     update_heartbeat_intervals(is_probing);
     const bool is_urgent = is_probing || primary_ == nullptr || primary_->is_closing();
     update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
   }
 
-  void remove_finished_links(Timestamp now) {
-    for (Link& link : links_) {
-      if (link.get_phase() != LinkPhase::finished && !link.has_expired(now)) continue;
-      if (!link.is_closing()) links_.record_failure(link);
-      link.set_finished();
-      if (link.mark_retired()) {
-        retire_link(link, now);
-        if ((is_closing() || link.has_lost_access()) && link.start_linger(now)) continue;
+  void remove_finished_connections(Timestamp now) {
+    for (Connection& connection : connections_) {
+      if (connection.get_phase() != ConnectionPhase::finished && !connection.has_expired(now)) continue;
+      if (!connection.is_closing()) connections_.record_failure(connection);
+      connection.set_finished();
+      if (connection.mark_retired()) {
+        retire_connection(connection, now);
+        if ((is_closing() || connection.has_lost_access()) && connection.start_linger(now)) continue;
       }
-      link.close_sockets();
+      connection.close_sockets();
     }
-    links_.erase_finished_links();
+    connections_.erase_finished_connections();
   }
 
   void continue_close(CloseReason reason, Timestamp now) {
@@ -310,39 +321,44 @@ class SessionConnections : public Interface {
       settle_deadline_ = now;
     }
     // Releasing a standby leaves the other end connected to it, for the handover of its own records.
-    for (Link& link : links_) link.start_close(&link == primary_ ? reason : CloseReason::standby_released, now);
-    remove_finished_links(now);
+    for (Connection& connection : connections_)
+      connection.start_close(&connection == primary_ ? reason : CloseReason::standby_released, now);
+    remove_finished_connections(now);
   }
 
   /// The streams stay open until every connection's final records are stored, because each needs two gateways.
   void finish_close(CloseReason reason, Timestamp now) {
-    const auto is_pending = [this](Link& link) {
-      return link.get_phase() != LinkPhase::lingering || !handovers_.is_confirmed(link.get_handover_cursor());
+    const auto is_pending = [this](Connection& connection) {
+      return connection.get_phase() != ConnectionPhase::lingering ||
+             !handovers_.is_confirmed(connection.get_handover_cursor());
     };
     if (!handover_deadline_) {
-      if (std::any_of(links_.begin(), links_.end(), is_pending)) return;
+      if (std::any_of(connections_.begin(), connections_.end(), is_pending)) return;
       handover_deadline_ = std::min(now + kLastHandoverTimeout, close_deadline_);
       // The connected gateways have failed or were too few. After any other reason, no gateway admits this endpoint.
       if (!handovers_.is_empty() && reason == CloseReason::session_closed) {
-        links_.require_ranked_links(kLastHandoverDialCount, nullptr, [](const Link& /*link*/) { return true; }, now);
+        connections_.require_ranked_connections(
+            kLastHandoverDialCount, nullptr, [](const Connection& /*connection*/) { return true; }, now);
       }
     }
-    if (now < handover_deadline_ && !handovers_.is_empty() && std::any_of(links_.begin(), links_.end(), is_pending))
+    if (now < handover_deadline_ && !handovers_.is_empty() &&
+        std::any_of(connections_.begin(), connections_.end(), is_pending))
       return;
-    for (Link& link : links_) link.set_finished();
-    remove_finished_links(now);
+    for (Connection& connection : connections_) connection.set_finished();
+    remove_finished_connections(now);
     handovers_.erase_stored_records();
     report_state(SessionState::closed, get_enum_name(reason), now);
   }
 
   void send_handovers(Timestamp now) {
-    for (Link& link : links_) {
-      if (link.is_established() || link.get_phase() == LinkPhase::closing) back_up_records(link, now);
+    for (Connection& connection : connections_) {
+      if (connection.is_established() || connection.get_phase() == ConnectionPhase::closing)
+        back_up_records(connection, now);
     }
-    for (Link& link : links_) {
-      if (!link.is_responsive() && link.get_phase() != LinkPhase::lingering) continue;
-      if (const auto handover = handovers_.poll_handover(link.get_handover_cursor(), now)) {
-        link.send_common_message(*handover);
+    for (Connection& connection : connections_) {
+      if (!connection.is_responsive() && connection.get_phase() != ConnectionPhase::lingering) continue;
+      if (const auto handover = handovers_.poll_handover(connection.get_handover_cursor(), now)) {
+        connection.send_common_message(*handover);
       }
     }
   }
@@ -361,8 +377,8 @@ class SessionConnections : public Interface {
   std::optional<Timestamp> handover_deadline_;  // Set once every connection is closed.
 
  protected:
-  LinkSet<Link> links_;
-  Link* primary_ = nullptr;
+  ConnectionSet<Connection> connections_;
+  Connection* primary_ = nullptr;
   Epoch epoch_ = 0;
   HandoverQueue handovers_;
 };

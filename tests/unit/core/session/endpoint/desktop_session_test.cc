@@ -2,7 +2,7 @@
 
 #include "core/base/error.h"
 #include "core/session/endpoint/fake_fleet.h"
-#include "core/session/endpoint/gateway_link.h"
+#include "core/session/endpoint/gateway_connection.h"
 #include "core/session/endpoint/recording_observers.h"
 
 namespace vuora {
@@ -110,7 +110,7 @@ TEST_F(DesktopSessionTest, LearnsFleetFromSeedAddress) {
   run_for(2s);
 
   EXPECT_EQ(describe_state(), "active session_start rank 0 epoch 1");
-  EXPECT_EQ(get_ranked_gateway(5).link_id, 0);
+  EXPECT_EQ(get_ranked_gateway(5).connection_handle, 0);
 }
 
 TEST_F(DesktopSessionTest, WaitsForSlowPreferredGateway) {
@@ -131,7 +131,7 @@ TEST_F(DesktopSessionTest, PassesOverFullDrainingAndCongestedGateways) {
   run_for(5s);
 
   EXPECT_EQ(describe_state(), "active session_start rank 3 epoch 1");
-  EXPECT_NE(get_ranked_gateway(0).link_id, 0) << "a restarted client dials the top-ranked gateway first";
+  EXPECT_NE(get_ranked_gateway(0).connection_handle, 0) << "a restarted client dials the top-ranked gateway first";
 }
 
 TEST_F(DesktopSessionTest, ReportsFullFleetUntilCongestedGatewayHasRoom) {
@@ -147,7 +147,7 @@ TEST_F(DesktopSessionTest, ReportsFullFleetUntilCongestedGatewayHasRoom) {
 
 TEST_F(DesktopSessionTest, ReportsAuthenticationFailureAndBacksOff) {
   for (std::size_t rank = 0; rank < kGatewayCount; ++rank) {
-    get_ranked_gateway(rank).link_error = LinkError::authentication_failed;
+    get_ranked_gateway(rank).connection_error = ConnectionError::authentication_failed;
   }
   start_session();
   run_for(20s);
@@ -209,7 +209,7 @@ TEST_F(DesktopSessionTest, FindsGatewayWhenPrimaryStandbyAndNextTwoFailTogether)
 TEST_F(DesktopSessionTest, ContinuesSearchAfterRefusedActivation) {
   start_session();
   get_ranked_gateway(1).availability = Availability::full;
-  get_ranked_gateway(0).link_error = LinkError::connection_closed;
+  get_ranked_gateway(0).connection_error = ConnectionError::connection_closed;
   run_for(30ms);
 
   EXPECT_THAT(get_ranked_gateway(1).activations, SizeIs(1));
@@ -314,7 +314,8 @@ TEST_F(DesktopSessionTest, LearnsEpochFrameIndexAndPathFromClientAfterRestart) {
 }
 
 TEST_F(DesktopSessionTest, ExpiresFramesBehindBlockedStreamOfOnlyGateway) {
-  for (std::size_t rank = 1; rank < kGatewayCount; ++rank) get_ranked_gateway(rank).link_error = LinkError::unreachable;
+  for (std::size_t rank = 1; rank < kGatewayCount; ++rank)
+    get_ranked_gateway(rank).connection_error = ConnectionError::unreachable;
   start_session();
   FakeGateway& gateway = get_ranked_gateway(0);
   const Timestamp capture_time = fleet_.get_time();
@@ -330,7 +331,7 @@ TEST_F(DesktopSessionTest, ExpiresFramesBehindBlockedStreamOfOnlyGateway) {
   EXPECT_EQ(observer_.losses, gateway.notices);
   ASSERT_THAT(gateway.frames, SizeIs(2));
   EXPECT_EQ(gateway.frames[0].capture_time, capture_time + FakeFleet::kClockOffset);
-  EXPECT_EQ(gateway.link_id, 1);
+  EXPECT_EQ(gateway.connection_handle, 1);
   EXPECT_LE(gateway.dial_count, 2 + ((8s - 1500ms) / 600ms));
 }
 
@@ -375,10 +376,10 @@ TEST_F(DesktopSessionTest, ClosesPrimaryWhenStandbyReportsRevocation) {
   run_for(2s);
 
   EXPECT_EQ(describe_state(), "closed session_revoked");
-  EXPECT_EQ(get_ranked_gateway(0).link_id, 0);
+  EXPECT_EQ(get_ranked_gateway(0).connection_handle, 0);
 }
 
-TEST_F(DesktopSessionTest, RequestsTokenAtHalfLifeAndRenewsItOnEveryLink) {
+TEST_F(DesktopSessionTest, RequestsTokenAtHalfLifeAndRenewsItOnEveryConnection) {
   config_.token_age = 40s;
   start_session(9s);
   EXPECT_THAT(observer_.token_request_times, IsEmpty());

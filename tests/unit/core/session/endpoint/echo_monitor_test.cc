@@ -70,7 +70,7 @@ TEST(EchoLossCounterTest, ComparesOnlyUpToRequestThatBothGatewaysEchoed) {
   primary.record_echo(create_echo(1), true);
   standby.record_echo(create_echo(1), true);
   primary.compare_losses(standby, 7, {});
-  // An outage of the client's link ends, and the primary's echo is the first to arrive.
+  // An outage of the client's connection ends, and the primary's echo is the first to arrive.
   primary.record_echo(create_echo(61), true);
   primary.compare_losses(standby, 7, {});
   EXPECT_EQ(primary.get_comparison().loss_count, 0);

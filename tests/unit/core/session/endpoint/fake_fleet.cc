@@ -54,58 +54,62 @@ void FakeFleet::run_session(DesktopSession& session, Duration duration) {
   }
 }
 
-void FakeFleet::open_link(LinkId link_id, const std::string& address, const Token& token) {
+void FakeFleet::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) {
   session_id_ = token.claims.session_id;
   FakeGateway& gateway = get_gateway(std::stoi(address));
   ++gateway.dial_count;
-  if (gateway.link_id != 0) return;  // A parallel dial is never answered.
-  gateway.link_id = link_id;
+  if (gateway.connection_handle != 0) return;  // A parallel dial is never answered.
+  gateway.connection_handle = connection_handle;
   gateway.is_handshake_complete = false;
   gateway.heartbeat_time.reset();
   gateway.has_desktop_key_share = false;
   gateway.key_share_instance_id.reset();
 }
 
-void FakeFleet::close_link(LinkId link_id) {
-  if (find_gateway_id(link_id) == gateways_.size()) return;
-  FakeGateway& gateway = get_gateway(find_gateway_id(link_id));
-  gateway.link_id = 0;
+void FakeFleet::close_connection(ConnectionHandle connection_handle) {
+  if (find_gateway_id(connection_handle) == gateways_.size()) return;
+  FakeGateway& gateway = get_gateway(find_gateway_id(connection_handle));
+  gateway.connection_handle = 0;
   gateway.inbox.clear();
   gateway.outbox.clear();
 }
 
-void FakeFleet::send_stream_message(LinkId link_id, ByteView message, ByteView payload) {
-  ByteVector& record = get_gateway(find_gateway_id(link_id)).inbox.emplace_back(message.begin(), message.end());
+void FakeFleet::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
+  ByteVector& record =
+      get_gateway(find_gateway_id(connection_handle)).inbox.emplace_back(message.begin(), message.end());
   record.insert(record.end(), payload.begin(), payload.end());
 }
 
-std::size_t FakeFleet::get_unsent_size(LinkId link_id) const {
+std::size_t FakeFleet::get_unsent_size(ConnectionHandle connection_handle) const {
   std::size_t size = 0;
-  for (const ByteVector& record : gateways_.at(find_gateway_id(link_id)).inbox) size += record.size();
+  for (const ByteVector& record : gateways_.at(find_gateway_id(connection_handle)).inbox) size += record.size();
   return size;
 }
 
-void FakeFleet::send_datagram(LinkId /*link_id*/, ByteView /*datagram*/, bool /*is_tunnelled*/) {
+void FakeFleet::send_datagram(ConnectionHandle /*connection_handle*/, ByteView /*datagram*/, bool /*is_tunnelled*/) {
   throw std::logic_error("a desktop must not send a datagram");
 }
 
-GatewayId FakeFleet::find_gateway_id(LinkId link_id) const {
-  return static_cast<GatewayId>(std::ranges::find(gateways_, link_id, &FakeGateway::link_id) - gateways_.begin());
+GatewayId FakeFleet::find_gateway_id(ConnectionHandle connection_handle) const {
+  return static_cast<GatewayId>(std::ranges::find(gateways_, connection_handle, &FakeGateway::connection_handle) -
+                                gateways_.begin());
 }
 
 void FakeFleet::run_gateway(GatewayId gateway_id, DesktopSession& session) {
   FakeGateway& gateway = get_gateway(gateway_id);
-  const LinkId link_id = gateway.link_id;
-  if (link_id == 0 || gateway.is_paused) return;
-  if (gateway.link_error) {
-    session.handle_link_failed(link_id, *gateway.link_error, now_);
+  const ConnectionHandle connection_handle = gateway.connection_handle;
+  if (connection_handle == 0 || gateway.is_paused) return;
+  if (gateway.connection_error) {
+    session.handle_connection_failed(connection_handle, *gateway.connection_error, now_);
     return;
   }
-  if (!std::exchange(gateway.is_handshake_complete, true)) session.handle_link_opened(link_id, {}, now_);
+  if (!std::exchange(gateway.is_handshake_complete, true))
+    session.handle_connection_opened(connection_handle, {}, now_);
   for (const ByteVector& record : std::exchange(gateway.inbox, {})) handle_record(gateway_id, record);
   send_key_share(gateway, session);
   for (const GatewayToDesktop& message : std::exchange(gateway.outbox, {})) {
-    if (gateway.link_id == link_id) session.handle_stream_message(link_id, Encoder().encode_message(message), now_);
+    if (gateway.connection_handle == connection_handle)
+      session.handle_stream_message(connection_handle, Encoder().encode_message(message), now_);
   }
 }
 
@@ -178,7 +182,7 @@ void FakeFleet::send_key_share(FakeGateway& gateway, DesktopSession& session) {
   Encoder encoder;
   const ClientToDesktop share = get_client_cipher(instance_id).get_key_share();
   const GatewayToDesktop message = PeerMessage{PeerChannel::key_share, encoder.encode_message(share)};
-  session.handle_stream_message(gateway.link_id, Encoder().encode_message(message), now_);
+  session.handle_stream_message(gateway.connection_handle, Encoder().encode_message(message), now_);
 }
 
 void FakeFleet::send_update(FakeGateway& gateway) const {

@@ -13,7 +13,7 @@ namespace vuora {
 /// One gateway as a desktop sees it, with a client attached.
 struct FakeGateway {
   bool is_paused = false;
-  std::optional<LinkError> link_error;
+  std::optional<ConnectionError> connection_error;
   Availability availability = Availability::available;
   std::optional<AttachedClient> client;  // `instance_age` is the age at time 0.
   std::deque<GatewayToDesktop> outbox;
@@ -29,12 +29,12 @@ struct FakeGateway {
   std::optional<FrameIndex> end_index;
   int renewal_count = 0;
 
-  LinkId link_id = 0;
+  ConnectionHandle connection_handle = 0;
   bool is_handshake_complete = false;
   std::deque<ByteVector> inbox;
   std::optional<Timestamp> heartbeat_time;
   bool has_desktop_key_share = false;
-  std::optional<std::uint64_t> key_share_instance_id;  // Of the client whose key share this link has carried.
+  std::optional<std::uint64_t> key_share_instance_id;  // Of the client whose key share this connection has carried.
 };
 
 /// Drives a DesktopSession on a virtual clock. A gateway's address is its id in decimal.
@@ -53,14 +53,14 @@ class FakeFleet : public EndpointIo {
   /// Returns the cipher of a client instance. The desktop must have sent its key share.
   [[nodiscard]] PeerCipher& get_client_cipher(std::uint64_t instance_id);
 
-  void open_link(LinkId link_id, const std::string& address, const Token& token) override;
-  void close_link(LinkId link_id) override;
-  void send_stream_message(LinkId link_id, ByteView message, ByteView payload) override;
-  [[nodiscard]] std::size_t get_unsent_size(LinkId link_id) const override;
-  void send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
+  void close_connection(ConnectionHandle connection_handle) override;
+  void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
+  [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
+  void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
  private:
-  [[nodiscard]] GatewayId find_gateway_id(LinkId link_id) const;
+  [[nodiscard]] GatewayId find_gateway_id(ConnectionHandle connection_handle) const;
   void run_gateway(GatewayId gateway_id, DesktopSession& session);
   void handle_record(GatewayId gateway_id, ByteView record);
   void handle_peer_message(FakeGateway& gateway, const PeerMessage& message);

@@ -31,7 +31,7 @@ class HandoverQueueTest : public testing::Test {
 TEST_F(HandoverQueueTest, KeepsRecordUntilTwoDifferentGatewaysConfirmIt) {
   queue_.add_record(ClientRecord{});
   EXPECT_EQ(hand_over(0, 0s), 1);
-  cursors_[0] = {};  // A new link to the same gateway, which may have been wiped.
+  cursors_[0] = {};  // A new connection to the same gateway, which may have been wiped.
   EXPECT_EQ(hand_over(0, 1s), 1);
   EXPECT_EQ(hand_over(0, 1s), 0);
   EXPECT_TRUE(queue_.is_confirmed(cursors_[0]));

@@ -164,12 +164,12 @@ TEST_F(BadPeerTest, BoundsLedgerSlotsOfConnectionFlood) {
   TestSession& flooding = gateway_.add_session();
   const Token token = FakePolicy::create_token(kBadSessionId + 1, Role::client);
   EndpointIo& io = flooding.client_peer;
-  LinkId link_id = 1'000;
+  ConnectionHandle connection_handle = 1'000;
   expect_isolation([&] {
-    if (++link_id % 4 != 0) return;
-    io.open_link(link_id, "", token);
+    if (++connection_handle % 4 != 0) return;
+    io.open_connection(connection_handle, "", token);
     send_message<ClientToGateway>(flooding.client_peer, Hello{});
-    io.close_link(link_id);
+    io.close_connection(connection_handle);
   });
   EXPECT_LE(gateway_.get_ledger().slot_count, 2 + (2 * 32));
   EXPECT_GT(get_count(Rejection::connection_limit), 1'000);

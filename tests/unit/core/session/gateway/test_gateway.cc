@@ -42,33 +42,33 @@ ByteVector seal_datagram(AeadCipher& cipher, std::uint64_t nonce, std::size_t he
 
 }  // namespace
 
-void TestPeer::open_link(LinkId link_id, const std::string& /*address*/, const Token& token) {
-  stream_id = stream_ids_[link_id] = gateway_.connections_.size();
+void TestPeer::open_connection(ConnectionHandle connection_handle, const std::string& /*address*/, const Token& token) {
+  stream_id = stream_ids_[connection_handle] = gateway_.connections_.size();
   const auto serial = static_cast<std::uint8_t>(stream_id);
   const ChannelSecrets secrets{.send = {1, serial}, .receive = {2, serial}};
   gateway_.connections_.push_back({.peer = this,
-                                   .link_id = link_id,
+                                   .connection_handle = connection_handle,
                                    .claims = token.claims,
                                    .secrets = secrets,
                                    .uplink_cipher = {secrets.send, kDatagramKeyUpdateShift},
-                                   .downlink_cipher = {secrets.receive, kDatagramKeyUpdateShift}});
+                                   .downconnection_cipher = {secrets.receive, kDatagramKeyUpdateShift}});
 }
 
-void TestPeer::close_link(LinkId link_id) {
-  gateway_.connections_[stream_ids_.at(link_id)].is_open_at_endpoint = false;
-  gateway_.reset_stream(stream_ids_.at(link_id));
+void TestPeer::close_connection(ConnectionHandle connection_handle) {
+  gateway_.connections_[stream_ids_.at(connection_handle)].is_open_at_endpoint = false;
+  gateway_.reset_stream(stream_ids_.at(connection_handle));
 }
 
-void TestPeer::send_stream_message(LinkId link_id, ByteView message, ByteView payload) {
+void TestPeer::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
   ByteVector bytes(message.begin(), message.end());
   bytes.insert(bytes.end(), payload.begin(), payload.end());
-  gateway_.send_packet({.stream_id = stream_ids_.at(link_id), .bytes = std::move(bytes)});
+  gateway_.send_packet({.stream_id = stream_ids_.at(connection_handle), .bytes = std::move(bytes)});
 }
 
-void TestPeer::send_datagram(LinkId link_id, ByteView datagram, bool /*is_tunnelled*/) {
-  AeadCipher& cipher = gateway_.connections_[stream_ids_.at(link_id)].uplink_cipher;
+void TestPeer::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool /*is_tunnelled*/) {
+  AeadCipher& cipher = gateway_.connections_[stream_ids_.at(connection_handle)].uplink_cipher;
   const auto header = load_header<ClientHeader>(datagram);
-  gateway_.send_packet({.stream_id = stream_ids_.at(link_id),
+  gateway_.send_packet({.stream_id = stream_ids_.at(connection_handle),
                         .is_datagram = true,
                         .bytes = open_datagram(cipher, header.nonce, sizeof(header), datagram)});
 }
@@ -119,7 +119,8 @@ void TestGateway::run_step(Duration duration) {
     Connection& connection = connections_.at(stream_id);
     if (std::exchange(connection.is_open_at_gateway, false)) shard_.handle_stream_closed(stream_id, now_);
     if (std::exchange(connection.is_open_at_endpoint, false)) {
-      connection.peer->endpoint->handle_link_failed(connection.link_id, LinkError::connection_closed, now_);
+      connection.peer->endpoint->handle_connection_failed(connection.connection_handle,
+                                                          ConnectionError::connection_closed, now_);
     }
   }
   for (const TestSession& session : sessions_) {
@@ -142,7 +143,7 @@ void TestGateway::accept_connections() {
     shard_.handle_stream_opened(accepted_count_, connection.claims,
                                 {connection.secrets.receive, connection.secrets.send}, now_);
     if (connection.is_open_at_endpoint) {
-      connection.peer->endpoint->handle_link_opened(connection.link_id, connection.secrets, now_);
+      connection.peer->endpoint->handle_connection_opened(connection.connection_handle, connection.secrets, now_);
     }
   }
 }
@@ -163,12 +164,13 @@ void TestGateway::deliver_to_gateway(Connection& connection, TestPacket& packet)
 void TestGateway::deliver_to_endpoint(Connection& connection, TestPacket& packet) {
   Endpoint& endpoint = *connection.peer->endpoint;
   if (!packet.is_datagram) {
-    endpoint.handle_stream_message(connection.link_id, packet.bytes, now_);
+    endpoint.handle_stream_message(connection.connection_handle, packet.bytes, now_);
   } else if (packet.bytes.size() >= sizeof(GatewayHeader)) {
     const auto header = load_header<GatewayHeader>(packet.bytes);
     const std::size_t header_size = std::min(get_header_size(header), packet.bytes.size());
-    ByteVector datagram = seal_datagram(connection.downlink_cipher, header.nonce, header_size, packet.bytes);
-    endpoint.handle_datagram(connection.link_id, {.bytes = datagram, .route = kRoute, .arrival_time = now_}, now_);
+    ByteVector datagram = seal_datagram(connection.downconnection_cipher, header.nonce, header_size, packet.bytes);
+    endpoint.handle_datagram(connection.connection_handle, {.bytes = datagram, .route = kRoute, .arrival_time = now_},
+                             now_);
   }
 }
 
@@ -180,7 +182,7 @@ TestGateway::Connection& TestGateway::get_open_connection(StreamId stream_id) {
 
 Timestamp TestGateway::send_bursts(std::span<OutgoingBurst> bursts) {
   for (auto& [burst, stream_id, accepted_count] : bursts) {
-    AeadCipher& cipher = get_open_connection(stream_id).downlink_cipher;
+    AeadCipher& cipher = get_open_connection(stream_id).downconnection_cipher;
     for (ByteView rest = burst.bytes; !rest.empty(); ++accepted_count) {
       const ByteView datagram = rest.first(std::min<std::size_t>(rest.size(), burst.segment_size));
       rest = rest.subspan(datagram.size());

@@ -34,11 +34,11 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
   std::vector<Duration> frame_latencies;  // Of the shown frames.
 
  private:
-  void open_link(LinkId link_id, const std::string& address, const Token& token) override;
-  void close_link(LinkId link_id) override;
-  void send_stream_message(LinkId link_id, ByteView message, ByteView payload) override;
-  [[nodiscard]] std::size_t get_unsent_size(LinkId /*link_id*/) const override { return 0; }
-  void send_datagram(LinkId link_id, ByteView datagram, bool is_tunnelled) override;
+  void open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) override;
+  void close_connection(ConnectionHandle connection_handle) override;
+  void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
+  [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle /*connection_handle*/) const override { return 0; }
+  void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
   void handle_frame_outcome(const FrameOutcome& outcome, Timestamp now) override;
   void handle_keyframe_grant(const KeyframeGrant& /*grant*/, Timestamp /*now*/) override { has_keyframe_grant = true; }
@@ -53,7 +53,7 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
   void handle_input_unconfirmed(std::uint64_t /*first_index*/, std::uint64_t /*count*/, Timestamp /*now*/) override {}
 
   TestGateway& gateway_;
-  boost::unordered_flat_map<LinkId, StreamId> stream_ids_;
+  boost::unordered_flat_map<ConnectionHandle, StreamId> stream_ids_;
 };
 
 struct TestSession {
@@ -99,11 +99,11 @@ class TestGateway final : private GatewayIo {
 
   struct Connection {
     TestPeer* peer = nullptr;
-    LinkId link_id = 0;
+    ConnectionHandle connection_handle = 0;
     TokenClaims claims;
     ChannelSecrets secrets;  // The endpoint's.
     AeadCipher uplink_cipher;
-    AeadCipher downlink_cipher;
+    AeadCipher downconnection_cipher;
     std::uint32_t uplink_nonce = 0;
     bool is_open_at_endpoint = true;
     bool is_open_at_gateway = true;

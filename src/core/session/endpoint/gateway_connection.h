@@ -15,33 +15,33 @@ namespace vuora {
 using EndpointToGateway = boost::mp11::mp_take_c<DesktopToGateway, 5>;
 static_assert(std::same_as<EndpointToGateway, boost::mp11::mp_take_c<ClientToGateway, 5>>);
 
-/// A link is `established` from the gateway's Welcome. A `lingering` one has closed its connection, and only carries
-/// handovers. A `finished` link is about to be removed.
-enum class LinkPhase : std::uint8_t { dialling, established, closing, lingering, finished };
+/// A connection is `established` from the gateway's Welcome. A `lingering` one has exchanged Close, and only
+/// carries handovers. A `finished` connection is about to be removed.
+enum class ConnectionPhase : std::uint8_t { dialling, established, closing, lingering, finished };
 
-struct LinkParameters {
+struct ConnectionParameters {
   EndpointIo& io;
-  LinkId id = 0;
+  ConnectionHandle id = 0;
   DialTarget target;
-  bool is_retry = false;  // The previous link to this gateway failed.
+  bool is_retry = false;  // The previous connection to this gateway failed.
   Timestamp dial_time;
 };
 
 /// What both roles keep of one connection to one gateway.
-class GatewayLink {
+class GatewayConnection {
  public:
-  explicit GatewayLink(LinkParameters parameters);
-  GatewayLink(const GatewayLink&) = delete;
-  GatewayLink& operator=(const GatewayLink&) = delete;
+  explicit GatewayConnection(ConnectionParameters parameters);
+  GatewayConnection(const GatewayConnection&) = delete;
+  GatewayConnection& operator=(const GatewayConnection&) = delete;
 
-  [[nodiscard]] const LinkParameters& get_parameters() const { return parameters_; }
+  [[nodiscard]] const ConnectionParameters& get_parameters() const { return parameters_; }
   [[nodiscard]] GatewayId get_gateway_id() const { return parameters_.target.gateway_id.value_or(0); }
-  [[nodiscard]] LinkPhase get_phase() const { return phase_; }
-  [[nodiscard]] bool is_established() const { return phase_ == LinkPhase::established; }
-  [[nodiscard]] bool is_closing() const { return phase_ >= LinkPhase::closing; }
-  /// Returns whether the link is established and the gateway echoes its heartbeats.
+  [[nodiscard]] ConnectionPhase get_phase() const { return phase_; }
+  [[nodiscard]] bool is_established() const { return phase_ == ConnectionPhase::established; }
+  [[nodiscard]] bool is_closing() const { return phase_ >= ConnectionPhase::closing; }
+  /// Returns whether the connection is established and the gateway echoes its heartbeats.
   [[nodiscard]] bool is_responsive() const;
-  /// Returns whether the link's set-up or close has timed out, or the gateway has surely dropped it as idle.
+  /// Returns whether the connection's set-up or close has timed out, or the gateway has surely dropped it as idle.
   [[nodiscard]] bool has_expired(Timestamp now) const;
   [[nodiscard]] EchoMonitor& get_echoes() { return echoes_; }
   [[nodiscard]] const EchoMonitor& get_echoes() const { return echoes_; }
@@ -50,37 +50,38 @@ class GatewayLink {
   [[nodiscard]] bool is_overdue() const { return is_established() && echoes_.has_echoed() && echoes_.is_overdue(); }
   void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
 
-  /// The session releases a link that it has not marked for a while.
+  /// The session releases a connection that it has not marked for a while.
   void mark_needed(Timestamp now) { needed_time_ = now; }
   [[nodiscard]] Timestamp get_needed_time() const { return needed_time_; }
 
   /// The handshake has completed.
   void mark_opened(Timestamp hello_time);
   [[nodiscard]] bool has_opened() const { return hello_time_ != kNever; }
-  /// Returns for how long the Hello has waited, or did wait, for its Welcome. The link must have opened.
+  /// Returns for how long the Hello has waited, or did wait, for its Welcome. The connection must have opened.
   [[nodiscard]] Duration get_hello_delay(Timestamp now) const { return std::min(now, welcome_time_) - hello_time_; }
-  /// Returns true once, when the link's first Hello is due.
+  /// Returns true once, when the connection's first Hello is due.
   [[nodiscard]] bool poll_hello(Timestamp now);
   void handle_welcome(const Welcome& welcome, Timestamp now);
   /// Returns whether the echo is newer than every earlier one.
   bool handle_echo(const ClockOffset::Sample& sample, Timestamp now);
-  /// Sends Close and waits for the gateway's answer. A link that is still dialling finishes at once.
+  /// Sends Close and waits for the gateway's answer. A connection that is still dialling finishes at once.
   void start_close(CloseReason reason, Timestamp now);
-  /// The link finishes at `deadline` at the latest.
+  /// The connection finishes at `deadline` at the latest.
   void set_closing(Timestamp deadline);
-  void set_finished() { phase_ = LinkPhase::finished; }
-  /// The driver has reported the stream's failure, so the link must send nothing more.
+  void set_finished() { phase_ = ConnectionPhase::finished; }
+  /// The driver has reported the stream's failure, so the connection must send nothing more.
   void mark_stream_failed();
   void record_close_reason(CloseReason reason);
   /// Returns whether the access policy ended an established connection. No gateway may then admit a new one.
   [[nodiscard]] bool has_lost_access() const { return close_reason_ && is_access_refusal(*close_reason_); }
   /// Returns true on the first call.
   [[nodiscard]] bool mark_retired() { return !std::exchange(is_retired_, true); }
-  /// Keeps the stream of a finished link if the gateway closed the connection in order, and returns whether it did.
+  /// Keeps the stream of a finished connection if the gateway closed it in order, and returns whether it
+  /// did.
   [[nodiscard]] bool start_linger(Timestamp now);
-  /// Makes a link that a closing session has just established carry only handovers.
+  /// Makes a connection that a closing session has just established carry only handovers.
   void restrict_to_handovers();
-  void close_sockets() { parameters_.io.close_link(parameters_.id); }
+  void close_sockets() { parameters_.io.close_connection(parameters_.id); }
 
   /// Returns true once each time that an echo becomes overdue.
   [[nodiscard]] bool poll_overdue_echo() { return echoes_.is_overdue() && !std::exchange(is_overdue_polled_, true); }
@@ -89,7 +90,7 @@ class GatewayLink {
   void send_common_message(const EndpointToGateway& message) { send_record(message); }
 
  protected:
-  ~GatewayLink() = default;
+  ~GatewayConnection() = default;
 
   template <typename Message>
   void send_record(const Message& message, ByteView payload = {}) {
@@ -103,8 +104,8 @@ class GatewayLink {
   [[nodiscard]] ConnectionId get_welcomed_connection_id() const { return connection_id_; }
 
  private:
-  LinkParameters parameters_;
-  LinkPhase phase_ = LinkPhase::dialling;
+  ConnectionParameters parameters_;
+  ConnectionPhase phase_ = ConnectionPhase::dialling;
   Timestamp hello_time_ = kNever;
   Timestamp welcome_time_ = kNever;
   bool has_sent_hello_ = false;

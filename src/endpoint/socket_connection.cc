@@ -1,4 +1,4 @@
-#include "endpoint/socket_link.h"
+#include "endpoint/socket_connection.h"
 
 #include <boost/asio/generic/stream_protocol.hpp>
 #include <boost/asio/io_context.hpp>
@@ -18,13 +18,13 @@ using Descriptor = asio::basic_stream_socket<asio::generic::stream_protocol, asi
 
 /// Holds the Membership of several thousand gateways.
 constexpr std::size_t kMaxIncomingMessageSize = 2'000'000;
-/// A link with more unsent bytes fails. A desktop stops sending frames long before.
+/// A connection with more unsent bytes fails. A desktop stops sending frames long before.
 constexpr std::size_t kMaxUnsentSize = 32'000'000;
 /// A tunnelled datagram is dropped if this many bytes are unsent, because it would arrive too late to be useful.
 constexpr std::size_t kMaxUnsentSizeForDatagram = 64'000;
-/// Bounds the turn of a link that is flooded on both routes.
+/// Bounds the turn of a connection that is flooded on both routes.
 constexpr int kMaxStreamReadsPerTurn = 4;
-/// How long a closed link waits for the gateway to read its last messages.
+/// How long a closed connection waits for the gateway to read its last messages.
 constexpr Duration kLingerTimeout = 1s;
 
 /// Registers a socket of any protocol with the event loop, without owning it.
@@ -37,12 +37,14 @@ struct SocketWatcher : Descriptor {
   }
 };
 
-class AsioLink final : public SocketLink, private DialObserver, public std::enable_shared_from_this<AsioLink> {
+class AsioConnection final : public SocketConnection,
+                             private DialObserver,
+                             public std::enable_shared_from_this<AsioConnection> {
  public:
-  AsioLink(LinkEnvironment& environment, LinkOwner& owner, LinkId link_id)
-      : environment_(environment), owner_(&owner), link_id_(link_id) {}
+  AsioConnection(ConnectionEnvironment& environment, ConnectionOwner& owner, ConnectionHandle connection_handle)
+      : environment_(environment), owner_(&owner), connection_handle_(connection_handle) {}
 
-  void open_link(const std::string& address, const Token& token) {
+  void open_connection(const std::string& address, const Token& token) {
     role_ = token.claims.role;
     dial_ = start_dial(environment_.context, owner_->get_options(), address, token, *this);
   }
@@ -69,9 +71,9 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
 
   [[nodiscard]] std::size_t get_unsent_size() const override { return stream_ ? stream_->get_unsent_size() : 0; }
 
-  /// Closing a socket with unread input resets the connection and discards its output, so an open link half-closes and
-  /// reads on until the gateway closes.
-  void close_link() override {
+  /// Closing a socket with unread input resets the connection and discards its output, so an open connection
+  /// half-closes and reads on until the gateway closes.
+  void close_connection() override {
     owner_ = nullptr;
     datagram_watcher_.reset();
     if (!stream_ || stream_->has_failed()) {
@@ -79,11 +81,11 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
       stream_watcher_.reset();
       return;
     }
-    ++environment_.closing_link_count;
+    ++environment_.closing_connection_count;
     linger_timer_.expires_after(kLingerTimeout);
     linger_timer_.async_wait([self = shared_from_this()](error_code /*error*/) {
       self->stream_watcher_.reset();
-      --self->environment_.closing_link_count;
+      --self->environment_.closing_connection_count;
     });
     if (!is_output_blocked_) write_stream();
   }
@@ -93,24 +95,24 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
   }
 
  private:
-  /// Calls `handler` once the socket is ready, unless `watcher`, a member of this link, is reset first.
+  /// Calls `handler` once the socket is ready, unless `watcher`, a member of this connection, is reset first.
   void wait_until_ready(const std::unique_ptr<SocketWatcher>& watcher, Descriptor::wait_type type,
-                        void (AsioLink::*handler)()) {
+                        void (AsioConnection::*handler)()) {
     if (!watcher) return;
     watcher->async_wait(type, [self = shared_from_this(), &watcher, handler](error_code error) {
       if (!error && watcher) std::invoke(handler, self);
     });
   }
 
-  void handle_dial_stall(LinkError error) override {
-    LinkOwner& owner = *owner_;
-    owner.get_endpoint().handle_link_stalled(link_id_, error, get_monotonic_time());
+  void handle_dial_stall(ConnectionError error) override {
+    ConnectionOwner& owner = *owner_;
+    owner.get_endpoint().handle_connection_stalled(connection_handle_, error, get_monotonic_time());
     owner.update_timer();
   }
 
-  void handle_dial_failure(LinkError error) override {
+  void handle_dial_failure(ConnectionError error) override {
     dial_.reset();
-    owner_->handle_link_failure(link_id_, error);
+    owner_->handle_connection_failure(connection_handle_, error);
   }
 
   void handle_dial_success(DialResult result) override {
@@ -120,7 +122,7 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
       try {
         datagram_socket_ = std::make_unique<DatagramSocket>(peer_address_, owner_->get_options());
       } catch (const std::system_error&) {
-        handle_dial_failure(LinkError::unreachable);
+        handle_dial_failure(ConnectionError::unreachable);
         return;
       }
       datagram_watcher_ = std::make_unique<SocketWatcher>(environment_.context, datagram_socket_->get_socket());
@@ -129,10 +131,10 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
     stream_ = std::make_unique<RecordStream>(std::move(result.connection.socket), secrets.stream,
                                              kMaxIncomingMessageSize, environment_.pool);
     stream_watcher_ = std::make_unique<SocketWatcher>(environment_.context, stream_->get_socket());
-    wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioLink::read_stream);
-    wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioLink::read_datagrams);
-    LinkOwner& owner = *owner_;
-    owner.get_endpoint().handle_link_opened(link_id_, secrets.datagram, get_monotonic_time());
+    wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioConnection::read_stream);
+    wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioConnection::read_datagrams);
+    ConnectionOwner& owner = *owner_;
+    owner.get_endpoint().handle_connection_opened(connection_handle_, secrets.datagram, get_monotonic_time());
     owner.update_timer();
   }
 
@@ -140,7 +142,7 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
     stream_->flush_output();
     is_output_blocked_ = stream_->get_unsent_size() > 0;
     if (is_output_blocked_) {
-      wait_until_ready(stream_watcher_, Descriptor::wait_write, &AsioLink::write_stream);
+      wait_until_ready(stream_watcher_, Descriptor::wait_write, &AsioConnection::write_stream);
     } else if (owner_ == nullptr) {
       shut_down_socket(stream_->get_socket(), ShutdownMode::send);
     }
@@ -149,15 +151,15 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
   void read_stream() {
     deliver_records();
     if (!stream_->has_failed()) {
-      wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioLink::read_stream);
+      wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioConnection::read_stream);
     } else if (owner_ != nullptr) {
-      owner_->handle_link_failure(link_id_, LinkError::connection_closed);
+      owner_->handle_connection_failure(connection_handle_, ConnectionError::connection_closed);
     } else {
       linger_timer_.cancel();
     }
   }
 
-  /// The link may close after any delivery, and would count as lost what the other route has overtaken. So the
+  /// The connection may close after any delivery, and would count as lost what the other route has overtaken. So the
   /// datagrams in the UDP socket precede the records, and the stream is read again after them.
   void deliver_records() {
     bool has_udp_arrival = true;
@@ -173,41 +175,41 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
     }
   }
 
-  void deliver_record(LinkOwner& owner, const StreamRecord& record) const {
+  void deliver_record(ConnectionOwner& owner, const StreamRecord& record) const {
     const Timestamp now = get_monotonic_time();
     if (record.type == RecordType::message) {
-      owner.get_endpoint().handle_stream_message(link_id_, record.body.get_bytes(), now);
+      owner.get_endpoint().handle_stream_message(connection_handle_, record.body.get_bytes(), now);
     } else {
       const DatagramArrival arrival{.bytes = record.body.get_bytes(),
                                     .route = {.address = peer_address_, .is_tunnelled = true},
                                     .arrival_time = now,
                                     .socket_drop_count = socket_drop_count_};
-      owner.get_endpoint().handle_datagram(link_id_, arrival, now);
+      owner.get_endpoint().handle_datagram(connection_handle_, arrival, now);
     }
     owner.update_timer();
   }
 
   void read_datagrams() {
     if (deliver_datagrams()) read_tunnel();
-    wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioLink::read_datagrams);
+    wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioConnection::read_datagrams);
   }
 
   /// Returns whether there were any.
   bool deliver_datagrams() {
     bool has_arrival = false;
-    LinkOwner& owner = *owner_;
+    ConnectionOwner& owner = *owner_;
     datagram_socket_->receive_datagrams([this, &has_arrival](const DatagramArrival& arrival, Timestamp now) {
       has_arrival = true;
       environment_.max_read_delay = std::max(environment_.max_read_delay, now - arrival.arrival_time);
-      if (owner_ != nullptr) owner_->get_endpoint().handle_datagram(link_id_, arrival, now);
+      if (owner_ != nullptr) owner_->get_endpoint().handle_datagram(connection_handle_, arrival, now);
     });
     owner.update_timer();
     return has_arrival;
   }
 
-  LinkEnvironment& environment_;
-  LinkOwner* owner_;  // Null once closed, which any call into the endpoint may cause.
-  LinkId link_id_;
+  ConnectionEnvironment& environment_;
+  ConnectionOwner* owner_;  // Null once closed, which any call into the endpoint may cause.
+  ConnectionHandle connection_handle_;
   Role role_ = Role::client;
   std::shared_ptr<Dial> dial_;
   asio::steady_timer linger_timer_{environment_.context};
@@ -223,11 +225,12 @@ class AsioLink final : public SocketLink, private DialObserver, public std::enab
 
 }  // namespace
 
-std::shared_ptr<SocketLink> open_socket_link(LinkEnvironment& environment, LinkOwner& owner, LinkId link_id,
-                                             const std::string& address, const Token& token) {
-  auto link = std::make_shared<AsioLink>(environment, owner, link_id);
-  link->open_link(address, token);
-  return link;
+std::shared_ptr<SocketConnection> open_socket_connection(ConnectionEnvironment& environment, ConnectionOwner& owner,
+                                                         ConnectionHandle connection_handle, const std::string& address,
+                                                         const Token& token) {
+  auto connection = std::make_shared<AsioConnection>(environment, owner, connection_handle);
+  connection->open_connection(address, token);
+  return connection;
 }
 
 }  // namespace vuora

@@ -1,10 +1,10 @@
-#include "core/session/endpoint/client_link.h"
+#include "core/session/endpoint/client_side_connection.h"
 
 namespace vuora {
 namespace {
 
 constexpr Duration kRecordInterval = 1s;
-// On a silent link, each record also probes the stream for a reset.
+// On a silent connection, each record also probes the stream for a reset.
 constexpr Duration kSilentRecordInterval = 250ms;
 // Two consecutive TCP retransmission timeouts stop a healthy tunnel for almost this long.
 constexpr Duration kTunnelSilenceTimeout = 1100ms;
@@ -27,14 +27,15 @@ constexpr Duration kMaxComparableQueueDelay = 15ms;
 
 }  // namespace
 
-void ClientLink::open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Timestamp now) {
+void ClientSideConnection::open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool,
+                                     Timestamp now) {
   PathReceiver::Observer& observer = *this;
   receiver_ = std::make_unique<PathReceiver>(session_id, secrets, pool, observer, now);
   record_.identity.session_id = session_id;
   record_time_ = now;
 }
 
-ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arrival, Timestamp now) {
+ClientSideConnection::Delivery& ClientSideConnection::receive_datagram(const DatagramArrival& arrival, Timestamp now) {
   delivery_.encoded_messages.clear();
   delivery_.frame_bodies.clear();
   if (!receiver_) return delivery_;
@@ -51,31 +52,31 @@ ClientLink::Delivery& ClientLink::receive_datagram(const DatagramArrival& arriva
   return delivery_;
 }
 
-void ClientLink::handle_close(const Close& close, Timestamp now) {
+void ClientSideConnection::handle_close(const Close& close, Timestamp now) {
   final_sent_ = close.sent;
   set_closing(now + kDrainTimeout);
   finish_if_drained(now);
 }
 
-void ClientLink::finish_if_drained(Timestamp now) {
+void ClientSideConnection::finish_if_drained(Timestamp now) {
   if (!is_drained()) return;
   set_closing(now + kReorderTimeout);
   if (receiver_->get_counters().received == final_sent_) set_finished();
 }
 
-void ClientLink::handle_stream_failure(Timestamp now) {
-  const bool may_receive = is_established() || get_phase() == LinkPhase::closing;
+void ClientSideConnection::handle_stream_failure(Timestamp now) {
+  const bool may_receive = is_established() || get_phase() == ConnectionPhase::closing;
   mark_stream_failed();
   if (may_receive) set_closing(now + kReorderTimeout);
 }
 
-void ClientLink::set_epoch(Epoch epoch) {
+void ClientSideConnection::set_epoch(Epoch epoch) {
   record_.identity.epoch = epoch;
   request_time_ = Timestamp::min();
   for (PooledBuffer& body : std::exchange(early_frame_bodies_, {})) delivery_.frame_bodies.push_back(std::move(body));
 }
 
-void ClientLink::record_gateway_health(const ClientEcho& echo, Timestamp arrival_time) {
+void ClientSideConnection::record_gateway_health(const ClientEcho& echo, Timestamp arrival_time) {
   echo_queue_delay_ = get_clock().get_unqueued_send_time(arrival_time) - echo.receive_time - echo.hold_time;
   is_degraded_ = echo.is_degraded;
   const Duration interval = echo.comparison_interval.to_duration();
@@ -83,7 +84,7 @@ void ClientLink::record_gateway_health(const ClientEcho& echo, Timestamp arrival
   losses_.record_echo(echo, comparison_interval_ && !is_tunnelled());
 }
 
-void ClientLink::compare_losses(const ClientLink& reference) {
+void ClientSideConnection::compare_losses(const ClientSideConnection& reference) {
   // A full queue drops more of the primary's probes, which travel among its bursts.
   const bool has_queue = has_queue_delay() || reference.has_queue_delay();
   const bool has_downstream_queue =
@@ -91,12 +92,12 @@ void ClientLink::compare_losses(const ClientLink& reference) {
   losses_.compare_losses(reference.losses_, reference.get_connection_id(), {!has_queue, !has_downstream_queue});
 }
 
-bool ClientLink::has_queue_delay() const {
+bool ClientSideConnection::has_queue_delay() const {
   // A slewing clock lengthens the measured round trip by up to a tenth.
   return get_echoes().get_round_trip() > (get_clock().get_min_round_trip() * 11 / 10) + kMaxComparableQueueDelay;
 }
 
-void ClientLink::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
+void ClientSideConnection::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
   is_desktop_attached_ = is_attached;
   if (is_attached) {
     cut_time_.reset();
@@ -105,15 +106,15 @@ void ClientLink::set_desktop_attached(bool is_attached, Duration unanswered_time
   }
 }
 
-Duration ClientLink::get_stall_duration(Timestamp now) const {
+Duration ClientSideConnection::get_stall_duration(Timestamp now) const {
   return cut_time_ ? now - *cut_time_ : get_echoes().get_unanswered_time();
 }
 
-bool ClientLink::is_drained() const {
+bool ClientSideConnection::is_drained() const {
   return final_sent_ && receiver_ && receiver_->get_counters().covered.datagram_count >= final_sent_->datagram_count;
 }
 
-bool ClientLink::has_failed(Timestamp now) const {
+bool ClientSideConnection::has_failed(Timestamp now) const {
   // The gateway works, and only UDP does not. The echoes return after the change of route.
   if (tunnel_answer_time_ > now - kTunnelSilenceTimeout) return false;
   // A cut between the path's validation and the first echo leaves a connection that looks healthy to the desktop.
@@ -121,12 +122,12 @@ bool ClientLink::has_failed(Timestamp now) const {
   return get_echoes().has_failed() && (!is_tunnelled() || get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout);
 }
 
-bool ClientLink::loses_only_echoes(Timestamp now) const {
+bool ClientSideConnection::loses_only_echoes(Timestamp now) const {
   return get_echoes().is_silent() && !is_tunnelled() && datagram_time_ > now - kFrameDeadline;
 }
 
-LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) const {
-  if (get_phase() == LinkPhase::finished && !is_drained()) {
+LossReason ClientSideConnection::explain_missing_frame(FrameIndex index, Timestamp now) const {
+  if (get_phase() == ConnectionPhase::finished && !is_drained()) {
     if (final_sent_) return LossReason::session_closed;
     // Silence alone may be an outage of the client's own link.
     return has_stream() && !has_failed(now) ? LossReason::connection_lost : LossReason::gateway_failed;
@@ -136,27 +137,27 @@ LossReason ClientLink::explain_missing_frame(FrameIndex index, Timestamp now) co
                                                                        : LossReason::network_loss;
 }
 
-void ClientLink::release_frames_before(FrameIndex index) { receiver_->release_frames_before(index); }
+void ClientSideConnection::release_frames_before(FrameIndex index) { receiver_->release_frames_before(index); }
 
-Timestamp ClientLink::get_heartbeat_time() const {
+Timestamp ClientSideConnection::get_heartbeat_time() const {
   if (!comparison_interval_ || request_time_ == Timestamp::min()) return request_time_ + get_heartbeat_interval();
   const Duration interval = *comparison_interval_;
   const Duration phase = (request_time_.time_since_epoch() % interval + interval) % interval;
   return request_time_ + std::min(interval - phase, get_heartbeat_interval());
 }
 
-Timestamp ClientLink::get_feedback_time() const {
-  if (get_phase() == LinkPhase::dialling && has_sent_hello() && get_echoes().get_round_trip() > kLongRoundTrip) {
+Timestamp ClientSideConnection::get_feedback_time() const {
+  if (get_phase() == ConnectionPhase::dialling && has_sent_hello() && get_echoes().get_round_trip() > kLongRoundTrip) {
     return std::max(receiver_->get_feedback_time(), get_hello_time() + kFirstDatagramDelay);
   }
-  return is_established() || get_phase() == LinkPhase::closing ? receiver_->get_feedback_time() : kNever;
+  return is_established() || get_phase() == ConnectionPhase::closing ? receiver_->get_feedback_time() : kNever;
 }
 
-void ClientLink::queue_peer_message(PeerChannel channel, const ClientToDesktop& message) {
+void ClientSideConnection::queue_peer_message(PeerChannel channel, const ClientToDesktop& message) {
   queue_message(PeerMessage{channel, peer_encoder_.encode_message(message)});
 }
 
-void ClientLink::send_status(ClientStatus status, Timestamp now) {
+void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
   status.client_time = now;
   status.next_cursor_index = next_cursor_index_;
   const Duration slack = comparison_interval_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
@@ -166,7 +167,7 @@ void ClientLink::send_status(ClientStatus status, Timestamp now) {
   outgoing_messages_.clear();
 }
 
-EchoRequest ClientLink::create_echo_request(Timestamp now) {
+EchoRequest ClientSideConnection::create_echo_request(Timestamp now) {
   request_time_ = now;
   get_echoes().record_heartbeat(get_echoes().get_round_trip(), now);
   return {.request_count = ++request_count_,
@@ -174,41 +175,41 @@ EchoRequest ClientLink::create_echo_request(Timestamp now) {
           .comparison = requested_comparison_interval_ ? std::optional(losses_.get_comparison()) : std::nullopt};
 }
 
-bool ClientLink::accept_cursor(const CursorUpdate& update) {
+bool ClientSideConnection::accept_cursor(const CursorUpdate& update) {
   if (update.index < next_cursor_index_) return false;
   next_cursor_index_ = update.index + 1;
   return true;
 }
 
-bool ClientLink::is_record_due(Timestamp now) const {
+bool ClientSideConnection::is_record_due(Timestamp now) const {
   return record_time_ <= now - (get_echoes().is_silent() ? kSilentRecordInterval : kRecordInterval);
 }
 
-ClientRecord& ClientLink::update_record(Timestamp now) {
+ClientRecord& ClientSideConnection::update_record(Timestamp now) {
   record_time_ = now;
   return update_counters();
 }
 
-ClientRecord& ClientLink::update_counters() {
+ClientRecord& ClientSideConnection::update_counters() {
   record_.identity.connection_id = get_connection_id();
   record_.identity.gateway_id = get_gateway_id();
   ++record_.version;
-  record_.is_closed = get_phase() == LinkPhase::finished;
+  record_.is_closed = get_phase() == ConnectionPhase::finished;
   record_.counters = receiver_->get_counters();
   return record_;
 }
 
-void ClientLink::handle_checkpoint(const SignedCheckpoint& checkpoint) {
+void ClientSideConnection::handle_checkpoint(const SignedCheckpoint& checkpoint) {
   checkpoint_ = checkpoint;
   if (checkpoint.record.is_closed) return;
   send_record(ClientToGateway{CheckpointReceipt{checkpoint.record.transport.sent.datagram_count}});
 }
 
-void ClientLink::send_reliable_message(const ClientToDesktop& message) {
+void ClientSideConnection::send_reliable_message(const ClientToDesktop& message) {
   send_common_message(PeerMessage{PeerChannel::reliable, peer_encoder_.encode_message(message)});
 }
 
-void ClientLink::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
+void ClientSideConnection::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
   if (get_epoch() != 0) {
     delivery_.frame_bodies.push_back(std::move(body));
   } else if (early_frame_bodies_.size() < kMaxEarlyFrameCount) {
@@ -216,11 +217,11 @@ void ClientLink::handle_frame_body(PooledBuffer body, Timestamp /*now*/) {
   }
 }
 
-void ClientLink::handle_messages(ByteView encoded_messages, Timestamp /*arrival_time*/, Timestamp /*now*/) {
+void ClientSideConnection::handle_messages(ByteView encoded_messages, Timestamp /*arrival_time*/, Timestamp /*now*/) {
   delivery_.encoded_messages.insert(delivery_.encoded_messages.end(), encoded_messages.begin(), encoded_messages.end());
 }
 
-void ClientLink::send_datagram(ByteView datagram, bool is_tunnelled) {
+void ClientSideConnection::send_datagram(ByteView datagram, bool is_tunnelled) {
   if (has_stream()) get_parameters().io.send_datagram(get_parameters().id, datagram, is_tunnelled);
 }
 

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "core/session/endpoint/echo_loss_counter.h"
-#include "core/session/endpoint/gateway_link.h"
+#include "core/session/endpoint/gateway_connection.h"
 #include "core/session/endpoint/peer_messages.h"
 #include "core/transport/path_receiver.h"
 
 namespace vuora {
 
 /// A client's connection to one gateway: its stream, its datagram path and its ledger record.
-class ClientLink final : public GatewayLink, private PathReceiver::Observer {
+class ClientSideConnection final : public GatewayConnection, private PathReceiver::Observer {
  public:
   using Incoming = GatewayToClient;
   static constexpr Role kRole = Role::client;
@@ -19,15 +19,15 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
     std::vector<PooledBuffer> frame_bodies;
   };
 
-  using GatewayLink::GatewayLink;
+  using GatewayConnection::GatewayConnection;
 
   void open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Timestamp now);
   /// The result is valid until the next call. Callbacks run after PathReceiver has returned, so they may send.
   [[nodiscard]] Delivery& receive_datagram(const DatagramArrival& arrival, Timestamp now);
-  /// The link stays open until it has covered `close.sent`, or briefly if the last datagrams were lost.
+  /// The connection stays open until it has covered `close.sent`, or briefly if the last datagrams were lost.
   void handle_close(const Close& close, Timestamp now);
   void finish_if_drained(Timestamp now);
-  /// The link stays open briefly, because the stream's reset may have overtaken datagrams.
+  /// The connection stays open briefly, because the stream's reset may have overtaken datagrams.
   void handle_stream_failure(Timestamp now);
 
   [[nodiscard]] ConnectionId get_connection_id() const { return get_welcomed_connection_id(); }
@@ -41,9 +41,9 @@ class ClientLink final : public GatewayLink, private PathReceiver::Observer {
   [[nodiscard]] std::optional<Duration> get_requested_comparison_interval() const {
     return requested_comparison_interval_;
   }
-  /// Replaces the heartbeat interval. Links with the same interval request their echoes at the same instants.
+  /// Replaces the heartbeat interval. Connections with the same interval request their echoes at the same instants.
   void set_comparison_interval(std::optional<Duration> interval) { comparison_interval_ = interval; }
-  void compare_losses(const ClientLink& reference);
+  void compare_losses(const ClientSideConnection& reference);
   /// Returns whether the echoes wait in a queue.
   [[nodiscard]] bool has_queue_delay() const;
   /// Call for each new echo. `unanswered_time` is the silence that it ended.

@@ -1,4 +1,4 @@
-#include "core/session/endpoint/gateway_link.h"
+#include "core/session/endpoint/gateway_connection.h"
 
 namespace vuora {
 namespace {
@@ -16,36 +16,38 @@ constexpr Duration kMaxAssumedRoundTrip = 700ms;
 
 }  // namespace
 
-GatewayLink::GatewayLink(LinkParameters parameters)
+GatewayConnection::GatewayConnection(ConnectionParameters parameters)
     : parameters_(std::move(parameters)),
       deadline_(parameters_.dial_time + (parameters_.is_retry ? kRetrySetupTimeout : kSetupTimeout)),
       needed_time_(parameters_.dial_time) {}
 
-bool GatewayLink::is_responsive() const { return is_established() && echoes_.has_echoed() && !echoes_.is_silent(); }
+bool GatewayConnection::is_responsive() const {
+  return is_established() && echoes_.has_echoed() && !echoes_.is_silent();
+}
 
-bool GatewayLink::has_expired(Timestamp now) const {
+bool GatewayConnection::has_expired(Timestamp now) const {
   return now >= deadline_ || echoes_.get_unanswered_time() >= kAbandonTimeout;
 }
 
-void GatewayLink::mark_opened(Timestamp hello_time) {
+void GatewayConnection::mark_opened(Timestamp hello_time) {
   hello_time_ = hello_time;
   echoes_.record_round_trip(std::min((hello_time - parameters_.dial_time) / 2, kMaxAssumedRoundTrip));
   deadline_ = std::max(deadline_, hello_time + kRetrySetupTimeout);
 }
 
-bool GatewayLink::poll_hello(Timestamp now) {
-  return phase_ == LinkPhase::dialling && now >= hello_time_ && !std::exchange(has_sent_hello_, true);
+bool GatewayConnection::poll_hello(Timestamp now) {
+  return phase_ == ConnectionPhase::dialling && now >= hello_time_ && !std::exchange(has_sent_hello_, true);
 }
 
-void GatewayLink::handle_welcome(const Welcome& welcome, Timestamp now) {
+void GatewayConnection::handle_welcome(const Welcome& welcome, Timestamp now) {
   parameters_.target.gateway_id = welcome.gateway_id;
   connection_id_ = welcome.connection_id;
-  phase_ = LinkPhase::established;
+  phase_ = ConnectionPhase::established;
   welcome_time_ = now;
   deadline_ = now + kSetupTimeout;
 }
 
-bool GatewayLink::handle_echo(const ClockOffset::Sample& sample, Timestamp now) {
+bool GatewayConnection::handle_echo(const ClockOffset::Sample& sample, Timestamp now) {
   if (!sample.is_plausible() || !echoes_.record_echo(sample.local_send_time, now)) return false;
   clock_.add_sample(sample);
   const Duration hold_time = sample.gateway_send_time - sample.gateway_receive_time;
@@ -55,35 +57,35 @@ bool GatewayLink::handle_echo(const ClockOffset::Sample& sample, Timestamp now) 
   return true;
 }
 
-void GatewayLink::start_close(CloseReason reason, Timestamp now) {
-  if (phase_ == LinkPhase::dialling) set_finished();
+void GatewayConnection::start_close(CloseReason reason, Timestamp now) {
+  if (phase_ == ConnectionPhase::dialling) set_finished();
   if (is_closing()) return;
   send_common_message(Close{.reason = reason});
   set_closing(now + kCloseTimeout);
 }
 
-void GatewayLink::set_closing(Timestamp deadline) {
+void GatewayConnection::set_closing(Timestamp deadline) {
   deadline_ = is_closing() ? std::min(deadline_, deadline) : deadline;
-  phase_ = LinkPhase::closing;
+  phase_ = ConnectionPhase::closing;
 }
 
-void GatewayLink::mark_stream_failed() {
+void GatewayConnection::mark_stream_failed() {
   has_stream_ = false;
   set_finished();
 }
 
-void GatewayLink::record_close_reason(CloseReason reason) {
-  if (phase_ != LinkPhase::dialling && is_orderly_close(reason)) close_reason_ = reason;
+void GatewayConnection::record_close_reason(CloseReason reason) {
+  if (phase_ != ConnectionPhase::dialling && is_orderly_close(reason)) close_reason_ = reason;
 }
 
-void GatewayLink::restrict_to_handovers() {
-  phase_ = LinkPhase::lingering;
+void GatewayConnection::restrict_to_handovers() {
+  phase_ = ConnectionPhase::lingering;
   is_retired_ = true;
 }
 
-bool GatewayLink::start_linger(Timestamp now) {
+bool GatewayConnection::start_linger(Timestamp now) {
   if (!has_stream_ || !close_reason_) return false;
-  phase_ = LinkPhase::lingering;
+  phase_ = ConnectionPhase::lingering;
   deadline_ = now + get_final_record_timeout(*close_reason_);
   return true;
 }

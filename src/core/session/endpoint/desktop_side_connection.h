@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/protocol/frame.h"
-#include "core/session/endpoint/gateway_link.h"
+#include "core/session/endpoint/gateway_connection.h"
 #include "core/session/endpoint/loss_map.h"
 #include "core/session/endpoint/peer_messages.h"
 #include "core/session/endpoint/reservation.h"
@@ -9,7 +9,7 @@
 namespace vuora {
 
 /// A desktop's stream to one gateway, and what that gateway last reported.
-class DesktopLink final : public GatewayLink {
+class DesktopSideConnection final : public GatewayConnection {
  public:
   using Incoming = GatewayToDesktop;
   static constexpr Role kRole = Role::desktop;
@@ -27,12 +27,12 @@ class DesktopLink final : public GatewayLink {
     [[nodiscard]] ConnectionId get_connection_id() const { return client.checkpoint.identity.connection_id; }
   };
 
-  explicit DesktopLink(LinkParameters parameters);
+  explicit DesktopSideConnection(ConnectionParameters parameters);
 
   /// Stores the update. Returns the last checkpoint of a client connection that the gateway no longer has.
   std::optional<GatewayRecord> handle_update(const SessionUpdate& update, Timestamp now);
   void handle_close(const Close& close, Timestamp now);
-  /// Returns whether the gateway closed the link because it is stopping in order.
+  /// Returns whether the gateway closed the connection because it is stopping in order.
   [[nodiscard]] bool has_gateway_stopped() const { return has_gateway_stopped_; }
   /// Returns for how long the stream has delivered no echo.
   [[nodiscard]] Duration get_stall_duration(Timestamp /*now*/) const { return get_echoes().get_unanswered_time(); }
@@ -58,7 +58,7 @@ class DesktopLink final : public GatewayLink {
   /// Returns whether the client should connect to this gateway.
   [[nodiscard]] bool is_candidate() const;
 
-  /// When the link was dialled, or last lacked nothing but a running client. Unset for a retry until then.
+  /// When the connection was dialled, or last lacked nothing but a running client. Unset for a retry until then.
   [[nodiscard]] std::optional<Timestamp> get_usable_time() const { return usable_time_; }
   void mark_usable(Timestamp now) { usable_time_ = now; }
   void set_has_standby(bool has_standby) { has_standby_ = has_standby; }
@@ -68,7 +68,7 @@ class DesktopLink final : public GatewayLink {
 
   /// Returns whether a frame would be written without waiting behind many unsent bytes.
   [[nodiscard]] bool is_writable() const;
-  /// Does nothing unless the link is established. The notices of a static screen's ticks wait for the next frame.
+  /// Does nothing unless the connection is established. The notices of a static screen's ticks wait for the next frame.
   void send_message(const DesktopToGateway& message);
   void send_peer_message(PeerChannel channel, const DesktopToClient& message);
   /// Returns whether the desktop should probe all its gateways because of this one. After a stall, the probes show
@@ -79,7 +79,7 @@ class DesktopLink final : public GatewayLink {
   }
   [[nodiscard]] bool has_recurring_stalls(Timestamp now) const;
   /// Returns whether this gateway may be no better than `primary`.
-  [[nodiscard]] bool may_be_impaired(const DesktopLink& primary, Timestamp now) const;
+  [[nodiscard]] bool may_be_impaired(const DesktopSideConnection& primary, Timestamp now) const;
   [[nodiscard]] Timestamp get_heartbeat_time() const { return std::min(acknowledgment_time_, get_probe_time()); }
   void send_heartbeat(Timestamp now);
   /// Sends a heartbeat that the gateway echoes at once.

@@ -1,4 +1,4 @@
-#include "core/session/endpoint/desktop_link.h"
+#include "core/session/endpoint/desktop_side_connection.h"
 
 #include <algorithm>
 
@@ -28,11 +28,12 @@ struct FramePrefix {
 
 }  // namespace
 
-DesktopLink::DesktopLink(LinkParameters parameters) : GatewayLink(std::move(parameters)) {
+DesktopSideConnection::DesktopSideConnection(ConnectionParameters parameters)
+    : GatewayConnection(std::move(parameters)) {
   if (!get_parameters().is_retry) usable_time_ = get_parameters().dial_time;
 }
 
-std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& update, Timestamp now) {
+std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(now, last_heartbeat_time_ + kMinAcknowledgmentInterval);
   if (unechoed_probe_time_ && update.echoed_desktop_time >= unechoed_probe_time_) {
     ++echoed_probe_count_;
@@ -58,60 +59,60 @@ std::optional<GatewayRecord> DesktopLink::handle_update(const SessionUpdate& upd
   return last_checkpoint;
 }
 
-void DesktopLink::handle_close(const Close& close, Timestamp /*now*/) {
+void DesktopSideConnection::handle_close(const Close& close, Timestamp /*now*/) {
   has_gateway_stopped_ = close.reason == CloseReason::gateway_stopping;
   set_finished();
 }
 
-void DesktopLink::handle_failure_report(const FailureReport& report, Timestamp now) {
+void DesktopSideConnection::handle_failure_report(const FailureReport& report, Timestamp now) {
   if (attachment_ && std::ranges::count(report.connection_ids, attachment_->get_connection_id()) > 0) {
     attachment_->failure_report_time = now;
   }
 }
 
-bool DesktopLink::has_connection(ConnectionId connection_id) const {
+bool DesktopSideConnection::has_connection(ConnectionId connection_id) const {
   return attachment_ && attachment_->get_connection_id() == connection_id;
 }
 
-bool DesktopLink::has_session_slot() const {
+bool DesktopSideConnection::has_session_slot() const {
   return availability_ != Availability::draining && (availability_ != Availability::full || reservation_.is_open());
 }
 
-bool DesktopLink::reaches_peer() const {
+bool DesktopSideConnection::reaches_peer() const {
   return is_responsive() && attachment_ && !attachment_->is_replaced && !attachment_->client.is_silent;
 }
 
-bool DesktopLink::is_reported_failed(Timestamp now) const {
+bool DesktopSideConnection::is_reported_failed(Timestamp now) const {
   // A full queue in the access link can drop every echo of the busier connection for a while.
   return attachment_ && attachment_->failure_report_time > now - kFailureReportLifetime &&
          !has_delivered_since(now - kFrameDeadline);
 }
 
-bool DesktopLink::is_ready(Timestamp now) const {
+bool DesktopSideConnection::is_ready(Timestamp now) const {
   return reaches_peer() && has_session_slot() && !get_echoes().is_overdue() && !is_reported_failed(now);
 }
 
-bool DesktopLink::has_recurring_stalls(Timestamp now) const {
+bool DesktopSideConnection::has_recurring_stalls(Timestamp now) const {
   const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(kRecoveryDelay, now);
   return stalls.total > stalls.longest;
 }
 
-bool DesktopLink::may_be_impaired(const DesktopLink& primary, Timestamp now) const {
+bool DesktopSideConnection::may_be_impaired(const DesktopSideConnection& primary, Timestamp now) const {
   const bool has_passed_test = echoed_probe_count_ >= kTestProbeCount * (late_probe_count_ + 1);
   return is_degraded() || has_recurring_stalls(now) || (primary.has_stalled(now) && !has_passed_test);
 }
 
-bool DesktopLink::is_candidate() const {
-  const LinkParameters& parameters = get_parameters();
+bool DesktopSideConnection::is_candidate() const {
+  const ConnectionParameters& parameters = get_parameters();
   return !is_closing() && has_session_slot() && parameters.target.gateway_id &&
          (!parameters.is_retry || is_responsive());
 }
 
-bool DesktopLink::is_writable() const {
+bool DesktopSideConnection::is_writable() const {
   return get_parameters().io.get_unsent_size(get_parameters().id) < kMaxUnsentSize;
 }
 
-void DesktopLink::send_message(const DesktopToGateway& message) {
+void DesktopSideConnection::send_message(const DesktopToGateway& message) {
   if (!is_established()) return;
   const auto* notice = std::get_if<LossNotice>(&message);
   if (notice != nullptr && notice->reason == LossReason::encoder_skipped) {
@@ -127,20 +128,20 @@ void DesktopLink::send_message(const DesktopToGateway& message) {
   send_record(message);
 }
 
-void DesktopLink::flush_static_ticks() {
+void DesktopSideConnection::flush_static_ticks() {
   if (const auto notice = std::exchange(static_ticks_, std::nullopt)) send_record(DesktopToGateway{*notice});
 }
 
-void DesktopLink::send_peer_message(PeerChannel channel, const DesktopToClient& message) {
+void DesktopSideConnection::send_peer_message(PeerChannel channel, const DesktopToClient& message) {
   send_message(PeerMessage{channel, peer_encoder_.encode_message(message)});
 }
 
-Timestamp DesktopLink::get_probe_time() const {
+Timestamp DesktopSideConnection::get_probe_time() const {
   const bool is_probing = get_heartbeat_interval() == kProbeHeartbeatInterval || is_probe_requested_;
   return is_probing ? last_probe_time_ + kProbeHeartbeatInterval : kNever;
 }
 
-void DesktopLink::send_heartbeat(Timestamp now) {
+void DesktopSideConnection::send_heartbeat(Timestamp now) {
   if (static_ticks_ && now >= static_report_time_) {
     static_report_time_ = now + kStaticReportInterval;
     send_peer_message(PeerChannel::reliable, LossList{{*static_ticks_}});
@@ -152,30 +153,30 @@ void DesktopLink::send_heartbeat(Timestamp now) {
   }
 }
 
-void DesktopLink::send_probe(Timestamp now) {
+void DesktopSideConnection::send_probe(Timestamp now) {
   if (!unechoed_probe_time_) unechoed_probe_time_ = now;
   send_record(DesktopToGateway{create_heartbeat({}, now)});
 }
 
-void DesktopLink::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
+void DesktopSideConnection::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
   flush_static_ticks();
   descriptor.capture_time = get_clock().get_earliest_gateway_time(descriptor.capture_time);
   send_record(FramePrefix{FrameHeader{create_heartbeat(kCheckpointInterval, now)}, descriptor}, payload);
 }
 
-void DesktopLink::detach_client(std::uint64_t instance_id) {
+void DesktopSideConnection::detach_client(std::uint64_t instance_id) {
   if (!attachment_ || attachment_->client.instance_id != instance_id || attachment_->is_replaced) return;
   attachment_->is_replaced = true;
   send_message(DetachClient{attachment_->get_connection_id(), CloseReason::replaced});
 }
 
-void DesktopLink::announce_state(const DesktopState& state) {
+void DesktopSideConnection::announce_state(const DesktopState& state) {
   if (!attachment_ || attachment_->is_replaced || attachment_->announced_state_version == state.version) return;
   attachment_->announced_state_version = state.version;
   send_peer_message(PeerChannel::reliable, state);
 }
 
-void DesktopLink::announce_end(const LossMap& losses, const SessionEnd& end) {
+void DesktopSideConnection::announce_end(const LossMap& losses, const SessionEnd& end) {
   if (!attachment_ || std::exchange(attachment_->is_end_announced, true)) return;
   LossList list;
   for (const LossNotice& notice : losses.list_notices()) {
@@ -187,7 +188,7 @@ void DesktopLink::announce_end(const LossMap& losses, const SessionEnd& end) {
   send_peer_message(PeerChannel::reliable, end);
 }
 
-DesktopHeartbeat DesktopLink::create_heartbeat(Duration max_echo_delay, Timestamp now) {
+DesktopHeartbeat DesktopSideConnection::create_heartbeat(Duration max_echo_delay, Timestamp now) {
   // A backlog in the stream is a stall, so the round trip is the lowest known, not a recent one.
   get_echoes().record_heartbeat(get_clock().get_min_round_trip() + max_echo_delay, now);
   last_heartbeat_time_ = now;

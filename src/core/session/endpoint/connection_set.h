@@ -1,0 +1,249 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <boost/iterator/indirect_iterator.hpp>
+#include <functional>
+
+#include "core/session/endpoint/gateway_connection.h"
+
+namespace vuora {
+
+/// How long a connection may take to become ready before the next gateway is dialled. It covers a shift start.
+inline constexpr Duration kReadyTimeout = 2s;
+/// The same during an interruption, which leaves time for two rounds of dialling.
+inline constexpr Duration kUrgentReadyTimeout = 500ms;
+/// Both timeouts grow by the round trips of a client's set-up: TCP, TLS, the Hello and the path challenge.
+inline constexpr int kSetupRoundTripCount = 4;
+
+/// A new session repeats no dial for this long, which spares a gateway the handshakes at a shift start.
+inline constexpr Duration kFirstDialRepeatDelay = 1500ms;
+
+/// One endpoint's connections, at most one open connection for each gateway. It dials them in the order of the ranking.
+template <std::derived_from<GatewayConnection> Connection>
+class ConnectionSet {
+ public:
+  /// Bounds a search through a large fleet that is full or unreachable.
+  static constexpr std::size_t kMaxConnectionCount = 16;
+
+  /// `io` and `token` must outlive the set.
+  ConnectionSet(const EndpointConfig& config, EndpointIo& io, const Token& token)
+      : io_(io), token_(token), ranking_(config, Connection::kRole) {}
+
+  [[nodiscard]] auto begin() const { return boost::make_indirect_iterator(connections_.begin()); }
+  [[nodiscard]] auto end() const { return boost::make_indirect_iterator(connections_.end()); }
+  [[nodiscard]] bool is_empty() const { return connections_.empty(); }
+  /// Returns the minimum to the gateway that echoed last.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  [[nodiscard]] GatewayRanking& get_ranking() { return ranking_; }
+
+  /// Replaces the fleet, and resolves its host names, so that a failover does not wait for DNS.
+  void set_gateways(std::span<const GatewayAddresses> gateways) {
+    ranking_.set_gateways(gateways);
+    std::vector<std::string> addresses;
+    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) addresses.push_back(entry.target.address);
+    io_.prefetch_addresses(addresses);
+  }
+
+  /// Returns the oldest connection that satisfies `predicate`, or null.
+  [[nodiscard]] Connection* find_connection(std::predicate<const Connection&> auto predicate) const {
+    for (Connection& connection : *this) {
+      if (std::invoke(predicate, connection)) return &connection;
+    }
+    return nullptr;
+  }
+
+  /// Marks the connection to `gateway_id` as needed, and dials it if there is none and its back-off has passed.
+  void require_gateway(GatewayId gateway_id, Timestamp now) {
+    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
+      if (entry.target.gateway_id != gateway_id) continue;
+      if (Connection* connection = find_or_dial_connection(entry, now)) connection->mark_needed(now);
+      return;
+    }
+  }
+
+  /// Dials down the ranking until `required_count` connections other than `primary` satisfy `is_viable`, which is
+  /// called in rank order, and marks them as needed.
+  void require_ranked_connections(std::size_t required_count, const Connection* primary,
+                                  std::predicate<Connection&> auto is_viable, Timestamp now) {
+    std::size_t unviable_count = 0;
+    for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
+      if (required_count == 0) return;
+      Connection* connection = find_or_dial_connection(entry, now);
+      if (connection == nullptr || connection == primary || connection->is_closing()) continue;
+      if (is_viable(*connection)) {
+        --required_count;
+      } else if (connection->is_established() && ++unviable_count > kMaxUnviableConnectionCount) {
+        continue;
+      }
+      connection->mark_needed(now);
+    }
+  }
+
+  /// Repeats each slow dial in parallel, because TCP repeats a lost SYN only after 1 s, and again after 3 s. A stalled
+  /// stream is dialled again for the same reason. The first connection continues, so a gateway that is merely busy
+  /// loses no work.
+  void repeat_slow_dials(Timestamp now) {
+    for (std::size_t index = 0; index < connections_.size() && connections_.size() < kMaxRepeatingConnectionCount;
+         ++index) {
+      const ConnectionParameters& slow = connections_[index]->get_parameters();
+      boost::container::static_vector<Connection*, kMaxConnectionCount> attempts;
+      for (Connection& connection : *this) {
+        if (connection.get_parameters().target.is_same_gateway(slow.target)) attempts.push_back(&connection);
+      }
+      const Duration interval = get_dial_repeat_interval(attempts.size());
+      const auto is_overdue = [&](const Connection* connection) {
+        const bool is_pending =
+            connection->has_opened() ? is_stream_stalled(*connection, now) : !connection->is_closing();
+        return is_pending && now - connection->get_parameters().dial_time >= interval;
+      };
+      if (!std::ranges::all_of(attempts, is_overdue) || ranking_.is_backing_off(slow.target, now)) continue;
+      // The two oldest attempts stay, because a handshake on a slow path outlasts several intervals.
+      if (attempts.size() == kMaxParallelDialCount) attempts[2]->set_finished();
+      dial_connection(slow.target, slow.is_retry, now);
+    }
+  }
+
+  /// Records the handshake of `opened`, and schedules its Hello, which replaces any other connection to its gateway.
+  void mark_opened(Connection& opened, Timestamp now) {
+    const bool has_predecessor = find_gateway(opened.get_parameters().target)->is_established();
+    opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
+  }
+
+  /// Records a handshake, Welcome or echo on `answered`, which shows the other gateways' connections that this end
+  /// works.
+  void record_answer(const Connection& answered, Timestamp now) {
+    for (Connection& connection : *this) {
+      if (!connection.get_parameters().target.is_same_gateway(answered.get_parameters().target)) {
+        connection.get_echoes().record_other_echo(now);
+      }
+    }
+  }
+
+  /// Returns whether the echo is newer than every earlier one on `connection`.
+  bool handle_echo(Connection& connection, const ClockOffset::Sample& sample, Timestamp now) {
+    const bool was_silent = connection.get_echoes().is_silent();
+    if (!connection.handle_echo(sample, now)) return false;
+    if (was_silent && !connection.get_echoes().is_silent()) cancel_parallel_dials(connection);
+    record_answer(connection, now);
+    round_trip_ = connection.get_clock().get_min_round_trip();
+    return true;
+  }
+
+  /// Cancels the other connections to the gateway of `opened`, where a second Hello would replace the first connection.
+  void cancel_parallel_dials(const Connection& opened) {
+    for (Connection& connection : *this) {
+      if (&connection != &opened &&
+          connection.get_parameters().target.is_same_gateway(opened.get_parameters().target)) {
+        connection.set_finished();
+      }
+    }
+  }
+
+  /// Cancels every back-off and every stalled dial, because a gateway may have returned since it was last dialled.
+  void restart_search(Timestamp now) {
+    ranking_.cancel_backoff();
+    for (Connection& connection : *this) {
+      const ConnectionParameters& parameters = connection.get_parameters();
+      const bool is_stalled = now - parameters.dial_time >= (parameters.is_retry ? kUrgentReadyTimeout : kReadyTimeout);
+      if (connection.get_phase() == ConnectionPhase::dialling && is_stalled) connection.set_finished();
+    }
+  }
+
+  void record_failure(const Connection& connection) {
+    // A long path needs most of promise 5's 2 s for the set-up, so its back-off does not grow.
+    const ConnectionParameters& parameters = connection.get_parameters();
+    if (round_trip_ > kLongRoundTrip && find_connection(&Connection::is_responsive) == nullptr) {
+      ranking_.clear_failures(parameters.target, parameters.dial_time);
+    }
+    ranking_.record_failure(parameters.target, parameters.dial_time);
+  }
+
+  /// Closes the connections other than `primary` that have failed or are no longer needed.
+  void release_standbys(const Connection* primary, Timestamp now) {
+    for (Connection& connection : *this) {
+      if (&connection == primary) {
+        connection.mark_needed(now);
+      } else if (connection.is_established() && connection.get_echoes().has_failed()) {
+        record_failure(connection);
+        connection.start_close(CloseReason::standby_released, now);
+      } else if (!connection.is_closing() &&
+                 now - find_gateway(connection.get_parameters().target)->get_needed_time() >= kReleaseDelay) {
+        ranking_.clear_failures(connection.get_parameters().target, now + kReleasedBackoff);
+        connection.start_close(CloseReason::standby_released, now);
+      }
+    }
+  }
+
+  void erase_finished_connections() {
+    std::erase_if(connections_,
+                  [](const auto& connection) { return connection->get_phase() == ConnectionPhase::finished; });
+  }
+
+ private:
+  // The top-ranked gateways stay connected even when they cannot take the session: a restarted peer dials them first.
+  static constexpr std::size_t kMaxUnviableConnectionCount = 2;
+  // Keeps a connection through a brief disagreement between the two ends.
+  static constexpr Duration kReleaseDelay = 1s;
+  // Limits the handshakes that a session costs a full fleet.
+  static constexpr Duration kReleasedBackoff = 10s;
+  // The two round trips of a handshake on a long path. It doubles after the first repetition.
+  static constexpr Duration kDialRepeatInterval = 300ms;
+  // For one gateway, which admits eight streams of a session.
+  static constexpr std::size_t kMaxParallelDialCount = 5;
+  // TCP has retransmitted three times by then, and waits as long again before each further attempt.
+  static constexpr Duration kStalledStreamTimeout = 1500ms;
+  // The path challenge and the echo, and the loss of each.
+  static constexpr int kFirstEchoRoundTripCount = 5;
+  // After an outage or a pause, a silent connection that is intact has this long to echo before a new one replaces it.
+  static constexpr Duration kReplacementDelay = 250ms;
+  // A search with this many connections has enough alternatives without repeating a dial.
+  static constexpr std::size_t kMaxRepeatingConnectionCount = 8;
+
+  [[nodiscard]] Duration get_dial_repeat_interval(std::size_t attempt_count) const {
+    if (round_trip_ <= kLongRoundTrip) return attempt_count == 1 ? kDialRepeatInterval : 2 * kDialRepeatInterval;
+    // A long path leaves no time to notice that a handshake has lost a segment, so two run at once.
+    return attempt_count == 1 ? kProbeHeartbeatInterval : std::max(kDialRepeatInterval, round_trip_);
+  }
+
+  [[nodiscard]] static bool is_stream_stalled(const Connection& connection, Timestamp now) {
+    // A cut that follows the handshake leaves the Hello to TCP's retransmissions.
+    if (connection.get_phase() == ConnectionPhase::dialling)
+      return connection.get_hello_delay(now) >= kStalledStreamTimeout;
+    // On a slow path or host, a new connection would need as long as this one for its first echo.
+    const Duration first_echo_timeout =
+        connection.get_echoes().has_echoed() ? 0s : kFirstEchoRoundTripCount * connection.get_hello_delay(now);
+    return connection.is_established() &&
+           connection.get_stall_duration(now) >= std::max(kStalledStreamTimeout, first_echo_timeout);
+  }
+
+  /// Returns the oldest connection to `target`, which stands for its parallel dials.
+  [[nodiscard]] Connection* find_gateway(const DialTarget& target) const {
+    return find_connection(
+        [&](const Connection& connection) { return connection.get_parameters().target.is_same_gateway(target); });
+  }
+
+  Connection* find_or_dial_connection(const GatewayRanking::Entry& entry, Timestamp now) {
+    if (Connection* connection = find_gateway(entry.target)) return connection;
+    if (now < entry.retry_time || connections_.size() >= kMaxConnectionCount) return nullptr;
+    if (!entry.target.gateway_id && find_connection(&Connection::is_established) != nullptr) return nullptr;
+    if (!entry.is_member && find_connection(&Connection::is_responsive) != nullptr) return nullptr;
+    return dial_connection(entry.target, entry.failure_count > 0, now);
+  }
+
+  Connection* dial_connection(const DialTarget& target, bool is_retry, Timestamp now) {
+    io_.open_connection(++last_connection_handle_, target.address, token_);
+    connections_.push_back(
+        std::make_unique<Connection>(ConnectionParameters{io_, last_connection_handle_, target, is_retry, now}));
+    return connections_.back().get();
+  }
+
+  EndpointIo& io_;
+  const Token& token_;
+  GatewayRanking ranking_;
+  std::vector<std::unique_ptr<Connection>> connections_;
+  ConnectionHandle last_connection_handle_ = 0;
+  Duration round_trip_{};
+};
+
+}  // namespace vuora
