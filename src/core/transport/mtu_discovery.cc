@@ -15,6 +15,9 @@ constexpr std::array<Duration, 4> kSearchIntervals{500ms, 2s, 8s, 30s};
 /// An outage ends in one report of loss, and a policer soon passes a large datagram. A black hole causes one each time
 /// that a small datagram arrives.
 constexpr int kBlackHoleReportCount = 6;
+/// Fewer reports suffice, with or without a queue, if the lost datagrams were sent over this time.
+constexpr Duration kLastingLossDuration = 200ms;
+constexpr int kLastingLossReportCount = 3;
 
 }  // namespace
 
@@ -58,14 +61,19 @@ void MtuDiscovery::record_probe_result(std::uint16_t size, bool is_delivered) {
   if (is_unexpected) pending_mask_ = find_larger_candidates() & ~1U;
 }
 
-void MtuDiscovery::record_loss(std::uint16_t size) {
+void MtuDiscovery::record_loss(std::uint16_t size, Timestamp send_time, bool has_queue) {
   if (size <= kMinDatagramSize || size > datagram_size_) return;
   losses_.min_size = std::min(losses_.min_size, size);
   losses_.is_in_current_report = true;
+  losses_.has_queue = has_queue;
+  losses_.first_send_time = std::min(losses_.first_send_time, send_time);
+  losses_.duration = std::max(losses_.duration, send_time - losses_.first_send_time);
 }
 
 void MtuDiscovery::finish_report() {
-  if (std::exchange(losses_.is_in_current_report, false) && ++losses_.report_count == kBlackHoleReportCount) {
+  if (!std::exchange(losses_.is_in_current_report, false)) return;
+  const bool is_lasting = ++losses_.report_count >= kLastingLossReportCount && losses_.duration >= kLastingLossDuration;
+  if (is_lasting || (!losses_.has_queue && ++losses_.queueless_report_count == kBlackHoleReportCount)) {
     start_search(kMinDatagramSize, ip_version_);
   }
 }

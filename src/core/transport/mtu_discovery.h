@@ -20,7 +20,8 @@ class MtuDiscovery {
 
   void record_probe_sent() { pending_mask_ &= pending_mask_ - 1; }
   void record_probe_result(std::uint16_t size, bool is_delivered);
-  void record_loss(std::uint16_t size);
+  /// A full queue drops large datagrams too, so a loss with `has_queue` is weaker evidence.
+  void record_loss(std::uint16_t size, Timestamp send_time, bool has_queue);
   void record_delivery(std::uint16_t size) {
     if (size >= losses_.min_size) losses_ = {};
   }
@@ -31,8 +32,12 @@ class MtuDiscovery {
   /// Losses of large datagrams, since one as large was last delivered.
   struct LargeLosses {
     std::uint16_t min_size = kMaxDatagramSize;
-    std::uint8_t report_count = 0;
+    std::uint16_t report_count = 0;
+    std::uint8_t queueless_report_count = 0;
     bool is_in_current_report = false;
+    bool has_queue = false;  // In the current report.
+    Timestamp first_send_time = kNever;
+    Duration duration{};
   };
 
   [[nodiscard]] std::uint16_t get_candidate_size(std::size_t candidate_index) const;

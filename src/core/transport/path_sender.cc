@@ -132,10 +132,9 @@ void PathSender::handle_loss(const SentBurst& datagram, DropCause cause) {
   if (datagram.first_sequence >= route_start_sequence_) frames_.record_loss(datagram, cause);
   if (datagram.kind == BurstKind::mtu_probe) {
     mtu_.record_probe_result(datagram.datagram_size, false);
-  } else if (cause == DropCause::network_loss &&
-             (status_.has_standing_queue || status_.queue_delay < 1ms + status_.jitter)) {
-    // A full queue drops large datagrams too.
-    mtu_.record_loss(datagram.datagram_size);
+  } else if (cause == DropCause::network_loss) {
+    const bool has_queue = !status_.has_standing_queue && status_.queue_delay >= 1ms + status_.jitter;
+    mtu_.record_loss(datagram.datagram_size, datagram.send_time, has_queue);
   }
 }
 
@@ -206,7 +205,7 @@ void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time)
     mtu_.record_probe_sent();
     mtu_.record_probe_result(burst.datagram_size, false);
   } else {
-    mtu_.record_loss(burst.datagram_size);
+    mtu_.record_loss(burst.datagram_size, return_time, false);
   }
 }
 
