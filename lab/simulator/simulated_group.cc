@@ -40,7 +40,7 @@ void SimulatedGroup::start_process() {
 }
 
 void SimulatedGroup::kill_process() {
-  for (SimulatedEndpoint& endpoint : endpoints_) endpoint.reset_links();
+  for (SimulatedEndpoint& endpoint : endpoints_) endpoint.reset_connections();
   endpoints_.clear();
   workload_.reset();
   resume_process();
