@@ -9,6 +9,7 @@
 #include "lab/simulator/fault_case.h"
 #include "lab/workload/hashing.h"
 #include "platform/text/text_file.h"
+#include "support/sanitizers.h"
 #include "support/temporary_directory.h"
 
 namespace vuora {
@@ -17,6 +18,8 @@ namespace {
 constexpr std::uint64_t kFixedSeedCount = 40;
 constexpr std::uint64_t kWideSeedCount = 10;
 constexpr std::uint64_t kBottleneckSeedCount = 60;
+/// It takes about 50 s in the release build, and TSan makes a simulation 25 times as slow.
+constexpr std::uint64_t kSlowestSeed = kFirstBottleneckSeed + 19;
 
 /// Returns the words of each line of a file in tests/fixtures/fault-seeds, without comments and empty lines.
 std::vector<std::vector<std::string>> read_seed_file(std::string_view name) {
@@ -50,6 +53,7 @@ class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
 /// A known failure is reported as skipped. It must break its listed clauses and no other, so a fix must remove its
 /// line.
 TEST_P(FaultSeedTest, KeepsEveryPromise) {
+  if (kIsSanitized && GetParam() == kSlowestSeed) GTEST_SKIP() << "only the release build runs this seed";
   const TemporaryDirectory directory;
   const std::vector<std::string> failures = run_fault_case(GetParam(), directory.get_path());
   std::vector<testing::Matcher<std::string>> expected_failures;

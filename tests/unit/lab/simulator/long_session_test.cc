@@ -4,16 +4,11 @@
 #include <algorithm>
 
 #include "core/transport/datagram_format.h"
+#include "support/sanitizers.h"
 #include "support/simulated_run.h"
 
 namespace vuora {
 namespace {
-
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-constexpr bool kIsSanitized = true;
-#else
-constexpr bool kIsSanitized = false;
-#endif
 
 /// A frame every 5 s for 45 minutes, then none for 75 minutes, which is longer than 2^32 microseconds.
 std::string build_trace() {
