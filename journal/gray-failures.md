@@ -19,6 +19,16 @@ that the pacer had packed into one datagram each counted as a loss, and a full q
 Counting datagrams, and skipping probes that met a queue, together left none. The second rule then hid 17% of uplink loss
 from clients with a full upstream (seed 2000000001336), so it now applies to each direction separately.
 
+A gateway's only session, on a 4 Mbps link with 2% loss and 150 ms of one-way delay, must supply all probes itself.
+The 3 s target is still missed there. Seeds 1 to 30 that resume too late after 10% of uplink loss starts:
+
+| Probe rate | Late seeds | Worst resume |
+| --- | --- | --- |
+| A tenth of the link, at least 5 ms apart | 20 | Four had not resumed when the run ended. |
+| Half of the link's unused rate, 2 ms apart, with echoes 3 ms apart | 9 | 3.8 s |
+| The same, with probes and echoes 3 ms apart | 13 | 4.2 s |
+| **The same, with both 2 ms apart** | 5 | 3.4 s |
+
 ## Ingest
 
 TCP turns loss into stalls, which a desktop sees as late echoes. Ten sessions, 10% loss:

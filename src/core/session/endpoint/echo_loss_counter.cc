@@ -6,7 +6,7 @@ namespace vuora {
 namespace {
 
 // Covers the difference between two gateways' round trips, at the shortest comparison interval.
-constexpr std::size_t kMaxLossSampleCount = 32;
+constexpr std::size_t kMaxLossSampleCount = 80;
 
 }  // namespace
 

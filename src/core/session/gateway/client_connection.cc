@@ -11,9 +11,8 @@ constexpr Duration kDesktopSilenceTimeout = 450ms;
 constexpr Duration kDesktopReplicationTimeout = 200ms;
 /// Five probes, with which a client follows a lost heartbeat.
 constexpr Duration kClientSilenceMargin = 5 * kProbeHeartbeatInterval;
-/// The echoes of two gateways use a tenth of the access link when one of this size could pass between them.
-constexpr WireBytes kComparisonSpacing{2'600};
-constexpr Duration kMinComparisonInterval = 5ms;
+/// The echoes of two gateways.
+constexpr WireBytes kEchoPairSize{260};
 /// A standby has no estimate of the access link.
 constexpr WireRate kAssumedStandbyCapacity = WireRate::from_mbps(0.5);
 
@@ -161,6 +160,8 @@ void ClientConnection::send_echo(Timestamp now) {
   echo.is_desktop_attached =
       desktop_heartbeat_time_ > now - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
   echo.is_degraded = context_.core.get_health().is_degraded(now);
+  const WireBytes sent_size = record_.transport.sent.wire_bytes;
+  send_rate_.add_bytes(sent_size - std::exchange(metered_size_, sent_size), now);
   echo.comparison_interval = ShortDuration::from_duration(compute_comparison_interval());
   send_message(echo);
 }
@@ -168,8 +169,12 @@ void ClientConnection::send_echo(Timestamp now) {
 Duration ClientConnection::compute_comparison_interval() const {
   const std::optional<Duration> interval = context_.core.get_health().get_comparison_interval();
   if (!interval) return {};
-  const WireRate capacity = record_.identity.epoch == 0 ? kAssumedStandbyCapacity : path_.get_status().drain_rate;
-  return std::max({*interval, kMinComparisonInterval, kComparisonSpacing / capacity});
+  const bool is_standby = record_.identity.epoch == 0;
+  const WireRate capacity = is_standby ? kAssumedStandbyCapacity : path_.get_status().drain_rate;
+  const WireRate unused_rate = is_standby ? WireRate{} : capacity - std::min(send_rate_.get_rate(), capacity);
+  // The echoes use a tenth of the access link, or half of its unused rate if that is more.
+  return std::max(
+      {*interval, EchoResponder::kMinEchoInterval, kEchoPairSize / std::max(capacity * 0.1, unused_rate * 0.5)});
 }
 
 }  // namespace vuora

@@ -92,6 +92,8 @@ class ClientConnection final : private PathSender::Observer {
   Timestamp last_client_checkpoint_time_ = Timestamp::min();
   std::int64_t client_checkpoint_count_ = 0;         // The datagrams that the client's last checkpoint counts.
   std::optional<Timestamp> desktop_heartbeat_time_;  // When the next one is due. Unset without a desktop.
+  RateMeter send_rate_{500ms};
+  WireBytes metered_size_;  // The sent bytes that `send_rate_` has counted.
   ClientStatus status_;
   GatewayRecord record_;
   ReplicationWindow replication_window_;

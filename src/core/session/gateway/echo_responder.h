@@ -7,6 +7,9 @@ namespace vuora {
 /// Counts one client connection's echo requests, and times the echoes.
 class EchoResponder {
  public:
+  /// Bounds the echoes that a client can cause.
+  static constexpr Duration kMinEchoInterval = 2ms;
+
   void handle_request(const EchoRequest& request, Timestamp client_time, Timestamp arrival_time, Timestamp now) {
     if (request.request_count <= echo_.request_count) return;
     echo_.lost_request_count += request.request_count - echo_.request_count - 1;
@@ -37,9 +40,6 @@ class EchoResponder {
   [[nodiscard]] const LossComparison& get_comparison() const { return comparison_; }
 
  private:
-  /// Bounds the echoes that a client can cause.
-  static constexpr Duration kMinEchoInterval = 3ms;
-
   Timestamp echo_time_ = kNever;
   Timestamp last_echo_time_ = Timestamp::min();
   std::int64_t sent_datagram_count_ = 0;
