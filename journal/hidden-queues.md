@@ -23,6 +23,13 @@ Two kinds remain. A standing queue that is constant from the first echo, or long
 early, still lets a few early frames through up to 35 ms late (seeds 2000000000307 and 2000000020465). A slew together with
 a route change, holds or a long path still makes frames `late` too early (2000000100848 and 2000000300739).
 
+## Distant clients
+
+The audit then failed `reason_late` in 166 of 403 cases: on kernel links of 150 and 300 ms, a little jitter cut the deadline to
+121 ms. The simulator's checker tolerates that much, so it had shown little. The suspicion now applies only below a round trip
+of 200 ms. The next audit had no such case. In 5,000 seeds from 2,000,087,000,000, `true_reason` fell from 25 seeds to 15,
+and `show_deadline` rose from 15 to 18. Removing the suspicion altogether was not tried on these seeds.
+
 ## Two ledger shortfalls
 
 Seed 111834 looked like the result of its corrupted log, but the cause was the disk's failure afterwards. A closed record

@@ -44,9 +44,12 @@ class RouteHistory {
   /// A new connection may have seen only a steady part of the queue, so it cannot lower the estimate.
   void record_standing_delay(const ClockOffset& clock, Timestamp now) {
     first_echo_time_ = std::min(first_echo_time_, now);
-    const bool is_initial =
-        now < first_echo_time_ + kInitialDuration && clock.get_min_round_trip() < kMaxAccessQueueDelay;
-    const Duration delay = clock.estimate_standing_delay(is_initial ? kInitialDelayPerVariation : kDelayPerVariation);
+    const bool is_initial = now < first_echo_time_ + kInitialDuration;
+    // No access queue explains a longer round trip, and jitter must not halve a distant client's deadline.
+    const Duration delay =
+        clock.get_min_round_trip() < kMaxAccessQueueDelay
+            ? clock.estimate_standing_delay(is_initial ? kInitialDelayPerVariation : kDelayPerVariation)
+            : Duration{};
     if (delay <= standing_delay_ && clock.get_averaged_count() < standing_sample_count_) return;
     standing_delay_ = delay;
     standing_sample_count_ = clock.get_averaged_count();
