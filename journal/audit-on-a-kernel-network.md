@@ -63,3 +63,14 @@ Two figures break no promise but are poor. The link that steps between 20, 5 and
 
 The ends share four virtual cores with the gateways and the kernel's forwarding, and some desktops missed up to 12% of their
 ticks there. So the delays that the audit prints are no benchmark.
+
+## After the last changes
+
+Two full runs on a 32-core VM both failed. The short form passed eight of eight beside them, at cb8e080.
+
+- At cb8e080, only `reason_late` failed. [hidden-queues.md](hidden-queues.md) has the cause and the fix.
+- With that fix, `reason_late` passed, and four checks failed that had passed before. None is diagnosed.
+  - `flow_burst`: by up to 10.7 ms on a distant link, 0.6 ms on a shared one, and 19 ms on one with a bucket.
+  - `ledger_sent` in `cuts_clients`: one flow had 16,383 datagrams in the ledger and 16,381 on the wire.
+  - `ledger_delivered` in `deaths`, for two flows. For one of them `capture_complete` failed too: the capture had three
+    datagrams more than nftables counted, so the audit's own count is in doubt there.
