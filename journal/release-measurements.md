@@ -1,6 +1,6 @@
 # Every run behind the benchmarks of 0.2.0
 
-docs/benchmarks.md gives ranges. This file has each run, in order. No run was repeated or discarded.
+docs/benchmarks.md gives ranges. This file has each run, in order.
 `git show 350dc1b:docs/benchmarks.md` has the previous release's runs, its invalid ones included.
 
 ## At 1604324
@@ -34,3 +34,51 @@ The second `storm_kill_spare` run was valid and failed. In its first violation, 
 
 Steal time was under 0.2% in these. In the storm, which carries only 250 Mbps, the product used 0.40 to 0.45 cores and delivered
 220 to 222 Mbps of payload. The uncapped TLS proxy used 0.12 to 0.13 cores for 238 Mbps.
+
+## At cb8e080
+
+Another VM of the same kind, on a busy host. Exit code 1 is a broken promise. The two with code 3 were inconclusive on `fair_share`.
+
+| Section | Steal time, % | Exit code | Light p99, ms | Share error, % | Wire Mbps | Gbps per core |
+| --- | --- | --- | --- | --- | --- | --- |
+| `storm` | 5.5, 8.1, 0 | 0, 1, 0 | 6.43, 20.1, 1.87 | 9.28, 24.6, 2.28 | 960, 940, 960 | |
+| `storm`, 350dc1b | 7.4, 2.7, 0 | 3, 3, 0 | 14.2, 10.7, 1.71 | 22.8, 18.7, 1.9 | 945, 955, 960 | |
+| 4 cores | 3.1, 5.5, 1.5 | 1, 1, 1 | 7.17, 7.63, 5.48 | 99.9, 20.4, 17.6 | 7385, 9430, 9472 | 1.98, 2.52, 2.57 |
+| 3 cores | 3.5, 5.6, 0.1 | 1, 1, 1 | 9.63, 25.8, 4.04 | 462, 659, 48.7 | 4960, 5193, 8436 | 1.59, 1.66, 2.72 |
+| 2 cores | 0, 0, 0.1 | 1, 1, 1 | 10.5, 20.9, 18.5 | 571, 811, 923 | 4264, 3088, 3309 | 1.97, 1.53, 1.60 |
+| `one_host_fleet.toml` | 4.6, 0.2, 1.5 | 0, 0, 0 | Infinite | 2.3, 0.76, 1.04 | | |
+
+The second `storm` run broke `fair_share` in 4,072 of 31,418 cases.
+
+| Section | Steal time, % | Figure | Runs |
+| --- | --- | --- | --- |
+| `idle` | Under 0.1 | Cores | 1.60, 1.59, 1.73 |
+| `static_screens` | Under 0.1 | Cores | 0.290, 0.304, 0.276 |
+| `peers_cost_1000`, Vuora | 2.2, 1.3, 0 | Gbps per core; p99, ms | 1.76, 1.84, 2.19; 2.78, 5.37, 2.91 |
+| `peers_cost_1000`, TLS | 0.1, 0.1, 12.1 | Gbps per core; p99, ms | 1.70, 1.65, 1.35; 0.68, 0.64, 11 |
+
+The WebRTC comparison prints only ranges. Its delay line was late for at most 0.07% of the packets.
+
+`full_gateway` gave no figures on this VM, whose cores waited for the host for about 44% of that time. The first run of each
+build was invalid. The product's second run had a light group without a p99.9, on which `scenario_runs.py` raised a TypeError.
+
+## Not measured again
+
+These were recorded at aa5d194, before 350dc1b. Each is the worst of three runs, in seconds.
+
+| `vuora ledger` on [a month of history](ledger.md#cost) | SQLite | PostgreSQL |
+| --- | --- | --- |
+| One session by minute: 21,120 rows | 0.22 | 0.23 |
+| One account | 0.06 | 0.16 |
+| One gateway by session, in any format | 0.26 | 0.48 |
+| One account by minute: 2.1 million entries | 1.2 | 1.0 |
+| The fleet by account, for one hour | 0.41 | 1.2, on 8 busy cores |
+| The fleet by account, for the month | 1.2 | 1.7, on 8 busy cores |
+
+| Fleet | `status` | `status --gateway` | `status --session` | `/metrics` | A gateway's start |
+| --- | --- | --- | --- | --- | --- |
+| 1 idle gateway | 0.03 | 0.02 | 0.04 | 0.01 | 0.06 |
+| 40 idle gateways | 0.06 | 0.03 | 0.04 | 0.01 | 0.06 |
+| 400 idle gateways | 0.14 | 0.05 | 0.13 | 0.01 | 0.06 |
+| 1 gateway with 1,000 new sessions | 0.04 | 0.08 | 0.06 | 0.01 | |
+| 1 gateway with a month of log | 0.02 | 0.03 | 0.41 for the month | 0.01 | 0.04 |
