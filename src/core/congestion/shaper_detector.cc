@@ -1,6 +1,7 @@
 #include "core/congestion/shaper_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace vuora {

@@ -1,6 +1,7 @@
 #include "core/session/endpoint/clock_offset.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vuora {
 namespace {
