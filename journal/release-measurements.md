@@ -62,6 +62,17 @@ The WebRTC comparison prints only ranges. Its delay line was late for at most 0.
 `full_gateway` gave no figures on this VM, whose cores waited for the host for about 44% of that time. The first run of each
 build was invalid. The product's second run had a light group without a p99.9, on which `scenario_runs.py` raised a TypeError.
 
+It was therefore measured again on a third VM. The TypeError recurred. Both times it hid the run's verdict, and it is not fixed.
+
+| Build | Steal time, % | Exit code | Light p99; p99.9, ms | Share error, % | Gbps per core |
+| --- | --- | --- | --- | --- | --- |
+| 350dc1b | 6.6 | 3 | 32.7; 70.3 | 65.8 | 2.08 |
+| cb8e080 | About 7 | Unknown | Unknown; not finite | | |
+| 350dc1b | 0.1 | 0 | 2.63; 8.65 | 6.97 | 2.28 |
+| cb8e080 | 0 | 0 | 2.63; 7.94 | 8.01 | 2.84 |
+| 350dc1b | 0.2 | 0 | 2.65; 8.54 | 7.10 | 2.31 |
+| cb8e080 | 0.3 | 0 | 2.73; 8.33 | 8.09 | 2.48 |
+
 ## Not measured again
 
 These were recorded at aa5d194, before 350dc1b. Each is the worst of three runs, in seconds.
