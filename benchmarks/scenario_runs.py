@@ -89,7 +89,10 @@ class SampledRun(Run):
 
 DERIVED_FIGURES: dict[str, Callable[[SampledRun], float]] = {
     "exit_code": lambda run: run.summary["exit_code"],
-    "light_p999_ms": lambda run: max(float(row["p999_ms"]) for row in run.summary["frame_delay"] if row["light"]),
+    "light_p999_ms": lambda run: max(
+        (float(row["p999_ms"]) for row in run.summary["frame_delay"] if row["light"] and row["p999_ms"] is not None),
+        default=math.nan,
+    ),
     "steady_cores": SampledRun.compute_steady_cores,
     "middle_rss_mb": lambda run: run.samples[len(run.samples) // 2].rss_mb,
     "final_rss_mb": lambda run: run.samples[-1].rss_mb,
