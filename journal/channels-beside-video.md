@@ -30,3 +30,16 @@ With the first three, and 100 Mbps offered in each direction, in one simulation 
 | **Eight other sessions on that uplink** | 60 s | **8.15, 8.74** |
 
 The two rows in bold miss the target. The first is not diagnosed.
+
+## Measured again at 4ee3d31
+
+| Case, simulated once with seed 1 | p99 without and with, in ms |
+| --- | --- |
+| Office on 20 Mbps for 760 s, moving 1.18 GB down and 1.58 GB up | 16.33, 17.33 |
+| Another session beside it | 16.31, 16.31 |
+| Office at 150 ms with 3 ms of jitter | 18.27, 19.68 |
+| **Call center on 4 Mbps, 1 Mbps up** | **68.42, 87.33** |
+
+All kept 60 fps, but **the long transfer breaks `pacing_rate`** in 19 of 514,097 cases, first with a burst of 5.48 ms at 632 s.
+The run without a transfer passes. The cause is not diagnosed. To reproduce it, simulate two groups of one `office.csv` session
+with `capacity_mbps = 20` for 760 s, the first with `channel_mbps = 100`.
