@@ -1,45 +1,15 @@
 #include "core/congestion/rate_controller.h"
 
+#include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace vuora {
 namespace {
 
-/// The slowest link that the promises cover. A lower carried estimate comes from an outage.
-constexpr WireRate kMinLinkRate = WireRate::from_mbps(0.5);
 /// Carries a call, a cursor and the smallest keyframe in time.
 constexpr WireRate kMinBudget = WireRate::from_mbps(0.35);
-/// Frames of a few datagrams. It is also the encoder's rate until the first probe is reported.
-constexpr WireRate kLightFlowRateLimit = WireRate::from_mbps(2);
-/// The feedback interval and an encoder's lag.
-constexpr Duration kReactionDelay = 100ms;
 /// Spans a dozen frames.
 constexpr Duration kDeliveryRateWindow = 200ms;
-/// A shorter queue may be a timing error.
-constexpr Duration kMinDetectableQueue = 1500us;
-/// A flow that delivers more of a rate may be limited by it.
-constexpr double kLimitedFraction = 0.7;
-
-// The peak rate and pacing.
-
-/// Trains above the peak rate reveal a rise. They stay under promise 3's 1.25 even if the estimate is 8% too high.
-constexpr double kPeakPacingGain = 1.15;
-/// A longer queue measures nothing more, and could overflow the link's buffer.
-constexpr Duration kMaxOwnQueue = 4ms;
-/// Only a fall of the capacity builds a longer queue of the flow's own.
-constexpr Duration kLongOwnQueue = 16ms;
-/// Frames that leave faster than their share overflow a short shared queue or a policer's bucket. The first gain
-/// applies while that is recent.
-constexpr double kOverflowPacingGain = 1.1;
-constexpr double kSharePacingGain = 1.5;
-/// Probes leave fast enough to prove kInitialCapacity through jitter.
-constexpr double kProbePacingGain = 2;
-/// The peak rate grows this slowly while it limits the flow and no train has measured it for this long.
-constexpr double kUnprovenGrowthPerSecond = 0.1;
-constexpr Duration kUnprovenGrowthDelay = 1s;
-/// Flows that share a link leave it to one of them for a train at least this often.
-constexpr Duration kMaxPeakRateWindow = 30s;
 
 // Spending.
 
@@ -49,9 +19,9 @@ constexpr double kUtilization = 0.95;
 /// While it drains a queue, it stays within promise 3's 10% of its share.
 constexpr double kBudgetGain = 0.98;
 constexpr double kMinBudgetGain = 0.94;
-/// Timing errors bias the peak rate low. At this much, a backlogged flow exceeds it until a queue forms, and empties
-/// that queue once per period so that the base delay stays true.
-constexpr Duration kMaxBiasingError = 5ms;
+/// Timing errors bias the peak rate low. At kMaxBiasingError, a backlogged flow exceeds it by this gain until a queue
+/// forms, and empties that queue once per period so that the base delay stays true.
+constexpr double kTrialBudgetGain = 1.15;
 constexpr Duration kDrainPeriod = 5s;
 /// A peak rate that keeps falling will fall again, faster than an encoder can follow. The volatility is the sum of its
 /// relative falls in this window. One step of the capacity adds less than 1, and costs no headroom.
@@ -75,9 +45,7 @@ constexpr WireBytes kTargetBacklog{1'300};
 /// A cut costs an unresponsive flow whole frames, so it yields only to a longer queue. So does one that fills its link
 /// alone.
 constexpr Duration kUnresponsiveTargetDelay = 70ms;
-/// More jitter comes from holds, which empty their queue in each cycle and so do not raise the lowest delay.
-constexpr Duration kMaxTargetJitter = 45ms;
-/// Behind such holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
+/// Behind a radio's holds, a datagram with this delay has missed a cycle, and a few more would freeze the picture.
 constexpr Duration kMaxHeldDelay = 100ms;
 /// A frame that fills an encoder's buffer must cross the link in time for a smooth picture, after the longest hold.
 constexpr Duration kEncoderBufferDuration = 100ms;
@@ -117,25 +85,23 @@ double compute_ratio(Duration duration, Duration full_duration) {
 RateController::RateController()
     : delivery_rate_(kDeliveryRateWindow),
       max_delivery_rate_(kDeliveryRateWindow),
-      max_peak_rate_(kMaxPeakRateWindow),
       standing_delay_(kCompetitionDuration / 2) {}
 
 ProbeRequest RateController::activate_path(const PathEstimate& carried, Timestamp now) {
   report_time_ = growth_time_ = now;
-  state_ = carried.capacity > WireRate{} ? State::growing : State::probing;
-  if (state_ == State::growing) peak_.set_rate(std::max(carried.capacity, kMinLinkRate));
-  if (carried.shaper_rate > WireRate{}) peak_.set_shaper_rate(carried.shaper_rate, now);
+  const WireBytes train_size = peak_.activate_path(carried, now);
+  state_ = peak_.is_probing() ? State::probing : State::growing;
   if (carried.share_limit > WireRate{}) share_limit_ = std::clamp(carried.share_limit, kMinCapacity, kMaxCapacity);
   update_decision(0ns);
-  return {.train_size = state_ == State::probing ? prober_.start_probing() : WireBytes{}};
+  return {.train_size = train_size};
 }
 
 ProbeRequest RateController::handle_report(const DeliveryReport& report, Timestamp now) {
   const WireRate previous_peak_rate = peak_.get_rate();
-  delays_.add_report(report, std::min(previous_peak_rate, peak_.get_shaper_rate()), now);
+  delays_.add_report(report, peak_.get_drain_rate(), now);
   decision_.has_longer_route = delays_.has_longer_route();
   if (state_ == State::standby) return {};
-  peak_.add_report(report, delays_);
+  peak_.add_report(report, delays_, now);
   WireBytes delivered_size;
   for (const DeliverySample& sample : report.samples) {
     // The trains that verify a light flow's peak rate must not make it look heavy.
@@ -147,13 +113,17 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
 
   ProbeRequest request;
   if (state_ == State::probing) {
-    request.train_size = continue_probing(report);
+    request.train_size = peak_.continue_probing(report, delays_, get_budget_status());
+    if (!peak_.is_probing()) {
+      state_ = State::growing;
+      decision_.max_random_loss_rate = 1;
+    }
   } else {
     apply_peak_rate(previous_peak_rate, now);
     apply_delay(now);
     apply_holds(report.samples.front(), now);
     request = apply_loss(report, now);
-    request.train_size = verify_peak_rate(now);
+    request.train_size = peak_.poll_train_size(delays_, get_budget_status(), decision_, now);
   }
   report_time_ = now;
   update_decision(delays_.get_queue_delay());
@@ -170,76 +140,35 @@ void RateController::forget_congestion() {
   growth_time_ = report_time_ + compute_response_time();
 }
 
-WireBytes RateController::continue_probing(const DeliveryReport& report) {
-  prober_.add_samples(report.samples, delays_);
-  if (!report.ends_probe) return {};
-  const WireBytes train_size = prober_.finish_train(delays_);
-  if (train_size > WireBytes{} && !is_shaped()) return train_size;
-  // Keyframes of a fixed size cannot wait for the estimate to rise through jitter, so they get a rate that no probe
-  // refuted.
-  const WireRate proven_rate = prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kLightFlowRateLimit;
-  const bool is_unproven_rate_needed = is_unresponsive_ && delays_.get_jitter() > kMaxBiasingError;
-  peak_.set_rate(
-      std::clamp(peak_.get_rate(), proven_rate, proven_rate * (is_unproven_rate_needed ? kProbePacingGain : 1)));
-  state_ = State::growing;
-  decision_.max_random_loss_rate = 1;
-  return {};
-}
-
-WireBytes RateController::verify_peak_rate(Timestamp now) {
-  const WireRate rate = delivery_rate_.get_rate();
-  const bool is_light = rate > kMinCapacity && rate < std::min(kLightFlowRateLimit * 2, peak_.get_rate() / 2);
-  // A limit outlasts its cause, so a path without any timing error also counts.
-  const bool is_quiet = delays_.get_timing_error() + delays_.get_foreign_queue_delay() < kMinDetectableQueue / 2 &&
-                        decision_.max_random_loss_rate >= 1 && rate < share_limit_ * kLimitedFraction;
-  const bool is_unshared = (share_limit_ > peak_.get_rate() || is_quiet) && state_ == State::growing;
-  if (!is_light || !is_unshared) return {};
-  const bool has_fallen = peak_.get_rate() < max_peak_rate_.get_value() * kLimitedFraction && !is_shaped();
-  return verifier_.poll_train_size(peak_, has_fallen, delays_.get_timing_error(), now);
+BudgetStatus RateController::get_budget_status() const {
+  return {.share_limit = share_limit_,
+          .delivery_rate = delivery_rate_.get_rate(),
+          .is_unresponsive = is_unresponsive_,
+          .is_limited_by_loss = is_limited_by_loss_,
+          .is_congested = state_ == State::congested || state_ == State::competing,
+          .is_competing = state_ == State::competing};
 }
 
 void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
   const WireRate rate = peak_.get_rate();
-  max_peak_rate_.add_sample(rate, now);
   volatility_ /= 1 + (to_seconds(now - report_time_) / to_seconds(kVolatilityWindow));
-  const bool has_fallen = rate < previous_rate * kDecreaseFactor;
-  if (has_fallen || previous_rate < rate * kUtilization) unproven_gain_ = 1;
-  if (has_fallen) {
+  if (peak_.has_fallen()) {
     // The fall explains the queue and the losses, so they say nothing of other flows.
     if (peak_.is_exact() || rate < delivery_rate_.get_rate()) delays_.claim_queue();
     if (peak_.is_exact() && (now < growth_time_ || share_limit_ > previous_rate)) forget_congestion();
-    if (previous_rate < share_limit_ && !is_shaped()) volatility_ += 1 - (rate / previous_rate);
-    return;
+    if (previous_rate < share_limit_ && !peak_.is_shaped()) volatility_ += 1 - (rate / previous_rate);
   }
-  // Jitter hides a rise from frames that are too short to measure it, so a flow that fills its rate tries a higher one.
-  const bool is_rate_filled =
-      delivery_rate_.get_rate() > decision_.content_rate * kLimitedFraction && rate < share_limit_;
-  const bool has_no_queue = delays_.get_queue_delay() < kMinDetectableQueue + delays_.get_jitter() * 3 / 4;
-  if (has_no_queue && delays_.get_jitter() < kMaxTargetJitter && delivery_rate_.get_rate() > rate) {
-    // Soon after a fall the delivery rate is stale, so the peak rate only approaches it.
-    const double max_gain =
-        1 + (3 * kUnprovenGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
-    peak_.set_rate(std::min(delivery_rate_.get_rate(), rate * max_gain));
-    return;
-  }
-  const bool is_trial_safe =
-      delays_.get_jitter() < kMaxTargetJitter || decision_.content_rate < kLightFlowRateLimit * 2;
-  if (is_rate_filled && is_trial_safe && now > peak_.get_measurement_time() + kUnprovenGrowthDelay &&
-      (has_no_queue || state_ == State::competing)) {
-    const double gain = 1 + (kUnprovenGrowthPerSecond * to_seconds(std::min(now - report_time_, kReactionDelay)));
-    peak_.set_rate(rate * gain);
-    unproven_gain_ *= peak_.get_rate() / rate;
-  }
+  peak_.grow_rate(delays_, get_budget_status(), decision_, now - report_time_, now);
 }
 
 bool RateController::is_queue_long() const {
-  const bool fills_link = delivery_rate_.get_rate() > max_peak_rate_.get_value() * (kDecreaseFactor * kUtilization);
+  const bool fills_link = delivery_rate_.get_rate() > peak_.get_max_rate() * (kDecreaseFactor * kUtilization);
   if (is_unresponsive_ || fills_link) {
     return delays_.get_foreign_queue_delay() > std::max(compute_target_delay(), kUnresponsiveTargetDelay);
   }
   // Other flows' frames can lower the peak rate to the flow's own rate, and it would then take their queue for its own.
   const bool is_peak_rate_trusted =
-      peak_.is_exact() || is_shaped() || peak_.get_rate() > max_peak_rate_.get_value() * kLimitedFraction;
+      peak_.is_exact() || peak_.is_shaped() || peak_.get_rate() > peak_.get_max_rate() * kLimitedFraction;
   return (is_peak_rate_trusted ? delays_.get_foreign_queue_delay() : delays_.get_queue_delay()) >
          compute_target_delay();
 }
@@ -272,9 +201,7 @@ void RateController::apply_holds(const DeliverySample& sample, Timestamp now) {
   const Duration delay = delays_.compute_excess_delay(sample.first_send_time, sample.arrival_time);
   if (jitter > kMaxTargetJitter && state_ != State::competing &&
       delay > std::max(kMaxHeldDelay, jitter + kMinTargetDelay)) {
-    if (now >= growth_time_)
-      peak_.set_rate(std::clamp(max_delivery_rate_.get_value() * kMaxUnusedFactor, peak_.get_rate() * kLimitedFraction,
-                                peak_.get_rate()));
+    if (now >= growth_time_) peak_.handle_missed_hold_cycle(max_delivery_rate_.get_value());
     cut_share_limit(kMaxUnusedFactor, kMinCutFactor, now);
   }
 }
@@ -327,8 +254,7 @@ void RateController::cut_share_limit(double max_unused_factor, double min_cut_fa
   const WireRate delivery_rate = max_delivery_rate_.get_value();
   const WireRate used_rate = std::max(delivery_rate * max_unused_factor, get_available_rate() * min_cut_factor);
   share_limit_ = std::max(std::min(share_limit_, used_rate) * kDecreaseFactor, kMinCapacity);
-  const WireRate proven_rate = std::max(peak_.get_rate() / std::exchange(unproven_gain_, 1), delivery_rate);
-  peak_.set_rate(std::min(peak_.get_rate(), proven_rate));
+  peak_.revert_unproven_growth(delivery_rate);
   growth_age_s_ = 0;
   // A deep queue absorbs whole frames, so it needs no lower pacing rate.
   is_limited_by_loss_ = decision_.max_random_loss_rate < 1 && delays_.get_timing_error() < kMinTargetDelay;
@@ -343,26 +269,12 @@ Duration RateController::compute_response_time() const { return delays_.get_min_
 
 WireRate RateController::compute_budget(Duration excess_delay) const {
   const bool is_draining = report_time_.time_since_epoch() % kDrainPeriod < kDeliveryRateWindow;
-  const double trial_gain = decision_.max_random_loss_rate < 1 ? 1 / kUtilization : kPeakPacingGain;
-  const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kPeakPacingGain : trial_gain,
+  const double trial_gain = decision_.max_random_loss_rate < 1 ? 1 / kUtilization : kTrialBudgetGain;
+  const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kTrialBudgetGain : trial_gain,
                                     compute_ratio(delays_.get_timing_error(), kMaxBiasingError));
   const double gain =
       std::lerp(max_gain, std::min(max_gain, kMinBudgetGain), compute_ratio(excess_delay, kLongOwnQueue));
   return std::clamp(std::min(peak_.get_rate() * gain, share_limit_), kMinBudget, kMaxCapacity);
-}
-
-WireRate RateController::compute_pacing_rate(Duration own_delay) const {
-  // Behind a long queue of its own, a frame should rather wait in the gateway, which can replace it.
-  const double gain = own_delay > kLongOwnQueue ? kBudgetGain : std::max(kPeakPacingGain / unproven_gain_, 1.0);
-  WireRate rate = std::min(peak_.get_rate() * gain, peak_.get_shaper_rate() * ShaperDetector::kMaxGain);
-  if (is_limited_by_loss_ || is_unresponsive_) {
-    rate = std::min(rate, share_limit_ * (decision_.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain));
-  }
-  // A heavy flow at its limit may be alone on a link whose peak rate noise has raised.
-  if (delivery_rate_.get_rate() > std::max(share_limit_ / 2, kLightFlowRateLimit * 1.5) && !is_unresponsive_) {
-    rate = std::min(rate, share_limit_ * kPeakPacingGain);
-  }
-  return std::max(rate, kMinLinkRate);
 }
 
 WireRate RateController::compute_content_rate(Duration excess_delay) const {
@@ -381,30 +293,22 @@ void RateController::update_decision(Duration queue_delay) {
   decision_.jitter = delays_.get_jitter();
   decision_.is_measured = state_ != State::probing;
   decision_.has_standing_queue = state_ == State::competing;
+  const Duration standing_delay = state_ == State::competing ? standing_delay_.get_value() : 0ns;
+  const Duration excess_delay = queue_delay - standing_delay - kMinDrainedDelay - decision_.jitter;
+  peak_.update_decision(decision_, delays_, get_budget_status(),
+                        std::min(excess_delay, queue_delay - decision_.foreign_queue_delay));
   if (state_ == State::probing) {
-    const WireRate proven_rate = std::min(prober_.get_proven_rate(), kMaxCapacity);
-    decision_.peak_rate = decision_.budget = std::max(proven_rate, kInitialCapacity);
-    decision_.pacing_rate = decision_.budget * kProbePacingGain;
+    const WireRate proven_rate = peak_.get_proven_rate();
+    decision_.budget = decision_.peak_rate;
     decision_.content_rate = proven_rate > kMinCapacity ? proven_rate * kUtilization : kLightFlowRateLimit;
     decision_.max_random_loss_rate = 0;
     return;
   }
 
-  const Duration standing_delay = state_ == State::competing ? standing_delay_.get_value() : 0ns;
-  const Duration excess_delay = queue_delay - standing_delay - kMinDrainedDelay - decision_.jitter;
-  decision_.peak_rate = peak_.get_rate();
-  // Without jitter, a queue or a bucket, any datagram would show a much faster link.
-  const bool is_rise_visible = delays_.get_timing_error() + decision_.foreign_queue_delay < kMinDetectableQueue / 2 &&
-                               delays_.get_bucket_size() == WireBytes{};
-  decision_.max_peak_rate = std::min(
-      peak_.get_upper_bound(), is_rise_visible ? peak_.get_rate() * (kPeakPacingGain * kPeakPacingGain) : kMaxCapacity);
-  decision_.shaper_rate = is_shaped() ? peak_.get_shaper_rate() : WireRate{};
   decision_.budget = compute_budget(excess_delay);
-  decision_.pacing_rate = compute_pacing_rate(std::min(excess_delay, queue_delay - decision_.foreign_queue_delay));
   decision_.content_rate = compute_content_rate(excess_delay);
   // An unresponsive encoder's first keyframe must not wait for a limit that the failed gateway may have caused.
   decision_.carried_share_limit = !is_unresponsive_ && share_limit_ < peak_.get_rate() ? share_limit_ : WireRate{};
-  decision_.max_own_queue = kMaxOwnQueue + decision_.jitter;
   decision_.in_flight_allowance =
       (is_unresponsive_ ? kUnresponsiveAllowance : kInFlightAllowance) + 2 * decision_.jitter + standing_delay;
   decision_.is_link_limited =

@@ -2,13 +2,12 @@
 
 #include "core/congestion/congestion_controller.h"
 #include "core/congestion/loss_classifier.h"
-#include "core/congestion/peak_rate_verifier.h"
+#include "core/congestion/peak_rate_controller.h"
 #include "core/congestion/rate_meter.h"
-#include "core/congestion/startup_prober.h"
 
 namespace vuora {
 
-/// Decides every rate of one path; its members only measure. The budget is the lower of two rates. The peak rate
+/// Decides the wire budget of one path, and how it is spent. The budget is the lower of two rates. The peak rate
 /// follows the link within a few frames. The share limit falls on other traffic's queue and on congestion loss, and
 /// otherwise grows, so the flows behind a shared or policed link converge to equal limits.
 class RateController final : public CongestionController {
@@ -31,8 +30,6 @@ class RateController final : public CongestionController {
     competing,  // That queue has ignored the cuts, so it belongs to a loss-based flow, and only loss cuts the limit.
   };
 
-  [[nodiscard]] WireBytes continue_probing(const DeliveryReport& report);
-  [[nodiscard]] WireBytes verify_peak_rate(Timestamp now);
   void apply_peak_rate(WireRate previous_rate, Timestamp now);
   void apply_delay(Timestamp now);
   void apply_holds(const DeliverySample& sample, Timestamp now);
@@ -43,10 +40,9 @@ class RateController final : public CongestionController {
   void update_decision(Duration queue_delay);
 
   [[nodiscard]] WireRate get_available_rate() const { return std::min(peak_.get_rate(), share_limit_); }
-  [[nodiscard]] bool is_shaped() const { return peak_.get_shaper_rate() < kMaxCapacity; }
+  [[nodiscard]] BudgetStatus get_budget_status() const;
   [[nodiscard]] bool is_queue_long() const;
   [[nodiscard]] WireRate compute_budget(Duration excess_delay) const;
-  [[nodiscard]] WireRate compute_pacing_rate(Duration own_delay) const;
   [[nodiscard]] WireRate compute_content_rate(Duration excess_delay) const;
   [[nodiscard]] Duration compute_target_delay() const;
   /// Returns the time from a change of the rate until the reports show its effect.
@@ -60,20 +56,16 @@ class RateController final : public CongestionController {
   WireRate uncongested_limit_ = kMaxCapacity;  // The share limit before the latest series of cuts.
   WireRate target_rate_ = kInitialCapacity;    // The available rate when the state was last `growing`.
   double growth_age_s_ = 0;
-  double unproven_gain_ = 1;  // By which the peak rate has grown without a measurement.
   double volatility_ = 0;
   Timestamp report_time_;
   Timestamp congestion_time_;  // In `congested`, when that state began. In `competing`, when the queue was last long.
   Timestamp growth_time_;      // The end of the response time of the latest cut.
   RateMeter delivery_rate_;
   WindowedExtremum<WireRate, std::greater<>> max_delivery_rate_;
-  WindowedExtremum<WireRate, std::greater<>> max_peak_rate_;
   WindowedExtremum<Duration> standing_delay_;
   DelayEstimator delays_;
-  PeakRateFilter peak_;
+  PeakRateController peak_;
   LossClassifier losses_;
-  StartupProber prober_;
-  PeakRateVerifier verifier_;
 };
 
 }  // namespace vuora

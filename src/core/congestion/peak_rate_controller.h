@@ -1,0 +1,92 @@
+#pragma once
+
+#include <functional>
+
+#include "core/congestion/congestion_controller.h"
+#include "core/congestion/peak_rate_verifier.h"
+#include "core/congestion/startup_prober.h"
+
+namespace vuora {
+
+/// The slowest link that the promises cover. A lower carried estimate comes from an outage.
+inline constexpr WireRate kMinLinkRate = WireRate::from_mbps(0.5);
+/// Frames of a few datagrams. It is also the encoder's rate until the first probe is reported.
+inline constexpr WireRate kLightFlowRateLimit = WireRate::from_mbps(2);
+/// The feedback interval and an encoder's lag.
+inline constexpr Duration kReactionDelay = 100ms;
+/// A shorter queue may be a timing error.
+inline constexpr Duration kMinDetectableQueue = 1500us;
+/// Only a fall of the capacity builds a longer queue of the flow's own.
+inline constexpr Duration kLongOwnQueue = 16ms;
+/// Timing errors bias the peak rate low, fully from this size on.
+inline constexpr Duration kMaxBiasingError = 5ms;
+/// More jitter comes from holds, which empty their queue in each cycle and so do not raise the lowest delay.
+inline constexpr Duration kMaxTargetJitter = 45ms;
+/// A flow that delivers more of a rate may be limited by it.
+inline constexpr double kLimitedFraction = 0.7;
+
+/// What the wire budget loop knows of a path.
+struct BudgetStatus {
+  WireRate share_limit = kMaxCapacity;
+  WireRate delivery_rate;
+  bool is_unresponsive = false;     // The encoder ignores its rate target.
+  bool is_limited_by_loss = false;  // At the latest cut of the share limit, the link was dropping datagrams.
+  bool is_congested = false;        // Other traffic's queue is above its target.
+  bool is_competing = false;        // That queue belongs to a loss-based flow.
+};
+
+/// Decides the peak rate of one path, the trains that measure it, and the pacing within a frame.
+class PeakRateController {
+ public:
+  PeakRateController();
+
+  /// Returns the size of the first train, or 0 if `carried` has a capacity.
+  [[nodiscard]] WireBytes activate_path(const PathEstimate& carried, Timestamp now);
+  /// `delays` must have seen `report`.
+  void add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now);
+  /// Call after add_report while is_probing. Returns the size of the next train, or 0.
+  [[nodiscard]] WireBytes continue_probing(const DeliveryReport& report, const DelayEstimator& delays,
+                                           const BudgetStatus& budget);
+  /// Call after add_report otherwise. `interval` is the time since the previous report.
+  void grow_rate(const DelayEstimator& delays, const BudgetStatus& budget, const RateDecision& decision,
+                 Duration interval, Timestamp now);
+  /// Returns the size of a train that verifies the rate, or 0.
+  [[nodiscard]] WireBytes poll_train_size(const DelayEstimator& delays, const BudgetStatus& budget,
+                                          const RateDecision& decision, Timestamp now);
+  /// Undoes the growth that no train has proved. Call at a cut of the share limit.
+  void revert_unproven_growth(WireRate delivery_rate);
+  /// Call when a radio's hold has released less than the flow had queued.
+  void handle_missed_hold_cycle(WireRate delivery_rate);
+  /// Sets `peak_rate`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`. `own_delay` is the queue
+  /// that the flow's own bytes explain.
+  void update_decision(RateDecision& decision, const DelayEstimator& delays, const BudgetStatus& budget,
+                       Duration own_delay) const;
+
+  [[nodiscard]] bool is_probing() const { return is_probing_; }
+  /// See StartupProber::get_proven_rate.
+  [[nodiscard]] WireRate get_proven_rate() const { return std::min(prober_.get_proven_rate(), kMaxCapacity); }
+  [[nodiscard]] WireRate get_rate() const { return filter_.get_rate(); }
+  /// Returns the rate at which the link's queue drains, which a shaper keeps under the peak rate.
+  [[nodiscard]] WireRate get_drain_rate() const { return std::min(get_rate(), filter_.get_shaper_rate()); }
+  /// Returns the highest recent rate. On a shared link, it is that of the whole link.
+  [[nodiscard]] WireRate get_max_rate() const { return max_rate_.get_value(); }
+  /// Returns whether the latest report lowered the rate by more than a tenth.
+  [[nodiscard]] bool has_fallen() const { return has_fallen_; }
+  /// See PeakRateFilter::is_exact.
+  [[nodiscard]] bool is_exact() const { return filter_.is_exact(); }
+  [[nodiscard]] bool is_shaped() const { return filter_.get_shaper_rate() < kMaxCapacity; }
+
+ private:
+  [[nodiscard]] WireRate compute_pacing_rate(const BudgetStatus& budget, const RateDecision& decision,
+                                             Duration own_delay) const;
+
+  PeakRateFilter filter_;
+  StartupProber prober_;
+  PeakRateVerifier verifier_;
+  WindowedExtremum<WireRate, std::greater<>> max_rate_;
+  double unproven_gain_ = 1;  // By which the rate has grown without a measurement.
+  bool is_probing_ = false;
+  bool has_fallen_ = false;
+};
+
+}  // namespace vuora
