@@ -25,15 +25,23 @@ def parse_figures(output: str) -> Figures:
     return {name: float(value) for name, value in map(str.split, output.splitlines())}
 
 
+def load_scenario_file(path: Path) -> dict[str, Any]:
+    """Return the scenario with absolute paths of its traces."""
+    scenario = tomllib.loads(path.read_text())
+    directory = path.resolve().parent
+    for group in scenario["groups"]:
+        group["trace"] = str(directory / group["trace"])
+        if "capacity_trace" in group.get("link", {}):
+            group["link"]["capacity_trace"] = str(directory / group["link"]["capacity_trace"])
+    return scenario
+
+
 def load_scenario(name: str, session_count: int | None = None, **cluster_settings: str) -> dict[str, Any]:
     """Return scenarios/`name`.toml with other cluster settings, and with `session_count` sessions in each group."""
-    scenario = tomllib.loads((SCENARIO_DIRECTORY / f"{name}.toml").read_text())
+    scenario = load_scenario_file(SCENARIO_DIRECTORY / f"{name}.toml")
     scenario.setdefault("cluster", {}).update(cluster_settings)
     for group in scenario["groups"]:
-        group["trace"] = str(SCENARIO_DIRECTORY / group["trace"])
         group["session_count"] = session_count or group["session_count"]
-        if "capacity_trace" in group.get("link", {}):
-            group["link"]["capacity_trace"] = str(SCENARIO_DIRECTORY / group["link"]["capacity_trace"])
     return scenario
 
 
