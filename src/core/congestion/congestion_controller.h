@@ -23,6 +23,7 @@ struct RateDecision {
   WireRate content_rate = kInitialCapacity;  // The part of the budget that video, repair and messages should fill.
   WireRate carried_share_limit;              // For the next gateway; 0 if there is none.
   WireRate shaper_rate;                      // The same.
+  WireBytes bucket_size;                     // Of that shaper.
   Duration max_own_queue = kFrameDeadline;   // That pacing above the peak rate may build in the link.
   Duration in_flight_allowance = 110ms;      // The in-flight limit is the budget over the round trip plus this.
   Duration queue_delay{};

@@ -102,6 +102,7 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
   decision_.has_longer_route = delays_.has_longer_route();
   if (state_ == State::standby) return {};
   peak_.add_report(report, delays_, now);
+  if (peak_.is_probing()) state_ = State::probing;
   WireBytes delivered_size;
   for (const DeliverySample& sample : report.samples) {
     // The trains that verify a light flow's peak rate must not make it look heavy.
