@@ -29,17 +29,18 @@ class WorkerPool {
   };
 
   /// Returns the index of the thread that waits for the worker's input and timers.
-  [[nodiscard]] std::size_t get_owner_index(std::size_t worker_index) const {
-    return worker_index % controller_.get_thread_count();
-  }
+  [[nodiscard]] std::size_t get_owner_index(std::size_t worker_index) const;
+  /// Leaves the workers to the other threads until this one gets enough of a core again. The last thread keeps them.
+  void suspend_starved_thread(std::size_t thread_index);
   void wake_threads();
   void run_thread(std::size_t thread_index);
   /// Runs one iteration of each worker that the thread owns or that is overdue, unless another thread is running it.
-  [[nodiscard]] Round run_workers(std::size_t thread_index, WakePolicy& policy, Timestamp now);
+  [[nodiscard]] Round run_workers(std::size_t thread_index, WakePolicy& policy, Duration takeover_delay, Timestamp now);
 
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<RunState> run_states_;  // By worker.
   ThreadCountController controller_;
+  std::atomic<std::uint64_t> usable_thread_mask_;  // A bit for each thread that is not suspended. It is never 0.
   std::atomic<bool> is_stopping_ = false;
   std::vector<EventCounter> thread_events_;
   std::vector<std::jthread> threads_;

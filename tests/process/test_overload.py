@@ -7,6 +7,7 @@ import contextlib
 import os
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -84,7 +85,10 @@ def test_stall_in_a_storm_leaves_debt(tmp_path):
 
 
 def test_workers_of_a_starved_thread_are_taken_over(tmp_path):
-    """The first thread owns every worker of a lightly loaded gateway. Here it gets a few percent of one core."""
+    """The first thread owns every worker of a lightly loaded gateway. Here it gets a few percent of one core.
+
+    In a sanitizer build, that is less than one worker needs, so the thread is preempted inside the worker.
+    """
     run = ScenarioRun(tmp_path / "run", STORM_SCENARIO)
     run.wait_until_started()
     thread_ids = find_worker_thread_ids(run)
@@ -98,3 +102,9 @@ def test_workers_of_a_starved_thread_are_taken_over(tmp_path):
             check_storm_results(run)
         finally:
             busy_loop.kill()
+    shown_counts = Counter(
+        row["session_id"]
+        for row in run.read_table("outcomes")
+        if row["outcome"] == "shown" and row["time_ns"] >= 5_000_000_000
+    )
+    assert min(shown_counts[session_id] for session_id in range(8)) >= 10  # Of a light session's last 120 frames.

@@ -1,0 +1,24 @@
+# A thread that is preempted inside a worker
+
+## Problem
+
+Any thread runs a worker that is overdue, but not one that another thread is running. In a TSan build, a thread with 6% of a
+core was preempted inside its worker nearly all the time, and took the same worker again as soon as it had released it. That
+worker's three sessions showed no frame, while the other threads were mostly idle.
+
+## Options
+
+| Option | Assessment |
+| --- | --- |
+| Interrupt the preempted thread's iteration | The shard's state is inconsistent within one. |
+| Give up the workers for a fixed time, with back-off | One false alarm halves a gateway of two cores for that time, and each return freezes a worker again. |
+| **Give them up until a probe succeeds** | A false alarm costs 8 ms of one thread, and a starved thread never holds a worker again. |
+
+A thread is starved when it was preempted, and got under a quarter of at least 20 ms that it spent in workers. The count of
+involuntary context switches tells that from a stop of the whole process, after which every thread is needed at once.
+
+## What failed
+
+I tried to provoke the defect in a release build with `SCHED_IDLE`, which leaves the thread 0.3% of its core. The old code
+still showed at least 103 of the last 120 frames in three runs: its iterations take microseconds, so the thread waits
+for its core outside them, where the takeover works. Only the sanitizer builds of the process test see the defect.
