@@ -40,6 +40,8 @@ class PeakRateController {
  public:
   PeakRateController();
 
+  /// Call before activate_path.
+  void set_uplink_rate(WireRate rate) { uplink_rate_ = rate; }
   /// Returns the size of the first train, or 0 if `carried` has a capacity.
   [[nodiscard]] WireBytes activate_path(const PathEstimate& carried, Timestamp now);
   /// `delays` must have seen `report`.
@@ -55,6 +57,12 @@ class PeakRateController {
                                           const RateDecision& decision, Timestamp now);
   /// Undoes the growth that no train has proved. Call at a cut of the share limit.
   void revert_unproven_growth(WireRate delivery_rate);
+  /// Undoes a fall below `min_rate`, which other flows' frames have caused. Call after add_report.
+  void limit_fall(WireRate min_rate) {
+    if (get_rate() >= min_rate) return;
+    filter_.set_rate(min_rate);
+    has_fallen_ = false;
+  }
   /// Call when a radio's hold has released less than the flow had queued.
   void handle_missed_hold_cycle(WireRate delivery_rate);
   /// Sets `peak_rate`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`. `own_delay` is the queue
@@ -84,6 +92,7 @@ class PeakRateController {
   StartupProber prober_;
   PeakRateVerifier verifier_;
   WindowedExtremum<WireRate, std::greater<>> max_rate_;
+  WireRate uplink_rate_ = kMaxCapacity;
   double unproven_gain_ = 1;  // By which the rate has grown without a measurement.
   bool is_probing_ = false;
   bool has_fallen_ = false;
