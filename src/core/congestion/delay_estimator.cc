@@ -51,6 +51,7 @@ DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod)
 void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
   update_base_delay(report, now);
   queue_delay_ = foreign_queue_delay_ = kMaxQueueDelay;
+  mean_foreign_delay_ = {};
   WireBytes lost_size = report.covered_size;
   for (const DeliverySample& sample : report.samples) lost_size -= sample.size;
   for (const DeliverySample& sample : report.samples) {
@@ -73,8 +74,10 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
         sample.follows_loss ? std::max(std::exchange(lost_size, {}), WireBytes{}) / peak_rate : 0ns;
     own_finish_time_ =
         std::min(std::max(own_finish_time_, sample.return_time) + transmission_time + lost_time, departure_time);
-    foreign_queue_delay_ = std::min(foreign_queue_delay_, departure_time - own_finish_time_);
-    measure_jitter(sample, std::min(departure_time - own_finish_time_, kMaxQueueDelay), peak_rate, now);
+    const Duration foreign_delay = std::min(departure_time - own_finish_time_, kMaxQueueDelay);
+    foreign_queue_delay_ = std::min(foreign_queue_delay_, foreign_delay);
+    mean_foreign_delay_ += foreign_delay / std::ssize(report.samples);
+    measure_jitter(sample, foreign_delay, peak_rate, now);
     queue_delay_ = std::clamp(departure_time - sample.return_time - transmission_time, 0ns, queue_delay_);
   }
   has_longer_route_ = detect_longer_route(report.return_delay, now);
@@ -93,7 +96,7 @@ WireBytes DelayEstimator::get_bucket_size() const { return bucket_credit_ > 0 ? 
 
 void DelayEstimator::claim_queue() {
   if (previous_) own_finish_time_ = previous_->arrival_time - base_.get_value().delay;
-  foreign_queue_delay_ = burst_foreign_delay_ = {};
+  foreign_queue_delay_ = mean_foreign_delay_ = burst_foreign_delay_ = {};
 }
 
 void DelayEstimator::update_base_delay(const DeliveryReport& report, Timestamp now) {

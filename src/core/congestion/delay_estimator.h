@@ -32,6 +32,8 @@ class DelayEstimator {
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
   /// Returns the part of it that the flow's own bytes do not explain.
   [[nodiscard]] Duration get_foreign_queue_delay() const { return foreign_queue_delay_; }
+  /// Returns the mean of that part over the report's samples.
+  [[nodiscard]] Duration get_mean_foreign_delay() const { return mean_foreign_delay_; }
   /// Returns the range of the delay that no queue causes.
   [[nodiscard]] Duration get_jitter() const;
   /// Returns the error of an interval between two arrivals, which other traffic's bursts also raise.
@@ -72,6 +74,7 @@ class DelayEstimator {
   WindowedExtremum<BaseDelay> min_round_trip_;
   Duration queue_delay_{};
   Duration foreign_queue_delay_{};
+  Duration mean_foreign_delay_{};
   Timestamp own_finish_time_ = Timestamp::min();  // When an unshared link would have sent the latest sample.
   Timestamp probe_finish_time_ = Timestamp::min();
   std::optional<DeliverySample> previous_;
