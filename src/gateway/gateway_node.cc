@@ -80,6 +80,11 @@ void GatewayNode::poll_directory() {
   if (!directory_) return;
   const bool is_connected = directory_->is_connected();
   directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
+  if (!policy_.is_synchronized()) {
+    fleet_.set_policy_holders(directory_->get_policy_holders());
+  } else if (policy_.get_entry_count() > 0) {
+    directory_->start_recording_policy_holders();
+  }
   fleet_.set_current(is_connected);
   if (ledger_peers_ && fleet_.is_complete()) ledger_peers_->save_changes(get_monotonic_time());
 }
@@ -100,6 +105,7 @@ GatewaySnapshot GatewayNode::take_snapshot() {
           .member_count = fleet_.get_member_count(),
           .is_directory_connected = !directory_ || directory_->is_connected(),
           .is_policy_synchronized = policy_.is_synchronized(),
+          .awaited_gateway_ids = replicator_->list_awaited_peers(),
           .policy_entry_count = policy_.get_entry_count(),
           .policy_reconciliation_age = replicator_->get_reconciliation_age()};
 }

@@ -125,11 +125,12 @@ void fuzz_policy_archive(ByteView input) {
 
   const PolicyTable::Digests digests = running.get_digests();
   PolicyStore wiped = open_policy_store(directory.get_path() / "wiped");
-  const bool is_trusted = !reconcile_policy_archive(archive, wiped, 1).empty();
-  check_property(!is_trusted || wiped.get_digests() == digests, "an archive with a changed table has writers");
+  const bool is_trusted = reconcile_policy_archive(archive, wiped, 1) != ArchivedPolicy::incomplete;
+  check_property(!is_trusted || wiped.get_digests() == digests, "an archive with a changed table is complete");
   reconcile_policy_archive(archive, running, 0);
-  check_property(reconcile_policy_archive(archive, wiped, 1).contains(0) && wiped.get_digests() == digests,
-                 "a synchronized gateway did not repair the archive");
+  check_property(
+      reconcile_policy_archive(archive, wiped, 1) == ArchivedPolicy::complete && wiped.get_digests() == digests,
+      "a synchronized gateway did not repair the archive");
 }
 
 }  // namespace vuora

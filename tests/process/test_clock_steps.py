@@ -1,12 +1,13 @@
 """Steps of one gateway's wall clock, through libfaketime."""
 
 import json
+import signal
 import time
 from pathlib import Path
 
 import pytest
 
-from lab import query_ledger
+from lab import query_ledger, run_vuora, wait_until
 
 MAINTENANCE_S = 2.5
 
@@ -62,6 +63,48 @@ def test_revocation_during_a_backward_step_lasts(fleet):
     host.set_offset("+0d")
     time.sleep(MAINTENANCE_S)
     assert host.get_refusal(token) == "session_revoked"
+
+
+@pytest.mark.parametrize("offsets", [("+0d", "-1h", "-2h"), ("+4d", "+0d", "+0d"), ("+0d", "+4d", "+0d")])
+def test_end_and_weight_apply_to_exactly_the_earlier_tokens(fleet, offsets):
+    """`offsets` are those of the first token, the changes and the later tokens."""
+    host = SteppedGateway(fleet)
+
+    def call_at_offset(offset, path, **fields):
+        host.set_offset(offset)
+        host.restart_process()
+        return host.gateway.call_api("POST", path, **fields)
+
+    def read_weight(token):
+        return host.gateway.call_api("POST", "/v1/tokens/renew", token=token)["weight"]
+
+    tokens = [call_at_offset(offsets[0], "/v1/tokens", session_id=7)[1]["token"]]
+    call_at_offset(offsets[1], "/v1/sessions/7/weight", weight=3)
+    tokens.append(call_at_offset(offsets[2], "/v1/tokens", session_id=7, weight=5)[1]["token"])
+    assert [read_weight(token) for token in tokens] == [3, 5]
+    call_at_offset(offsets[1], "/v1/sessions/7/end")
+    issued = call_at_offset(offsets[2], "/v1/tokens", session_id=7)[1]
+    assert [host.get_refusal(token) for token in [*tokens, issued["token"]]] == ["session_ended", "session_ended", ""]
+    host.set_offset("+13h")
+    assert host.get_refusal(issued["token"]) == "token_expired"
+
+
+def test_gateway_with_a_slow_clock_ends_an_offline_token_that_only_its_peer_has_seen(fleet):
+    host, peer = SteppedGateway(fleet), fleet.add_gateway()
+    peer.start_process()
+    host.gateway.write_config(fleet.gateways)
+    host.gateway.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: host.gateway.get_member_ids() == [0, 1])
+    host.set_offset("-1h")
+
+    def issue_offline_token():
+        result = run_vuora("token", "--key-file", fleet.directory / "cluster.key", "--session", 7, "--format", "json")
+        return json.loads(result.stdout)[1]["token"]
+
+    token = issue_offline_token()
+    peer.call_api("POST", "/v1/tokens/renew", token=token)
+    host.gateway.call_api("POST", "/v1/sessions/7/end")
+    assert [host.get_refusal(token), host.get_refusal(issue_offline_token())] == ["session_ended", ""]
 
 
 @pytest.mark.parametrize(("rotation_offset", "later_offset"), [("+0d", "-1h"), ("+4d", "+0d")])

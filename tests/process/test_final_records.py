@@ -1,5 +1,7 @@
 """However a session ends, its final ledger record must survive the loss of its gateway's host."""
 
+import signal
+
 import pytest
 
 from lab import query_ledger, wait_until
@@ -33,3 +35,30 @@ def test_standby_holds_the_final_record(fleet, open_session, reason):
 
     wait_until(has_two_final_copies)
     assert read_first_epoch(standby)[0]["sent_bytes"] > 30 * 2_000
+
+
+@pytest.mark.parametrize("action", ["end", "revoke"])
+def test_session_that_is_closed_without_a_standby_hands_its_record_to_another_gateway(fleet, open_session, action):
+    gateways = fleet.start_hosts(3)
+    session = open_session(gateways, 1)
+    session.wait_for_frames(30)
+    primary = gateways[session.desktop.gateway_id]
+
+    def find_only_standby():
+        rows = primary.call_api("GET", "/v1/sessions/1")["gateways"]
+        standbys = {gateways[row["gateway_id"]] for row in rows} - {primary}
+        return len(standbys) == 1 and standbys.pop()
+
+    standby = wait_until(find_only_standby)
+    (other,) = set(gateways) - {primary, standby}
+    standby.process.send_signal(signal.SIGSTOP)
+    other.call_api("POST", f"/v1/sessions/1/{action}")
+    assert session.wait_for_close() == {"session_ended" if action == "end" else "session_revoked"}
+    primary.stop_process(signal.SIGKILL)
+
+    def read_rows(gateway):
+        return [row for row in query_ledger("--data-directory", gateway.data_directory) if row["epoch"] == 1]
+
+    (row,) = wait_until(lambda: read_rows(other))
+    assert (row["record"], row["shown_frames"]) == ("complete", session.shown_count)
+    assert row["sent_bytes"] == read_rows(primary)[0]["sent_bytes"]

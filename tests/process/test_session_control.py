@@ -109,7 +109,8 @@ def test_archive_restores_a_revocation_and_a_rotation_to_a_wiped_fleet(postgres,
     assert (status["gateways"][1]["state"], status["tolerated_gateway_failures"]) == ("catching_up", 0)
 
     postgres.apply_action("start")
-    for gateway in gateways[:2]:
+    gateways[2].start_process()
+    for gateway in gateways:
         wait_until(gateway.is_serving)
         assert "session_revoked" in request_renewal(gateway, token)[1]
 
@@ -190,7 +191,7 @@ def test_former_member_wiped_during_an_etcd_outage_is_found_by_its_peer(etcd, fl
     assert wiped.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
 
 
-def test_old_disk_without_peers_waits_for_the_archive(etcd, postgres, fleet):
+def test_old_disk_without_peers_is_not_trusted_with_or_without_a_restarted_archive(etcd, postgres, fleet):
     first, second, old = fleet.start_gateways(3, etcd_endpoints=etcd.urls, archive=postgres.urls[0])
     peer_file = old.data_directory / "policy" / "synchronized"
     wait_until(lambda: peer_file.exists() and peer_file.read_text().split() == ["0", "1"])
@@ -204,7 +205,9 @@ def test_old_disk_without_peers_waits_for_the_archive(etcd, postgres, fleet):
     assert request_renewal(old, token)[0] == 503
 
     postgres.apply_action("start")
-    wait_until(old.is_serving)
+    wait_until(lambda: old.get_status()["policy_entries"] == 1)
+    assert old.get_status()["awaited_gateways"] == "0 1"  # The restart of the archive may have been a restore.
+    old.run_command("policy", "accept")
     assert "session_revoked" in request_renewal(old, token)[1]
 
 

@@ -49,6 +49,7 @@ struct ExtendedClaims {
   std::optional<std::int64_t> admission_time_ns;
   std::optional<WireRate> max_rate;
   ByteVector sealed_claims;
+  std::optional<PolicyVersion> policy_version;
 };
 
 /// The identity of a token with sealed claims. That of any other token is its encoded claims.
@@ -65,7 +66,7 @@ struct SealedIdentity {
 
 /// Sealed claims are a salt, then these under a key derived from the salt. The padding hides the claims' size.
 struct PaddedClaims {
-  static constexpr std::size_t kSize = 128;
+  static constexpr std::size_t kSize = 152;
 
   std::uint8_t size = 0;
   std::array<std::uint8_t, kSize> bytes{};
@@ -112,9 +113,10 @@ ByteVector encode_token_body(const TokenClaims& claims, const ByteVector& sealed
       EncodedClaims{claims.key_id, claims.session_id, claims.account, claims.role, claims.weight,
                     claims.issue_time.time_since_epoch().count(), claims.expiry_time.time_since_epoch().count()},
       bytes);
-  ExtendedClaims extended{.max_rate = claims.max_rate, .sealed_claims = sealed_claims};
+  ExtendedClaims extended{
+      .max_rate = claims.max_rate, .sealed_claims = sealed_claims, .policy_version = claims.policy_version};
   if (claims.admission_time) extended.admission_time_ns = claims.admission_time->time_since_epoch().count();
-  if (claims.max_rate || !sealed_claims.empty()) {
+  if (claims.max_rate || claims.policy_version || !sealed_claims.empty()) {
     encode_value(0, bytes);
     encode_value(extended, bytes);
   } else if (extended.admission_time_ns) {
@@ -143,7 +145,8 @@ std::optional<Token> decode_token_body(ByteView bytes) {
                          .weight = encoded->weight,
                          .issue_time = WallTime{Duration{encoded->issue_time_ns}},
                          .expiry_time = WallTime{Duration{encoded->expiry_time_ns}},
-                         .max_rate = extended->max_rate},
+                         .max_rate = extended->max_rate,
+                         .policy_version = extended->policy_version},
               .sealed_claims = std::move(extended->sealed_claims)};
   if (extended->admission_time_ns) token.claims.admission_time = WallTime{Duration{*extended->admission_time_ns}};
   if (find_claim_error(token.claims)) return std::nullopt;

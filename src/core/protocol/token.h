@@ -18,6 +18,15 @@ struct ClusterKey {
   Secret secret{};
 };
 
+/// The times of a session's latest end and weight change in a policy table, or 0. They only increase, whatever the
+/// clocks.
+struct PolicyVersion {
+  std::int64_t end_time_ns = 0;
+  std::int64_t weight_time_ns = 0;
+
+  bool operator==(const PolicyVersion&) const = default;
+};
+
 struct TokenClaims {
   std::uint32_t key_id = 0;
   SessionId session_id = 0;
@@ -30,6 +39,8 @@ struct TokenClaims {
   std::optional<WallTime> admission_time;
   /// The most that a gateway sends to the session's client.
   std::optional<WireRate> max_rate;
+  /// The issuer's version. Later changes apply to the token. Unset if the issuer had no policy table.
+  std::optional<PolicyVersion> policy_version;
 
   bool operator==(const TokenClaims&) const = default;
 };

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace vuora {
+namespace {
+
+/// How long a refused token may still hand over ledger records. It covers a failover, a close and clock error.
+constexpr Duration kRefusedHandoverPeriod = 30s;
+
+}  // namespace
 
 std::vector<KeyState> derive_key_states(const std::vector<ClusterKey>& file_keys, const PolicyTable& table) {
   std::vector<PolicyEntry> rotations = table.copy_bucket(PolicyTable::kKeyBucketIndex);
@@ -28,23 +34,33 @@ const KeyState* find_key_state(const std::vector<KeyState>& keys, std::uint32_t 
   return state != keys.end() ? &*state : nullptr;
 }
 
+PolicyVersion get_policy_version(const TokenClaims& claims) {
+  const std::int64_t time_ns = claims.issue_time.time_since_epoch().count() - 1;
+  return claims.policy_version.value_or(PolicyVersion{time_ns, time_ns});
+}
+
 AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeyState>& keys, const PolicyTable& table,
                              WallTime now) {
-  const auto find_entry_after_issue = [&](PolicyKind kind) {
-    const PolicyEntry* entry = table.find_entry(kind, claims.session_id);
-    return entry != nullptr && entry->get_time() >= claims.issue_time ? entry : nullptr;
-  };
-  const PolicyEntry* weight_change = find_entry_after_issue(PolicyKind::session_weight);
+  const PolicyVersion version = get_policy_version(claims);
+  const PolicyEntry* weight_change = table.find_entry(PolicyKind::session_weight, claims.session_id);
+  const PolicyEntry* end = table.find_entry(PolicyKind::session_end, claims.session_id);
   const KeyState* key = find_key_state(keys, claims.key_id);
-  AccessDecision decision{.weight = weight_change != nullptr ? weight_change->weight : claims.weight};
-  if (table.find_entry(PolicyKind::session_revocation, claims.session_id) != nullptr) {
-    decision.refusal = CloseReason::session_revoked;
-  } else if (find_entry_after_issue(PolicyKind::session_end) != nullptr) {
-    decision.refusal = CloseReason::session_ended;
+  AccessDecision decision{.weight = claims.weight};
+  if (weight_change != nullptr && weight_change->time_ns > version.weight_time_ns)
+    decision.weight = weight_change->weight;
+  const auto refuse_access = [&](CloseReason reason, WallTime start_time) {
+    decision.refusal = reason;
+    decision.accepts_handovers = start_time > now - kRefusedHandoverPeriod && start_time < now + kRefusedHandoverPeriod;
+  };
+  if (const PolicyEntry* revocation = table.find_entry(PolicyKind::session_revocation, claims.session_id)) {
+    refuse_access(CloseReason::session_revoked, revocation->get_time());
+  } else if (end != nullptr && end->time_ns > version.end_time_ns) {
+    refuse_access(CloseReason::session_ended, end->get_time());
   } else if (key == nullptr || key->is_retired(now)) {
+    // A leaked key signs tokens for any account, so a retired key's tokens hand over nothing.
     decision.refusal = CloseReason::key_retired;
   } else if (claims.expiry_time <= now || claims.issue_time < table.get_expiry_horizon()) {
-    decision.refusal = CloseReason::token_expired;
+    refuse_access(CloseReason::token_expired, claims.expiry_time);
   }
   return decision;
 }

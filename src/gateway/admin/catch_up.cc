@@ -5,31 +5,27 @@
 namespace vuora {
 namespace {
 
-/// A majority of empty disks shows that no synchronized peer is to be expected. In a large fleet, this many suffice.
-constexpr std::size_t kMaxEmptyPeerQuorum = 8;
 /// A confirmed change is on at least this many gateways' disks.
 constexpr std::size_t kConfirmedDiskCount = 2;
 
 }  // namespace
 
 bool CatchUpProgress::is_sufficient() const {
-  if (is_archive_shared && archive_writer_ids && !archive_writer_ids->empty()) return true;
+  if (is_archive_current) return true;
+  // Each disk that has answered may be wiped or restored, so a single missing peer may have the only copy of a change.
   const std::set<GatewayId> missing_ids = list_missing_peers();
-  if (!missing_ids.empty() && std::ranges::includes(covered_peer_ids, missing_ids)) return true;
-  const std::size_t empty_count = std::ranges::count_if(is_peer_empty, [](const auto& peer) { return peer.second; });
-  if (!previous_peer_ids) {
-    // A peer with a saved table knows the fleet's previous members, so the decision is left to it.
-    return archive_writer_ids && is_membership_known && empty_count == is_peer_empty.size() &&
-           empty_count >= std::min((peer_ids.size() + 1) / 2, kMaxEmptyPeerQuorum);
-  }
-  // Any disk that has answered may be a restored snapshot, so a single missing peer may have the only copy of a change.
-  return missing_ids.empty() && (archive_writer_ids || empty_count < kConfirmedDiskCount);
+  if (!missing_ids.empty()) return std::ranges::includes(covered_ids, missing_ids);
+  const std::size_t empty_count = std::ranges::count_if(is_disk_empty, [](const auto& disk) { return disk.second; });
+  if (empty_count == is_disk_empty.size()) return has_archive_answered && is_membership_known;
+  if (has_archive_answered) return true;
+  // In a fleet of one, the archive has the second copy of each change.
+  return is_disk_empty.size() == 1 ? !covered_ids.empty() : empty_count < kConfirmedDiskCount;
 }
 
 std::set<GatewayId> CatchUpProgress::list_missing_peers() const {
-  std::set<GatewayId> ids = peer_ids;
-  if (previous_peer_ids && !is_membership_static) ids.insert(previous_peer_ids->begin(), previous_peer_ids->end());
-  std::erase_if(ids, [this](GatewayId id) { return is_peer_empty.contains(id); });
+  std::set<GatewayId> ids = member_ids;
+  ids.insert(previous_member_ids.begin(), previous_member_ids.end());
+  std::erase_if(ids, [this](GatewayId id) { return is_disk_empty.contains(id); });
   return ids;
 }
 

@@ -65,6 +65,16 @@ void Fleet::set_current(bool is_current) {
   if (is_current) is_complete_ = true;
 }
 
+void Fleet::set_policy_holders(std::set<GatewayId> ids) {
+  const std::scoped_lock lock(mutex_);
+  policy_holder_ids_ = std::move(ids);
+}
+
+std::set<GatewayId> Fleet::get_policy_holders() const {
+  const std::scoped_lock lock(mutex_);
+  return policy_holder_ids_;
+}
+
 std::vector<FleetMember> Fleet::get_members() const {
   const std::scoped_lock lock(mutex_);
   return members_;

@@ -28,6 +28,10 @@ class Fleet {
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   [[nodiscard]] bool is_alone() const { return is_complete() && get_member_count() == 1; }
 
+  /// Records the gateways that the directory lists as the last holders of a policy table.
+  void set_policy_holders(std::set<GatewayId> ids);
+  [[nodiscard]] std::set<GatewayId> get_policy_holders() const;
+
   [[nodiscard]] GatewayId get_local_id() const { return local_member_.addresses.gateway_id; }
   /// Returns the members in id order.
   [[nodiscard]] std::vector<FleetMember> get_members() const;
@@ -48,6 +52,7 @@ class Fleet {
   mutable std::mutex mutex_;
   std::vector<FleetMember> members_;
   std::vector<FleetMember> former_members_;  // The latest departure first.
+  std::set<GatewayId> policy_holder_ids_;
   WallTime change_time_;
   std::atomic<bool> is_current_ = false;
   std::atomic<bool> is_complete_ = false;

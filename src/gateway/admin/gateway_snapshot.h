@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/ledger_totals.h"
 #include "core/session/gateway/gateway_core_config.h"
@@ -16,6 +18,7 @@ struct GatewaySnapshot {
   std::size_t member_count = 0;
   bool is_directory_connected = true;  // Always true with a static list.
   bool is_policy_synchronized = true;
+  std::set<GatewayId> awaited_gateway_ids;
   std::size_t policy_entry_count = 0;
   Duration policy_reconciliation_age{};
 };

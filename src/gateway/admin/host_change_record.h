@@ -9,6 +9,7 @@ namespace vuora {
 /// Thread-safe.
 class HostChangeRecord {
  public:
+  /// With PostgreSQL, `archive` is the gateway's own policy directory.
   explicit HostChangeRecord(const std::filesystem::path& archive);
 
   /// Records that the gateway uses the archive, and deletes the records of archives whose directory is gone.

@@ -80,6 +80,10 @@ void print_keys(AdminClient& client, TableFormat format) {
   print_json_rows(std::cout, format, client.send_get("/v1/keys"));
 }
 
+void accept_policy_table(AdminClient& client, TableFormat format) {
+  print_json_rows(std::cout, format, client.send_post("/v1/policy/accept", Json::object()));
+}
+
 void print_status(AdminClient& client, const StatusQuery& query, TableFormat format) {
   std::string path = "/v1/fleet";
   if (query.gateway_id) path = fmt::format("/v1/gateways/{}", *query.gateway_id);

@@ -34,6 +34,7 @@ void print_sessions(AdminClient& client, const std::optional<std::string>& accou
 
 void request_key_rotation(AdminClient& client, std::optional<std::uint32_t> overlap_s, TableFormat format);
 void print_keys(AdminClient& client, TableFormat format);
+void accept_policy_table(AdminClient& client, TableFormat format);
 
 /// Selects the fleet unless one of the ids is set.
 struct StatusQuery {

@@ -12,7 +12,8 @@
 
 namespace vuora {
 
-/// The peer merges the entries, and replies once they are on its disk.
+/// The peer merges the entries, and replies once they are on its disk. If it has seen a token whose issue time is after
+/// an entry of that session, the reply has the entry with that time.
 struct PolicyPush {
   std::vector<PolicyEntry> entries;
 };
@@ -49,9 +50,9 @@ struct PeerReply {
   std::string json;
   std::optional<PolicyTable::Digests> digests;
   std::vector<PolicyEntry> entries;
-  std::vector<LedgerEntry> ledger_entries;  // For get_session and LedgerRequest.
-  bool is_synchronized = false;             // For PolicyPull, as is the next.
-  bool had_empty_disk = false;
+  std::vector<LedgerEntry> ledger_entries;                  // For get_session and LedgerRequest.
+  bool is_synchronized = false;                             // For PolicyPull, as is the next.
+  std::optional<std::vector<GatewayId>> previous_peer_ids;  // Set while it catches up, unless its disk was empty.
 };
 
 /// Blocks for at most a second per step, except for the reply to a LedgerRequest.

@@ -1,5 +1,8 @@
 #include "gateway/admin/policy_archive.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <bit>
 
 #include "core/ledger/archive.h"
@@ -15,6 +18,7 @@ constexpr Duration kPolicyArchiveTimeout = 2s;
 /// An attempt to write a bucket fails only if another gateway's succeeds.
 constexpr int kMaxBucketWriteAttempts = 8;
 /// After the buckets, an empty row for each gateway id records that this gateway has stored a synchronized table.
+/// Its digest_tag is SqlDialect::write_stamp.
 constexpr std::int64_t kFirstWriterRowIndex = PolicyTable::kBucketCount;
 
 struct SealedBucket {
@@ -30,22 +34,25 @@ class ArchivedTable {
         policy_(policy),
         secret_(derive_secret(key_secret, "vuora policy archive", {})),
         key_tag_(derive_tag("key", 0)) {
-    connection_.execute_statement("SELECT bucket_index, digest_tag FROM policy_buckets WHERE key_tag = ?",
-                                  SqlValues{key_tag_},
-                                  [&](const SqlRow& row) { digest_tags_[row.get_integer(0)] = row.get_integer(1); });
+    const auto read_row = [&](const SqlRow& row) {
+      digest_tags_[row.get_integer(0)] = row.get_integer(1);
+      if (row.get_integer(0) < kFirstWriterRowIndex) return;
+      const bool is_original = row.get_integer(1) == row.get_integer(2);
+      state_ = std::max(state_, is_original ? ArchivedPolicy::current : ArchivedPolicy::complete);
+    };
+    connection_.execute_statement(
+        fmt::format("SELECT bucket_index, digest_tag, {} FROM policy_buckets WHERE key_tag = ?",
+                    connection_.get_dialect().expected_stamp),
+        SqlValues{key_tag_}, read_row);
   }
 
-  std::set<GatewayId> reconcile_table(GatewayId local_id) {
+  ArchivedPolicy reconcile_table(GatewayId local_id) {
     const bool was_synchronized = policy_.is_synchronized();
     for (std::int64_t index = 0; index < kFirstWriterRowIndex; ++index) reconcile_bucket(index);
     const std::int64_t writer_index = kFirstWriterRowIndex + local_id;
-    if (was_synchronized && !digest_tags_.contains(writer_index)) std::ignore = write_bucket(writer_index, {});
-    std::set<GatewayId> writer_ids;
-    for (const auto& [index, tag] : digest_tags_) {
-      if (index >= kFirstWriterRowIndex && !is_damaged_)
-        writer_ids.insert(static_cast<GatewayId>(index - kFirstWriterRowIndex));
-    }
-    return writer_ids;
+    if (was_synchronized && (state_ != ArchivedPolicy::current || !digest_tags_.contains(writer_index)))
+      write_stamp(writer_index);
+    return state_;
   }
 
  private:
@@ -73,7 +80,7 @@ class ArchivedTable {
         // Only a synchronized gateway has every entry of a damaged bucket. The cleared tag makes it rewrite the row.
         connection_.execute_statement("UPDATE policy_buckets SET digest_tag = 0 WHERE key_tag = ? AND bucket_index = ?",
                                       SqlValues{key_tag_, index}, {});
-        is_damaged_ = true;
+        state_ = ArchivedPolicy::incomplete;
         return;
       }
       if (is_bucket_equal(index) || write_bucket(index, policy_.copy_bucket(index))) return;
@@ -124,28 +131,38 @@ class ArchivedTable {
     return is_written;
   }
 
+  void write_stamp(std::int64_t index) {
+    const SqlDialect& dialect = connection_.get_dialect();
+    connection_.execute_statement(
+        fmt::format(R"(INSERT INTO policy_buckets VALUES (?, ?, {}, '') ON CONFLICT (key_tag, bucket_index)
+           DO UPDATE SET digest_tag = excluded.digest_tag RETURNING {})",
+                    dialect.write_stamp, dialect.write_settings),
+        SqlValues{key_tag_, index}, {});
+  }
+
   SqlConnection& connection_;
   PolicyStore& policy_;
   Secret secret_;
   std::int64_t key_tag_;
   std::map<std::int64_t, std::int64_t> digest_tags_;
-  bool is_damaged_ = false;
+  ArchivedPolicy state_ = ArchivedPolicy::incomplete;
 };
 
 }  // namespace
 
-std::set<GatewayId> reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id) {
+ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id) {
   const auto connection = open_sql_connection(location, {.is_writer = true, .timeout = kPolicyArchiveTimeout});
   connection->execute_statement(R"(CREATE TABLE IF NOT EXISTS policy_buckets (
       key_tag BIGINT, bucket_index BIGINT, digest_tag BIGINT NOT NULL, entries BYTEA NOT NULL,
       PRIMARY KEY (key_tag, bucket_index)))",
                                 {}, {});
-  std::set<GatewayId> writer_ids;
+  ArchivedPolicy result = ArchivedPolicy::incomplete;
   for (const KeyState& state : policy.get_key_states()) {
     if (!state.rotation_time)
-      writer_ids.merge(ArchivedTable(*connection, state.key.secret, policy).reconcile_table(local_id));
+      result = std::max(result, ArchivedTable(*connection, state.key.secret, policy).reconcile_table(local_id));
   }
-  return writer_ids;
+  // An SQLite file may be one host's only, and its stamps do not change in a restore.
+  return is_postgres_uri(location) ? result : std::min(result, ArchivedPolicy::complete);
 }
 
 std::set<GatewayId> list_sqlite_archive_writers(const std::string& location) {

@@ -4,11 +4,17 @@
 
 namespace vuora {
 
+enum class ArchivedPolicy : std::uint8_t {
+  incomplete,  // The archive is new, wiped or damaged.
+  complete,    // It has a table that was synchronized once, but it may be a restored copy.
+  current,     // This PostgreSQL server has run without a restart or a restore since it got a synchronized table.
+};
+
 /// Merges the archive's copy of the policy table into `policy`, and writes back the buckets that differ. The copy holds
 /// rotated keys, so it is encrypted, once for each key of the key file.
-/// Returns the gateways that have stored a synchronized table there: none if the archive is new, wiped or damaged.
+/// Returns the state in which it found that copy.
 /// Throws ArchiveError. Several gateways and threads may call it at once.
-std::set<GatewayId> reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id);
+ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id);
 
 /// Returns the gateways that have stored a policy table or a part of their ledger in the SQLite archive.
 [[nodiscard]] std::set<GatewayId> list_sqlite_archive_writers(const std::string& location);

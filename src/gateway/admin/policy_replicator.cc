@@ -30,11 +30,17 @@ constexpr Duration kArchiveInterval = 1min;
 constexpr Duration kFleetArchiveInterval = 250ms;
 /// After this long without a peer's answer, a gateway polls the archive for the fleet's changes.
 constexpr Duration kIsolationTimeout = 2s;
-/// Entries older than this come from a bulk repair, which must not become a burst of tasks for the workers.
-constexpr Duration kMaxEnforcedEntryAge = 5s;
+/// A larger push is a bulk repair, which must not become a burst of tasks for the workers.
+constexpr std::size_t kMaxEnforcedEntryCount = 64;
 
 Duration compute_upload_interval(const Fleet& fleet) {
   return std::min<Duration>(kFleetArchiveInterval * fleet.get_member_count(), kArchiveInterval);
+}
+
+std::optional<std::vector<GatewayId>> list_previous_peers(const PolicyStore& policy) {
+  const std::optional<std::set<GatewayId>>& ids = policy.get_previous_peer_ids();
+  if (!ids) return std::nullopt;
+  return std::vector(ids->begin(), ids->end());
 }
 
 }  // namespace
@@ -45,16 +51,17 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
       fleet_(fleet),
       archive_location_(std::move(archive_location)),
       enforce_policy_(std::move(enforce_policy)),
-      progress_{.previous_peer_ids = policy.get_previous_peer_ids(),
-                .is_membership_static = is_membership_static,
-                .is_archive_shared = is_postgres_uri(archive_location_)},
+      is_membership_static_(is_membership_static),
+      host_record_(is_postgres_uri(archive_location_) ? policy.get_directory()
+                                                      : std::filesystem::path(archive_location_)),
       reconciliation_time_(get_monotonic_time()),
       archive_backoff_(generate_random<std::uint64_t>()) {
-  if (!progress_.is_archive_shared) host_record_.emplace(archive_location_).register_gateway(fleet_.get_local_id());
+  host_record_.register_gateway(fleet_.get_local_id());
+  record_disk(fleet_.get_local_id(), list_previous_peers(policy_));
   if (catch_up_table() && !policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
   if (!policy_.is_synchronized()) {
     spdlog::info("new sessions are refused until the policy table is current; no answer yet from gateways [{}]",
-                 fmt::join(progress_.list_missing_peers(), ", "));
+                 fmt::join(list_awaited_peers(), ", "));
   }
   save_table();
   // The random phase spreads the connections of gateways that start together.
@@ -86,17 +93,37 @@ bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
 void PolicyReplicator::broadcast_entries() {
   const std::scoped_lock broadcast_lock(broadcast_mutex_);
   std::unique_lock pending_lock(pending_mutex_);
-  if (pending_entries_.empty()) return;
-  const PeerRequest push = PolicyPush{std::exchange(pending_entries_, {})};
+  std::vector<PolicyEntry> entries = std::exchange(pending_entries_, {});
   pending_lock.unlock();
-  call_members(fleet_.sample_peers(), [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, push); });
+  const std::vector<PolicyEntry> raised_entries = push_to_members(std::move(entries));
+  merge_entries(raised_entries);
+  std::ignore = push_to_members(raised_entries);
+}
+
+std::vector<PolicyEntry> PolicyReplicator::push_to_members(std::vector<PolicyEntry> entries) const {
+  if (entries.empty()) return {};
+  const PeerRequest push = PolicyPush{std::move(entries)};
+  std::mutex mutex;
+  std::vector<PolicyEntry> raised_entries;
+  call_members(fleet_.sample_peers(), [&](const FleetMember& peer) {
+    const PeerReply reply = call_peer(peer.peer_address, policy_, push);
+    const std::scoped_lock lock(mutex);
+    std::ranges::copy(reply.entries, std::back_inserter(raised_entries));
+  });
+  return raised_entries;
 }
 
 PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
   merge_entries(push.entries);
   enforce_entries(push.entries);
   save_changes(push.entries);
-  return {};
+  PeerReply reply;
+  for (const PolicyEntry& entry : push.entries) {
+    const WallTime issue_time = policy_.get_max_issue_time(entry.subject_id);
+    if (entry.is_session_entry() && issue_time > entry.get_time())
+      reply.entries.emplace_back(entry).time_ns = issue_time.time_since_epoch().count();
+  }
+  return reply;
 }
 
 PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
@@ -106,7 +133,12 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
   return {.digests = policy_.get_digests(),
           .entries = copy_differing_buckets(pull.digests),
           .is_synchronized = is_synchronized,
-          .had_empty_disk = !policy_.get_previous_peer_ids()};
+          .previous_peer_ids = is_synchronized ? std::nullopt : list_previous_peers(policy_)};
+}
+
+std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
+  const std::scoped_lock lock(progress_mutex_);
+  return policy_.is_synchronized() ? std::set<GatewayId>{} : progress_.list_missing_peers();
 }
 
 Duration PolicyReplicator::get_reconciliation_age() const { return get_monotonic_time() - reconciliation_time_.load(); }
@@ -138,17 +170,28 @@ void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   if (reply.is_synchronized) {
     policy_.mark_synchronized();
   } else {
-    const std::scoped_lock lock(progress_mutex_);
-    progress_.is_peer_empty[peer.addresses.gateway_id] = reply.had_empty_disk;
+    record_disk(peer.addresses.gateway_id, reply.previous_peer_ids);
   }
   std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
   if (!entries.empty()) call_peer(peer.peer_address, policy_, PolicyPush{std::move(entries)});
 }
 
+void PolicyReplicator::record_disk(GatewayId gateway_id,
+                                   const std::optional<std::vector<GatewayId>>& previous_peer_ids) {
+  const std::scoped_lock lock(progress_mutex_);
+  progress_.is_disk_empty[gateway_id] = !previous_peer_ids;
+  if (previous_peer_ids && !is_membership_static_)
+    progress_.previous_member_ids.insert(previous_peer_ids->begin(), previous_peer_ids->end());
+}
+
 bool PolicyReplicator::catch_up_table() {
   catch_up_time_ = get_monotonic_time();
-  progress_.is_membership_known = fleet_.is_complete();
-  progress_.peer_ids = fleet_.get_peer_ids();
+  {
+    const std::scoped_lock lock(progress_mutex_);
+    progress_.is_membership_known = fleet_.is_complete();
+    progress_.member_ids = fleet_.get_peer_ids();
+    progress_.previous_member_ids.merge(fleet_.get_policy_holders());
+  }
   const bool tries_every_peer = generate_random<std::uint32_t>() % fleet_.get_member_count() <= kCatchUpSampleSize;
   std::atomic<std::size_t> answer_count = 0;
   const bool has_ended_early = fleet_.call_any_peer([&](const FleetMember& peer) {
@@ -166,6 +209,10 @@ bool PolicyReplicator::catch_up_table() {
 
 void PolicyReplicator::judge_progress() {
   const std::scoped_lock lock(progress_mutex_);
+  progress_.covered_ids.clear();
+  host_record_health_.run_operation([this] {
+    if (host_record_.is_table_current(policy_)) progress_.covered_ids = host_record_.list_gateways();
+  });
   if (progress_.is_sufficient()) policy_.mark_synchronized();
 }
 
@@ -175,7 +222,7 @@ void PolicyReplicator::save_table() {
     policy_.save_table();
     const WallTime change_time = fleet_.get_change_time();
     if (!is_synchronized || !fleet_.is_complete() || change_time == saved_change_time_) return;
-    if (host_record_) host_record_->record_table(fleet_.get_local_id(), policy_);
+    host_record_.record_table(fleet_.get_local_id(), policy_);
     policy_.save_peer_ids(fleet_.get_peer_ids());
     saved_change_time_ = change_time;
   });
@@ -184,8 +231,8 @@ void PolicyReplicator::save_table() {
 void PolicyReplicator::save_changes(std::span<const PolicyEntry> entries) {
   policy_.save_table();
   // The change of a gateway that is catching up says nothing about the entries before it.
-  if (host_record_ && !entries.empty() && policy_.is_synchronized()) {
-    host_record_->record_change(fleet_.get_local_id(), entries.back());
+  if (!entries.empty() && policy_.is_synchronized()) {
+    host_record_.record_change(fleet_.get_local_id(), entries.back());
   }
 }
 
@@ -205,13 +252,10 @@ Duration PolicyReplicator::run_archive_iteration() {
 
 bool PolicyReplicator::reconcile_with_archive() {
   return archive_health_.run_operation([this] {
-    std::set<GatewayId> writer_ids = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
+    const ArchivedPolicy state = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
     const std::scoped_lock lock(progress_mutex_);
-    progress_.archive_writer_ids = std::move(writer_ids);
-    if (host_record_ && !policy_.is_synchronized()) {
-      progress_.covered_peer_ids =
-          host_record_->is_table_current(policy_) ? host_record_->list_gateways() : std::set<GatewayId>{};
-    }
+    progress_.has_archive_answered = true;
+    progress_.is_archive_current = state == ArchivedPolicy::current;
   });
 }
 
@@ -220,9 +264,8 @@ void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {
 }
 
 void PolicyReplicator::enforce_entries(std::span<const PolicyEntry> entries) const {
-  const WallTime min_time = get_wall_time() - kMaxEnforcedEntryAge;
+  if (entries.size() > kMaxEnforcedEntryCount) return;
   for (const PolicyEntry& entry : entries) {
-    if (entry.get_time() < min_time) continue;
     enforce_policy_(entry.kind == PolicyKind::key_rotation ? std::nullopt : std::optional(entry.subject_id));
   }
 }

@@ -20,7 +20,7 @@ using PolicyEnforcer = std::function<void(std::optional<SessionId>)>;
 class PolicyReplicator {
  public:
   /// Blocks until the table is synchronized, or the first catch-up round has ended.
-  /// commit_entry and handle_push call `enforce_policy` for each recent change, before they confirm it.
+  /// commit_entry and handle_push call `enforce_policy` for each change, before they confirm it.
   PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static, std::string archive_location,
                    PolicyEnforcer enforce_policy);
 
@@ -34,12 +34,21 @@ class PolicyReplicator {
   PeerReply handle_push(const PolicyPush& push);
   [[nodiscard]] PeerReply handle_pull(const PolicyPull& pull) const;
 
+  /// Returns the gateways whose answer this one needs to catch up.
+  [[nodiscard]] std::set<GatewayId> list_awaited_peers() const;
+  /// Takes the table as current, because an operator says so.
+  void end_catch_up() { policy_.mark_synchronized(); }
+
   /// Returns the time since the last reconciliation, which does not grow while the gateway has no peer.
   [[nodiscard]] Duration get_reconciliation_age() const;
 
  private:
   Duration run_iteration();
   void reconcile_with_peer(const FleetMember& peer);
+  /// Returns the entries of the replies.
+  [[nodiscard]] std::vector<PolicyEntry> push_to_members(std::vector<PolicyEntry> entries) const;
+  /// Records that the table has merged the disk of `gateway_id`, which was empty if `previous_peer_ids` is unset.
+  void record_disk(GatewayId gateway_id, const std::optional<std::vector<GatewayId>>& previous_peer_ids);
   /// Runs a catch-up round, which calls peers until one is synchronized. Returns whether it tried all of them in vain.
   bool catch_up_table();
   /// Marks the table as synchronized if the answers so far suffice.
@@ -58,8 +67,10 @@ class PolicyReplicator {
   const Fleet& fleet_;
   std::string archive_location_;
   PolicyEnforcer enforce_policy_;
-  std::optional<HostChangeRecord> host_record_;  // Unset with PostgreSQL.
-  std::mutex progress_mutex_;                    // For the answers in `progress_`, which arrive on several threads.
+  bool is_membership_static_;
+  HostChangeRecord host_record_;
+  OperationHealth host_record_health_{"reading the policy change records in /dev/shm"};
+  mutable std::mutex progress_mutex_;
   CatchUpProgress progress_;
   std::mutex broadcast_mutex_;
   std::mutex pending_mutex_;

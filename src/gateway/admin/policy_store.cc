@@ -68,9 +68,7 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   if (!is_synchronized && claims.admission_time < start_time_ - kMaxResumptionAge) {
     return {.refusal = CloseReason::gateway_not_ready};
   }
-  for (WallTime seen = max_issue_time_; seen < claims.issue_time;) {
-    if (max_issue_time_.compare_exchange_weak(seen, claims.issue_time)) break;
-  }
+  record_issue_time(claims.session_id, claims.issue_time);
   const WallTime now = get_wall_time();
   const std::shared_lock lock(mutex_);
   AccessDecision decision = decide_access(claims, key_states_, table_, now);
@@ -79,6 +77,17 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   // A gateway that has lost the rotation would serve the session beyond its key's retirement.
   if (find_key_state(key_states_, claims.key_id)->retirement_time == WallTime::max()) decision.admission_time = now;
   return decision;
+}
+
+void PolicyStore::record_issue_time(SessionId session_id, WallTime issue_time) const {
+  std::atomic<WallTime>& max_time = max_issue_times_[session_id % kIssueTimeSlotCount];
+  for (WallTime time = max_time; time < issue_time;) {
+    if (max_time.compare_exchange_weak(time, issue_time)) break;
+  }
+}
+
+WallTime PolicyStore::get_max_issue_time(SessionId session_id) const {
+  return max_issue_times_[session_id % kIssueTimeSlotCount];
 }
 
 void PolicyStore::load_key_file(const std::filesystem::path& key_file) {

@@ -43,8 +43,11 @@ class PolicyStore final : public AccessPolicy {
   [[nodiscard]] PolicyTable::Digests get_digests() const;
   /// Returns the wall time, or the expiry horizon if the clock is behind that. New entries and tokens get this time.
   [[nodiscard]] WallTime get_entry_time() const;
-  /// Returns the latest issue time of the tokens that check_claims has seen.
-  [[nodiscard]] WallTime get_max_issue_time() const { return max_issue_time_; }
+  /// check_claims calls this for each token.
+  void record_issue_time(SessionId session_id, WallTime issue_time) const;
+  /// Returns an upper bound on the issue times that were recorded for `session_id`.
+  [[nodiscard]] WallTime get_max_issue_time(SessionId session_id) const;
+  [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] std::size_t get_entry_count() const;
   [[nodiscard]] std::optional<PolicyEntry> find_entry(PolicyKind kind, std::uint64_t subject_id) const;
   /// Returns whether the table has `entry`, or has replaced or expired it.
@@ -52,6 +55,9 @@ class PolicyStore final : public AccessPolicy {
   [[nodiscard]] std::vector<PolicyEntry> copy_bucket(std::size_t bucket_index) const;
 
  private:
+  /// A prime number, which spreads session ids of any stride.
+  static constexpr std::size_t kIssueTimeSlotCount = 16'381;
+
   [[nodiscard]] std::filesystem::path get_bucket_path(std::size_t bucket_index) const;
   void load_bucket(std::size_t bucket_index);
 
@@ -59,7 +65,7 @@ class PolicyStore final : public AccessPolicy {
   WallTime start_time_;
   Timestamp monotonic_start_time_;
   Timestamp next_expiry_time_;
-  mutable std::atomic<WallTime> max_issue_time_;
+  mutable std::vector<std::atomic<WallTime>> max_issue_times_{kIssueTimeSlotCount};
   mutable std::shared_mutex mutex_;  // Never held during I/O.
   PolicyTable table_;
   std::vector<ClusterKey> file_keys_;

@@ -6,6 +6,10 @@
 
 namespace vuora {
 
+bool PolicyEntry::is_session_entry() const {
+  return PolicyTable::get_bucket_index(kind, subject_id) != PolicyTable::kKeyBucketIndex;
+}
+
 std::size_t PolicyTable::get_bucket_index(PolicyKind kind, std::uint64_t subject_id) {
   switch (kind) {
     case PolicyKind::session_weight:
@@ -32,8 +36,8 @@ std::uint64_t PolicyTable::compute_digest(std::span<const PolicyEntry> entries) 
 
 bool PolicyTable::has_applied_entry(const PolicyEntry& entry) const {
   const PolicyEntry* current = find_entry(entry.kind, entry.subject_id);
-  const bool is_session_entry = get_bucket_index(entry.kind, entry.subject_id) != kKeyBucketIndex;
-  return (current != nullptr && *current >= entry) || (is_session_entry && entry.get_time() < get_expiry_horizon());
+  return (current != nullptr && *current >= entry) ||
+         (entry.is_session_entry() && entry.get_time() < get_expiry_horizon());
 }
 
 bool PolicyTable::merge_entry(const PolicyEntry& entry, Timestamp now) {

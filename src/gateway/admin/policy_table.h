@@ -21,6 +21,7 @@ struct PolicyEntry {
   std::optional<Secret> secret;  // For key_rotation.
 
   [[nodiscard]] WallTime get_time() const { return WallTime{Duration{time_ns}}; }
+  [[nodiscard]] bool is_session_entry() const;
   auto operator<=>(const PolicyEntry&) const = default;
 };
 

@@ -1,6 +1,6 @@
 #include "gateway/admin/session_control.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "core/base/error.h"
 #include "gateway/admin/request_fields.h"
@@ -42,6 +42,7 @@ HttpRoutes SessionControl::create_routes() {
       {"POST /v1/sessions/{id}/end", create_change_route(PolicyKind::session_end)},
       {"POST /v1/sessions/{id}/revoke", create_change_route(PolicyKind::session_revocation)},
       {"POST /v1/keys/rotate", create_json_route(std::bind_front(&SessionControl::rotate_key, this))},
+      {"POST /v1/policy/accept", create_json_route(std::bind_front(&SessionControl::accept_table, this))},
       {"GET /v1/keys", create_json_route([this](const HttpRequest&) { return list_keys(); })},
   };
 }
@@ -67,8 +68,10 @@ Json SessionControl::issue_tokens(const HttpRequest& request) const {
   if (!tokens.weight && weight_change && (!end || end->time_ns < weight_change->time_ns)) {
     tokens.weight = weight_change->weight;
   }
-  Json issued =
-      issue_session_tokens(policy_.get_key_states().front().key, tokens, get_time_after_entries(tokens.session_id));
+  tokens.policy_version = {end ? end->time_ns : 0, weight_change ? weight_change->time_ns : 0};
+  const WallTime issue_time = policy_.get_entry_time();
+  Json issued = issue_session_tokens(policy_.get_key_states().front().key, tokens, issue_time);
+  policy_.record_issue_time(tokens.session_id, issue_time);
   for (const Json& token : issued) audit_token("token_issued", token);
   return issued;
 }
@@ -90,9 +93,11 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   claims.weight = decision.weight;
   claims.admission_time.reset();
   claims.expiry_time = compute_expiry_time(now, read_lifetime(fields));
-  // Backdated, so that a decision that has not yet reached this gateway applies to the new token too. Endpoints derive
-  // the half-life from `issue_time`, so it moves back by at most a quarter of the lifetime.
-  claims.issue_time = std::max(claims.issue_time, now - ((claims.expiry_time - now) / 4));
+  // A change that has not yet reached this gateway applies to the new token too.
+  claims.policy_version = get_policy_version(claims);
+  // Backdated, because the other end resumes only if it was admitted after `issue_time`. Endpoints derive the half-life
+  // from `issue_time`, so it moves back by at most a quarter of the lifetime.
+  claims.issue_time = std::clamp(claims.issue_time, now - ((claims.expiry_time - now) / 4), now);
   Json renewed = describe_token(issue_token(policy_.get_key_states().front().key, claims));
   audit_token("token_renewed", renewed);
   return renewed;
@@ -105,10 +110,7 @@ void SessionControl::audit_token(std::string_view event_name, Json token) const 
 
 Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request) {
   PolicyEntry entry{.kind = kind, .subject_id = parse_parameter("the session id", request.path_parameter)};
-  WallTime time = get_time_after_entries(entry.subject_id);
-  // A revocation must outlast a token that was issued while a clock was ahead.
-  if (kind == PolicyKind::session_revocation) time = std::max(time, policy_.get_max_issue_time());
-  entry.time_ns = time.time_since_epoch().count();
+  entry.time_ns = choose_change_time(entry.subject_id).time_since_epoch().count();
   Json result{{"session_id", entry.subject_id}, {"change", get_enum_name(kind)}};
   if (kind == PolicyKind::session_weight) {
     const RequestFields fields(request, {"weight"});
@@ -123,6 +125,8 @@ Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request)
   }
   audit_log_.write_event(get_enum_name(kind), result);
   result["archived"] = replicator_.commit_entry(entry);
+  // The change would apply to the caller's next token, if the gateway that issues it lacked the change.
+  if (kind != PolicyKind::session_revocation) replicator_.broadcast_entries();
   result["time"] = format_wall_time(entry.get_time());
   return result;
 }
@@ -142,6 +146,15 @@ Json SessionControl::rotate_key(const HttpRequest& request) {
   return list_keys();
 }
 
+Json SessionControl::accept_table(const HttpRequest& request) {
+  std::ignore = RequestFields(request, {});
+  Json result{{"skipped_gateways", fmt::format("{}", fmt::join(replicator_.list_awaited_peers(), " "))},
+              {"policy_entries", policy_.get_entry_count()}};
+  audit_log_.write_event("policy_accepted", result);
+  replicator_.end_catch_up();
+  return result;
+}
+
 Json SessionControl::list_keys() const {
   const WallTime now = get_wall_time();
   Json keys = Json::array();
@@ -158,8 +171,8 @@ Json SessionControl::list_keys() const {
   return keys;
 }
 
-WallTime SessionControl::get_time_after_entries(SessionId session_id) const {
-  WallTime time = policy_.get_entry_time();
+WallTime SessionControl::choose_change_time(SessionId session_id) const {
+  WallTime time = std::max(policy_.get_entry_time(), policy_.get_max_issue_time(session_id));
   for (const PolicyKind kind : {PolicyKind::session_weight, PolicyKind::session_end}) {
     if (const auto entry = policy_.find_entry(kind, session_id)) time = std::max(time, entry->get_time() + 1ns);
   }

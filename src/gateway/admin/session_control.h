@@ -21,11 +21,12 @@ class SessionControl {
   [[nodiscard]] Json renew_token(const HttpRequest& request) const;
   Json change_session(PolicyKind kind, const HttpRequest& request);
   Json rotate_key(const HttpRequest& request);
+  Json accept_table(const HttpRequest& request);
   [[nodiscard]] Json list_keys() const;
   /// `token` is from describe_token.
   void audit_token(std::string_view event_name, Json token) const;
-  /// Returns the current time, raised if necessary to follow the session's entries from gateways with faster clocks.
-  [[nodiscard]] WallTime get_time_after_entries(SessionId session_id) const;
+  /// Returns the current time, raised if necessary to follow the session's entries and tokens from faster clocks.
+  [[nodiscard]] WallTime choose_change_time(SessionId session_id) const;
 
   const PolicyStore& policy_;
   PolicyReplicator& replicator_;

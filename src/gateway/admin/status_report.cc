@@ -1,5 +1,7 @@
 #include "gateway/admin/status_report.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "core/ledger/traffic_states.h"
@@ -118,6 +120,7 @@ Json describe_gateway(const GatewaySnapshot& snapshot) {
                  {"fleet_members", snapshot.member_count},
                  {"directory_connected", snapshot.is_directory_connected},
                  {"policy_entries", snapshot.policy_entry_count},
+                 {"awaited_gateways", fmt::format("{}", fmt::join(snapshot.awaited_gateway_ids, " "))},
                  {"disk_error", health.disk.current_error},
                  {"archive_error", health.archive.current_error},
                  {"archive_backlog_s", to_seconds(health.archive_backlog_age)},

@@ -24,7 +24,8 @@ Json issue_session_tokens(const ClusterKey& key, const TokenRequest& request, Wa
                        .role = role,
                        .weight = request.weight.value_or(1),
                        .issue_time = issue_time,
-                       .expiry_time = compute_expiry_time(issue_time, request.lifetime_s)};
+                       .expiry_time = compute_expiry_time(issue_time, request.lifetime_s),
+                       .policy_version = request.policy_version};
     if (request.max_mbps) claims.max_rate = WireRate::from_mbps(*request.max_mbps);
     tokens.push_back(describe_token(issue_token(key, claims)));
   }

@@ -17,6 +17,7 @@ struct TokenRequest {
   std::optional<std::uint32_t> weight;  // Unset selects the session's changed weight, or else 1.
   std::int64_t lifetime_s = kDefaultTokenLifetime.count();
   std::optional<double> max_mbps;
+  std::optional<PolicyVersion> policy_version;
 };
 
 /// Throws InputError unless `lifetime_s` is positive and at most kMaxTokenLifetime.

@@ -104,7 +104,9 @@ class PostgresConnection final : public SqlConnection {
         .match_connections = "{}",
         .table_options = "",
         .least = "LEAST",
-        .greatest = "GREATEST"};
+        .greatest = "GREATEST",
+        .write_stamp = "(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + txid_current() % 4294967296",
+        .expected_stamp = "(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + xmin::text::bigint"};
     return kDialect;
   }
 

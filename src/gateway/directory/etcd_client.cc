@@ -66,7 +66,7 @@ json parse_watch_events(std::string_view line) {
 /// How much of etcd's history has been read.
 class EtcdClient::History {
  public:
-  /// The latest write of a key. Lease ids are unique, so no other history of the cluster contains it.
+  /// The latest write of a leased key. Lease ids are unique, so no other history of the cluster contains it.
   struct Write {
     std::int64_t revision = 0;
     std::string encoded_key;
@@ -86,7 +86,7 @@ class EtcdClient::History {
     const std::string key = decode_base64(key_value.at("key")).substr(prefix_size_);
     const Write& write = writes_[key] = parse_write(key_value);
     revision_ = std::max(revision_, write.revision);
-    if (is_deleted) writes_.erase(key);
+    if (is_deleted || write.lease_id.empty()) writes_.erase(key);
     entries[key] = is_deleted ? std::nullopt : std::optional(decode_base64(key_value.value("value", "")));
   }
 
@@ -194,6 +194,11 @@ bool EtcdClient::claim_key(const std::string& key, const std::string& value, con
          put_if({{"key", entry["key"]}, {"target", "VALUE"}, {"value", entry["value"]}});
 }
 
+void EtcdClient::put_entry(const std::string& key, const std::string& value) {
+  get_endpoint().call_method("/v3/kv/put",
+                             {{"key", encode_base64(key_prefix_ + key)}, {"value", encode_base64(value)}});
+}
+
 EtcdEntries EtcdClient::list_entries() {
   Endpoint& endpoint = get_endpoint();
   endpoint.require_response();
@@ -214,7 +219,11 @@ bool EtcdClient::verify_history() {
   try {
     Endpoint& endpoint = get_endpoint();
     const json key_values = endpoint.call_method(endpoint.long_call_client, "/v3/kv/range", range)["kvs"];
-    return key_values.size() == 1 && History::parse_write(key_values.front()) == newest_write;
+    std::vector<History::Write> writes;
+    for (const json& key_value : key_values) {
+      if (key_value.contains("lease")) writes.push_back(History::parse_write(key_value));
+    }
+    return writes == std::vector{newest_write};
   } catch (const HttpError& error) {
     if (error.status_code != kHttpBadRequest) throw;
     return false;  // The revision is compacted, or in the future.

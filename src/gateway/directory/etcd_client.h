@@ -30,6 +30,8 @@ class EtcdClient {
   void revoke_lease(const LeaseId& lease_id);
   /// Stores the entry under the lease. Returns false, and stores nothing, if the key has another value.
   [[nodiscard]] bool claim_key(const std::string& key, const std::string& value, const LeaseId& lease_id);
+  /// Stores an entry that does not expire.
+  void put_entry(const std::string& key, const std::string& value);
 
   /// Returns all entries. The next watch continues from them.
   [[nodiscard]] EtcdEntries list_entries();

@@ -20,6 +20,10 @@ constexpr Duration kWatchPause = 500ms;
 /// The cache serves only a start during an outage of etcd. A fleet of 1,000 writes it within 30 s of a change: at once,
 /// that is 120 MB and 2,000 syncs for each change, on disks that gateways and etcd may share.
 constexpr Duration kCacheDelayPerMember = 30ms;
+/// Its value is a JSON array of gateway ids.
+constexpr const char* kPolicyHoldersKey = "policy_holders";
+/// The disk of each holder lists all of its peers, so a few suffice, and most changes of a large fleet need no write.
+constexpr std::size_t kMaxPolicyHolderCount = 8;
 
 MemberChanges parse_entries(const EtcdEntries& entries) {
   MemberChanges changes;
@@ -66,10 +70,7 @@ EtcdDirectory::EtcdDirectory(const EtcdConfig& config, const FleetMember& local_
       watch_backoff_(generate_random<std::uint64_t>()),
       view_(local_member, read_cached_members(cache_file_), static_members) {
   MemberChanges listing;
-  try_endpoints([&] {
-    listing = parse_entries(client_.list_entries());
-    apply_listing(listing);
-  });
+  try_endpoints([&] { listing = fetch_listing(); });
   const GatewayId local_id = local_member.addresses.gateway_id;
   if (listing[local_id].value_or(local_member) != local_member) throw create_duplicate_id_error(local_id);
   const auto run_watch = [this] {
@@ -93,7 +94,10 @@ EtcdDirectory::~EtcdDirectory() {
 
 void EtcdDirectory::start_registration() {
   const auto run_renewal = [this] {
-    try_endpoints([this] { renew_registration(); });
+    try_endpoints([this] {
+      renew_registration();
+      write_policy_holders();
+    });
     return kRenewalInterval;
   };
   registration_task_.emplace("vuora-lease", run_renewal, [this] { client_.cancel_long_calls(); });
@@ -137,7 +141,7 @@ Duration EtcdDirectory::watch_directory() {
   try {
     const bool was_verified = is_history_verified_.exchange(true);
     if (!has_listing_) {
-      apply_listing(parse_entries(client_.list_entries()));
+      fetch_listing();
     } else if (!was_verified && !client_.verify_history()) {
       spdlog::info("etcd no longer has the last watched revision, so the directory will be listed again");
       has_listing_ = false;
@@ -150,17 +154,48 @@ Duration EtcdDirectory::watch_directory() {
   return kWatchPause + generate_random_delay(kWatchPause);
 }
 
-void EtcdDirectory::apply_listing(const MemberChanges& listing) {
+MemberChanges EtcdDirectory::fetch_listing() {
+  const EtcdEntries entries = client_.list_entries();
+  MemberChanges listing = parse_entries(entries);
   const std::scoped_lock lock(view_mutex_);
+  policy_holder_ids_.clear();
+  read_policy_holders(entries);
   view_.apply_listing(listing, get_monotonic_time());
   is_key_missing_ = !view_.is_local_member_registered();
   has_listing_ = true;
+  return listing;
+}
+
+std::set<GatewayId> EtcdDirectory::get_policy_holders() {
+  const std::scoped_lock lock(view_mutex_);
+  return policy_holder_ids_;
+}
+
+void EtcdDirectory::read_policy_holders(const EtcdEntries& entries) {
+  const auto entry = entries.find(kPolicyHoldersKey);
+  if (entry == entries.end()) return;
+  policy_holder_ids_.clear();
+  try {
+    nlohmann::json::parse(entry->second.value_or("[]")).get_to(policy_holder_ids_);
+  } catch (const std::exception& error) {
+    spdlog::warn("ignoring the invalid directory entry {}: {}", kPolicyHoldersKey, error.what());
+  }
+}
+
+void EtcdDirectory::write_policy_holders() {
+  if (!is_policy_holder_ || !is_key_claimed_ || !has_listing_) return;
+  std::unique_lock lock(view_mutex_);
+  const std::set<GatewayId> ids = view_.list_lowest_ids(kMaxPolicyHolderCount);
+  if (*ids.begin() != local_member_.addresses.gateway_id || ids == policy_holder_ids_) return;
+  lock.unlock();
+  client_.put_entry(kPolicyHoldersKey, nlohmann::json(ids).dump());
 }
 
 void EtcdDirectory::apply_changes(const EtcdEntries& entries) {
   watch_health_.record_success();
   const MemberChanges changes = parse_entries(entries);
   const std::scoped_lock lock(view_mutex_);
+  read_policy_holders(entries);
   view_.apply_changes(changes, get_monotonic_time());
   if (changes.contains(local_member_.addresses.gateway_id)) is_key_missing_ = !view_.is_local_member_registered();
 }

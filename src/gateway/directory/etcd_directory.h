@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <set>
 
 #include "gateway/directory/etcd_client.h"
 #include "gateway/directory/membership_view.h"
@@ -26,6 +27,12 @@ class EtcdDirectory {
   /// If the list has changed, passes it to `apply_members`. Writes the cache when that is due.
   void poll_members(const std::function<void(const std::vector<FleetMember>&)>& apply_members);
 
+  /// Returns some of the last members that had a policy table with entries. Unlike a registration, this outlives them,
+  /// so it distinguishes a wiped gateway whose peers are down from the first gateway of a fleet.
+  [[nodiscard]] std::set<GatewayId> get_policy_holders();
+  /// Keeps those ids current from now on, while the local gateway has the lowest id. Its table must be synchronized.
+  void start_recording_policy_holders() { is_policy_holder_ = true; }
+
   /// Returns whether the registration and the watch both work. Thread-safe.
   [[nodiscard]] bool is_connected() const {
     return has_listing_ && registration_health_.is_healthy() && watch_health_.is_healthy();
@@ -39,7 +46,10 @@ class EtcdDirectory {
   bool renew_lease();
   /// Returns the delay until the next call.
   Duration watch_directory();
-  void apply_listing(const MemberChanges& listing);
+  /// Applies a new listing, and returns its members.
+  MemberChanges fetch_listing();
+  void read_policy_holders(const EtcdEntries& entries);
+  void write_policy_holders();
   void apply_changes(const EtcdEntries& entries);
   void write_cache();
   [[nodiscard]] std::size_t get_member_count();
@@ -61,6 +71,8 @@ class EtcdDirectory {
 
   std::mutex view_mutex_;
   MembershipView view_;
+  std::set<GatewayId> policy_holder_ids_;
+  std::atomic<bool> is_policy_holder_ = false;
 
   OperationHealth registration_health_{"registration in etcd"};
   OperationHealth watch_health_{"watching etcd"};

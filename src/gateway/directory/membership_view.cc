@@ -55,4 +55,11 @@ std::vector<FleetMember> MembershipView::list_members() const {
   return members;
 }
 
+std::set<GatewayId> MembershipView::list_lowest_ids(std::size_t max_count) const {
+  std::set<GatewayId> ids;
+  for (auto entry = entries_.begin(); entry != entries_.end() && ids.size() < max_count; ++entry)
+    ids.insert(entry->first);
+  return ids;
+}
+
 }  // namespace vuora

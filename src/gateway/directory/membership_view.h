@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "gateway/directory/fleet_backoff.h"
 #include "gateway/directory/fleet_member.h"
@@ -30,6 +31,7 @@ class MembershipView {
   /// Returns the list, in id order and with the local gateway, if it changed since the last call.
   [[nodiscard]] std::optional<std::vector<FleetMember>> poll_members(Timestamp now);
   [[nodiscard]] std::vector<FleetMember> list_members() const;
+  [[nodiscard]] std::set<GatewayId> list_lowest_ids(std::size_t max_count) const;
   [[nodiscard]] std::size_t get_member_count() const { return entries_.size(); }
   [[nodiscard]] bool is_local_member_registered() const { return grace_end_time_ != kNever; }
 

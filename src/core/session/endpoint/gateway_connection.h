@@ -72,7 +72,7 @@ class GatewayConnection {
   /// The driver has reported the stream's failure, so the connection must send nothing more.
   void mark_stream_failed();
   void record_close_reason(CloseReason reason);
-  /// Returns whether the access policy ended an established connection. No gateway may then admit a new one.
+  /// Returns whether the access policy ended the connection. Its stream then carries only handovers.
   [[nodiscard]] bool has_lost_access() const { return close_reason_ && is_access_refusal(*close_reason_); }
   /// Returns true on the first call.
   [[nodiscard]] bool mark_retired() { return !std::exchange(is_retired_, true); }

@@ -234,9 +234,16 @@ class SessionConnections : public Interface {
     connections_.set_gateways(membership.gateways);
   }
 
+  /// Returns whether to hand over records on `connection`, whose token the gateway has refused.
+  [[nodiscard]] bool needs_refused_connection(const Connection& connection) const {
+    const ConnectionParameters& parameters = connection.get_parameters();
+    return !handovers_.is_empty() && parameters.target.gateway_id && token_renewal_time_ < parameters.dial_time;
+  }
+
   void handle_close(Connection& connection, const Close& close, Timestamp now) {
     const bool is_answer = connection.is_closing();
-    connection.record_close_reason(close.reason);
+    if (connection.get_phase() != ConnectionPhase::dialling || needs_refused_connection(connection))
+      connection.record_close_reason(close.reason);
     connection.handle_close(close, now);
     if (is_answer) return;
     connections_.record_failure(connection);
@@ -335,8 +342,9 @@ class SessionConnections : public Interface {
     if (!handover_deadline_) {
       if (std::any_of(connections_.begin(), connections_.end(), is_pending)) return;
       handover_deadline_ = std::min(now + kLastHandoverTimeout, close_deadline_);
-      // The connected gateways have failed or were too few. After any other reason, no gateway admits this endpoint.
-      if (!handovers_.is_empty() && reason == CloseReason::session_closed) {
+      // The connected gateways have failed or were too few. A replaced endpoint must not compete with its successor.
+      if (!handovers_.is_empty() && reason != CloseReason::replaced) {
+        connections_.get_ranking().cancel_backoff();
         connections_.require_ranked_connections(
             kLastHandoverDialCount, nullptr, [](const Connection& /*connection*/) { return true; }, now);
       }

@@ -12,6 +12,8 @@ struct AccessDecision {
   /// For a new resumption token. If a current policy gives none, the endpoint's is withdrawn.
   std::optional<WallTime> admission_time;
   bool is_policy_current = true;  // False while the gateway may lack some of the broker's decisions.
+  /// The refusal began so recently that the endpoint may still hand over its ledger records on a new connection.
+  bool accepts_handovers = false;
 };
 
 /// Cluster keys, token expiry and the broker's decisions. Thread-safe; no call waits for I/O.

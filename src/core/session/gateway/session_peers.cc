@@ -118,7 +118,11 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
   maintenance_time_ = now;
   if (std::exchange(peer.state, PeerState::closing) == PeerState::closing) return;
   peer.stream.report_event({.kind = SessionEventKind::connection_closed, .close_reason = reason});
-  peer.accepts_handovers = (&peer == client_ || &peer == desktop_) && is_orderly_close(reason);
+  if (&peer == client_ || &peer == desktop_) {
+    peer.accepts_handovers = is_orderly_close(reason);
+  } else if (is_access_refusal(reason)) {
+    peer.accepts_handovers = context_.core.get_policy().check_claims(peer.stream.get_claims()).accepts_handovers;
+  }
   if (&peer == client_) {
     detach_client(reason, Role::client, now);
     return;

@@ -5,76 +5,72 @@
 namespace vuora {
 namespace {
 
-using GatewayIds = std::set<GatewayId>;
-
 /// Gateway 0 of a fleet of five.
 CatchUpProgress create_progress(bool has_saved_table) {
-  CatchUpProgress progress{.peer_ids = {1, 2, 3, 4}, .is_membership_known = true};
-  if (has_saved_table) progress.previous_peer_ids = progress.peer_ids;
-  return progress;
+  return {.member_ids = {1, 2, 3, 4}, .is_membership_known = true, .is_disk_empty = {{0, !has_saved_table}}};
 }
 
 TEST(CatchUpTest, OldDiskWithoutPeersNeedsProofThatItHasTheirChanges) {
   CatchUpProgress progress = create_progress(true);
   EXPECT_FALSE(progress.is_sufficient());
-  progress.archive_writer_ids = GatewayIds{0};
+  progress.has_archive_answered = true;
   EXPECT_FALSE(progress.is_sufficient());
-  progress.archive_writer_ids = GatewayIds{0, 1, 2, 3, 4};
+  progress.covered_ids = {0, 3};
   EXPECT_FALSE(progress.is_sufficient());
-  progress.covered_peer_ids = {0, 3};
-  EXPECT_FALSE(progress.is_sufficient());
-  progress.covered_peer_ids = {0, 1, 2, 3, 4};
+  progress.covered_ids = {0, 1, 2, 3, 4};
   EXPECT_TRUE(progress.is_sufficient());
 }
 
-TEST(CatchUpTest, SharedArchiveWithATableSufficesWithoutTheDirectory) {
-  CatchUpProgress progress{.is_archive_shared = true};
+TEST(CatchUpTest, OnlyACurrentArchiveSufficesWithoutTheDirectory) {
+  CatchUpProgress progress{.is_disk_empty = {{0, true}}};
   EXPECT_FALSE(progress.is_sufficient());
-  progress.archive_writer_ids = GatewayIds{};
+  progress.has_archive_answered = true;
   EXPECT_FALSE(progress.is_sufficient());
-  progress.archive_writer_ids = GatewayIds{0};
+  progress.is_archive_current = true;
   EXPECT_TRUE(progress.is_sufficient());
 }
 
 TEST(CatchUpTest, OldDiskWithoutArchiveNeedsEveryPeerAndAtMostOneEmptyDisk) {
   CatchUpProgress progress = create_progress(true);
-  progress.is_peer_empty = {{1, false}, {2, false}, {3, true}};
+  progress.is_disk_empty.insert({{1, false}, {2, false}, {3, true}});
   EXPECT_FALSE(progress.is_sufficient());
-  progress.is_peer_empty[4] = true;
+  progress.is_disk_empty[4] = true;
   EXPECT_FALSE(progress.is_sufficient());
-  progress.is_peer_empty[4] = false;
+  progress.is_disk_empty[4] = false;
   EXPECT_TRUE(progress.is_sufficient());
 }
 
 TEST(CatchUpTest, AwaitsPreviousPeersWhoseLeasesHaveExpired) {
-  CatchUpProgress progress = create_progress(true);
-  progress.peer_ids.clear();
+  CatchUpProgress progress{.previous_member_ids = {0, 1}, .is_disk_empty = {{0, false}}, .has_archive_answered = true};
+  EXPECT_EQ(progress.list_missing_peers(), std::set<GatewayId>{1});
   EXPECT_FALSE(progress.is_sufficient());
-  progress.previous_peer_ids = GatewayIds{};
+  progress.previous_member_ids = {0};
+  EXPECT_TRUE(progress.is_sufficient());
+}
+
+TEST(CatchUpTest, OnlyGatewayNeedsTheArchiveOrProofThatItsDiskIsCurrent) {
+  CatchUpProgress progress{.is_membership_known = true, .is_disk_empty = {{0, false}}};
+  EXPECT_FALSE(progress.is_sufficient());
+  progress.covered_ids = {0};
   EXPECT_TRUE(progress.is_sufficient());
 }
 
 TEST(CatchUpTest, StaticFleetAwaitsAMissingHostUntilItLeavesTheList) {
   CatchUpProgress progress = create_progress(true);
-  progress.is_peer_empty = {{1, false}, {2, false}, {3, false}};
+  progress.is_disk_empty.insert({{1, false}, {2, false}, {3, false}});
   EXPECT_FALSE(progress.is_sufficient());
-  progress.is_membership_static = true;
-  EXPECT_FALSE(progress.is_sufficient());
-  progress.is_peer_empty.erase(3);
-  EXPECT_FALSE(progress.is_sufficient());
-  progress.peer_ids = {1, 2};
+  progress.member_ids = {1, 2, 3};
   EXPECT_TRUE(progress.is_sufficient());
 }
 
-TEST(CatchUpTest, EmptyDiskNeedsTheArchiveAndAMajorityOfEmptyDisks) {
+TEST(CatchUpTest, EmptyDiskNeedsTheArchiveAndEveryMember) {
   CatchUpProgress progress = create_progress(false);
-  progress.is_peer_empty = {{1, true}, {2, true}};
+  progress.has_archive_answered = true;
+  progress.is_disk_empty.insert({{1, true}, {2, true}, {3, true}});
   EXPECT_FALSE(progress.is_sufficient());
-  progress.archive_writer_ids = GatewayIds{};
+  progress.is_disk_empty[4] = true;
   EXPECT_TRUE(progress.is_sufficient());
-  progress.is_peer_empty = {{1, true}};
-  EXPECT_FALSE(progress.is_sufficient());
-  progress.is_peer_empty = {{1, true}, {2, true}, {3, false}};
+  progress.has_archive_answered = false;
   EXPECT_FALSE(progress.is_sufficient());
 }
 

@@ -43,12 +43,12 @@ TEST_F(PolicyArchiveTest, RestoresARotatedKeyOnlyWithTheKeyFile) {
   EXPECT_EQ(read_file(archive).find(view_as_text(key.secret)), std::string::npos);
 
   PolicyStore& wiped = add_store();
-  EXPECT_THAT(reconcile_policy_archive(archive, wiped, 4), testing::ElementsAre(3));
+  EXPECT_EQ(reconcile_policy_archive(archive, wiped, 4), ArchivedPolicy::complete);
   EXPECT_EQ(wiped.find_key(9).value_or(ClusterKey{}).secret, key.secret);
 
   write_key_file(key_file, {generate_cluster_key(1)});
   PolicyStore& other_fleet = add_store();
-  EXPECT_THAT(reconcile_policy_archive(archive, other_fleet, 4), testing::IsEmpty());
+  EXPECT_EQ(reconcile_policy_archive(archive, other_fleet, 4), ArchivedPolicy::incomplete);
   EXPECT_EQ(other_fleet.get_entry_count(), 0U);
 }
 
@@ -63,20 +63,21 @@ TEST_F(PolicyArchiveTest, KeepsConcurrentChangesToOneBucket) {
   }
   threads.clear();
   PolicyStore& wiped = add_store();
-  EXPECT_EQ(reconcile_policy_archive(archive, wiped, 0).size(), kGatewayCount);
+  EXPECT_EQ(reconcile_policy_archive(archive, wiped, 0), ArchivedPolicy::complete);
+  EXPECT_EQ(list_sqlite_archive_writers(archive).size(), kGatewayCount);
   EXPECT_EQ(wiped.get_entry_count(), kGatewayCount);
 }
 
-TEST_F(PolicyArchiveTest, DamagedCopyHasNoWritersUntilASynchronizedGatewayRepairsIt) {
+TEST_F(PolicyArchiveTest, DamagedCopyIsIncompleteUntilASynchronizedGatewayRepairsIt) {
   PolicyStore& running = add_synchronized_store({.kind = PolicyKind::session_revocation, .subject_id = 7});
   reconcile_policy_archive(archive, running, 0);
   open_sql_connection(archive, {.is_writer = true})
       ->execute_statement("UPDATE policy_buckets SET entries = substr(entries, 2)", {}, {});
   PolicyStore& wiped = add_store();
-  EXPECT_THAT(reconcile_policy_archive(archive, wiped, 1), testing::IsEmpty());
+  EXPECT_EQ(reconcile_policy_archive(archive, wiped, 1), ArchivedPolicy::incomplete);
 
   reconcile_policy_archive(archive, running, 0);
-  EXPECT_THAT(reconcile_policy_archive(archive, wiped, 1), testing::ElementsAre(0));
+  EXPECT_EQ(reconcile_policy_archive(archive, wiped, 1), ArchivedPolicy::complete);
   EXPECT_EQ(wiped.get_entry_count(), 1U);
 }
 

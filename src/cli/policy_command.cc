@@ -1,0 +1,20 @@
+#include "cli/admin_options.h"
+
+namespace vuora {
+namespace {
+
+CommandAction define_policy_options(CLI::App& command) {
+  const auto options = std::make_shared<AdminOptions>();
+  command.require_subcommand(1);
+  options->add_options(*command.add_subcommand(
+      "accept", "Serve without the awaited gateways; a revocation that only they have is missed until one returns"));
+  return [options] {
+    return options->run_operation([&](AdminClient& client) { accept_policy_table(client, options->format); });
+  };
+}
+
+const CommandRegistration kPolicyCommand("policy", "End a gateway's wait for the policy tables of missing gateways",
+                                         define_policy_options);
+
+}  // namespace
+}  // namespace vuora
