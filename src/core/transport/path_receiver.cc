@@ -113,7 +113,8 @@ std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& h
                                                   {expand_counter(header.wire_offset, covered.wire_bytes.count)}},
                                   .wire_size = compute_wire_size(arrival.bytes.size(), header.get_ip_version()),
                                   .arrival_time = arrival.arrival_time,
-                                  .follows_overflow = follows_overflow};
+                                  .follows_overflow = follows_overflow,
+                                  .is_tunnelled = arrival.route.is_tunnelled};
   if (!history_.record_datagram(datagram)) return std::nullopt;
   if (arrival.route.is_tunnelled) {
     tunnel_selector_.record_tunnel_arrival(arrival.arrival_time);
@@ -143,7 +144,9 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
     feedback.challenge_response = challenge_;
   }
 
-  if (tunnel_selector_.record_report(now)) send_sealed(DatagramType::client_messages, {}, !is_tunnelled());
+  const bool tries_other_route = tunnel_selector_.record_report(now);
+  if (tries_other_route || is_tunnelled()) history_.record_tunnel_use(is_tunnelled(), now);
+  if (tries_other_route) send_sealed(DatagramType::client_messages, {}, !is_tunnelled());
   feedback_time_ = tunnel_selector_.is_undecided() ? now + kContactRetryInterval : kNever;
   probe_feedback_time_ = kNever;
   pause_feedback_time_ = std::exchange(should_repeat_report_, false) ? now + kReportRepeatDelay : kNever;
@@ -172,7 +175,6 @@ void PathReceiver::send_sealed(DatagramType type, ByteView payload, bool is_tunn
   const ClientHeader header{.type = type, .session_id = session_id_, .nonce = static_cast<std::uint32_t>(send_nonce_)};
   std::memcpy(datagram.data(), &header, sizeof(header));
   send_cipher_.seal_message(send_nonce_++, {datagram.data(), sizeof(header)}, payload, &datagram[sizeof(header)]);
-  if (is_tunnelled) history_.record_tunnel_use();
   observer_.send_datagram({datagram.data(), datagram.size()}, is_tunnelled);
 }
 

@@ -43,6 +43,8 @@ class PathReceiver {
   /// Frees the partial frames before `index`, and ignores their later fragments.
   void release_frames_before(FrameIndex index);
 
+  /// The stream has delivered the gateway's Close, which follows its last tunnelled datagram.
+  void record_tunnel_end() { history_.record_tunnel_end(); }
   [[nodiscard]] const ReceiveCounters& get_counters() const { return history_.get_counters(); }
   /// Asks the gateway to send no more pass-through fragments. A modified fragment is then repaired like a lost one.
   void require_full_seal() { is_full_seal_required_ = true; }

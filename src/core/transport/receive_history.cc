@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMaxPayloadLateness = 400ms;
 /// After an outage, the TCP tunnel delivers datagrams seconds late, so this many gaps are kept after their last report.
 constexpr std::size_t kMaxRetiredGapCount = 128;
+/// The same while the oldest of them may be a datagram in the tunnel.
+constexpr std::size_t kMaxTunnelGapCount = 1'024;
 /// A gap is reported for this long, and at least kMinLossReportCount times, so that the gateway learns its extent even
 /// if reports are lost.
 constexpr Duration kGapRetention = 600ms;
@@ -31,6 +33,13 @@ constexpr int kReorderingDecayDivisor = 64;
 constexpr Duration kArrivalResolution = 500us;
 /// A path may reorder by this much before the reordering window has learned it.
 constexpr Duration kUnlearnedReordering = 10ms;
+/// How long TCP's retransmissions may delay a tunnelled datagram. A connection that is silent for longer is closed.
+constexpr Duration kMaxTunnelDelay = 10s;
+
+bool may_contain_challenge(Traffic traffic) {
+  return traffic.wire_bytes <= compute_wire_size(kControlOverhead + sizeof(PathChallenge), IpVersion::v6) +
+                                   (compute_wire_size(kMaxDatagramSize, IpVersion::v6) * (traffic.datagram_count - 1));
+}
 
 std::uint32_t saturate_to_uint32(std::int64_t value) {
   return static_cast<std::uint32_t>(std::clamp<std::int64_t>(value, 0, std::numeric_limits<std::uint32_t>::max()));
@@ -42,6 +51,7 @@ bool ReceiveHistory::record_datagram(const ReceivedDatagram& datagram) {
   const std::int64_t sequence = datagram.sent_before.datagram_count;
   const Traffic traffic{1, datagram.wire_size};
   if (datagram.follows_overflow) record_overflow(datagram.arrival_time);
+  if (datagram.is_tunnelled) tunnel_end_sequence_ = std::max(tunnel_end_sequence_, sequence + 1);
   if (sequence < counters_.covered.datagram_count) return fill_gap(datagram);
   if (sequence > counters_.covered.datagram_count) open_gap(datagram);
   counters_.covered = datagram.sent_before + traffic;
@@ -50,6 +60,22 @@ bool ReceiveHistory::record_datagram(const ReceivedDatagram& datagram) {
   counters_.received += traffic;
   update_unsettled_traffic();
   return true;
+}
+
+void ReceiveHistory::record_tunnel_use(bool is_selected, Timestamp now) {
+  has_two_routes_ = true;
+  has_selected_tunnel_ = has_selected_tunnel_ || is_selected;
+  tunnel_use_time_ = now;
+}
+
+void ReceiveHistory::record_tunnel_end() {
+  tunnel_end_sequence_ = std::numeric_limits<std::int64_t>::max();
+  update_unsettled_traffic();
+}
+
+bool ReceiveHistory::may_be_in_tunnel(const Gap& gap) const {
+  return gap.may_be_tunnelled && gap.end_sequence > tunnel_end_sequence_ &&
+         gap.detection_time + kMaxTunnelDelay >= last_arrival_time_;
 }
 
 /// With reordering, an overflow also causes gaps just before and just after its own. After a pause of the process, the
@@ -72,6 +98,8 @@ void ReceiveHistory::open_gap(const ReceivedDatagram& datagram) {
                    .first_offset = counters_.covered.wire_bytes,
                    .end_offset = datagram.sent_before.wire_bytes,
                    .detection_time = datagram.arrival_time});
+  gaps_.back().may_be_tunnelled = datagram.arrival_time < tunnel_use_time_ + kMaxTunnelDelay &&
+                                  (has_selected_tunnel_ || may_contain_challenge(gaps_.back().get_traffic()));
   if (last_arrival_time_ < overflow_end_time_) mark_overflowed(gaps_.back());
   report_time_ = std::min(report_time_, datagram.arrival_time + reordering_window_);
   retire_gaps(datagram.arrival_time);
@@ -110,7 +138,10 @@ void ReceiveHistory::retire_gaps(Timestamp now) {
     retired_gaps_.push_back(gaps_.front());
     gaps_.erase(gaps_.begin());
   }
-  while (retired_gaps_.size() > kMaxRetiredGapCount) retired_gaps_.erase(retired_gaps_.begin());
+  while (retired_gaps_.size() > kMaxRetiredGapCount &&
+         (retired_gaps_.size() > kMaxTunnelGapCount || !may_be_in_tunnel(retired_gaps_.front()))) {
+    retired_gaps_.erase(retired_gaps_.begin());
+  }
   update_unsettled_traffic();
 }
 
@@ -190,8 +221,9 @@ void ReceiveHistory::update_unsettled_traffic() {
   unsettled = {};
   for (const Gap& gap : boost::adaptors::reverse(boost::join(retired_gaps_, gaps_))) {
     const bool may_be_on_other_route = has_two_routes_ && gap.first_sequence >= first_described_sequence_;
-    if (!may_be_on_other_route && gap.detection_time + get_max_reordering() < last_arrival_time_) break;
-    if (!gap.is_overflow) unsettled += gap.get_traffic();
+    const bool is_recent = may_be_on_other_route || gap.detection_time + get_max_reordering() >= last_arrival_time_;
+    if (!is_recent && last_arrival_time_ > tunnel_use_time_ + 2 * kMaxTunnelDelay) break;
+    if (!gap.is_overflow && (is_recent || may_be_in_tunnel(gap))) unsettled += gap.get_traffic();
   }
 }
 

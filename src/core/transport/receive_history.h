@@ -12,6 +12,7 @@ struct ReceivedDatagram {
   WireBytes wire_size;
   Timestamp arrival_time;
   bool follows_overflow = false;  // The socket's overflow counter rose since the previous datagram.
+  bool is_tunnelled = false;
 };
 
 /// The client's record of sequence numbers: counters, gaps and arrival times. It tells loss from reordering.
@@ -21,7 +22,11 @@ class ReceiveHistory {
   [[nodiscard]] bool record_datagram(const ReceivedDatagram& datagram);
 
   /// From now on, either route may overtake the other, so a gap stays unsettled for as long as it is reported.
-  void record_tunnel_use() { has_two_routes_ = true; }
+  /// A gap that may be a datagram in the tunnel stays so for longer. Until the tunnel `is_selected`, the gateway sends
+  /// only path challenges through it.
+  void record_tunnel_use(bool is_selected, Timestamp now);
+  /// The tunnel has delivered all of its datagrams.
+  void record_tunnel_end();
 
   /// Returns when a loss or a full arrival list needs a report; kNever if neither does.
   [[nodiscard]] Timestamp get_report_time() const { return report_time_; }
@@ -42,6 +47,7 @@ class ReceiveHistory {
     WireBytes end_offset;
     Timestamp detection_time;
     bool is_overflow = false;
+    bool may_be_tunnelled = false;
     int loss_report_count = 0;
 
     [[nodiscard]] Traffic get_traffic() const { return {end_sequence - first_sequence, end_offset - first_offset}; }
@@ -54,6 +60,7 @@ class ReceiveHistory {
 
   [[nodiscard]] const Gap* find_newest_gap(std::int64_t first_sequence, std::int64_t last_sequence) const;
   [[nodiscard]] Duration get_max_reordering() const;
+  [[nodiscard]] bool may_be_in_tunnel(const Gap& gap) const;
   void update_unsettled_traffic();
   void record_overflow(Timestamp now);
   void mark_overflowed(Gap& gap);
@@ -66,6 +73,9 @@ class ReceiveHistory {
   ReceiveCounters counters_;
   std::int64_t first_described_sequence_ = 0;
   bool has_two_routes_ = false;
+  bool has_selected_tunnel_ = false;
+  Timestamp tunnel_use_time_ = Timestamp::min();
+  std::int64_t tunnel_end_sequence_ = 0;  // The tunnel, which keeps the order, holds no datagram before this one.
   Duration reordering_window_{};
   Timestamp report_time_ = kNever;
   Timestamp last_arrival_time_ = Timestamp::min();  // Of the highest sequence number.

@@ -54,6 +54,7 @@ ClientSideConnection::Delivery& ClientSideConnection::receive_datagram(const Dat
 
 void ClientSideConnection::handle_close(const Close& close, Timestamp now) {
   final_sent_ = close.sent;
+  if (receiver_) receiver_->record_tunnel_end();
   set_closing(now + kDrainTimeout);
   finish_if_drained(now);
 }

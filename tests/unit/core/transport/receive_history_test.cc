@@ -23,5 +23,37 @@ TEST(ReceiveHistoryTest, CountsStaleDatagramOnce) {
   EXPECT_EQ(history.get_counters().received.datagram_count, 3);
 }
 
+/// Receives every second datagram for 4 s after a trial of the tunnel, which may hold any of the others.
+ReceiveHistory receive_beside_stalled_tunnel() {
+  ReceiveHistory history;
+  history.record_tunnel_use(false, Timestamp{});
+  for (std::int64_t index = 0; index < 400; ++index) {
+    record_sequence(history, (2 * index) + 1, index * 10ms);
+    std::ignore = history.build_feedback(Timestamp{} + index * 10ms);
+  }
+  return history;
+}
+
+TEST(ReceiveHistoryTest, DatagramInAStalledTunnelIsNoNetworkLoss) {
+  ReceiveHistory history = receive_beside_stalled_tunnel();
+  EXPECT_EQ(history.get_counters().unsettled.value.datagram_count, 400);
+  std::ignore = history.record_datagram({.wire_size = {100}, .arrival_time = Timestamp{4s}, .is_tunnelled = true});
+  EXPECT_EQ(history.get_counters().received.datagram_count, 401);
+}
+
+TEST(ReceiveHistoryTest, GapsSettleWhenTheTunnelPassesThemEndsOrTimesOut) {
+  std::array<ReceiveHistory, 3> histories;
+  histories.fill(receive_beside_stalled_tunnel());
+  std::ignore = histories[0].record_datagram(
+      {.sent_before = {800, {80'000}}, .wire_size = {100}, .arrival_time = Timestamp{5s}, .is_tunnelled = true});
+  histories[1].record_tunnel_end();
+  record_sequence(histories[1], 800, 5s);
+  record_sequence(histories[2], 800, 15s);
+  for (ReceiveHistory& history : histories) {
+    for (Duration time = 15s; time < 16s; time += 100ms) std::ignore = history.build_feedback(Timestamp{} + time);
+    EXPECT_EQ(history.get_counters().unsettled.value, Traffic{});
+  }
+}
+
 }  // namespace
 }  // namespace vuora
