@@ -39,8 +39,13 @@ void SimulatedGateway::start_process(bool wipe) {
   if (wipe) host_.wipe_host();
   const std::uint64_t seed =
       derive_seed("gateway_start", {get_context().scenario.seed, config_.gateway_id, start_count_++});
-  ledger_ = std::make_unique<Ledger>(LedgerConfig{.gateway_id = config_.gateway_id, .seed = seed},
-                                     host_.get_slot_region(), host_.get_storage(), connect_archive_, get_ledger_time());
+  const auto wake_urgent_task = [this] {
+    constexpr Duration kUploadDuration = 20ms;  // A connection to PostgreSQL and a commit.
+    ledger_timer_.set_expiry(get_context().clock.get_time() + kUploadDuration);
+  };
+  ledger_ = std::make_unique<Ledger>(
+      LedgerConfig{.gateway_id = config_.gateway_id, .seed = seed, .wake_urgent_task = wake_urgent_task},
+      host_.get_slot_region(), host_.get_storage(), connect_archive_, get_ledger_time());
   core_ = std::make_unique<GatewayCore>(config_, host_, ledger_->get_sink(), get_local_time());
   if (get_context().scenario.cluster.services == ServiceMode::embedded) set_membership(get_context().gateways);
   for (std::size_t index = 0; index < config_.shard_count; ++index) {

@@ -4,11 +4,12 @@
 #include "core/ledger/log_writer.h"
 #include "core/ledger/replicator.h"
 #include "core/ledger/slot_collector.h"
+#include "core/ledger/urgent_uploader.h"
 
 namespace vuora {
 namespace {
 
-/// The tasks poll, so that a sending thread never makes a system call to wake one.
+/// These tasks poll, so that a sending thread never makes a system call to wake one.
 constexpr Duration kLogPollInterval = 100ms;
 constexpr Duration kArchivePollInterval = 500ms;
 constexpr Duration kDiskRetryInterval = 1s;
@@ -21,10 +22,11 @@ constexpr Duration kBypassPollInterval = 200ms;
 struct Ledger::Components {
   Components(const LedgerConfig& config, MutableByteView slot_region, LogStorage& storage,
              ArchiveConnector connect_archive, LedgerTime now)
-      : collector(slot_region, backlog, now),
+      : collector(slot_region, backlog, config.wake_urgent_task, now),
         history(storage, config.seed),
         writer(storage, history, backlog),
         bypass(config.gateway_id, backlog, history, connect_archive),
+        urgent_uploader(config.gateway_id, collector, connect_archive),
         replicator(config, storage, history, std::move(connect_archive), now.monotonic) {}
 
   EntryBacklog backlog;
@@ -32,6 +34,7 @@ struct Ledger::Components {
   HistoryLog history;
   LogWriter writer;
   DiskBypass bypass;
+  UrgentUploader urgent_uploader;
   Replicator replicator;
   std::atomic<bool> has_disk_failed = false;
 };
@@ -61,6 +64,8 @@ Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {
                                   : kBypassAge);
     case LedgerTask::replicate:
       return std::min(components_->replicator.run_due_round(now), now.monotonic + kArchivePollInterval);
+    case LedgerTask::urgent:
+      return components_->urgent_uploader.upload_entries(now.monotonic);
   }
   return kNever;
 }
@@ -78,6 +83,8 @@ void Ledger::flush_task(LedgerTask task, LedgerTime now) {
       break;
     case LedgerTask::replicate:
       components_->replicator.flush_uploads(now);
+      break;
+    case LedgerTask::urgent:
       break;
   }
 }

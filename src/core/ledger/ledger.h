@@ -13,7 +13,8 @@ namespace vuora {
 ///   write_log  moves the backlog to the log; blocks on the disk
 ///   bypass     moves the backlog to the archive while the disk is slow or failing; blocks on the archive
 ///   replicate  makes the log and the archive complete from each other; blocks on both
-VUORA_ENUM(LedgerTask, collect, write_log, bypass, replicate);
+///   urgent     copies the records that no endpoint holds from the slots to the archive; blocks on the archive
+VUORA_ENUM(LedgerTask, collect, write_log, bypass, replicate, urgent);
 
 /// Returns the size of the memory region for `slot_count` connections.
 [[nodiscard]] std::size_t compute_slot_region_size(std::size_t slot_count);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
+
 #include "core/protocol/types.h"
 
 namespace vuora {
@@ -11,6 +13,8 @@ struct LedgerConfig {
   Duration log_retention = std::chrono::days{30};
   /// For upload jitter and segment ids. It must differ on each start.
   std::uint64_t seed = 0;
+  /// A sending thread calls this to have LedgerTask::urgent run at once. It must not block.
+  std::function<void()> wake_urgent_task = [] {};
 };
 
 /// Simultaneous readings of both clocks.

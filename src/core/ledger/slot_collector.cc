@@ -14,7 +14,13 @@ constexpr Duration kOpenSnapshotInterval = 1s;
 
 class SlotCollector::SlotHandle final : public LedgerSlot {
  public:
-  SlotHandle(SharedSlot& slot, std::atomic<SlotState>& state) : slot_(slot), state_(state) { state_ = SlotState::open; }
+  SlotHandle(SlotCollector& collector, std::size_t index)
+      : slot_(collector.table_.get_slots()[index]),
+        state_(collector.states_[index]),
+        collector_(collector),
+        index_(index) {
+    state_ = SlotState::open;
+  }
   SlotHandle(const SlotHandle&) = delete;
   SlotHandle& operator=(const SlotHandle&) = delete;
   ~SlotHandle() override { state_ = SlotState::closed; }
@@ -34,6 +40,10 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
     client_rank_ = rank;
     slot_.write_client_record(record);
   }
+  void request_upload() override {
+    collector_.is_upload_requested_[index_] = true;
+    if (!collector_.has_upload_request_.exchange(true)) collector_.handle_upload_request_();
+  }
   void list_hot_memory(PrefetchList& list) const override {
     list.add_object(*this);
     slot_.list_hot_memory(list);
@@ -42,14 +52,19 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
  private:
   SharedSlot& slot_;
   std::atomic<SlotState>& state_;
+  SlotCollector& collector_;
+  std::size_t index_;
   WireBytes sent_size_;
   RecordRank client_rank_{};
 };
 
-SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, LedgerTime now)
+SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, std::function<void()> handle_upload_request,
+                             LedgerTime now)
     : table_(region),
       backlog_(backlog),
       states_(table_.get_slots().size()),
+      is_upload_requested_(states_.size()),
+      handle_upload_request_(std::move(handle_upload_request)),
       collect_time_(now.monotonic),
       is_announced_(states_.size()),
       next_snapshot_time_(now.monotonic) {
@@ -74,7 +89,7 @@ std::unique_ptr<LedgerSlot> SlotCollector::open_slot(const ConnectionIdentity& i
   VUORA_CHECK_INVARIANT(states_[index] == SlotState::free);
   SharedSlot& slot = table_.get_slots()[index];
   slot.open_slot(identity, account);
-  return std::make_unique<SlotHandle>(slot, states_[index]);
+  return std::make_unique<SlotHandle>(*this, index);
 }
 
 std::optional<std::uint64_t> SlotCollector::store_handover(std::span<const GatewayRecord> gateway_records,
@@ -166,6 +181,20 @@ std::vector<LedgerEntry> SlotCollector::read_unretired_entries() const {
     const SlotState state = states_[index];
     if (state != SlotState::open && state != SlotState::closed) continue;
     entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value());
+  }
+  return entries;
+}
+
+std::vector<LedgerEntry> SlotCollector::take_urgent_entries() {
+  std::vector<LedgerEntry> entries;
+  if (!has_upload_request_.exchange(false)) return entries;
+  const std::scoped_lock lock(collect_mutex_);
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (!is_upload_requested_[index].exchange(false)) continue;
+    const SlotState state = states_[index];
+    if (state == SlotState::free) continue;
+    const RecordOrigin origin = state == SlotState::open ? RecordOrigin::live : RecordOrigin::final;
+    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), origin).value());
   }
   return entries;
 }

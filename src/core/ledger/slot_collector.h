@@ -18,7 +18,8 @@ class SlotCollector final : public LedgerSink {
   static constexpr std::size_t kMaxHandoverRecordsPerMinute = 512;
 
   /// Queues the records that a crashed predecessor left in `region`.
-  SlotCollector(MutableByteView region, EntryBacklog& backlog, LedgerTime now);
+  SlotCollector(MutableByteView region, EntryBacklog& backlog, std::function<void()> handle_upload_request,
+                LedgerTime now);
 
   [[nodiscard]] std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& identity,
                                                       std::string_view account) override;
@@ -29,6 +30,9 @@ class SlotCollector final : public LedgerSink {
 
   /// Queues closed records and the snapshots that are due, and frees the slots whose records are saved.
   void collect_records(LedgerTime now, bool forces_snapshot);
+
+  /// Returns the entries of the slots that have requested an upload since the last call.
+  [[nodiscard]] std::vector<LedgerEntry> take_urgent_entries();
 
   [[nodiscard]] LedgerTotals get_totals() const;
   void collect_health(LedgerHealth& health) const;
@@ -55,6 +59,9 @@ class SlotCollector final : public LedgerSink {
   SlotTable table_;
   EntryBacklog& backlog_;
   std::vector<std::atomic<SlotState>> states_;
+  std::vector<std::atomic<bool>> is_upload_requested_;
+  std::atomic<bool> has_upload_request_ = false;
+  std::function<void()> handle_upload_request_;
   std::atomic<Timestamp> collect_time_;
 
   mutable std::mutex sink_mutex_;  // Sending threads take this lock, but never `collect_mutex_`.

@@ -58,8 +58,9 @@ struct LedgerService::Components {
         clock(config.data_directory / "retention_clock.v1"),
         storage(get_ledger_directory(config.data_directory)),
         ledger(
-            {config.gateway_id, config.log_retention, generate_random<std::uint64_t>()}, memory.get_region(), storage,
-            [this] { return connect_archive(); }, clock.read_time()) {}
+            {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
+             [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); }},
+            memory.get_region(), storage, [this] { return connect_archive(); }, clock.read_time()) {}
 
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
     const auto is_cancelled = [this] { return get_monotonic_time() >= stop_deadline.load(); };

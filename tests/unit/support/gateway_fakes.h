@@ -37,6 +37,7 @@ struct FakeLedger final : LedgerSink {
     void write_intent(Traffic /*traffic*/) override {}
     void write_gateway_record(const GatewayRecord& /*record*/) override {}
     void write_client_record(const ClientRecord& /*record*/) override {}
+    void request_upload() override {}
     void list_hot_memory(PrefetchList& /*list*/) const override {}
   };
 

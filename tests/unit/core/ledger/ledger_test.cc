@@ -170,5 +170,20 @@ TEST_F(LedgerTest, WallClockStepsChangeNoTotal) {
   }
 }
 
+using UrgentUploadTest = LedgerFixture;
+
+TEST_F(UrgentUploadTest, UploadsAnOpenRecordAtOnceAndLimitsItsRate) {
+  advance_time(5s);
+  for (std::int64_t count = 1; count <= 6; ++count) {
+    open_connection(1);
+    slots_.back()->request_upload();
+    ledger_->run_task(LedgerTask::urgent, now_);
+    EXPECT_EQ(read_archive_totals().sent.datagram_count, std::min<std::int64_t>(count, 4));
+  }
+  now_.monotonic = ledger_->run_task(LedgerTask::urgent, now_);
+  ledger_->run_task(LedgerTask::urgent, now_);
+  EXPECT_EQ(read_archive_totals().sent.datagram_count, 6);
+}
+
 }  // namespace
 }  // namespace vuora
