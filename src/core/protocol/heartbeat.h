@@ -12,7 +12,7 @@
 namespace vuora {
 
 inline constexpr Duration kStandbyHeartbeatInterval = 1s;
-/// Used on all of an endpoint's links while an echo is overdue on any of them.
+/// Used on all of an endpoint's connections while an echo is overdue on any of them.
 inline constexpr Duration kProbeHeartbeatInterval = 50ms;
 
 /// On a path with a longer round trip, a new connection takes so much of promise 5's 2 s that detection must be faster.
@@ -37,18 +37,52 @@ struct ShortDuration {
   [[nodiscard]] constexpr Duration to_duration() const { return milliseconds * 1ms; }
 };
 
-/// Cumulative counts of the echo requests that a client sent to this gateway and to another one at the same instants.
-struct LossComparison {
-  std::uint32_t request_count = 0;
-  std::uint32_t loss_count = 0;            // Requests and echoes.
-  std::uint32_t reference_loss_count = 0;  // The same, for the other gateway.
+/// Downstream is from the gateway to the client.
+VUORA_ENUM(PathDirection, downstream, upstream);
+
+/// Counts of datagrams, which wrap.
+struct DeliveryCounts {
+  std::uint32_t sent_count = 0;
+  std::uint32_t received_count = 0;
+
+  /// The result is negative for a period in which a reordered datagram of an earlier period arrived.
+  [[nodiscard]] constexpr std::int32_t count_losses() const {
+    return static_cast<std::int32_t>(sent_count - received_count);
+  }
+  constexpr DeliveryCounts operator-(DeliveryCounts other) const {
+    return {sent_count - other.sent_count, received_count - other.received_count};
+  }
+  constexpr void operator+=(DeliveryCounts other) {
+    sent_count += other.sent_count;
+    received_count += other.received_count;
+  }
 };
 
-/// Asks for a ClientEcho at once.
+/// The probes that a client exchanged with this gateway and with another one, in the same periods.
+struct ComparedCounts {
+  DeliveryCounts tested;
+  DeliveryCounts reference;
+};
+using LossComparison = EnumArray<PathDirection, ComparedCounts>;
+
+/// Asks the client to probe this gateway and another one alike, and to report a LossComparison.
+struct ComparisonPlan {
+  ShortDuration request_interval;
+  ShortDuration probe_interval;  // For EchoRequest.
+};
+
+/// Asks for a ClientEcho at once. The counts are of this connection, and include this message.
 struct EchoRequest {
-  std::uint32_t request_count = 0;  // On this connection, including this request.
+  std::uint32_t request_count = 0;
+  std::uint32_t status_count = 0;
   ShortDuration round_trip;
-  std::optional<LossComparison> comparison;  // While ClientEcho::comparison_interval asks for it.
+  ShortDuration probe_interval;              // Unless 0, LossProbe messages follow the echo at this mean interval.
+  std::optional<LossComparison> comparison;  // Cumulative. Sent while the gateway's echoes have a ComparisonPlan.
+};
+
+/// A message that exists only to be counted.
+struct LossProbe {
+  std::uint32_t probe_count = 0;  // The datagrams with a probe or an echo on this connection, including this one.
 };
 
 }  // namespace vuora

@@ -235,11 +235,9 @@ struct ClientEcho {
   FrameIndex first_frame_index = 0;  // From Activate.
   bool is_desktop_attached = false;
   bool is_degraded = false;
-  std::uint32_t request_count = 0;  // From the EchoRequest.
-  std::uint32_t lost_request_count = 0;
-  std::uint32_t echo_count = 0;  // The datagrams with an echo on this connection, including this one.
-  /// Unless 0, the client requests echoes from all its gateways at this interval, and reports a LossComparison.
-  ShortDuration comparison_interval;
+  DeliveryCounts requests;        // Up to the echoed one.
+  std::uint32_t probe_count = 0;  // As in LossProbe.
+  std::optional<ComparisonPlan> comparison_plan;
 };
 
 /// The client holds a SignedCheckpoint that counts this many datagrams as sent.
@@ -253,6 +251,6 @@ using ClientToGateway =
 using GatewayToClient = std::variant<Welcome, Close, Membership, LedgerReceipt, PeerMessage, LossNotice, HelloRequest,
                                      SignedCheckpoint, TokenRenewal>;
 using ClientDatagramMessage = std::variant<ClientStatus, PeerMessage, ClientRecord>;
-using GatewayDatagramMessage = std::variant<ClientEcho, PeerMessage, CursorUpdate, LossNotice>;
+using GatewayDatagramMessage = std::variant<ClientEcho, PeerMessage, CursorUpdate, LossNotice, LossProbe>;
 
 }  // namespace vuora

@@ -49,6 +49,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
           Overloaded{[&](const ClientEcho& echo) { handle_client_echo(*connection, echo, arrival.arrival_time, now); },
                      [&](const PeerMessage& peer_message) { handle_peer_message(*connection, peer_message, now); },
                      [&](const CursorUpdate& update) { handle_cursor(*connection, update, now); },
+                     [&](const LossProbe& probe) { connection->get_losses().record_probe(probe); },
                      [&](const LossNotice& notice) { handle_notice(*connection, notice, now); }},
           *message);
     }

@@ -22,8 +22,6 @@ constexpr int kRequestSlackDivisor = 8;
 constexpr Duration kFirstDatagramDelay = 10ms;
 // The activation's echo is repeated about once for each frame.
 constexpr std::size_t kMaxEarlyFrameCount = 64;
-// Above the jitter that remains in the lowest of a few round trips.
-constexpr Duration kMaxComparableQueueDelay = 15ms;
 
 }  // namespace
 
@@ -77,25 +75,10 @@ void ClientSideConnection::set_epoch(Epoch epoch) {
   for (PooledBuffer& body : std::exchange(early_frame_bodies_, {})) delivery_.frame_bodies.push_back(std::move(body));
 }
 
-void ClientSideConnection::record_gateway_health(const ClientEcho& echo, Timestamp arrival_time) {
-  echo_queue_delay_ = get_clock().get_unqueued_send_time(arrival_time) - echo.receive_time - echo.hold_time;
+void ClientSideConnection::record_gateway_health(const ClientEcho& echo) {
   is_degraded_ = echo.is_degraded;
-  const Duration interval = echo.comparison_interval.to_duration();
-  requested_comparison_interval_ = interval > 0ns ? std::optional(interval) : std::nullopt;
-  losses_.record_echo(echo, comparison_interval_ && !is_tunnelled());
-}
-
-void ClientSideConnection::compare_losses(const ClientSideConnection& reference) {
-  // A full queue drops more of the primary's probes, which travel among its bursts.
-  const bool has_queue = has_queue_delay() || reference.has_queue_delay();
-  const bool has_downstream_queue =
-      has_queue && std::max(echo_queue_delay_, reference.echo_queue_delay_) > kMaxComparableQueueDelay / 2;
-  losses_.compare_losses(reference.losses_, reference.get_connection_id(), {!has_queue, !has_downstream_queue});
-}
-
-bool ClientSideConnection::has_queue_delay() const {
-  // A slewing clock lengthens the measured round trip by up to a tenth.
-  return get_echoes().get_round_trip() > (get_clock().get_min_round_trip() * 11 / 10) + kMaxComparableQueueDelay;
+  requested_plan_ = echo.comparison_plan;
+  losses_.record_echo(echo, probe_schedule_.has_value());
 }
 
 void ClientSideConnection::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
@@ -141,10 +124,8 @@ LossReason ClientSideConnection::explain_missing_frame(FrameIndex index, Timesta
 void ClientSideConnection::release_frames_before(FrameIndex index) { receiver_->release_frames_before(index); }
 
 Timestamp ClientSideConnection::get_heartbeat_time() const {
-  if (!comparison_interval_ || request_time_ == Timestamp::min()) return request_time_ + get_heartbeat_interval();
-  const Duration interval = *comparison_interval_;
-  const Duration phase = (request_time_.time_since_epoch() % interval + interval) % interval;
-  return request_time_ + std::min(interval - phase, get_heartbeat_interval());
+  const Timestamp time = request_time_ + get_heartbeat_interval();
+  return probe_schedule_ ? std::min(time, probe_schedule_->get_request_time(request_time_)) : time;
 }
 
 Timestamp ClientSideConnection::get_feedback_time() const {
@@ -161,7 +142,8 @@ void ClientSideConnection::queue_peer_message(PeerChannel channel, const ClientT
 void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
   status.client_time = now;
   status.next_cursor_index = next_cursor_index_;
-  const Duration slack = comparison_interval_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
+  ++status_count_;
+  const Duration slack = probe_schedule_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
   if (now + slack >= get_heartbeat_time()) status.echo_request = create_echo_request(now);
   queue_message(status);
   receiver_->send_feedback(outgoing_messages_, now);
@@ -172,8 +154,10 @@ EchoRequest ClientSideConnection::create_echo_request(Timestamp now) {
   request_time_ = now;
   get_echoes().record_heartbeat(get_echoes().get_round_trip(), now);
   return {.request_count = ++request_count_,
+          .status_count = status_count_,
           .round_trip = ShortDuration::from_duration(get_echoes().get_round_trip()),
-          .comparison = requested_comparison_interval_ ? std::optional(losses_.get_comparison()) : std::nullopt};
+          .probe_interval = ShortDuration::from_duration(probe_schedule_ ? probe_schedule_->probe_interval : 0ns),
+          .comparison = requested_plan_ ? std::optional(losses_.get_comparison()) : std::nullopt};
 }
 
 bool ClientSideConnection::accept_cursor(const CursorUpdate& update) {

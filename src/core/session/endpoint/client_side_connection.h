@@ -35,17 +35,12 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   /// Adds the frames that overtook the activation's echo to the current Delivery.
   void set_epoch(Epoch epoch);
   /// Call for each echo, also a repeated one.
-  void record_gateway_health(const ClientEcho& echo, Timestamp arrival_time);
+  void record_gateway_health(const ClientEcho& echo);
   [[nodiscard]] bool is_degraded() const { return is_degraded_; }
-  /// Returns the interval at which the gateway asks for a comparison with another gateway, if it does.
-  [[nodiscard]] std::optional<Duration> get_requested_comparison_interval() const {
-    return requested_comparison_interval_;
-  }
-  /// Replaces the heartbeat interval. Connections with the same interval request their echoes at the same instants.
-  void set_comparison_interval(std::optional<Duration> interval) { comparison_interval_ = interval; }
-  void compare_losses(const ClientSideConnection& reference);
-  /// Returns whether the echoes wait in a queue.
-  [[nodiscard]] bool has_queue_delay() const;
+  /// Returns how the gateway asks to be compared with another one, if it does.
+  [[nodiscard]] const std::optional<ComparisonPlan>& get_requested_plan() const { return requested_plan_; }
+  void set_probe_schedule(const std::optional<ProbeSchedule>& schedule) { probe_schedule_ = schedule; }
+  [[nodiscard]] EchoLossCounter& get_losses() { return losses_; }
   /// Call for each new echo. `unanswered_time` is the silence that it ended.
   void set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now);
   /// Returns for how long the stream may have delivered nothing. Echoes resume as soon as a cut ends, but the stream
@@ -105,10 +100,10 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   std::vector<PooledBuffer> early_frame_bodies_;
   Timestamp request_time_ = Timestamp::min();
   std::uint32_t request_count_ = 0;
+  std::uint32_t status_count_ = 0;
   EchoLossCounter losses_;
-  std::optional<Duration> requested_comparison_interval_;
-  std::optional<Duration> comparison_interval_;
-  Duration echo_queue_delay_{};
+  std::optional<ComparisonPlan> requested_plan_;
+  std::optional<ProbeSchedule> probe_schedule_;
   bool is_degraded_ = false;
   ByteVector outgoing_messages_;
   Encoder peer_encoder_;

@@ -1,5 +1,8 @@
 #include "core/session/endpoint/desktop_search.h"
 
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
 namespace vuora {
 namespace {
 
@@ -8,6 +11,23 @@ constexpr Duration kActivationTimeout = 400ms;
 // The search covers 2 gateways at the start and 4 after a failure, and doubles at this interval up to 16.
 constexpr Duration kWideningInterval = 3s;
 constexpr std::int64_t kMaxWidthExponent = 4;
+// The shortest intervals of a comparison's echo requests. The longer one spares a thin upstream that has a queue.
+constexpr Duration kMinRequestInterval = 8ms;
+constexpr Duration kMinQueuedRequestInterval = 25ms;
+// Above the jitter that remains in the lowest of a few round trips.
+constexpr Duration kMinUpstreamQueueDelay = 30ms;
+
+/// TCP hides a tunnel's losses. A silence under kHealthWindow may be one cut of a flapping link.
+bool is_comparable(const ClientSideConnection& connection) {
+  const EchoMonitor& echoes = connection.get_echoes();
+  return connection.is_established() && !connection.is_tunnelled() && echoes.has_echoed() &&
+         echoes.get_unanswered_time() < kHealthWindow;
+}
+
+Duration get_min_request_interval(const ClientSideConnection& connection) {
+  const Duration queue_delay = connection.get_echoes().get_round_trip() - connection.get_clock().get_min_round_trip();
+  return queue_delay > kMinUpstreamQueueDelay ? kMinQueuedRequestInterval : kMinRequestInterval;
+}
 
 }  // namespace
 
@@ -24,7 +44,7 @@ bool DesktopSearch::handle_desktop_state(const DesktopState& state, Timestamp no
 
 bool DesktopSearch::handle_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
                                 Timestamp now) {
-  connection.record_gateway_health(echo, arrival_time);
+  connection.record_gateway_health(echo);
   const Timestamp send_time = echo.receive_time + echo.hold_time;
   const Duration unanswered_time =
       connection.get_echoes().has_echoed() ? connection.get_echoes().get_unanswered_time() : 0s;
@@ -34,28 +54,31 @@ bool DesktopSearch::handle_echo(ClientSideConnection& connection, const ClientEc
     if (echo.is_desktop_attached && !connection.is_desktop_attached()) connections_.cancel_parallel_dials(connection);
     connection.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
   }
-  compare_gateways();
+  compare_gateways(now);
   return is_new;
 }
 
-void DesktopSearch::compare_gateways() {
-  // TCP hides a tunnel's losses.
-  const auto is_comparable = [](const ClientSideConnection& connection) {
-    return connection.is_responsive() && !connection.is_tunnelled();
-  };
-  std::optional<Duration> interval;
+void DesktopSearch::compare_gateways(Timestamp now) {
+  ProbeSchedule schedule{.start_time = comparison_start_time_.value_or(now)};
+  boost::container::small_vector<const ClientSideConnection*, 4> compared_connections;
   for (ClientSideConnection& connection : connections_) {
-    const std::optional<Duration> requested_interval = connection.get_requested_comparison_interval();
-    if (!requested_interval || !is_comparable(connection)) continue;
-    const ClientSideConnection* reference = connections_.find_connection([&](const ClientSideConnection& other) {
+    const std::optional<ComparisonPlan>& plan = connection.get_requested_plan();
+    if (!plan || !is_comparable(connection)) continue;
+    ClientSideConnection* reference = connections_.find_connection([&](const ClientSideConnection& other) {
       return &other != &connection && is_comparable(other) && !other.is_degraded();
     });
     if (reference == nullptr) continue;
-    connection.compare_losses(*reference);
-    const Duration min_interval = reference->has_queue_delay() ? kProbeHeartbeatInterval : Duration{};
-    interval = std::min(interval.value_or(Duration::max()), std::max(*requested_interval, min_interval));
+    connection.get_losses().compare_losses(reference->get_losses(), reference->get_connection_id());
+    compared_connections.insert(compared_connections.end(), {&connection, reference});
+    const Duration interval = std::max(plan->request_interval.to_duration(), get_min_request_interval(*reference));
+    schedule.request_interval = std::min(schedule.request_interval, interval);
+    schedule.probe_interval = std::min(schedule.probe_interval, plan->probe_interval.to_duration());
   }
-  for (ClientSideConnection& connection : connections_) connection.set_comparison_interval(interval);
+  comparison_start_time_ = compared_connections.empty() ? std::nullopt : std::optional(schedule.start_time);
+  for (ClientSideConnection& connection : connections_) {
+    const bool is_compared = std::ranges::count(compared_connections, &connection) > 0;
+    connection.set_probe_schedule(is_compared ? std::optional(schedule) : std::nullopt);
+  }
 }
 
 bool DesktopSearch::needs_early_search() const {

@@ -21,7 +21,7 @@ class DesktopSearch {
 
  private:
   /// Serves the gateways that ask to be compared with another one.
-  void compare_gateways();
+  void compare_gateways(Timestamp now);
   /// Returns whether the primary is so far away and so late that new connections cannot wait for its failure.
   [[nodiscard]] bool needs_early_search() const;
   [[nodiscard]] std::size_t compute_search_width(Duration search_duration) const;
@@ -29,6 +29,7 @@ class DesktopSearch {
   ConnectionSet<ClientSideConnection>& connections_;
   DesktopState desktop_;
   bool has_been_active_;
+  std::optional<Timestamp> comparison_start_time_;
   std::optional<Timestamp> search_start_time_;
 };
 

@@ -11,10 +11,6 @@ constexpr Duration kDesktopSilenceTimeout = 450ms;
 constexpr Duration kDesktopReplicationTimeout = 200ms;
 /// Five probes, with which a client follows a lost heartbeat.
 constexpr Duration kClientSilenceMargin = 5 * kProbeHeartbeatInterval;
-/// The echoes of two gateways.
-constexpr WireBytes kEchoPairSize{260};
-/// A standby has no estimate of the access link.
-constexpr WireRate kAssumedStandbyCapacity = WireRate::from_mbps(0.5);
 
 }  // namespace
 
@@ -22,6 +18,7 @@ ClientConnection::ClientConnection(ShardContext& context, const ConnectionIdenti
                                    std::unique_ptr<LedgerSlot> slot, const ChannelSecrets& secrets, Timestamp now)
     : context_(context),
       slot_(std::move(slot)),
+      echoes_(identity.connection_id),
       status_arrival_time_(now),
       record_{.identity = identity},
       path_(context.core.get_config().transport, identity.session_id, secrets, record_.transport, context.pool, *this,
@@ -58,7 +55,7 @@ void ClientConnection::close_record() {
 
 void ClientConnection::handle_status(const ClientStatus& status, Timestamp arrival_time, Timestamp now) {
   replication_window_.acknowledge_count(record_.transport.confirmed.covered.datagram_count);
-  if (status.echo_request) echoes_.handle_request(*status.echo_request, status.client_time, arrival_time, now);
+  echoes_.handle_status(status, arrival_time, now);
   if (has_status_ && status.client_time < status_.client_time) return;
   has_status_ = true;
   status_ = status;
@@ -97,6 +94,7 @@ void ClientConnection::commit_burst(std::size_t accepted_count, Timestamp return
   path_.commit_burst(accepted_count, return_time);
   publish_record();
   if (accepted_count == 0) return;
+  echoes_.record_send(return_time);
   replication_window_.record_send(record_.transport.sent.datagram_count, return_time);
   if (!desktop_heartbeat_time_ || !is_attached()) {
     client_checkpoint_time_ =
@@ -133,6 +131,7 @@ bool ClientConnection::poll_client_checkpoint(Timestamp now) {
 void ClientConnection::handle_timeout(Timestamp now) {
   if (now >= path_.get_next_timeout()) path_.handle_timeout(now);
   if (now >= echoes_.get_echo_time()) send_echo(now);
+  if (now >= echoes_.get_probe_time()) send_message(echoes_.create_probe(now));
 }
 
 void ClientConnection::list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const {
@@ -153,28 +152,14 @@ void ClientConnection::send_echo(Timestamp now) {
   if (!is_attached()) return;
   if (status_.highest_epoch < record_.identity.epoch && !is_silent(now))
     echoes_.schedule_echo(now + kActivationEchoInterval);
-  ClientEcho echo = echoes_.create_echo(record_.transport.sent.datagram_count, now);
+  ClientEcho echo = echoes_.create_echo(now);
   echo.epoch = record_.identity.epoch;
   echo.first_frame_index = first_frame_index_;
   const bool is_distant = echoes_.get_round_trip().to_duration() > kLongRoundTrip;
   echo.is_desktop_attached =
       desktop_heartbeat_time_ > now - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
   echo.is_degraded = context_.core.get_health().is_degraded(now);
-  const WireBytes sent_size = record_.transport.sent.wire_bytes;
-  send_rate_.add_bytes(sent_size - std::exchange(metered_size_, sent_size), now);
-  echo.comparison_interval = ShortDuration::from_duration(compute_comparison_interval());
   send_message(echo);
-}
-
-Duration ClientConnection::compute_comparison_interval() const {
-  const std::optional<Duration> interval = context_.core.get_health().get_comparison_interval();
-  if (!interval) return {};
-  const bool is_standby = record_.identity.epoch == 0;
-  const WireRate capacity = is_standby ? kAssumedStandbyCapacity : path_.get_status().drain_rate;
-  const WireRate unused_rate = is_standby ? WireRate{} : capacity - std::min(send_rate_.get_rate(), capacity);
-  // The echoes use a tenth of the access link, or half of its unused rate if that is more.
-  return std::max(
-      {*interval, EchoResponder::kMinEchoInterval, kEchoPairSize / std::max(capacity * 0.1, unused_rate * 0.5)});
 }
 
 }  // namespace vuora

@@ -42,8 +42,8 @@ class ClientConnection final : private PathSender::Observer {
   [[nodiscard]] bool poll_client_checkpoint(Timestamp now);
 
   [[nodiscard]] Timestamp get_next_timeout() const {
-    return std::min(
-        {is_echo_held_ ? kNever : echoes_.get_echo_time(), client_checkpoint_time_, path_.get_next_timeout()});
+    return std::min({is_echo_held_ ? kNever : echoes_.get_echo_time(), echoes_.get_probe_time(),
+                     client_checkpoint_time_, path_.get_next_timeout()});
   }
   void handle_timeout(Timestamp now);
 
@@ -56,7 +56,7 @@ class ClientConnection final : private PathSender::Observer {
   [[nodiscard]] bool may_send_frames(Timestamp now) const {
     return is_epoch_confirmed() || (is_epoch_current() && !is_silent(now));
   }
-  [[nodiscard]] const EchoResponder& get_echoes() const { return echoes_; }
+  [[nodiscard]] EchoResponder& get_echoes() { return echoes_; }
   /// Returns the time since the last ClientStatus, or since the activation if that is later.
   [[nodiscard]] Duration get_silence(Timestamp now) const { return now - status_arrival_time_; }
   [[nodiscard]] const ClientStatus& get_client_status() const { return status_; }
@@ -77,7 +77,6 @@ class ClientConnection final : private PathSender::Observer {
   void send_echo(Timestamp now);
   /// See AttachedClient::is_silent.
   [[nodiscard]] bool is_silent(Timestamp now) const;
-  [[nodiscard]] Duration compute_comparison_interval() const;
 
   ShardContext& context_;
   std::unique_ptr<LedgerSlot> slot_;
@@ -92,8 +91,6 @@ class ClientConnection final : private PathSender::Observer {
   Timestamp last_client_checkpoint_time_ = Timestamp::min();
   std::int64_t client_checkpoint_count_ = 0;         // The datagrams that the client's last checkpoint counts.
   std::optional<Timestamp> desktop_heartbeat_time_;  // When the next one is due. Unset without a desktop.
-  RateMeter send_rate_{500ms};
-  WireBytes metered_size_;  // The sent bytes that `send_rate_` has counted.
   ClientStatus status_;
   GatewayRecord record_;
   ReplicationWindow replication_window_;

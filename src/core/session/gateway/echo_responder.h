@@ -1,51 +1,68 @@
 #pragma once
 
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <random>
+
 #include "core/protocol/messages.h"
 
 namespace vuora {
 
-/// Counts one client connection's echo requests, and times the echoes.
+/// Times and counts the echoes and loss probes of one client connection.
 class EchoResponder {
  public:
-  /// Bounds the echoes that a client can cause.
+  /// Bounds the echoes, and the probes, that a client can cause.
   static constexpr Duration kMinEchoInterval = 2ms;
 
-  void handle_request(const EchoRequest& request, Timestamp client_time, Timestamp arrival_time, Timestamp now) {
-    if (request.request_count <= echo_.request_count) return;
-    echo_.lost_request_count += request.request_count - echo_.request_count - 1;
-    echo_.request_count = request.request_count;
-    echo_.echoed_client_time = client_time;
-    echo_.receive_time = arrival_time;
-    round_trip_ = request.round_trip;
-    comparison_ = request.comparison.value_or(comparison_);
-    schedule_echo(std::max(now, last_echo_time_ + kMinEchoInterval));
+  explicit EchoResponder(std::uint64_t seed) : jitter_generator_(seed) {}
+
+  void handle_status(const ClientStatus& status, Timestamp arrival_time, Timestamp now);
+  /// Call when the connection has sent a datagram of any kind.
+  void record_send(Timestamp now) {
+    send_time_ = now;
+    is_probe_queued_ = false;
   }
+  /// Each echo carries `plan`. The first one is sent at once.
+  void set_comparison_plan(const std::optional<ComparisonPlan>& plan, Timestamp now);
+  /// A probe follows whenever the connection has sent nothing for `interval`.
+  void set_idle_probe_interval(std::optional<Duration> interval) { idle_probe_interval_ = interval; }
 
   void schedule_echo(Timestamp time) { echo_time_ = std::min(echo_time_, time); }
   void cancel_echo() { echo_time_ = kNever; }
   [[nodiscard]] Timestamp get_echo_time() const { return echo_time_; }
+  /// Returns the next echo, with its times and counts set.
+  [[nodiscard]] ClientEcho create_echo(Timestamp now);
 
-  /// Returns the next echo, with its times and counts set. Echoes that are queued at the same `sent_datagram_count`
-  /// share a datagram, and so count as one.
-  [[nodiscard]] ClientEcho create_echo(std::int64_t sent_datagram_count, Timestamp now) {
-    last_echo_time_ = now;
-    echo_.hold_time = now - echo_.receive_time;
-    if (std::exchange(sent_datagram_count_, sent_datagram_count) != sent_datagram_count) ++echo_.echo_count;
-    return echo_;
+  [[nodiscard]] Timestamp get_probe_time() const {
+    if (is_probe_queued_) return kNever;
+    return idle_probe_interval_ ? std::min(probe_time_, send_time_ + *idle_probe_interval_) : probe_time_;
   }
+  [[nodiscard]] LossProbe create_probe(Timestamp now);
 
-  [[nodiscard]] std::uint32_t get_request_count() const { return echo_.request_count; }
-  [[nodiscard]] std::uint32_t get_lost_request_count() const { return echo_.lost_request_count; }
+  [[nodiscard]] std::uint32_t get_request_count() const { return echo_.requests.sent_count; }
+  /// Returns the counts of ClientStatus messages, up to the newest request.
+  [[nodiscard]] DeliveryCounts get_status_counts() const { return statuses_; }
   [[nodiscard]] ShortDuration get_round_trip() const { return round_trip_; }
   [[nodiscard]] const LossComparison& get_comparison() const { return comparison_; }
 
  private:
+  /// Counts an echo or a probe, and schedules the next probe.
+  void record_probe(Timestamp now);
+
   Timestamp echo_time_ = kNever;
-  Timestamp last_echo_time_ = Timestamp::min();
-  std::int64_t sent_datagram_count_ = 0;
-  ClientEcho echo_;
+  Timestamp probe_time_ = kNever;
+  Timestamp send_time_;
+  std::optional<Duration> idle_probe_interval_;
+  bool is_probe_queued_ = false;  // Or an echo. Another one would share its datagram.
   ShortDuration round_trip_;
+  ShortDuration probe_interval_;
+  std::uint32_t received_status_count_ = 0;
+  DeliveryCounts statuses_;
+  Timestamp last_echo_time_ = Timestamp::min();
+  ClientEcho echo_;
   LossComparison comparison_;
+  std::minstd_rand jitter_generator_;
 };
 
 }  // namespace vuora

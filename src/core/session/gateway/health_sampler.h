@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+
+#include "core/congestion/rate_meter.h"
 #include "core/session/gateway/client_connection.h"
 
 namespace vuora {
@@ -14,31 +17,31 @@ class HealthSampler {
 
   void record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   /// Submits a sample if one is due. `connection` may be null. It needs no timer, because heartbeats call it.
-  void poll_sample(const ClientConnection* connection, Timestamp now) {
-    if (now >= sample_time_ + kSampleInterval) submit_sample(connection, now);
+  void poll_sample(ClientConnection* connection, Timestamp now) {
+    if (now >= sample_time_) submit_sample(connection, now);
   }
 
  private:
-  static constexpr Duration kSampleInterval = 200ms;
-
   /// The cumulative counts of a client connection.
   struct Counts {
     ConnectionId connection_id = 0;
-    std::int64_t covered_count = 0;
-    std::int64_t received_count = 0;  // Including those that the client's socket dropped.
-    std::uint32_t request_count = 0;
-    std::uint32_t lost_request_count = 0;
-    LossComparison comparison;
+    WireBytes sent_size;
+    PathLossSample path;
   };
 
-  void submit_sample(const ClientConnection* connection, Timestamp now);
+  void submit_sample(ClientConnection* connection, Timestamp now);
+  void set_active(bool is_active);
+  [[nodiscard]] PathLossSample sample_path(ClientConnection& connection, Timestamp now);
+  [[nodiscard]] std::optional<ComparisonPlan> plan_comparison(const PathStatus& path) const;
 
-  Timestamp sample_time_;
+  Timestamp sample_time_;  // Of the next sample.
   WeightedFraction stream_stall_;
   Duration stall_duration_{};      // From the last heartbeat.
   Duration new_stall_duration_{};  // Reported since the last sample.
   GatewayCore& core_;
+  bool is_active_ = false;
   Counts counts_;
+  RateMeter send_rate_{500ms};
 };
 
 }  // namespace vuora

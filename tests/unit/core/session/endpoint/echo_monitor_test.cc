@@ -63,25 +63,26 @@ TEST_F(EchoMonitorTest, RecordsStallsButNotOwnPauses) {
 
 TEST(EchoLossCounterTest, ComparesOnlyUpToRequestThatBothGatewaysEchoed) {
   const auto create_echo = [](std::uint32_t count) {
-    return ClientEcho{.echoed_client_time = Timestamp{count * 5ms}, .request_count = count, .echo_count = count};
+    return ClientEcho{.echoed_client_time = Timestamp{count * 5ms}, .requests = {count, count}, .probe_count = count};
   };
   EchoLossCounter primary;
   EchoLossCounter standby;
   primary.record_echo(create_echo(1), true);
   standby.record_echo(create_echo(1), true);
-  primary.compare_losses(standby, 7, {});
+  primary.compare_losses(standby, 7);
   // An outage of the client's connection ends, and the primary's echo is the first to arrive.
   primary.record_echo(create_echo(61), true);
-  primary.compare_losses(standby, 7, {});
-  EXPECT_EQ(primary.get_comparison().loss_count, 0);
+  primary.compare_losses(standby, 7);
+  const ComparedCounts& counts = primary.get_comparison()[PathDirection::downstream];
+  EXPECT_EQ(counts.tested.count_losses(), 0);
 
   standby.record_echo(create_echo(62), true);
   primary.record_echo(create_echo(62), true);
   primary.record_echo(create_echo(62), true);
-  primary.compare_losses(standby, 7, {});
-  EXPECT_EQ(primary.get_comparison().request_count, 61);
-  EXPECT_EQ(primary.get_comparison().loss_count, 59);
-  EXPECT_EQ(primary.get_comparison().reference_loss_count, 60);
+  primary.compare_losses(standby, 7);
+  EXPECT_EQ(counts.tested.sent_count, 61);
+  EXPECT_EQ(counts.tested.count_losses(), 59);
+  EXPECT_EQ(counts.reference.count_losses(), 60);
 }
 
 }  // namespace

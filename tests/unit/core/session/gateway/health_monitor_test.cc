@@ -7,19 +7,20 @@
 namespace vuora {
 namespace {
 
-/// Three clients that probe at the interval that the monitor asks for.
+/// Three clients that probe while the monitor asks for it.
 class MonitoredClients {
  public:
-  explicit MonitoredClients(std::uint64_t seed) : generator_(seed) { monitor_.add_session_count(kClientCount); }
+  explicit MonitoredClients(std::uint64_t seed) : generator_(seed) { monitor_.add_session_count(true, kClientCount); }
 
   /// Returns whether the gateway was degraded at any time.
   bool run_for(Duration duration, double loss, double reference_loss) {
     bool was_degraded = false;
     for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += kSampleInterval / kClientCount) {
-      HealthSample sample{.downstream_loss = {static_cast<double>(draw_losses(30, loss)), 30}};
-      if (const std::optional<Duration> interval = monitor_.get_comparison_interval()) {
-        const auto count = static_cast<std::uint32_t>(kSampleInterval / *interval);
-        sample.comparison = {count, draw_losses(count, loss), draw_losses(count, reference_loss)};
+      HealthSample sample;
+      sample.path.datagrams[PathDirection::downstream] = draw_deliveries(30, loss);
+      if (monitor_.get_compared_direction()) {
+        sample.path.comparison[PathDirection::downstream] = {draw_deliveries(44, loss),
+                                                             draw_deliveries(44, reference_loss)};
         probing_duration_ += kSampleInterval / kClientCount;
       }
       monitor_.add_sample(sample, 0, now_);
@@ -35,8 +36,8 @@ class MonitoredClients {
   static constexpr int kClientCount = 3;
   static constexpr Duration kSampleInterval = 200ms;
 
-  std::uint32_t draw_losses(std::uint32_t count, double loss) {
-    return std::binomial_distribution<std::uint32_t>(count, loss)(generator_);
+  DeliveryCounts draw_deliveries(std::uint32_t count, double loss) {
+    return {count, std::binomial_distribution<std::uint32_t>(count, 1 - loss)(generator_)};
   }
 
   std::mt19937_64 generator_;
@@ -83,9 +84,12 @@ TEST(HealthMonitorTest, IgnoresFalseReportsOfOneSessionInHundred) {
   HealthMonitor monitor;
   for (int index = 0; index < 10'000; ++index) {
     const WeightedFraction fraction = index % 100 == 99 ? WeightedFraction{1e9, 1e9} : WeightedFraction{0, 12};
-    const LossComparison comparison = index % 100 == 99 ? LossComparison{1'000, 1'000, 0} : LossComparison{};
+    PathLossSample path;
+    path.datagrams[PathDirection::downstream] =
+        index % 100 == 99 ? DeliveryCounts{1'000'000, 0} : DeliveryCounts{12, 12};
+    path.comparison[PathDirection::downstream] = {path.datagrams[PathDirection::downstream], {12, 12}};
     const Timestamp now{index * 2ms};
-    monitor.add_sample({fraction, fraction, fraction, comparison, true}, 0, now);
+    monitor.add_sample({path, fraction, true}, 0, now);
     ASSERT_FALSE(monitor.is_degraded(now));
   }
 }

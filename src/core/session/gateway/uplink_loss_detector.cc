@@ -1,0 +1,124 @@
+#include "core/session/gateway/uplink_loss_detector.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "core/protocol/messages.h"
+
+namespace vuora {
+namespace {
+
+/// Under half of promise 5's 10%, which a PooledMean then passes within its time constant.
+constexpr double kSuspiciousLoss = 0.04;
+/// A comparison continues while the loss is this far above that of the last seconds.
+constexpr double kElevatedLoss = 0.03;
+/// Loss of this level may be promise 5's 10%, so it is compared again from time to time.
+constexpr double kHarmfulLoss = 0.08;
+/// After a rise of this size, a comparison lasts for kHealthWindow, so that it sees the next cut of a flapping link.
+constexpr double kCutLoss = 0.12;
+/// With this prior weight, one lost datagram of a gateway's only static screen starts a comparison. Each false alarm
+/// adds kFalseAlarmWeight, so that such a session on a lossy link is rarely probed.
+constexpr double kLossPriorWeight = 3;
+constexpr double kFalseAlarmWeight = 12;
+constexpr double kFalseAlarmDecayPerSecond = 0.99;
+
+/// The test's alternative: this gateway's probes are lost this many times as often as the other's. That is 10% of
+/// uplink loss behind a link that loses 1.2%.
+constexpr double kAlternativeLossRatio = 9;
+/// With equal loss, a run of the test reaches this log-likelihood ratio with a probability under exp(-13), or 2e-6.
+constexpr double kConclusiveEvidence = 13;
+/// A comparison continues for kEvidenceLifetime after each loss that leaves the evidence above this.
+constexpr double kInconclusiveEvidence = 2.5;
+constexpr Duration kEvidenceLifetime = 700ms;
+/// No comparison ends before this many probes, of which 10% loss takes 20.
+constexpr double kMinComparedProbeCount = 200;
+
+/// After a comparison that found excess loss, the next one confirms it.
+constexpr Duration kConfirmationDelay = 3s;
+/// After one that found none, the pause is this multiple of its duration.
+constexpr int kComparisonPauseFactor = 10;
+constexpr Duration kMaxComparisonPause = 30s;
+
+WeightedFraction to_loss_fraction(DeliveryCounts counts) {
+  return {static_cast<double>(counts.count_losses()), static_cast<double>(counts.sent_count)};
+}
+
+/// Returns the log-likelihood ratio of kAlternativeLossRatio against equal loss, given the number of lost probes. It
+/// does not depend on the loss of the client's own link.
+double compute_log_likelihood_ratio(const ComparedCounts& counts) {
+  const auto tested_count = static_cast<double>(counts.tested.sent_count);
+  const auto reference_count = static_cast<double>(counts.reference.sent_count);
+  if (tested_count == 0 || reference_count == 0) return 0;
+  const double reference_ratio =
+      (tested_count + reference_count) / ((kAlternativeLossRatio * tested_count) + reference_count);
+  return (counts.tested.count_losses() * std::log(kAlternativeLossRatio * reference_ratio)) +
+         (counts.reference.count_losses() * std::log(reference_ratio));
+}
+
+}  // namespace
+
+bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_count, Timestamp now) {
+  const double rise = update_losses(sample, now);
+  if (rise >= kCutLoss) min_end_time_ = now + kHealthWindow;
+  if (!comparison_) {
+    const bool is_lossy = has_excess_loss_ || directions_[lossy_direction_].past_losses[0] >= kHarmfulLoss;
+    if ((rise >= kSuspiciousLoss && !has_excess_loss_) || (is_lossy && now >= repetition_time_))
+      comparison_ = Comparison{.start_time = now};
+    return false;
+  }
+  has_excess_loss_ = update_evidence(*comparison_, sample.comparison, session_count, now);
+  if (has_excess_loss_) {
+    repetition_time_ = now + kConfirmationDelay;
+  } else {
+    if (comparison_->probe_count < kMinComparedProbeCount || rise >= kElevatedLoss || now < min_end_time_) {
+      return false;
+    }
+    repetition_time_ = now + std::min((now - comparison_->start_time) * kComparisonPauseFactor, kMaxComparisonPause);
+    ++false_alarm_count_;
+  }
+  comparison_.reset();
+  return has_excess_loss_;
+}
+
+double UplinkLossDetector::update_losses(const PathLossSample& sample, Timestamp now) {
+  const bool is_history_due = now >= history_time_;
+  if (is_history_due) {
+    history_time_ = now + 1s;
+    false_alarm_count_ *= kFalseAlarmDecayPerSecond;
+  }
+  double max_rise = 0;
+  double max_loss = kElevatedLoss;
+  for (const PathDirection direction : kEnumValues<PathDirection>) {
+    DirectionState& state = directions_[direction];
+    state.datagram_loss.add_sample(to_loss_fraction(sample.datagrams[direction]), now);
+    const double loss = state.datagram_loss.compute_mean(kLossPriorWeight + (kFalseAlarmWeight * false_alarm_count_));
+    max_rise = std::max(max_rise, loss - std::ranges::min(state.past_losses));
+    if (loss > max_loss) {
+      max_loss = loss;
+      lossy_direction_ = direction;
+    }
+    if (is_history_due) state.past_losses = {std::max(loss, 0.0), state.past_losses[0], state.past_losses[1]};
+  }
+  return max_rise;
+}
+
+bool UplinkLossDetector::update_evidence(Comparison& comparison, const LossComparison& counts, int session_count,
+                                         Timestamp now) {
+  comparison.probe_count += counts[PathDirection::downstream].tested.sent_count;
+  // On a busy gateway, no single client's report can decide.
+  const double max_step = std::max(2 * kConclusiveEvidence / std::max(session_count, 1), 2.0);
+  bool is_conclusive = false;
+  for (const PathDirection direction : kEnumValues<PathDirection>) {
+    PooledMean& probe_loss = directions_[direction].probe_loss;
+    probe_loss.add_sample(to_loss_fraction(counts[direction].tested), now);
+    double& evidence = comparison.evidence[direction];
+    const double step = std::min(compute_log_likelihood_ratio(counts[direction]), max_step);
+    evidence = std::clamp(evidence + step, 0.0, kConclusiveEvidence);
+    if (step <= 0 || probe_loss.compute_mean(kLossPriorWeight) < kSuspiciousLoss) continue;
+    if (evidence >= kInconclusiveEvidence) min_end_time_ = std::max(min_end_time_, now + kEvidenceLifetime);
+    is_conclusive = is_conclusive || evidence >= kConclusiveEvidence;
+  }
+  return is_conclusive;
+}
+
+}  // namespace vuora

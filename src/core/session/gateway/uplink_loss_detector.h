@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/protocol/heartbeat.h"
+#include "core/session/gateway/pooled_mean.h"
+
+namespace vuora {
+
+/// What one client connection has counted since its previous sample.
+struct PathLossSample {
+  EnumArray<PathDirection, DeliveryCounts> datagrams;  // Of an active session only.
+  LossComparison comparison;
+};
+
+/// Decides whether the loss on the paths to a gateway's clients is the gateway's own. Not thread-safe.
+///
+/// Loss alone proves nothing, because the clients' links may cause it. A rise starts a comparison, in which each client
+/// exchanges probes with this gateway and with another one. A sequential test then judges whose probes are lost.
+class UplinkLossDetector {
+ public:
+  /// Returns whether `sample` completes the proof of excess loss. `session_count` sessions share the probes.
+  [[nodiscard]] bool add_sample(const PathLossSample& sample, int session_count, Timestamp now);
+
+  /// Returns the direction with the higher loss while a comparison runs.
+  [[nodiscard]] std::optional<PathDirection> get_compared_direction() const {
+    return comparison_ ? std::optional(lossy_direction_) : std::nullopt;
+  }
+
+ private:
+  struct DirectionState {
+    PooledMean datagram_loss;
+    PooledMean probe_loss;
+    std::array<double, 3> past_losses{};  // Of `datagram_loss`, one second apart, newest first.
+  };
+
+  struct Comparison {
+    Timestamp start_time;
+    double probe_count = 0;
+    EnumArray<PathDirection, double> evidence;  // The CUSUM of the log-likelihood ratio.
+  };
+
+  /// Updates the means, and returns by how much the loss exceeds that of the last seconds.
+  [[nodiscard]] double update_losses(const PathLossSample& sample, Timestamp now);
+  /// Returns whether the evidence suffices.
+  [[nodiscard]] bool update_evidence(Comparison& comparison, const LossComparison& counts, int session_count,
+                                     Timestamp now);
+
+  EnumArray<PathDirection, DirectionState> directions_;
+  PathDirection lossy_direction_ = PathDirection::downstream;
+  Timestamp history_time_ = Timestamp::min();  // When `past_losses` next advances.
+  Timestamp min_end_time_ = Timestamp::min();  // Of a comparison that finds no excess loss.
+  std::optional<Comparison> comparison_;
+  Timestamp repetition_time_ = Timestamp::min();  // From when unchanged loss starts another comparison.
+  bool has_excess_loss_ = false;                  // The result of the last comparison.
+  double false_alarm_count_ = 0;                  // Recent comparisons that found nothing. It decays.
+};
+
+}  // namespace vuora
