@@ -16,6 +16,11 @@ class ProtocolClock {
     return slewed_time + offset_ + scale_duration(slewed_time - origin_, drift_);
   }
 
+  /// Returns what CLOCK_MONOTONIC minus CLOCK_MONOTONIC_RAW would show. It reveals neither the offset nor the drift.
+  [[nodiscard]] Duration get_slew(Timestamp driver_time) const {
+    return slewed_clock_.to_scaled_time(driver_time) - driver_time;
+  }
+
   /// Returns a driver time at which `protocol_time` has been reached, so that a timer never fires early.
   [[nodiscard]] Timestamp to_driver_time(Timestamp protocol_time) const {
     if (protocol_time == kNever) return kNever;

@@ -47,7 +47,9 @@ void ScriptedEndpoint::handle_timeout(Timestamp now) {
   if (is_closed() || now < join_time_) return;
   const Timestamp protocol_time = advance_clock(now);
   if (session_ == nullptr) {
-    session_ = &create_session(script_.create_endpoint_config(now), protocol_time);
+    EndpointConfig config = script_.create_endpoint_config(now);
+    config.read_clock_slew = [this] { return clock_.get_slew(now_); };
+    session_ = &create_session(std::move(config), protocol_time);
     session_->handle_timeout(protocol_time);
   }
   // A desktop that restarts after its close time still has to report its last frames.

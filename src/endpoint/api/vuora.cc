@@ -9,6 +9,7 @@
 #include "endpoint/state_file.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
+#include "platform/io/os.h"
 #include "platform/io/random.h"
 
 using namespace vuora;
@@ -100,7 +101,8 @@ EndpointConfig convert_config(const vuora_session_config& config, Role role,
                               const std::optional<SecretArgument>& secret) {
   EndpointConfig result{.token = convert_token(config.token),
                         .seed = generate_random<std::uint64_t>(),
-                        .broker_secret = convert_secret(secret)};
+                        .broker_secret = convert_secret(secret),
+                        .read_clock_slew = read_clock_slew};
   if (result.token.claims.role != role) {
     throw InputError("token must have the role " + std::string(get_enum_name(role)) + ", got " +
                      std::string(get_enum_name(result.token.claims.role)));

@@ -20,6 +20,7 @@
 #include <memory>
 
 #include "core/base/bytes.h"
+#include "core/base/time.h"
 #include "platform/io/file_descriptor.h"
 
 namespace vuora {
@@ -36,6 +37,9 @@ enum class ShutdownMode : std::uint8_t { send, both };
 
 /// One call takes a whole tunnelled burst.
 inline constexpr std::size_t kMaxBuffersPerSend = 64;
+
+/// Returns the sum of the corrections that a time daemon has made to the monotonic clock.
+[[nodiscard]] Duration read_clock_slew();
 
 /// No child process inherits the socket. Throws std::system_error.
 [[nodiscard]] FileDescriptor open_nonblocking_socket(int family, int type);

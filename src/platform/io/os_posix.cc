@@ -3,9 +3,12 @@
 
 #include <array>
 #include <boost/container/static_vector.hpp>
+#include <ctime>
 #include <thread>
 
 #include "core/base/error.h"
+#include "platform/io/clock.h"
+#include "platform/io/clock_pair.h"
 #include "platform/io/file.h"
 #include "platform/io/os.h"
 
@@ -34,7 +37,18 @@ ino_t get_inode(const std::filesystem::path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
+Timestamp get_raw_time() {
+  timespec time{};
+  check_system_call(::clock_gettime(CLOCK_MONOTONIC_RAW, &time), "clock_gettime");
+  return Timestamp{(time.tv_sec * 1s) + Duration{time.tv_nsec}};
+}
+
 }  // namespace
+
+Duration read_clock_slew() {
+  const ClockPair clocks = read_clock_pair(get_monotonic_time, get_raw_time);
+  return clocks.monotonic_time - clocks.other_time;
+}
 
 std::error_code get_last_system_error() { return {errno, std::generic_category()}; }
 

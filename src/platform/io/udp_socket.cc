@@ -56,13 +56,13 @@ void append_source_address(msghdr& header, const SocketAddress& source) {
 }
 
 /// The kernel stamps datagrams with the wall clock.
-Timestamp convert_kernel_time(timespec kernel_time, const ClockPair& clocks) {
+Timestamp convert_kernel_time(timespec kernel_time, const ClockPair<WallTime>& clocks) {
   constexpr Duration kMaxAge = 60s;  // A negative or greater age means that the wall clock was stepped.
-  const Duration age = clocks.wall_time - WallTime{(kernel_time.tv_sec * 1s) + Duration{kernel_time.tv_nsec}};
+  const Duration age = clocks.other_time - WallTime{(kernel_time.tv_sec * 1s) + Duration{kernel_time.tv_nsec}};
   return age < 0ns || age > kMaxAge ? clocks.monotonic_time : clocks.monotonic_time - age;
 }
 
-ReceivedSegments parse_message(mmsghdr& message, const ClockPair& clocks) {
+ReceivedSegments parse_message(mmsghdr& message, const ClockPair<WallTime>& clocks) {
   msghdr& header = message.msg_hdr;
   ReceivedSegments result{.bytes = {static_cast<std::uint8_t*>(header.msg_iov->iov_base), message.msg_len},
                           .segment_size = message.msg_len,

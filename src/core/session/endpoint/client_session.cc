@@ -4,7 +4,6 @@
 #include "core/session/endpoint/frame_sequencer.h"
 #include "core/session/endpoint/input_sender.h"
 #include "core/session/endpoint/picture_monitor.h"
-#include "core/session/endpoint/route_history.h"
 #include "core/session/endpoint/session_base.h"
 
 namespace vuora {
@@ -121,9 +120,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void handle_client_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
                           Timestamp now) {
-    const Duration previous_minimum = connection.get_clock().get_min_round_trip();
     if (search_.handle_echo(connection, echo, arrival_time, now)) {
-      routes_.record_round_trip(previous_minimum, connection.get_clock(), now);
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
     if (echo.epoch != 0 && connection.get_epoch() == 0 && connection.is_established())
@@ -219,13 +216,16 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       sequencer_.add_notice({descriptor->index, 1, LossReason::authentication_failed}, now);
       return;
     }
-    const ClockOffset& clock = connection.get_clock();
-    const Duration queue_delay = std::max(clock.get_unqueued_send_time(now) - descriptor->capture_time, Duration{});
-    const Duration propagation_delay = clock.get_min_round_trip() / 2;
-    descriptor->capture_time = now - queue_delay - propagation_delay;
-    const Duration hidden_delay =
-        clock.limit_hidden_delay(routes_.estimate_hidden_delay(clock.get_min_round_trip()), now);
-    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes, propagation_delay - hidden_delay}, now);
+    sequencer_.add_frame({*descriptor, std::move(body), plaintext->bytes}, now);
+  }
+
+  /// The sequencer holds frames only while there is a primary.
+  [[nodiscard]] FrameAge measure_frame_age(Timestamp capture_time, Timestamp now) const override {
+    const ClockOffset& clock = primary_->get_clock();
+    // Negative if every echo has waited longer than this frame.
+    const Duration queue_delay = primary_->get_unqueued_send_time(now, now) - capture_time;
+    return {.total = std::max(queue_delay + (clock.get_min_round_trip() / 2), Duration{}),
+            .max_queue_delay = queue_delay + clock.estimate_hidden_delay()};
   }
 
   void handle_outcome(FrameOutcome outcome, Timestamp now) override {
@@ -257,7 +257,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     ClientStatus status = sequencer_.get_status();
     status.highest_epoch = epoch_;
     // The gateway takes the feedback as proof that its count has a copy here.
-    if (connection.get_connection_id() != 0) handovers_.save_open_record(connection.update_counters());
+    if (connection.get_connection_id() != 0) {
+      ClientRecord& record = connection.update_counters();
+      if (&connection == primary_) picture_.flush_frame_counts(record);
+      handovers_.save_open_record(record);
+    }
     connection.send_status(status, now);
   }
 
@@ -377,7 +381,6 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   BufferPool& pool_;
   FrameSequencer sequencer_;
   PictureMonitor picture_;
-  RouteHistory routes_;
   InputSender input_;
   DesktopSearch search_;
   PathEstimate path_;

@@ -152,6 +152,7 @@ void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
 
 EchoRequest ClientSideConnection::create_echo_request(Timestamp now) {
   request_time_ = now;
+  get_parameters().local_clock.record_slew(now);
   get_echoes().record_heartbeat(get_echoes().get_round_trip(), now);
   return {.request_count = ++request_count_,
           .status_count = status_count_,

@@ -1,6 +1,8 @@
 #include "core/session/endpoint/clock_offset.h"
 
 #include <algorithm>
+#include <cmath>
+#include <cstddef>
 #include <utility>
 
 namespace vuora {
@@ -8,106 +10,196 @@ namespace {
 
 // Two clocks diverge by at most 1 part in 5,000: twice the 100 ppm tolerance of a commodity crystal.
 constexpr int kDriftDivisor = 5'000;
-// chrony slews a clock by at most 1 part in 12.
+// chrony slews a gateway's clock by at most 1 part in 12.
 constexpr int kSlewDivisor = 12;
-// `ambiguous_delay_` decays by 10 ms a second, so that a slew behind a lasting queue does not make every frame late.
-constexpr int kAmbiguityDecayFactor = 50;
-// A smaller increase of the one-way delay may be jitter. It costs only this much of a frame's deadline.
-constexpr Duration kMinRouteIncrease = 30ms;
+constexpr int kOneWayQueueRatio = 5;
+constexpr Duration kTransitBucketDuration = 90ms;
 // A session's own queues drain sooner. The count excludes two delayed samples on either side of an outage.
 constexpr Duration kRouteConfirmationTime = 700ms;
-constexpr int kRouteConfirmationCount = 4;
-// A download lengthens its queue so slowly that the delay looks constant over a shorter time.
-constexpr Duration kMinAveragingDuration = 2s;
-constexpr int kMaxAveragedCount = 128;
+constexpr std::size_t kRouteConfirmationCount = 4;
+// The highest ratio of a standing queue to the lower quartile of the delay above its minimum.
+constexpr int kStandingDelayPerVariation = 50;
+// A queue that overflows is constant too, until the flows that fill it have reacted to their losses.
+constexpr Duration kObservationPeriod = 2s;
+// The longest queue of other traffic behind which the promises require a picture.
+constexpr Duration kMaxAccessQueueDelay = 200ms;
+// Variation alone does not prove a standing queue, so it must leave a distant client half of its deadline.
+constexpr Duration kMaxUnprovenDelay = 125ms;
+// Through a geostationary satellite.
+constexpr Duration kMaxRouteRoundTrip = 700ms;
+// The route may have become this much shorter since the newest sample.
+constexpr Duration kMaxUnobservedRouteDecrease = 25ms;
 
 }  // namespace
 
+void ClockOffset::set_prior(Duration handshake_round_trip, const LinkState& link) {
+  handshake_round_trip_ = handshake_round_trip;
+  round_trip_bounds_ = link.round_trip_bounds;
+  queue_delay_ = link.queue_delay;
+}
+
 void ClockOffset::add_sample(const Sample& sample) {
   const Timestamp now = sample.local_receive_time;
-  const Duration lower_bound = sample.gateway_send_time - now;
-  const Duration round_trip = std::max(sample.gateway_receive_time - sample.local_send_time - lower_bound, Duration{});
-  const Duration interval = std::chrono::abs(now - last_sample_time_.value_or(now));
+  const Duration downstream = now - sample.gateway_send_time;
+  const DurationPair transit{std::max(sample.gateway_receive_time - sample.local_send_time, -downstream), downstream};
+  if (!last_sample_time_) initialize_base(transit, now);
+  const Duration interval = std::chrono::abs(now - std::exchange(last_sample_time_, now).value_or(now));
   const Duration drift = interval / kDriftDivisor;
-  min_round_trip_ = last_sample_time_ ? std::min(min_round_trip_, round_trip) : round_trip;
-  last_sample_time_ = now;
+  update_base(transit, drift);
 
-  // The echo waited at most `queue_delay`. If an earlier sample implies more, a clock has slewed or stepped since.
-  const Duration queue_delay = round_trip - min_round_trip_;
-  lower_bound_ = std::clamp(lower_bound_ - drift, lower_bound, lower_bound + queue_delay);
-  // A bound that a slew may have invalidated is not kept.
-  if (lower_bound_ - lower_bound < interval / (kSlewDivisor - 1)) lower_bound_ = lower_bound;
-  const Duration step = update_unqueued_offset({sample.local_send_time, lower_bound, lower_bound + round_trip});
-  prediction_start_time_ = sample.local_send_time + min_round_trip_;
+  // The echo waited at most the round trip's excess. If an earlier sample implies more, a clock has changed since.
+  const Duration excess = queue_delay_.upstream + queue_delay_.downstream;
+  min_offset_ = std::clamp(min_offset_ - drift, -downstream, excess - downstream);
+  // A bound that a slew of the gateway's clock may have invalidated is not kept.
+  if (min_offset_ + downstream < interval / (kSlewDivisor - 1)) min_offset_ = -downstream;
 
-  downstream_delay_ = unqueued_offset_ - lower_bound;
-  const Duration ambiguity = ambiguous_delay_ + 2 * std::min(step, min_round_trip_) - kAmbiguityDecayFactor * drift;
-  ambiguous_delay_ = std::clamp(ambiguity, Duration{}, std::min(min_round_trip_, downstream_delay_));
-  const Duration increase = detect_route_change(queue_delay - downstream_delay_, downstream_delay_, now);
-  if (increase > Duration{}) {
-    min_round_trip_ += 2 * increase;
-    unqueued_offset_ = std::clamp(unqueued_offset_ - increase, lower_bound, lower_bound + queue_delay - 2 * increase);
-    uncorrected_offset_ = interval_start_offset_ = unqueued_offset_;
-    averaged_count_ = 0;
-  }
-  average_round_trip(round_trip, now);
+  add_to_bucket(transit, now);
+  detect_longer_route(now);
+  measure_variation(drift);
+  update_round_trip_bounds(now);
 }
 
-Duration ClockOffset::update_unqueued_offset(const SlewDetector::OffsetBounds& bounds) {
-  const Duration max_offset = bounds.upper_bound - min_round_trip_;
-  uncorrected_offset_ = std::clamp(uncorrected_offset_, bounds.lower_bound, max_offset);
-  outbound_queue_delay_ = max_offset - uncorrected_offset_;
-  const std::optional<Duration> slew = slew_.measure_slew(bounds);
-  if (slew.value_or(Duration{}) != Duration{}) {
-    unqueued_offset_ = interval_start_offset_ + *slew;
-  } else if (slew && uncorrected_offset_ > bounds.lower_bound) {
-    // An upstream queue that was taken for a slew also shrinks at times, which undoes that much of the correction.
-    const Duration decrease = interval_start_outbound_delay_ - outbound_queue_delay_;
-    unqueued_offset_ -= std::max(std::min(decrease, unqueued_offset_ - uncorrected_offset_), Duration{});
-  }
-  const Duration step = std::max(unqueued_offset_ - max_offset, Duration{});
-  unqueued_offset_ = std::clamp(unqueued_offset_, bounds.lower_bound, max_offset);
-  if (slew) {
-    interval_start_offset_ = unqueued_offset_;
-    interval_start_outbound_delay_ = outbound_queue_delay_;
-  }
-  return step;
+void ClockOffset::initialize_base(const DurationPair& transit, Timestamp now) {
+  const Duration round_trip = transit.upstream + transit.downstream;
+  // This gateway may be further away than the other connection's, and its frames must then still be shown.
+  const Duration max_excess = round_trip > kMaxRouteRoundTrip
+                                  ? round_trip
+                                  : queue_delay_.upstream + queue_delay_.downstream + kMaxUnprovenDelay;
+  auto& [lower, upper] = round_trip_bounds_;
+  const Duration uncertainty = upper - lower;
+  upper = std::min({std::max(upper, round_trip - max_excess), handshake_round_trip_, round_trip});
+  lower = std::max(upper - uncertainty, Duration{});
+  base_ = {transit.upstream - std::min(queue_delay_.upstream, round_trip - upper), transit.downstream};
+  period_start_time_ = now;
 }
 
-void ClockOffset::average_round_trip(Duration round_trip, Timestamp now) {
-  if (averaged_count_ == 0) averaging_start_time_ = now;
-  averaged_count_ = std::min(averaged_count_ + 1, kMaxAveragedCount);
-  mean_round_trip_ += (round_trip - mean_round_trip_) / averaged_count_;
-  if (now < averaging_start_time_ + kMinAveragingDuration || mean_round_trip_ < min_mean_round_trip_) {
-    min_mean_round_trip_ = mean_round_trip_;
+void ClockOffset::update_base(const DurationPair& transit, Duration drift) {
+  const Duration round_trip = transit.upstream + transit.downstream;
+  const Duration excess = round_trip - std::min(get_min_round_trip(), round_trip);
+  // The round trip's excess needs no common clock. The previous base only divides it between the directions.
+  Duration delay = transit.downstream - std::clamp(base_.downstream, transit.downstream - excess, transit.downstream);
+  // Beside a much longer queue in the other direction, a delay is attributed to drift as far as drift allows.
+  if (kOneWayQueueRatio * delay < excess) delay = std::max(delay - drift, Duration{});
+  if (kOneWayQueueRatio * (excess - delay) < excess) delay = std::min(delay + drift, excess);
+  queue_delay_ = {excess - delay, delay};
+  set_base({transit.upstream - queue_delay_.upstream, transit.downstream - delay});
+}
+
+void ClockOffset::set_base(const DurationPair& base) {
+  // The base round trip's excess over its upper bound is a downstream queue, which a lower transit has partly drained.
+  const Duration proven_delay = get_proven_delay() - std::max(base_.downstream - base.downstream, Duration{});
+  const Duration max_upper = base.upstream + base.downstream;
+  round_trip_bounds_.upper =
+      std::clamp(round_trip_bounds_.upper, max_upper - std::max(proven_delay, Duration{}), max_upper);
+  base_ = base;
+}
+
+void ClockOffset::add_to_bucket(const DurationPair& transit, Timestamp now) {
+  // Transits from before a clock step are not comparable, and their differences could overflow.
+  if (!buckets_.empty() && std::abs(to_seconds(transit.upstream) - to_seconds(buckets_.back().transit.upstream)) > 60) {
+    buckets_.clear();
+    transit_difference_.reset();
   }
-}
-
-Duration ClockOffset::estimate_standing_delay(int delay_per_variation) const {
-  const Duration delay = delay_per_variation * (min_mean_round_trip_ - min_round_trip_);
-  return std::clamp(std::min(delay, kMaxAccessQueueDelay - downstream_delay_), Duration{}, min_round_trip_);
-}
-
-Duration ClockOffset::limit_hidden_delay(Duration suspected_delay, Timestamp local_time) const {
-  const Duration predicted_slew = std::max(slew_.predict_slew(local_time - prediction_start_time_), Duration{});
-  return std::max(std::min(suspected_delay, min_round_trip_ - ambiguous_delay_) - predicted_slew, Duration{});
-}
-
-Duration ClockOffset::detect_route_change(Duration upstream_delay, Duration downstream_delay, Timestamp now) {
-  const Duration lower_delay = std::min(upstream_delay, downstream_delay);
-  // An undetected slew since the change began moves delay from one direction to the other.
-  const Duration slew = route_change_ ? std::chrono::abs(now - route_change_->start_time) / kSlewDivisor : Duration{};
-  const Duration increase = std::min(lower_delay + slew, (upstream_delay + downstream_delay) / 2);
-  if (increase < kMinRouteIncrease || lower_delay < kMinRouteIncrease / 3) {
-    route_change_.reset();
-    return {};
+  if (buckets_.empty() || now - buckets_.back().start_time >= kTransitBucketDuration) {
+    if (buckets_.size() == kMaxBucketCount) buckets_.erase(buckets_.begin());
+    buckets_.push_back({now, transit, base_.upstream - base_.downstream, round_trip_bounds_.upper});
   }
-  if (!route_change_) route_change_ = RouteChange{.start_time = now, .increase = increase};
-  route_change_->increase = std::min(route_change_->increase, increase);
-  ++route_change_->sample_count;
-  if (route_change_->sample_count < kRouteConfirmationCount) return {};
-  if (now - route_change_->start_time < kRouteConfirmationTime) return {};
-  return std::exchange(route_change_, std::nullopt).value().increase;
+  DurationPair& minimum = buckets_.back().transit;
+  minimum = {std::min(minimum.upstream, transit.upstream), std::min(minimum.downstream, transit.downstream)};
+}
+
+ClockOffset::DurationPair ClockOffset::select_queue_delays(std::span<const Bucket> buckets, std::size_t rank) const {
+  const auto select_delay = [&](Duration DurationPair::* direction) {
+    boost::container::static_vector<Duration, kMaxBucketCount> transits;
+    for (const Bucket& bucket : buckets) transits.push_back(bucket.transit.*direction);
+    std::ranges::sort(transits);
+    return std::max(transits[rank] - base_.*direction, Duration{});
+  };
+  return {select_delay(&DurationPair::upstream), select_delay(&DurationPair::downstream)};
+}
+
+void ClockOffset::detect_longer_route(Timestamp now) {
+  std::span<const Bucket> window(buckets_.data(), buckets_.size());
+  const auto is_long_enough = [&](std::span<const Bucket> buckets) {
+    return buckets.size() >= kRouteConfirmationCount && now - buckets.front().start_time >= kRouteConfirmationTime;
+  };
+  if (!is_long_enough(window)) return;
+  while (is_long_enough(window.subspan(1))) window = window.subspan(1);
+
+  const DurationPair minimum = select_queue_delays(window, 0);
+  const Duration upstream_variation = select_queue_delays(window, 1).upstream - minimum.upstream;
+  const Duration increase =
+      std::min(minimum.upstream - (2 * upstream_variation), minimum.downstream + get_proven_delay());
+  if (increase < min_route_increase_) return;
+  base_ = {base_.upstream + increase, base_.downstream + increase};
+  round_trip_bounds_.upper += 2 * increase;
+  const Duration drained_delay = std::max(increase - minimum.downstream, Duration{});
+  set_base({base_.upstream, base_.downstream - drained_delay});
+  queue_delay_ = {queue_delay_.upstream - increase, queue_delay_.downstream - increase + drained_delay};
+  // Standing queues in both directions look the same, so the downstream half is unproven.
+  round_trip_bounds_.lower += increase;
+}
+
+void ClockOffset::measure_variation(Duration drift) {
+  if (buckets_.size() < 2) return;
+  const DurationPair variation =
+      select_queue_delays({buckets_.data(), buckets_.size()}, std::max<std::size_t>(buckets_.size() / 4, 1));
+  // Variation that both directions have is jitter, which hides only a few times its own size.
+  const Duration queue_variation = std::max(variation.downstream - variation.upstream, Duration{});
+  max_standing_delay_ =
+      (kStandingDelayPerVariation * queue_variation) + (3 * (variation.upstream + variation.downstream));
+
+  const Duration base_difference = base_.upstream - base_.downstream;
+  // A shorter route shows in the echoes before it does in their requests, so only a lasting difference counts.
+  Duration min_difference = base_difference;
+  for (const Bucket& bucket : buckets_) min_difference = std::min(min_difference, bucket.base_difference);
+  min_difference -= 2 * variation.upstream;
+  transit_difference_ = std::clamp(transit_difference_.value_or(min_difference) - (2 * drift), min_difference,
+                                   base_difference + *max_standing_delay_);
+}
+
+void ClockOffset::update_round_trip_bounds(Timestamp now) {
+  auto& [lower, upper] = round_trip_bounds_;
+  const Duration round_trip = get_min_round_trip();
+  // A delay that had seemed constant has varied by this difference.
+  if (upper < lower) lower = std::max(upper - (kStandingDelayPerVariation * (lower - upper)), Duration{});
+  if (!max_standing_delay_) return;
+
+  period_standing_delay_ = std::max(period_standing_delay_, *max_standing_delay_);
+  if (now - period_start_time_ < kObservationPeriod) return;
+  lower = std::max(lower, round_trip - std::exchange(period_standing_delay_, {}));
+  upper = std::max(upper, lower);
+  period_start_time_ = now;
+  is_first_period_ = false;
+}
+
+Duration ClockOffset::estimate_standing_delay() const {
+  const Duration round_trip = get_min_round_trip();
+  const Duration proven_delay = get_proven_delay();
+  // A recent decrease of the round trip is a shorter route, or part of the suspected queue.
+  const Duration decrease = buckets_.front().max_round_trip - round_trip_bounds_.upper;
+  Duration unproven_delay = kMaxUnprovenDelay - std::clamp(decrease, Duration{}, kMaxUnprovenDelay);
+  // The queue is assumed to be within kMaxAccessQueueDelay, unless it is seen to be longer.
+  const Duration headroom = kMaxAccessQueueDelay - proven_delay - queue_delay_.downstream;
+  if (headroom >= Duration{}) unproven_delay = std::min(unproven_delay, headroom + kMaxUnobservedRouteDecrease);
+  const Duration delay = std::min(proven_delay + unproven_delay, round_trip - round_trip_bounds_.lower);
+  if (!is_first_period_ || !max_standing_delay_ || round_trip < kMaxAccessQueueDelay) return delay;
+  // No access queue explains this round trip, so it need only have been constant since the handshake.
+  const Duration increase = round_trip - std::min(handshake_round_trip_, round_trip);
+  return std::min(delay, *max_standing_delay_ + (kStandingDelayPerVariation * increase));
+}
+
+Duration ClockOffset::estimate_hidden_delay() const {
+  if (!last_sample_time_) return {};
+  const Duration round_trip = get_min_round_trip();
+  const Duration base_difference = base_.upstream - base_.downstream;
+  const Duration route_decrease = transit_difference_.value_or(base_difference) - base_difference;
+  const Duration unobserved_decrease = std::min(round_trip / 2, kMaxUnobservedRouteDecrease);
+  // No hidden delay can make the upstream delay negative.
+  Duration max_delay = round_trip;
+  for (const Bucket& bucket : buckets_) max_delay = std::min(max_delay, bucket.transit.upstream + base_.downstream);
+  const Duration delay = std::max(estimate_standing_delay(), route_decrease + unobserved_decrease);
+  return std::max(std::min(delay, max_delay), unobserved_decrease);
 }
 
 }  // namespace vuora

@@ -1,17 +1,21 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <optional>
+#include <span>
 
-#include "core/session/endpoint/slew_detector.h"
+#include "core/base/time.h"
 
 namespace vuora {
 
-/// The longest queue of other traffic behind which the promises require a picture.
-inline constexpr Duration kMaxAccessQueueDelay = 200ms;
-
-/// Relates a gateway's clock to the local one, and separates propagation from queue delay, by timestamp echoes.
-/// The lowest delay seen is the propagation delay. A lasting increase in both directions is a longer route, an
-/// increase in one direction is a queue, and opposite changes at a constant round trip are a clock's slew.
+/// Relates a gateway's clock to the local one, and separates propagation delay from queue delay, by timestamp echoes.
+///
+/// A direction's *transit* is its arrival time minus its send time. The two are on different clocks, so a transit is
+/// the one-way delay plus or minus the clocks' offset, and the two directions' transits add up to the round trip.
+/// A *base* transit is one without queue delay. Three facts determine it:
+/// - A queue raises one direction's transit, and varies.
+/// - A route change moves both transits by the same amount.
+/// - A change of the clocks' offset moves them by opposite amounts.
 class ClockOffset {
  public:
   struct Sample {
@@ -27,58 +31,86 @@ class ClockOffset {
     }
   };
 
+  struct DurationPair {
+    Duration upstream{};
+    Duration downstream{};
+  };
+
+  /// What is known of the round trip with empty queues.
+  struct RoundTripBounds {
+    Duration lower{};                  // From a delay that has stayed constant.
+    Duration upper = Duration::max();  // From the lowest measurement.
+  };
+
+  /// What one connection knows of the access link, which the endpoint's other connections share.
+  struct LinkState {
+    RoundTripBounds round_trip_bounds;
+    DurationPair queue_delay;
+  };
+
+  /// For a sender that keeps constant queues of a few milliseconds in both directions, which are not a longer route.
+  ClockOffset() = default;
+  /// A route whose one-way delay increases by less than `min_route_increase` counts as a queue.
+  explicit ClockOffset(Duration min_route_increase) : min_route_increase_(min_route_increase) {}
+
+  /// Call before the first sample, which may wait in a queue that earlier measurements did not.
+  void set_prior(Duration handshake_round_trip, const LinkState& link);
   void add_sample(const Sample& sample);
 
   /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
-  [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + lower_bound_; }
-  /// Returns when a datagram left the gateway, on its clock, if it arrives at `local_time` and waited in no queue.
-  [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const {
-    return local_time + unqueued_offset_ + ambiguous_delay_ + slew_.predict_slew(local_time - prediction_start_time_);
-  }
+  [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + min_offset_; }
+  /// Returns when a datagram left the gateway, on its clock, if it arrives at `local_time` with the base transit.
+  [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const { return local_time - base_.downstream; }
   /// Returns the minimum on the current route.
-  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
-  /// Returns the part of a `suspected_delay` that get_unqueued_send_time does not allow for already.
-  [[nodiscard]] Duration limit_hidden_delay(Duration suspected_delay, Timestamp local_time) const;
+  [[nodiscard]] Duration get_min_round_trip() const { return base_.upstream + base_.downstream; }
+  [[nodiscard]] LinkState get_link_state() const { return {round_trip_bounds_, queue_delay_}; }
   /// Returns how long the newest sample's request waited in queues.
-  [[nodiscard]] Duration get_outbound_queue_delay() const { return outbound_queue_delay_; }
-  /// Returns how much of the minimum round trip may be a queue that has never been empty. Unlike propagation delay
-  /// a queue varies, so this is `delay_per_variation` times the mean round trip's excess over the minimum.
-  [[nodiscard]] Duration estimate_standing_delay(int delay_per_variation) const;
-  /// Returns the number of samples behind that estimate, up to a limit.
-  [[nodiscard]] int get_averaged_count() const { return averaged_count_; }
+  [[nodiscard]] Duration get_outbound_queue_delay() const { return queue_delay_.upstream; }
+  /// Returns how much downstream queue delay the base transit may include: a queue that no sample has seen empty, or
+  /// one behind which the route has become shorter.
+  [[nodiscard]] Duration estimate_hidden_delay() const;
 
  private:
-  struct RouteChange {
+  /// The lowest transits of the samples in a short interval. It makes the statistics independent of the sample rate.
+  struct Bucket {
     Timestamp start_time;
-    Duration increase{};  // The lowest since `start_time`.
-    int sample_count = 0;
+    DurationPair transit;
+    // At `start_time`: the upstream minus the downstream base transit, and RoundTripBounds::upper.
+    Duration base_difference{};
+    Duration max_round_trip{};
   };
 
-  /// Returns how far the offset had to fall beyond any detected slew.
-  [[nodiscard]] Duration update_unqueued_offset(const SlewDetector::OffsetBounds& bounds);
-  void average_round_trip(Duration round_trip, Timestamp now);
-  /// Takes a sample's two one-way delays above their minimums. Returns a confirmed increase of each, or 0.
-  [[nodiscard]] Duration detect_route_change(Duration upstream_delay, Duration downstream_delay, Timestamp now);
+  static constexpr std::size_t kMaxBucketCount = 8;
 
+  void initialize_base(const DurationPair& transit, Timestamp now);
+  void update_base(const DurationPair& transit, Duration drift);
+  void set_base(const DurationPair& base);
+  /// Returns the downstream queue delay that the base transit is known to include.
+  [[nodiscard]] Duration get_proven_delay() const { return get_min_round_trip() - round_trip_bounds_.upper; }
+  void add_to_bucket(const DurationPair& transit, Timestamp now);
+  /// Returns each direction's queue delay in the bucket that has `rank` lower ones in that direction.
+  [[nodiscard]] DurationPair select_queue_delays(std::span<const Bucket> buckets, std::size_t rank) const;
+  void detect_longer_route(Timestamp now);
+  void measure_variation(Duration drift);
+  void update_round_trip_bounds(Timestamp now);
+  [[nodiscard]] Duration estimate_standing_delay() const;
+
+  Duration min_route_increase_ = 30ms;
   std::optional<Timestamp> last_sample_time_;
-  Duration lower_bound_{};  // Of the gateway's clock minus the local one.
-  // The same difference less the downstream propagation delay. An allowance for drift would absorb a lasting queue.
-  Duration unqueued_offset_{};
-  Duration uncorrected_offset_{};     // The same without the corrections of `slew_`.
-  Duration interval_start_offset_{};  // `unqueued_offset_` at the start of the current interval of `slew_`.
-  Duration interval_start_outbound_delay_{};
-  SlewDetector slew_;
-  Timestamp prediction_start_time_;  // When the newest echo would have arrived if it had waited in no queue.
-  Duration min_round_trip_{};
-  Duration mean_round_trip_{};
-  Duration min_mean_round_trip_{};
-  int averaged_count_ = 0;
-  Timestamp averaging_start_time_;
-  Duration downstream_delay_{};
-  Duration outbound_queue_delay_{};
-  // A shorter route behind a downstream queue looks like a clock step. This much of that queue may be hidden.
-  Duration ambiguous_delay_{};
-  std::optional<RouteChange> route_change_;  // Not yet confirmed.
+  Duration min_offset_{};  // A lower bound on the gateway's clock minus the local one.
+  DurationPair base_;
+  DurationPair queue_delay_;  // Of the newest sample.
+  boost::container::static_vector<Bucket, kMaxBucketCount> buckets_;
+  Duration handshake_round_trip_ = Duration::max();
+  RoundTripBounds round_trip_bounds_;
+  // The upstream minus the downstream transit with empty queues, which a route change leaves as it is.
+  std::optional<Duration> transit_difference_;
+  // The longest downstream queue in `base_` that the variation in `buckets_` allows.
+  std::optional<Duration> max_standing_delay_;
+  // Its maximum in the current observation period.
+  Duration period_standing_delay_{};
+  Timestamp period_start_time_;
+  bool is_first_period_ = true;
 };
 
 }  // namespace vuora

@@ -28,7 +28,7 @@ class ConnectionSet {
 
   /// `io` and `token` must outlive the set.
   ConnectionSet(const EndpointConfig& config, EndpointIo& io, const Token& token)
-      : io_(io), token_(token), ranking_(config, Connection::kRole) {}
+      : io_(io), token_(token), local_clock_(config.read_clock_slew), ranking_(config, Connection::kRole) {}
 
   [[nodiscard]] auto begin() const { return boost::make_indirect_iterator(connections_.begin()); }
   [[nodiscard]] auto end() const { return boost::make_indirect_iterator(connections_.end()); }
@@ -123,10 +123,12 @@ class ConnectionSet {
   /// Returns whether the echo is newer than every earlier one on `connection`.
   bool handle_echo(Connection& connection, const ClockOffset::Sample& sample, Timestamp now) {
     const bool was_silent = connection.get_echoes().is_silent();
+    if (!connection.get_echoes().has_echoed()) connection.set_link_state(link_state_);
     if (!connection.handle_echo(sample, now)) return false;
     if (was_silent && !connection.get_echoes().is_silent()) cancel_parallel_dials(connection);
     record_answer(connection, now);
     round_trip_ = connection.get_clock().get_min_round_trip();
+    link_state_ = connection.get_clock().get_link_state();
     return true;
   }
 
@@ -233,17 +235,19 @@ class ConnectionSet {
 
   Connection* dial_connection(const DialTarget& target, bool is_retry, Timestamp now) {
     io_.open_connection(++last_connection_handle_, target.address, token_);
-    connections_.push_back(
-        std::make_unique<Connection>(ConnectionParameters{io_, last_connection_handle_, target, is_retry, now}));
+    connections_.push_back(std::make_unique<Connection>(
+        ConnectionParameters{io_, local_clock_, last_connection_handle_, target, is_retry, now}));
     return connections_.back().get();
   }
 
   EndpointIo& io_;
   const Token& token_;
+  UnslewedClock local_clock_;
   GatewayRanking ranking_;
   std::vector<std::unique_ptr<Connection>> connections_;
   ConnectionHandle last_connection_handle_ = 0;
   Duration round_trip_{};
+  ClockOffset::LinkState link_state_;  // Of the connection that echoed last.
 };
 
 }  // namespace vuora

@@ -160,7 +160,7 @@ void DesktopSideConnection::send_probe(Timestamp now) {
 
 void DesktopSideConnection::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
   flush_static_ticks();
-  descriptor.capture_time = get_clock().get_earliest_gateway_time(descriptor.capture_time);
+  descriptor.capture_time = get_earliest_gateway_time(descriptor.capture_time, now);
   send_record(FramePrefix{FrameHeader{create_heartbeat(kCheckpointInterval, now)}, descriptor}, payload);
 }
 
@@ -191,6 +191,7 @@ void DesktopSideConnection::announce_end(const LossMap& losses, const SessionEnd
 DesktopHeartbeat DesktopSideConnection::create_heartbeat(Duration max_echo_delay, Timestamp now) {
   // A backlog in the stream is a stall, so the round trip is the lowest known, not a recent one.
   get_echoes().record_heartbeat(get_clock().get_min_round_trip() + max_echo_delay, now);
+  get_parameters().local_clock.record_slew(now);
   last_heartbeat_time_ = now;
   if (max_echo_delay <= kCheckpointInterval) last_probe_time_ = now;
   acknowledgment_time_ = kNever;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "core/protocol/messages.h"
@@ -20,6 +21,8 @@ struct EndpointConfig {
   std::shared_ptr<std::uint8_t> record_region;
   /// The same at both ends, and unknown to the gateways. Without one, an active gateway could pose as the other end.
   ByteVector broker_secret;
+  /// Returns the sum of a time daemon's corrections to the clock that supplies `now`. See UnslewedClock.
+  std::function<Duration()> read_clock_slew = [] { return Duration{}; };
 };
 
 /// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.

@@ -66,7 +66,7 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
   }
 
   // The update may have waited in a socket buffer, so its durations count from when the gateway wrote it.
-  const Timestamp update_time = now - (connection.get_clock().get_earliest_gateway_time(now) - update.gateway_time);
+  const Timestamp update_time = now - (connection.get_earliest_gateway_time(now, now) - update.gateway_time);
   identify_client(connection, {update.client->instance_id, update_time - update.client->instance_age}, now);
   if (epoch_ == 0 && update.client->highest_epoch > 0) {
     move_cause_ = MoveCause::desktop_restarted;

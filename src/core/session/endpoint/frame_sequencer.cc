@@ -108,8 +108,9 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
   FrameOutcome outcome{.index = next_index_, .is_keyframe = frame.descriptor.is_keyframe()};
   if (is_decodable(frame.descriptor)) {
     outcome.payload = frame.payload;
-    outcome.age = now - frame.descriptor.capture_time;
-    if (outcome.age - frame.propagation_delay >= kMaxShownAge) outcome.loss_reason = LossReason::late;
+    const FrameAge age = observer_.measure_frame_age(frame.descriptor.capture_time, now);
+    outcome.age = age.total;
+    if (age.max_queue_delay >= kMaxShownAge) outcome.loss_reason = LossReason::late;
     newest_late_index_ = outcome.loss_reason ? std::optional(next_index_) : std::nullopt;
     VUORA_CHECK_INVARIANT(last_decoded_index_ < next_index_);
     last_decoded_index_ = next_index_;

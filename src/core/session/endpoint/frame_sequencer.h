@@ -11,10 +11,14 @@ namespace vuora {
 
 /// A complete frame at the client.
 struct ReceivedFrame {
-  FrameDescriptor descriptor;  // `capture_time` is on the client's clock.
+  FrameDescriptor descriptor;  // `capture_time` is on the gateway's clock.
   PooledBuffer storage;
-  ByteView payload;              // Points into `storage`.
-  Duration propagation_delay{};  // The part of its age that does not count towards the deadline.
+  ByteView payload;  // Points into `storage`.
+};
+
+struct FrameAge {
+  Duration total{};            // An estimate, with half the round trip as the propagation delay.
+  Duration max_queue_delay{};  // An upper bound on the part that counts towards the deadline.
 };
 
 /// Turns complete frames and loss notices, in any order, into exactly one outcome for each index, in index order.
@@ -25,6 +29,7 @@ class FrameSequencer {
    public:
     virtual ~Observer() = default;
     virtual void handle_outcome(FrameOutcome outcome, Timestamp now) = 0;
+    [[nodiscard]] virtual FrameAge measure_frame_age(Timestamp capture_time, Timestamp now) const = 0;
     /// Returns why frame `index`, which no one is known to have discarded, is not complete.
     [[nodiscard]] virtual LossReason explain_missing_frame(FrameIndex index, Timestamp now) const = 0;
     /// Returns until when a reordered fragment of frame `index` may still arrive.

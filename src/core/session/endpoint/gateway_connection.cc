@@ -13,13 +13,26 @@ constexpr Duration kCloseTimeout = 700ms;
 constexpr Duration kAbandonTimeout = 12s;
 // A handshake that took over two geostationary round trips was retransmitted, or waited in the gateway.
 constexpr Duration kMaxAssumedRoundTrip = 700ms;
+// A smaller increase of the one-way delay may be jitter. It costs only this much of a frame's deadline.
+constexpr Duration kMinRouteIncrease = 4ms;
 
 }  // namespace
 
 GatewayConnection::GatewayConnection(ConnectionParameters parameters)
     : parameters_(std::move(parameters)),
       deadline_(parameters_.dial_time + (parameters_.is_retry ? kRetrySetupTimeout : kSetupTimeout)),
-      needed_time_(parameters_.dial_time) {}
+      needed_time_(parameters_.dial_time),
+      clock_(kMinRouteIncrease) {}
+
+Timestamp GatewayConnection::get_earliest_gateway_time(Timestamp time, Timestamp now) const {
+  parameters_.local_clock.record_slew(now);
+  return clock_.get_earliest_gateway_time(parameters_.local_clock.remove_slew(time));
+}
+
+Timestamp GatewayConnection::get_unqueued_send_time(Timestamp time, Timestamp now) const {
+  parameters_.local_clock.record_slew(now);
+  return clock_.get_unqueued_send_time(parameters_.local_clock.remove_slew(time));
+}
 
 bool GatewayConnection::is_responsive() const {
   return is_established() && echoes_.has_echoed() && !echoes_.is_silent();
@@ -31,7 +44,7 @@ bool GatewayConnection::has_expired(Timestamp now) const {
 
 void GatewayConnection::mark_opened(Timestamp hello_time) {
   hello_time_ = hello_time;
-  echoes_.record_round_trip(std::min((hello_time - parameters_.dial_time) / 2, kMaxAssumedRoundTrip));
+  echoes_.record_round_trip(std::min(get_handshake_round_trip(), kMaxAssumedRoundTrip));
   deadline_ = std::max(deadline_, hello_time + kRetrySetupTimeout);
 }
 
@@ -49,7 +62,10 @@ void GatewayConnection::handle_welcome(const Welcome& welcome, Timestamp now) {
 
 bool GatewayConnection::handle_echo(const ClockOffset::Sample& sample, Timestamp now) {
   if (!sample.is_plausible() || !echoes_.record_echo(sample.local_send_time, now)) return false;
-  clock_.add_sample(sample);
+  UnslewedClock& local_clock = parameters_.local_clock;
+  local_clock.record_slew(now);
+  clock_.add_sample({local_clock.remove_slew(sample.local_send_time), sample.gateway_receive_time,
+                     sample.gateway_send_time, local_clock.remove_slew(sample.local_receive_time)});
   const Duration hold_time = sample.gateway_send_time - sample.gateway_receive_time;
   echoes_.record_round_trip(sample.local_receive_time - sample.local_send_time - std::max(hold_time, Duration{}));
   is_overdue_polled_ = false;

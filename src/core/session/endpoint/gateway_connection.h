@@ -8,6 +8,7 @@
 #include "core/session/endpoint/endpoint.h"
 #include "core/session/endpoint/gateway_ranking.h"
 #include "core/session/endpoint/handover_queue.h"
+#include "core/session/endpoint/unslewed_clock.h"
 
 namespace vuora {
 
@@ -21,6 +22,7 @@ enum class ConnectionPhase : std::uint8_t { dialling, established, closing, ling
 
 struct ConnectionParameters {
   EndpointIo& io;
+  UnslewedClock& local_clock;
   ConnectionHandle id = 0;
   DialTarget target;
   bool is_retry = false;  // The previous connection to this gateway failed.
@@ -45,7 +47,13 @@ class GatewayConnection {
   [[nodiscard]] bool has_expired(Timestamp now) const;
   [[nodiscard]] EchoMonitor& get_echoes() { return echoes_; }
   [[nodiscard]] const EchoMonitor& get_echoes() const { return echoes_; }
+  /// The result's local times are those of the UnslewedClock.
   [[nodiscard]] const ClockOffset& get_clock() const { return clock_; }
+  /// These two are ClockOffset's functions for a recent reading `time` of the monotonic clock.
+  [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp time, Timestamp now) const;
+  [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp time, Timestamp now) const;
+  /// Call before the first echo, with the state that another connection has measured.
+  void set_link_state(const ClockOffset::LinkState& link) { clock_.set_prior(get_handshake_round_trip(), link); }
 
   [[nodiscard]] bool is_overdue() const { return is_established() && echoes_.has_echoed() && echoes_.is_overdue(); }
   void set_heartbeat_interval(Duration interval) { heartbeat_interval_ = interval; }
@@ -104,6 +112,9 @@ class GatewayConnection {
   [[nodiscard]] ConnectionId get_welcomed_connection_id() const { return connection_id_; }
 
  private:
+  /// TCP and TLS take one round trip each.
+  [[nodiscard]] Duration get_handshake_round_trip() const { return (hello_time_ - parameters_.dial_time) / 2; }
+
   ConnectionParameters parameters_;
   ConnectionPhase phase_ = ConnectionPhase::dialling;
   Timestamp hello_time_ = kNever;

@@ -19,7 +19,7 @@ void HeldFrames::send_frame(DesktopSideConnection& connection, const FrameDescri
   frames_.push_back({descriptor, ByteVector(payload.begin(), payload.end())});
   held_size_ += payload.size();
   FrameOffer offer{descriptor, size};
-  offer.descriptor.capture_time = connection.get_clock().get_earliest_gateway_time(descriptor.capture_time);
+  offer.descriptor.capture_time = connection.get_earliest_gateway_time(descriptor.capture_time, now);
   connection.send_message(offer);
 }
 

@@ -1,5 +1,8 @@
 #include "core/session/endpoint/picture_monitor.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "core/protocol/smoothness.h"
 
 namespace vuora {
@@ -61,11 +64,15 @@ void PictureMonitor::record_activity(Timestamp now) {
 void PictureMonitor::flush_counts(ClientRecord& record, Timestamp now) {
   record_activity(now);
   if (now >= resume_deadline_) count_seconds_until(stale_time_ == kNever ? known_capture_time_ : now);
-  record.shown_frame_count += unflushed_.shown_frame_count;
-  record.lost_frame_counts += unflushed_.lost_frame_counts;
+  flush_frame_counts(record);
   record.observed_seconds += unflushed_.observed_seconds;
   record.smooth_seconds += unflushed_.smooth_seconds;
   unflushed_ = {};
+}
+
+void PictureMonitor::flush_frame_counts(ClientRecord& record) {
+  record.shown_frame_count += std::exchange(unflushed_.shown_frame_count, 0);
+  record.lost_frame_counts += std::exchange(unflushed_.lost_frame_counts, {});
 }
 
 void PictureMonitor::count_seconds_until(Timestamp time) {

@@ -17,6 +17,8 @@ class PictureMonitor {
   void record_activity(Timestamp now);
   /// Adds the counts since the previous call to `record`.
   void flush_counts(ClientRecord& record, Timestamp now);
+  /// The same for the counts of frames only.
+  void flush_frame_counts(ClientRecord& record);
 
   /// Only the frame counters are set.
   [[nodiscard]] const SessionStatistics& get_statistics() const { return statistics_; }

@@ -14,7 +14,7 @@ Duration measure_pair_error(const std::vector<Duration>& delays) {
   const ClockPair pair = read_clock_pair([&] { return Timestamp{time}; },
                                          [&] { return WallTime{std::exchange(time, time + delays.at(read_count++))}; });
   EXPECT_EQ(read_count, delays.size());
-  return pair.monotonic_time.time_since_epoch() - pair.wall_time.time_since_epoch();
+  return pair.monotonic_time.time_since_epoch() - pair.other_time.time_since_epoch();
 }
 
 TEST(ClockPairTest, RepeatsOnlyPreemptedReading) {

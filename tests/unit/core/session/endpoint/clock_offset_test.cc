@@ -2,9 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
+#include <vector>
 
-#include "core/session/endpoint/route_history.h"
+#include "core/session/endpoint/unslewed_clock.h"
 
 namespace vuora {
 namespace {
@@ -26,9 +28,11 @@ Duration sample_path(ClockOffset& clock, Timestamp& now, Duration duration, Dura
   return now + kOffset - clock.get_unqueued_send_time(now);
 }
 
-ClockOffset create_clock(Duration round_trip) {
+/// Returns the estimate of a connection that has just opened beside `other`, with 5 ms of upstream delay.
+ClockOffset create_clock(Duration round_trip, const ClockOffset& other = {}) {
   ClockOffset clock;
-  clock.add_sample(create_sample({}, round_trip / 2, round_trip / 2, kOffset));
+  clock.set_prior(round_trip, other.get_link_state());
+  clock.add_sample(create_sample({}, 5ms, round_trip - 5ms, kOffset));
   return clock;
 }
 
@@ -61,26 +65,82 @@ TEST(ClockOffsetTest, DoesNotUnderestimateQueueThatHidesShorterRoute) {
   ClockOffset clock;
   Timestamp now;
   EXPECT_EQ(sample_path(clock, now, 1s, 40ms, 40ms), 40ms);
-  EXPECT_LE(sample_path(clock, now, 100ms, 10ms, 210ms), 13ms);
+  const Duration base_delay = sample_path(clock, now, 100ms, 10ms, 210ms);
+  EXPECT_LE(base_delay - clock.estimate_hidden_delay(), 10ms);
 }
 
-TEST(RouteHistoryTest, SuspectsQueueOnNewConnectionButLeavesTimeForDistantGateway) {
-  RouteHistory routes;
-  routes.record_round_trip({}, create_clock(20ms), Timestamp{});
-  routes.record_round_trip({}, create_clock(600ms), Timestamp{1s});
-  EXPECT_EQ(routes.estimate_hidden_delay(20ms), 10ms);
-  EXPECT_GE(routes.estimate_hidden_delay(90ms), 70ms);
-  EXPECT_LT(routes.estimate_hidden_delay(600ms), 130ms);
-  routes.record_round_trip({}, create_clock(1s), Timestamp{2s});
-  EXPECT_GT(routes.estimate_hidden_delay(600ms), 250ms);
+TEST(ClockOffsetTest, SuspectsQueueOnNewConnectionButLeavesTimeForDistantGateway) {
+  ClockOffset near_clock;
+  Timestamp start_time{-3s};
+  sample_path(near_clock, start_time, 3s, 10ms, 10ms);
+  EXPECT_GE(create_clock(90ms, near_clock).estimate_hidden_delay(), 70ms);
+  for (const Duration increment : {0ms, 20ms}) {
+    ClockOffset clock = create_clock(600ms, near_clock);
+    Timestamp now{100ms};
+    sample_path(clock, now, 100ms, 5ms, 595ms + increment);
+    EXPECT_EQ(clock.estimate_hidden_delay(), increment > 0ms ? 125ms : 25ms);
+  }
+  EXPECT_GE(create_clock(1s, near_clock).estimate_hidden_delay(), 980ms);
 }
 
-TEST(RouteHistoryTest, FollowsLongerRouteBeforeEveryConnectionHasConfirmedIt) {
-  RouteHistory routes;
-  routes.record_round_trip({}, create_clock(20ms), Timestamp{});
-  routes.record_round_trip(20ms, create_clock(600ms), Timestamp{1s});
-  routes.record_round_trip(20ms, create_clock(20ms), Timestamp{2s});
-  EXPECT_EQ(routes.estimate_hidden_delay(600ms), 25ms);
+TEST(ClockOffsetTest, TakesUpstreamQueueOfNewConnectionFromAnotherOne) {
+  ClockOffset other;
+  Timestamp now;
+  sample_path(other, now, 3s, 30ms, 30ms);
+  sample_path(other, now, 1s, 120ms, 30ms);
+  ClockOffset clock;
+  clock.set_prior(150ms, other.get_link_state());
+  EXPECT_EQ(sample_path(clock, now, 100ms, 120ms, 30ms), 30ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+}
+
+TEST(ClockOffsetTest, FollowsLongerRouteAfterInitialQueueHasDrained) {
+  ClockOffset clock;
+  clock.set_prior(40ms, {});
+  Timestamp now;
+  sample_path(clock, now, 500ms, 20ms, 80ms);
+  EXPECT_EQ(sample_path(clock, now, 5s, 200ms, 200ms), 200ms);
+  EXPECT_EQ(clock.get_min_round_trip(), 400ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+}
+
+TEST(ClockOffsetTest, CountsShorterRouteOnceIfEchoesShowItBeforeRequests) {
+  ClockOffset clock;
+  Timestamp now;
+  sample_path(clock, now, 3s, 300ms, 300ms);
+  sample_path(clock, now, 300ms, 300ms, 100ms);
+  EXPECT_EQ(sample_path(clock, now, 300ms, 100ms, 100ms), 100ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+}
+
+TEST(ClockOffsetTest, CountsConstantQueueThatHandshakeDidNotSee) {
+  ClockOffset clock;
+  clock.set_prior(10ms, {});
+  Timestamp now;
+  sample_path(clock, now, 1s, 5ms, 195ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 200ms);
+  // A TCP proxy on a satellite link shortens the handshake too, so its evidence expires.
+  sample_path(clock, now, 2s, 5ms, 195ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+}
+
+TEST(ClockOffsetTest, CountsVaryingQueuesInBothDirections) {
+  ClockOffset clock;
+  Timestamp now;
+  sample_path(clock, now, 3s, 20ms, 20ms);
+  for (int index = 0; index < 100; ++index) {
+    const Duration base_delay = sample_path(clock, now, 100ms, 120ms, 130ms + (index % 20) * 3ms);
+    ASSERT_LE(base_delay - clock.estimate_hidden_delay(), 20ms);
+  }
+}
+
+TEST(ClockOffsetTest, DoesNotSuspectQueueInJitterOfDistantPath) {
+  std::mt19937 generator(1);
+  const auto draw_delay = [&] { return 150ms + Duration{generator() % 2'000'000}; };
+  ClockOffset clock;
+  Timestamp now;
+  while (now < Timestamp{5s}) sample_path(clock, now, 100ms, draw_delay(), draw_delay());
+  EXPECT_LT(clock.estimate_hidden_delay(), 30ms);
 }
 
 TEST(ClockOffsetTest, FollowsSlewInEitherDirection) {
@@ -95,20 +155,45 @@ TEST(ClockOffsetTest, FollowsSlewInEitherDirection) {
   }
 }
 
+/// Adds a sample for each 100 ms of 4 s while the local clock slews, and returns each error of the downstream delay.
+/// The paths are functions of the true time.
+std::vector<Duration> sample_slewed_path(int slew_ppm, const auto& get_route_delay, const auto& get_queue_delay) {
+  Timestamp true_time;
+  const auto get_slew = [&](Timestamp time) { return time.time_since_epoch() * slew_ppm / 1'000'000; };
+  UnslewedClock local_clock([&] { return get_slew(true_time); });
+  local_clock.record_slew(true_time);
+  ClockOffset clock;
+  std::vector<Duration> errors;
+  for (Timestamp send_time; send_time < Timestamp{4s}; send_time += 100ms) {
+    const Duration delay = get_route_delay(send_time);
+    ClockOffset::Sample sample = create_sample(send_time, delay, delay + get_queue_delay(send_time), kOffset);
+    true_time = sample.local_receive_time;
+    local_clock.record_slew(true_time + get_slew(true_time));
+    sample.local_send_time = local_clock.remove_slew(send_time + get_slew(send_time));
+    sample.local_receive_time = local_clock.remove_slew(true_time + get_slew(true_time));
+    clock.add_sample(sample);
+    errors.push_back(
+        std::chrono::abs(clock.get_unqueued_send_time(sample.local_receive_time) - (true_time + kOffset - delay)));
+  }
+  return errors;
+}
+
 TEST(ClockOffsetTest, FollowsSlewBehindDownstreamQueue) {
   for (const int slew_ppm : {-83'333, 83'333}) {
+    const std::vector<Duration> errors = sample_slewed_path(
+        slew_ppm, [](Timestamp) { return 10ms; }, [](Timestamp time) { return time < Timestamp{1s} ? 0ms : 150ms; });
+    EXPECT_LT(std::ranges::max(errors), 1us) << slew_ppm;
+  }
+}
+
+TEST(ClockOffsetTest, FollowsDriftBehindLastingQueue) {
+  for (const int drift_ppm : {-150, 150}) {
     ClockOffset clock;
-    Timestamp now;
-    sample_path(clock, now, 1s, 10ms, 10ms);
-    for (Duration elapsed{}; elapsed < 4s; elapsed += 100ms) {
-      const Duration offset = kOffset + std::min<Duration>(elapsed, 1200ms) * slew_ppm / 1'000'000;
-      const Timestamp time = now + elapsed;
-      clock.add_sample(create_sample(time, 10ms, 160ms, offset));
-      const Duration error = std::chrono::abs(clock.get_unqueued_send_time(time) - (time + offset - 10ms));
-      // Confirmation takes two intervals, and the ambiguity that the first one leaves decays within 2 s.
-      ASSERT_LT(error, elapsed < 2s ? 20ms : 1ms) << slew_ppm;
+    for (Timestamp now; now < Timestamp{1h}; now += 250ms) {
+      const Duration offset = kOffset + now.time_since_epoch() * drift_ppm / 1'000'000;
+      clock.add_sample(create_sample(now, 10ms, now == Timestamp{} ? 10ms : 200ms, offset));
+      ASSERT_LT(std::chrono::abs(clock.get_unqueued_send_time(now) - (now + offset - 10ms)), 1ms);
     }
-    EXPECT_EQ(clock.get_min_round_trip(), 20ms);
   }
 }
 
@@ -137,32 +222,20 @@ TEST(ClockOffsetTest, KeepsValidLowerBoundWhenClockSlewsDuringGatewayStalls) {
   }
 }
 
-TEST(RouteHistoryTest, SuspectsQueueInVaryingRoundTripButNotInConstantOne) {
+TEST(ClockOffsetTest, SuspectsQueueInVaryingRoundTripButNotInConstantOne) {
   for (const Duration increment : {0ms, 1ms}) {
     ClockOffset clock;
-    RouteHistory routes;
     Timestamp now;
-    for (int index = 0; index < 90; ++index) {
-      const Duration previous_minimum = clock.get_min_round_trip();
-      sample_path(clock, now, 100ms, 5ms, 105ms + (index % 30) * increment);
-      routes.record_round_trip(previous_minimum, clock, now);
-    }
-    routes.record_round_trip({}, create_clock(109ms), now);
-    EXPECT_EQ(routes.estimate_hidden_delay(109ms), increment > 0ms ? 109ms : 25ms);
+    for (int index = 0; index < 90; ++index) sample_path(clock, now, 100ms, 5ms, 105ms + (index % 30) * increment);
+    EXPECT_EQ(create_clock(109ms, clock).estimate_hidden_delay(), increment > 0ms ? 109ms : 25ms);
   }
 }
 
 TEST(ClockOffsetTest, FollowsRouteChangeDuringSlew) {
   for (const int slew_ppm : {-83'333, 83'333}) {
-    ClockOffset clock;
-    Duration error{};
-    for (Timestamp now; now < Timestamp{4s}; now += 100ms) {
-      const Duration offset = kOffset + now.time_since_epoch() * slew_ppm / 1'000'000;
-      const Duration delay = now < Timestamp{1s} ? 40ms : 140ms;
-      clock.add_sample(create_sample(now, delay, delay, offset));
-      error = clock.get_unqueued_send_time(now) - (now + offset - delay);
-    }
-    EXPECT_LT(std::chrono::abs(error), 40ms) << slew_ppm;
+    const std::vector<Duration> errors = sample_slewed_path(
+        slew_ppm, [](Timestamp time) { return time < Timestamp{1s} ? 40ms : 140ms; }, [](Timestamp) { return 0ms; });
+    EXPECT_LT(errors.back(), 1ms) << slew_ppm;
   }
 }
 

@@ -20,6 +20,9 @@ class FrameSequencerTest : public testing::Test, public FrameSequencer::Observer
     EXPECT_EQ(!outcome.payload.empty(), !outcome.loss_reason || outcome.loss_reason == LossReason::late);
     outcomes_.push_back(outcome.loss_reason ? get_enum_name(*outcome.loss_reason) : "shown");
   }
+  [[nodiscard]] FrameAge measure_frame_age(Timestamp capture_time, Timestamp now) const override {
+    return {now - capture_time, now - capture_time - propagation_delay_};
+  }
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex /*index*/, Timestamp /*now*/) const override {
     return LossReason::network_loss;
   }
@@ -28,8 +31,7 @@ class FrameSequencerTest : public testing::Test, public FrameSequencer::Observer
   void add_frame(FrameIndex index, std::uint32_t reference_distance, Duration age = 10ms) {
     PooledBuffer storage = pool_.copy_bytes(view_as_bytes("frame"));
     const ByteView payload = storage.get_bytes();
-    sequencer_.add_frame({{index, reference_distance, now_ - age}, std::move(storage), payload, propagation_delay_},
-                         now_);
+    sequencer_.add_frame({{index, reference_distance, now_ - age}, std::move(storage), payload}, now_);
   }
 
   BufferPool pool_;
