@@ -114,9 +114,16 @@ class Host:
             fcntl.ioctl(descriptor, TUNSETIFF, struct.pack("16sH22x", device.encode(), TAP_FLAGS))
         return descriptor
 
-    def count_arrivals(self, device):
+    def count_arrivals(self, device, address_pairs):
+        """Creates the counters of the (source, destination) pairs now. The kernel creates any other at its first
+        packet, which fails silently while real-time processes keep it from refilling its per-CPU memory."""
+        elements = ", ".join(
+            f"{source} . {destination} . {protocol} counter"
+            for source, destination in address_pairs
+            for protocol in ("udp", "tcp")
+        )
         rules = f"""table ip {device} {{
-            set flows {{ type ipv4_addr . ipv4_addr . inet_proto; flags dynamic; }}
+            set flows {{ type ipv4_addr . ipv4_addr . inet_proto; flags dynamic; elements = {{ {elements} }}; }}
             chain arrivals {{
                 type filter hook prerouting priority 0
                 iif {device} add @flows {{ ip saddr . ip daddr . ip protocol counter }}
@@ -132,7 +139,8 @@ class Host:
                 packet_count=flow["counter"]["packets"],
                 wire_bytes=flow["counter"]["bytes"] + ETHERNET_OVERHEAD_BYTES * flow["counter"]["packets"],
             )
-            for flow in (element["elem"] for element in listing["nftables"][1]["set"].get("elem", ()))
+            for flow in (element["elem"] for element in listing["nftables"][1]["set"]["elem"])
+            if flow["counter"]["packets"]
         ]
 
     def set_token_bucket(self, device, rate_mbps, burst_bytes, queue_bytes):
@@ -172,8 +180,9 @@ class Link:
             f"address add {self.address} dev {self.device}",
             f"route add {subnet}.0.0/16 dev {self.device}",
         )
-        self.middle.count_arrivals("to_host")
-        host.count_arrivals(self.device)
+        peer_addresses = [f"{subnet}.0.1", *(f"{subnet}.{index}.2" for index in range(1, 256))]
+        self.middle.count_arrivals("to_host", [(self.address, address) for address in peer_addresses])
+        host.count_arrivals(self.device, [(address, self.address) for address in peer_addresses])
         self.settings = LinkSettings(delay_ms=settings.delay_ms, mtu=settings.mtu)
         self.change_settings(**dataclasses.asdict(settings))
 
