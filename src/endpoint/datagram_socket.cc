@@ -47,11 +47,13 @@ void DatagramSocket::send_datagram(ByteView datagram) const {
   if (send_once() == TransferStatus::refused) send_once();
 }
 
-void DatagramSocket::receive_datagrams(const Handler& handle_datagram) const {
+void DatagramSocket::receive_datagrams(const Handler& handle_datagram) {
   for (std::size_t total_size = 0; total_size < max_queued_size_;) {
     const std::size_t size = uses_fast_path_ ? receive_batch(handle_datagram) : receive_datagram(handle_datagram);
     if (size == 0) return;
     total_size += size;
+    // Half of the requested buffer, because kernels differ in what they charge for a datagram.
+    if (total_size >= max_queued_size_ / 4) ++full_buffer_count_;
   }
 }
 
@@ -59,7 +61,7 @@ std::uint32_t DatagramSocket::get_drop_count() const {
 #ifdef __linux__
   if (has_drop_counter_) return get_socket_drop_count(socket_.get());
 #endif
-  return 0;
+  return full_buffer_count_;
 }
 
 std::size_t DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle_datagram) const {
@@ -70,8 +72,9 @@ std::size_t DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle
   for (const ReceivedSegments& segments : batch) {
     freed_size += segments.bytes.size() + kMinBufferOverhead;
     const Timestamp now = get_monotonic_time();
-    DatagramArrival arrival{
-        .route = route_, .arrival_time = segments.arrival_time, .socket_drop_count = segments.drop_count};
+    DatagramArrival arrival{.route = route_,
+                            .arrival_time = segments.arrival_time,
+                            .socket_drop_count = has_drop_counter_ ? segments.drop_count : full_buffer_count_};
     const std::size_t datagram_count = segments.get_datagram_count();
     for (std::size_t index = 0; index < datagram_count; ++index) {
       arrival.bytes = segments.get_datagram(index);
@@ -89,7 +92,11 @@ std::size_t DatagramSocket::receive_datagram(const Handler& handle_datagram) con
   if (status == TransferStatus::refused) return kMinBufferOverhead;  // Datagrams may follow an ICMP error.
   if (status != TransferStatus::success) return 0;
   const Timestamp now = get_monotonic_time();
-  handle_datagram({.bytes = std::span(buffer).first(size), .route = route_, .arrival_time = now}, now);
+  handle_datagram({.bytes = std::span(buffer).first(size),
+                   .route = route_,
+                   .arrival_time = now,
+                   .socket_drop_count = full_buffer_count_},
+                  now);
   return size + kMinBufferOverhead;
 }
 

@@ -21,8 +21,8 @@ class DatagramSocket {
   /// A datagram that the kernel refuses is lost, as it could be in the network.
   void send_datagram(ByteView datagram) const;
   /// Reads every queued datagram. Under a flood it stops after one receive buffer's worth.
-  void receive_datagrams(const Handler& handle_datagram) const;
-  /// Returns the cumulative overflow counter, or 0 if the platform has none.
+  void receive_datagrams(const Handler& handle_datagram);
+  /// Returns the cumulative overflow counter. If the platform has none, it rises whenever a read finds the buffer full.
   [[nodiscard]] std::uint32_t get_drop_count() const;
 
  private:
@@ -33,6 +33,7 @@ class DatagramSocket {
   FileDescriptor socket_;
   Route route_;
   std::size_t max_queued_size_;
+  std::uint32_t full_buffer_count_ = 0;
   bool uses_fast_path_ = false;
   bool has_drop_counter_ = false;
 };

@@ -232,6 +232,15 @@ TEST_F(DatagramBacklogTest, TunnelledDatagramReportsPrecedingOverflow) {
   EXPECT_EQ(std::ranges::count(events, "udp ping") + socket_drop_count, kEchoCount);
 }
 
+TEST_F(DatagramBacklogTest, PortablePathInfersAnOverflowOnlyFromAFullBuffer) {
+  options_.use_fast_path = false;
+  run_connection(address_);
+  EXPECT_EQ(socket_drop_count, 0U);
+  options_.receive_buffer_bytes = 10'000;
+  run_connection(address_);
+  EXPECT_GT(socket_drop_count, 0U);
+}
+
 TEST_F(DatagramBacklogTest, CountsAsLateness) {
   constexpr Duration kPause = 20ms;
   Duration reported_lateness{};
