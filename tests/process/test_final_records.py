@@ -60,5 +60,5 @@ def test_session_that_is_closed_without_a_standby_hands_its_record_to_another_ga
         return [row for row in query_ledger("--data-directory", gateway.data_directory) if row["epoch"] == 1]
 
     (row,) = wait_until(lambda: read_rows(other))
-    assert (row["record"], row["shown_frames"]) == ("complete", session.shown_count)
+    assert (row["record"], row["frame_record"], row["shown_frames"]) == ("complete", "complete", session.shown_count)
     assert row["sent_bytes"] == read_rows(primary)[0]["sent_bytes"]

@@ -154,6 +154,9 @@ LedgerTotals derive_totals(const LedgerEntry& entry) {
   derive_kinds(gateway.record.transport, totals);
   totals.upstream_channels = clamp_to_subset(gateway.record.upstream_channels.value, kMaxTraffic);
   derive_quality(gateway.record, client, totals);
+  const bool has_ended_epoch =
+      totals.open_record_count == 0 && std::max(gateway.record.identity.epoch, client.identity.epoch) != 0;
+  totals.incomplete_frame_record_count = has_ended_epoch && !client.is_closed ? 1 : 0;
   return totals;
 }
 
@@ -163,6 +166,7 @@ LedgerTotals compute_settled_totals(const LedgerTotals& earlier, const LedgerTot
   settled.sent = settled.delivered + sum_causes(settled.recovered) + sum_causes(settled.dropped);
   settled.open_record_count = 0;
   settled.incomplete_record_count = 0;
+  settled.incomplete_frame_record_count = 0;
   return settled;
 }
 

@@ -29,6 +29,8 @@ struct LedgerTotals {
 
   std::int64_t open_record_count = 0;
   std::int64_t incomplete_record_count = 0;  // Ended records that may lack their tail.
+  /// Ended epochs whose client did not hand over its final counts of frames and seconds.
+  std::int64_t incomplete_frame_record_count = 0;
 
   bool operator==(const LedgerTotals&) const = default;
   /// Saturates, because clients supply some of the counters.

@@ -20,7 +20,7 @@ class RowBuilder {
   std::span<const Cell> build_row(const GroupKey& key, const LedgerTotals& totals) {
     cells_.clear();
     add_key_cells(key);
-    add_cell({"record"}, describe_records(totals));
+    add_cell({"record"}, describe_records(totals, totals.incomplete_record_count));
     add_counter("sent", {}, totals.sent);
     add_counter("delivered", {}, totals.delivered);
     add_counter("recovered", {}, sum_causes(totals.recovered));
@@ -42,12 +42,13 @@ class RowBuilder {
     }
     add_causes("sent", totals.sent_by_kind, "by_kind");
     add_counter("upstream_channel", {}, totals.upstream_channels);
+    add_cell({"frame_record"}, describe_records(totals, totals.incomplete_frame_record_count));
     return cells_;
   }
 
  private:
-  static const char* describe_records(const LedgerTotals& totals) {
-    if (totals.incomplete_record_count > 0) return "may_lack_tail";
+  static const char* describe_records(const LedgerTotals& totals, std::int64_t incomplete_count) {
+    if (incomplete_count > 0) return "may_lack_tail";
     return totals.open_record_count > 0 ? "open" : "complete";
   }
 

@@ -32,6 +32,18 @@ TEST(LedgerTotalsTest, RecordsUncoveredTrafficAsUnknownOnceTheGatewayIsGone) {
   }
 }
 
+TEST(LedgerTotalsTest, FrameCountsOfAnEndedEpochAreIncompleteWithoutTheClientsFinalRecord) {
+  const ConnectionIdentity identity{.connection_id = 1, .epoch = 1};
+  EXPECT_EQ(
+      derive_totals(make_entry(make_gateway_record(1, {}, identity), RecordOrigin::live)).incomplete_frame_record_count,
+      0);
+  LedgerEntry entry = make_entry(make_closed_record(1, identity), RecordOrigin::final);
+  entry.client = ClientRecord{.identity = identity};
+  EXPECT_EQ(derive_totals(entry).incomplete_frame_record_count, 1);
+  entry.client->is_closed = true;
+  EXPECT_EQ(derive_totals(entry).incomplete_frame_record_count, 0);
+}
+
 TEST(LedgerTotalsTest, RecordsUnsettledGapAsInFlightAndThenAsUnknown) {
   GatewayRecord record = make_gateway_record(100, make_counters(100, 97));
   record.transport.confirmed.unsettled.value = make_traffic(2);
