@@ -74,3 +74,5 @@ Two full runs on a 32-core VM both failed. The short form passed eight of eight 
   - `ledger_sent` in `cuts_clients`: one flow had 16,383 datagrams in the ledger and 16,381 on the wire.
   - `ledger_delivered` in `deaths`, for two flows. For one of them `capture_complete` failed too: the capture had three
     datagrams more than nftables counted, so the audit's own count is in doubt there.
+
+[ledger-tails.md](ledger-tails.md) has the causes of the ledger's three.

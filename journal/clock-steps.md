@@ -44,3 +44,4 @@ change there.
 
 Still trusted: a PostgreSQL archive, a majority of empty disks (a new fleet looks the same), and, with etcd, the disk's list of its
 previous peers.
+[restored-archives.md](restored-archives.md) removes that trust.

@@ -122,7 +122,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} refuses every token, because it may lack revocations."
-          action: Start the archive, or the gateways that its log names.
+          action: Start the archive, or the awaited_gateways of its status. If they are lost, run vuora policy accept.
       - alert: VuoraPolicyStale
         expr: vuora_policy_reconciliation_age_seconds > 30
         labels: { severity: critical }

@@ -195,6 +195,7 @@ class Deployment:
         tables |= {
             "wire": packets[packets.is_udp].drop(columns=["is_udp", "address"]),
             "tunnels": packets.loc[~packets.is_udp, ["gateway", "address"]].drop_duplicates(),
+            "tunnel_arrivals": pd.concat(gateway.count_tunnel_arrivals() for gateway in self.gateways),
             "events": pd.DataFrame(self.events, columns=EVENT_COLUMNS).sort_values("begin_ns"),
             "exits": pd.DataFrame(self.exits),
             "metrics": pd.DataFrame(metrics),

@@ -5,8 +5,10 @@ import re
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +20,7 @@ from kernel_network import (
     ETHERNET_HEADER_BYTES,
     ETHERNET_OVERHEAD_BYTES,
     INTERNAL_SUBNET,
+    MAX_WIRE_BYTES,
     Host,
     KernelNetwork,
     LinkSettings,
@@ -44,6 +47,8 @@ PACKET = np.dtype(
 PCAP_RECORD = np.dtype([("time_s", "u4"), ("time_ns", "u4"), ("kept_size", "u4"), ("size", "u4"), ("packet", PACKET)])
 # The segments that begin with a tunnelled datagram, by the record type of docs/security.md.
 TUNNEL_FILTER = "tcp[((tcp[12] & 0xf0) >> 2) + 5] = 0x41"
+TUNNEL_RECORD = re.compile(rb"\x17\x03\x03..\x41\0\0", re.DOTALL)
+SOURCE_ADDRESS = slice(26, 30)
 FRAGMENT_TYPES = [0x01, 0x05, 0x06, 0x07]
 TYPE_MASK = 0x37  # The other bits are flags.
 
@@ -73,21 +78,37 @@ class GatewayHost(Gateway):
         self.data_directory = self.settings["data_directory"]
         script = f'mkdir -p {self.disk_directory} "$0"; mount --bind "$0" /dev/shm; exec chrt --rr 5 "$@"'
         self.command_prefix = ["ip", "netns", "exec", self.host.name, "sh", "-ec", script, self.shared_memory_directory]
-        self.start_capture(directory / f"gateway-{gateway_id}.pcap")
-
-    def start_capture(self, path: Path) -> None:
-        self.capture_path = path
         self.clock_offset_ns = max(time.time_ns() - time.monotonic_ns() for _ in range(5))
-        command = f"tcpdump -i to_host -Q in -Z root -B 32768 --nano -s {PACKET.itemsize} -w"
-        self.capture = self.links["clients"].middle.start_process(
-            *command.split(), path, f"udp or {TUNNEL_FILTER}", stderr=subprocess.PIPE
+        self.capture_path, self.stream_capture_path = (
+            directory / f"gateway-{gateway_id}{suffix}.pcap" for suffix in ("", "-received")
         )
-        first_line = self.capture.stderr.readline()
+        self.captures = [
+            self.start_capture(self.capture_path, "in", PACKET.itemsize, f"udp or {TUNNEL_FILTER}"),
+            self.start_capture(self.stream_capture_path, "out", MAX_WIRE_BYTES, "tcp"),
+        ]
+
+    def start_capture(self, path: Path, direction: str, kept_size: int, expression: str) -> Any:
+        """`direction` is "in" for what the gateway sends, and "out" for what reaches it."""
+        command = f"tcpdump -i to_host -Q {direction} -Z root -B 32768 --nano -s {kept_size} -w"
+        capture = self.links["clients"].middle.start_process(*command.split(), path, expression, stderr=subprocess.PIPE)
+        first_line = capture.stderr.readline()
         assert b"listening on" in first_line, first_line
+        return capture
+
+    def count_tunnel_arrivals(self) -> pd.DataFrame:
+        """Returns the number of tunnelled datagrams from each address. Call finish_capture first."""
+        counts: Counter[str] = Counter()
+        with self.stream_capture_path.open("rb") as capture:
+            capture.seek(PCAP_HEADER_BYTES)
+            while header := capture.read(PCAP_RECORD.itemsize - PACKET.itemsize):
+                packet = capture.read(struct.unpack("4I", header)[2])
+                counts[socket.inet_ntoa(packet[SOURCE_ADDRESS])] += len(TUNNEL_RECORD.findall(packet))
+        return pd.DataFrame(counts.items(), columns=["address", "arrival_count"]).assign(gateway=self.gateway_id)
 
     def finish_capture(self) -> pd.DataFrame:
-        self.capture.send_signal(signal.SIGINT)
-        self.capture.communicate()
+        for capture in self.captures:
+            capture.send_signal(signal.SIGINT)
+            capture.communicate()
         records = np.fromfile(self.capture_path, PCAP_RECORD, offset=PCAP_HEADER_BYTES)
         packets = records["packet"]
         columns = {

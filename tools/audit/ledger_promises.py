@@ -11,6 +11,9 @@ FLOW_KEY = ["session_id", "gateway"]
 SEND_CALL_LIMIT = {"datagram_count": 64, "wire_bytes": 65535 + 64 * 66}
 HOST_LOSS_TAIL_NS = 100 * MILLISECOND
 MIN_WIRE_BYTES = 101
+# From docs/access-links.md.
+CHALLENGE_WIRE_BYTES = MIN_WIRE_BYTES + 8
+MAX_CHALLENGES_PER_DATAGRAM = 3
 DROP_CAUSES = ["network_loss", "client_socket_overflow", "unknown"]
 
 
@@ -37,10 +40,15 @@ def count_link_traffic(run: Run, **flow_tables: pd.DataFrame) -> pd.DataFrame:
 
 
 def count_tunnelled_traffic(run: Run) -> pd.DataFrame:
-    """Returns upper bounds, from nftables' TCP counts, for the flows whose capture shows a tunnelled datagram."""
-    flows = run.tables["kernel_sent"].query("protocol == 'tcp'").merge(run.tables["tunnels"])
-    flows = flows.merge(run.tables["sessions"][["session_id", "address"]]).drop(columns="address")
-    return flows.assign(datagram_count=flows.wire_bytes // MIN_WIRE_BYTES)
+    """Returns upper bounds. If a flow's capture shows a tunnelled datagram, they are nftables' TCP counts. Otherwise,
+    they are the path challenges that answer the client's tunnelled datagrams, which a cut holds in the TCP socket."""
+    streams = run.tables["kernel_sent"].query("protocol == 'tcp'").merge(run.tables["tunnels"])
+    streams = streams.assign(datagram_count=streams.wire_bytes // MIN_WIRE_BYTES)
+    challenges = run.tables["tunnel_arrivals"].query("arrival_count > 0")
+    challenge_counts = challenges.arrival_count * MAX_CHALLENGES_PER_DATAGRAM
+    challenges = challenges.assign(datagram_count=challenge_counts, wire_bytes=challenge_counts * CHALLENGE_WIRE_BYTES)
+    flows = pd.concat([streams, challenges]).drop_duplicates(["address", "gateway"])
+    return flows.merge(run.tables["sessions"][["session_id", "address"]])[[*FLOW_KEY, *COUNTS]]
 
 
 def check_balance(run: Run) -> Iterator[Finding]:
@@ -115,7 +123,8 @@ def check_frame_counts(run: Run) -> Iterator[Finding]:
     outcomes = run.frames.assign(shown_frames=run.frames.outcome == "shown", lost_frames=run.frames.outcome != "shown")
     # A client reports these counts once a second.
     intervals = outcomes.assign(begin_ns=outcomes.time_ns, end_ns=outcomes.time_ns + 1100 * MILLISECOND)
-    certain = outcomes[~run.find_overlaps(intervals, ("client_restart",), 0)]
+    is_declared = outcomes.session_id.isin(run.ledger.query("frame_record == 'may_lack_tail'").session_id)
+    certain = outcomes[~(run.find_overlaps(intervals, ("client_restart",), 0) & is_declared)]
     sources = {"reported": run.ledger, "recorded": outcomes, "certain": certain}
     columns = ["shown_frames", "lost_frames"]
     cases = pd.concat(

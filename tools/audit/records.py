@@ -23,7 +23,17 @@ END_TABLES = {
     "states": {"name": "cause", "message_index": "epoch", "value": "state"},
     **{table: {"name": "kind"} for table in ("sent", "received", "unconfirmed")},
 }
-FILE_TABLES = ["sessions", "events", "exits", "metrics", "wire", "tunnels", "kernel_sent", "kernel_received"]
+FILE_TABLES = [
+    "sessions",
+    "events",
+    "exits",
+    "metrics",
+    "wire",
+    "tunnels",
+    "tunnel_arrivals",
+    "kernel_sent",
+    "kernel_received",
+]
 
 
 @dataclass
