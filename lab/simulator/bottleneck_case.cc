@@ -67,7 +67,7 @@ class BottleneckGenerator : private CaseWriter {
     write_file_key("trace", name + ".csv", is_static ? draw_static_trace() : draw_trace(mean_mbps));
     const int session_count = link.sessions_per_link > 1 ? link.sessions_per_link : draw_integer(1, 3);
     write_load(session_count, mean_mbps, draw_choice({1, 1, 2, 3}));
-    if (link.session_mbps > std::max(3 * mean_mbps, kMinLinkMbps) && draw_boolean(0.2)) {
+    if (link.session_mbps > std::max(3 * mean_mbps, kMinLinkMbps) && draw_boolean(0.2) && !link.has_deep_fade) {
       write_key("adaptive", false);
       write_key("keyframe_bytes", kSmallKeyframeBytes);
     }

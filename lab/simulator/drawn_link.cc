@@ -118,6 +118,7 @@ class LinkGenerator {
       if (writer_.draw_boolean(bin_ms / 5'000.0)) factor *= writer_.draw_log_uniform(0.1, 0.5);
       const bool is_outage = !must_allow_resume_ && time_ms > 0 && writer_.draw_boolean(bin_ms / 20'000.0);
       const double mbps = is_outage ? 0 : std::max(link_.session_mbps * factor, get_min_mbps());
+      if (!is_outage && mbps < CaseWriter::kMinLinkMbps) link_.has_deep_fade = true;
       csv += fmt::format("{},{:.0f}\n", time_ms, mbps * 1'000);
     }
     return csv;

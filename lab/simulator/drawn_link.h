@@ -11,7 +11,8 @@ VUORA_ENUM(AccessLinkKind, plain, shared, slow, radio, varying, lossy, bursty, p
 struct DrawnLink {
   AccessLinkKind kind = AccessLinkKind::plain;
   int sessions_per_link = 1;
-  double session_mbps = 0;  // One session's part of the sustained rate. For a capacity trace, about its median.
+  double session_mbps = 0;     // One session's part of the sustained rate. For a capacity trace, about its median.
+  bool has_deep_fade = false;  // Its capacity trace falls below the slowest link of promise 5.
   double upstream_mbps = 20;
 };
 
