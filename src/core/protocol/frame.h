@@ -31,6 +31,8 @@ struct Frame {
   Timestamp enqueue_time;
   Timestamp send_deadline;       // No datagram of the frame leaves after this time.
   std::size_t offered_size = 0;  // The size of a body that the desktop still holds. `body` is then empty.
+  int recovery_attempt =
+      0;  // If the frame answers a grant: the number of grants since the client last showed an answer.
 
   [[nodiscard]] std::size_t get_body_size() const { return body.size() + offered_size; }
 };

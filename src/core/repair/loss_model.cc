@@ -1,9 +1,7 @@
 #include "core/repair/loss_model.h"
 
 #include <algorithm>
-#include <array>
-
-#include "core/repair/fragment_layout.h"
+#include <cmath>
 
 namespace vuora {
 namespace {
@@ -42,14 +40,16 @@ double LossModel::compute_continuation_rate() const {
                   get_loss_rate());
 }
 
-std::size_t LossModel::compute_parity_count(std::size_t data_count, double failure_rate) const {
-  const double loss_rate = get_loss_rate();
-  if (loss_rate * static_cast<double>(data_count) <= failure_rate) return 0;
-  const double continuation_rate = compute_continuation_rate();
-  const double burst_rate = lost_count_ * (1 - continuation_rate) / std::max(datagram_count_ - lost_count_, 1.0);
+double LossModel::compute_loss_rate_bound() const {
+  return std::min((lost_count_ + std::sqrt(lost_count_)) / datagram_count_, 1.0);
+}
+
+FailureRates compute_failure_rates(const LossParameters& losses, std::size_t data_count) {
+  const auto [loss_rate, continuation_rate] = losses;
+  const double burst_rate = loss_rate * (1 - continuation_rate) / std::max(1 - loss_rate, loss_rate);
 
   // Each arrival follows a run of losses that is empty or has a geometric length. This sums `data_count` such runs.
-  std::array<double, FragmentLayout::kMaxBlockParityCount> loss_count_probabilities{1};
+  FailureRates loss_count_probabilities{1};
   for (std::size_t arrival_index = 0; arrival_index < data_count; ++arrival_index) {
     const double run_rate = arrival_index == 0 ? loss_rate : burst_rate;
     double run_probability = 0;
@@ -59,12 +59,13 @@ std::size_t LossModel::compute_parity_count(std::size_t data_count, double failu
       run_probability = next_run_probability;
     }
   }
-  double success_rate = 0;
-  for (std::size_t parity_count = 0; parity_count < loss_count_probabilities.size(); ++parity_count) {
-    success_rate += loss_count_probabilities[parity_count];
-    if (1 - success_rate <= failure_rate) return parity_count;
+  FailureRates failure_rates{};
+  double failure_rate = 1;
+  for (std::size_t parity_count = 0; parity_count < failure_rates.size(); ++parity_count) {
+    failure_rate -= loss_count_probabilities[parity_count];
+    failure_rates[parity_count] = failure_rate;
   }
-  return loss_count_probabilities.size();
+  return failure_rates;
 }
 
 }  // namespace vuora

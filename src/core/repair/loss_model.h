@@ -1,10 +1,24 @@
 #pragma once
 
+#include <array>
+
+#include "core/repair/fragment_layout.h"
 #include "core/repair/loss_sample.h"
 
 namespace vuora {
 
-/// Fits a two-state Markov chain to a path's recent losses: their rate, and how often one follows another.
+/// A two-state Markov chain of losses.
+struct LossParameters {
+  double loss_rate = 0;
+  double continuation_rate = 0;  // The probability that the datagram after a lost one is lost too.
+};
+
+using FailureRates = std::array<double, FragmentLayout::kMaxBlockParityCount + 1>;
+
+/// Returns the probability that a block of `data_count` fragments cannot be decoded, for each parity count.
+[[nodiscard]] FailureRates compute_failure_rates(const LossParameters& losses, std::size_t data_count);
+
+/// Fits LossParameters to a path's recent losses.
 class LossModel {
  public:
   /// Starts from the loss rate that another gateway measured.
@@ -16,9 +30,8 @@ class LossModel {
   [[nodiscard]] double get_loss_rate() const { return lost_count_ / datagram_count_; }
   /// Returns the probability that the datagram after a lost one is lost too.
   [[nodiscard]] double compute_continuation_rate() const;
-  /// Returns the least parity with which a block of `data_count` fragments fails at most at `failure_rate`, up to
-  /// FragmentLayout::kMaxBlockParityCount.
-  [[nodiscard]] std::size_t compute_parity_count(std::size_t data_count, double failure_rate) const;
+  /// Returns the loss rate plus the standard error of its estimate.
+  [[nodiscard]] double compute_loss_rate_bound() const;
 
  private:
   /// The weight of the initial loss rate, which keeps one early loss from reading as a high rate.

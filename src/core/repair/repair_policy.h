@@ -18,6 +18,8 @@ struct RepairConditions {
   Duration round_trip{};
   Duration time_left{};  // Until the frame's send deadline.
   WireBytes fragment_overhead;
+  WireRate drain_rate;       // At which the frame will leave.
+  int recovery_attempt = 0;  // See Frame.
 };
 
 struct FrameCoding {
@@ -46,9 +48,13 @@ class RepairPolicy {
   [[nodiscard]] double get_repair_ratio() const { return recent_repair_bytes_ / (recent_frame_bytes_ + 1); }
 
  private:
+  /// Buys one parity fragment for a failure rate of about 0.15%.
+  static constexpr double kInitialByteCost = 1e-6;
+
   /// Returns the wire bytes of parity that a frame earns, `frame_interval` after the previous one.
   [[nodiscard]] double compute_parity_allowance(const FragmentLayout& layout, const RepairConditions& conditions,
                                                 Duration frame_interval) const;
+  [[nodiscard]] LossParameters predict_losses(const RepairConditions& conditions) const;
   [[nodiscard]] FrameCoding plan_adaptive_parity(const FragmentLayout& plain_layout, const RepairConditions& conditions,
                                                  Duration frame_interval);
 
@@ -57,8 +63,8 @@ class RepairPolicy {
   double recent_seconds_ = 0.1;  // This and the next two are exponentially decayed sums.
   double recent_frame_bytes_ = 0;
   double recent_repair_bytes_ = 0;
-  double parity_credit_ = 0;  // In wire bytes.
-  std::int64_t unrepairable_frame_count_ = 0;
+  std::size_t unrepairable_fragment_count_ = 0;
+  double byte_cost_ = kInitialByteCost;  // In failure rate per wire byte. Rises while parity exceeds its allowance.
   std::size_t latest_parity_count_ = 0;
   Timestamp decay_time_;
 };

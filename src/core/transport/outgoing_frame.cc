@@ -64,7 +64,7 @@ void OutgoingFrame::record_delivery(const SentBurst& datagrams) {
 }
 
 void OutgoingFrame::record_loss(const SentBurst& datagrams, DropCause cause) {
-  if (is_released()) return;
+  if (is_delivered()) return;
   if (!expected_) {
     expected_ = std::make_unique<FragmentSet>(get_layout());
     for (std::size_t index = 0; index < fragment_count_; ++index) expected_->insert_fragment(index);
@@ -79,7 +79,7 @@ void OutgoingFrame::record_loss(const SentBurst& datagrams, DropCause cause) {
 }
 
 void OutgoingFrame::queue_repairs(int copy_count) {
-  if (!expected_ || expected_->can_decode_frame()) return;
+  if (!is_incomplete()) return;
   FragmentSet planned = *expected_;
   for (const std::size_t index : repairs_) planned.insert_fragment(index);
   boost::container::small_vector<std::uint16_t, kMaxBurstDatagramCount> indexes;
@@ -97,7 +97,7 @@ void OutgoingFrame::queue_speculative_repair(std::uint16_t fragment_index) {
 
 std::optional<LossReason> OutgoingFrame::find_loss_reason(LossReason unsent_reason) const {
   if (has_unsent_data()) return unsent_reason;
-  if (expected_ && !expected_->can_decode_frame()) return last_loss_reason_;
+  if (is_incomplete()) return last_loss_reason_;
   return std::nullopt;
 }
 
@@ -106,7 +106,7 @@ void OutgoingFrame::release_frame() {
   frame_.body = {};
   parity_ = {};
   repairs_.clear();
-  expected_.reset();
+  for (std::size_t index = next_index_; expected_ && index < fragment_count_; ++index) expected_->erase_fragment(index);
   fragment_count_ = next_index_;
 }
 

@@ -30,6 +30,8 @@ class OutgoingFrame {
   [[nodiscard]] bool is_replaced(std::size_t fragment_index) const {
     return fragment_index < get_layout().get_data_count() && delivered_.can_decode_fragment(fragment_index);
   }
+  /// Returns whether the client needs a repair that has not been sent.
+  [[nodiscard]] bool is_incomplete() const { return expected_ && !expected_->can_decode_frame(); }
   [[nodiscard]] bool has_lost_repair() const { return has_lost_repair_; }
   [[nodiscard]] std::int64_t get_end_sequence() const { return end_sequence_; }
   /// Counts data and parity.

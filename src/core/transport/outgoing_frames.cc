@@ -11,13 +11,15 @@ constexpr std::size_t kMaxTrackedFrameCount = 128;
 
 }  // namespace
 
-OutgoingFrames::OutgoingFrames(RepairMode repair_mode, const PathStatus& path, TransportCounters& counters,
-                               BufferPool& pool, FrameTransferObserver& observer, Timestamp now)
+OutgoingFrames::OutgoingFrames(RepairMode repair_mode, PathStatus& path, TransportCounters& counters, BufferPool& pool,
+                               FrameTransferObserver& observer, Timestamp now)
     : path_(path), counters_(counters), pool_(pool), observer_(observer), repair_policy_(repair_mode, now) {}
 
 void OutgoingFrames::start_frame(Frame frame, WireRate uplink_share, Timestamp now) {
   RepairConditions conditions = get_repair_conditions(frame.send_deadline, now);
   conditions.available_rate = std::min(conditions.available_rate, uplink_share);
+  if (frame.descriptor.is_keyframe()) path_.newest_incomplete_index.reset();
+  conditions.recovery_attempt = frame.recovery_attempt;
   const auto [layout, parity_count] = repair_policy_.plan_frame(
       frame.body.size(), path_.estimate.max_datagram_size - kFragmentOverhead, conditions, now);
   if (frames_.full()) frames_.set_capacity(std::max(2 * frames_.capacity(), kInitialFrameCapacity));
@@ -54,6 +56,13 @@ void OutgoingFrames::release_frame(OutgoingFrame& frame, std::optional<LossReaso
   transfer.is_acknowledged = frame.is_delivered();
   if (reason) reporter_.record_discard(transfer);
   observer_.handle_frame_released(transfer);
+  report_incomplete_frame(frame);
+}
+
+void OutgoingFrames::report_incomplete_frame(const OutgoingFrame& frame) {
+  if (frame.is_incomplete() && frame.get_index() > path_.newest_incomplete_index) {
+    path_.newest_incomplete_index = frame.get_index();
+  }
 }
 
 SentBurst OutgoingFrames::plan_burst() const {
@@ -103,7 +112,9 @@ void OutgoingFrames::record_delivery(const SentBurst& datagrams) {
 
 void OutgoingFrames::record_loss(const SentBurst& datagrams, DropCause cause) {
   if (!is_tracked(datagrams)) return;
-  get_frame_of(datagrams).record_loss(datagrams, cause);
+  OutgoingFrame& frame = get_frame_of(datagrams);
+  frame.record_loss(datagrams, cause);
+  if (frame.is_released() && cause != DropCause::unknown) report_incomplete_frame(frame);
   has_new_loss_ = true;
 }
 
@@ -140,7 +151,8 @@ RepairConditions OutgoingFrames::get_repair_conditions(Timestamp send_deadline, 
   return {.available_rate = path_.sustainable_rate,
           .round_trip = path_.smoothed_round_trip,
           .time_left = send_deadline - now,
-          .fragment_overhead = compute_wire_size(kFragmentOverhead, path_.route.address.ip_version)};
+          .fragment_overhead = compute_wire_size(kFragmentOverhead, path_.route.address.ip_version),
+          .drain_rate = path_.drain_rate};
 }
 
 void OutgoingFrames::add_to_totals(const OutgoingFrame& frame) {
@@ -151,8 +163,10 @@ void OutgoingFrames::add_to_totals(const OutgoingFrame& frame) {
 
 void OutgoingFrames::update_totals() {
   while (!frames_.empty() && frames_.front().is_released()) {
-    const bool is_covered = frames_.front().get_end_sequence() <= counters_.confirmed.covered.datagram_count;
-    if (!is_covered && frames_.size() <= kMaxTrackedFrameCount) break;
+    const OutgoingFrame& frame = frames_.front();
+    const bool is_settled = frame.get_end_sequence() <= counters_.confirmed.covered.datagram_count &&
+                            (frame.is_delivered() || frame.is_incomplete() || frame.has_unsent_data());
+    if (!is_settled && frames_.size() <= kMaxTrackedFrameCount) break;
     frames_.pop_front();
     ++first_serial_;
   }

@@ -12,10 +12,10 @@
 namespace vuora {
 
 /// The frames that a sender has started. It plans their parity and retransmissions, and releases each when it is
-/// acknowledged or expires. A released frame's state stays until feedback has covered its datagrams.
+/// acknowledged or expires. A released frame's state stays until feedback has settled its outcome.
 class OutgoingFrames {
  public:
-  OutgoingFrames(RepairMode repair_mode, const PathStatus& path, TransportCounters& counters, BufferPool& pool,
+  OutgoingFrames(RepairMode repair_mode, PathStatus& path, TransportCounters& counters, BufferPool& pool,
                  FrameTransferObserver& observer, Timestamp now);
 
   void start_frame(Frame frame, WireRate uplink_share, Timestamp now);
@@ -70,6 +70,7 @@ class OutgoingFrames {
   [[nodiscard]] Traffic compute_traffic(const OutgoingFrame& frame, std::size_t fragment_count) const;
   [[nodiscard]] RepairConditions get_repair_conditions(Timestamp send_deadline, Timestamp now) const;
   void release_frame(OutgoingFrame& frame, std::optional<LossReason> reason, DiscardCause cause, Timestamp now);
+  void report_incomplete_frame(const OutgoingFrame& frame);
   void add_to_totals(const OutgoingFrame& frame);
   void update_totals();
 
@@ -80,7 +81,7 @@ class OutgoingFrames {
   std::int64_t first_serial_ = 0;
   bool has_new_loss_ = false;
   boost::circular_buffer<OutgoingFrame> frames_;
-  const PathStatus& path_;
+  PathStatus& path_;
   TransportCounters& counters_;
   BufferPool& pool_;
   FrameTransferObserver& observer_;

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "core/protocol/rate_messages.h"
+#include "core/protocol/types.h"
 #include "core/transport/datagram_arrival.h"
 
 namespace vuora {
@@ -10,6 +13,8 @@ struct PathStatus {
   bool is_measured = false;         // `estimate.capacity` comes from a measurement, here or on the previous gateway.
   bool has_standing_queue = false;  // Another program keeps the link's queue full, although this flow has backed off.
   Route route;
+  /// The newest released frame that reported losses leave undecodable. Starting a keyframe resets it.
+  std::optional<FrameIndex> newest_incomplete_index;
   PathEstimate estimate;
   WireRate pacing_rate;         // Within a frame. This and the next three are always positive.
   WireRate drain_rate;          // The wire budget, which is the expected delivery rate of a backlog.

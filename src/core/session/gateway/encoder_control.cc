@@ -1,5 +1,9 @@
 #include "core/session/gateway/encoder_control.h"
 
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
 #include "core/scheduler/rate_target.h"
 
 namespace vuora {
@@ -24,6 +28,16 @@ constexpr PayloadBytes kMaxTunnelResumeBudget{8'000};
 constexpr double kTargetLimitedFraction = 0.8;
 /// An encoder that only lags behind a falling target stays under this multiple of it.
 constexpr double kUnresponsiveFactor = 2;
+/// An encoder's smallest frames and their headers can reach this rate, whatever its target.
+constexpr WireRate kMinUnresponsiveRate = WireRate::from_mbps(0.5);
+/// A picture is frozen if the client confirms no newer one for this time and 1.5 round trips, which cover one recovery.
+constexpr Duration kRecoveryTimeout = 450ms;
+/// Recovery frames for a frozen picture do not wait for each other's outcome. The smallest take half of a 0.5 Mbps
+/// link.
+constexpr Duration kFrozenGrantInterval = 200ms;
+/// Frames that are not shown only load the link, so the target then falls, whatever the rate controller permits.
+constexpr Duration kFrozenTargetHalfLife = 75ms;
+constexpr WireRate kMinFrozenTargetRate = WireRate::from_mbps(0.05);
 /// A backlog counts as demand over this time. A shorter one would move a stall's debt to the overloaded flows.
 constexpr Duration kBacklogDrainDuration = 4s;
 constexpr double kUrgentTargetFraction = 0.85;
@@ -40,16 +54,55 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
       has_moved_(request.epoch > 1),
       measurement_deadline_(now + (request.epoch == 1 ? kMeasurementTimeout : kResumeMeasurementTimeout)),
       first_grant_time_(request.is_keyframe_next ? now + kAnnouncedKeyframeTimeout : now),
+      grant_time_(now),
       admission_(context.core.get_uplink().get_grant_pacer(), request.encoder.obeys_targets,
-                 request.last_keyframe_size) {}
+                 request.last_keyframe_size),
+      freeze_monitor_(now) {}
 
-bool EncoderControl::record_frame(const Frame& frame, WireBytes wire_size) {
+bool EncoderControl::record_frame(Frame& frame, WireBytes wire_size) {
   const FrameDescriptor& descriptor = frame.descriptor;
   const PayloadBytes size{static_cast<std::int64_t>(frame.get_body_size())};
   const bool is_granted = (descriptor.is_keyframe() || descriptor.get_reference_index() == granted_reference_index_) &&
                           admission_.record_recovery_frame(size, descriptor.is_keyframe(), frame.enqueue_time);
   (is_granted ? granted_size_ : unsolicited_size_) += wire_size;
+  freeze_monitor_.record_frame(descriptor);
+  if (is_granted || descriptor.is_keyframe()) newest_recovery_index_ = descriptor.index;
+  if (is_granted) {
+    frame.recovery_attempt = ++recovery_attempt_;
+    if (!first_answer_index_) first_answer_index_ = descriptor.index;
+  }
   return is_granted;
+}
+
+void EncoderControl::handle_client_status(Timestamp now) {
+  // Until the client confirms this epoch, its status describes the previous one.
+  const ClientStatus status = connection_.is_epoch_confirmed() ? connection_.get_client_status() : ClientStatus{};
+  freeze_monitor_.record_status(status, connection_.get_gateway_record().transport.confirmed.received.datagram_count,
+                                now);
+  const bool has_recovered =
+      first_answer_index_ && status.last_decoded_index >= first_answer_index_ && !status.newest_late_index;
+  if (has_recovered || (first_answer_index_ && freeze_monitor_.get_unconfirmed_age() == 0ns)) {
+    recovery_attempt_ = 0;
+    max_budget_ = kMaxFrameSize;
+    first_answer_index_.reset();
+  }
+}
+
+Duration EncoderControl::compute_overdue_time() const {
+  const Duration overdue_time = freeze_monitor_.get_unconfirmed_age() - kRecoveryTimeout -
+                                connection_.get_path().get_status().min_round_trip * 3 / 2;
+  return overdue_time > 0ns && !is_unresponsive() ? overdue_time : 0ns;
+}
+
+bool EncoderControl::needs_grant() const {
+  // The loss report precedes the client's verdict by up to the frame's deadline.
+  if (connection_.get_path().get_status().newest_incomplete_index >= newest_recovery_index_) return true;
+  // Frames that are only late keep the decoder's references, so the first one that is on time ends the freeze.
+  const ClientStatus& client = connection_.get_client_status();
+  const bool is_decoding =
+      connection_.is_epoch_confirmed() && client.last_decoded_index > client.last_undecodable_index;
+  return !is_decoding && is_picture_frozen() &&
+         freeze_monitor_.get_reception_time() >= grant_time_ + kFrozenGrantInterval;
 }
 
 void EncoderControl::update_offered_rates(Duration interval) {
@@ -58,9 +111,6 @@ void EncoderControl::update_offered_rates(Duration interval) {
     const Duration window = interval + std::min(measured_duration_, time_constant);
     mean = mean + (sample - mean) * (to_seconds(interval) / to_seconds(window));
   };
-  if (connection_.is_epoch_confirmed() && connection_.get_client_status().last_decoded_index) {
-    max_first_keyframe_budget_ = kMaxFrameSize;
-  }
   const bool has_started = measured_duration_ > 0ns || unsolicited_size_.count > 0;
   latest_rate_ = (unsolicited_size_ + granted_size_) / interval;
   update_mean(long_run_rate_, latest_rate_, kLongRunTimeConstant);
@@ -82,7 +132,8 @@ bool EncoderControl::is_target_limited() const {
 }
 
 bool EncoderControl::is_unresponsive() const {
-  return !capabilities_.obeys_targets || unsolicited_rate_ > mean_target_rate_ * kUnresponsiveFactor;
+  return !capabilities_.obeys_targets ||
+         unsolicited_rate_ > std::max(mean_target_rate_ * kUnresponsiveFactor, kMinUnresponsiveRate);
 }
 
 FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlog) const {
@@ -99,6 +150,10 @@ FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlo
 void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {
   target_rate_ = compute_rate_target(context_.core.get_uplink().get_fair_share(weight),
                                      connection_.get_path().get_status().sustainable_rate, queue_delay);
+  if (const Duration overdue_time = compute_overdue_time(); overdue_time > 0ns && target_rate_ > kMinFrozenTargetRate) {
+    const double factor = std::exp2(-to_seconds(overdue_time) / to_seconds(kFrozenTargetHalfLife));
+    target_rate_ = std::max(target_rate_ * factor, kMinFrozenTargetRate);
+  }
 }
 
 bool EncoderControl::has_urgent_rate_target() const {
@@ -134,14 +189,15 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                                  queue.drains_before_answer(forecast)};
   std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
-  if (!decoded_index) {
-    // Whatever made the previous keyframe late or incomplete, a smaller one is less exposed to it.
-    if (has_moved_ && connection_.get_path().get_status().route.is_tunnelled) {
-      budget = std::min(*budget, kMaxTunnelResumeBudget);
-    }
-    budget = std::min(*budget, max_first_keyframe_budget_);
-    max_first_keyframe_budget_ = std::max(*budget / 2, kMinKeyframeBudget);
+  if (capacity.is_resuming && connection_.get_path().get_status().route.is_tunnelled) {
+    budget = std::min(*budget, kMaxTunnelResumeBudget);
   }
+  if (!decoded_index || is_picture_frozen()) {
+    // Whatever made the previous answer late or incomplete, a smaller one is less exposed to it.
+    budget = std::min(*budget, max_budget_);
+  }
+  max_budget_ = std::max(*budget / (is_picture_frozen() ? 4 : 2), kMinKeyframeBudget);
+  grant_time_ = forecast.now;
   const bool has_reference =
       capabilities_.supports_reference_recovery && decoded_index && queue.is_decodable(*decoded_index);
   granted_reference_index_ = has_reference ? decoded_index : std::nullopt;

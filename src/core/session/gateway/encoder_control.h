@@ -3,6 +3,7 @@
 #include "core/scheduler/frame_queue.h"
 #include "core/scheduler/keyframe_admission.h"
 #include "core/session/gateway/client_connection.h"
+#include "core/session/gateway/freeze_monitor.h"
 
 namespace vuora {
 
@@ -11,8 +12,10 @@ class EncoderControl {
  public:
   EncoderControl(ShardContext& context, ClientConnection& connection, const Activate& request, Timestamp now);
 
-  /// Records an arriving frame, and returns whether it answers a grant.
-  bool record_frame(const Frame& frame, WireBytes wire_size);
+  /// Records an arriving frame, sets its `recovery_attempt`, and returns whether it answers a grant.
+  bool record_frame(Frame& frame, WireBytes wire_size);
+  /// Reads the connection's newest ClientStatus.
+  void handle_client_status(Timestamp now);
   /// Folds the frames of the last `interval` into the offered rates.
   void update_offered_rates(Duration interval);
   /// Returns the rate that the flow would use if the uplink did not limit it.
@@ -24,7 +27,9 @@ class EncoderControl {
   [[nodiscard]] PayloadRate take_rate_target();
   [[nodiscard]] PayloadRate get_rate_target() const { return convert_to_payload_rate(target_rate_); }
 
-  /// Returns a grant if one is due. Call it at get_grant_time for as long as `queue` needs recovery.
+  /// Returns whether the picture needs a recovery frame, although the client has not asked for one.
+  [[nodiscard]] bool needs_grant() const;
+  /// Returns a grant if one is due. Call it at get_grant_time for as long as the flow needs recovery.
   [[nodiscard]] std::optional<KeyframeGrant> poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
                                                         Duration send_budget);
   [[nodiscard]] Timestamp get_grant_time() const;
@@ -44,6 +49,9 @@ class EncoderControl {
   [[nodiscard]] bool is_unresponsive() const;
 
  private:
+  /// Returns for how long a recovery has been overdue, or 0 if it is not or the encoder is unresponsive.
+  [[nodiscard]] Duration compute_overdue_time() const;
+  [[nodiscard]] bool is_picture_frozen() const { return compute_overdue_time() > 0ns; }
   [[nodiscard]] PayloadRate convert_to_payload_rate(WireRate rate) const;
 
   ShardContext& context_;
@@ -64,9 +72,14 @@ class EncoderControl {
   WireRate announced_target_rate_;
   Timestamp measurement_deadline_;
   Timestamp first_grant_time_;
-  PayloadBytes max_first_keyframe_budget_ = kMaxFrameSize;  // Applies until the epoch has shown a keyframe.
+  Timestamp grant_time_;
+  int recovery_attempt_ = 0;                 // Grants since the client last showed an answer.
+  PayloadBytes max_budget_ = kMaxFrameSize;  // Falls with each of them.
+  std::optional<FrameIndex> first_answer_index_;
+  FrameIndex newest_recovery_index_ = 0;  // Of a keyframe or an answer, which needs no frame that may be lost.
   std::optional<FrameIndex> granted_reference_index_;
   KeyframeAdmission admission_;
+  FreezeMonitor freeze_monitor_;
 };
 
 }  // namespace vuora

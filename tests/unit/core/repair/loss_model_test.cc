@@ -28,25 +28,29 @@ double measure_failure_rate(const std::vector<bool>& losses, int data_count, int
   return failure_count / block_count;
 }
 
-TEST(LossModelTest, ComputesLeastParityThatMeetsFailureRate) {
-  constexpr double kFailureRate = 0.005;
+TEST(LossModelTest, FailureRatesMatchDrawnLosses) {
   for (const double continuation_rate : {0.02, 0.3, 0.67}) {
     const std::vector<bool> losses = draw_losses(0.02, continuation_rate);
-    LossModel model;
-    model.add_sample({100'000, 2'000, static_cast<std::int64_t>(2'000 * continuation_rate)});
     for (const int data_count : {1, 5, 20}) {
-      SCOPED_TRACE(testing::Message() << "continuation_rate " << continuation_rate << ", data_count " << data_count);
-      const auto parity_count = static_cast<int>(model.compute_parity_count(data_count, kFailureRate));
-      EXPECT_LT(measure_failure_rate(losses, data_count, parity_count), kFailureRate * 1.25);
-      EXPECT_GT(measure_failure_rate(losses, data_count, parity_count - 1), kFailureRate * 0.75);
+      const FailureRates rates = compute_failure_rates({0.02, continuation_rate}, data_count);
+      for (int parity_count = 0; parity_count < 8; ++parity_count) {
+        const double expected_rate = measure_failure_rate(losses, data_count, parity_count);
+        EXPECT_NEAR(rates.at(parity_count), expected_rate, (expected_rate * 0.15) + 0.0005)
+            << "continuation_rate " << continuation_rate << ", data_count " << data_count << ", parity_count "
+            << parity_count;
+      }
     }
   }
 }
 
-TEST(LossModelTest, CleanPathNeedsNoParity) {
+TEST(LossModelTest, FitsLossRateAndContinuationRate) {
   LossModel model;
   model.add_sample({.datagram_count = 500});
-  EXPECT_EQ(model.compute_parity_count(64, 0.0005), 0);
+  EXPECT_EQ(model.compute_loss_rate_bound(), 0);
+  model.add_sample({100'000, 2'000, 600});
+  EXPECT_NEAR(model.get_loss_rate(), 0.02, 0.0002);
+  EXPECT_NEAR(model.compute_loss_rate_bound(), 0.023, 0.0003);
+  EXPECT_NEAR(model.compute_continuation_rate(), 0.3, 0.02);
 }
 
 }  // namespace

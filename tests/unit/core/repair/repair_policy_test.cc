@@ -15,7 +15,14 @@ constexpr LossSample kBurstyLoss{100'000, 2'000, 1'500};
 struct StreamCost {
   double parity_ratio = 0;  // Parity fragments per data fragment.
   double wire_ratio = 0;    // Wire bytes per frame byte.
+  double failure_rate = 0;  // Of a frame's first transmission.
 };
+
+LossParameters get_parameters(const LossSample& losses) {
+  const double loss_rate = static_cast<double>(losses.lost_count) / static_cast<double>(losses.datagram_count);
+  return {loss_rate,
+          std::max(loss_rate, static_cast<double>(losses.consecutive_count) / std::max<double>(losses.lost_count, 1))};
+}
 
 /// Measures a stream of 60 frames per second, after it has settled.
 StreamCost measure_stream(RepairMode mode, const LossSample& losses, std::size_t frame_size,
@@ -30,6 +37,8 @@ StreamCost measure_stream(RepairMode mode, const LossSample& losses, std::size_t
     const std::size_t wire_size =
         (layout.get_data_count() + parity_count) * (layout.get_fragment_size() + kOverhead.count);
     cost.parity_ratio += static_cast<double>(parity_count) / static_cast<double>(1'000 * layout.get_data_count());
+    cost.failure_rate +=
+        compute_failure_rates(get_parameters(losses), layout.get_data_count()).at(parity_count) / 1'000;
     cost.wire_ratio += static_cast<double>(wire_size) / static_cast<double>(1'000 * frame_size);
   }
   return cost;
@@ -55,7 +64,9 @@ TEST(RepairPolicyTest, HeavyFlowParityFollowsLossUnusedRateAndRoundTrip) {
 
 TEST(RepairPolicyTest, LightFlowGetsParityWithinTwiceItsPayload) {
   for (const LossSample& losses : {kIndependentLoss, kBurstyLoss}) {
-    EXPECT_GE(measure_stream(RepairMode::adaptive_parity, losses, 1'000, kShortPath).parity_ratio, 0.499);
+    // One parity fragment for two halves fits the limit.
+    const double max_failure_rate = compute_failure_rates(get_parameters(losses), 2)[1] * 1.001;
+    EXPECT_LE(measure_stream(RepairMode::adaptive_parity, losses, 1'000, kShortPath).failure_rate, max_failure_rate);
     for (const std::size_t frame_size : {300, 1'000, 4'000}) {
       EXPECT_LT(measure_stream(RepairMode::adaptive_parity, losses, frame_size, kShortPath).wire_ratio, 1.9);
     }
