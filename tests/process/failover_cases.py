@@ -20,14 +20,16 @@ GRAY_FAILURES = {
 }
 
 
-def simulate_text(directory, text):
-    """Simulates a scenario, requires every promise and returns the summary."""
+def simulate_text(directory, text, tolerated_clause=None):
+    """Simulates a scenario, requires every clause but `tolerated_clause`, and returns the summary."""
     (directory / "data").symlink_to(PROJECT_ROOT / "data")
     path = directory / "scenarios/scenario.toml"
     path.parent.mkdir()
     path.write_text(text)
-    run_vuora("simulate", path, "--output", directory / "output")
-    return json.loads((directory / "output/summary.json").read_text())
+    result = run_vuora("simulate", path, "--output", directory / "output", check=tolerated_clause is None)
+    summary = json.loads((directory / "output/summary.json").read_text())
+    assert {row["clause"] for row in summary["clauses"] if row["violations"]} <= {tolerated_clause}, result.stdout
+    return summary
 
 
 def get_row(summary, table, **columns):
@@ -47,6 +49,10 @@ def format_group(keys="gateway = 0", session_count=10, trace="call_center", name
 
 def format_event(keys, at_s=4, gateway=0):
     return f"[[events]]\nat_s = {at_s}\ngateway = {gateway}\n{keys}\n"
+
+
+def format_link_change(keys, at_s):
+    return f'[[events]]\nat_s = {at_s}\naction = "set_link"\ngroup = "users"\n{keys}\n'
 
 
 def format_scenario(*tables, duration_s=10, cluster="gateway_count = 3"):

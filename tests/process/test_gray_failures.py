@@ -10,11 +10,12 @@ from failover_cases import (
     count_moves,
     format_event,
     format_group,
+    format_link_change,
     format_scenario,
     get_row,
     simulate_text,
 )
-from lab import wait_until
+from lab import GATEWAY_FAULTS, wait_until
 
 
 @pytest.mark.parametrize("failure", GRAY_FAILURES)
@@ -24,6 +25,31 @@ def test_sessions_leave_a_gray_failure_once(tmp_path, failure):
     recovery = get_row(summary, "faults", time_s=4)
     assert recovery["moved"] == count_moves(summary) == 10
     assert recovery["worst_resume_ms"] <= 3000
+
+
+@pytest.mark.parametrize("trace", ["office", "static"])
+@pytest.mark.parametrize("failure", GRAY_FAILURES)
+def test_only_session_of_a_gateway_leaves_a_gray_failure(tmp_path, failure, trace):
+    group = format_group(session_count=1, trace=trace)
+    summary = simulate_text(tmp_path, format_scenario(group, format_event(GRAY_FAILURES[failure])))
+
+    assert count_moves(summary) == 1
+    assert get_row(summary, "faults", time_s=4)["worst_resume_ms"] <= 3000
+
+
+@pytest.mark.parametrize(
+    "keys",
+    ["link.jitter_ms = 40", "link.upstream_mbps = 0.5\ninput_hz = 1000\naudio_hz = 50", "link.policer_mbps = 4"],
+)
+def test_uplink_loss_is_found_behind_queues_and_a_route_change(tmp_path, keys):
+    route_change = format_link_change("delay_ms = 60", 3)
+    group = format_group(f"gateway = 0\n{keys}", 1, "video")
+    summary = simulate_text(
+        tmp_path, format_scenario(group, route_change, format_event(GRAY_FAILURES["uplink_loss_10"]))
+    )
+
+    assert count_moves(summary) == 1
+    assert get_row(summary, "faults")["worst_resume_ms"] <= 3000
 
 
 @pytest.mark.parametrize("session_count", [1, 10])
@@ -53,6 +79,47 @@ def test_sessions_stay_when_every_gateway_is_degraded_alike(tmp_path, failure):
     events = [format_event(GRAY_FAILURES[failure], 4 + gateway * 0.04, gateway) for gateway in range(3)]
 
     assert count_moves(simulate_text(tmp_path, format_scenario(format_group("", 20), *events, duration_s=14))) == 0
+
+
+@pytest.mark.parametrize("session_count", [1, 10, 60])
+def test_sessions_stay_when_every_gateway_loses_on_ingest(tmp_path, session_count):
+    """TCP's timeouts then freeze some pictures for over 2 s on any gateway, as docs/failover.md says."""
+    events = [format_event(GRAY_FAILURES["ingest_loss_10"], gateway=gateway) for gateway in range(3)]
+    text = format_scenario(format_group("", session_count), *events, duration_s=14)
+
+    assert count_moves(simulate_text(tmp_path, text, tolerated_clause="picture_age")) == 0
+
+
+@pytest.mark.parametrize("fault", ["silent_kill", "cut_desktops_both"])
+def test_sessions_leave_a_failed_gateway_when_every_gateway_loses_on_ingest(tmp_path, fault):
+    events = [format_event('action = "set_ingest"\nloss_percent = 1', 2, gateway) for gateway in range(3)]
+    summary = simulate_text(tmp_path, format_scenario(format_group(), *events, format_event(GATEWAY_FAULTS[fault], 6)))
+
+    recovery = get_row(summary, "faults", time_s=6)
+    assert recovery["moved"] == 10
+    assert recovery["worst_resume_ms"] <= 2000
+
+
+@pytest.mark.parametrize("failure", ["long_stalls", "uplink_loss_10"])
+def test_herd_does_not_overload_its_target(tmp_path, failure):
+    herd = format_group("gateway = 0\nlink.capacity_mbps = 50", 20, "designer", "herd")
+    residents = format_group("gateway = 1", name="residents")
+    cluster = "gateway_count = 2, uplink_mbps = 400"
+    summary = simulate_text(
+        tmp_path, format_scenario(herd, residents, format_event(GRAY_FAILURES[failure]), cluster=cluster)
+    )
+
+    assert count_moves(summary) == count_moves(summary, group="herd") == 20
+    assert get_row(summary, "picture", group="residents")["freezes"] == 0
+    assert get_row(summary, "frame_delay", group="residents")["within_100ms_percent"] == 100
+
+
+@pytest.mark.parametrize("session_count", [1, 10])
+@pytest.mark.parametrize("change", ["loss_percent = 6", "loss_percent = 10", "capacity_mbps = 1", "mtu = 600"])
+def test_own_link_that_becomes_bad_moves_no_session(tmp_path, session_count, change):
+    group = format_group("gateway = 0\nlink = { capacity_mbps = 10, queue_ms = 20 }", session_count, "video")
+
+    assert count_moves(simulate_text(tmp_path, format_scenario(group, format_link_change(change, 4)))) == 0
 
 
 @pytest.mark.parametrize("session_count", [1, 10])

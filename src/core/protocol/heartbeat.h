@@ -12,7 +12,7 @@
 namespace vuora {
 
 inline constexpr Duration kStandbyHeartbeatInterval = 1s;
-/// Used on all of an endpoint's connections while an echo is overdue on any of them.
+/// Used on a connection while its echo or the primary's is overdue.
 inline constexpr Duration kProbeHeartbeatInterval = 50ms;
 
 /// On a path with a longer round trip, a new connection takes so much of promise 5's 2 s that detection must be faster.
@@ -22,6 +22,11 @@ inline constexpr Duration kEarlySearchTimeout = 200ms;
 
 [[nodiscard]] constexpr Duration get_primary_heartbeat_interval(Duration round_trip) {
   return round_trip > kLongRoundTrip ? 150ms : 250ms;
+}
+
+/// Returns the interval that the gateway has `assigned`, or else the usual one.
+[[nodiscard]] constexpr Duration get_primary_heartbeat_interval(Duration round_trip, Duration assigned) {
+  return assigned > 0ns ? std::clamp<Duration>(assigned, 100ms, 500ms) : get_primary_heartbeat_interval(round_trip);
 }
 
 /// Why a gateway is degraded: its process stalls, its desktops' streams stall, or its clients' datagrams are lost.
@@ -35,6 +40,23 @@ struct ShortDuration {
     return {static_cast<std::uint16_t>(std::clamp<std::int64_t>(duration / 1ms, 0, UINT16_MAX))};
   }
   [[nodiscard]] constexpr Duration to_duration() const { return milliseconds * 1ms; }
+};
+
+/// A desktop's stream is tested with a probe at this interval, unless the gateway has many sessions.
+inline constexpr Duration kMinStreamTestInterval = 10ms;
+
+/// What a gateway tells each desktop about its own health, besides its Availability.
+struct GatewayHealth {
+  std::uint32_t session_count = 0;    // Including standbys.
+  bool has_stalling_streams = false;  // It is known sooner than a degradation, and from less evidence.
+  bool is_comparing_loss = false;     // The session needs a standby for that.
+  ShortDuration heartbeat_interval;   // As in ClientEcho.
+  ShortDuration probe_interval;       // Unless 0, the desktop sends a probe or a frame at least this often.
+
+  /// Returns the interval at which each desktop may probe, so that all together send a few thousand probes a second.
+  [[nodiscard]] constexpr Duration get_test_interval() const {
+    return std::clamp<Duration>(session_count * 500us, kMinStreamTestInterval, get_primary_heartbeat_interval({}));
+  }
 };
 
 /// Downstream is from the gateway to the client.

@@ -191,8 +191,8 @@ struct SessionUpdate {
   Duration hold_time{};  // From the arrival of that heartbeat until `gateway_time`.
   Timestamp gateway_time;
   Availability availability = Availability::available;
-  bool is_probe_requested = false;  // The gateway needs frequent heartbeats to tell whether its streams still stall.
-  Epoch answered_epoch = 0;         // Of the last Activate. It was refused unless the checkpoint has this epoch.
+  GatewayHealth health;
+  Epoch answered_epoch = 0;  // Of the last Activate. It was refused unless the checkpoint has this epoch.
   std::optional<AttachedClient> client;
   FlowControl flow_control;
 };
@@ -235,8 +235,9 @@ struct ClientEcho {
   FrameIndex first_frame_index = 0;  // From Activate.
   bool is_desktop_attached = false;
   bool is_degraded = false;
-  DeliveryCounts requests;        // Up to the echoed one.
-  std::uint32_t probe_count = 0;  // As in LossProbe.
+  DeliveryCounts requests;           // Up to the echoed one.
+  std::uint32_t probe_count = 0;     // As in LossProbe.
+  ShortDuration heartbeat_interval;  // Unless 0, it replaces get_primary_heartbeat_interval while the screen is static.
   std::optional<ComparisonPlan> comparison_plan;
 };
 

@@ -104,6 +104,27 @@ class ConnectionSet {
     }
   }
 
+  /// Dials the gateway of `stalled` again, a few times in parallel. The first handshake replaces that stream.
+  void redial_gateway(const Connection& stalled, Timestamp now) {
+    const DialTarget& target = stalled.get_parameters().target;
+    std::size_t attempt_count = 0;
+    for (const Connection& connection : *this) {
+      if (&connection == &stalled || !connection.get_parameters().target.is_same_gateway(target)) continue;
+      if (connection.has_opened() || now - connection.get_parameters().dial_time < kRedialInterval) return;
+      ++attempt_count;
+    }
+    if (attempt_count < kMaxParallelDialCount && connections_.size() < kMaxConnectionCount)
+      dial_connection(target, true, now);
+  }
+
+  /// Returns whether a newer stream to the gateway of `stalled` has completed its handshake.
+  [[nodiscard]] bool has_replacement(const Connection& stalled) const {
+    return find_connection([&](const Connection& connection) {
+             return &connection != &stalled && connection.has_opened() && !connection.is_closing() &&
+                    connection.get_parameters().target.is_same_gateway(stalled.get_parameters().target);
+           }) != nullptr;
+  }
+
   /// Records the handshake of `opened`, and schedules its Hello, which replaces any other connection to its gateway.
   void mark_opened(Connection& opened, Timestamp now) {
     const bool has_predecessor = find_gateway(opened.get_parameters().target)->is_established();
@@ -177,6 +198,24 @@ class ConnectionSet {
     }
   }
 
+  /// Sets the heartbeat interval of each connection, and returns whether any is probed. A closing session probes all.
+  bool update_heartbeat_intervals(const Connection* primary, bool is_closing, Timestamp now) {
+    const auto needs_probes = [now](const Connection& connection) { return connection.needs_probes(now); };
+    const bool is_probing = is_closing || find_connection(needs_probes) != nullptr;
+    const bool has_working_primary = primary != nullptr && primary->reaches_peer();
+    const bool is_probing_all = is_probing && (is_closing || !has_working_primary || needs_probes(*primary));
+    const bool has_overdue_echo = is_probing && find_connection(&Connection::is_overdue) != nullptr;
+    for (Connection& connection : *this) {
+      Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip(),
+                                                         connection.get_echoes().get_assigned_interval());
+      if (has_overdue_echo) interval = kReferenceHeartbeatInterval;
+      if (has_working_primary && &connection != primary) interval = kStandbyHeartbeatInterval;
+      const bool is_probed = is_probing_all || connection.is_overdue() || !connection.get_echoes().has_echoed();
+      connection.set_heartbeat_interval(is_probed ? kProbeHeartbeatInterval : interval);
+    }
+    return is_probing;
+  }
+
   void erase_finished_connections() {
     std::erase_if(connections_,
                   [](const auto& connection) { return connection->get_phase() == ConnectionPhase::finished; });
@@ -185,12 +224,16 @@ class ConnectionSet {
  private:
   // The top-ranked gateways stay connected even when they cannot take the session: a restarted peer dials them first.
   static constexpr std::size_t kMaxUnviableConnectionCount = 2;
+  // While a standby's echo is overdue, the primary's echoes at this interval show that the endpoint's own link works.
+  static constexpr Duration kReferenceHeartbeatInterval = 125ms;
   // Keeps a connection through a brief disagreement between the two ends.
   static constexpr Duration kReleaseDelay = 1s;
   // Limits the handshakes that a session costs a full fleet.
   static constexpr Duration kReleasedBackoff = 10s;
   // The two round trips of a handshake on a long path. It doubles after the first repetition.
   static constexpr Duration kDialRepeatInterval = 300ms;
+  // A handshake within a data center that takes this long has lost a segment.
+  static constexpr Duration kRedialInterval = 100ms;
   // For one gateway, which admits eight streams of a session.
   static constexpr std::size_t kMaxParallelDialCount = 5;
   // TCP has retransmitted three times by then, and waits as long again before each further attempt.

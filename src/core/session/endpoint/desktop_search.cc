@@ -45,6 +45,7 @@ bool DesktopSearch::handle_desktop_state(const DesktopState& state, Timestamp no
 bool DesktopSearch::handle_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
                                 Timestamp now) {
   connection.record_gateway_health(echo);
+  connection.get_echoes().set_assigned_interval(echo.heartbeat_interval.to_duration());
   const Timestamp send_time = echo.receive_time + echo.hold_time;
   const Duration unanswered_time =
       connection.get_echoes().has_echoed() ? connection.get_echoes().get_unanswered_time() : 0s;

@@ -16,10 +16,10 @@ constexpr Duration kFailureReportLifetime = 550ms;
 constexpr std::size_t kMaxUnsentSize = 128'000;
 // The client learns of a static screen's ticks at this interval, on its stream, where nothing needs repeating.
 constexpr Duration kStaticReportInterval = 1s;
-// At 10% loss, a retransmission delays a quarter of the probes by more than this.
-constexpr Duration kLateProbeDelay = 15ms;
-// A stream passes its test with this many probes, and as many more for each late one.
-constexpr int kTestProbeCount = 9;
+// At 10% loss, about one segment in 30 costs a retransmission timeout, which takes most of a frame's deadline.
+constexpr PayloadBytes kLossyStreamKeyframeBudget{8'000};
+// While one gateway is silent, another one's echoes must be this frequent to show that the desktop's network works.
+constexpr Duration kMaxTestProbeInterval = 100ms;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -35,14 +35,15 @@ DesktopSideConnection::DesktopSideConnection(ConnectionParameters parameters)
 
 std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionUpdate& update, Timestamp now) {
   acknowledgment_time_ = std::max(now, last_heartbeat_time_ + kMinAcknowledgmentInterval);
-  if (unechoed_probe_time_ && update.echoed_desktop_time >= unechoed_probe_time_) {
-    ++echoed_probe_count_;
-    if (now - *unechoed_probe_time_ > get_clock().get_min_round_trip() + kLateProbeDelay) ++late_probe_count_;
-    unechoed_probe_time_.reset();
+  health_ = update.health;
+  get_echoes().set_assigned_interval(health_.heartbeat_interval.to_duration());
+  if (!is_tested()) {
+    stream_tester_ = {};
+  } else if (update.echoed_desktop_time) {
+    const Duration max_delay = get_clock().get_min_round_trip() + (health_.get_test_interval() * 4 / 5);
+    stream_tester_.record_echo(*update.echoed_desktop_time, max_delay, now);
   }
-  if (get_probe_time() == kNever) echoed_probe_count_ = late_probe_count_ = 0;
   availability_ = update.availability;
-  is_probe_requested_ = update.is_probe_requested;
   std::optional<GatewayRecord> last_checkpoint;
   if (attachment_ && !(update.client && has_connection(update.client->checkpoint.identity.connection_id))) {
     last_checkpoint = attachment_->client.checkpoint;
@@ -92,14 +93,14 @@ bool DesktopSideConnection::is_ready(Timestamp now) const {
   return reaches_peer() && has_session_slot() && !get_echoes().is_overdue() && !is_reported_failed(now);
 }
 
-bool DesktopSideConnection::has_recurring_stalls(Timestamp now) const {
+bool DesktopSideConnection::is_impaired(Timestamp now) const {
   const EchoMonitor::StallSummary stalls = get_echoes().summarize_stalls(kRecoveryDelay, now);
-  return stalls.total > stalls.longest;
+  return is_degraded() || stalls.total > stalls.longest;
 }
 
-bool DesktopSideConnection::may_be_impaired(const DesktopSideConnection& primary, Timestamp now) const {
-  const bool has_passed_test = echoed_probe_count_ >= kTestProbeCount * (late_probe_count_ + 1);
-  return is_degraded() || has_recurring_stalls(now) || (primary.has_stalled(now) && !has_passed_test);
+KeyframeGrant DesktopSideConnection::limit_grant(KeyframeGrant grant) const {
+  if (has_lossy_ingest()) grant.byte_budget = std::min(grant.byte_budget, kLossyStreamKeyframeBudget);
+  return grant;
 }
 
 bool DesktopSideConnection::is_candidate() const {
@@ -137,8 +138,13 @@ void DesktopSideConnection::send_peer_message(PeerChannel channel, const Desktop
 }
 
 Timestamp DesktopSideConnection::get_probe_time() const {
-  const bool is_probing = get_heartbeat_interval() == kProbeHeartbeatInterval || is_probe_requested_;
-  return is_probing ? last_probe_time_ + kProbeHeartbeatInterval : kNever;
+  // More probes would only queue behind the unanswered ones.
+  if (get_echoes().is_overdue() || !get_echoes().has_echoed() || is_closing())
+    return last_probe_time_ + kProbeHeartbeatInterval;
+  const Duration requested_interval = health_.probe_interval.to_duration();
+  return std::min(
+      is_tested() ? last_probe_time_ + std::min(health_.get_test_interval(), kMaxTestProbeInterval) : kNever,
+      requested_interval > 0ns ? last_probe_time_ + std::max(requested_interval, kMinStreamTestInterval) : kNever);
 }
 
 void DesktopSideConnection::send_heartbeat(Timestamp now) {
@@ -154,7 +160,7 @@ void DesktopSideConnection::send_heartbeat(Timestamp now) {
 }
 
 void DesktopSideConnection::send_probe(Timestamp now) {
-  if (!unechoed_probe_time_) unechoed_probe_time_ = now;
+  stream_tester_.record_probe(now);
   send_record(DesktopToGateway{create_heartbeat({}, now)});
 }
 

@@ -5,6 +5,7 @@
 #include "core/session/endpoint/loss_map.h"
 #include "core/session/endpoint/peer_messages.h"
 #include "core/session/endpoint/reservation.h"
+#include "core/session/endpoint/stream_tester.h"
 
 namespace vuora {
 
@@ -71,15 +72,20 @@ class DesktopSideConnection final : public GatewayConnection {
   /// Does nothing unless the connection is established. The notices of a static screen's ticks wait for the next frame.
   void send_message(const DesktopToGateway& message);
   void send_peer_message(PeerChannel channel, const DesktopToClient& message);
-  /// Returns whether the desktop should probe all its gateways because of this one. After a stall, the probes show
-  /// whether the other streams stall too.
-  [[nodiscard]] bool needs_probes(Timestamp now) const { return is_overdue() || has_stalled(now); }
+  /// Returns whether the stream stalls or has just done so, or the gateway's others do. Probes then show whether that
+  /// recurs, and if it is the primary's, whether the other streams stall too.
+  [[nodiscard]] bool needs_probes(Timestamp now) const {
+    return is_overdue() || (is_established() && (has_stalled(now) || has_lossy_ingest()));
+  }
   [[nodiscard]] bool has_stalled(Timestamp now) const {
     return get_echoes().summarize_stalls(kHealthWindow, now).total > 0ns;
   }
-  [[nodiscard]] bool has_recurring_stalls(Timestamp now) const;
-  /// Returns whether this gateway may be no better than `primary`.
-  [[nodiscard]] bool may_be_impaired(const DesktopSideConnection& primary, Timestamp now) const;
+  /// Returns whether the gateway is degraded, or this stream has stalled repeatedly.
+  [[nodiscard]] bool is_impaired(Timestamp now) const;
+  [[nodiscard]] bool has_passed_stream_test(Timestamp now) const { return stream_tester_.has_passed(now); }
+  /// Returns `grant` with a budget that can cross the stream before the frame's deadline.
+  [[nodiscard]] KeyframeGrant limit_grant(KeyframeGrant grant) const;
+  [[nodiscard]] const GatewayHealth& get_gateway_health() const { return health_; }
   [[nodiscard]] Timestamp get_heartbeat_time() const { return std::min(acknowledgment_time_, get_probe_time()); }
   void send_heartbeat(Timestamp now);
   /// Sends a heartbeat that the gateway echoes at once.
@@ -95,6 +101,9 @@ class DesktopSideConnection final : public GatewayConnection {
 
  private:
   [[nodiscard]] DesktopHeartbeat create_heartbeat(Duration max_echo_delay, Timestamp now);
+  [[nodiscard]] bool has_lossy_ingest() const { return is_degraded() && health_.has_stalling_streams; }
+  /// A degraded gateway needs no test, whose probes would only add to the backlog of a lossy stream.
+  [[nodiscard]] bool is_tested() const { return get_heartbeat_interval() == kProbeHeartbeatInterval && !is_degraded(); }
   [[nodiscard]] Timestamp get_probe_time() const;
   void flush_static_ticks();
 
@@ -103,10 +112,8 @@ class DesktopSideConnection final : public GatewayConnection {
   std::optional<Timestamp> usable_time_;
   std::optional<LossNotice> static_ticks_;  // Those that the gateway has not been told of.
   Timestamp static_report_time_ = Timestamp::min();
-  int echoed_probe_count_ = 0;  // Since the probing began.
-  int late_probe_count_ = 0;
-  std::optional<Timestamp> unechoed_probe_time_;
-  bool is_probe_requested_ = false;
+  StreamTester stream_tester_;
+  GatewayHealth health_;
   Reservation reservation_;
   Timestamp last_heartbeat_time_ = Timestamp::min();
   Timestamp last_probe_time_ = Timestamp::min();

@@ -27,6 +27,9 @@ class EchoMonitor {
   /// Records an answer from another gateway, which shows that the endpoint's own link and process work.
   void record_other_echo(Timestamp now);
   void advance_time(Timestamp now);
+  /// See ClientEcho::heartbeat_interval.
+  void set_assigned_interval(Duration interval) { assigned_interval_ = interval; }
+  [[nodiscard]] Duration get_assigned_interval() const { return assigned_interval_; }
 
   [[nodiscard]] bool has_echoed() const { return echoed_time_.has_value(); }
   /// Returns the minimum of the last few samples, which follows a change of route and ignores a stall.
@@ -60,6 +63,7 @@ class EchoMonitor {
   Timestamp pause_end_time_ = Timestamp::min();  // Of the endpoint's own process.
   Duration unanswered_time_{};
   Duration round_trip_{};
+  Duration assigned_interval_{};
   // The latest uninterrupted run of answers from other gateways while this gateway's echo was due.
   std::optional<Timestamp> other_echo_time_;
   Duration other_echo_duration_{};

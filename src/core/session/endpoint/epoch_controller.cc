@@ -7,8 +7,10 @@ namespace {
 
 // How long a planned move waits for its keyframe. It is well within kReservationLifetime.
 constexpr Duration kMoveKeyframeTimeout = 300ms;
-// When the standby's stream stalls too, a session waits out three consecutive retransmission timeouts.
+// When the standby may be no better, a session waits for three retransmission timeouts, or for a new stream.
 constexpr Duration kImpairedFleetSilenceTimeout = 1450ms;
+// Two lone stalls, and the delay after which a standby's probes notice a stall that all streams share.
+constexpr Duration kMinExcessStallDuration = 2 * kMaxLoneStall + 100ms;
 // How long a restarted desktop waits for the client's copy of the path estimate before it activates a gateway without
 // it.
 constexpr Duration kPathWaitTimeout = 500ms;
@@ -132,8 +134,12 @@ void EpochController::retire_connection(DesktopSideConnection& connection, Times
   // A gateway that stops closes the client's connection just before the desktop's.
   const bool was_primary = move_cause_ == MoveCause::client_disconnected && now < disconnect_time_ + kMaxStopDelay &&
                            connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
-  if (&connection != primary_ && !was_primary) return;
+  if (&connection != primary_ && !was_primary) {
+    if (primary_ != nullptr && connection.get_echoes().has_echoed()) placement_.delay_standby(*primary_, now);
+    return;
+  }
   end_epoch(connection.has_gateway_stopped() ? MoveCause::drain : MoveCause::connection_closed, now);
+  if (connections_.has_replacement(connection)) placement_.rejoin_gateway(connection.get_gateway_id(), now);
 }
 
 void EpochController::back_up_records(DesktopSideConnection& connection) {
@@ -149,6 +155,11 @@ void EpochController::hand_over_checkpoint(DesktopSideConnection& connection) {
 
 void EpochController::update_connections(Timestamp now) {
   if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
+  const auto is_failed_standby = [this](const DesktopSideConnection& connection) {
+    return &connection != primary_ && connection.is_established() && connection.get_echoes().is_silent();
+  };
+  if (primary_ != nullptr && connections_.find_connection(is_failed_standby) != nullptr)
+    placement_.delay_standby(*primary_, now);
   const std::optional<MoveCause> cause = find_move_cause(now);
   const Placement::Decision decision = placement_.choose_gateways(primary_, cause, now);
   const bool is_overdue =
@@ -156,7 +167,9 @@ void EpochController::update_connections(Timestamp now) {
   const auto is_usable = [this](const DesktopSideConnection& connection) {
     return connection.is_responsive() && (&connection == primary_ || connection.has_session_slot());
   };
-  if (is_overdue && connections_.find_connection(is_usable) == nullptr) connections_.repeat_slow_dials(now);
+  if (placement_.is_rejoining(now) || (is_overdue && connections_.find_connection(is_usable) == nullptr))
+    connections_.repeat_slow_dials(now);
+  if (needs_new_stream(now)) connections_.redial_gateway(*primary_, now);
   if (primary_ != nullptr) primary_->set_has_standby(decision.has_standby);
   if (!cause || decision.destination == nullptr) {
     keyframe_deadline_.reset();
@@ -167,11 +180,32 @@ void EpochController::update_connections(Timestamp now) {
   announce_state(primary_ == nullptr && (decision.is_fleet_full || state_.is_fleet_full));
 }
 
+bool EpochController::is_better_than_primary(const DesktopSideConnection& connection, Timestamp now) const {
+  if (&connection == primary_ || placement_.is_impaired(connection, now)) return false;
+  if (!primary_->needs_probes(now)) return true;
+  if (connection.get_gateway_health().has_stalling_streams) return false;
+  if (connection.has_passed_stream_test(now)) return true;
+  // A session that had no standby has no time left for the test, and skips it unless there is a sign of loss.
+  const bool is_new = now - connection.get_parameters().dial_time < primary_->get_echoes().get_unanswered_time();
+  return is_new && connections_.find_connection(
+                       [now](const DesktopSideConnection& other) { return other.has_stalled(now); }) == nullptr;
+}
+
+bool EpochController::needs_new_stream(Timestamp now) const {
+  return primary_ != nullptr && primary_->get_echoes().is_silent() && !primary_->is_reported_failed(now) &&
+         connections_.find_connection([&](const DesktopSideConnection& connection) {
+           return connection.is_ready(now) && is_better_than_primary(connection, now);
+         }) == nullptr &&
+         connections_.find_connection([&](const DesktopSideConnection& connection) {
+           return connection.is_responsive() && connection.get_gateway_health().has_stalling_streams;
+         }) != nullptr;
+}
+
 bool EpochController::is_primary_stalling(Timestamp now) const {
   const auto sum_stalls = [now](const DesktopSideConnection& connection) {
     return connection.get_echoes().summarize_stalls(kHealthWindow, now).total;
   };
-  const Duration margin = sum_stalls(*primary_) - 2 * kMaxLoneStall;
+  const Duration margin = sum_stalls(*primary_) - kMinExcessStallDuration;
   return margin >= 0ns && connections_.find_connection([&](const DesktopSideConnection& connection) {
     return &connection != primary_ && sum_stalls(connection) > margin;
   }) == nullptr;
@@ -194,7 +228,7 @@ std::optional<MoveCause> EpochController::find_move_cause(Timestamp now) const {
 bool EpochController::prepare_move(DesktopSideConnection& destination, MoveCause cause, Timestamp now) {
   Reservation& reservation = destination.get_reservation();
   if (reservation.get_state() == Reservation::State::none) {
-    if (cause != MoveCause::drain && destination.may_be_impaired(*primary_, now)) return false;
+    if (cause != MoveCause::drain && !is_better_than_primary(destination, now)) return false;
     MoveRequest request = pending_move_ ? pending_move_->request : MoveRequest{};
     request.cause = cause;
     reservation.record_request(cause, now);
@@ -225,8 +259,11 @@ void EpochController::move_session(DesktopSideConnection& destination, MoveCause
   if (primary_ != nullptr) {
     // Silence starts the search at once, but counts only after another gateway has kept echoing.
     if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;
-    if (cause == MoveCause::gateway_silent && destination.may_be_impaired(*primary_, now) &&
-        primary_->get_echoes().get_unanswered_time() < kImpairedFleetSilenceTimeout) {
+    // While the client still hears the primary, loss on ingest may explain the silence, and the standby may share it.
+    if (cause == MoveCause::gateway_silent && !primary_->is_reported_failed(now) &&
+        !is_better_than_primary(destination, now) &&
+        (primary_->get_echoes().get_unanswered_time() < kImpairedFleetSilenceTimeout ||
+         connections_.has_replacement(*primary_))) {
       return;
     }
     if (cause == MoveCause::client_report && !primary_->is_reported_failed(now)) return;
@@ -236,6 +273,7 @@ void EpochController::move_session(DesktopSideConnection& destination, MoveCause
   }
   primary_ = &destination;
   destination.get_reservation() = {};
+  if (cause != MoveCause::session_start) placement_.delay_standby(destination, now);
   epoch_ = std::max(epoch_, highest_client_epoch_) + 1;
   active_connection_id_ = attachment->get_connection_id();
   connections_.get_ranking().set_preferred_gateway(std::nullopt);

@@ -67,6 +67,10 @@ class EpochController {
   void handle_final_checkpoint(DesktopSideConnection& connection, const GatewayRecord& record, Timestamp now);
   void handle_move_request(const DesktopSideConnection& connection, const MoveRequest& request, Timestamp now);
   void hand_over_checkpoint(DesktopSideConnection& connection);
+  /// Returns whether `connection` is known not to share the fault that the primary may have.
+  [[nodiscard]] bool is_better_than_primary(const DesktopSideConnection& connection, Timestamp now) const;
+  /// Returns whether loss on ingest has left the primary's stream in TCP's back-off, and no gateway is better.
+  [[nodiscard]] bool needs_new_stream(Timestamp now) const;
   /// Returns whether the primary's stream stalls far more than any other. The reports from which the gateway judges
   /// itself may then wait behind that stream's backlog.
   [[nodiscard]] bool is_primary_stalling(Timestamp now) const;

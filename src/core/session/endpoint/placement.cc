@@ -5,6 +5,8 @@ namespace {
 
 // How long a new or restarted end waits for a better-ranked gateway than the first that is ready.
 constexpr Duration kStartWaitTimeout = 300ms;
+// Covers a stream that starts with three consecutive retransmission timeouts.
+constexpr Duration kRejoinTimeout = 2500ms;
 // A new desktop dials one gateway, and a second only after this long, which saves handshakes at a shift start.
 constexpr Duration kFirstDialTimeout = 1200ms;
 // After this long, a client that has not appeared may be unable to reach the top-ranked gateways.
@@ -12,6 +14,9 @@ constexpr Duration kPeerStartTimeout = 4s;
 // The next standby is dialled at most this long after an activation, when a busy gateway has sent its keyframes.
 constexpr Duration kMinStandbyDelay = 300ms;
 constexpr Duration kStandbyDelaySpread = 500ms;
+// After a gateway's failure, the survivors' sessions replace their standbys at random times, this far apart on average.
+constexpr Duration kStandbyDialInterval = 3ms;
+constexpr Duration kMaxStandbyDialSpread = 3s;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
 // A session that has met this many degraded or refusing gateways assumes that the whole fleet is alike.
@@ -27,21 +32,47 @@ bool is_available(const DesktopSideConnection& connection) {
   return connection.get_availability() == Availability::available;
 }
 
-/// Returns whether the session would rather stay on its primary than move to `connection` for `cause`.
-bool is_excluded(const DesktopSideConnection& connection, std::optional<MoveCause> cause, Timestamp now) {
-  const bool is_impaired = connection.is_degraded() || connection.has_recurring_stalls(now);
-  return cause && is_planned_move(*cause) &&
-         (connection.get_reservation().is_refused() || (is_impaired && cause != MoveCause::drain));
-}
-
 }  // namespace
 
 Placement::Placement(ConnectionSet<DesktopSideConnection>& connections, std::uint64_t seed)
-    : connections_(connections), standby_delay_(kMinStandbyDelay + Duration{seed % kStandbyDelaySpread.count()}) {}
+    : connections_(connections),
+      dial_order_(to_seconds(Duration{seed % kStandbyDelaySpread.count()}) / to_seconds(kStandbyDelaySpread)) {}
+
+bool Placement::is_impaired(const DesktopSideConnection& connection, Timestamp now) const {
+  const auto entry = impairment_times_.find(connection.get_gateway_id());
+  return connection.is_impaired(now) || (entry != impairment_times_.end() && entry->second > now - kHealthWindow);
+}
+
+bool Placement::is_excluded(const DesktopSideConnection& connection, std::optional<MoveCause> cause,
+                            Timestamp now) const {
+  if (!cause) return false;
+  return is_planned_move(*cause) &&
+         (connection.get_reservation().is_refused() || (cause != MoveCause::drain && is_impaired(connection, now)));
+}
+
+void Placement::record_impairments(Timestamp now) {
+  for (const DesktopSideConnection& connection : connections_) {
+    if (connection.is_established() && (connection.get_echoes().has_failed() || connection.is_impaired(now)))
+      impairment_times_[connection.get_gateway_id()] = now;
+  }
+}
+
+void Placement::delay_standby(const DesktopSideConnection& primary, Timestamp now) {
+  const Duration spread =
+      std::min<Duration>(primary.get_gateway_health().session_count * kStandbyDialInterval, kMaxStandbyDialSpread);
+  if (now >= replacement_dial_time_ + kMaxStandbyDialSpread)
+    replacement_dial_time_ = now + from_seconds(to_seconds(spread) * dial_order_);
+}
 
 Placement::Decision Placement::choose_gateways(const DesktopSideConnection* primary,
                                                std::optional<MoveCause> move_cause, Timestamp now) {
   for (DesktopSideConnection& connection : connections_) connection.get_reservation().expire_state(move_cause, now);
+  record_impairments(now);
+  if (primary != nullptr) rejoin_deadline_ = Timestamp::min();
+  // Without a standby, only a nearby client resumes in time, and no gray failure can be judged.
+  if (primary != nullptr &&
+      (is_client_distant() || primary->needs_probes(now) || primary->get_gateway_health().is_comparing_loss))
+    replacement_dial_time_ = std::min(replacement_dial_time_, now);
   mark_usable_connections(now);
   DesktopSideConnection* standby = find_standby(primary, move_cause, now);
   const bool has_standby = standby != nullptr || (move_cause && is_planned_move(*move_cause) &&
@@ -64,7 +95,7 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
 
   if (move_cause && standby != nullptr) {
     activation_time_ = now;
-    standby_dial_time_ = now + standby_delay_;
+    standby_dial_time_ = now + kMinStandbyDelay + from_seconds(to_seconds(kStandbyDelaySpread) * dial_order_);
     return {.destination = choose_destination(*move_cause, top_connection, *standby, now), .has_standby = true};
   }
   wait_start_time_.reset();
@@ -79,6 +110,11 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
 
 void Placement::handle_keyframe_grant(Timestamp now) {
   standby_dial_time_ = std::min(standby_dial_time_, now + (now - activation_time_));
+}
+
+void Placement::rejoin_gateway(GatewayId gateway_id, Timestamp now) {
+  connections_.get_ranking().set_preferred_gateway(gateway_id);
+  rejoin_deadline_ = now + kRejoinTimeout;
 }
 
 void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - kStartWaitTimeout; }
@@ -105,7 +141,7 @@ DesktopSideConnection* Placement::find_standby(const DesktopSideConnection* prim
 std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now) {
   if (!move_cause || has_standby || is_balancing_move(*move_cause)) {
     search_start_time_.reset();
-    if (!move_cause && now < standby_dial_time_) return 0;
+    if (!move_cause && now < std::max(standby_dial_time_, replacement_dial_time_)) return 0;
     // A distant client can connect within promise 5's 2 s only if no segment is lost, so it keeps a second standby.
     return is_client_distant() ? 2 : 1;
   }
@@ -145,6 +181,12 @@ bool Placement::is_viable(const DesktopSideConnection& connection, std::optional
 
 DesktopSideConnection* Placement::choose_destination(MoveCause cause, DesktopSideConnection* top_connection,
                                                      DesktopSideConnection& standby, Timestamp now) {
+  if (is_rejoining(now)) {
+    return connections_.find_connection([&](const DesktopSideConnection& connection) {
+      return connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway() &&
+             connection.is_ready(now);
+    });
+  }
   if (get_wait_timeout(cause) == Duration{}) return &standby;
   if (!wait_start_time_) wait_start_time_ = now;
   if (top_connection == nullptr) return &standby;

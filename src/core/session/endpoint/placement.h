@@ -1,5 +1,8 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <optional>
+
 #include "core/session/endpoint/connection_set.h"
 #include "core/session/endpoint/desktop_side_connection.h"
 
@@ -29,6 +32,13 @@ class Placement {
   void handle_keyframe_grant(Timestamp now);
   /// The next choose_gateways takes any ready gateway, without waiting for a better-ranked one.
   void cancel_wait(Timestamp now);
+  /// For a while, the session activates no other gateway than `gateway_id`, whose stream it has replaced.
+  void rejoin_gateway(GatewayId gateway_id, Timestamp now);
+  [[nodiscard]] bool is_rejoining(Timestamp now) const { return now < rejoin_deadline_; }
+  /// Call when the session has lost or used its standby. Many others then have too, so the next dial is delayed.
+  void delay_standby(const DesktopSideConnection& primary, Timestamp now);
+  /// Returns whether `connection` is impaired, or one to its gateway has just been impaired or failed.
+  [[nodiscard]] bool is_impaired(const DesktopSideConnection& connection, Timestamp now) const;
   /// Lets a balancing move dial further gateways for kDestinationSearchTimeout.
   void permit_search(Timestamp now) { search_deadline_ = now + kDestinationSearchTimeout; }
   /// A distant client takes longer to connect to each gateway.
@@ -36,6 +46,10 @@ class Placement {
   [[nodiscard]] bool is_client_distant() const { return client_round_trip_ > kLongRoundTrip; }
 
  private:
+  /// Returns whether the session would rather stay on its primary than move to `connection` for `cause`.
+  [[nodiscard]] bool is_excluded(const DesktopSideConnection& connection, std::optional<MoveCause> cause,
+                                 Timestamp now) const;
+  void record_impairments(Timestamp now);
   /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
   /// `move_cause`.
   [[nodiscard]] DesktopSideConnection* find_standby(const DesktopSideConnection* primary,
@@ -50,7 +64,10 @@ class Placement {
                                                           DesktopSideConnection& standby, Timestamp now);
 
   ConnectionSet<DesktopSideConnection>& connections_;
-  Duration standby_delay_;
+  double dial_order_;  // From 0 to 1: where this session's dial lies among those of sessions that need one together.
+  boost::container::flat_map<GatewayId, Timestamp> impairment_times_;
+  Timestamp rejoin_deadline_ = Timestamp::min();
+  Timestamp replacement_dial_time_ = Timestamp::min();
   Duration client_round_trip_{};
   Timestamp activation_time_;
   Timestamp search_deadline_ = Timestamp::min();

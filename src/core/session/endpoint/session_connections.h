@@ -277,16 +277,6 @@ class SessionConnections : public Interface {
     return connection.get_heartbeat_time();
   }
 
-  void update_heartbeat_intervals(bool is_probing) {
-    const bool has_working_primary = primary_ != nullptr && primary_->reaches_peer();
-    for (Connection& connection : connections_) {
-      Duration interval = get_primary_heartbeat_interval(connection.get_echoes().get_round_trip());
-      if (has_working_primary && &connection != primary_) interval = kStandbyHeartbeatInterval;
-      connection.set_heartbeat_interval(is_probing || !connection.get_echoes().has_echoed() ? kProbeHeartbeatInterval
-                                                                                            : interval);
-    }
-  }
-
   void update_session(Timestamp now) {
     for (Connection& connection : connections_) connection.get_echoes().advance_time(now);
     send_due_hellos(now);
@@ -299,10 +289,7 @@ class SessionConnections : public Interface {
     }
     send_handovers(now);
     if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
-    const bool is_probing = is_closing() || connections_.find_connection([now](const Connection& connection) {
-      return connection.needs_probes(now);
-    }) != nullptr;
-    update_heartbeat_intervals(is_probing);
+    const bool is_probing = connections_.update_heartbeat_intervals(primary_, is_closing(), now);
     const bool is_urgent = is_probing || primary_ == nullptr || primary_->is_closing();
     update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
   }

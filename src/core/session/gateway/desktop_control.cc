@@ -29,8 +29,7 @@ void DesktopControl::handle_heartbeat(const DesktopHeartbeat& heartbeat, Timesta
   ClientConnection* const connection = peers_.get_connection();
   heartbeat_ = heartbeat;
   heartbeat_arrival_time_ = now;
-  // Probes stall at a loss that frames tolerate, so they can keep a gateway degraded but not make it so.
-  if (flow_ || needs_probes(now)) health_.record_heartbeat(heartbeat, now);
+  health_.record_heartbeat(heartbeat, now);
   if (connection != nullptr) connection->handle_desktop_heartbeat(heartbeat, now);
   request_update(std::max(now + heartbeat.max_echo_delay.to_duration(), last_update_time_ + kMinUpdateInterval));
 }
@@ -99,21 +98,14 @@ Availability DesktopControl::get_availability(Timestamp now) const {
   const Availability availability = context_.core.get_availability(now);
   if (availability != Availability::degraded) return availability;
   if (!flow_) return context_.core.has_session_slot() ? availability : Availability::full;
-  // An active session has no reason to leave once the fault has ended. Only the evidence of loss comes at intervals.
-  const HealthMonitor& health = context_.core.get_health();
-  const Duration max_age =
-      health.find_degradation(now) == DegradationCause::uplink_loss ? kHealthWindow : kHealthWindow / 2;
-  return health.find_degradation(now, max_age) ? availability : Availability::available;
-}
-
-bool DesktopControl::needs_probes(Timestamp now) const {
-  return context_.core.get_health().find_degradation(now) == DegradationCause::ingest_stalls;
+  // An active session has no reason to leave once the fault has ended.
+  return context_.core.get_health().is_fault_current(now) ? availability : Availability::available;
 }
 
 void DesktopControl::send_update(Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   SessionUpdate update{.gateway_time = now, .availability = get_availability(now), .answered_epoch = answered_epoch_};
-  update.is_probe_requested = !flow_ && needs_probes(now);
+  update.health = health_.describe_health(now);
   if (heartbeat_) {
     update.echoed_desktop_time = heartbeat_->desktop_time;
     update.hold_time = now - heartbeat_arrival_time_;

@@ -40,7 +40,6 @@ class DesktopControl final : public SessionPeers::Observer {
   void handle_desktop_detached() override;
   void handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) override;
   [[nodiscard]] Availability get_availability(Timestamp now) const;
-  [[nodiscard]] bool needs_probes(Timestamp now) const;
   void send_update(Timestamp now);
 
   ShardContext& context_;

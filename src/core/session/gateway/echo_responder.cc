@@ -34,6 +34,10 @@ void EchoResponder::set_comparison_plan(const std::optional<ComparisonPlan>& pla
 ClientEcho EchoResponder::create_echo(Timestamp now) {
   last_echo_time_ = now;
   echo_.hold_time = now - echo_.receive_time;
+  const Duration jitter = std::min(idle_plan_.probe_interval, idle_plan_.heartbeat_interval) *
+                          (static_cast<int>(jitter_generator_() % 3) - 1);
+  previous_interval_ =
+      std::exchange(echo_.heartbeat_interval, ShortDuration::from_duration(idle_plan_.heartbeat_interval + jitter));
   record_probe(now);
   return echo_;
 }

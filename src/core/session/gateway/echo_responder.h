@@ -9,6 +9,14 @@
 
 namespace vuora {
 
+/// The traffic of a connection while its screen is static. 0 disables a field.
+struct IdlePlan {
+  Duration heartbeat_interval{};
+  /// A probe follows whenever the connection has sent nothing for this long. The heartbeat interval then varies by as
+  /// much, so that the requests cannot all fall between the cuts of a flapping link.
+  Duration probe_interval{};
+};
+
 /// Times and counts the echoes and loss probes of one client connection.
 class EchoResponder {
  public:
@@ -25,8 +33,12 @@ class EchoResponder {
   }
   /// Each echo carries `plan`. The first one is sent at once.
   void set_comparison_plan(const std::optional<ComparisonPlan>& plan, Timestamp now);
-  /// A probe follows whenever the connection has sent nothing for `interval`.
-  void set_idle_probe_interval(std::optional<Duration> interval) { idle_probe_interval_ = interval; }
+  void set_idle_plan(const IdlePlan& plan) { idle_plan_ = plan; }
+  /// Returns the longer of the last two heartbeat intervals that the client was assigned, because it may have missed
+  /// one.
+  [[nodiscard]] Duration get_assigned_interval() const {
+    return std::max(echo_.heartbeat_interval.to_duration(), previous_interval_.to_duration());
+  }
 
   void schedule_echo(Timestamp time) { echo_time_ = std::min(echo_time_, time); }
   void cancel_echo() { echo_time_ = kNever; }
@@ -36,11 +48,13 @@ class EchoResponder {
 
   [[nodiscard]] Timestamp get_probe_time() const {
     if (is_probe_queued_) return kNever;
-    return idle_probe_interval_ ? std::min(probe_time_, send_time_ + *idle_probe_interval_) : probe_time_;
+    return idle_plan_.probe_interval > 0ns ? std::min(probe_time_, send_time_ + idle_plan_.probe_interval)
+                                           : probe_time_;
   }
   [[nodiscard]] LossProbe create_probe(Timestamp now);
 
   [[nodiscard]] std::uint32_t get_request_count() const { return echo_.requests.sent_count; }
+  [[nodiscard]] std::uint32_t get_sent_probe_count() const { return echo_.probe_count - (is_probe_queued_ ? 1 : 0); }
   /// Returns the counts of ClientStatus messages, up to the newest request.
   [[nodiscard]] DeliveryCounts get_status_counts() const { return statuses_; }
   [[nodiscard]] ShortDuration get_round_trip() const { return round_trip_; }
@@ -53,8 +67,9 @@ class EchoResponder {
   Timestamp echo_time_ = kNever;
   Timestamp probe_time_ = kNever;
   Timestamp send_time_;
-  std::optional<Duration> idle_probe_interval_;
+  IdlePlan idle_plan_;
   bool is_probe_queued_ = false;  // Or an echo. Another one would share its datagram.
+  ShortDuration previous_interval_;
   ShortDuration round_trip_;
   ShortDuration probe_interval_;
   std::uint32_t received_status_count_ = 0;

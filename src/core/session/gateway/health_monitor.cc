@@ -5,12 +5,26 @@
 namespace vuora {
 namespace {
 
-/// Added to the weight of each mean, so that one lost datagram of a few means nothing.
+/// Added to the weight of each mean, so that one stall among a few heartbeats means nothing.
 constexpr double kPriorWeight = 20;
-/// Desktops' streams stall for longer than this at 10% loss, and almost never at 2%.
-constexpr double kDegradedStreamStallFraction = 0.03;
+/// Bounds StreamSample::stall_ratio, so that a few desktops with bad networks of their own degrade no busy gateway.
+constexpr double kMaxStallRatio = 8;
+constexpr double kMinStalledStreamFraction = 0.05;
 /// The reports of one stall that all streams had in common arrive within this time.
 constexpr Duration kStallReportSpread = 500ms;
+
+/// A lasting fault renews the evidence of the gateway's own stalls continuously, and that of loss only at intervals.
+Duration get_evidence_lifetime(DegradationCause cause) {
+  switch (cause) {
+    case DegradationCause::process_stalls:
+      return kHealthWindow / 5;
+    case DegradationCause::ingest_stalls:
+      return kHealthWindow / 2;
+    case DegradationCause::uplink_loss:
+      break;
+  }
+  return kHealthWindow;
+}
 
 }  // namespace
 
@@ -18,22 +32,27 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   const std::scoped_lock lock(mutex_);
   now = std::max(now, sample_time_.value_or(now));
   const Duration interval = now - std::exchange(sample_time_, now).value_or(now);
-  // The gateway's own stalls delay the streams too, and have their own threshold.
-  const auto [stall_sum, stall_weight] = sample.stream_stall;
-  stream_stall_.add_sample({std::max(stall_sum - (process_stall_fraction * stall_weight), 0.0), stall_weight}, now);
-  const double stream_stall = stream_stall_.compute_mean(kPriorWeight);
-  if (sample.has_new_stall && stall_times_[0] < now - kStallReportSpread) stall_times_ = {now, stall_times_[0]};
+  const StreamSample& stream = sample.stream;
+  const auto weight = static_cast<double>(stream.heartbeat_count);
+  stall_ratio_.add_sample({weight * stream.stall_ratio / kMaxStallRatio, weight}, now);
+  stalled_stream_fraction_.add_sample({stream.stall_ratio > 0 ? weight : 0, weight}, now);
+  has_stalling_streams_ = stalled_stream_fraction_.compute_mean(kPriorWeight) >= kMinStalledStreamFraction;
+  if (stream.has_new_stall && stall_times_[0] < now - kStallReportSpread) stall_times_ = {now, stall_times_[0]};
   const bool is_stall_repeated = stall_times_[1] > now - kHealthWindow - kStallReportSpread;
   peak_process_stall_fraction_ = std::max(
       process_stall_fraction, peak_process_stall_fraction_ - (to_seconds(interval) / to_seconds(2 * kHealthWindow)));
   if (process_stall_fraction >= kDegradedStallFraction) {
     // A fraction that falls fast is only what remains of a long pause.
     if (process_stall_fraction >= peak_process_stall_fraction_) record_evidence(DegradationCause::process_stalls, now);
-  } else if (is_stall_repeated && stream_stall >= kDegradedStreamStallFraction) {
+  } else if (is_stall_repeated && stall_ratio_.compute_mean(kPriorWeight) * kMaxStallRatio >= 1) {
     record_evidence(DegradationCause::ingest_stalls, now);
   }
   if (uplink_loss_.add_sample(sample.path, active_count_, now)) record_evidence(DegradationCause::uplink_loss, now);
-  compared_direction_ = uplink_loss_.get_compared_direction();
+  comparison_state_ = uplink_loss_.get_state();
+}
+
+bool HealthMonitor::is_fault_current(Timestamp now) const {
+  return evidence_time_.load() >= now - get_evidence_lifetime(cause_);
 }
 
 void HealthMonitor::record_evidence(DegradationCause cause, Timestamp now) {

@@ -9,11 +9,17 @@
 
 namespace vuora {
 
+/// The stalls of one desktop's stream, apart from those of the gateway's own process.
+struct StreamSample {
+  int heartbeat_count = 0;
+  double stall_ratio = 0;  // The stalls within kHealthWindow, as a multiple of what is tolerated.
+  bool has_new_stall = false;
+};
+
 /// What one session has observed of the gateway's service since its previous sample.
 struct HealthSample {
   PathLossSample path;
-  WeightedFraction stream_stall;  // DesktopHeartbeat::stall_duration as a fraction of kHealthWindow, by heartbeat.
-  bool has_new_stall = false;
+  StreamSample stream;
 };
 
 /// Decides from all sessions' samples whether the gateway is degraded. Thread-safe.
@@ -26,28 +32,31 @@ class HealthMonitor {
   [[nodiscard]] int get_active_count() const { return active_count_; }
   [[nodiscard]] int get_session_count() const { return active_count_ + standby_count_; }
 
-  /// Returns the cause of the newest evidence, if that is at most `max_age` old.
-  [[nodiscard]] std::optional<DegradationCause> find_degradation(Timestamp now,
-                                                                 Duration max_age = kRecoveryDelay) const {
-    return evidence_time_.load() >= now - max_age ? std::optional(cause_.load()) : std::nullopt;
+  /// Returns the cause of the newest evidence, if that is at most kRecoveryDelay old.
+  [[nodiscard]] std::optional<DegradationCause> find_degradation(Timestamp now) const {
+    return evidence_time_.load() >= now - kRecoveryDelay ? std::optional(cause_.load()) : std::nullopt;
   }
+  /// Returns whether the evidence is so recent that the fault probably continues.
+  [[nodiscard]] bool is_fault_current(Timestamp now) const;
   [[nodiscard]] bool is_degraded(Timestamp now) const { return find_degradation(now).has_value(); }
-  /// See UplinkLossDetector::get_compared_direction.
-  [[nodiscard]] std::optional<PathDirection> get_compared_direction() const { return compared_direction_; }
+  [[nodiscard]] bool has_stalling_streams() const { return has_stalling_streams_; }
+  [[nodiscard]] ComparisonState get_comparison_state() const { return comparison_state_; }
 
  private:
   void record_evidence(DegradationCause cause, Timestamp now);
 
   std::atomic<DegradationCause> cause_{};
   std::atomic<Timestamp> evidence_time_ = Timestamp::min();
-  std::atomic<std::optional<PathDirection>> compared_direction_;
+  std::atomic<ComparisonState> comparison_state_;
+  std::atomic<bool> has_stalling_streams_ = false;
   std::atomic<int> active_count_ = 0;
   std::atomic<int> standby_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   std::optional<Timestamp> sample_time_;
   UplinkLossDetector uplink_loss_;
-  PooledMean stream_stall_;
+  PooledMean stall_ratio_;  // As a fraction of kMaxStallRatio.
+  PooledMean stalled_stream_fraction_;
   std::array<Timestamp, 2> stall_times_{Timestamp::min(),
                                         Timestamp::min()};  // Of the last separate stalls, newest first.
   double peak_process_stall_fraction_ = 0;  // Decays half as fast as a finished stall leaves kHealthWindow.

@@ -17,31 +17,87 @@ constexpr Duration kMaxHealthSampleInterval = 200ms;
 constexpr Duration kTotalProbeInterval = 1500us;
 /// The probes of two gateways.
 constexpr WireBytes kProbePairSize{210};
+/// The probes of both gateways use this fraction of the access link, or more while the comparison is urgent.
+constexpr double kProbeLinkFraction = 0.04;
+constexpr double kUrgentProbeLinkFraction = 0.12;
+/// A cut of 300 ms takes enough probes of this interval for a verdict.
+constexpr Duration kCutProbeInterval = 8ms;
 /// A standby has no estimate of the access link.
-constexpr WireRate kAssumedStandbyCapacity = WireRate::from_mbps(0.5);
+constexpr WireRate kStandbyProbeBudget = WireRate::from_mbps(0.05);
 /// Up to promise 5's slowest link, a link is assumed to carry this multiple of its wire budget.
 constexpr double kMaxBudgetReduction = 3;
 constexpr WireRate kSlowestPromisedLinkRate = WireRate::from_mbps(4);
-/// The echoes of so few static screens would not reveal 10% loss in time. Their probes keep each under 20 kbps.
-constexpr int kMaxIdleProbeSessionCount = 12;
-constexpr Duration kIdleProbeInterval = 85ms;
+constexpr int kMaxSparseSessionCount = 12;
+/// Heartbeats are all that a static screen costs, so they are as rare as promise 5's 2 s permit.
+constexpr Duration kMinStaticDuration = 200ms;
+constexpr Duration kIdleHeartbeatInterval = 470ms;
+constexpr Duration kDistantIdleHeartbeatInterval = 180ms;
+/// The extra samples of a static screen. Those to the client keep its access link under 20 kbps.
+constexpr Duration kIdleClientProbeInterval = 85ms;
+constexpr Duration kIdleDesktopProbeInterval = 40ms;
+/// TCP repairs a loss at the next write, so a frame is about one frame interval late. A test of the stream follows.
+constexpr Duration kRetransmissionDelay = 12ms;
+constexpr Duration kStreamTestDuration = 1500ms;
+/// At 10% loss a stream stalls for more than both of these: a fraction of the time, and a time for each heartbeat.
+/// At 2% it rarely does.
+constexpr double kToleratedStallFraction = 0.03;
+constexpr Duration kToleratedStallPerHeartbeat = 1200us;
 
 }  // namespace
 
-HealthSampler::HealthSampler(GatewayCore& core, Timestamp now) : sample_time_(now), core_(core) {
+HealthSampler::HealthSampler(GatewayCore& core, Timestamp now) : sample_time_(now), core_(core), busy_time_(now) {
   core_.get_health().add_session_count(is_active_, 1);
 }
 
 HealthSampler::~HealthSampler() { core_.get_health().add_session_count(is_active_, -1); }
 
 void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now) {
+  const DesktopHeartbeat previous = std::exchange(heartbeat_, heartbeat).value_or(heartbeat);
+  const Duration arrival_interval = now - std::exchange(heartbeat_arrival_time_, now);
   const Duration duration = heartbeat.stall_duration.to_duration();
   // A lasting backlog fills the window, and then counts as a new stall each time.
-  const Duration known_duration = std::min(std::exchange(stall_duration_, duration), kHealthWindow / 2);
+  const Duration known_duration = std::min(previous.stall_duration.to_duration(), kHealthWindow / 2);
   if (duration > known_duration && new_stall_duration_ == 0ns) sample_time_ = now + kOwnStallReportDelay;
   new_stall_duration_ = std::max(new_stall_duration_, duration - known_duration);
-  stream_stall_.sum += to_seconds(duration) / to_seconds(kHealthWindow);
-  ++stream_stall_.weight;
+
+  const Duration send_interval = heartbeat.desktop_time - previous.desktop_time;
+  if (send_interval <= 0ns) return;
+  if (arrival_interval - kRetransmissionDelay > send_interval) stream_test_end_time_ = now + kStreamTestDuration;
+  ++heartbeat_count_;
+  heartbeat_span_ += std::min(send_interval, kHealthWindow);
+}
+
+GatewayHealth HealthSampler::describe_health(Timestamp now) const {
+  const HealthMonitor& monitor = core_.get_health();
+  GatewayHealth health{.session_count = static_cast<std::uint32_t>(monitor.get_session_count()),
+                       .has_stalling_streams = monitor.has_stalling_streams(),
+                       .is_comparing_loss = monitor.get_comparison_state().is_running,
+                       .heartbeat_interval = ShortDuration::from_duration(idle_plan_.heartbeat_interval)};
+  // A gateway that its sessions have left keeps testing itself through its standbys.
+  const bool is_tested = is_active_ ? needs_extra_samples() && now < stream_test_end_time_ && !monitor.is_degraded(now)
+                                    : monitor.find_degradation(now) == DegradationCause::ingest_stalls;
+  if (is_tested || needs_extra_samples())
+    health.probe_interval =
+        ShortDuration::from_duration(is_tested ? health.get_test_interval() : kIdleDesktopProbeInterval);
+  return health;
+}
+
+bool HealthSampler::needs_extra_samples() const {
+  return is_active_ && core_.get_health().get_active_count() <= kMaxSparseSessionCount;
+}
+
+StreamSample HealthSampler::sample_stream(double own_stall_fraction) {
+  // The gateway's own stalls delay the stream too, and have their own threshold.
+  const auto compute_fraction = [own_stall_fraction](Duration duration) {
+    return std::max((to_seconds(duration - kOwnStallResolution) / to_seconds(kHealthWindow)) - own_stall_fraction, 0.0);
+  };
+  StreamSample sample{.has_new_stall = compute_fraction(std::exchange(new_stall_duration_, {})) > 0};
+  if (!heartbeat_ || heartbeat_count_ == 0) return sample;
+  sample.heartbeat_count = std::exchange(heartbeat_count_, 0);
+  const double heartbeat_rate = sample.heartbeat_count / to_seconds(std::exchange(heartbeat_span_, {}));
+  sample.stall_ratio = compute_fraction(heartbeat_->stall_duration.to_duration()) /
+                       std::max(kToleratedStallFraction, to_seconds(kToleratedStallPerHeartbeat) * heartbeat_rate);
+  return sample;
 }
 
 void HealthSampler::submit_sample(ClientConnection* connection, Timestamp now) {
@@ -51,17 +107,24 @@ void HealthSampler::submit_sample(ClientConnection* connection, Timestamp now) {
   sample_time_ = now + std::clamp(kTotalSampleInterval * health.get_session_count(), kMinHealthSampleInterval,
                                   kMaxHealthSampleInterval);
   const double own_stall_fraction = core_.get_uplink().get_health().stall_fraction;
-  const double new_stall_fraction =
-      to_seconds(std::exchange(new_stall_duration_, {}) - kOwnStallResolution) / to_seconds(kHealthWindow);
-  HealthSample sample{.stream_stall = std::exchange(stream_stall_, {}),
-                      .has_new_stall = new_stall_fraction > own_stall_fraction};
+  HealthSample sample{.stream = sample_stream(own_stall_fraction)};
   if (is_attached) sample.path = sample_path(*connection, now);
   health.add_sample(sample, own_stall_fraction, now);
   if (!is_attached) return;
   EchoResponder& echoes = connection->get_echoes();
   echoes.set_comparison_plan(plan_comparison(connection->get_path().get_status()), now);
-  const bool needs_idle_probes = is_active_ && health.get_active_count() <= kMaxIdleProbeSessionCount;
-  echoes.set_idle_probe_interval(needs_idle_probes ? std::optional(kIdleProbeInterval) : std::nullopt);
+  idle_plan_ = plan_idle_traffic(connection->get_path().get_status(), echoes.get_round_trip().to_duration(), now);
+  echoes.set_idle_plan(idle_plan_);
+}
+
+IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round_trip, Timestamp now) const {
+  // A tunnel's failure takes longer to detect, and TCP hides its losses.
+  if (!is_active_ || path.route.is_tunnelled) return {};
+  const bool is_static = now >= busy_time_ + kMinStaticDuration;
+  if (round_trip > kLongRoundTrip) return {is_static ? kDistantIdleHeartbeatInterval : 0ns};
+  if (needs_extra_samples())
+    return {is_static ? get_primary_heartbeat_interval(round_trip) : 0ns, kIdleClientProbeInterval};
+  return {is_static ? kIdleHeartbeatInterval : 0ns};
 }
 
 void HealthSampler::set_active(bool is_active) {
@@ -73,9 +136,11 @@ void HealthSampler::set_active(bool is_active) {
 PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestamp now) {
   const GatewayRecord& record = connection.get_gateway_record();
   const ReceiveCounters& confirmed = record.transport.confirmed;
-  Counts counts{record.identity.connection_id,
-                record.transport.sent.wire_bytes,
-                {.comparison = connection.get_echoes().get_comparison()}};
+  Counts counts{
+      record.identity.connection_id,
+      record.transport.sent.wire_bytes,
+      static_cast<std::uint32_t>(record.transport.sent.datagram_count) - connection.get_echoes().get_sent_probe_count(),
+      {.comparison = connection.get_echoes().get_comparison()}};
   counts.path.datagrams[PathDirection::downstream] = {
       static_cast<std::uint32_t>(confirmed.covered.datagram_count),
       static_cast<std::uint32_t>((confirmed.received + confirmed.overflowed).datagram_count)};
@@ -83,6 +148,7 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
   const Counts previous = std::exchange(counts_, counts);
   PathLossSample sample;
   if (previous.connection_id != counts.connection_id) return sample;
+  if (counts.other_datagram_count != previous.other_datagram_count) busy_time_ = now;
   send_rate_.add_bytes(counts.sent_size - previous.sent_size, now);
   for (const PathDirection direction : kEnumValues<PathDirection>) {
     if (is_active_) sample.datagrams[direction] = counts.path.datagrams[direction] - previous.path.datagrams[direction];
@@ -93,24 +159,29 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
   return sample;
 }
 
+WireRate HealthSampler::compute_probe_budget(const PathStatus& path, bool is_urgent) const {
+  if (!is_active_) return kStandbyProbeBudget;
+  // The loss under test lowers the wire budget.
+  const WireRate promised_rate =
+      std::min({path.drain_rate * kMaxBudgetReduction, path.peak_rate, kSlowestPromisedLinkRate});
+  const WireRate budget = std::max(path.drain_rate, promised_rate) * kProbeLinkFraction;
+  if (!is_urgent) return budget;
+  const WireRate unused_rate = path.drain_rate - std::min(send_rate_.get_rate(), path.drain_rate);
+  return std::max({budget, promised_rate * kUrgentProbeLinkFraction, unused_rate * 0.5});
+}
+
 std::optional<ComparisonPlan> HealthSampler::plan_comparison(const PathStatus& path) const {
   const HealthMonitor& health = core_.get_health();
-  const std::optional<PathDirection> direction = health.get_compared_direction();
+  const ComparisonState state = health.get_comparison_state();
   // Standbys test only a gateway that has no active session.
-  if (!direction || (!is_active_ && health.get_active_count() > 0)) return std::nullopt;
-  // The loss under test lowers the wire budget.
-  const WireRate capacity =
-      is_active_ ? std::max(path.drain_rate,
-                            std::min({path.drain_rate * kMaxBudgetReduction, path.peak_rate, kSlowestPromisedLinkRate}))
-                 : kAssumedStandbyCapacity;
-  const WireRate unused_rate =
-      is_active_ ? path.drain_rate - std::min(send_rate_.get_rate(), path.drain_rate) : WireRate{};
-  // The probes use a tenth of the access link, or half of its unused rate if that is more.
+  if (!state.is_running || (!is_active_ && health.get_active_count() > 0)) return std::nullopt;
   const Duration probe_interval =
       std::max({kTotalProbeInterval * (is_active_ ? health.get_active_count() : health.get_session_count()),
-                EchoResponder::kMinEchoInterval, kProbePairSize / std::max(capacity * 0.1, unused_rate * 0.5)});
-  const Duration request_interval =
-      direction == PathDirection::upstream ? probe_interval : std::max(4 * probe_interval, kProbeHeartbeatInterval);
+                state.is_urgent ? EchoResponder::kMinEchoInterval : kCutProbeInterval,
+                kProbePairSize / compute_probe_budget(path, state.is_urgent)});
+  const Duration request_interval = state.lossy_direction == PathDirection::upstream
+                                        ? probe_interval
+                                        : std::max(4 * probe_interval, kProbeHeartbeatInterval);
   return ComparisonPlan{ShortDuration::from_duration(std::min(request_interval, get_primary_heartbeat_interval({}))),
                         ShortDuration::from_duration(probe_interval)};
 }

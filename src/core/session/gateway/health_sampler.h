@@ -16,6 +16,7 @@ class HealthSampler {
   ~HealthSampler();
 
   void record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
+  [[nodiscard]] GatewayHealth describe_health(Timestamp now) const;
   /// Submits a sample if one is due. `connection` may be null. It needs no timer, because heartbeats call it.
   void poll_sample(ClientConnection* connection, Timestamp now) {
     if (now >= sample_time_) submit_sample(connection, now);
@@ -26,21 +27,32 @@ class HealthSampler {
   struct Counts {
     ConnectionId connection_id = 0;
     WireBytes sent_size;
+    std::uint32_t other_datagram_count = 0;  // Without echoes and probes.
     PathLossSample path;
   };
 
   void submit_sample(ClientConnection* connection, Timestamp now);
   void set_active(bool is_active);
+  /// Returns whether this is one of so few active sessions that their own traffic may not reveal 10% loss in time.
+  [[nodiscard]] bool needs_extra_samples() const;
+  [[nodiscard]] StreamSample sample_stream(double own_stall_fraction);
   [[nodiscard]] PathLossSample sample_path(ClientConnection& connection, Timestamp now);
+  [[nodiscard]] IdlePlan plan_idle_traffic(const PathStatus& path, Duration round_trip, Timestamp now) const;
+  [[nodiscard]] WireRate compute_probe_budget(const PathStatus& path, bool is_urgent) const;
   [[nodiscard]] std::optional<ComparisonPlan> plan_comparison(const PathStatus& path) const;
 
-  Timestamp sample_time_;  // Of the next sample.
-  WeightedFraction stream_stall_;
-  Duration stall_duration_{};      // From the last heartbeat.
+  Timestamp sample_time_;      // Of the next sample.
+  int heartbeat_count_ = 0;    // Since the last sample.
+  Duration heartbeat_span_{};  // Over which the desktop sent them.
+  std::optional<DesktopHeartbeat> heartbeat_;
+  Timestamp heartbeat_arrival_time_;
+  Timestamp stream_test_end_time_ = Timestamp::min();
   Duration new_stall_duration_{};  // Reported since the last sample.
   GatewayCore& core_;
   bool is_active_ = false;
   Counts counts_;
+  Timestamp busy_time_;  // When the connection last sent more than its echoes and probes.
+  IdlePlan idle_plan_;
   RateMeter send_rate_{500ms};
 };
 

@@ -10,12 +10,16 @@ namespace {
 
 /// Under half of promise 5's 10%, which a PooledMean then passes within its time constant.
 constexpr double kSuspiciousLoss = 0.04;
+/// The mean of a steady loss varies by up to this factor.
+constexpr double kLossNoiseFactor = 1.3;
 /// A comparison continues while the loss is this far above that of the last seconds.
 constexpr double kElevatedLoss = 0.03;
 /// Loss of this level may be promise 5's 10%, so it is compared again from time to time.
 constexpr double kHarmfulLoss = 0.08;
-/// After a rise of this size, a comparison lasts for kHealthWindow, so that it sees the next cut of a flapping link.
-constexpr double kCutLoss = 0.12;
+/// A verdict needs this much loss of the probes themselves.
+constexpr double kMinProbeLoss = 0.055;
+/// A comparison that finds nothing lasts this long, so that it sees the next cut of a flapping link.
+constexpr Duration kMinComparisonDuration = kHealthWindow + 300ms;
 /// With this prior weight, one lost datagram of a gateway's only static screen starts a comparison. Each false alarm
 /// adds kFalseAlarmWeight, so that such a session on a lossy link is rarely probed.
 constexpr double kLossPriorWeight = 3;
@@ -23,15 +27,18 @@ constexpr double kFalseAlarmWeight = 12;
 constexpr double kFalseAlarmDecayPerSecond = 0.99;
 
 /// The test's alternative: this gateway's probes are lost this many times as often as the other's. That is 10% of
-/// uplink loss behind a link that loses 1.2%.
-constexpr double kAlternativeLossRatio = 9;
-/// With equal loss, a run of the test reaches this log-likelihood ratio with a probability under exp(-13), or 2e-6.
-constexpr double kConclusiveEvidence = 13;
+/// uplink loss behind a link that loses 1.7%.
+constexpr double kAlternativeLossRatio = 7;
+/// With equal loss, a run of the test reaches a log-likelihood ratio of x with a probability under exp(-x).
+constexpr double kConclusiveEvidence = 10;
+/// Clients that lose more than kSuspiciousLoss on their own are compared again and again, and need a higher threshold.
+constexpr double kLossyConclusiveEvidence = 15;
 /// A comparison continues for kEvidenceLifetime after each loss that leaves the evidence above this.
 constexpr double kInconclusiveEvidence = 2.5;
 constexpr Duration kEvidenceLifetime = 700ms;
 /// No comparison ends before this many probes, of which 10% loss takes 20.
 constexpr double kMinComparedProbeCount = 200;
+constexpr double kUrgentProbeCount = 60;
 
 /// After a comparison that found excess loss, the next one confirms it.
 constexpr Duration kConfirmationDelay = 3s;
@@ -59,18 +66,17 @@ double compute_log_likelihood_ratio(const ComparedCounts& counts) {
 
 bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_count, Timestamp now) {
   const double rise = update_losses(sample, now);
-  if (rise >= kCutLoss) min_end_time_ = now + kHealthWindow;
   if (!comparison_) {
     const bool is_lossy = has_excess_loss_ || directions_[lossy_direction_].past_losses[0] >= kHarmfulLoss;
     if ((rise >= kSuspiciousLoss && !has_excess_loss_) || (is_lossy && now >= repetition_time_))
-      comparison_ = Comparison{.start_time = now};
+      comparison_ = Comparison{.start_time = now, .min_end_time = now + kMinComparisonDuration};
     return false;
   }
   has_excess_loss_ = update_evidence(*comparison_, sample.comparison, session_count, now);
   if (has_excess_loss_) {
     repetition_time_ = now + kConfirmationDelay;
   } else {
-    if (comparison_->probe_count < kMinComparedProbeCount || rise >= kElevatedLoss || now < min_end_time_) {
+    if (comparison_->probe_count < kMinComparedProbeCount || rise >= kElevatedLoss || now < comparison_->min_end_time) {
       return false;
     }
     repetition_time_ = now + std::min((now - comparison_->start_time) * kComparisonPauseFactor, kMaxComparisonPause);
@@ -78,6 +84,12 @@ bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_co
   }
   comparison_.reset();
   return has_excess_loss_;
+}
+
+ComparisonState UplinkLossDetector::get_state() const {
+  if (!comparison_) return {};
+  const double probe_loss = directions_[lossy_direction_].probe_loss.compute_mean(kLossPriorWeight);
+  return {true, comparison_->probe_count < kUrgentProbeCount || probe_loss >= kSuspiciousLoss, lossy_direction_};
 }
 
 double UplinkLossDetector::update_losses(const PathLossSample& sample, Timestamp now) {
@@ -92,7 +104,7 @@ double UplinkLossDetector::update_losses(const PathLossSample& sample, Timestamp
     DirectionState& state = directions_[direction];
     state.datagram_loss.add_sample(to_loss_fraction(sample.datagrams[direction]), now);
     const double loss = state.datagram_loss.compute_mean(kLossPriorWeight + (kFalseAlarmWeight * false_alarm_count_));
-    max_rise = std::max(max_rise, loss - std::ranges::min(state.past_losses));
+    max_rise = std::max(max_rise, loss - (kLossNoiseFactor * std::ranges::min(state.past_losses)));
     if (loss > max_loss) {
       max_loss = loss;
       lossy_direction_ = direction;
@@ -111,12 +123,16 @@ bool UplinkLossDetector::update_evidence(Comparison& comparison, const LossCompa
   for (const PathDirection direction : kEnumValues<PathDirection>) {
     PooledMean& probe_loss = directions_[direction].probe_loss;
     probe_loss.add_sample(to_loss_fraction(counts[direction].tested), now);
+    DeliveryCounts& reference = comparison.reference_counts[direction];
+    reference += counts[direction].reference;
     double& evidence = comparison.evidence[direction];
     const double step = std::min(compute_log_likelihood_ratio(counts[direction]), max_step);
-    evidence = std::clamp(evidence + step, 0.0, kConclusiveEvidence);
-    if (step <= 0 || probe_loss.compute_mean(kLossPriorWeight) < kSuspiciousLoss) continue;
-    if (evidence >= kInconclusiveEvidence) min_end_time_ = std::max(min_end_time_, now + kEvidenceLifetime);
-    is_conclusive = is_conclusive || evidence >= kConclusiveEvidence;
+    evidence = std::clamp(evidence + step, 0.0, kLossyConclusiveEvidence);
+    if (step <= 0 || probe_loss.compute_mean(kLossPriorWeight) < kMinProbeLoss) continue;
+    if (evidence >= kInconclusiveEvidence)
+      comparison.min_end_time = std::max(comparison.min_end_time, now + kEvidenceLifetime);
+    const bool is_reference_lossy = reference.count_losses() > kSuspiciousLoss * reference.sent_count;
+    is_conclusive = is_conclusive || evidence >= (is_reference_lossy ? kLossyConclusiveEvidence : kConclusiveEvidence);
   }
   return is_conclusive;
 }

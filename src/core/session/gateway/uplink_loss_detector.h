@@ -14,6 +14,13 @@ struct PathLossSample {
   LossComparison comparison;
 };
 
+/// What the sessions need to know to plan their probes. The alignment makes its atomic lock-free.
+struct alignas(4) ComparisonState {
+  bool is_running = false;
+  bool is_urgent = false;  // The probes are being lost, or too few have been counted to tell.
+  PathDirection lossy_direction = PathDirection::downstream;
+};
+
 /// Decides whether the loss on the paths to a gateway's clients is the gateway's own. Not thread-safe.
 ///
 /// Loss alone proves nothing, because the clients' links may cause it. A rise starts a comparison, in which each client
@@ -23,10 +30,7 @@ class UplinkLossDetector {
   /// Returns whether `sample` completes the proof of excess loss. `session_count` sessions share the probes.
   [[nodiscard]] bool add_sample(const PathLossSample& sample, int session_count, Timestamp now);
 
-  /// Returns the direction with the higher loss while a comparison runs.
-  [[nodiscard]] std::optional<PathDirection> get_compared_direction() const {
-    return comparison_ ? std::optional(lossy_direction_) : std::nullopt;
-  }
+  [[nodiscard]] ComparisonState get_state() const;
 
  private:
   struct DirectionState {
@@ -37,7 +41,9 @@ class UplinkLossDetector {
 
   struct Comparison {
     Timestamp start_time;
+    Timestamp min_end_time;  // Unless it finds excess loss.
     double probe_count = 0;
+    EnumArray<PathDirection, DeliveryCounts> reference_counts;
     EnumArray<PathDirection, double> evidence;  // The CUSUM of the log-likelihood ratio.
   };
 
@@ -50,7 +56,6 @@ class UplinkLossDetector {
   EnumArray<PathDirection, DirectionState> directions_;
   PathDirection lossy_direction_ = PathDirection::downstream;
   Timestamp history_time_ = Timestamp::min();  // When `past_losses` next advances.
-  Timestamp min_end_time_ = Timestamp::min();  // Of a comparison that finds no excess loss.
   std::optional<Comparison> comparison_;
   Timestamp repetition_time_ = Timestamp::min();  // From when unchanged loss starts another comparison.
   bool has_excess_loss_ = false;                  // The result of the last comparison.

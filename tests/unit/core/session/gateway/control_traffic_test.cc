@@ -5,16 +5,21 @@
 namespace vuora {
 namespace {
 
-// A standby adds a quarter of these messages, which gives 23 messages a second and less than 20 kbps in all.
-TEST(ControlTrafficTest, StaticScreenCostsFewMessages) {
+struct SessionCost {
+  double messages_per_second = 0;
+  double client_kbps = 0;  // In both directions together.
+};
+
+SessionCost measure_static_screens(int session_count) {
   TestGateway gateway({});
-  constexpr int kSessionCount = 16;
-  std::vector<TestSession*> sessions(kSessionCount);
+  std::vector<TestSession*> sessions(session_count);
   for (TestSession*& session : sessions) session = &gateway.add_session();
   const auto run_static_screen = [&](Duration duration) {
     for (int step = 0; step < duration / 1ms; ++step) {
-      TestSession& session = *sessions[step % kSessionCount];
-      session.submit_frame(session.desktop_peer.has_keyframe_grant ? 5'000 : 0, gateway.get_time());
+      for (TestSession* session : sessions) {
+        if (step % 16 == 0)
+          session->submit_frame(session->desktop_peer.has_keyframe_grant ? 5'000 : 0, gateway.get_time());
+      }
       gateway.run_step(1ms);
     }
   };
@@ -28,11 +33,21 @@ TEST(ControlTrafficTest, StaticScreenCostsFewMessages) {
       client_size += compute_wire_size(packet.bytes.size() + kAeadTagSize, IpVersion::v4);
     return true;
   };
-  run_static_screen(20s);
+  run_static_screen(100s);
 
   EXPECT_FALSE(sessions.front()->client_peer.frame_latencies.empty());
-  EXPECT_LE(message_count / 20.0 / kSessionCount, 18.5);
-  EXPECT_LE((client_size / Duration{20s}).to_mbps() / kSessionCount, 0.012);
+  return {message_count / 100.0 / session_count, (client_size / Duration{100s}).to_mbps() * 1'000 / session_count};
+}
+
+// A standby adds 4 messages a second and 3 kbps.
+TEST(ControlTrafficTest, StaticScreenCostsFewMessagesOnBusyGateway) {
+  const SessionCost cost = measure_static_screens(16);
+  EXPECT_LE(cost.messages_per_second, 11);
+  EXPECT_LE(cost.client_kbps, 8);
+}
+
+TEST(ControlTrafficTest, LossProbesKeepOnlyStaticScreenWithinItsBudget) {
+  EXPECT_LE(measure_static_screens(1).client_kbps, 17);
 }
 
 }  // namespace

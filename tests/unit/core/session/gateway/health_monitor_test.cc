@@ -18,7 +18,7 @@ class MonitoredClients {
     for (const Timestamp end_time = now_ + duration; now_ < end_time; now_ += kSampleInterval / kClientCount) {
       HealthSample sample;
       sample.path.datagrams[PathDirection::downstream] = draw_deliveries(30, loss);
-      if (monitor_.get_compared_direction()) {
+      if (monitor_.get_comparison_state().is_running) {
         sample.path.comparison[PathDirection::downstream] = {draw_deliveries(44, loss),
                                                              draw_deliveries(44, reference_loss)};
         probing_duration_ += kSampleInterval / kClientCount;
@@ -67,29 +67,28 @@ TEST(HealthMonitorTest, AttributesEqualLossToClientsAndRarelyProbesThem) {
 }
 
 TEST(HealthMonitorTest, SeparatesOwnStallsFromThoseOfStreams) {
-  const auto find_cause = [](double stream_stall_fraction, double process_stall_fraction, bool is_repeated = true) {
+  const auto find_cause = [](double stall_ratio, double process_stall_fraction, bool is_repeated = true) {
     HealthMonitor monitor;
-    const WeightedFraction stall{20 * stream_stall_fraction, 20};
-    monitor.add_sample({.stream_stall = stall, .has_new_stall = true}, process_stall_fraction, {});
-    monitor.add_sample({.stream_stall = stall, .has_new_stall = is_repeated}, process_stall_fraction, Timestamp{1s});
+    monitor.add_sample({.stream = {20, stall_ratio, true}}, process_stall_fraction, {});
+    monitor.add_sample({.stream = {20, stall_ratio, is_repeated}}, process_stall_fraction, Timestamp{1s});
     return monitor.find_degradation(Timestamp{1s});
   };
-  EXPECT_EQ(find_cause(0.15, 0, false), std::nullopt);
-  EXPECT_EQ(find_cause(0.15, 0.15), std::nullopt);
-  EXPECT_EQ(find_cause(0.15, 0.3), DegradationCause::process_stalls);
-  EXPECT_EQ(find_cause(0.15, 0), DegradationCause::ingest_stalls);
+  EXPECT_EQ(find_cause(5, 0, false), std::nullopt);
+  EXPECT_EQ(find_cause(0, 0.15), std::nullopt);
+  EXPECT_EQ(find_cause(5, 0.3), DegradationCause::process_stalls);
+  EXPECT_EQ(find_cause(5, 0), DegradationCause::ingest_stalls);
 }
 
 TEST(HealthMonitorTest, IgnoresFalseReportsOfOneSessionInHundred) {
   HealthMonitor monitor;
   for (int index = 0; index < 10'000; ++index) {
-    const WeightedFraction fraction = index % 100 == 99 ? WeightedFraction{1e9, 1e9} : WeightedFraction{0, 12};
+    const StreamSample stream = index % 100 == 99 ? StreamSample{1'000'000, 1e9, true} : StreamSample{12, 0, true};
     PathLossSample path;
     path.datagrams[PathDirection::downstream] =
         index % 100 == 99 ? DeliveryCounts{1'000'000, 0} : DeliveryCounts{12, 12};
     path.comparison[PathDirection::downstream] = {path.datagrams[PathDirection::downstream], {12, 12}};
     const Timestamp now{index * 2ms};
-    monitor.add_sample({path, fraction, true}, 0, now);
+    monitor.add_sample({path, stream}, 0, now);
     ASSERT_FALSE(monitor.is_degraded(now));
   }
 }
