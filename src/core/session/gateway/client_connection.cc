@@ -51,6 +51,7 @@ void ClientConnection::handle_desktop_heartbeat(const DesktopHeartbeat& heartbea
 void ClientConnection::close_record() {
   record_.is_closed = true;
   publish_record();
+  if (replication_window_.is_receipt_pending()) slot_->request_upload();
 }
 
 void ClientConnection::handle_status(const ClientStatus& status, Timestamp arrival_time, Timestamp now) {
@@ -126,11 +127,13 @@ bool ClientConnection::poll_client_checkpoint(Timestamp now) {
     return false;
   client_checkpoint_count_ = sent_count;
   last_client_checkpoint_time_ = now;
+  replication_window_.await_receipt(echoes_.get_round_trip().to_duration(), now);
   return true;
 }
 
 void ClientConnection::handle_timeout(Timestamp now) {
   if (now >= path_.get_next_timeout()) path_.handle_timeout(now);
+  if (replication_window_.poll_receipt_timeout(now)) slot_->request_upload();
   if (now >= echoes_.get_echo_time()) send_echo(now);
   if (now >= echoes_.get_probe_time()) send_message(echoes_.create_probe(now));
 }

@@ -43,7 +43,7 @@ class ClientConnection final : private PathSender::Observer {
 
   [[nodiscard]] Timestamp get_next_timeout() const {
     return std::min({is_echo_held_ ? kNever : echoes_.get_echo_time(), echoes_.get_probe_time(),
-                     client_checkpoint_time_, path_.get_next_timeout()});
+                     client_checkpoint_time_, replication_window_.get_receipt_deadline(), path_.get_next_timeout()});
   }
   void handle_timeout(Timestamp now);
 
