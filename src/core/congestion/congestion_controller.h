@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "core/congestion/delivery_report.h"
 #include "core/congestion/estimator_kind.h"
@@ -16,16 +17,17 @@ struct ProbeRequest {
 };
 
 struct RateDecision {
-  WireRate peak_rate = kInitialCapacity;     // At which the link delivers one frame.
-  WireRate max_peak_rate = kMaxCapacity;     // An upper bound of it, if a recent train gave one.
-  WireRate budget = kInitialCapacity;        // The limit of the mean rate of all datagrams.
-  WireRate pacing_rate = kInitialCapacity;   // Within a frame.
-  WireRate content_rate = kInitialCapacity;  // The part of the budget that video, repair and messages should fill.
-  WireRate carried_share_limit;              // For the next gateway; 0 if there is none.
-  WireRate shaper_rate;                      // The same.
-  WireBytes bucket_size;                     // Of that shaper.
-  Duration max_own_queue = kFrameDeadline;   // That pacing above the peak rate may build in the link.
-  Duration in_flight_allowance = 110ms;      // The in-flight limit is the budget over the round trip plus this.
+  WireRate peak_rate = kInitialCapacity;        // At which the link delivers one frame.
+  WireRate max_peak_rate = kMaxCapacity;        // An upper bound of it, if a recent train gave one.
+  WireRate budget = kInitialCapacity;           // The limit of the mean rate of all datagrams.
+  WireRate pacing_rate = kInitialCapacity;      // Within a frame.
+  WireRate content_rate = kInitialCapacity;     // The part of the budget that video, repair and messages should fill.
+  WireRate carried_share_limit;                 // For the next gateway; 0 if there is none.
+  WireRate shaper_rate;                         // The same.
+  WireBytes bucket_size;                        // Of that shaper.
+  Duration max_own_queue = kFrameDeadline;      // That pacing above the peak rate may build in the link.
+  Duration in_flight_allowance = 110ms;         // The in-flight limit is the budget over the round trip plus this.
+  std::optional<WireBytes> max_in_flight_size;  // If set, it replaces that limit.
   Duration queue_delay{};
   Duration foreign_queue_delay{};
   Duration jitter{};

@@ -30,10 +30,11 @@ struct DeliverySample {
 struct DeliveryReport {
   std::span<const DeliverySample> samples;  // Never empty.
   LossSample losses;
-  WireBytes covered_size;   // Of the newly covered datagrams, whether they arrived or not.
-  Duration return_delay{};  // Of the report itself, less the unknown clock offset.
-  bool ends_train = false;  // No later datagram of the last sample's train is in flight.
-  bool ends_probe = false;  // No datagram of a capacity probe is unsent or in flight.
+  WireBytes covered_size;    // Of the newly covered datagrams, whether they arrived or not.
+  WireBytes in_flight_size;  // Of the datagrams that no report has covered yet.
+  Duration return_delay{};   // Of the report itself, less the unknown clock offset.
+  bool ends_train = false;   // No later datagram of the last sample's train is in flight.
+  bool ends_probe = false;   // No datagram of a capacity probe is unsent or in flight.
 };
 
 }  // namespace vuora

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -126,6 +127,10 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
     request = apply_loss(report, now);
     request.train_size = peak_.poll_train_size(delays_, get_budget_status(), decision_, now);
   }
+  if (is_unresponsive_) {
+    backlog_.add_report(report, delays_, decision_, delivery_rate_.get_rate(), now);
+    peak_.limit_fall(backlog_.get_min_peak_rate(peak_.get_max_rate()));
+  }
   report_time_ = now;
   update_decision(delays_.get_queue_delay());
   return request;
@@ -135,14 +140,19 @@ void RateController::handle_feedback_timeout(Duration excess_delay) {
   if (state_ != State::standby) update_decision(std::max(excess_delay, delays_.get_queue_delay()));
 }
 
+void RateController::set_unresponsive(bool is_unresponsive) {
+  if (std::exchange(is_unresponsive_, is_unresponsive) != is_unresponsive) backlog_ = {};
+}
+
 void RateController::forget_congestion() {
+  backlog_.forget_congestion();
   if (report_time_ < growth_time_ + kCompetitionDuration) share_limit_ = std::max(share_limit_, uncongested_limit_);
   losses_ = {};
   growth_time_ = report_time_ + compute_response_time();
 }
 
 BudgetStatus RateController::get_budget_status() const {
-  return {.share_limit = share_limit_,
+  return {.share_limit = is_regulated() ? kMaxCapacity : share_limit_,
           .delivery_rate = delivery_rate_.get_rate(),
           .is_unresponsive = is_unresponsive_,
           .is_limited_by_loss = is_limited_by_loss_,
@@ -289,6 +299,12 @@ WireRate RateController::compute_content_rate(Duration excess_delay) const {
 }
 
 void RateController::update_decision(Duration queue_delay) {
+  update_rates(queue_delay);
+  decision_.max_in_flight_size.reset();
+  if (is_unresponsive_) backlog_.update_decision(decision_);
+}
+
+void RateController::update_rates(Duration queue_delay) {
   decision_.queue_delay = delays_.get_queue_delay();
   decision_.foreign_queue_delay = delays_.get_foreign_queue_delay();
   decision_.jitter = delays_.get_jitter();
@@ -297,7 +313,7 @@ void RateController::update_decision(Duration queue_delay) {
   const Duration standing_delay = state_ == State::competing ? standing_delay_.get_value() : 0ns;
   const Duration excess_delay = queue_delay - standing_delay - kMinDrainedDelay - decision_.jitter;
   peak_.update_decision(decision_, delays_, get_budget_status(),
-                        std::min(excess_delay, queue_delay - decision_.foreign_queue_delay));
+                        is_regulated() ? 0ns : std::min(excess_delay, queue_delay - decision_.foreign_queue_delay));
   if (state_ == State::probing) {
     const WireRate proven_rate = peak_.get_proven_rate();
     decision_.budget = decision_.peak_rate;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/congestion/backlog_regulator.h"
 #include "core/congestion/congestion_controller.h"
 #include "core/congestion/loss_classifier.h"
 #include "core/congestion/peak_rate_controller.h"
@@ -19,7 +20,7 @@ class RateController final : public CongestionController {
   void handle_feedback_timeout(Duration excess_delay) override;
   void forget_congestion() override;
   void set_uplink_rate(WireRate rate) override { peak_.set_uplink_rate(rate); }
-  void set_unresponsive(bool is_unresponsive) override { is_unresponsive_ = is_unresponsive; }
+  void set_unresponsive(bool is_unresponsive) override;
   [[nodiscard]] const RateDecision& get_decision() const override { return decision_; }
 
  private:
@@ -39,6 +40,8 @@ class RateController final : public CongestionController {
   /// Cuts from `max_unused_factor` times the delivery rate, but from at least `min_cut_factor` of the available rate.
   void cut_share_limit(double max_unused_factor, double min_cut_factor, Timestamp now);
   void update_decision(Duration queue_delay);
+  void update_rates(Duration queue_delay);
+  [[nodiscard]] bool is_regulated() const { return is_unresponsive_ && !backlog_.is_competing(); }
 
   [[nodiscard]] WireRate get_available_rate() const { return std::min(peak_.get_rate(), share_limit_); }
   [[nodiscard]] BudgetStatus get_budget_status() const;
@@ -67,6 +70,7 @@ class RateController final : public CongestionController {
   DelayEstimator delays_;
   PeakRateController peak_;
   LossClassifier losses_;
+  BacklogRegulator backlog_;
 };
 
 }  // namespace vuora
