@@ -11,7 +11,17 @@ mechanism is the per-CPU allocator, which a kernel thread refills. The counters 
 
 `ledger_sent` had 218 bytes too many, which is two path challenges. A client that hears nothing tries its TCP connection, and the
 gateway answers there. In a cut, that answer stays in the socket or leaves inside a larger segment, and the audit saw only segments
-that begin with a tunnelled datagram. It now also counts the tunnelled datagrams that reach the gateway.
+that begin with a tunnelled datagram. It now also counts the tunnelled datagrams that reach the gateway. The same
+218 bytes recurred in 3 of 9 runs of `cuts_clients`, each time after four tunnelled datagrams from that client.
+
+With both changes, on a 32-core VM, the full audit passed its one run, and the short one 16 of 16 on two cores each.
+
+## The short audit's margins
+
+In those 16 runs, `fair_share` alone came near its limit: the worst windows were off by 10.5%, 10.4%, 9.7% and 8.8%, and stalls
+excused the first two. In three of these, the storm's flows had sent nearly equal bytes. Only some counted as backlogged throughout,
+and the judge charged them the whole gateway's deviation of about 2%. It now divides that deviation among all flows by the time for
+which each was backlogged. Nothing changes in a window whose backlogged flows stay the same.
 
 ## A challenge counted as network loss
 

@@ -116,9 +116,12 @@ def list_backlogged_windows(run: Run, gateway: int, wire: pd.DataFrame) -> pd.Da
         compute_fair_level(rate_mbps * BIN_BYTES_PER_MBPS, demands, weights)
         for rate_mbps, demands in zip(expected_mbps, offers.to_numpy(), strict=True)
     ]
-    is_backlogged = (offers > np.outer(levels, weights)).rolling(WINDOW_BINS).sum() == WINDOW_BINS
-    # Flows that are not backlogged keep what they sent, and the others share the rest.
-    level = (shared_bytes - sent_bytes[~is_backlogged].sum(axis=1)) / (is_backlogged * weights).sum(axis=1)
+    backlogged_bin_counts = (offers > np.outer(levels, weights)).rolling(WINDOW_BINS).sum()
+    is_backlogged = backlogged_bin_counts == WINDOW_BINS
+    # The backlogged flows share what they sent. What the gateway sent too little or too much belongs to every flow in
+    # proportion to the time for which it was backlogged.
+    level = sent_bytes[is_backlogged].sum(axis=1) / (is_backlogged * weights).sum(axis=1)
+    level += (shared_bytes - sent_bytes.sum(axis=1)) / (backlogged_bin_counts / WINDOW_BINS * weights).sum(axis=1)
     ratios = sent_bytes[is_backlogged].div(level, axis=0) / weights
     windows = ratios.rename_axis("bin").stack().reset_index(name="share_ratio")
     gateway_ratios = sent_bytes.sum(axis=1) / (expected_mbps * BYTES_PER_NS_PER_MBPS * SECOND)
