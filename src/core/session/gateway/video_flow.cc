@@ -140,6 +140,7 @@ void VideoFlow::handle_cursor(const CursorUpdate& update, Timestamp now) {
 }
 
 void VideoFlow::handle_client_status(Timestamp now) {
+  encoder_.handle_client_status(now);
   const ClientStatus& status = connection_.get_client_status();
   if (status.last_decoded_index >= first_frame_index_ && now < resume_deadline_) resume_deadline_ = kNever;
   if (!status.last_undecodable_index || !queue_.is_decodable(*status.last_undecodable_index)) return;
@@ -304,7 +305,7 @@ bool VideoFlow::needs_grant() const {
   // A static screen sends no later frame that would replace a lost or late one.
   const bool is_picture_stale = (is_newest_frame_missing_ && is_settled()) ||
                                 (client.newest_late_index && *client.newest_late_index + 1 >= next_frame_index_);
-  return queue_.needs_recovery() || is_picture_stale ||
+  return queue_.needs_recovery() || encoder_.needs_grant() || is_picture_stale ||
          (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
 }
 
