@@ -197,7 +197,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     }
     frames_.handle_keyframe_grant();
     epochs_.handle_keyframe_grant(now);
-    observer_.handle_keyframe_grant(grant, now);
+    observer_.handle_keyframe_grant(connection.limit_grant(grant), now);
   }
 
   void send_heartbeat(DesktopSideConnection& connection, Timestamp now) override { connection.send_heartbeat(now); }
