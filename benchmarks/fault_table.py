@@ -15,9 +15,9 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/process"))
 
-from scenario_runs import Figures, SampledRun, load_scenario, measure_scenario
+from scenario_runs import SCENARIO_DIRECTORY, Figures, SampledRun, load_scenario, measure_scenario
 
-from failover_cases import GRAY_FAILURES
+from failover_cases import GRAY_FAILURES, format_event, format_group, format_scenario
 from fleet import Fleet, Gateway
 from lab import GATEWAY_FAULTS, ExternalService, query_ledger, query_run_archive, wait_until
 from live_session import LiveSession
@@ -101,6 +101,32 @@ def define_service_fault(*events: dict[str, Any]) -> Callable[[], Figures]:
         agents | {"name": "new", "start_s": 5, "stop_s": 8},
     ]
     return partial(measure_scenario, scenario, RESUME, analyses=(measure_sessions, measure_records, measure_load))
+
+
+def define_inline_case(text: str, figure_names: str = RESUME) -> Callable[[], Figures]:
+    scenario = tomllib.loads(text)
+    for group in scenario["groups"]:
+        group["trace"] = str(SCENARIO_DIRECTORY / group["trace"])
+    return partial(measure_scenario, scenario, figure_names, analyses=(measure_moves,))
+
+
+def define_rebalancing() -> Callable[[], Figures]:
+    """A rolling restart leaves 40 designers on one of two gateways. The rate is that of the last 5 s."""
+    events = [
+        format_event(f'action = "{action}_gateway"', at_s + 3 * gateway, gateway)
+        for gateway in range(2)
+        for action, at_s in (("drain", 3), ("start", 5))
+    ]
+    group = format_group("link = { capacity_mbps = 50, delay_ms = 15 }", 40, "designer")
+    text = format_scenario(group, *events, duration_s=35, cluster="gateway_count = 2, uplink_mbps = 300")
+    figure_names = "picture.shown_mbps moves.worst_gap_ms moves.max_moves_per_session"
+    return define_inline_case("warmup_s = 30\n" + text, figure_names)
+
+
+def define_link_case(link: str, session_count: int, fault: str | None) -> Callable[[], Figures]:
+    group = format_group(f"gateway = 0\nlink = {{ {link} }}", session_count, "office")
+    events = [format_event(GATEWAY_FAULTS[fault], 6)] if fault else []
+    return define_inline_case(format_scenario(group, *events, duration_s=12), RESUME if fault else "")
 
 
 def measure_fleet_load(gateways: list[Gateway], uplink_mbps: int) -> float:
@@ -195,6 +221,29 @@ FAULT_CASES: dict[str, Callable[[], Figures]] = {
     "rolling restart": partial(
         measure_scenario, load_scenario("rolling_restart"), "oldest_picture_ms moves.worst_gap_ms"
     ),
+    "rebalancing": define_rebalancing(),
+    "150 light sessions on 100 Mbps": define_inline_case(
+        format_scenario(
+            format_group(
+                "cursor_hz = 60\ninput_hz = 20\nramp_s = 3\nlink = { capacity_mbps = 30, delay_ms = 15 }", 150
+            ),
+            format_event(GATEWAY_FAULTS["kill"], 6),
+            cluster="gateway_count = 2, uplink_mbps = 100",
+        )
+    ),
+    "drain onto the last slots": define_inline_case(
+        format_scenario(
+            format_group(""),
+            format_group("start_s = 3.9", 2, name="new"),
+            format_event('action = "drain_gateway"'),
+            cluster="gateway_count = 3, max_sessions = 6",
+        )
+    ),
+    "TCP fallback": define_link_case(
+        "block_udp = true, capacity_mbps = 4, loss_percent = 2, delay_ms = 40", 30, "cut_clients_both"
+    ),
+    "offshore": define_link_case("capacity_mbps = 4, loss_percent = 2, delay_ms = 110", 12, "silent_kill"),
+    "satellite": define_link_case("capacity_mbps = 25, loss_percent = 0.5, delay_ms = 300", 10, None),
     "services down": define_service_fault(
         {"at_s": 2, "action": "stop_service", "service": "archive", "duration_s": 8},
         {"at_s": 2, "action": "stop_service", "service": "directory", "duration_s": 8},

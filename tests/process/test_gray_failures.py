@@ -91,7 +91,7 @@ def test_sessions_stay_when_every_gateway_loses_on_ingest(tmp_path, session_coun
 
 
 @pytest.mark.parametrize("fault", ["silent_kill", "cut_desktops_both"])
-def test_sessions_leave_a_failed_gateway_when_every_gateway_loses_on_ingest(tmp_path, fault):
+def test_sessions_leave_a_failed_gateway_when_every_ingest_has_slight_loss(tmp_path, fault):
     events = [format_event('action = "set_ingest"\nloss_percent = 1', 2, gateway) for gateway in range(3)]
     summary = simulate_text(tmp_path, format_scenario(format_group(), *events, format_event(GATEWAY_FAULTS[fault], 6)))
 
@@ -112,6 +112,18 @@ def test_herd_does_not_overload_its_target(tmp_path, failure):
     assert count_moves(summary) == count_moves(summary, group="herd") == 20
     assert get_row(summary, "picture", group="residents")["freezes"] == 0
     assert get_row(summary, "frame_delay", group="residents")["within_100ms_percent"] == 100
+
+
+def test_sessions_do_not_return_to_a_gateway_whose_fault_recurs(tmp_path):
+    """The survivor's uplink limits the sessions, so they would leave it for any healthy gateway."""
+    groups = [format_group(f"gateway = {index}", 5, "video", f"group{index}") for index in range(2)]
+    events = [
+        format_event(f'action = "set_uplink"\nloss_percent = {20 * (index % 2)}', 4 * index) for index in range(1, 11)
+    ]
+    text = format_scenario(*groups, *events, duration_s=45, cluster="gateway_count = 2, uplink_mbps = 60")
+    summary = simulate_text(tmp_path, text)
+
+    assert count_moves(summary) == count_moves(summary, group="group0") == 5
 
 
 @pytest.mark.parametrize("session_count", [1, 10])

@@ -23,6 +23,7 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   const bool is_healthy = !core_.get_health().is_degraded(now) &&
                           core_.get_uplink().get_health().stall_fraction < kDegradedStallFraction * 2 / 3;
   if (!is_healthy && request.cause != MoveCause::drain) return {};
+  if (is_balancing_move(request.cause) && core_.get_health().is_on_probation(now)) return {};
   const UplinkLoad load = core_.get_load();
   if (is_balancing_move(request.cause) && !core_.get_balancer().admit_move(request, weight, load, now)) return {};
   if (!core_.acquire_session_slot()) return {};

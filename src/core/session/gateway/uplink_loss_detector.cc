@@ -40,9 +40,9 @@ constexpr Duration kEvidenceLifetime = 700ms;
 constexpr double kMinComparedProbeCount = 200;
 constexpr double kUrgentProbeCount = 60;
 
-/// After a comparison that found excess loss, the next one confirms it.
+/// The pause between comparisons within kProbationDuration of excess loss.
 constexpr Duration kConfirmationDelay = 3s;
-/// After one that found none, the pause is this multiple of its duration.
+/// Otherwise, the pause is this multiple of its duration.
 constexpr int kComparisonPauseFactor = 10;
 constexpr Duration kMaxComparisonPause = 30s;
 
@@ -67,21 +67,22 @@ double compute_log_likelihood_ratio(const ComparedCounts& counts) {
 bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_count, Timestamp now) {
   const double rise = update_losses(sample, now);
   if (!comparison_) {
-    const bool is_lossy = has_excess_loss_ || directions_[lossy_direction_].past_losses[0] >= kHarmfulLoss;
+    const bool is_lossy = now < probation_end_time_ || directions_[lossy_direction_].past_losses[0] >= kHarmfulLoss;
     if ((rise >= kSuspiciousLoss && !has_excess_loss_) || (is_lossy && now >= repetition_time_))
       comparison_ = Comparison{.start_time = now, .min_end_time = now + kMinComparisonDuration};
     return false;
   }
   has_excess_loss_ = update_evidence(*comparison_, sample.comparison, session_count, now);
   if (has_excess_loss_) {
-    repetition_time_ = now + kConfirmationDelay;
+    probation_end_time_ = now + kProbationDuration;
   } else {
     if (comparison_->probe_count < kMinComparedProbeCount || rise >= kElevatedLoss || now < comparison_->min_end_time) {
       return false;
     }
     repetition_time_ = now + std::min((now - comparison_->start_time) * kComparisonPauseFactor, kMaxComparisonPause);
-    ++false_alarm_count_;
+    if (now >= probation_end_time_) ++false_alarm_count_;
   }
+  if (now < probation_end_time_) repetition_time_ = now + kConfirmationDelay;
   comparison_.reset();
   return has_excess_loss_;
 }

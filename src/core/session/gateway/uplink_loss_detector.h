@@ -8,6 +8,9 @@
 
 namespace vuora {
 
+/// For this long after its last evidence of a fault, a gateway keeps testing itself and accepts no balancing move.
+inline constexpr Duration kProbationDuration = 20s;
+
 /// What one client connection has counted since its previous sample.
 struct PathLossSample {
   EnumArray<PathDirection, DeliveryCounts> datagrams;  // Of an active session only.
@@ -58,8 +61,9 @@ class UplinkLossDetector {
   Timestamp history_time_ = Timestamp::min();  // When `past_losses` next advances.
   std::optional<Comparison> comparison_;
   Timestamp repetition_time_ = Timestamp::min();  // From when unchanged loss starts another comparison.
-  bool has_excess_loss_ = false;                  // The result of the last comparison.
-  double false_alarm_count_ = 0;                  // Recent comparisons that found nothing. It decays.
+  Timestamp probation_end_time_ = Timestamp::min();
+  bool has_excess_loss_ = false;  // The result of the last comparison.
+  double false_alarm_count_ = 0;  // Recent comparisons that found nothing. It decays.
 };
 
 }  // namespace vuora
