@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/congestion/shaper_detector.h"
+#include "core/congestion/pacing_limits.h"
 
 namespace vuora {
 namespace {
@@ -28,6 +28,14 @@ constexpr double kBaseErrorFraction = 0.3;
 constexpr WireBytes kMinBucketSize{3'200};
 /// Jitter can make one datagram look undelayed, but a bucket does not let this many trains start slowly.
 constexpr int kBucketCredit = 100;
+/// Jitter does not give this many intervals between arrivals one rate, so the reports' own delays then have another
+/// cause, such as a busy upstream or a slewing clock.
+constexpr int kMinEvenSpacingCount = 6;
+constexpr double kEvenSpacingTolerance = 0.02;
+constexpr Duration kEvenSpacingLifetime = 3s;
+/// A queue that the flow's own bytes would keep on a link of this fraction of the peak rate is its own. Otherwise each
+/// early arrival and each error of that rate would count as other traffic for as long as the queue stands.
+constexpr double kMinOwnDrainFraction = 0.96;
 /// Of kernel timestamps and send calls.
 constexpr Duration kMinTimingError = 80us;
 
@@ -50,16 +58,20 @@ DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod)
 
 void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
   update_base_delay(report, now);
+  is_spacing_even_ = now < even_spacing_time_ + kEvenSpacingLifetime;
   queue_delay_ = foreign_queue_delay_ = kMaxQueueDelay;
   mean_foreign_delay_ = {};
   WireBytes lost_size = report.covered_size;
   for (const DeliverySample& sample : report.samples) lost_size -= sample.size;
+  Duration lost_duration = std::max(lost_size, WireBytes{}) / peak_rate;
   for (const DeliverySample& sample : report.samples) {
     const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
-    if (sample.size > base_.get_value().size + ShaperDetector::kMinTimedSize &&
-        departure_time < sample.return_time + ShaperDetector::kMaxInstantDelay && get_jitter() < kMinRouteIncrease) {
+    if (sample.size > base_.get_value().size + kMinTimedSize &&
+        departure_time < sample.return_time + std::min(kMaxInstantDelay / 2, sample.size / peak_rate / 3) &&
+        get_jitter() < kMinRouteIncrease) {
       bucket_credit_ = kBucketCredit;
     }
+    detect_even_spacing(sample, now);
     if (sample.is_probe) probe_finish_time_ = departure_time;
     // A sample shows the path's own delay unless it waited behind earlier ones.
     if (sample.first_send_time >= std::max(own_finish_time_, probe_finish_time_) &&
@@ -70,10 +82,10 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
     }
     const Duration transmission_time = sample.size / peak_rate;
     // A lost datagram may have taken its time on the link.
-    const Duration lost_time =
-        sample.follows_loss ? std::max(std::exchange(lost_size, {}), WireBytes{}) / peak_rate : 0ns;
-    own_finish_time_ =
-        std::min(std::max(own_finish_time_, sample.return_time) + transmission_time + lost_time, departure_time);
+    const Timestamp finish_time =
+        std::max(own_finish_time_, sample.return_time) + sample.size / (peak_rate * kMinOwnDrainFraction);
+    own_finish_time_ = std::min(finish_time + (sample.follows_loss ? lost_duration : 0ns), departure_time);
+    lost_duration -= std::max(own_finish_time_ - finish_time, 0ns);
     const Duration foreign_delay = std::min(departure_time - own_finish_time_, kMaxQueueDelay);
     foreign_queue_delay_ = std::min(foreign_queue_delay_, foreign_delay);
     mean_foreign_delay_ += foreign_delay / std::ssize(report.samples);
@@ -141,10 +153,21 @@ void DelayEstimator::measure_jitter(const DeliverySample& sample, Duration forei
   compression_maxima_[0] = std::max(compression_maxima_[0], compression_);
 }
 
+void DelayEstimator::detect_even_spacing(const DeliverySample& sample, Timestamp now) {
+  if (!previous_ || previous_->train_id != sample.train_id || sample.size < kMinTimedSize) return;
+  const Duration interval = std::clamp<Duration>(sample.arrival_time - previous_->arrival_time, 1ns, kMaxQueueDelay);
+  const WireRate rate = sample.size / interval;
+  const bool is_even = std::abs((std::exchange(interval_rate_, rate) / rate) - 1) < kEvenSpacingTolerance;
+  even_interval_count_ = is_even ? std::min(even_interval_count_ + 1, kMinEvenSpacingCount) : 0;
+  if (even_interval_count_ == kMinEvenSpacingCount) even_spacing_time_ = now;
+}
+
 Duration DelayEstimator::get_jitter() const {
   // Jitter that keeps the order of a dense stream delays all of it alike, but the sparse reports show its range.
   const auto [low, high] = std::minmax(compression_maxima_[1], compression_maxima_[2]);
-  return std::max(std::clamp(compression_maxima_[0], low, high), return_range_.get_range());
+  return std::max(
+      std::clamp(compression_maxima_[0], low, high),
+      is_spacing_even_ ? std::min(return_range_.get_range(), forward_range_.get_range()) : return_range_.get_range());
 }
 
 Duration DelayEstimator::get_timing_error() const {

@@ -66,6 +66,7 @@ class DelayEstimator {
   };
 
   void update_base_delay(const DeliveryReport& report, Timestamp now);
+  void detect_even_spacing(const DeliverySample& sample, Timestamp now);
   void measure_jitter(const DeliverySample& sample, Duration foreign_delay, WireRate peak_rate, Timestamp now);
   [[nodiscard]] bool detect_longer_route(Duration return_delay, Timestamp now);
 
@@ -89,6 +90,10 @@ class DelayEstimator {
   Timestamp period_end_time_ = Timestamp::min();
   Duration route_increase_ = Duration::max();
   Timestamp route_change_time_ = kNever;
+  WireRate interval_rate_;  // Between the latest two arrivals of a train.
+  Timestamp even_spacing_time_ = Timestamp::min();
+  int even_interval_count_ = 0;
+  bool is_spacing_even_ = false;
   bool has_longer_route_ = false;
   int bucket_credit_ = 0;  // The slow starts of trains after which the link no longer counts as having a bucket.
 };

@@ -1,13 +1,19 @@
 #include "core/congestion/peak_rate_controller.h"
 
 #include <algorithm>
+#include <random>
 #include <utility>
 
 namespace vuora {
 namespace {
 
-/// Trains above the peak rate reveal a rise. They stay under promise 3's 1.25 even if the estimate is 8% too high.
-constexpr double kPeakPacingGain = 1.15;
+/// A link that seems to have this fraction of the uplink's rate may be faster, or shaped.
+constexpr double kMinLineFraction = 0.85;
+/// Empties a bucket of 128 KB whose rate is under 0.8 times that of the train.
+constexpr WireBytes kBucketTestSize{640'000};
+/// Other sessions on the uplink and jitter lower the rate of a train by up to this factor. A capacity seldom falls by
+/// as much during one.
+constexpr double kMaxTrainSlowdown = 4;
 /// A longer queue measures nothing more, and could overflow the link's buffer.
 constexpr Duration kMaxOwnQueue = 4ms;
 /// Frames that leave faster than their share overflow a short shared queue or a policer's bucket. The first gain
@@ -31,46 +37,90 @@ constexpr double kHeldRateGain = 1.3;
 
 PeakRateController::PeakRateController() : max_rate_(kMaxPeakRateWindow) {}
 
+void PeakRateController::set_uplink_rate(WireRate rate) {
+  min_line_rate_ = std::min(rate * kMinLineFraction, kFastLineRate);
+}
+
 WireBytes PeakRateController::activate_path(const PathEstimate& carried, Timestamp now) {
-  is_probing_ = carried.capacity <= WireRate{};
-  if (!is_probing_) filter_.set_rate(std::max(carried.capacity, kMinLinkRate));
-  if (carried.shaper_rate > WireRate{}) filter_.set_shaper_rate(carried.shaper_rate, now);
-  return is_probing_ ? prober_.start_probing() : WireBytes{};
+  shaper_.set_min_line_rate(min_line_rate_);
+  if (carried.capacity <= WireRate{}) return start_probing(now);
+  filter_.set_rate(std::max(carried.capacity, kMinLinkRate));
+  if (carried.bucket_size > WireBytes{}) shaper_.set_shaper(get_rate(), carried.bucket_size, now);
+  return {};
+}
+
+WireBytes PeakRateController::start_probing(Timestamp now) {
+  is_probing_ = true;
+  probing_deadline_ = now + kSettlingTime;
+  prober_ = {};
+  return prober_.start_probing();
+}
+
+WireRate PeakRateController::get_proven_rate() const {
+  if (is_shaped()) return get_rate();
+  return std::max(previous_rate_, prober_.get_line_rate() < kFastLineRate ? prober_.get_proven_rate() : WireRate{});
+}
+
+WireRate PeakRateController::compute_max_shaper_rate() const {
+  const WireRate line_rate = is_probing_ ? prober_.get_line_rate() : get_max_rate();
+  if (line_rate > min_line_rate_ / 2) return min_line_rate_;
+  return is_probing_ ? line_rate / kMaxTrainSlowdown : WireRate{};
 }
 
 void PeakRateController::add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now) {
-  const WireRate previous_rate = get_rate();
+  const WireRate previous_rate = get_drain_rate();
+  report_time_ = now;
   filter_.add_report(report, delays);
+  const WireRate max_shaper_rate = compute_max_shaper_rate();
+  for (const DeliverySample& sample : report.samples) shaper_.add_sample(sample, delays, max_shaper_rate);
+  if (is_shaped()) filter_.set_rate(shaper_.compute_trial_rate());
+  if (shaper_.poll_rate_rise()) {
+    previous_rate_ = get_rate();
+    first_train_size_ = start_probing(now);
+  }
   if (is_probing_) return;
+  covered_rate_.add_bytes(report.covered_size, report.samples.back().send_time);
   max_rate_.add_sample(get_rate(), now);
-  has_fallen_ = get_rate() < previous_rate * kMeasuredFallRatio;
+  has_fallen_ = get_drain_rate() < previous_rate * kMeasuredFallRatio;
   if (has_fallen_ || get_rate() > previous_rate * kMeasuredRiseRatio) unproven_gain_ = 1;
 }
 
 WireBytes PeakRateController::continue_probing(const DeliveryReport& report, const DelayEstimator& delays,
-                                               const BudgetStatus& budget) {
+                                               const BudgetStatus& /*budget*/) {
+  if (first_train_size_ > WireBytes{}) return std::exchange(first_train_size_, {});
+  if (is_shaped()) {
+    // The losses of the train must not cut the share limit.
+    is_probing_ = !report.ends_probe;
+    return {};
+  }
   prober_.add_samples(report.samples, delays);
-  if (!report.ends_probe) return {};
+  if (!report.ends_probe && report_time_ < probing_deadline_) return {};
   const WireBytes train_size = prober_.finish_train(delays);
-  if (train_size > WireBytes{} && !is_shaped()) return train_size;
-  // Keyframes of a fixed size cannot wait for the estimate to rise through jitter, so they get a rate that no probe
-  // refuted.
-  const WireRate proven_rate = prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kLightFlowRateLimit;
-  const bool is_unproven_rate_needed = budget.is_unresponsive && delays.get_jitter() > kMaxBiasingError;
-  filter_.set_rate(std::clamp(get_rate(), proven_rate, proven_rate * (is_unproven_rate_needed ? kProbePacingGain : 1)));
+  const Duration remaining_time = probing_deadline_ - report_time_ - delays.get_min_round_trip();
+  if (train_size > WireBytes{} && remaining_time > 0ns) return train_size;
+  filter_.set_rate(prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kLightFlowRateLimit);
   is_probing_ = false;
+  if (prober_.get_proven_rate() < kFastLineRate) {
+    // Sessions that start together must take turns, because a test needs the uplink's whole rate.
+    const Duration max_delay = remaining_time * 3 / 4 - kBucketTestSize / (min_line_rate_ / kMaxTrainSlowdown);
+    std::minstd_rand generator(static_cast<std::uint32_t>(report_time_.time_since_epoch().count()));
+    bucket_test_time_ =
+        report_time_ + from_seconds(to_seconds(max_delay) * std::generate_canonical<float, 1>(generator));
+  }
   return {};
 }
 
 void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetStatus& budget,
                                    const RateDecision& decision, Duration interval, Timestamp now) {
-  if (has_fallen_) return;
+  if (has_fallen_ || is_shaped()) return;
   const WireRate rate = get_rate();
   const double growth = kUnprovenGrowthPerSecond * to_seconds(std::min(interval, kReactionDelay));
   const bool has_no_queue = delays.get_queue_delay() < kMinDetectableQueue + delays.get_jitter() * 3 / 4;
-  if (has_no_queue && delays.get_jitter() < kMaxTargetJitter && budget.delivery_rate > rate) {
+  // A datagram that is lost at random has taken its time on the link.
+  const WireRate carried_rate = decision.max_random_loss_rate < 1 ? budget.delivery_rate : covered_rate_.get_rate();
+  if (has_no_queue && delays.get_jitter() < kMaxTargetJitter && carried_rate > rate) {
     // Soon after a fall the delivery rate is stale, so the peak rate only approaches it.
-    filter_.set_rate(std::min(budget.delivery_rate, rate * (1 + (3 * growth))));
+    filter_.set_rate(std::min(carried_rate, rate * (1 + (3 * growth))));
     return;
   }
   // Jitter hides a rise from frames that are too short to measure it, so a flow that fills its rate tries a higher one.
@@ -87,14 +137,20 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
 WireBytes PeakRateController::poll_train_size(const DelayEstimator& delays, const BudgetStatus& budget,
                                               const RateDecision& decision, Timestamp now) {
   const WireRate rate = budget.delivery_rate;
-  const bool is_light = rate > kMinCapacity && rate < std::min(kLightFlowRateLimit * 2, get_rate() / 2);
   // A limit outlasts its cause, so a path without any timing error also counts.
   const bool is_quiet = delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue / 2 &&
                         decision.max_random_loss_rate >= 1 && rate < budget.share_limit * kLimitedFraction;
   const bool is_unshared = (budget.share_limit > get_rate() || is_quiet) && !budget.is_congested;
-  if (!is_light || !is_unshared) return {};
-  const bool is_below_maximum = get_rate() < get_max_rate() * kLimitedFraction && !is_shaped();
-  return verifier_.poll_train_size(filter_, is_below_maximum, delays.get_timing_error(), now);
+  if (is_shaped()) return is_unshared ? shaper_.poll_train_size(delays.get_min_round_trip(), now) : WireBytes{};
+  if (now >= bucket_test_time_) {
+    bucket_test_time_ = kNever;
+    const WireRate max_rate = std::min(get_rate() * kMaxTrainSlowdown, filter_.get_upper_bound());
+    if (max_rate >= min_line_rate_) return std::min(kBucketTestSize, get_rate() * 1s);
+  }
+  const WireRate available_rate = std::min(get_rate(), budget.share_limit);
+  // A flow that fills the link shows any fall as a queue.
+  if (rate > get_rate() * kLimitedFraction) return {};
+  return verifier_.poll_train_size(filter_, delays, available_rate, now);
 }
 
 void PeakRateController::revert_unproven_growth(WireRate delivery_rate) {
@@ -111,13 +167,14 @@ WireRate PeakRateController::compute_pacing_rate(const BudgetStatus& budget, con
   // Behind a long queue of its own, a frame should rather wait in the gateway, which can replace it.
   constexpr double kDrainPacingGain = 0.98;
   const double gain = own_delay > kLongOwnQueue ? kDrainPacingGain : std::max(kPeakPacingGain / unproven_gain_, 1.0);
-  WireRate rate = std::min(get_rate() * gain, filter_.get_shaper_rate() * ShaperDetector::kMaxGain);
+  WireRate rate = std::min(get_rate() * gain, shaper_.get_rate() * kPeakPacingGain);
   if (budget.is_limited_by_loss || budget.is_unresponsive) {
     rate = std::min(rate,
                     budget.share_limit * (decision.max_random_loss_rate < 1 ? kOverflowPacingGain : kSharePacingGain));
   }
   // A heavy flow at its limit may be alone on a link whose peak rate noise has raised.
-  if (budget.delivery_rate > std::max(budget.share_limit / 2, kLightFlowRateLimit * 1.5) && !budget.is_unresponsive) {
+  const WireRate video_rate = std::min(covered_rate_.get_rate(), budget.delivery_rate);  // Each counts some probes.
+  if (video_rate > std::max(budget.share_limit / 2, kLightFlowRateLimit * 1.5) && !budget.is_unresponsive) {
     rate = std::min(rate, budget.share_limit * kPeakPacingGain);
   }
   return std::max(rate, kMinLinkRate);
@@ -125,18 +182,20 @@ WireRate PeakRateController::compute_pacing_rate(const BudgetStatus& budget, con
 
 void PeakRateController::update_decision(RateDecision& decision, const DelayEstimator& delays,
                                          const BudgetStatus& budget, Duration own_delay) const {
-  if (is_probing_) {
-    decision.peak_rate = std::max(get_proven_rate(), kInitialCapacity);
+  if (is_probing_ && !is_shaped()) {
+    decision.peak_rate =
+        std::clamp(std::max(prober_.get_proven_rate(), previous_rate_), kInitialCapacity, kMaxCapacity);
     decision.pacing_rate = decision.peak_rate * kProbePacingGain;
     return;
   }
   decision.peak_rate = get_rate();
   // Without jitter, a queue or a bucket, any datagram would show a much faster link.
-  const bool is_rise_visible = delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue / 2 &&
+  const bool is_rise_visible = 2 * delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue &&
                                delays.get_bucket_size() == WireBytes{};
-  decision.max_peak_rate = std::min(filter_.get_upper_bound(),
-                                    is_rise_visible ? get_rate() * (kPeakPacingGain * kPeakPacingGain) : kMaxCapacity);
-  decision.shaper_rate = is_shaped() ? filter_.get_shaper_rate() : WireRate{};
+  const double max_gain = kMeasuredRiseRatio + (get_rate() / (kMinTimedSize / delays.get_timing_error()) / 4);
+  decision.max_peak_rate = std::min(filter_.get_upper_bound(), is_rise_visible ? get_rate() * max_gain : kMaxCapacity);
+  decision.shaper_rate = is_shaped() ? shaper_.get_rate() : WireRate{};
+  decision.bucket_size = is_shaped() ? shaper_.get_bucket_size() : WireBytes{};
   decision.pacing_rate = compute_pacing_rate(budget, decision, own_delay);
   decision.max_own_queue = kMaxOwnQueue + delays.get_jitter();
 }

@@ -3,7 +3,10 @@
 #include <functional>
 
 #include "core/congestion/congestion_controller.h"
+#include "core/congestion/pacing_limits.h"
 #include "core/congestion/peak_rate_verifier.h"
+#include "core/congestion/rate_meter.h"
+#include "core/congestion/shaper_model.h"
 #include "core/congestion/startup_prober.h"
 
 namespace vuora {
@@ -41,7 +44,7 @@ class PeakRateController {
   PeakRateController();
 
   /// Call before activate_path.
-  void set_uplink_rate(WireRate rate) { uplink_rate_ = rate; }
+  void set_uplink_rate(WireRate rate);
   /// Returns the size of the first train, or 0 if `carried` has a capacity.
   [[nodiscard]] WireBytes activate_path(const PathEstimate& carried, Timestamp now);
   /// `delays` must have seen `report`.
@@ -71,29 +74,39 @@ class PeakRateController {
                        Duration own_delay) const;
 
   [[nodiscard]] bool is_probing() const { return is_probing_; }
-  /// See StartupProber::get_proven_rate.
-  [[nodiscard]] WireRate get_proven_rate() const { return std::min(prober_.get_proven_rate(), kMaxCapacity); }
+  /// Returns the rate that video may fill while is_probing, or 0.
+  [[nodiscard]] WireRate get_proven_rate() const;
   [[nodiscard]] WireRate get_rate() const { return filter_.get_rate(); }
   /// Returns the rate at which the link's queue drains, which a shaper keeps under the peak rate.
-  [[nodiscard]] WireRate get_drain_rate() const { return std::min(get_rate(), filter_.get_shaper_rate()); }
+  [[nodiscard]] WireRate get_drain_rate() const { return std::min(get_rate(), shaper_.get_rate()); }
   /// Returns the highest recent rate. On a shared link, it is that of the whole link.
   [[nodiscard]] WireRate get_max_rate() const { return max_rate_.get_value(); }
   /// Returns whether the latest report lowered the rate by more than a tenth.
   [[nodiscard]] bool has_fallen() const { return has_fallen_; }
   /// See PeakRateFilter::is_exact.
-  [[nodiscard]] bool is_exact() const { return filter_.is_exact(); }
-  [[nodiscard]] bool is_shaped() const { return filter_.get_shaper_rate() < kMaxCapacity; }
+  [[nodiscard]] bool is_exact() const { return filter_.is_exact() || is_shaped(); }
+  [[nodiscard]] bool is_shaped() const { return shaper_.is_shaped(); }
 
  private:
+  [[nodiscard]] WireBytes start_probing(Timestamp now);
+  /// See ShaperModel::add_sample.
+  [[nodiscard]] WireRate compute_max_shaper_rate() const;
   [[nodiscard]] WireRate compute_pacing_rate(const BudgetStatus& budget, const RateDecision& decision,
                                              Duration own_delay) const;
 
   PeakRateFilter filter_;
+  ShaperModel shaper_;
   StartupProber prober_;
   PeakRateVerifier verifier_;
   WindowedExtremum<WireRate, std::greater<>> max_rate_;
-  WireRate uplink_rate_ = kMaxCapacity;
-  double unproven_gain_ = 1;  // By which the rate has grown without a measurement.
+  RateMeter covered_rate_{2 * kReactionDelay};  // Of the reported datagrams, whether they arrived or not.
+  WireRate min_line_rate_ = kFastLineRate;      // A link that seems this fast may hide a shaper.
+  WireRate previous_rate_;                      // Of a shaper that is probed again.
+  Timestamp report_time_;
+  Timestamp probing_deadline_;
+  Timestamp bucket_test_time_ = kNever;
+  WireBytes first_train_size_;  // Of a repeated probing, until it is requested.
+  double unproven_gain_ = 1;    // By which the rate has grown without a measurement.
   bool is_probing_ = false;
   bool has_fallen_ = false;
 };

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "core/congestion/pacing_limits.h"
+
 namespace vuora {
 namespace {
 
@@ -22,6 +24,10 @@ constexpr double kMinStretchRatio = 1.12;
 /// Noise does not give two segments, or this many intervals, rates within this factor.
 constexpr int kMinEvenIntervalCount = 3;
 constexpr double kExactRateRatio = 1.03;
+/// A segment of this many timing errors shows any fall that matters.
+constexpr int kErrorsPerVerification = 5;
+/// With a larger timing error, the delay of one datagram confirms no rate.
+constexpr Duration kMaxConfirmingError = 250us;
 /// Measurements that do not contradict the estimate are averaged over this many segment durations.
 constexpr double kAveragedSegmentCount = 8;
 
@@ -33,17 +39,23 @@ void PeakRateFilter::add_report(const DeliveryReport& report, const DelayEstimat
   const Duration timing_error = delays.get_timing_error();
   const Duration segment_duration = std::max(kSegmentDuration, scale_duration(timing_error, kErrorsPerMeasurement));
   for (const DeliverySample& sample : report.samples) {
-    add_sample(sample, delays, timing_error);
-    if (segment_.arrival_duration >= segment_duration) finish_segment(timing_error);
+    add_sample(sample, delays);
+    if (segment_.arrival_duration >= segment_duration) finish_segment(delays);
   }
-  if (report.ends_train) finish_segment(timing_error);
+  if (report.ends_train) finish_segment(delays);
 }
 
-void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimator& delays, Duration timing_error) {
+bool PeakRateFilter::is_rise_pending() const {
+  return evidence_.is_increase && evidence_.rate > rate_ * kMinStretchRatio;
+}
+
+void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimator& delays) {
+  const Duration jitter = delays.get_jitter();
   const std::optional<DeliverySample> previous = std::exchange(previous_, sample);
   const bool continues_train = previous && previous->train_id == sample.train_id;
   if (!continues_train) {
-    finish_segment(timing_error);
+    finish_segment(delays);
+    if (sample.send_time > evidence_.send_time + kSettlingTime) evidence_ = {};
     bound_start_time_ = expected_finish_time_ = sample.first_send_time;
     train_size_ = bound_start_size_ = {};
   }
@@ -55,8 +67,8 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
     segment_.size += sample.size;
     const Duration interval = std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 1ns, 10s);
     segment_.arrival_duration += interval;
-    segment_.min_rate = std::min(segment_.min_rate, sample.size / interval);
-    segment_.max_rate = std::max(segment_.max_rate, sample.size / interval);
+    segment_.min_rate = std::max(segment_.min_rate, sample.size / (interval + jitter));
+    if (interval > jitter) segment_.max_rate = std::min(segment_.max_rate, sample.size / (interval - jitter));
     ++segment_.interval_count;
     segment_.send_duration += sample.send_time - previous->send_time;
     segment_.expected_duration += finish_time - expected_finish_time_;
@@ -66,10 +78,13 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
 
   train_size_ += sample.size;
   excess_delay_ = excess_delay;
-  shaper_.add_sample(sample, !continues_train, excess_delay);
-  if (shaper_.get_rate() < kMaxCapacity) rate_ = shaper_.get_trial_rate();
-  if (!continues_train && sample.size >= ShaperDetector::kMinTimedSize) {
-    is_train_late_ = excess_delay > scale_duration(sample.size / rate_, kMinStretchRatio) + timing_error / 2;
+  if (!continues_train && sample.size >= kMinTimedSize) {
+    const Duration duration = sample.size / rate_;
+    const Duration timing_error = delays.get_timing_error();
+    if (timing_error > kMaxConfirmingError || excess_delay + kMaxInstantDelay / 4 < duration * 2 / 3 ||
+        excess_delay > scale_duration(duration, kMinStretchRatio) + timing_error / 2) {
+      doubt_time_ = sample.send_time;
+    }
   }
   segment_.lower_bound =
       std::max({segment_.lower_bound,
@@ -77,12 +92,17 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
                 delays.compute_min_rate(sample.burst_size, sample.send_time, sample.arrival_time)});
 }
 
-void PeakRateFilter::finish_segment(Duration timing_error) {
+void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
   const Segment segment = std::exchange(segment_, {});
   const bool is_even =
-      segment.interval_count >= kMinEvenIntervalCount && segment.max_rate < segment.min_rate * kExactRateRatio;
-  timing_error = is_even ? std::min(timing_error, segment.arrival_duration / 32)
-                         : scale_duration(timing_error, std::sqrt(segment.part_count));
+      segment.interval_count >= kMinEvenIntervalCount && segment.min_rate < segment.max_rate * kExactRateRatio;
+  const bool is_precise = is_even && delays.get_jitter() < segment.arrival_duration / 32;
+  // After a steep fall, the flow's own queue inflates the timing error.
+  const bool is_steep_fall = is_even && segment.arrival_duration > segment.expected_duration * 3 / 2;
+  Duration timing_error = scale_duration(delays.get_timing_error(), std::sqrt(segment.part_count));
+  if (is_precise || is_steep_fall) {
+    timing_error = std::min(timing_error, segment.part_count * delays.get_jitter() + segment.arrival_duration / 32);
+  }
   const bool is_measurement = segment.arrival_duration >= scale_duration(timing_error, kErrorsPerMeasurement);
   const Duration margin = is_measurement ? timing_error / 2 : timing_error * 3 / 2;
   WireRate lower_bound = segment.lower_bound;
@@ -94,8 +114,8 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
         std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin / 2));
   }
   const Duration min_duration = segment.arrival_duration - margin;
+  const bool has_queue = excess_delay_ > margin + kSegmentDuration / 8;
   if (segment.size > WireBytes{}) {
-    const bool has_queue = excess_delay_ > margin + kSegmentDuration / 8;
     if ((has_queue && is_paced) || min_duration > segment.send_duration + margin) {
       upper_bound_ = segment.size / min_duration;
       lower_bound = std::min(lower_bound, upper_bound_);
@@ -105,22 +125,38 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
   }
 
   if (previous_ && (is_paced || lower_bound * kMinStretchRatio > rate_)) measurement_time_ = previous_->send_time;
-  if (is_even && segment.arrival_duration >
-                     std::max(kSegmentDuration / 2, scale_duration(segment.send_duration, kMinStretchRatio)))
+  if (previous_ && segment.send_duration < segment.expected_duration &&
+      segment.expected_duration > kErrorsPerVerification * timing_error) {
+    verification_time_ = previous_->send_time;
+  }
+  if (is_precise && segment.arrival_duration >
+                        std::max(kSegmentDuration / 2, scale_duration(segment.send_duration, kMinStretchRatio)))
     is_exact_ = true;
-  const bool is_stretched = segment.size >= ShaperDetector::kMinTimedSize &&
-                            (is_even || min_duration > scale_duration(segment.send_duration, kMinStretchRatio));
+  const bool is_stretched = segment.size >= kMinTimedSize &&
+                            (is_precise || min_duration > scale_duration(segment.send_duration, kMinStretchRatio));
   // Jitter can stretch each part between two losses, but only a slower link also builds a queue.
-  const bool is_fragmented = segment.part_count > 1 && !is_even && excess_delay_ < 2 * timing_error;
-  if (is_stretched && !is_fragmented && min_duration > scale_duration(segment.expected_duration, kRateTolerance)) {
-    add_evidence(segment.size / (is_measurement ? segment.arrival_duration : min_duration), segment.arrival_duration);
+  const bool is_fragmented = segment.part_count > 1 && !is_precise && excess_delay_ < 2 * timing_error;
+  if (is_stretched && !is_fragmented &&
+      segment.arrival_duration - std::max(margin, timing_error) >
+          scale_duration(segment.expected_duration, kRateTolerance)) {
+    const Duration duration = is_measurement ? segment.arrival_duration : min_duration;
+    add_evidence(segment.size / (is_steep_fall ? segment.arrival_duration + delays.get_jitter() / 4 : duration),
+                 segment);
   } else if (lower_bound > rate_ * kRateTolerance) {
-    add_evidence(lower_bound, segment.arrival_duration);
-  } else if (is_measurement || (evidence_.rate < rate_ && segment.size > WireBytes{} && !is_train_late_)) {
+    add_evidence(lower_bound, segment);
+    // On a quiet path, the delay and the spacing of one segment confirm each other.
+    if (delays.get_timing_error() < kMaxConfirmingError && lower_bound > rate_ * kMinStretchRatio &&
+        segment.size > WireBytes{} && upper_bound_ < lower_bound * 2) {
+      set_rate(lower_bound);
+      evidence_ = {};
+    }
+  } else if (is_fall_pending() ? segment.size * 4 > evidence_.size * 3 &&
+                                     (is_measurement || segment.send_duration <= segment.size / rate_)
+                               : is_measurement) {
     evidence_ = {};
     const double error = to_seconds((segment.size / rate_) - segment.arrival_duration) /
                          to_seconds(std::max({segment.arrival_duration, segment.expected_duration, kSegmentDuration}));
-    if (is_paced && segment.send_duration < scale_duration(segment.size / rate_, kExactRateRatio))
+    if (is_paced && segment.send_duration < scale_duration(segment.size / rate_, has_queue ? kExactRateRatio : 1))
       set_rate(rate_ * (1 + (error / kAveragedSegmentCount)));
   }
   if (previous_ && segment.size > WireBytes{}) {
@@ -130,24 +166,25 @@ void PeakRateFilter::finish_segment(Duration timing_error) {
   }
 }
 
-void PeakRateFilter::add_evidence(WireRate rate, Duration duration) {
+void PeakRateFilter::add_evidence(WireRate rate, const Segment& segment) {
+  const Duration duration = segment.arrival_duration;
   const bool is_increase = rate > rate_;
-  if (is_increase && evidence_.segment_count > 0 && evidence_.rate > rate_) {
+  if (is_increase && evidence_.is_increase) {
     // The weak bound of a short frame does not limit that of a longer train.
     const bool is_strong = rate > rate_ * (kMinStretchRatio * kMinStretchRatio);
     const bool was_strong = evidence_.rate > rate_ * (kMinStretchRatio * kMinStretchRatio);
     if (was_strong && !is_strong && duration < evidence_.duration / evidence_.segment_count / 2) return;
     if (is_strong && !was_strong) evidence_ = {};
   }
-  if (evidence_.segment_count == 0 || (evidence_.rate > rate_) != is_increase) evidence_ = {.rate = rate};
+  if (evidence_.segment_count == 0 || evidence_.is_increase != is_increase)
+    evidence_ = {.rate = rate, .is_increase = is_increase};
   is_exact_ = evidence_.segment_count > 0 && evidence_.duration + duration >= kSegmentDuration / 4 &&
               rate < evidence_.rate * kExactRateRatio && evidence_.rate < rate * kExactRateRatio;
   evidence_.rate = is_increase ? std::min(evidence_.rate, rate) : std::max(evidence_.rate, rate);
   evidence_.duration += duration;
+  evidence_.size = segment.size;
+  evidence_.send_time = previous_->send_time;
   if (++evidence_.segment_count >= (evidence_.duration >= kEvidenceDuration ? 2 : kEvidenceSegmentCount)) {
-    if (evidence_.rate * kMinStretchRatio < shaper_.get_rate() && !is_increase) {
-      shaper_.set_rate(kMaxCapacity, previous_->send_time);
-    }
     set_rate(std::exchange(evidence_, {}).rate);
   }
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/congestion/delay_estimator.h"
-#include "core/congestion/shaper_detector.h"
 
 namespace vuora {
 
@@ -11,22 +10,22 @@ class PeakRateFilter {
  public:
   /// `delays` must have seen `report`.
   void add_report(const DeliveryReport& report, const DelayEstimator& delays);
-  void set_rate(WireRate rate) { rate_ = std::clamp(rate, kMinCapacity, shaper_.get_trial_rate()); }
-  void set_shaper_rate(WireRate rate, Timestamp now) { shaper_.set_rate(rate, now); }
+  void set_rate(WireRate rate) { rate_ = std::clamp(rate, kMinCapacity, kMaxCapacity); }
 
   [[nodiscard]] WireRate get_rate() const { return rate_; }
   /// Returns whether the latest segments contradict the estimate, but are too few to move it.
-  [[nodiscard]] bool is_change_pending() const { return evidence_.segment_count > 0; }
+  [[nodiscard]] bool is_rise_pending() const;
+  [[nodiscard]] bool is_fall_pending() const { return evidence_.segment_count > 0 && !evidence_.is_increase; }
   /// Returns the upper bound of the latest segment of several samples, or kMaxCapacity.
   [[nodiscard]] WireRate get_upper_bound() const { return std::max(upper_bound_, rate_); }
   /// Returns whether the latest change came from long segments of equal rate, as only an unshared link gives.
   [[nodiscard]] bool is_exact() const { return is_exact_; }
-  /// Returns whether the latest train's first sample arrived later than the estimate explains.
-  [[nodiscard]] bool is_train_late() const { return is_train_late_; }
+  /// Returns when the latest train left whose first sample did not confirm the estimate.
+  [[nodiscard]] Timestamp get_doubt_time() const { return doubt_time_; }
+  /// Returns when the latest train left that would have shown any fall of the capacity.
+  [[nodiscard]] Timestamp get_verification_time() const { return verification_time_; }
   /// Returns when the latest train that was long enough to be a measurement left.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
-  /// See ShaperDetector::get_rate.
-  [[nodiscard]] WireRate get_shaper_rate() const { return shaper_.get_rate(); }
 
  private:
   struct Segment {
@@ -35,8 +34,8 @@ class PeakRateFilter {
     Duration send_duration{};
     Duration expected_duration{};  // On a link of the estimated rate.
     WireRate lower_bound;
-    WireRate min_rate = kMaxCapacity;  // Of an interval between two arrivals.
-    WireRate max_rate;
+    WireRate min_rate;  // These two bound the rate that explains every interval between two arrivals.
+    WireRate max_rate = kMaxCapacity;
     int interval_count = 0;
     int part_count = 1;  // Losses divide the segment, and each part has its own timing error.
   };
@@ -46,11 +45,14 @@ class PeakRateFilter {
     int segment_count = 0;
     Duration duration{};
     WireRate rate;  // The nearest to the estimate.
+    bool is_increase = false;
+    WireBytes size;  // This and the next describe the latest segment.
+    Timestamp send_time;
   };
 
-  void add_sample(const DeliverySample& sample, const DelayEstimator& delays, Duration timing_error);
-  void finish_segment(Duration timing_error);
-  void add_evidence(WireRate rate, Duration duration);
+  void add_sample(const DeliverySample& sample, const DelayEstimator& delays);
+  void finish_segment(const DelayEstimator& delays);
+  void add_evidence(WireRate rate, const Segment& segment);
 
   WireRate rate_ = kInitialCapacity;
   WireRate upper_bound_ = kMaxCapacity;
@@ -60,11 +62,11 @@ class PeakRateFilter {
   WireBytes train_size_;
   Timestamp expected_finish_time_;
   Timestamp measurement_time_ = Timestamp::min();
+  Timestamp doubt_time_ = Timestamp::min();
+  Timestamp verification_time_ = Timestamp::min();
   Duration excess_delay_{};  // Of the latest sample.
   Segment segment_;
   Evidence evidence_;
-  ShaperDetector shaper_;
-  bool is_train_late_ = false;
   bool is_exact_ = false;
 };
 

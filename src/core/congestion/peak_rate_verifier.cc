@@ -1,47 +1,57 @@
 #include "core/congestion/peak_rate_verifier.h"
 
+#include <algorithm>
+
+#include "core/congestion/pacing_limits.h"
+
 namespace vuora {
 namespace {
 
-/// Leaves time for three trains within the 3 s that promise 3 allows after a change. It doubles while the doubt lasts.
-constexpr Duration kVerificationDelay = 1s;
-constexpr int kMaxVerificationShift = 3;
-/// Of the trains that follow one that contradicted the estimate.
-constexpr Duration kFollowUpInterval = 100ms;
-constexpr int kMaxFollowUpCount = 3;
-/// A train is one burst, and has at least three datagrams.
+/// Leaves time for the trains that confirm a fall within the settling time.
+constexpr Duration kVerificationInterval = 2s;
+/// Such a train follows the previous one after a round trip plus this.
+constexpr Duration kFollowUpDelay = 30ms;
+/// A train is one burst, and long enough to show a fall through the jitter.
 constexpr Duration kVerificationDuration = 4ms;
-constexpr WireBytes kMinVerificationSize{4'500};
-constexpr WireBytes kMaxVerificationSize{18'000};
+constexpr int kJittersPerVerification = 5;
+constexpr WireBytes kMinVerificationSize{6'000};
+constexpr WireBytes kMaxVerificationSize{40'000};
+/// A train measures a link of this rate or less, and shows any fall to it.
+constexpr WireRate kMaxVerifiedRate = WireRate::from_mbps(36);
+/// The mean padding stays under this fraction of the available rate, and under one largest train per interval.
+constexpr double kPaddingFraction = 0.02;
+/// The unused allowance of this time is saved, and trains that follow a change may also spend that of the next.
+constexpr Duration kPaddingCredit = 8s;
+/// A smaller change of the peak rate needs no further train.
+constexpr double kSignificantRateRatio = 1.1;
 
 }  // namespace
 
-WireBytes PeakRateVerifier::poll_train_size(const PeakRateFilter& peak, bool has_fallen, Duration timing_error,
-                                            Timestamp now) {
-  wait_start_time_ = std::min(wait_start_time_, now);
-  const bool is_quieter = timing_error_ > 3 * timing_error + 200us;
-  const bool has_just_risen = now < train_time_ + 2 * kVerificationDelay && peak.get_rate() > train_rate_ * 1.1;
-  if (is_quieter || has_just_risen) backoff_shift_ = 0;
-  const bool is_unfinished =
-      train_time_ == Timestamp::min() ||
-      (peak.is_change_pending() && follow_up_count_ > kMaxFollowUpCount && timing_error < kVerificationDuration / 16);
-  if (!peak.is_train_late() && !has_fallen && !is_quieter && !has_just_risen && !is_unfinished) {
-    wait_start_time_ = now;
-    backoff_shift_ = 0;
+WireBytes PeakRateVerifier::poll_train_size(const PeakRateFilter& filter, const DelayEstimator& delays,
+                                            WireRate available_rate, Timestamp now) {
+  const WireRate rate = filter.get_rate();
+  if (paid_time_ == kNever) {
+    paid_time_ = now;
+    train_rate_ = rate;
   }
-  if (now >= wait_start_time_ + kVerificationDelay * (1 << backoff_shift_)) {
-    wait_start_time_ = now;
-    follow_up_count_ = 0;
-    backoff_shift_ = std::min(backoff_shift_ + 1, kMaxVerificationShift);
-  } else if (!peak.is_change_pending() || follow_up_count_ > kMaxFollowUpCount ||
-             now < train_time_ + kFollowUpInterval || now > train_time_ + kVerificationDelay) {
-    return {};
-  }
-  ++follow_up_count_;
+  const Duration round_trip = delays.get_min_round_trip();
+  const bool is_changing = filter.is_rise_pending() || filter.is_fall_pending() ||
+                           rate > train_rate_ * kSignificantRateRatio || train_rate_ > rate * kSignificantRateRatio;
+  const Timestamp verified_time = std::max(train_time_, filter.get_verification_time());
+  const bool is_due =
+      filter.get_doubt_time() > verified_time && now + round_trip >= verified_time + kVerificationInterval;
+  if (now < train_time_ + round_trip + kFollowUpDelay || (!is_changing && !is_due)) return {};
+  const Duration duration = kVerificationDuration + kJittersPerVerification * delays.get_jitter();
+  const WireBytes size = std::clamp(std::min(rate, kMaxVerifiedRate) * duration,
+                                    kMinVerificationSize + delays.get_bucket_size(), kMaxVerificationSize);
+  const WireRate allowance =
+      std::min(available_rate * kPaddingFraction, kMaxVerificationSize / (kVerificationInterval * 3 / 4));
+  const Timestamp paid_time = std::max(paid_time_, now - kPaddingCredit) + size / allowance;
+  if (paid_time > now + (is_due || filter.is_fall_pending() ? kPaddingCredit : 0ns)) return {};
+  paid_time_ = paid_time;
   train_time_ = now;
-  timing_error_ = timing_error;
-  train_rate_ = peak.get_rate();
-  return std::clamp(peak.get_rate() * kVerificationDuration, kMinVerificationSize, kMaxVerificationSize);
+  train_rate_ = rate;
+  return size;
 }
 
 }  // namespace vuora

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/congestion/shaper_detector.h"
+#include "core/congestion/pacing_limits.h"
 
 namespace vuora {
 namespace {
@@ -14,8 +14,8 @@ constexpr std::int64_t kTrainGrowthFactor = 4;
 constexpr Duration kMaxTrainDuration = 100ms;
 /// Proves kInitialCapacity through 40 ms of jitter.
 constexpr WireBytes kMaxTrainSize{400'000};
-/// Empties a shaper's bucket of 64 KB.
-constexpr WireBytes kBucketTestSize{96'000};
+/// Measures a fast link through a few milliseconds of jitter.
+constexpr WireBytes kLongTrainSize{96'000};
 /// A larger error in the forward direction alone comes from other flows' frames.
 constexpr Duration kBusyTimingError = 8ms;
 constexpr int kErrorsPerPreciseTrain = 4;
@@ -33,17 +33,23 @@ WireBytes StartupProber::start_probing() {
 void StartupProber::add_samples(std::span<const DeliverySample> samples, const DelayEstimator& delays) {
   Train& train = trains_.back();
   for (const DeliverySample& sample : samples) {
+    train.has_loss = train.has_loss || sample.follows_loss;
     if (!sample.is_probe) continue;
     if (train.sample_count++ == 0) train.send_time = sample.first_send_time;
-    if (train.size <= delays.get_bucket_size()) {
+    const Duration first_delay = delays.compute_excess_delay(train.send_time, train.first_arrival_time);
+    const Duration span = sample.arrival_time - train.first_arrival_time;
+    const bool was_first_early =
+        to_seconds(2 * first_delay) * static_cast<double>((train.size + sample.size - train.first_size).count) <
+        to_seconds(span) * static_cast<double>(train.first_size.count);
+    if (train.size == WireBytes{} || (train.size <= delays.get_bucket_size() && was_first_early)) {
       train.first_arrival_time = sample.arrival_time;
       train.first_size = train.size + sample.size;
     }
     train.arrival_time = sample.arrival_time;
     train.size += sample.size;
     train.last_send_time = sample.send_time;
-    if (delays.compute_excess_delay(sample.send_time, sample.arrival_time) < ShaperDetector::kMaxInstantDelay)
-      train.instant_size += sample.size;
+    line_rate_ =
+        std::max(line_rate_, delays.compute_min_rate(sample.burst_size, sample.send_time, sample.arrival_time));
   }
 }
 
@@ -62,26 +68,38 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   }
   if (trains_.size() == kMaxTrainCount) return {};
   trains_.emplace_back();
-  if (train.sample_count == 0) return train_size_;
+  const bool is_incomplete = train.size < train_size_ * 2 / 3;
+  // A report has no arrival time for datagrams that arrived together with a later train.
+  if (train.sample_count == 0 || (is_incomplete && !train.has_loss)) return train_size_;
+  // A longer train would only lose more to a short queue or a policer, and harm other flows.
+  const bool is_overflow = train_size_ > kFirstTrainSize && is_incomplete;
+  // The train may have passed a shaper's bucket.
+  if (get_line_rate() >= kFastLineRate && train_size_ < kMaxBucketSize && !is_overflow) {
+    return train_size_ = train_size_ * kTrainGrowthFactor;
+  }
   const Duration span = std::clamp<Duration>(train.arrival_time - train.first_arrival_time, 1us, 10s);
   const Duration timing_error = delays.get_timing_error();
   const std::int64_t possible_count = std::min(train.size.count / 2'000, span / 1ms);
   const bool is_evenly_spaced = train.sample_count >= std::max<std::int64_t>(kMinSeparateArrivalCount, possible_count);
   // The spacing of separate arrivals also measures a link with a queue.
-  if (is_evenly_spaced)
-    proven_rate_ = std::max(proven_rate_, (train.size - train.first_size) / (span + timing_error / 4));
+  const WireRate spacing_rate = (train.size - train.first_size) / (span + timing_error / 4);
+  if (is_evenly_spaced) proven_rate_ = std::max(proven_rate_, spacing_rate);
+  if (span > kErrorsPerPreciseTrain * timing_error && span < 1ms)
+    proven_rate_ = std::clamp(spacing_rate, proven_rate_, proven_rate_ * 1.25);
   // A longer train overcomes jitter, but would only add to other traffic's queue.
   const bool is_precise = is_evenly_spaced && span > train.last_send_time - train.send_time + 1ms &&
-                          train.instant_size < train.size / 4 &&
                           span > kErrorsPerPreciseTrain * std::min(timing_error, delays.get_jitter() + 5ms);
   const bool is_fast =
       proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize &&
-      (train_size_ >= kBucketTestSize || (train.instant_size < train.size / 4 && train.size / proven_rate_ > 1500us));
-  const WireRate max_rate = train.size / std::max(span - timing_error, span / 2);
+      (train_size_ >= kLongTrainSize || train.size / proven_rate_ > kErrorsPerPreciseTrain * timing_error);
+  // A pause of the client merges arrivals, and may delay the last of them far beyond its transmission.
+  const bool is_merged = train.sample_count < kMinSeparateArrivalCount &&
+                         train.size / train.sample_count > kFirstTrainSize / 2 && timing_error > kBusyTimingError;
+  const WireRate max_rate = is_merged ? kMaxCapacity : train.size / std::max(span - timing_error, span / 2);
   const WireBytes next_size = std::min({train_size_ * kTrainGrowthFactor, max_rate * kMaxTrainDuration, kMaxTrainSize});
-  const bool is_busy = train.sample_count >= kMinSeparateArrivalCount * 3 / 4 &&
-                       timing_error > 8 * delays.get_jitter() + kBusyTimingError && train_size_ >= kBucketTestSize / 4;
-  if (is_busy || is_precise || is_fast || next_size < train_size_ * 3 / 2) return {};
+  const bool is_busy = !is_merged && train.sample_count >= kMinSeparateArrivalCount * 3 / 4 &&
+                       timing_error > 8 * delays.get_jitter() + kBusyTimingError && train_size_ >= kLongTrainSize / 4;
+  if (is_overflow || is_busy || is_precise || is_fast || (next_size < train_size_ * 3 / 2 && !is_merged)) return {};
   return train_size_ = next_size;
 }
 

@@ -17,6 +17,9 @@ class StartupProber {
   /// Returns the highest rate at which the link has carried a whole train; 0 before the first.
   [[nodiscard]] WireRate get_proven_rate() const { return proven_rate_; }
 
+  /// Returns the highest rate at which the link has carried one burst or train.
+  [[nodiscard]] WireRate get_line_rate() const { return std::max(line_rate_, proven_rate_); }
+
  private:
   /// Four trains reach the largest size. The others replace those whose reports were lost or reordered.
   static constexpr std::size_t kMaxTrainCount = 10;
@@ -24,8 +27,8 @@ class StartupProber {
   /// What has arrived of a train.
   struct Train {
     int sample_count = 0;
+    bool has_loss = false;
     WireBytes size;
-    WireBytes instant_size;  // Of the samples that may have passed a shaper's bucket.
     Timestamp send_time;
     Timestamp last_send_time;
     Timestamp arrival_time;
@@ -35,6 +38,7 @@ class StartupProber {
 
   WireBytes train_size_;
   WireRate proven_rate_;
+  WireRate line_rate_;
   boost::container::static_vector<Train, kMaxTrainCount> trains_;
 };
 

@@ -13,8 +13,8 @@ struct PathEstimate {
   WireRate capacity;  // 0 until measured.
   std::uint16_t max_datagram_size = 0;
   std::uint32_t loss_per_million = 0;
-  WireRate share_limit;  // The flow's part of a shared or policed link; 0 if only `capacity` limits it.
-  WireRate shaper_rate;  // Of a link whose bucket passes short trains faster; 0 if there is none.
+  WireRate share_limit;   // The flow's part of a shared or policed link; 0 if only `capacity` limits it.
+  WireBytes bucket_size;  // What a shaper passes faster than `capacity`; 0 if there is none.
 };
 
 struct EncoderCapabilities {

@@ -48,7 +48,8 @@ PathDemand BurstWriter::get_demand(WireBytes max_burst_size) const {
   // Other bursts count only when no frame waits, so that they do not make a small frame look large to the scheduler.
   burst->ip_version = sources_.status.route.address.ip_version;
   if (demand.bulk_size == WireBytes{}) demand.bulk_size = burst->get_traffic().wire_bytes;
-  demand.is_background = burst->kind == BurstKind::bulk_messages;
+  demand.is_background = burst->kind == BurstKind::bulk_messages ||
+                         (burst->kind == BurstKind::capacity_probe && sources_.status.is_measured);
   if (get_in_flight_size() < in_flight_limit_) {
     const WireBytes burst_size = std::min({demand.bulk_size, max_burst_size, WireBytes{kMaxBurstSize}});
     demand.bulk_time = std::max({pacer_.get_bulk_time(burst_size), get_budget_time(*burst), retry_time_});
@@ -92,7 +93,9 @@ DatagramType BurstWriter::select_fragment_type() const {
 
 bool BurstWriter::starts_train(const SentBurst& burst, Timestamp now) const {
   // During a route change, only challenges arrive. A train that included them would measure the outage, not the link.
-  return pacer_.is_full(now) || burst.kind == BurstKind::challenge || written_burst_.kind == BurstKind::challenge;
+  if (burst.kind == BurstKind::challenge || written_burst_.kind == BurstKind::challenge) return true;
+  // A busy uplink must not divide a probe, because a report omits the arrival times of some trains.
+  return pacer_.is_full(now) && !sources_.queue.is_train_open();
 }
 
 Burst BurstWriter::write_burst(TrafficClass traffic_class, WireBytes max_size, MutableByteView output, Timestamp now) {

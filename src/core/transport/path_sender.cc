@@ -17,6 +17,8 @@ constexpr Duration kTailPingInterval = 5ms;
 /// many frames.
 constexpr WireRate kSlowLinkRate = WireRate::from_mbps(15);
 constexpr FrameIndex kBaseDelayFrameCount = 64;
+/// Only a cut or a fall of the peak rate lowers the budget by this factor at once.
+constexpr double kCancellingBudgetRatio = 0.92;
 constexpr Duration kOverheadWindow = 500ms;
 /// Frames keep this fraction of the content rate, whatever the messages take.
 constexpr double kMinVideoFraction = 0.25;
@@ -83,9 +85,11 @@ std::optional<ByteView> PathSender::handle_datagram(const DatagramArrival& arriv
 void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now) {
   if (feedback.requires_full_seal) codec_.require_full_seal();
   const Traffic previously_covered = counters_.confirmed.covered;
+  has_oversized_loss_ = false;
   const FeedbackDigest digest = history_.apply_feedback(feedback);
-  // Datagrams to an address that the client has left say nothing of the link.
-  const LossSample losses = previously_covered.datagram_count < route_start_sequence_ ? LossSample{} : digest.losses;
+  // Datagrams to an address that the client has left, or over a lowered MTU, say nothing of the link.
+  const LossSample losses =
+      previously_covered.datagram_count < route_start_sequence_ || has_oversized_loss_ ? LossSample{} : digest.losses;
   const RateDecision& decision = controller_->get_decision();
   mtu_.finish_report();
   if (mtu_.get_datagram_size() < status_.estimate.max_datagram_size) controller_->forget_congestion();
@@ -133,6 +137,7 @@ void PathSender::handle_loss(const SentBurst& datagram, DropCause cause) {
   if (datagram.kind == BurstKind::mtu_probe) {
     mtu_.record_probe_result(datagram.datagram_size, false);
   } else if (cause == DropCause::network_loss) {
+    has_oversized_loss_ = has_oversized_loss_ || datagram.datagram_size > mtu_.get_datagram_size();
     const bool has_queue = !status_.has_standing_queue && status_.queue_delay >= 1ms + status_.jitter;
     mtu_.record_loss(datagram.datagram_size, datagram.send_time, has_queue);
   }
@@ -169,11 +174,14 @@ void PathSender::update_status() {
   codec_.set_datagram_size(datagram_size);
   status_.is_measured = decision.is_measured;
   status_.has_standing_queue = decision.has_standing_queue;
-  status_.estimate = {.capacity = decision.is_measured ? decision.peak_rate : WireRate{},
+  const WireRate capacity = decision.shaper_rate > WireRate{} ? decision.shaper_rate : decision.peak_rate;
+  // The rest of a train that has found the link's limit would only fill its queue.
+  if (decision.budget < status_.drain_rate * kCancellingBudgetRatio) queue_.cancel_train();
+  status_.estimate = {.capacity = decision.is_measured ? capacity : WireRate{},
                       .max_datagram_size = datagram_size,
                       .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_model().get_loss_rate() * 1e6),
                       .share_limit = decision.carried_share_limit,
-                      .shaper_rate = decision.shaper_rate};
+                      .bucket_size = decision.bucket_size};
   status_.pacing_rate = writer_.get_pacer().get_rate();
   status_.drain_rate = decision.budget;
   status_.peak_rate = decision.peak_rate;
@@ -199,6 +207,7 @@ void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time)
   if (accepted_count > 0) {
     history_.record_burst(burst);
     tail_timer_.record_burst(burst);
+    if (status_.is_measured && burst.has_fragments()) queue_.shorten_train(burst.get_traffic().wire_bytes);
     if (burst.kind == BurstKind::messages) overhead_rate_.add_bytes(burst.get_traffic().wire_bytes, return_time);
   } else if (burst.kind == BurstKind::mtu_probe) {
     // The kernel always refuses a datagram over its own interface's MTU, so MTU discovery takes a refusal as a loss.

@@ -23,6 +23,8 @@ class PathSender final : private SentHistory::Listener {
   PathSender(const PathSender&) = delete;
   PathSender& operator=(const PathSender&) = delete;
 
+  /// Sets the rate of the gateway's own uplink, which hides a faster access link. Call before activate_path.
+  void set_uplink_rate(WireRate rate) { controller_->set_uplink_rate(rate); }
   /// Starts capacity and MTU probing from `carried`, which is untrusted. A standby sends only urgent traffic.
   void activate_path(const PathEstimate& carried, Timestamp now);
 
@@ -101,6 +103,7 @@ class PathSender final : private SentHistory::Listener {
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   RateMeter overhead_rate_;                // Of messages and partly filled datagrams, which no encoder can reduce.
   bool is_active_ = false;
+  bool has_oversized_loss_ = false;  // In the current report.
   GatewayDatagramCodec codec_;
   SentHistory history_;
   MtuDiscovery mtu_;

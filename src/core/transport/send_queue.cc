@@ -20,6 +20,7 @@ SendQueue::SendQueue(OutgoingFrames& frames, MtuDiscovery& mtu, TransportCounter
       bulk_messages_(BurstKind::bulk_messages, DatagramType::bulk_messages, kMaxBulkPayloadCount) {}
 
 void SendQueue::push_probes(const ProbeRequest& request, Timestamp now) {
+  has_train_started_ = is_train_open();
   pending_probe_size_ = std::max(pending_probe_size_, request.train_size);
   if (request.ping_count <= pending_ping_count_) return;
   pending_ping_count_ = request.ping_count;
@@ -78,6 +79,7 @@ void SendQueue::record_sent(const SentBurst& burst) {
       break;
     case BurstKind::capacity_probe:
       pending_probe_size_ -= traffic.wire_bytes;
+      has_train_started_ = true;
       probe_end_sequence_ = burst.get_end_sequence();
       counters_.probes += traffic;
       break;

@@ -18,6 +18,9 @@ class SendQueue {
     return bulk_messages_.push_message(message, mtu_.get_datagram_size(), payload_id_);
   }
   void push_probes(const ProbeRequest& request, Timestamp now);
+  /// Lets `size` bytes of other traffic replace padding of the requested train.
+  void shorten_train(WireBytes size) { pending_probe_size_ -= std::min(size, pending_probe_size_); }
+  void cancel_train() { pending_probe_size_ = {}; }
 
   /// Returns when a message or a ping is due; kNever if none is pending.
   [[nodiscard]] Timestamp get_urgent_time() const { return messages_.is_empty() ? ping_time_ : Timestamp::min(); }
@@ -35,6 +38,8 @@ class SendQueue {
   [[nodiscard]] bool is_probe_complete() const {
     return pending_probe_size_ <= WireBytes{} && counters_.confirmed.covered.datagram_count >= probe_end_sequence_;
   }
+  /// Returns whether only part of the requested train has left.
+  [[nodiscard]] bool is_train_open() const { return has_train_started_ && pending_probe_size_ > WireBytes{}; }
   void list_hot_memory(PrefetchList& list) const { messages_.list_hot_memory(list); }
 
  private:
@@ -49,6 +54,7 @@ class SendQueue {
   Duration ping_interval_{};
   int pending_ping_count_ = 0;
   std::uint16_t payload_id_ = 0;
+  bool has_train_started_ = false;
 };
 
 }  // namespace vuora

@@ -24,7 +24,7 @@ bool CarriedPath::update_estimate(const PathEstimate& path, Timestamp now) {
 
 void CarriedPath::handle_client_change() {
   // The new client may be on the same link or on another, so it starts at the lower of the two rates.
-  path_ = {.capacity = std::min(path_.capacity, kInitialCapacity), .shaper_rate = path_.shaper_rate};
+  path_ = {.capacity = std::min(path_.capacity, kInitialCapacity), .bucket_size = path_.bucket_size};
   copied_capacity_ = {};
 }
 

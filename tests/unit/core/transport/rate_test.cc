@@ -15,10 +15,7 @@ TEST(RateTest, MeasuresLinkWithinFewRoundTrips) {
     path.activate_path();
     path.advance_time(130ms);
     EXPECT_NEAR(get_estimate_mbps(path), mbps, mbps * 0.1);
-    const WireBytes probe_size = path.counters.probes.wire_bytes;
-    if (mbps == 300 && probe_size >= kProbeLimit)
-      GTEST_SKIP() << "known failure: " << probe_size.count << " probe bytes";
-    EXPECT_LT(probe_size, kProbeLimit) << mbps;
+    EXPECT_LT(path.counters.probes.wire_bytes, kProbeLimit) << mbps;
   }
 }
 
@@ -41,11 +38,10 @@ TEST(RateTest, QuietFlowFindsEarlierCapacityAgain) {
   ASSERT_LT(get_estimate_mbps(path), 9);
   path.conditions.capacity = WireRate::from_mbps(40);
   path.stream_frames(1'000, 700ms);
-  const double early_mbps = get_estimate_mbps(path);
+  EXPECT_GT(get_estimate_mbps(path), 30);
   path.stream_frames(1'000, 8300ms);
   EXPECT_GT(get_estimate_mbps(path), 20);
   EXPECT_LT(path.counters.probes.wire_bytes, WireBytes{340'000});
-  if (early_mbps <= 30) GTEST_SKIP() << "known failure: " << early_mbps << " Mbps after 700 ms, and the limit is 30";
 }
 
 TEST(RateTest, HostThatStaysLateKeepsPacingRate) {
@@ -98,8 +94,6 @@ TEST(RateTest, DelaySpikeDoesNotLowerEstimate) {
 }
 
 TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
-  constexpr std::array kKnownFailureSeeds{61, 85, 91};
-  testing::Message known_failures;
   for (int seed = 0; seed < 100; ++seed) {
     TestPath path({.capacity = WireRate::from_mbps(100)});
     const Duration max_pause = 5ms + seed * 1ms;
@@ -113,14 +107,9 @@ TEST(RateTest, OverloadedHostDoesNotLookLikeSlowLink) {
     path.conditions.get_extra_delay = nullptr;
     path.stream_frames(3'000, 4s);
     const double pacing_mbps = std::ranges::min(path.transfers, {}, &FrameTransfer::pacing_rate).pacing_rate.to_mbps();
-    const double estimate_mbps = get_estimate_mbps(path);
-    if (pacing_mbps > 20 && std::abs(estimate_mbps - 90) <= 20) continue;
-    testing::Message failure;
-    failure << " seed " << seed << " paced at " << pacing_mbps << " Mbps and estimated " << estimate_mbps << " Mbps;";
-    EXPECT_EQ(std::ranges::count(kKnownFailureSeeds, seed), 1) << failure;
-    known_failures << failure;
+    EXPECT_GT(pacing_mbps, 20) << seed;
+    EXPECT_NEAR(get_estimate_mbps(path), 90, 20) << seed;
   }
-  if (!known_failures.GetString().empty()) GTEST_SKIP() << "known failure:" << known_failures;
 }
 
 TEST(RateTest, LateProbesLeaveInitialCapacity) {

@@ -1,0 +1,194 @@
+#include "core/congestion/shaper_model.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "core/congestion/pacing_limits.h"
+
+namespace vuora {
+namespace {
+
+/// DelayEstimator allows for a smaller bucket on every link.
+constexpr WireBytes kMinShaperBucketSize{4'500};
+/// Two measurements of one link differ by less.
+constexpr double kShaperRateTolerance = 1.02;
+/// A rate that the link has exceeded rises by this factor, with which the pacing rate stays under promise 3's 1.25
+/// times the capacity.
+constexpr double kRateStep = 1.09;
+/// Other traffic does not space this many intervals evenly. A short queue holds fewer of a probe.
+constexpr int kMinIntervalCount = 5;
+constexpr int kMinProbeIntervalCount = 2;
+/// A link has no bucket if it delays this many consecutive bursts after a pause, or fewer if it was only suspected.
+constexpr double kMaxSlowStartCount = 12;
+constexpr double kMaxSuspectedSlowStartCount = 3;
+/// A sample with this much more delay than the timing error has waited for tokens.
+constexpr Duration kMinTokenWait = 2ms;
+/// At 1 Mbps. It grows with the root of the rate, because a slow link has no delay to spare for the queue that ends a
+/// trial.
+constexpr double kTrialGrowthPerSecond = 0.1;
+/// A link that has fallen to 0.8 times the pacing rate empties its bucket with a train of five times the tokens. An
+/// unchanged link does with just over eight times.
+constexpr std::int64_t kFallTestFactor = 6;
+constexpr std::int64_t kRiseTestFactor = 11;
+
+bool is_consistent(const SaturationMeter::Measurement& measurement, WireRate rate) {
+  return rate < measurement.max_rate * kShaperRateTolerance && measurement.min_rate < rate * kShaperRateTolerance;
+}
+
+}  // namespace
+
+void ShaperModel::set_shaper(WireRate rate, WireBytes bucket_size, Timestamp now) {
+  rate_ = measured_rate_ = highest_rate_ = rate;
+  bucket_size_ = std::clamp(bucket_size, kMinShaperBucketSize, kMaxBucketSize);
+  empty_time_ = departure_time_ = now;
+  is_shaped_ = true;
+}
+
+void ShaperModel::add_sample(const DeliverySample& sample, const DelayEstimator& delays, WireRate max_shaper_rate) {
+  const Duration excess_delay =
+      std::clamp<Duration>(delays.compute_excess_delay(sample.send_time, sample.arrival_time), 0ns, 10s);
+  const Duration timing_error = delays.get_timing_error();
+  const Duration jitter = delays.get_jitter();
+  const Duration idle_time = sample.first_send_time - std::exchange(departure_time_, sample.send_time + excess_delay);
+  envelope_.add_bytes(sample.size, sample.first_send_time);
+  if (bucket_size_ > WireBytes{}) {
+    charge_tokens(sample, excess_delay, timing_error);
+    if (sample.size >= kMinTimedSize) classify_burst(sample, excess_delay, idle_time, jitter);
+  }
+  const auto measurement = meter_.add_sample(sample, excess_delay, jitter);
+  if (!measurement || measurement->min_rate >= min_line_rate_ ||
+      measurement->interval_count <
+          (sample.is_probe && sample.size < kMinShaperBucketSize / 2 ? kMinProbeIntervalCount : kMinIntervalCount)) {
+    return;
+  }
+  if (is_shaped()) {
+    update_rate(*measurement, timing_error);
+  } else {
+    detect_bucket(*measurement, max_shaper_rate, timing_error);
+  }
+}
+
+void ShaperModel::charge_tokens(const DeliverySample& sample, Duration excess_delay, Duration timing_error) {
+  if (used_tokens_.compute_excess(rate_, sample.first_send_time) <= WireBytes{}) {
+    used_tokens_ = {.start_time = sample.first_send_time};
+  }
+  const Timestamp refill_time = departure_time_ + kMinTokenWait + 2 * timing_error;
+  if (is_shaped_ && used_tokens_.compute_excess(rate_ * kShaperRateTolerance, refill_time) > bucket_size_) {
+    raise_rate();
+  }
+  used_tokens_.size += sample.size;
+  if (sample.size >= kMinTimedSize && !sample.is_probe) unverified_size_ += sample.size;
+  if (excess_delay > kMinTokenWait + timing_error + sample.burst_size / min_line_rate_) empty_time_ = sample.send_time;
+}
+
+void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_delay, Duration idle_time,
+                                 Duration jitter) {
+  const Duration duration = sample.burst_size / rate_;
+  const Duration line_duration = sample.burst_size / min_line_rate_;
+  if (2 * excess_delay < duration + line_duration * 3 / 4) {
+    slow_start_count_ = 0;
+    // Even a link without a shaper may pass two datagrams at once.
+    if (excess_delay < line_duration && (!was_unshaped_ || sample.burst_size > kMinShaperBucketSize)) is_shaped_ = true;
+  } else if (!is_shaped_ && departure_time_ > suspicion_time_ + kSettlingTime) {
+    forget_bucket();
+  } else if (excess_delay < duration + jitter && idle_time > duration) {
+    // Jitter also delays most bursts that pass a bucket.
+    slow_start_count_ += to_seconds(duration) / to_seconds(duration + 4 * jitter);
+    if (slow_start_count_ >= (is_shaped_ ? kMaxSlowStartCount : kMaxSuspectedSlowStartCount)) forget_bucket();
+  }
+}
+
+void ShaperModel::detect_bucket(const SaturationMeter::Measurement& measurement, WireRate max_shaper_rate,
+                                Duration timing_error) {
+  if (measurement.min_rate > rate_ * kRateStep) bucket_size_ = {};
+  if (envelope_.compute_excess(measurement.max_rate * kShaperRateTolerance, departure_time_ + timing_error) >
+      kMinShaperBucketSize) {
+    if (bucket_size_ == WireBytes{}) suspicion_time_ = departure_time_;
+    update_bucket_size(measurement);
+    highest_rate_ = {};
+    is_shaped_ = !was_unshaped_ && measurement.min_rate < max_shaper_rate;
+  } else if (bucket_size_ == WireBytes{}) {
+    was_unshaped_ = true;
+  }
+  accept_measurement(measurement);
+}
+
+void ShaperModel::forget_bucket() {
+  is_shaped_ = false;
+  slow_start_count_ = 0;
+  bucket_size_ = {};
+  envelope_ = {};
+}
+
+void ShaperModel::update_rate(const SaturationMeter::Measurement& measurement, Duration timing_error) {
+  const bool is_line_rate = !is_rise_suspected_ && measurement.min_rate >= std::max(rate_, highest_rate_ * kRateStep);
+  if (is_consistent(measurement, measured_rate_) || is_consistent(measurement, rate_)) {
+    update_bucket_size(measurement);
+  } else if (measurement.stretch > timing_error && !is_line_rate) {
+    envelope_ = {};
+  } else {
+    return;
+  }
+  accept_measurement(measurement);
+}
+
+/// Errs high, because a bucket that is too small would look like a rise of the rate.
+void ShaperModel::update_bucket_size(const SaturationMeter::Measurement& measurement) {
+  const WireBytes min_size = envelope_.compute_excess(measurement.max_rate * kShaperRateTolerance, departure_time_);
+  if (min_size > bucket_size_) bucket_size_ = std::min(min_size + min_size / 8, kMaxBucketSize);
+}
+
+void ShaperModel::accept_measurement(const SaturationMeter::Measurement& measurement) {
+  if (rate_ < measurement.min_rate || rate_ > measurement.max_rate) rate_ = measurement.min_rate;
+  measured_rate_ = measurement.max_rate;
+  if (measurement.max_rate * kRateStep > highest_rate_) highest_rate_ = rate_;
+  used_tokens_ = {.start_time = departure_time_, .size = bucket_size_};
+  empty_time_ = verification_time_ = departure_time_;
+  is_rise_suspected_ = is_rise_test_due_ = false;
+}
+
+/// The first step covers the error of a measurement, so only further ones show that the link has changed.
+void ShaperModel::raise_rate() {
+  is_rise_suspected_ = is_rise_test_due_ = true;
+  const double proven_gain =
+      departure_time_ < empty_time_ + kSettlingTime ? rate_ * kShaperRateTolerance / measured_rate_ : 1;
+  rate_ = std::min(rate_ * kRateStep, kMaxCapacity);
+  if (proven_gain > kRateStep && rate_ < highest_rate_) {
+    rate_ = measured_rate_ = highest_rate_;
+  } else {
+    has_risen_ = proven_gain > kRateStep * kRateStep;
+  }
+  // The bucket may also be larger than it seemed.
+  used_tokens_.size -=
+      std::max(used_tokens_.compute_excess(rate_, departure_time_) - bucket_size_ * 3 / 4, WireBytes{});
+}
+
+bool ShaperModel::poll_rate_rise() {
+  if (!std::exchange(has_risen_, false)) return false;
+  forget_bucket();
+  return true;
+}
+
+WireBytes ShaperModel::poll_train_size(Duration round_trip, Timestamp now) {
+  const WireBytes tokens =
+      std::clamp(bucket_size_ - used_tokens_.compute_excess(rate_, departure_time_), WireBytes{}, bucket_size_);
+  const bool is_rise_test = std::exchange(is_rise_test_due_, false);
+  const WireBytes size = is_rise_test ? (tokens + kMinShaperBucketSize) * kRiseTestFactor
+                                      : std::min(tokens * 2, bucket_size_) * kFallTestFactor;
+  const Duration duration = size / (rate_ * kPeakPacingGain);
+  // A fall just after the start of one train must be reported from the next within the settling time.
+  const bool is_due =
+      unverified_size_ > kMinShaperBucketSize && now + duration + round_trip >= verification_time_ + kSettlingTime;
+  if ((!is_due && !is_rise_test) || 2 * duration > kSettlingTime) return {};
+  verification_time_ = now;
+  unverified_size_ = {};
+  return size;
+}
+
+WireRate ShaperModel::compute_trial_rate() const {
+  const double growth = kTrialGrowthPerSecond * std::sqrt(rate_.to_mbps()) * to_seconds(departure_time_ - empty_time_);
+  return rate_ * std::clamp(1 + growth, 1.0, kPeakPacingGain);
+}
+
+}  // namespace vuora
