@@ -18,8 +18,8 @@ constexpr Duration kBackgroundBurstDuration = 2ms;
 
 void BurstWriter::apply_decision(const RateDecision& decision) {
   pacer_.set_rates(decision);
-  in_flight_limit_ =
-      std::max(decision.budget * (sources_.status.min_round_trip + decision.in_flight_allowance), kMinInFlightLimit);
+  const WireBytes default_limit = decision.budget * (sources_.status.min_round_trip + decision.in_flight_allowance);
+  in_flight_limit_ = std::max(decision.max_in_flight_size.value_or(default_limit), kMinInFlightLimit);
   is_link_limited_ = decision.is_link_limited;
 }
 

@@ -103,6 +103,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     const DeliveryReport report{.samples = {digest.samples.data(), digest.samples.size()},
                                 .losses = losses,
                                 .covered_size = (feedback.counters.covered - previously_covered).wire_bytes,
+                                .in_flight_size = (counters_.sent - feedback.counters.covered).wire_bytes,
                                 .return_delay = arrival_time - feedback.report_time,
                                 .ends_train = digest.ends_train,
                                 .ends_probe = queue_.is_probe_complete()};

@@ -34,6 +34,7 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
   record_.identity.epoch = request.epoch;
   record_.activation_cause = request.cause;
   publish_record();
+  path_.set_uplink_rate(context_.core.get_config().scheduler.uplink_rate);
   path_.activate_path(request.path, now);
   send_echo(now);
 }
