@@ -42,3 +42,6 @@ target_link_libraries(vuora PRIVATE vuora_gateway)
 
 vuora_add_library(media/clip vuora_core_base)
 add_subdirectory(media)
+
+# The C library's tcp_info lacks fields of the kernel's, and the two headers conflict.
+set_source_files_properties(gateway/tcp_statistics.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

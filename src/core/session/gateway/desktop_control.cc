@@ -66,7 +66,7 @@ void DesktopControl::request_move_if_needed(Timestamp now) {
 
 void DesktopControl::poll_update(Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
-  health_.poll_sample(connection, now);
+  health_.poll_sample(peers_, now);
   moves_.expire_reservation(now);
   if (connection != nullptr && connection->has_changed_since_checkpoint() && connection->is_attached()) {
     // When the client's feedback is too slow to keep the replication window open, checkpoints must do so alone.

@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "core/session/gateway/segment_counts.h"
 #include "core/transport/path_sender.h"
 
 namespace vuora {
@@ -28,6 +29,8 @@ class GatewayIo {
   [[nodiscard]] virtual bool is_stream_writable(StreamId stream_id) = 0;
   /// Only reports use it, so a driver without addresses need not override it.
   [[nodiscard]] virtual SocketAddress get_peer_address(StreamId /*stream_id*/) { return {}; }
+  /// A driver without kernel sockets counts no segments.
+  [[nodiscard]] virtual SegmentCounts read_segment_counts(StreamId /*stream_id*/) { return {}; }
   /// Hints that a flow can send nothing until `size` more bytes are read from the stream.
   virtual void expect_input(StreamId /*stream_id*/, std::size_t /*size*/) {}
   /// Closes the stream after the messages sent so far. The shard gets no further event for it.

@@ -10,6 +10,8 @@ constexpr double kPriorWeight = 20;
 /// Bounds StreamSample::stall_ratio, so that a few desktops with bad networks of their own degrade no busy gateway.
 constexpr double kMaxStallRatio = 8;
 constexpr double kMinStalledStreamFraction = 0.05;
+/// Under half of promise 5's 10%. TCP repairs most such losses too quickly for a stall.
+constexpr double kDegradedSegmentLoss = 0.045;
 /// The reports of one stall that all streams had in common arrive within this time.
 constexpr Duration kStallReportSpread = 500ms;
 
@@ -36,7 +38,11 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   const auto weight = static_cast<double>(stream.heartbeat_count);
   stall_ratio_.add_sample({weight * stream.stall_ratio / kMaxStallRatio, weight}, now);
   stalled_stream_fraction_.add_sample({stream.stall_ratio > 0 ? weight : 0, weight}, now);
-  has_stalling_streams_ = stalled_stream_fraction_.compute_mean(kPriorWeight) >= kMinStalledStreamFraction;
+  const double segment_loss = update_segment_losses(sample.segments, now);
+  const bool has_lasting_loss =
+      segment_loss >= kDegradedSegmentLoss && segment_loss_times_.back() > now - kHealthWindow;
+  has_stalling_streams_ = segment_loss >= kDegradedSegmentLoss / 2 ||
+                          stalled_stream_fraction_.compute_mean(kPriorWeight) >= kMinStalledStreamFraction;
   if (stream.has_new_stall && stall_times_[0] < now - kStallReportSpread) stall_times_ = {now, stall_times_[0]};
   const bool is_stall_repeated = stall_times_[1] > now - kHealthWindow - kStallReportSpread;
   peak_process_stall_fraction_ = std::max(
@@ -44,11 +50,22 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   if (process_stall_fraction >= kDegradedStallFraction) {
     // A fraction that falls fast is only what remains of a long pause.
     if (process_stall_fraction >= peak_process_stall_fraction_) record_evidence(DegradationCause::process_stalls, now);
-  } else if (is_stall_repeated && stall_ratio_.compute_mean(kPriorWeight) * kMaxStallRatio >= 1) {
+  } else if (has_lasting_loss || (is_stall_repeated && stall_ratio_.compute_mean(kPriorWeight) * kMaxStallRatio >= 1)) {
     record_evidence(DegradationCause::ingest_stalls, now);
   }
   if (uplink_loss_.add_sample(sample.path, active_count_, now)) record_evidence(DegradationCause::uplink_loss, now);
   comparison_state_ = uplink_loss_.get_state();
+}
+
+double HealthMonitor::update_segment_losses(const SegmentLosses& sample, Timestamp now) {
+  double max_loss = 0;
+  for (std::size_t index = 0; index < sample.size(); ++index) {
+    segment_losses_[index].add_sample(sample[index], now);
+    max_loss = std::max(max_loss, segment_losses_[index].compute_mean(kPriorWeight));
+    if (sample[index].sum > 0 && segment_loss_times_[0] < now - kStallReportSpread)
+      segment_loss_times_ = {now, segment_loss_times_[0], segment_loss_times_[1]};
+  }
+  return max_loss;
 }
 
 bool HealthMonitor::is_fault_current(Timestamp now) const {

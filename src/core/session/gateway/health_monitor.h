@@ -16,10 +16,15 @@ struct StreamSample {
   bool has_new_stall = false;
 };
 
+/// The lost fraction of the segments that a gateway sent on a desktop's stream, and a lower bound for those it
+/// received.
+using SegmentLosses = std::array<WeightedFraction, 2>;
+
 /// What one session has observed of the gateway's service since its previous sample.
 struct HealthSample {
   PathLossSample path;
   StreamSample stream;
+  SegmentLosses segments{};
 };
 
 /// Decides from all sessions' samples whether the gateway is degraded. Thread-safe.
@@ -44,6 +49,8 @@ class HealthMonitor {
   [[nodiscard]] ComparisonState get_comparison_state() const { return comparison_state_; }
 
  private:
+  /// Returns the higher mean of the two directions.
+  double update_segment_losses(const SegmentLosses& sample, Timestamp now);
   void record_evidence(DegradationCause cause, Timestamp now);
 
   std::atomic<DegradationCause> cause_{};
@@ -58,6 +65,9 @@ class HealthMonitor {
   UplinkLossDetector uplink_loss_;
   PooledMean stall_ratio_;  // As a fraction of kMaxStallRatio.
   PooledMean stalled_stream_fraction_;
+  std::array<PooledMean, 2> segment_losses_;
+  // Of the last separate losses, newest first.
+  std::array<Timestamp, 3> segment_loss_times_{Timestamp::min(), Timestamp::min(), Timestamp::min()};
   std::array<Timestamp, 2> stall_times_{Timestamp::min(),
                                         Timestamp::min()};  // Of the last separate stalls, newest first.
   double peak_process_stall_fraction_ = 0;  // Decays half as fast as a finished stall leaves kHealthWindow.

@@ -15,6 +15,8 @@ constexpr Duration kMinHealthSampleInterval = 40ms;
 constexpr Duration kMaxHealthSampleInterval = 200ms;
 /// The interval between the probes of all clients together.
 constexpr Duration kTotalProbeInterval = 1500us;
+/// A comparison counts the probes that an overflow dropped within a round trip and this time of the overflow's report.
+constexpr Duration kOverflowReportDelay = 600ms;
 /// The probes of two gateways.
 constexpr WireBytes kProbePairSize{210};
 /// The probes of both gateways use this fraction of the access link, or more while the comparison is urgent.
@@ -38,6 +40,8 @@ constexpr Duration kIdleDesktopProbeInterval = 40ms;
 /// TCP repairs a loss at the next write, so a frame is about one frame interval late. A test of the stream follows.
 constexpr Duration kRetransmissionDelay = 12ms;
 constexpr Duration kStreamTestDuration = 1500ms;
+/// The kernel is asked for the segment counts of about this many streams.
+constexpr int kCountedStreamCount = 64;
 /// At 10% loss a stream stalls for more than both of these: a fraction of the time, and a time for each heartbeat.
 /// At 2% it rarely does.
 constexpr double kToleratedStallFraction = 0.03;
@@ -45,7 +49,8 @@ constexpr Duration kToleratedStallPerHeartbeat = 1200us;
 
 }  // namespace
 
-HealthSampler::HealthSampler(GatewayCore& core, Timestamp now) : sample_time_(now), core_(core), busy_time_(now) {
+HealthSampler::HealthSampler(GatewayCore& core, GatewayIo& io, Timestamp now)
+    : sample_time_(now), core_(core), io_(io), busy_time_(now) {
   core_.get_health().add_session_count(is_active_, 1);
 }
 
@@ -100,7 +105,8 @@ StreamSample HealthSampler::sample_stream(double own_stall_fraction) {
   return sample;
 }
 
-void HealthSampler::submit_sample(ClientConnection* connection, Timestamp now) {
+void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
+  ClientConnection* const connection = peers.get_connection();
   HealthMonitor& health = core_.get_health();
   const bool is_attached = connection != nullptr && connection->is_attached();
   set_active(is_attached && connection->get_gateway_record().identity.epoch != 0);
@@ -108,6 +114,8 @@ void HealthSampler::submit_sample(ClientConnection* connection, Timestamp now) {
                                   kMaxHealthSampleInterval);
   const double own_stall_fraction = core_.get_uplink().get_health().stall_fraction;
   HealthSample sample{.stream = sample_stream(own_stall_fraction)};
+  if (const SessionPeer* desktop = peers.get_desktop(); desktop != nullptr && desktop->stream.is_open())
+    sample.segments = sample_segments(desktop->stream.get_id(), now);
   if (is_attached) sample.path = sample_path(*connection, now);
   health.add_sample(sample, own_stall_fraction, now);
   if (!is_attached) return;
@@ -127,6 +135,27 @@ IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round
   return {is_static ? kIdleHeartbeatInterval : 0ns};
 }
 
+SegmentLosses HealthSampler::sample_segments(StreamId stream_id, Timestamp now) {
+  if (std::exchange(counted_stream_id_, stream_id) != stream_id) segment_counts_.reset();
+  // The stride is odd, because the ids of desktops' and clients' streams may alternate.
+  const auto stride = static_cast<StreamId>(core_.get_health().get_session_count() / kCountedStreamCount) | 1U;
+  if (stream_id % stride != 0) {
+    segment_counts_.reset();
+    return {};
+  }
+  const SegmentCounts counts = io_.read_segment_counts(stream_id);
+  const SegmentCounts previous = segment_counts_.value_or(counts);
+  // Retransmissions to a desktop that has died say nothing about this gateway.
+  if (segment_counts_ && counts.received_count == previous.received_count) return {};
+  segment_counts_ = counts;
+  const auto lost_count = static_cast<std::int32_t>(counts.lost_count - previous.lost_count);
+  // One lost segment puts any number of later ones out of order.
+  const bool has_gap = counts.out_of_order_count != previous.out_of_order_count;
+  if (lost_count > 0 || has_gap) stream_test_end_time_ = now + kStreamTestDuration;
+  return {{{static_cast<double>(lost_count), static_cast<double>(counts.sent_count - previous.sent_count)},
+           {has_gap ? 1.0 : 0.0, static_cast<double>(counts.received_count - previous.received_count)}}};
+}
+
 void HealthSampler::set_active(bool is_active) {
   if (is_active == is_active_) return;
   core_.get_health().add_session_count(std::exchange(is_active_, is_active), -1);
@@ -143,13 +172,19 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
       {.comparison = connection.get_echoes().get_comparison()}};
   counts.path.datagrams[PathDirection::downstream] = {
       static_cast<std::uint32_t>(confirmed.covered.datagram_count),
-      static_cast<std::uint32_t>((confirmed.received + confirmed.overflowed).datagram_count)};
+      static_cast<std::uint32_t>(
+          (confirmed.received + confirmed.overflowed + confirmed.unsettled.value).datagram_count)};
   counts.path.datagrams[PathDirection::upstream] = connection.get_echoes().get_status_counts();
   const Counts previous = std::exchange(counts_, counts);
   PathLossSample sample;
   if (previous.connection_id != counts.connection_id) return sample;
   if (counts.other_datagram_count != previous.other_datagram_count) busy_time_ = now;
   send_rate_.add_bytes(counts.sent_size - previous.sent_size, now);
+  // A paused client's socket drops the probes of its primary alone.
+  if (std::exchange(overflow_count_, confirmed.overflowed.datagram_count) != confirmed.overflowed.datagram_count)
+    overflow_time_ = now;
+  if (overflow_time_ > now - kOverflowReportDelay - connection.get_echoes().get_round_trip().to_duration())
+    return sample;
   for (const PathDirection direction : kEnumValues<PathDirection>) {
     if (is_active_) sample.datagrams[direction] = counts.path.datagrams[direction] - previous.path.datagrams[direction];
     const auto& [tested, reference] = counts.path.comparison[direction];

@@ -3,23 +3,23 @@
 #include <optional>
 
 #include "core/congestion/rate_meter.h"
-#include "core/session/gateway/client_connection.h"
+#include "core/session/gateway/session_peers.h"
 
 namespace vuora {
 
 /// Gives the gateway's HealthMonitor the observations of one session, whether this gateway is its primary or not.
 class HealthSampler {
  public:
-  HealthSampler(GatewayCore& core, Timestamp now);
+  HealthSampler(GatewayCore& core, GatewayIo& io, Timestamp now);
   HealthSampler(const HealthSampler&) = delete;
   HealthSampler& operator=(const HealthSampler&) = delete;
   ~HealthSampler();
 
   void record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   [[nodiscard]] GatewayHealth describe_health(Timestamp now) const;
-  /// Submits a sample if one is due. `connection` may be null. It needs no timer, because heartbeats call it.
-  void poll_sample(ClientConnection* connection, Timestamp now) {
-    if (now >= sample_time_) submit_sample(connection, now);
+  /// Submits a sample if one is due. It needs no timer, because heartbeats call it.
+  void poll_sample(const SessionPeers& peers, Timestamp now) {
+    if (now >= sample_time_) submit_sample(peers, now);
   }
 
  private:
@@ -31,11 +31,12 @@ class HealthSampler {
     PathLossSample path;
   };
 
-  void submit_sample(ClientConnection* connection, Timestamp now);
+  void submit_sample(const SessionPeers& peers, Timestamp now);
   void set_active(bool is_active);
   /// Returns whether this is one of so few active sessions that their own traffic may not reveal 10% loss in time.
   [[nodiscard]] bool needs_extra_samples() const;
   [[nodiscard]] StreamSample sample_stream(double own_stall_fraction);
+  [[nodiscard]] SegmentLosses sample_segments(StreamId stream_id, Timestamp now);
   [[nodiscard]] PathLossSample sample_path(ClientConnection& connection, Timestamp now);
   [[nodiscard]] IdlePlan plan_idle_traffic(const PathStatus& path, Duration round_trip, Timestamp now) const;
   [[nodiscard]] WireRate compute_probe_budget(const PathStatus& path, bool is_urgent) const;
@@ -48,11 +49,16 @@ class HealthSampler {
   Timestamp heartbeat_arrival_time_;
   Timestamp stream_test_end_time_ = Timestamp::min();
   Duration new_stall_duration_{};  // Reported since the last sample.
+  StreamId counted_stream_id_ = 0;
+  std::optional<SegmentCounts> segment_counts_;
   GatewayCore& core_;
+  GatewayIo& io_;
   bool is_active_ = false;
   Counts counts_;
   Timestamp busy_time_;  // When the connection last sent more than its echoes and probes.
   IdlePlan idle_plan_;
+  std::int64_t overflow_count_ = 0;  // Of the client's socket.
+  Timestamp overflow_time_ = Timestamp::min();
   RateMeter send_rate_{500ms};
 };
 

@@ -79,6 +79,18 @@ TEST(HealthMonitorTest, SeparatesOwnStallsFromThoseOfStreams) {
   EXPECT_EQ(find_cause(5, 0), DegradationCause::ingest_stalls);
 }
 
+TEST(HealthMonitorTest, FindsLastingSegmentLossButNotOneCut) {
+  const auto find_cause = [](double loss, Duration duration) {
+    HealthMonitor monitor;
+    for (Timestamp now; now < Timestamp{2s}; now += 20ms)
+      monitor.add_sample({.segments = {{{now < Timestamp{duration} ? 3 * loss : 0, 3}}}}, 0, now);
+    return monitor.find_degradation(Timestamp{2s});
+  };
+  EXPECT_EQ(find_cause(0.1, 1200ms), DegradationCause::ingest_stalls);
+  EXPECT_EQ(find_cause(0.02, 2s), std::nullopt);
+  EXPECT_EQ(find_cause(1, 700ms), std::nullopt);
+}
+
 TEST(HealthMonitorTest, IgnoresFalseReportsOfOneSessionInHundred) {
   HealthMonitor monitor;
   for (int index = 0; index < 10'000; ++index) {
