@@ -49,18 +49,26 @@ CommonImpairment find_common_impairment(std::vector<PathSample>& samples) {
   std::vector<Duration> delays;
   std::vector<Duration> foreign_delays;
   std::vector<double> losses;
+  // A distant client reports the queue of long ago, so its delay counts only if most clients are distant.
+  const auto is_near = [](const PathSample& sample) { return sample.round_trip < kReportLag; };
+  const bool has_near_clients = std::ranges::count_if(samples, is_near) * 2 >= std::ssize(samples);
+  std::size_t network_count = 0;
   for (auto sample = samples.begin(); sample != samples.end();) {
     PathSample best = *sample;
     for (; sample != samples.end() && sample->network_id == best.network_id; ++sample) {
       best.queue_delay = std::min(best.queue_delay, sample->queue_delay);
       best.foreign_queue_delay = std::min(best.foreign_queue_delay, sample->foreign_queue_delay);
+      best.round_trip = std::min(best.round_trip, sample->round_trip);
       if (sample->loss_fraction) best.loss_fraction = std::min(best.loss_fraction.value_or(1), *sample->loss_fraction);
     }
-    delays.push_back(best.queue_delay);
-    foreign_delays.push_back(best.foreign_queue_delay);
+    ++network_count;
+    if (is_near(best) || !has_near_clients) {
+      delays.push_back(best.queue_delay);
+      foreign_delays.push_back(best.foreign_queue_delay);
+    }
     if (best.loss_fraction) losses.push_back(*best.loss_fraction);
   }
-  CommonImpairment common{.network_count = delays.size(),
+  CommonImpairment common{.network_count = network_count,
                           .queue_delay = select_quantile(delays, 0.1),
                           .median_queue_delay = select_quantile(delays, 0.5),
                           .foreign_queue_delay = select_quantile(foreign_delays, 0.25)};

@@ -8,12 +8,16 @@
 
 namespace vuora {
 
+/// The reports of all but distant clients show a change of the rate after this time, plus the queue delay.
+inline constexpr Duration kReportLag = 200ms;
+
 /// What one client has lately reported of its path.
 struct PathSample {
   std::uint64_t network_id = 0;  // Equal for clients that may share an access link.
   Duration queue_delay{};
   std::optional<double> loss_fraction;  // Unset until the path has carried enough datagrams.
   Duration foreign_queue_delay{};       // The part of `queue_delay` that the flow's own bytes do not explain.
+  Duration round_trip{};
 };
 
 /// Returns the id of the /24 of an IPv4 address, or the /48 of an IPv6 address.

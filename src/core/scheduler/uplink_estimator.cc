@@ -9,6 +9,10 @@ namespace {
 
 /// Fewer access links are too often congested together by chance.
 constexpr std::size_t kMinNetworkCount = 8;
+constexpr std::size_t kMinProbeNetworkCount = 3;
+/// The consecutive observations that start a limit. Unrelated paths often lose datagrams together for a shorter time.
+constexpr int kQueueEntryCount = 2;
+constexpr int kLossEntryCount = 4;
 /// Less traffic than this part of the configured rate is not taken to fill an uplink.
 constexpr double kMinUplinkFraction = 0.04;
 
@@ -19,28 +23,36 @@ constexpr double kEntryLossFraction = 0.02;
 constexpr double kProbeLossFraction = 0.005;
 /// No probe causes this multiple of the entry values, so the capacity has fallen.
 constexpr int kCapacityFallFactor = 5;
+/// An uplink that has queued for this long drops nothing during a probe, so any loss is then an access link's.
+constexpr Duration kDeepQueueDelay = 10ms;
 /// One queue delays all paths equally, whereas the queues of separate links differ.
 constexpr double kMaxDelaySpread = 1.25;
 
 /// The weight of one observation in a moving average. One delivered rate can be off by 10%.
 constexpr double kObservationWeight = 0.15;
-/// The clients' reports show a change of the rate after this time, plus the queue delay.
-constexpr Duration kReportLag = 200ms;
 /// The time constant with which a queue is drained, by a rate of at least kMinDrainFraction of the capacity.
 constexpr Duration kUplinkDrainDuration = 250ms;
 constexpr double kMinDrainFraction = 0.6;
+/// A queue that falls under this fraction of its previous observation may already be empty.
+constexpr double kMinBusyQueueFraction = 0.85;
 
-/// A probe starts at this fraction of the capacity. Its growth per second adds under 3 ms of queue within kReportLag.
+/// A probe starts at the first fraction of the capacity, and slows down at the second. The capacity is also that
+/// fraction of the limit that ends a probe.
 constexpr double kProbeStartFraction = 0.96;
-constexpr double kSlowGrowthRate = 0.04;
-/// Beyond this multiple of the capacity, the growth rate rises with the excess, up to kFastGrowthRate.
-constexpr double kCapacityRiseRatio = 1.04;
-constexpr double kFirstCapacityRiseRatio = 1.08;  // The first estimate rests on a few observations.
+constexpr double kProbeEndFraction = 0.985;
+/// Per second. The slow rate adds about 2 ms of queue before the reports show it.
+constexpr double kApproachGrowthRate = 0.06;
+constexpr double kSlowGrowthRate = 0.022;
+/// Loss on access links and distant clients' old reports make a first estimate too low. This corrects it in a second.
+constexpr double kInexactGrowthRate = 0.25;
+/// Beyond this multiple of an exact capacity, the growth rate rises with the excess, up to kFastGrowthRate.
+constexpr double kCapacityRiseRatio = 1.035;
 constexpr double kGrowthRatePerExcess = 4;
 constexpr double kFastGrowthRate = 2;
 /// After this time the limit grows even if too little is offered to test it.
 constexpr Duration kSlowProbeDuration = 3s;
 
+constexpr double kFirstGrowthRate = 0.25;
 constexpr double kMaxIgnoredLoss = 0.5;
 /// The ignored loss follows the mean loss down, but not its noise.
 constexpr double kLossNoiseFactor = 1.25;
@@ -66,13 +78,16 @@ void UplinkEstimator::update_limit(const UplinkObservation& observation, Duratio
                                               : from_seconds(to_seconds(ignored_delay_) * decay);
   }
 
-  const bool is_congested = common.network_count >= kMinNetworkCount && (has_queue(common) || has_loss(observation)) &&
+  const bool is_probing = state_ == State::probing;
+  const bool is_delayed =
+      common.network_count >= (is_probing ? kMinProbeNetworkCount : kMinNetworkCount) && has_queue(common);
+  const bool is_congested = (is_delayed || (common.network_count >= kMinNetworkCount && has_loss(observation))) &&
                             observation.delivered_rate >= max_rate_ * kMinUplinkFraction;
   // The delivered rate is the capacity only if the link was busy throughout the observation.
-  const bool was_congested = std::exchange(was_congested_, is_congested);
-  if (is_congested && (was_congested || state_ == State::probing)) {
+  congested_count_ = is_congested ? congested_count_ + 1 : 0;
+  if ((is_congested && is_probing) || congested_count_ >= (is_delayed ? kQueueEntryCount : kLossEntryCount)) {
     start_draining(observation, now);
-  } else if (state_ == State::probing) {
+  } else if (is_probing) {
     raise_limit(observation, interval, now);
   }
 }
@@ -91,6 +106,7 @@ bool UplinkEstimator::has_queue(const CommonImpairment& common) const {
 bool UplinkEstimator::has_loss(const UplinkObservation& observation) const {
   // A probe overflows a short queue only with the heavy flows' bursts.
   const bool is_limited = state_ != State::unlimited;
+  if (is_limited && has_deep_queue_) return false;
   const double common_fraction = is_limited ? observation.common.upper_loss_fraction : observation.common.loss_fraction;
   // A light path's loss fraction falls slowly, and that of all paths together shows that the loss has ended.
   return std::min(common_fraction, observation.loss_fraction) >
@@ -99,11 +115,13 @@ bool UplinkEstimator::has_loss(const UplinkObservation& observation) const {
 
 void UplinkEstimator::start_draining(const UplinkObservation& observation, Timestamp now) {
   drain_ = {.start_time = now, .is_confirmed = state_ == State::probing};
-  const bool has_fallen = observation.common.queue_delay - ignored_delay_ > kCapacityFallFactor * kEntryQueueDelay ||
-                          observation.loss_fraction - ignored_loss_fraction_ > kCapacityFallFactor * kEntryLossFraction;
-  if (drain_.is_confirmed && !has_fallen) {
+  const bool has_fallen =
+      observation.common.queue_delay - ignored_delay_ > kCapacityFallFactor * kEntryQueueDelay ||
+      observation.common.loss_fraction - ignored_loss_fraction_ > kCapacityFallFactor * kEntryLossFraction;
+  drain_.is_exact = drain_.is_confirmed && !has_fallen;
+  if (drain_.is_exact) {
     // Bursts can build a short queue on a link that is partly idle, so the mean rate is only a lower bound.
-    capacity_ = std::max(mean_carried_rate_, std::min(capacity_, limit_) * (1 + kProbeStartFraction) / 2);
+    capacity_ = std::max(mean_carried_rate_, mean_limit_ * kProbeEndFraction);
     drain_.sample_count = 1 / kObservationWeight;
   } else {
     capacity_ = compute_carried_rate(observation);
@@ -116,13 +134,17 @@ void UplinkEstimator::continue_draining(const UplinkObservation& observation, Ti
   const Duration queue_delay = std::max(observation.common.queue_delay - ignored_delay_, 0ns);
   const Duration elapsed = now - drain_.start_time;
   drain_.max_queue_delay = std::max(drain_.max_queue_delay, queue_delay);
+  has_deep_queue_ = (has_deep_queue_ && drain_.is_confirmed) || drain_.max_queue_delay > kDeepQueueDelay;
   if (elapsed < kReportLag) drain_.max_loss_fraction = std::max(drain_.max_loss_fraction, observation.loss_fraction);
 
   // A link that drains a queue keeps delivering at its capacity.
   const bool is_delay_unrelated = !drain_.is_confirmed && elapsed >= 2 * kReportLag && queue_delay > kEntryQueueDelay &&
                                   queue_delay > drain_.max_queue_delay / 2 &&
                                   compute_carried_rate(observation) < capacity_ * (1 + kMinDrainFraction) / 2;
-  if (queue_delay > kEntryQueueDelay || (elapsed < kReportLag / 2 && has_loss(observation))) {
+  const Duration previous_delay = std::exchange(drain_.queue_delay, queue_delay);
+  const bool is_busy =
+      queue_delay > kEntryQueueDelay && to_seconds(queue_delay) > to_seconds(previous_delay) * kMinBusyQueueFraction;
+  if (is_busy || (elapsed < kReportLag / 2 && !drain_.is_exact && has_loss(observation))) {
     // The first observation may include time before the fall, so it counts little.
     drain_.sample_count += elapsed == 0ns ? kObservationWeight : 1;
     const double weight = elapsed == 0ns ? 0 : std::max(1 / drain_.sample_count, kObservationWeight);
@@ -146,18 +168,23 @@ void UplinkEstimator::finish_draining(const UplinkObservation& observation, Dura
   ignored_loss_fraction_ = std::min(observation.loss_fraction, kMaxIgnoredLoss);
   state_ = is_confirmed ? State::probing : State::unlimited;
   limit_ = is_confirmed ? std::min(capacity_ * kProbeStartFraction, max_rate_) : max_rate_;
-  was_congested_ = false;
+  mean_limit_ = limit_;
+  drain_.is_exact |= drain_.max_queue_delay > kReportLag / 2;
+  congested_count_ = 0;
   if (is_confirmed) ++drain_count_;
 }
 
 void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration interval, Timestamp now) {
+  mean_limit_ = mean_limit_ + (limit_ - mean_limit_) * kObservationWeight;
   const double carried_fraction = 1 - std::max(observation.loss_fraction - ignored_loss_fraction_, 0.0);
-  const WireRate tested_rate = now - drain_.start_time > kSlowProbeDuration
+  const WireRate tested_rate = now - drain_.start_time > kSlowProbeDuration || !drain_.is_exact
                                    ? limit_
                                    : std::min(observation.sent_rate, limit_) * carried_fraction;
-  const double rise_ratio = drain_.is_confirmed ? kCapacityRiseRatio : kFirstCapacityRiseRatio;
+  const double rise_ratio = drain_.is_exact ? kCapacityRiseRatio : 1;
+  const double slow_rate = limit_ < capacity_ * kProbeEndFraction ? kApproachGrowthRate : kSlowGrowthRate;
   const double excess = std::max((tested_rate / capacity_) - rise_ratio, 0.0);
-  const double growth_rate = std::min(kSlowGrowthRate + (kGrowthRatePerExcess * excess), kFastGrowthRate);
+  const double growth_rate =
+      std::min((drain_.is_exact ? slow_rate : kInexactGrowthRate) + (kGrowthRatePerExcess * excess), kFastGrowthRate);
   limit_ = std::min(limit_ * std::exp(growth_rate * to_seconds(std::min(interval, kReportLag))), max_rate_);
   if (limit_ == max_rate_) state_ = State::unlimited;
 }

@@ -35,8 +35,10 @@ class UplinkEstimator {
   struct Drain {
     Timestamp start_time;
     bool is_confirmed = false;  // An earlier drain has shown that the uplink is the bottleneck.
+    bool is_exact = false;      // A probe has passed the capacity, or a long queue has given many samples of it.
     double sample_count = 0;    // The weight of the observations in `capacity_`.
     Duration max_queue_delay{};
+    Duration queue_delay{};  // Of the latest observation.
     double max_loss_fraction = 0;
   };
 
@@ -55,10 +57,12 @@ class UplinkEstimator {
   State state_ = State::unlimited;
   std::uint32_t drain_count_ = 0;
   WireRate mean_carried_rate_;
+  WireRate mean_limit_;  // While probing. It lags as far as the reports do.
   double mean_loss_fraction_ = 0;
-  bool was_congested_ = false;
-  Drain drain_;               // The newest one.
-  Duration ignored_delay_{};  // The common delay and loss that a lower rate did not remove.
+  int congested_count_ = 0;      // Of consecutive observations.
+  bool has_deep_queue_ = false;  // The uplink delays datagrams long before it drops one.
+  Drain drain_;                  // The newest one.
+  Duration ignored_delay_{};     // The common delay and loss that a lower rate did not remove.
   double ignored_loss_fraction_ = 0;
 };
 

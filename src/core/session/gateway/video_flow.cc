@@ -123,6 +123,8 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
     // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
     queue_.discard_frames(LossReason::superseded, now);
     abandon_started_frame(current_frame_index_, LossReason::superseded, now);
+  } else if (descriptor.is_keyframe() && oversized_index_ == current_frame_index_) {
+    abandon_started_frame(current_frame_index_, LossReason::keyframe_too_large, now);
   }
   queue_.push_frame(std::move(frame), size, is_granted, get_forecast(now));
   return true;
@@ -413,7 +415,7 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   load.delivered_rate = load.delivered_rate + reported.received.wire_bytes / interval;
   if (reported.received.datagram_count > 0) {
     load.paths.push_back({compute_network_id(path.route.address), path.queue_delay, loss_meter_.get_loss_fraction(),
-                          path.foreign_queue_delay});
+                          path.foreign_queue_delay, path.min_round_trip});
   }
 }
 
