@@ -62,6 +62,9 @@ constexpr double kOverflowRunCount = 2;
 constexpr double kOverflowLossTolerance = 0.04;
 /// Above the 10% that the promises cover.
 constexpr double kMaxRandomLossFraction = 0.15;
+/// A full queue drops small datagrams too, so more loss counts as random only once it has outlasted a lower share.
+constexpr double kMaxUntestedLossFraction = 0.02;
+constexpr Duration kMaxOverflowDuration = 400ms;
 /// Two overflows at rates within this ratio show a policer or a short buffer, for this long.
 constexpr double kSameOverflowRateRatio = 1.3;
 constexpr Duration kOverflowMemory = 10s;
@@ -94,9 +97,9 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
 
   detect_overflow(report.losses, decision);
   detect_standing_queue(queue_delay, delays.get_min_round_trip());
+  const bool has_paused = report.samples.back().train_id != latest_sample_.train_id && sent_rate < peak_rate_;
   const bool is_saturated = queue_delay > kSaturatedQueueDelay || overflow_.is_active || is_competing();
-  if (is_saturated || report.losses.consecutive_count > 0 ||
-      report.samples.back().train_id != latest_sample_.train_id) {
+  if (is_saturated || report.losses.consecutive_count > 0 || has_paused) {
     train_start_time_ = now;
   }
   is_link_underused_ = now > train_start_time_ + response_time;
@@ -110,7 +113,7 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
     }
   } else {
     arrivals_ = {};
-    if (has_whole_link) share_ = std::max(share_, peak_rate_);
+    if (has_whole_link && !is_policed()) share_ = std::max(share_, peak_rate_);
     grow_share(response_time, interval);
   }
   share_ = std::max(std::min(share_, peak_rate_ * (is_share_used ? kMakeUpPacingGain : 1)), kMinShare);
@@ -142,7 +145,13 @@ WireRate BacklogRegulator::get_min_peak_rate(WireRate max_rate) const {
 
 void BacklogRegulator::detect_overflow(const LossSample& losses, const RateDecision& decision) {
   const bool has_congestion_loss = decision.is_measured && decision.max_random_loss_rate < 1;
-  if (has_congestion_loss) overflow_.random_loss_rate = std::min(decision.max_random_loss_rate, kMaxRandomLossFraction);
+  if (!overflow_.is_active) overflow_.start_time = report_time_;
+  overflow_.is_lasting =
+      has_congestion_loss && (overflow_.is_lasting || report_time_ > overflow_.start_time + kMaxOverflowDuration);
+  if (has_congestion_loss) {
+    overflow_.random_loss_rate = std::min(decision.max_random_loss_rate,
+                                          overflow_.is_lasting ? kMaxRandomLossFraction : kMaxUntestedLossFraction);
+  }
   const auto run_count = static_cast<double>(losses.lost_count - losses.consecutive_count);
   const double tolerated_count =
       (overflow_.random_loss_rate + kOverflowLossTolerance) * static_cast<double>(losses.datagram_count);
@@ -219,9 +228,12 @@ void BacklogRegulator::follow_arrival_rate(Duration queue_delay, Duration interv
                                                    arrivals_.received_byte_count <
                                                        arrivals_.covered_byte_count * (1 - kMaxRandomLossFraction));
   const double max_byte_count = arrivals_.received_byte_count / (1 - overflow_.random_loss_rate);
-  const WireRate arrival_rate{
+  const WireRate covered_rate{
       (is_dropping ? std::min(arrivals_.covered_byte_count, max_byte_count) : arrivals_.covered_byte_count) /
       arrivals_.duration_s};
+  // What was lost beyond the peak rate has overflowed, however random it looks.
+  const WireRate received_rate{arrivals_.received_byte_count / arrivals_.duration_s};
+  const WireRate arrival_rate = std::min(covered_rate, std::max(received_rate, peak_rate_));
   share_ = std::max(arrival_rate * (is_competing() && !is_dropping ? kCompetitionGain : 1),
                     share_ / (1 + (to_seconds(interval) / to_seconds(kShareFallTime))));
   saturation_time_ = report_time_;

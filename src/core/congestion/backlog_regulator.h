@@ -40,6 +40,8 @@ class BacklogRegulator {
     double random_loss_rate = 0;
     double excess_count = 0;  // Of the runs of losses, beyond the tolerated rate.
     bool is_active = false;
+    bool is_lasting = false;  // One overflow has outlasted the fall of the share, so its loss may be random.
+    Timestamp start_time;
     Timestamp time = Timestamp::min();  // When `rate` was last set.
     WireRate rate;                      // The share at the latest overflow.
     WireRate previous_rate;             // The share at the overflow before that one.
