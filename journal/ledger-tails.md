@@ -15,6 +15,8 @@ that begin with a tunnelled datagram. It now also counts the tunnelled datagrams
 218 bytes recurred in 3 of 9 runs of `cuts_clients`, each time after four tunnelled datagrams from that client.
 
 With both changes, on a 32-core VM, the full audit passed its one run, and the short one 16 of 16 on two cores each.
+Later changes broke other checks: 30 of 32 short runs passed at 3137e64, where the full one failed, and `flow_burst` failed all 48
+at 84f9110. No ledger check failed in any of them.
 
 ## The short audit's margins
 
