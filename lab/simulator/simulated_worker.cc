@@ -78,7 +78,7 @@ Timestamp SimulatedWorker::send_bursts(std::span<OutgoingBurst> bursts) {
     const bool is_accepted = outgoing.burst.route.is_tunnelled ? tunnel_burst(outgoing) : send_burst(outgoing);
     outgoing.accepted_count =
         is_accepted ? count_segments(outgoing.burst.bytes.size(), outgoing.burst.segment_size) : 0;
-    charge_operation(CpuOperation::burst_send, outgoing.burst.bytes.size());
+    charge_operation(CpuOperation::burst_send, outgoing.burst.bytes.size(), outgoing.stream_id);
   }
   return process_.get_local_time();
 }
@@ -87,7 +87,7 @@ void SimulatedWorker::send_stream_message(StreamId stream_id, ByteView message) 
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return;
   context_.network.write_stream(stream->second.header, StreamContent::message, message);
-  charge_operation(CpuOperation::stream_write, message.size());
+  charge_operation(CpuOperation::stream_write, message.size(), stream_id);
 }
 
 bool SimulatedWorker::is_stream_writable(StreamId stream_id) {
@@ -139,6 +139,7 @@ void SimulatedWorker::handle_stream_data(const ReceivedPacket& packet) {
   const Timestamp now = process_.get_local_time();
   switch (const auto [content, body] = parse_stream_packet(packet.bytes); content) {
     case StreamContent::hello:
+      charge_operation(CpuOperation::handshake, 0);
       handshakes_[stream_id] = parse_token(view_as_text(body)).value_or(Token{}).claims;
       context_.network.write_stream(stream.header, StreamContent::finished);
       break;
@@ -186,19 +187,19 @@ void SimulatedWorker::run_timed_step(Timestamp now) {
     charge_operation(CpuOperation::iteration, 0);
     if (!shard_.has_ready_turn() || cpu_->get_idle_time() >= *slice_end_time_) {
       slice_end_time_.reset();
-      shard_.record_iteration(cpu_->get_input_delay(now), process_.get_local_time());
+      shard_.record_iteration(cpu_->get_input_delay(now), cpu_->has_input_left(), process_.get_local_time());
     }
   } else {
-    cpu_->read_packets([this](const ReceivedPacket& packet) { read_packet(packet); }, shard_.has_ready_turn(), now);
-    slice_end_time_ = cpu_->get_idle_time() + kSendSlice;
+    cpu_->read_packets([this](const ReceivedPacket& packet) { read_packet(packet); }, now);
+    slice_end_time_ = cpu_->get_idle_time() + cpu_->get_send_slice(now);
   }
   const bool sleeps = wake_time > cpu_->get_idle_time() && !cpu_->has_input();
   earliest_wake_time_ = cpu_->get_idle_time() + (sleeps ? kMinSleepDuration : 0us);
   timer_.set_expiry(sleeps ? std::max(wake_time, earliest_wake_time_) : earliest_wake_time_);
 }
 
-void SimulatedWorker::charge_operation(CpuOperation operation, std::size_t size) {
-  if (cpu_) cpu_->charge_operation(operation, size, context_.clock.get_time());
+void SimulatedWorker::charge_operation(CpuOperation operation, std::size_t size, std::optional<StreamId> stream_id) {
+  if (cpu_) cpu_->charge_operation(operation, size, context_.clock.get_time(), stream_id);
 }
 
 }  // namespace vuora

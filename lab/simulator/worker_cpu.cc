@@ -6,6 +6,9 @@ namespace {
 /// The kernel's copy and the cipher. With the costs below, `idle.toml` takes 1.3 cores and `full_gateway.toml` 3.5,
 /// about what version 0.2.0 needed on saturated EPYC cores; see journal/cpu-limit.md.
 constexpr double kCpuSecondsPerByte = 0.5e-9;
+/// Much of a message's cost is the wait for the memory of its session and socket.
+constexpr Duration kCacheLifetime = 2ms;
+constexpr int kCachedCostDivisor = 2;
 
 Duration get_operation_cost(CpuOperation operation) {
   switch (operation) {
@@ -17,6 +20,8 @@ Duration get_operation_cost(CpuOperation operation) {
       return 8us;
     case CpuOperation::burst_send:
       return 9us;
+    case CpuOperation::handshake:
+      return 150us;
     case CpuOperation::stream_write:
       break;
   }
@@ -25,8 +30,11 @@ Duration get_operation_cost(CpuOperation operation) {
 
 }  // namespace
 
-void WorkerCpu::charge_operation(CpuOperation operation, std::size_t size, Timestamp now) {
-  const Duration cost = get_operation_cost(operation) + from_seconds(kCpuSecondsPerByte * static_cast<double>(size));
+void WorkerCpu::charge_operation(CpuOperation operation, std::size_t size, Timestamp now,
+                                 std::optional<std::uint64_t> flow_id) {
+  const bool is_cached = flow_id && now < std::exchange(cache_expiry_times_[*flow_id], now + kCacheLifetime);
+  const Duration cost = (get_operation_cost(operation) / (is_cached ? kCachedCostDivisor : 1)) +
+                        from_seconds(kCpuSecondsPerByte * static_cast<double>(size));
   idle_time_ = std::max(idle_time_, now) + (cost * static_cast<std::int64_t>(sharing_count_));
 }
 
@@ -43,8 +51,7 @@ void WorkerCpu::queue_packet(const ReceivedPacket& packet, Timestamp now) {
   readable_streams_.add_stream(position->second, stream.profile, now);
 }
 
-void WorkerCpu::read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, bool has_turns_left,
-                             Timestamp now) {
+void WorkerCpu::read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, Timestamp now) {
   charge_operation(CpuOperation::iteration, 0, now);
   for (; !datagrams_.empty(); datagrams_.pop_front()) {
     charge_operation(CpuOperation::datagram_read, datagrams_.front().unread_size, now);
@@ -67,8 +74,9 @@ void WorkerCpu::read_packets(const std::function<void(const ReceivedPacket&)>& h
     return StreamRead{.cost = read_size, .may_have_input = !stream.packets.empty()};
   };
   for (const StreamClass stream_class : {StreamClass::light, StreamClass::heavy}) {
-    readable_streams_.read_streams(stream_class, has_turns_left, std::cref(read_stream));
+    readable_streams_.read_streams(stream_class, std::cref(read_stream));
   }
+  has_input_left_ = !readable_streams_.is_empty();
 }
 
 }  // namespace vuora

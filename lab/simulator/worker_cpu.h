@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "core/session/gateway/ingest_queue.h"
 #include "lab/simulator/simulated_process.h"
@@ -9,7 +10,7 @@
 namespace vuora {
 
 /// The operations for which a simulated worker pays, besides their bytes.
-enum class CpuOperation : std::uint8_t { iteration, stream_read, stream_write, datagram_read, burst_send };
+enum class CpuOperation : std::uint8_t { iteration, stream_read, stream_write, datagram_read, burst_send, handshake };
 
 /// The CPU time of one simulated worker, and the sockets in which its input waits meanwhile. It reads them in the order
 /// in which a real worker does.
@@ -18,7 +19,9 @@ class WorkerCpu {
   /// `sharing_count` is the number of workers on this one's core, which multiplies every cost.
   WorkerCpu(BufferPool& pool, std::size_t sharing_count) : pool_(pool), sharing_count_(sharing_count) {}
 
-  void charge_operation(CpuOperation operation, std::size_t size, Timestamp now);
+  /// An operation costs less if one on the same `flow_id` has just loaded the flow's state into the cache.
+  void charge_operation(CpuOperation operation, std::size_t size, Timestamp now,
+                        std::optional<std::uint64_t> flow_id = {});
   /// Returns when the work charged so far ends.
   [[nodiscard]] Timestamp get_idle_time() const { return idle_time_; }
 
@@ -27,10 +30,14 @@ class WorkerCpu {
     streams_[stream_indexes_.at(flow_id)].profile.expect_input(size);
   }
   /// Passes one cycle's input to `handle_packet`, and charges for it.
-  void read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, bool has_turns_left,
-                    Timestamp now);
+  void read_packets(const std::function<void(const ReceivedPacket&)>& handle_packet, Timestamp now);
   [[nodiscard]] Duration get_input_delay(Timestamp now) const { return readable_streams_.get_input_delay(now); }
+  [[nodiscard]] Duration get_send_slice(Timestamp now) const {
+    return readable_streams_.get_send_slice(idle_time_ - now, now);
+  }
   [[nodiscard]] bool has_input() const { return !readable_streams_.is_empty() || !datagrams_.empty(); }
+  /// Returns whether the last read_packets left readable streams.
+  [[nodiscard]] bool has_input_left() const { return has_input_left_; }
 
  private:
   struct QueuedPacket {
@@ -48,9 +55,11 @@ class WorkerCpu {
   std::size_t sharing_count_;
   Timestamp idle_time_;
   std::deque<QueuedPacket> datagrams_;
-  std::map<std::uint64_t, std::size_t> stream_indexes_;  // By flow id.
+  std::map<std::uint64_t, std::size_t> stream_indexes_;    // By flow id.
+  std::map<std::uint64_t, Timestamp> cache_expiry_times_;  // By flow id.
   std::deque<Stream> streams_;
   IngestQueue readable_streams_;
+  bool has_input_left_ = false;
 };
 
 }  // namespace vuora

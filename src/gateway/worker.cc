@@ -88,12 +88,11 @@ void Worker::run_tasks() {
 EventCounts Worker::run_iteration() {
   Timestamp now = get_monotonic_time();
   has_input_ = has_unread_datagrams_ = false;
-  const bool has_turns_left = shard_.has_ready_turn();
   const bool has_paused = now - std::exchange(iteration_time_, now) > kMaxUnreadFeedbackAge;
   EventCounts counts{.urgent = handle_events(urgent_epoll_)};
   if (has_input_) {
     if (has_paused) counts.deferrable = handle_events(deferrable_epoll_);
-    read_streams(StreamClass::light, has_turns_left);
+    read_streams(StreamClass::light);
     static_cast<void>(shard_.run_cycle(get_monotonic_time()));
   }
   counts.deferrable += handle_events(deferrable_epoll_);
@@ -102,18 +101,18 @@ EventCounts Worker::run_iteration() {
   while (!paused_streams_.empty() && paused_streams_.top().key <= now) {
     schedule_read(*streams_[paused_streams_.pop()], now);
   }
-  if (counts.urgent == 0) read_streams(StreamClass::light, has_turns_left);
-  read_streams(StreamClass::heavy, has_turns_left);
+  if (counts.urgent == 0) read_streams(StreamClass::light);
+  read_streams(StreamClass::heavy);
   counts.has_heavy_input = std::exchange(has_heavy_input_, false);
   now = get_monotonic_time();
-  const Timestamp slice_end_time = now + kSendSlice;
+  const Timestamp slice_end_time = now + readable_streams_.get_send_slice(now - iteration_time_, now);
   do {
     wake_time_ = shard_.run_cycle(now);
     now = get_monotonic_time();
   } while (shard_.has_ready_turn() && now < slice_end_time);
   flush_streams(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
-  shard_.record_iteration(readable_streams_.get_input_delay(now), now);
+  shard_.record_iteration(readable_streams_.get_input_delay(now), !readable_streams_.is_empty(), now);
   if (has_unread_datagrams_ || !readable_streams_.is_empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
   if (is_stopping_ && shard_.is_empty() && !has_stopped_.test_and_set()) has_stopped_.notify_all();
   return counts;
@@ -206,8 +205,8 @@ void Worker::update_epoll(Stream& stream) {
   get_epoll(stream).change_interest(EPOLL_CTL_ADD, stream.socket.get_descriptor(), kStreamEvents);
 }
 
-void Worker::read_streams(StreamClass stream_class, bool has_turns_left) {
-  readable_streams_.read_streams(stream_class, has_turns_left,
+void Worker::read_streams(StreamClass stream_class) {
+  readable_streams_.read_streams(stream_class,
                                  [this](std::size_t descriptor) { return read_stream(*streams_[descriptor]); });
 }
 

@@ -75,7 +75,7 @@ class Worker final : private GatewayIo {
     return stream.is_deferrable ? deferrable_epoll_ : urgent_epoll_;
   }
   void update_epoll(Stream& stream);
-  void read_streams(StreamClass stream_class, bool has_turns_left);
+  void read_streams(StreamClass stream_class);
   StreamRead read_stream(Stream& stream);
   void deliver_record(const Stream& stream, StreamRecord record, Timestamp now);
   void flush_streams(Timestamp now);

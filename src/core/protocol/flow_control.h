@@ -1,8 +1,16 @@
 #pragma once
 
 #include "core/protocol/frame.h"
+#include "core/protocol/heartbeat.h"
 
 namespace vuora {
+
+/// How long a desktop delays a delta frame or a cursor. When either delay ends, it sends the waiting frames and the
+/// newest cursor together, so that the gateway reads them with one system call.
+struct BatchDelays {
+  ShortDuration frame;
+  ShortDuration cursor;
+};
 
 /// How much a desktop may send to its primary gateway. It is part of every SessionUpdate, and zero on a standby.
 struct FlowControl {
@@ -12,6 +20,7 @@ struct FlowControl {
   PayloadBytes stall_budget;
   /// Unless 0, the desktop holds a frame over this size, and sends a FrameOffer in its place.
   PayloadBytes frame_credit;
+  BatchDelays batch_delays;
 };
 
 /// Describes a frame that the desktop holds. The gateway queues or sheds it as it does any frame, but reads only the

@@ -20,6 +20,10 @@ constexpr double kMaxBacklogPerBucket = 1.5;
 constexpr double kMaxCredit = 1;
 constexpr double kMaxBlockedCredit = 4;
 constexpr double kMaxIngestCredit = 2;
+/// While the workers lack CPU time, frames arrive in batches, and a requested one waits for its read.
+constexpr double kMaxBatchedCredit = 4;
+/// How far virtual time may then advance from the arrival of input that is still unread.
+constexpr double kMaxUnreadInputLead = 1;
 
 /// A frame that will probably expire ranks this much later, which leaves the service to the flow's next frame.
 constexpr double kSpeculativeTagOffset = 1.5;
@@ -46,10 +50,15 @@ double get_max_credit(FlowActivity activity, FlowClass flow_class) {
 }  // namespace
 
 void FlowScheduler::synchronize_uplink(Timestamp scheduled_time, Timestamp now) {
+  const bool has_unread_input =
+      input_delay_ > 0ns && uplink_.is_batching() && uplink_.get_kind() == SchedulerKind::fair;
+  const VirtualTime max_tag =
+      has_unread_input ? history_.get_value(input_delay_) + (kMaxUnreadInputLead * permit_.quantum) : kNoTag;
   const ShardReport report{.sent = std::exchange(batch_size_, {}),
                            .head_tag = bulk_queue_.empty() ? kNoTag : bulk_queue_.top().key,
                            .has_ready_flow = !bulk_queue_.empty() || !priority_queue_.empty(),
-                           .scheduled_time = scheduled_time};
+                           .scheduled_time = scheduled_time,
+                           .max_tag = max_tag};
   const SendPermit previous = std::exchange(permit_, uplink_.exchange_report(shard_index_, report, now));
   VUORA_CHECK_INVARIANT(previous.virtual_time <= permit_.virtual_time && permit_.virtual_time < kNoTag);
   history_.record_value(permit_.virtual_time, now);
@@ -91,6 +100,9 @@ void FlowScheduler::remove_flow(FlowId flow_id) {
 void FlowScheduler::refill_tokens(Flow& flow, const FlowState& state) const {
   const VirtualTime now = permit_.virtual_time;
   VirtualTime credit = get_max_credit(flow.lowest_activity, state.flow_class) * permit_.quantum;
+  if (flow.lowest_activity <= FlowActivity::starved && credit > 0 && uplink_.is_batching()) {
+    credit = std::max(credit, kMaxBatchedCredit * permit_.quantum);
+  }
   // A frame that waited for a worker or a stall ranks as if it had arrived in time.
   if (flow.lowest_activity == FlowActivity::idle)
     credit = std::min(credit, now - history_.get_value(state.ingest_delay));
@@ -104,7 +116,8 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
   const WireBytes size =
       state.flow_class == FlowClass::path_limited ? std::min(state.backlog, state.path_burst_size) : state.backlog;
   const VirtualTime backlog = static_cast<double>(size.count) / flow.weight;
-  const VirtualTime depth = permit_.quantum * (state.flow_class == FlowClass::light ? kLightBucketSize : kBucketSize);
+  const VirtualTime depth =
+      state.flow_class == FlowClass::light ? permit_.light_quantum * kLightBucketSize : permit_.quantum * kBucketSize;
   const bool is_heavy = state.flow_class == FlowClass::overloaded || backlog > depth * kMaxBacklogPerBucket;
   flow.tokens = std::min(flow.tokens, is_heavy ? 0 : depth);
   flow.total_tag = std::max(flow.total_tag, permit_.virtual_time - (kMaxCredit * permit_.quantum));
@@ -144,7 +157,8 @@ double FlowScheduler::get_head_lead(VirtualTime tag) const {
 
 bool FlowScheduler::is_head_in_order(ServiceClass service_class) const {
   return service_class != ServiceClass::bulk ||
-         (get_head_lead(batch_tag_) <= kMaxBatchLead && get_head_lead(permit_.peer_tag) <= kMaxShardLead);
+         (get_head_lead(batch_tag_) <= kMaxBatchLead && get_head_lead(permit_.peer_tag) <= kMaxShardLead &&
+          bulk_queue_.top().key <= permit_.max_tag);
 }
 
 std::optional<Turn> FlowScheduler::take_turn() {

@@ -25,6 +25,9 @@ class FlowScheduler {
   /// Ends the batch, publishes it to the other shards and starts the next one. See ShardReport for `scheduled_time`.
   void synchronize_uplink(Timestamp scheduled_time, Timestamp now);
 
+  /// Sets how long the shard's oldest unread input has waited. Bulk service on all shards slows until it is read.
+  void set_input_delay(Duration delay) { input_delay_ = delay; }
+
   /// Must be called after each turn, and whenever the state changes.
   void update_flow(FlowId flow_id, const FlowState& state);
   void remove_flow(FlowId flow_id);
@@ -70,6 +73,7 @@ class FlowScheduler {
   WireBytes batch_size_;
   VirtualTime batch_tag_ = kNoTag;  // The smallest tag with which a flow of this batch returns to `bulk_queue_`.
   VirtualTimeHistory history_;
+  Duration input_delay_{};
   BaselineOrder baseline_order_;
 };
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <span>
 
+#include "core/scheduler/cpu_limiter.h"
 #include "core/scheduler/max_min.h"
 #include "core/scheduler/uplink_estimator.h"
 #include "core/scheduler/uplink_status.h"
@@ -20,8 +21,7 @@ struct ShardLoad {
   WireRate offered_rate;
   WireRate covered_rate;  // The bytes that clients have reported as received or lost.
   WireRate delivered_rate;
-  std::size_t delayed_flow_count = 0;       // Flows whose frames wait outside the gateway's queue.
-  std::size_t unresponsive_flow_count = 0;  // Flows whose encoder ignores its target.
+  std::size_t delayed_flow_count = 0;  // Flows whose frames wait outside the gateway's queue.
   WorkerLoad worker;
 };
 
@@ -30,12 +30,14 @@ struct ShardLoad {
 class PacingRateController {
  public:
   PacingRateController(WireRate configured_rate, Timestamp now)
-      : configured_rate_(configured_rate), uplink_(configured_rate), cpu_limit_(configured_rate), update_time_(now) {}
+      : configured_rate_(configured_rate), uplink_(configured_rate), cpu_(configured_rate), update_time_(now) {}
 
   /// Does nothing within kLoadInterval of the last update. `loads` has each shard's newest, and `sent` is cumulative.
   void update_rate(std::span<const ShardLoad> loads, WireBytes sent, Timestamp now);
 
-  [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_limit_); }
+  [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_.get_limit()); }
+  [[nodiscard]] WireRate get_uplink_limit() const { return uplink_.get_limit(); }
+  [[nodiscard]] BatchPolicy get_batch_policy() const { return cpu_.get_batch_policy(); }
   [[nodiscard]] WireRate get_configured_rate() const { return configured_rate_; }
   [[nodiscard]] std::uint32_t get_drain_count() const { return uplink_.get_drain_count(); }
   [[nodiscard]] PacingConstraint get_constraint() const;
@@ -48,16 +50,14 @@ class PacingRateController {
     WireRate delivered;
   };
 
-  void update_cpu_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit);
   void update_loss_fraction(double sample, Timestamp now);
 
   WireRate configured_rate_;
   UplinkEstimator uplink_;
-  WireRate cpu_limit_;
+  CpuLimiter cpu_;
   Timestamp update_time_;
   WireBytes sent_;
   TrafficRates previous_rates_;
-  WorkerLoad previous_worker_load_;
   std::vector<PathSample> paths_;
   std::deque<std::pair<Timestamp, double>> loss_samples_;
   UplinkHealth health_;

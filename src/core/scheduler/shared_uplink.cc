@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kQuantumDuration = 20ms;
 constexpr WireBytes kMinQuantum{1'600};
 constexpr WireBytes kMaxQuantum{48'000};
+/// A gateway that lacks CPU time loses capacity when a storm starts, so its shares fall further than estimated.
+constexpr double kBatchedQuantumFraction = 0.5;
 
 /// With no backlogged flow to follow, virtual time advances at this multiple of the share, which refills the buckets.
 constexpr double kUncontendedShareRatio = 2;
@@ -19,6 +21,8 @@ constexpr Duration kMaxTurnDuration = 250us;
 constexpr Duration kMaxConcurrentTurnDuration = 1250us;
 /// A backlogged flow's one-second share is off by up to one turn, so a turn is at most this long at that share.
 constexpr Duration kMaxTurnDurationAtShare = 13ms;
+/// The same while the workers lack CPU time. A frame of the mean size then takes one send, not two.
+constexpr Duration kMaxBatchedTurnDuration = 28ms;
 
 /// Returns the 5 ms burst ceiling, less the urgent overdraft and two turns of at least a datagram for each shard.
 Duration compute_max_burst(WireRate uplink_rate, Duration turn_duration, std::size_t shard_count) {
@@ -48,7 +52,9 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   sent_ += report.sent;
   reports_[shard_index] = report;
   VirtualTime peer_tag = kNoTag;
+  VirtualTime max_tag = kNoTag;
   for (const ShardReport& other : reports_) {
+    max_tag = std::min(max_tag, std::max(other.max_tag, virtual_time_));
     if (&other != &reports_[shard_index]) peer_tag = std::min(peer_tag, other.head_tag);
   }
 
@@ -56,6 +62,7 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   const VirtualTime head_tag = std::min(peer_tag, report.head_tag);
   has_bulk_flow_ = head_tag != kNoTag;
   if (has_bulk_flow_) virtual_time_ = std::max(virtual_time_, head_tag);
+  virtual_time_ = std::min(virtual_time_, max_tag);
 
   pacer_.record_cycle(report.scheduled_time, now);
   if (report.sent.count > 0) pacer_.charge_bytes(report.sent, report_time_);
@@ -66,8 +73,10 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   return {.balance = pacer_.get_balance(report_time_),
           .pacing_rate = pacer_.get_pacing_rate(),
           .virtual_time = virtual_time_,
-          .quantum = static_cast<VirtualTime>(quantum.count),
-          .peer_tag = peer_tag};
+          .quantum = static_cast<VirtualTime>(quantum.count) * (is_batching() ? kBatchedQuantumFraction : 1),
+          .light_quantum = static_cast<VirtualTime>(quantum.count),
+          .peer_tag = peer_tag,
+          .max_tag = max_tag};
 }
 
 void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
@@ -91,9 +100,12 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
   shares_.update_shares(demands_, pacing_rate, level);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
+  batch_policy_ = rate_controller_.get_batch_policy();
   grant_pacer_.adapt_grant_rate(pacing_rate, delayed_flow_count * 4 > demands_.size());
   pacer_lock.lock();
   pacer_.set_pacing_rate(pacing_rate, report_time_);
+  // Workers that lack CPU time send unevenly, so they catch up as fast as the uplink permits.
+  pacer_.raise_repayment_rate(rate_controller_.get_uplink_limit());
 }
 
 WireBytes SharedUplink::get_max_turn_size() const {
@@ -101,10 +113,13 @@ WireBytes SharedUplink::get_max_turn_size() const {
 }
 
 WireBytes SharedUplink::get_turn_size(std::uint32_t weight) const {
-  return std::min(get_max_turn_size(), shares_.get_storm_share(weight) * kMaxTurnDurationAtShare);
+  const Duration duration =
+      std::clamp(get_batch_policy().get_max_delay(), kMaxTurnDurationAtShare, kMaxBatchedTurnDuration);
+  return std::min(get_max_turn_size(), shares_.get_storm_share(weight) * duration);
 }
 
 Duration SharedUplink::get_debt_delay(WireRate offered_rate) const {
+  if (is_batching()) return 0ns;  // The debt stems from a lack of CPU time.
   const Duration debt = recent_debt_.load(std::memory_order_relaxed);
   const WireBytes catch_up_size = shares_.get_catch_up_size();
   return offered_rate * debt > catch_up_size ? debt - catch_up_size / offered_rate : 0ns;

@@ -14,7 +14,8 @@ struct ShardReport {
   WireBytes sent;                 // Since the previous report.
   VirtualTime head_tag = kNoTag;  // The smallest tag in the shard's bulk class.
   bool has_ready_flow = false;
-  Timestamp scheduled_time;  // When the shard meant to run. Time after it was lost to a stall.
+  Timestamp scheduled_time;      // When the shard meant to run. Time after it was lost to a stall.
+  VirtualTime max_tag = kNoTag;  // Service beyond it would pass the flows whose frames the shard has yet to read.
 };
 
 struct SendPermit {
@@ -22,7 +23,9 @@ struct SendPermit {
   WireRate pacing_rate;
   VirtualTime virtual_time = 0;
   VirtualTime quantum = 0;        // The unit in which service may lead or trail a flow's share.
+  VirtualTime light_quantum = 0;  // The same for the bucket of a light flow.
   VirtualTime peer_tag = kNoTag;  // The smallest head tag of the other shards.
+  VirtualTime max_tag = kNoTag;   // The smallest of all shards.
 };
 
 /// Shares one pacing rate, pacer and virtual time among the shards, which makes fairness and pacing gateway-wide.
@@ -56,6 +59,9 @@ class SharedUplink {
   /// Returns how long the frames of a flow under its share wait while a stall's debt is repaid. If such flows caught up
   /// at once, the overloaded ones would bear the whole debt: 10% of their second if they use 40% of the uplink.
   [[nodiscard]] Duration get_debt_delay(WireRate offered_rate) const;
+  [[nodiscard]] BatchPolicy get_batch_policy() const { return batch_policy_.load(std::memory_order_relaxed); }
+  /// Returns whether the workers lack CPU time.
+  [[nodiscard]] bool is_batching() const { return get_batch_policy().get_max_delay() > 0ns; }
   /// See UplinkEstimator::get_drain_count.
   [[nodiscard]] std::uint32_t get_drain_count() const { return drain_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] UplinkHealth get_health() const;
@@ -68,6 +74,7 @@ class SharedUplink {
   GrantPacer grant_pacer_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<Duration> recent_debt_;
+  std::atomic<BatchPolicy> batch_policy_;
   std::atomic<std::uint32_t> drain_count_ = 0;
 
   alignas(64) mutable std::mutex pacer_mutex_;  // Guards the members up to `sent_`.

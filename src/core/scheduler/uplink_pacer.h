@@ -30,6 +30,8 @@ class UplinkPacer {
   void charge_bytes(WireBytes size, Timestamp now);
   /// A lower rate forgives the debt, because the gateway could not have sent it.
   void set_pacing_rate(WireRate rate, Timestamp now);
+  /// Permits repayment at up to `rate` until the next set_pacing_rate, if that is faster than usual.
+  void raise_repayment_rate(WireRate rate) { repayment_bucket_.set_rate(std::max(rate, repayment_bucket_.get_rate())); }
   /// Records that a shard that was due at `scheduled_time` runs. Nothing is owed for idle time before it was due.
   void record_cycle(Timestamp scheduled_time, Timestamp now);
   /// Records whether any flow is ready to send.

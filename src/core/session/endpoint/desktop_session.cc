@@ -56,7 +56,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
-    return frames_.submit_frame(frame, now);
+    const FrameIndex index = frames_.submit_frame(frame, now);
+    if (cursor_send_time_ != kNever && !frame.payload.empty() && !frames_.has_waiting_frames()) send_newest_cursor(now);
+    return index;
   }
   [[nodiscard]] FrameIndex get_next_frame_index() const override { return frames_.get_next_index(); }
 
@@ -64,7 +66,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     check_message_size(payload);
     cursor_.assign(payload.begin(), payload.end());
     ++cursor_count_;
-    send_newest_cursor(now);
+    cursor_send_time_ = std::min(cursor_send_time_, now + cursor_batch_delay_);
+    if (now >= cursor_send_time_) send_newest_cursor(now);
   }
 
   [[nodiscard]] SessionStatistics get_statistics() const override {
@@ -158,6 +161,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       observer_.handle_rate_target(control.rate_target, now);
     }
     frames_.get_held_frames().set_credit(control.frame_credit);
+    frames_.set_batch_delay(control.batch_delays.frame.to_duration());
+    cursor_batch_delay_ = control.batch_delays.cursor.to_duration();
     stall_grants_.record_update(control.stall_budget, now);
   }
 
@@ -219,15 +224,16 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   void update_connections(Timestamp now) override { epochs_.update_connections(now); }
 
   void send_newest_cursor(Timestamp now) {
-    cursor_retry_time_ = kNever;
+    cursor_send_time_ = kNever;
     if (!can_seal() || cursor_count_ == 0) return;
     if (cursor_limit_.get_ready_time() > now) {
-      cursor_retry_time_ = cursor_limit_.get_ready_time();
+      cursor_send_time_ = cursor_limit_.get_ready_time();
       return;
     }
     cursor_limit_.charge_bytes({1}, now);
     const std::uint64_t index = cursor_count_ - 1;
     primary_->send_message(CursorUpdate{index, get_cipher().seal_payload({PayloadKind::cursor, index}, cursor_)});
+    frames_.end_batch(now);
   }
 
   /// Returns whether a closing desktop may still find its client.
@@ -267,15 +273,17 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    return std::min({frames_.get_next_timeout(), input_.get_next_timeout(), cursor_retry_time_,
+    return std::min({frames_.get_next_timeout(), input_.get_next_timeout(), cursor_send_time_,
                      stall_grants_.get_next_timeout(), get_channel_timeout()});
   }
 
   void handle_role_timeout(Timestamp now) override {
+    if (cursor_send_time_ != kNever && now >= std::min(cursor_send_time_, frames_.get_next_timeout())) {
+      send_newest_cursor(now);
+    }
     frames_.handle_timeout(now);
     const std::optional<KeyframeGrant> grant = stall_grants_.poll_grant(now);
     if (grant && primary_ != nullptr) handle_keyframe_grant(*primary_, *grant, now);
-    if (now >= cursor_retry_time_) send_newest_cursor(now);
     const std::optional<InputAcknowledgment> acknowledgment = input_.handle_timeout(now);
     if (acknowledgment) send_sealed_message(PeerChannel::control, *acknowledgment, now);
     handle_channel_timeout(now);
@@ -294,7 +302,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   PayloadRate rate_target_;
   ByteVector cursor_;
   std::uint64_t cursor_count_ = 0;
-  Timestamp cursor_retry_time_ = kNever;
+  Duration cursor_batch_delay_{};
+  Timestamp cursor_send_time_ = kNever;
   TokenBucket cursor_limit_ = create_message_limit();
   TokenBucket audio_limit_ = create_message_limit();
 };

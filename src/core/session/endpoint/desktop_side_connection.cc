@@ -34,7 +34,8 @@ DesktopSideConnection::DesktopSideConnection(ConnectionParameters parameters)
 }
 
 std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionUpdate& update, Timestamp now) {
-  acknowledgment_time_ = std::max(now, last_heartbeat_time_ + kMinAcknowledgmentInterval);
+  acknowledgment_time_ = std::max(
+      now, last_heartbeat_time_ + kMinAcknowledgmentInterval + update.flow_control.batch_delays.frame.to_duration());
   health_ = update.health;
   get_echoes().set_assigned_interval(health_.heartbeat_interval.to_duration());
   if (!is_tested()) {

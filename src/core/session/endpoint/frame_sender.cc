@@ -25,13 +25,15 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   if (!frame.payload.empty()) last_encoded_index_ = descriptor.index;
   if (frame.is_keyframe && std::exchange(is_keyframe_granted_, false)) last_keyframe_size_ = size;
 
-  if (connection_ == nullptr || (queue_.empty() && connection_->is_writable())) {
+  if (queue_.empty()) batch_end_time_ = descriptor.capture_time + batch_delay_;
+  if (frame.is_keyframe) batch_end_time_ = now;
+  if (connection_ == nullptr || (queue_.empty() && now >= batch_end_time_ && connection_->is_writable())) {
     send_frame(descriptor, loss_reason, frame.payload, now);
   } else {
     const ByteView payload = loss_reason ? ByteView{} : frame.payload;
     queue_.push_back({descriptor, loss_reason, ByteVector(payload.begin(), payload.end())});
     queued_size_ += payload.size();
-    poll_time_ = now;
+    poll_time_ = std::max(now, batch_end_time_);
   }
   return descriptor.index;
 }
@@ -49,6 +51,7 @@ void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activa
 
   connection_ = &connection;
   held_frames_ = {};
+  batch_delay_ = {};
   interrupted_index_ = last_sent_index_;
   interruption_reason_ = interruption_reason;
   activation.first_frame_index = next_index_;
@@ -89,7 +92,12 @@ void FrameSender::report_unconfirmed_frames(Timestamp now) {
   }
 }
 
+void FrameSender::end_batch(Timestamp now) {
+  if (now < std::exchange(batch_end_time_, now)) handle_timeout(now);
+}
+
 void FrameSender::handle_timeout(Timestamp now) {
+  if (now < batch_end_time_) return;
   while (!queue_.empty() && (has_expired(queue_.front().descriptor, now) || connection_->is_writable())) {
     send_oldest_frame(now);
   }

@@ -29,6 +29,12 @@ class FrameSender {
   /// Sends the waiting frames whatever the stream's backlog.
   void flush_frames(Timestamp now);
 
+  /// See FlowControl::batch_delay.
+  void set_batch_delay(Duration delay) { batch_delay_ = delay; }
+  /// Sends the frames that wait only for their batch.
+  void end_batch(Timestamp now);
+  [[nodiscard]] bool has_waiting_frames() const { return !queue_.empty(); }
+
   [[nodiscard]] HeldFrames& get_held_frames() { return held_frames_; }
   void handle_keyframe_grant() { is_keyframe_granted_ = true; }
   /// Records a loss and reports it to the application.
@@ -76,6 +82,8 @@ class FrameSender {
   std::deque<WaitingFrame> queue_;
   std::size_t queued_size_ = 0;
   Timestamp poll_time_;
+  Duration batch_delay_{};
+  Timestamp batch_end_time_;
   HeldFrames held_frames_;
   LossMap losses_;
   LossMap reported_losses_;  // Those of `losses_` that the application knows.

@@ -39,8 +39,9 @@ class GatewayShard {
   [[nodiscard]] bool has_ready_turn() const { return has_ready_turn_; }
   /// A driver whose work takes time calls it after each round of reading and sending; see IngestQueue.
   /// The pacing rate falls while a driver cannot keep up.
-  void record_iteration(Duration input_delay, Timestamp now) {
-    worker_meter_.record_iteration(input_delay, has_ready_turn_, now);
+  void record_iteration(Duration input_delay, bool has_input_left, Timestamp now) {
+    worker_meter_.record_iteration(input_delay, has_ready_turn_ || has_input_left, now);
+    scheduler_.set_input_delay(input_delay);
   }
 
   /// Applies the access policy to one session, or to all if `session_id` is unset.

@@ -8,8 +8,6 @@
 namespace vuora {
 
 inline constexpr std::size_t kMaxStreamReadSize = 96'000;
-/// How long a worker sends before it reads again, which a small frame may have to wait.
-inline constexpr Duration kSendSlice = 400us;
 
 /// The frames of a `heavy` stream are so large that they take milliseconds to cross an access link.
 enum class StreamClass : std::uint8_t { light, heavy };
@@ -46,19 +44,18 @@ class IngestQueue {
   void add_stream(std::size_t stream_index, const StreamProfile& profile, Timestamp now);
   void remove_stream(std::size_t stream_index);
   /// Calls `read_stream` for the next streams of `stream_class`, until their cost fills one slice of reading.
-  /// `has_turns_left` is whether the previous slice of sending ended before the scheduler's turns did.
-  void read_streams(StreamClass stream_class, bool has_turns_left,
-                    const std::function<StreamRead(std::size_t)>& read_stream);
+  void read_streams(StreamClass stream_class, const std::function<StreamRead(std::size_t)>& read_stream);
+  /// Returns how long the worker may send further batches before it reads again. Weights do not apply in a socket, so
+  /// overdue reads go first, and a backlog forms in the scheduler.
+  [[nodiscard]] Duration get_send_slice(Duration read_duration, Timestamp now) const;
 
-  [[nodiscard]] bool is_empty() const { return light_queue_.empty() && awaited_queue_.empty() && heavy_queue_.empty(); }
+  [[nodiscard]] bool is_empty() const { return light_queue_.empty() && heavy_queue_.empty(); }
   /// Returns how long the most overdue stream has waited beyond its deadline.
   [[nodiscard]] Duration get_input_delay(Timestamp now) const;
 
  private:
-  IndexedQueue<Timestamp> light_queue_;    // Each by deadline.
-  IndexedQueue<Timestamp> awaited_queue_;  // The heavy streams that have a requested frame.
+  IndexedQueue<Timestamp> light_queue_;  // Each by deadline.
   IndexedQueue<Timestamp> heavy_queue_;
-  int skipped_slice_count_ = 0;
 };
 
 }  // namespace vuora

@@ -110,6 +110,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
   ingest_delay_ = now - descriptor.capture_time;
   min_ingest_delay_ = std::min(min_ingest_delay_, ingest_delay_);
   frame.enqueue_time = now;
+  batching_.record_frame(now);
   frame.send_deadline = descriptor.capture_time + get_send_budget();
   if (std::cmp_greater(payload_size.count, kMaxSealedFrameSize)) {
     context_.count_rejection(Rejection::frame_too_large);
@@ -175,7 +176,7 @@ void VideoFlow::advance_flow(Timestamp now) {
   const Duration queue_delay = backlog / forecast.rate;
   if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
-  encoder_.update_rate_target(desktop_.get_weight(), queue_delay);
+  encoder_.update_rate_target(desktop_.get_weight(), queue_delay - batching_.get_batch_queue_delay(now));
   if (needs_grant() && now >= encoder_.get_grant_time()) {
     if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
   }
@@ -345,7 +346,12 @@ FlowControl VideoFlow::take_flow_control(Timestamp now) {
   if (encoder_.get_offered_rate() > share && get_rate_limit() > share * kMaxSlowPathRatio &&
       min_ingest_delay_ < kMaxRequestDelay) {
     control.frame_credit = {std::max(share * kFrameCreditDuration, kMinFrameCredit).count};
+  } else if (context_.core.get_uplink().is_batching() && min_ingest_delay_ < kMaxRequestDelay) {
+    control.frame_credit = batching_.get_frame_credit();
   }
+  const SharedUplink& uplink = context_.core.get_uplink();
+  control.batch_delays =
+      batching_.select_delays(uplink.get_batch_policy(), uplink.get_shares().get_storm_share(desktop_.get_weight()));
   return control;
 }
 
@@ -368,7 +374,7 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   const WireRate storm_share = uplink.get_shares().get_storm_share(state.weight);
   state.backlog = started_size + queue_.get_size();
   state.path_burst_size = path.drain_rate * kPathBurstDuration;
-  state.ingest_delay = ingest_delay_ - min_ingest_delay_;
+  state.ingest_delay = ingest_delay_ - min_ingest_delay_ + batching_.get_frame_delay();
   state.enqueue_time = current_enqueue_time_;
   if (path.drain_rate < std::min(uplink.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
     state.flow_class = FlowClass::path_limited;
@@ -399,6 +405,7 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   const std::uint32_t drain_count = context_.core.get_uplink().get_drain_count();
   if (std::exchange(uplink_drain_count_, drain_count) != drain_count) connection_.get_path().forget_congestion();
   encoder_.update_offered_rates(interval);
+  batching_.record_rate(encoder_.get_unsolicited_rate(), interval);
   connection_.get_path().set_unresponsive(encoder_.is_unresponsive());
   FlowDemand& demand =
       load.demands.emplace_back(encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size()));
@@ -406,10 +413,10 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
   demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
-  if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   const PathStatus& path = connection_.get_path().get_status();
-  if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay) ++load.delayed_flow_count;
+  if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + batching_.get_frame_delay())
+    ++load.delayed_flow_count;
   const ReceiveCounters reported = loss_meter_.update_counters(connection_.get_gateway_record().transport.confirmed);
   load.covered_rate = load.covered_rate + reported.covered.wire_bytes / interval;
   load.delivered_rate = load.delivered_rate + reported.received.wire_bytes / interval;

@@ -2,6 +2,7 @@
 
 #include "core/session/gateway/bottleneck.h"
 #include "core/session/gateway/encoder_control.h"
+#include "core/session/gateway/flow_batching.h"
 #include "core/session/gateway/keyframe_size_monitor.h"
 #include "core/session/gateway/peer_stream.h"
 #include "core/session/gateway/repeated_messages.h"
@@ -104,6 +105,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   std::uint32_t backlogged_weight_ = 0;
   std::uint32_t uplink_drain_count_;
   WireRate max_rate_ = kUnlimitedRate;
+  FlowBatching batching_;
   PathLossMeter loss_meter_;
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
   Bottleneck bottleneck_ = Bottleneck::none;

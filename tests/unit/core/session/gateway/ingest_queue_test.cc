@@ -13,9 +13,9 @@ class IngestQueueTest : public testing::Test {
     for (std::size_t index = 0; index < 10; ++index) queue_.add_stream(index, heavy, kStartTime);
   }
 
-  std::vector<std::size_t> read_slice(StreamClass stream_class, bool has_turns_left = false) {
+  std::vector<std::size_t> read_slice(StreamClass stream_class) {
     std::vector<std::size_t> indexes;
-    queue_.read_streams(stream_class, has_turns_left, [&](std::size_t index) {
+    queue_.read_streams(stream_class, [&](std::size_t index) {
       indexes.push_back(index);
       return StreamRead{.cost = kMaxStreamReadSize};
     });
@@ -28,16 +28,25 @@ class IngestQueueTest : public testing::Test {
 
 TEST_F(IngestQueueTest, LightStreamPassesOverdueHeavyOnes) {
   EXPECT_EQ(queue_.get_input_delay(kStartTime + 5ms), 0ms);
-  EXPECT_GT(queue_.get_input_delay(kStartTime + 100ms), 90ms);
+  EXPECT_GT(queue_.get_input_delay(kStartTime + 100ms), 85ms);
   queue_.add_stream(10, {}, kStartTime + 100ms);
   EXPECT_THAT(read_slice(StreamClass::light), testing::ElementsAre(10));
-  EXPECT_THAT(read_slice(StreamClass::heavy), testing::ElementsAre(0, 1));
+  EXPECT_THAT(read_slice(StreamClass::heavy), testing::ElementsAre(0, 1, 2, 3));
 }
 
-TEST_F(IngestQueueTest, SendingDefersHeavyStreamsWithoutStarvingThem) {
-  EXPECT_THAT(read_slice(StreamClass::heavy, true), testing::IsEmpty());
-  for (int index = 0; index < 20; ++index) read_slice(StreamClass::heavy, true);
-  EXPECT_TRUE(queue_.is_empty());
+TEST_F(IngestQueueTest, OverdueReadsShortenSendingWithoutStarvingIt) {
+  EXPECT_EQ(queue_.get_send_slice(100us, kStartTime), 400us);
+  EXPECT_EQ(queue_.get_send_slice(1ms, kStartTime), 1ms);
+  EXPECT_NEAR(to_seconds(queue_.get_send_slice(1ms, kStartTime + 100ms)), 600e-6, 1e-6);
+}
+
+TEST_F(IngestQueueTest, RequestedFramePassesOnlyRecentInput) {
+  StreamProfile awaited;
+  for (int index = 0; index < 8; ++index) awaited.record_read(kMaxStreamReadSize, true, kStartTime);
+  awaited.expect_input(300'000);
+  queue_.add_stream(10, awaited, kStartTime + 1ms);
+  queue_.add_stream(11, awaited, kStartTime + 100ms);
+  EXPECT_THAT(read_slice(StreamClass::heavy), testing::ElementsAre(10, 0, 1, 2));
 }
 
 }  // namespace

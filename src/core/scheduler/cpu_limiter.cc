@@ -1,0 +1,80 @@
+#include "core/scheduler/cpu_limiter.h"
+
+#include <algorithm>
+
+namespace vuora {
+namespace {
+
+/// The weight of one update in the means, which then span a few waves of keyframes.
+constexpr double kLoadSampleWeight = 0.3;
+/// The saturation above which heavy flows are batched, and that above which the other measures follow.
+constexpr double kBatchingSaturation = 0.5;
+constexpr double kTargetSaturation = 0.82;
+/// Above this saturation, the sent rate is about the workers' capacity.
+constexpr double kFullSaturation = 0.93;
+/// Saturation ends at 1, so a wait of this length in the sockets tells a severe shortage from a slight one.
+constexpr Duration kSevereInputDelay = 30ms;
+
+/// The relative change of the limit in one update, for each unit of saturation.
+constexpr double kCpuLimitGain = 0.1;
+/// At full saturation, the limit falls by up to kMaxCpuLimitStep towards this multiple of the sent rate.
+constexpr double kMaxUnusedLimitRatio = 1.1;
+constexpr double kMaxCpuLimitStep = 0.88;
+
+/// Three frames at 60 fps.
+constexpr Duration kMaxHeavyDelay = 36ms;
+/// Frames shrink with the limit, so the batches grow by up to this factor, and keep about their size in bytes.
+constexpr double kMaxHeavyDelayFactor = 2.4;
+constexpr Duration kMaxLightDelay = 100ms;
+/// The change of a delay in one update, for each unit of saturation.
+constexpr Duration kHeavyDelayRiseGain = 100ms;
+constexpr Duration kHeavyDelayFallGain = 3ms;
+constexpr Duration kLightDelayGain = 20ms;
+/// A cursor that waits this long travels with the next frame.
+constexpr Duration kBatchFrameInterval = 18ms;
+
+Duration scale_delay(Duration delay, double factor) { return from_seconds(to_seconds(delay) * factor); }
+
+}  // namespace
+
+void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit) {
+  const double severity = std::min(to_seconds(worst.input_delay) / to_seconds(kSevereInputDelay), 1.0);
+  const double saturation =
+      mean_saturation_ + ((std::min(worst.saturated_fraction, 1.0) + severity - mean_saturation_) * kLoadSampleWeight);
+  mean_saturation_ = std::min(saturation, 1.0);
+  mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
+  update_delays(saturation, severity == 1);
+
+  if (mean_saturation_ > kFullSaturation) {
+    limit_ = std::clamp(std::max(sent_rate, mean_sent_rate_) * kMaxUnusedLimitRatio, limit_ * kMaxCpuLimitStep, limit_);
+  }
+  const double slack = kTargetSaturation - mean_saturation_;
+  if (slack < 0 || light_delay_ == 0ns) limit_ = limit_ * (1 + (kCpuLimitGain * slack));
+  min_limit_ = std::min(min_limit, max_rate_);
+  limit_ = std::clamp(limit_, min_limit_, max_rate_);
+}
+
+void CpuLimiter::update_delays(double saturation, bool is_severe) {
+  const double excess = saturation - kBatchingSaturation;
+  if (excess > 0 || limit_ == max_rate_) {
+    const Duration step = scale_delay(excess > 0 ? kHeavyDelayRiseGain : kHeavyDelayFallGain, excess);
+    heavy_delay_ = std::clamp(heavy_delay_ + step, 0ns, kMaxHeavyDelay);
+  }
+  // Until the limit has reached its minimum, at most the cursors of light flows wait.
+  const Duration max_light_delay =
+      limit_ <= min_limit_ ? kMaxLightDelay : std::max(light_delay_, is_severe ? kBatchFrameInterval : 0ns);
+  light_delay_ =
+      std::clamp(light_delay_ + scale_delay(kLightDelayGain, saturation - kTargetSaturation), 0ns, max_light_delay);
+}
+
+BatchPolicy CpuLimiter::get_batch_policy() const {
+  const double min_limit_ratio = limit_ < max_rate_ ? min_limit_ / limit_ : 0;
+  const double heavy_factor = 1 + ((kMaxHeavyDelayFactor - 1) * min_limit_ratio * min_limit_ratio);
+  const Duration light_frame_delay = light_delay_ - kBatchFrameInterval;
+  const Duration heavy_frame_delay = std::max(scale_delay(heavy_delay_, heavy_factor), light_frame_delay);
+  const Duration heavy_cursor_delay = std::max(heavy_frame_delay - kBatchFrameInterval, light_delay_);
+  return {.light = {ShortDuration::from_duration(light_frame_delay), ShortDuration::from_duration(light_delay_)},
+          .heavy = {ShortDuration::from_duration(heavy_frame_delay), ShortDuration::from_duration(heavy_cursor_delay)}};
+}
+
+}  // namespace vuora

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "core/base/units.h"
+#include "core/protocol/flow_control.h"
+#include "core/scheduler/worker_meter.h"
+
+namespace vuora {
+
+/// The batch delays that the gateway asks of its desktops. All are 0 unless the workers lack CPU time.
+struct alignas(8) BatchPolicy {
+  BatchDelays light;
+  BatchDelays heavy;
+
+  [[nodiscard]] Duration get_max_delay() const { return heavy.frame.to_duration(); }
+};
+
+/// Keeps the gateway's work within what its busiest worker sustains with slack. As a shortage grows, it batches the
+/// messages of heavy flows, then lowers the pacing rate, and last batches the messages of light flows. See
+/// journal/cpu-batching.md. Not thread-safe.
+class CpuLimiter {
+ public:
+  explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), limit_(max_rate) {}
+
+  /// Call it about every 50 ms. `worst` has the highest values of all workers.
+  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit);
+  [[nodiscard]] WireRate get_limit() const { return limit_; }
+  [[nodiscard]] BatchPolicy get_batch_policy() const;
+
+ private:
+  void update_delays(double saturation, bool is_severe);
+
+  WireRate max_rate_;
+  WireRate limit_;
+  WireRate min_limit_;
+  Duration heavy_delay_{};
+  Duration light_delay_{};
+  double mean_saturation_ = 0;
+  WireRate mean_sent_rate_;
+};
+
+}  // namespace vuora
