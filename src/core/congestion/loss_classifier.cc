@@ -1,69 +1,78 @@
 #include "core/congestion/loss_classifier.h"
 
 #include <algorithm>
-#include <utility>
+#include <cmath>
 
 namespace vuora {
 namespace {
 
-/// The random loss rate is averaged over this many small datagrams.
+/// The loss rates are averaged over this many datagrams.
 constexpr double kSmallDatagramWindow = 400;
+constexpr double kLargeDatagramWindow = 64;
 /// Above the 10% that the promises cover.
-constexpr double kMaxRandomLossRate = 0.12;
-/// The tolerated loss rate is this multiple of the random one, whose estimate rests on few losses, plus a constant.
-constexpr double kRandomLossMargin = 1.5;
-constexpr double kToleratedLossRate = 0.03;
-constexpr double kToleratedQueueLossRate = 0.002;
-/// The excess of losses that is significant. A loss has up to this much more weight where few are tolerated.
-constexpr double kSignificantExcessCount = 10;
-constexpr double kQueueLossWeight = 3;
-/// A run of losses is one event, so it counts as at most this many.
-constexpr std::int64_t kMaxCountedRunLength = 3;
-/// Heavier loss is congestion without a test.
-constexpr double kMaxTestedLossRate = 0.25;
+constexpr double kMaxRandomLossRate = 0.11;
+/// Random loss that the small datagrams may have missed, without and with a queue.
+constexpr double kToleratedLossRate = 0.02;
+constexpr double kToleratedQueueLossRate = 0.003;
+/// Congestion and overload exceed the tolerated rate by this much.
+constexpr double kCongestionLossRate = 0.08;
+constexpr double kOverloadLossRate = 0.15;
+/// Random loss at the tolerated rate reaches this once in tens of thousands of datagrams.
+constexpr double kSignificantLogRatio = 6.5;
+/// A run of losses is one event, so its next two losses have this weight without a queue, and further ones none.
+constexpr double kConsecutiveLossWeight = 0.25;
+/// A run of datagrams without loss refutes a rate at which it would have this many losses.
+constexpr double kRefutedLossCount = 10;
 /// Limits the cost of the tests on a policed link.
 constexpr Duration kTestInterval = 10s;
 
 }  // namespace
 
-void LossClassifier::update_random_loss(const LossSample& sample) {
-  small_count_ += static_cast<double>(sample.small_count);
-  small_lost_count_ += static_cast<double>(sample.small_lost_count);
-  const double decay = std::min(kSmallDatagramWindow / small_count_, 1.0);
-  small_count_ *= decay;
-  small_lost_count_ *= decay;
+void LossClassifier::LossCounts::add_counts(double added_count, double added_lost_count, double window_count) {
+  const double decay = std::min(window_count / (datagram_count + added_count), 1.0);
+  datagram_count = (datagram_count + added_count) * decay;
+  lost_count = (lost_count + added_lost_count) * decay;
+}
+
+double LossClassifier::compute_tolerated_rate(bool has_queue) const {
+  const double max_lost_count = small_.lost_count + (2 * std::min(small_.lost_count, std::sqrt(small_.lost_count)));
+  return std::min((max_lost_count / small_.datagram_count) + (has_queue ? kToleratedQueueLossRate : kToleratedLossRate),
+                  kMaxRandomLossRate);
 }
 
 LossVerdict LossClassifier::add_sample(const LossSample& sample, bool has_queue, Timestamp now) {
-  // A queue that is limited in datagrams drops small ones too, so it can raise the estimate only this far.
-  if (!has_queue || small_lost_count_ < small_count_ * kToleratedLossRate) update_random_loss(sample);
+  const auto small_lost_count = static_cast<double>(sample.small_lost_count);
+  if (!has_queue) small_.add_counts(static_cast<double>(sample.small_count), small_lost_count, kSmallDatagramWindow);
+  clean_count_ = sample.lost_count > 0 ? 1 : clean_count_ + static_cast<double>(sample.datagram_count);
+  small_.lost_count = std::min(small_.lost_count, small_.datagram_count * kRefutedLossCount / clean_count_);
   const bool is_testing = missing_test_count_ > 0 && now < next_test_time_;
   missing_test_count_ -= is_testing ? sample.small_count : 0;
 
-  const double random_rate = std::min(small_lost_count_ / small_count_, kMaxRandomLossRate);
-  const double tolerated_rate =
-      (random_rate * kRandomLossMargin) + (has_queue ? kToleratedQueueLossRate : kToleratedLossRate);
-  const std::int64_t counted_count =
-      std::min(sample.lost_count, (sample.lost_count - sample.consecutive_count) * kMaxCountedRunLength);
-  excursion_.excess_count +=
-      (static_cast<double>(counted_count) - (tolerated_rate * static_cast<double>(sample.datagram_count))) *
-      (1 + (kQueueLossWeight * kToleratedQueueLossRate / tolerated_rate));
-  excursion_.datagram_count += sample.datagram_count;
-  excursion_.lost_count += sample.lost_count;
-  if (excursion_.excess_count <= 0) excursion_ = {};
-  if (excursion_.excess_count < kSignificantExcessCount) return LossVerdict::random;
+  const auto run_count = static_cast<double>(sample.lost_count - sample.consecutive_count);
+  const double consecutive_count = std::min(static_cast<double>(sample.consecutive_count), 2 * run_count);
+  const double lost_count =
+      run_count - small_lost_count + (consecutive_count * (has_queue ? 1 : kConsecutiveLossWeight));
+  const auto delivered_count = static_cast<double>(std::max<std::int64_t>(
+      sample.datagram_count - sample.small_count - sample.lost_count + sample.small_lost_count, 0));
+  large_.add_counts(lost_count + delivered_count, lost_count, kLargeDatagramWindow);
+  if (sample.lost_count == 0 && log_ratio_ <= 0) return LossVerdict::random;
 
-  const Excursion excursion = std::exchange(excursion_, {});
-  loss_rate_ = static_cast<double>(excursion.lost_count) /
-               static_cast<double>(std::max(excursion.datagram_count, excursion.lost_count));
-  if (loss_rate_ > kMaxTestedLossRate || (is_testing ? has_queue : now < next_test_time_)) {
+  const double tolerated_rate = is_testing ? kMaxRandomLossRate : compute_tolerated_rate(has_queue);
+  log_ratio_ = std::max(log_ratio_ + (lost_count * std::log1p(kCongestionLossRate / tolerated_rate)) +
+                            (delivered_count * std::log1p(-kCongestionLossRate / (1 - tolerated_rate))),
+                        0.0);
+  if (log_ratio_ < kSignificantLogRatio) return LossVerdict::random;
+
+  log_ratio_ = 0;
+  const bool needs_test = !has_queue && now >= next_test_time_;
+  const bool is_overload =
+      large_.lost_count / kLargeDatagramWindow > (needs_test ? kMaxRandomLossRate : tolerated_rate) + kOverloadLossRate;
+  if (is_overload || !needs_test) {
     congestion_end_time_ = now + kTestInterval / 2;
-    return LossVerdict::congestion;
+    return is_overload ? LossVerdict::overload : LossVerdict::congestion;
   }
-  if (is_testing) return LossVerdict::random;
   // The path may have changed, so the test outweighs the earlier datagrams.
-  small_count_ = std::max(small_count_ / 8, 1.0);
-  small_lost_count_ /= 8;
+  small_ = {.datagram_count = std::max(small_.datagram_count / 8, 1.0), .lost_count = small_.lost_count / 8};
   missing_test_count_ = kTestDatagramCount;
   next_test_time_ = now + kTestInterval;
   return LossVerdict::undecided;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+
 #include "core/congestion/delivery_report.h"
 
 namespace vuora {
@@ -8,37 +10,38 @@ enum class LossVerdict : std::uint8_t {
   random,      // Also if nothing was lost.
   undecided,   // The loss is too high to ignore, and only more small datagrams can show its cause.
   congestion,  // A queue overflows, or a policer drops.
+  overload,    // The same, by far more than one cut of the rate would end.
 };
 
 /// Tells random loss from congestion. Random loss hits datagrams of any size, whether or not there is a queue, so its
-/// rate is that of the small datagrams that met no queue. Loss significantly above that rate is congestion.
+/// rate is that of the small datagrams that met no queue. A significantly higher rate of large ones is congestion.
 class LossClassifier {
  public:
   /// The number of small datagrams to send after the verdict `undecided`. Six are lost at a rate of 5%.
   static constexpr int kTestDatagramCount = 128;
 
   [[nodiscard]] LossVerdict add_sample(const LossSample& sample, bool has_queue, Timestamp now);
-  /// Returns the fraction of the datagrams that was lost before the latest verdict `congestion`.
-  [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
   /// Returns the loss rate of small datagrams if there has been congestion lately, and otherwise 1.
   [[nodiscard]] double get_max_random_loss_rate(Timestamp now) const {
-    return now < congestion_end_time_ ? small_lost_count_ / small_count_ : 1;
+    return now < congestion_end_time_ ? small_.lost_count / small_.datagram_count : 1;
   }
 
  private:
-  /// The state of a cumulative sum test, since the sum was last zero.
-  struct Excursion {
-    double excess_count = 0;
-    std::int64_t datagram_count = 0;
-    std::int64_t lost_count = 0;
+  /// Exponentially decayed sums.
+  struct LossCounts {
+    double datagram_count = 1;
+    double lost_count = 0;
+
+    void add_counts(double added_count, double added_lost_count, double window_count);
   };
 
-  void update_random_loss(const LossSample& sample);
+  /// Returns an upper confidence bound of the random loss rate.
+  [[nodiscard]] double compute_tolerated_rate(bool has_queue) const;
 
-  double small_count_ = 1;  // This and the next are exponentially decayed sums.
-  double small_lost_count_ = 0;
-  Excursion excursion_;
-  double loss_rate_ = 0;
+  LossCounts small_;
+  LossCounts large_;
+  double clean_count_ = 1;  // Of the datagrams since the latest loss.
+  double log_ratio_ = 0;    // The cumulative sum test's log-likelihood ratio of congestion to random loss.
   std::int64_t missing_test_count_ = 0;
   Timestamp congestion_end_time_ = Timestamp::min();
   Timestamp next_test_time_ = Timestamp::min();

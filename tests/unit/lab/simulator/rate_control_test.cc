@@ -32,8 +32,7 @@ TEST_P(RateControlLinkTest, KeepsPromisesAndFillsLinkWithoutFreezes) {
   EXPECT_GE(shown_mbps, target.min_shown_mbps);
   EXPECT_LT(summary["picture"][0]["oldest_picture_ms"].get<double>(), 250);
   EXPECT_LE(summary["traffic"][0]["wire_mbps"].get<double>(), shown_mbps * target.max_wire_ratio);
-  const auto jain_index = summary["traffic"][0]["jain_index"].get<double>();
-  if (jain_index < 0.95) GTEST_SKIP() << "known failure: Jain's index is " << jain_index;
+  EXPECT_GE(summary["traffic"][0]["jain_index"].get<double>(), 0.95);
 }
 
 INSTANTIATE_TEST_SUITE_P(
