@@ -7,6 +7,7 @@
 #include "core/base/prefetch.h"
 #include "core/session/gateway/gateway_shard.h"
 #include "gateway/stream_socket.h"
+#include "gateway/tcp_statistics.h"
 #include "gateway/wake_policy.h"
 #include "platform/io/epoll.h"
 #include "platform/io/event_counter.h"
@@ -57,6 +58,9 @@ class Worker final : private GatewayIo {
   bool is_stream_writable(StreamId stream_id) override;
   [[nodiscard]] SocketAddress get_peer_address(StreamId stream_id) override {
     return find_stream(stream_id)->socket.get_peer_address();
+  }
+  [[nodiscard]] SegmentCounts read_segment_counts(StreamId stream_id) override {
+    return read_tcp_segment_counts(find_stream(stream_id)->socket.get_descriptor());
   }
   void expect_input(StreamId stream_id, std::size_t size) override {
     find_stream(stream_id)->socket.expect_input(size);
