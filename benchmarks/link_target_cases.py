@@ -82,7 +82,7 @@ def define_shared_cases() -> dict[str, Case]:
         "shared_by_8": define_office(30, 8, "video", {"capacity_mbps": 12}),
         "branch_office_collapse": define_office(30, 50, "call_center", {"capacity_mbps": 50}, ramp_s=10),
         "large_office": define_office(15, 100, "office", short_queue, ramp_s=2, cursor_hz=60, input_hz=20),
-        "shared_by_200": define_office(20, 200, "call_center", {"capacity_mbps": 200}, ramp_s=10),
+        "shared_by_200": define_office(30, 200, "call_center", {"capacity_mbps": 200}, ramp_s=10),
     }
 
 
@@ -201,13 +201,15 @@ def define_queue_cases(directory: Path) -> dict[str, Case]:
     }
 
 
-def define_slew_case() -> Case:
+def define_slew_case(directory: Path) -> Case:
     events = [
         {"at_s": SLEW_START_S, "action": "slew_clock", "group": f"{role}_{name}", "role": role, "offset_ms": offset_ms}
         for role in ("client", "desktop")
         for name, offset_ms in (("fast", 400), ("slow", -400))
     ]
-    groups = [define_group(str(event["group"]), 1, "video", {"capacity_mbps": 20}) for event in events]
+    # Frames of equal size, because a large one also lowers the target while it drains.
+    trace = write_frame_trace(directory / "constant.csv", 50_000)
+    groups = [define_group(str(event["group"]), 1, trace, {"capacity_mbps": 20}) for event in events]
     target = Target(EVERY_GROUP, "change of the rate target, %", "<=", 10, measure_target_deviation)
     return define_case(16, groups, [target], events=events)
 
@@ -225,7 +227,7 @@ def define_cases(directory: Path, capacity_traces: Sequence[Path]) -> dict[str, 
         **{path.stem: define_recorded_case(path) for path in capacity_traces},
         **define_loss_cases(),
         **define_queue_cases(directory),
-        "clock_slew": define_slew_case(),
+        "clock_slew": define_slew_case(directory),
         "access_links": Case(load_scenario("access_links"), [], build_targets, peer_estimator="delay_gradient"),
         "storm": Case(load_scenario("storm"), storm_targets),
         "weighted": Case(load_scenario("weighted"), [define_run_target("max_share_spread_percent", 5)]),

@@ -39,7 +39,7 @@ struct Feedback {
 
   ReceiveCounters counters;
   std::optional<PathChallenge> challenge_response;
-  Timestamp report_time;  // On the client's clock.
+  Timestamp report_time;  // On the client's unslewed clock.
   /// Of this many sequence numbers up to the highest received, all have arrived except those in `gaps`.
   std::uint32_t described_count = 0;
   boost::container::static_vector<ReportedGap, kMaxGapCount> gaps;              // Oldest first.

@@ -136,8 +136,15 @@ Timestamp PathReceiver::get_feedback_time() const {
   return std::min({feedback_time_, probe_feedback_time_, pause_feedback_time_, history_.get_report_time()});
 }
 
-void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now) {
+void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now,
+                                 const std::function<Timestamp(Timestamp)>& remove_slew) {
   Feedback feedback = history_.build_feedback(now);
+  feedback.report_time = remove_slew(now);
+  for (ReportedArrival& arrival : feedback.arrivals) {
+    const Duration age = feedback.report_time - remove_slew(now - std::chrono::microseconds{arrival.age_us});
+    arrival.age_us = static_cast<std::uint32_t>(
+        std::clamp<std::int64_t>(std::chrono::round<std::chrono::microseconds>(age).count(), 0, UINT32_MAX));
+  }
   feedback.requires_full_seal = is_full_seal_required_;
   if (remaining_response_count_ > 0) {
     --remaining_response_count_;

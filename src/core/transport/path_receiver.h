@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/protocol/aead.h"
 #include "core/protocol/frame.h"
 #include "core/protocol/ledger_records.h"
@@ -33,7 +35,9 @@ class PathReceiver {
   /// Returns when the caller must next call send_feedback; kNever if there is nothing to report.
   [[nodiscard]] Timestamp get_feedback_time() const;
   /// Sends the current feedback with `encoded_messages`, which hold at most kMaxMessagePayloadSize + 64 bytes.
-  void send_feedback(ByteView encoded_messages, Timestamp now);
+  /// `remove_slew` converts the reported times to a clock of constant rate.
+  void send_feedback(ByteView encoded_messages, Timestamp now,
+                     const std::function<Timestamp(Timestamp)>& remove_slew = std::identity{});
 
   /// If part of frame `index` has arrived, returns why the rest has not: `network_loss`, `client_socket_overflow`, or
   /// `late` if no sequence gap explains it.

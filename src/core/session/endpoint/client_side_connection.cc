@@ -146,7 +146,9 @@ void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
   const Duration slack = probe_schedule_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
   if (now + slack >= get_heartbeat_time()) status.echo_request = create_echo_request(now);
   queue_message(status);
-  receiver_->send_feedback(outgoing_messages_, now);
+  UnslewedClock& clock = get_parameters().local_clock;
+  clock.record_slew(now);
+  receiver_->send_feedback(outgoing_messages_, now, [&clock](Timestamp time) { return clock.remove_slew(time); });
   outgoing_messages_.clear();
 }
 
