@@ -93,12 +93,19 @@ struct ComparisonPlan {
   ShortDuration probe_interval;  // For EchoRequest.
 };
 
+/// A downstream queue that a client has measured.
+struct QueueReport {
+  ShortDuration base_round_trip;  // An upper bound on the round trip without the queue.
+  ShortDuration queue_delay;
+};
+
 /// Asks for a ClientEcho at once. The counts are of this connection, and include this message.
 struct EchoRequest {
   std::uint32_t request_count = 0;
   std::uint32_t status_count = 0;
   ShortDuration round_trip;
-  ShortDuration probe_interval;              // Unless 0, LossProbe messages follow the echo at this mean interval.
+  ShortDuration probe_interval;  // Unless 0, LossProbe messages follow the echo at this mean interval.
+  std::optional<QueueReport> queue;
   std::optional<LossComparison> comparison;  // Cumulative. Sent while the gateway's echoes have a ComparisonPlan.
 };
 

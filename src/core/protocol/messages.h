@@ -239,6 +239,7 @@ struct ClientEcho {
   std::uint32_t probe_count = 0;     // As in LossProbe.
   ShortDuration heartbeat_interval;  // Unless 0, it replaces get_primary_heartbeat_interval while the screen is static.
   std::optional<ComparisonPlan> comparison_plan;
+  std::optional<QueueReport> network_queue;  // From another client in the same network.
 };
 
 /// The client holds a SignedCheckpoint that counts this many datagrams as sent.

@@ -121,6 +121,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void handle_client_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
                           Timestamp now) {
     if (search_.handle_echo(connection, echo, arrival_time, now)) {
+      if (echo.network_queue) connection.add_network_queue(*echo.network_queue);
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
     if (echo.epoch != 0 && connection.get_epoch() == 0 && connection.is_established())

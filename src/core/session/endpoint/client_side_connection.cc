@@ -160,6 +160,7 @@ EchoRequest ClientSideConnection::create_echo_request(Timestamp now) {
           .status_count = status_count_,
           .round_trip = ShortDuration::from_duration(get_echoes().get_round_trip()),
           .probe_interval = ShortDuration::from_duration(probe_schedule_ ? probe_schedule_->probe_interval : 0ns),
+          .queue = get_clock().report_queue(),
           .comparison = requested_plan_ ? std::optional(losses_.get_comparison()) : std::nullopt};
 }
 

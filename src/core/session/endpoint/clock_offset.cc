@@ -25,6 +25,9 @@ constexpr Duration kObservationPeriod = 2s;
 constexpr Duration kMaxAccessQueueDelay = 200ms;
 // Variation alone does not prove a standing queue, so it must leave a distant client half of its deadline.
 constexpr Duration kMaxUnprovenDelay = 125ms;
+constexpr Duration kMinReportedQueueDelay = 20ms;
+// Another client's report may be false, so it counts for only this long after a connection's first sample.
+constexpr Duration kNetworkQueueDuration = 2 * kObservationPeriod;
 // Through a geostationary satellite.
 constexpr Duration kMaxRouteRoundTrip = 700ms;
 // The route may have become this much shorter since the newest sample.
@@ -53,10 +56,27 @@ void ClockOffset::add_sample(const Sample& sample) {
   // A bound that a slew of the gateway's clock may have invalidated is not kept.
   if (min_offset_ + downstream < interval / (kSlewDivisor - 1)) min_offset_ = -downstream;
 
+  network_delay_ = {};
   add_to_bucket(transit, now);
   detect_longer_route(now);
   measure_variation(drift);
   update_round_trip_bounds(now);
+}
+
+void ClockOffset::add_network_queue(const QueueReport& report) {
+  const Duration excess = get_min_round_trip() - report.base_round_trip.to_duration();
+  const bool is_explained = excess <= report.queue_delay.to_duration() + kMinReportedQueueDelay;
+  if (is_explained && last_sample_time_ < start_time_ + kNetworkQueueDuration) network_delay_ = excess;
+}
+
+std::optional<QueueReport> ClockOffset::report_queue() const {
+  if (!last_sample_time_) return std::nullopt;
+  // A delay that both directions have may be a longer route.
+  const Duration queue_delay = get_proven_delay() + queue_delay_.downstream - queue_delay_.upstream;
+  if (queue_delay < kMinReportedQueueDelay) return std::nullopt;
+  const Duration base_round_trip = round_trip_bounds_.upper + (2 * queue_delay_.upstream);
+  return QueueReport{ShortDuration::from_duration(std::chrono::ceil<std::chrono::milliseconds>(base_round_trip)),
+                     ShortDuration::from_duration(queue_delay)};
 }
 
 void ClockOffset::initialize_base(const DurationPair& transit, Timestamp now) {
@@ -70,7 +90,7 @@ void ClockOffset::initialize_base(const DurationPair& transit, Timestamp now) {
   upper = std::min({std::max(upper, round_trip - max_excess), handshake_round_trip_, round_trip});
   lower = std::max(upper - uncertainty, Duration{});
   base_ = {transit.upstream - std::min(queue_delay_.upstream, round_trip - upper), transit.downstream};
-  period_start_time_ = now;
+  start_time_ = period_start_time_ = now;
 }
 
 void ClockOffset::update_base(const DurationPair& transit, Duration drift) {
@@ -165,12 +185,17 @@ void ClockOffset::update_round_trip_bounds(Timestamp now) {
   if (upper < lower) lower = std::max(upper - (kStandingDelayPerVariation * (lower - upper)), Duration{});
   if (!max_standing_delay_) return;
 
+  if (round_trip >= kMaxAccessQueueDelay) {
+    // No access queue explains this round trip, so it need only be constant briefly, and agree with the handshake's.
+    const Duration increase = round_trip - std::min(handshake_round_trip_, round_trip);
+    lower = std::clamp(round_trip - *max_standing_delay_ - (kStandingDelayPerVariation * increase), lower, upper);
+  }
   period_standing_delay_ = std::max(period_standing_delay_, *max_standing_delay_);
-  if (now - period_start_time_ < kObservationPeriod) return;
-  lower = std::max(lower, round_trip - std::exchange(period_standing_delay_, {}));
+  if (now - period_start_time_ >= kObservationPeriod) {
+    lower = std::max(lower, round_trip - std::exchange(period_standing_delay_, {}));
+    period_start_time_ = now;
+  }
   upper = std::max(upper, lower);
-  period_start_time_ = now;
-  is_first_period_ = false;
 }
 
 Duration ClockOffset::estimate_standing_delay() const {
@@ -182,11 +207,7 @@ Duration ClockOffset::estimate_standing_delay() const {
   // The queue is assumed to be within kMaxAccessQueueDelay, unless it is seen to be longer.
   const Duration headroom = kMaxAccessQueueDelay - proven_delay - queue_delay_.downstream;
   if (headroom >= Duration{}) unproven_delay = std::min(unproven_delay, headroom + kMaxUnobservedRouteDecrease);
-  const Duration delay = std::min(proven_delay + unproven_delay, round_trip - round_trip_bounds_.lower);
-  if (!is_first_period_ || !max_standing_delay_ || round_trip < kMaxAccessQueueDelay) return delay;
-  // No access queue explains this round trip, so it need only have been constant since the handshake.
-  const Duration increase = round_trip - std::min(handshake_round_trip_, round_trip);
-  return std::min(delay, *max_standing_delay_ + (kStandingDelayPerVariation * increase));
+  return std::min(std::max(proven_delay + unproven_delay, network_delay_), round_trip - round_trip_bounds_.lower);
 }
 
 Duration ClockOffset::estimate_hidden_delay() const {

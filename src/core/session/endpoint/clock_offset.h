@@ -5,6 +5,7 @@
 #include <span>
 
 #include "core/base/time.h"
+#include "core/protocol/heartbeat.h"
 
 namespace vuora {
 
@@ -56,6 +57,10 @@ class ClockOffset {
   /// Call before the first sample, which may wait in a queue that earlier measurements did not.
   void set_prior(Duration handshake_round_trip, const LinkState& link);
   void add_sample(const Sample& sample);
+  /// Call after add_sample. `report` is from a client that may share the access link, or only its public address.
+  void add_network_queue(const QueueReport& report);
+  /// Returns the downstream queue of the newest sample, unless it is negligible.
+  [[nodiscard]] std::optional<QueueReport> report_queue() const;
 
   /// Returns a reading that the gateway's clock had certainly reached at `local_time`.
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp local_time) const { return local_time + min_offset_; }
@@ -96,6 +101,7 @@ class ClockOffset {
   [[nodiscard]] Duration estimate_standing_delay() const;
 
   Duration min_route_increase_ = 30ms;
+  Timestamp start_time_;
   std::optional<Timestamp> last_sample_time_;
   Duration min_offset_{};  // A lower bound on the gateway's clock minus the local one.
   DurationPair base_;
@@ -110,7 +116,7 @@ class ClockOffset {
   // Its maximum in the current observation period.
   Duration period_standing_delay_{};
   Timestamp period_start_time_;
-  bool is_first_period_ = true;
+  Duration network_delay_{};  // The queue in `base_` according to the newest sample's QueueReport.
 };
 
 }  // namespace vuora

@@ -1,5 +1,7 @@
 #include "core/session/gateway/client_connection.h"
 
+#include "core/scheduler/path_sample.h"
+
 namespace vuora {
 namespace {
 
@@ -164,6 +166,11 @@ void ClientConnection::send_echo(Timestamp now) {
   echo.is_desktop_attached =
       desktop_heartbeat_time_ > now - (is_distant ? kEarlySearchTimeout : kDesktopSilenceTimeout);
   echo.is_degraded = context_.core.get_health().is_degraded(now);
+  if (const Route& route = path_.get_status().route; status_.echo_request && !route.is_tunnelled) {
+    const std::uint64_t network_id = compute_network_id(route.address);
+    echo.network_queue =
+        context_.core.get_network_queues().exchange_report(network_id, status_.echo_request->queue, now);
+  }
   send_message(echo);
 }
 

@@ -10,6 +10,7 @@
 #include "core/session/gateway/gateway_status.h"
 #include "core/session/gateway/health_monitor.h"
 #include "core/session/gateway/load_balancer.h"
+#include "core/session/gateway/network_queue_table.h"
 
 namespace vuora {
 
@@ -38,6 +39,7 @@ class GatewayCore {
   [[nodiscard]] UplinkLoad get_load() const;
   [[nodiscard]] HealthMonitor& get_health() { return health_; }
   [[nodiscard]] LoadBalancer& get_balancer() { return balancer_; }
+  [[nodiscard]] NetworkQueueTable& get_network_queues() { return network_queues_; }
 
   [[nodiscard]] std::uint64_t get_membership_digest() const { return membership_digest_; }
   [[nodiscard]] Membership get_membership(Role role) const;
@@ -56,6 +58,7 @@ class GatewayCore {
   std::atomic<bool> is_draining_ = false;
   HealthMonitor health_;
   LoadBalancer balancer_;
+  NetworkQueueTable network_queues_;
   std::atomic<std::uint64_t> membership_digest_ = 0;
   mutable std::mutex membership_mutex_;
   std::vector<GatewayAddresses> gateways_;

@@ -74,12 +74,7 @@ TEST(ClockOffsetTest, SuspectsQueueOnNewConnectionButLeavesTimeForDistantGateway
   Timestamp start_time{-3s};
   sample_path(near_clock, start_time, 3s, 10ms, 10ms);
   EXPECT_GE(create_clock(90ms, near_clock).estimate_hidden_delay(), 70ms);
-  for (const Duration increment : {0ms, 20ms}) {
-    ClockOffset clock = create_clock(600ms, near_clock);
-    Timestamp now{100ms};
-    sample_path(clock, now, 100ms, 5ms, 595ms + increment);
-    EXPECT_EQ(clock.estimate_hidden_delay(), increment > 0ms ? 125ms : 25ms);
-  }
+  EXPECT_LT(create_clock(600ms, near_clock).estimate_hidden_delay(), 130ms);
   EXPECT_GE(create_clock(1s, near_clock).estimate_hidden_delay(), 980ms);
 }
 
@@ -122,6 +117,30 @@ TEST(ClockOffsetTest, CountsConstantQueueThatHandshakeDidNotSee) {
   // A TCP proxy on a satellite link shortens the handshake too, so its evidence expires.
   sample_path(clock, now, 2s, 5ms, 195ms);
   EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+}
+
+TEST(ClockOffsetTest, CountsQueueOfAnotherClientBrieflyIfItExplainsVaryingRoundTrip) {
+  const auto estimate_delay = [](Duration duration, Duration variation, Duration reported_delay) {
+    ClockOffset clock = create_clock(250ms);
+    Timestamp now{100ms};
+    sample_path(clock, now, duration, 5ms, 245ms + variation);
+    clock.add_network_queue({ShortDuration::from_duration(10ms), ShortDuration::from_duration(reported_delay)});
+    return clock.estimate_hidden_delay();
+  };
+  EXPECT_EQ(estimate_delay(1s, 10ms, 250ms), 240ms);
+  EXPECT_EQ(estimate_delay(5s, 10ms, 250ms), 125ms);
+  EXPECT_EQ(estimate_delay(1s, 10ms, 100ms), 125ms);
+  EXPECT_EQ(estimate_delay(1s, 0ms, 250ms), 25ms);
+}
+
+TEST(ClockOffsetTest, ReportsQueueButNotUnconfirmedLongerRoute) {
+  ClockOffset clock = create_clock(10ms);
+  Timestamp now{100ms};
+  sample_path(clock, now, 100ms, 5ms, 105ms);
+  EXPECT_EQ(clock.report_queue().value().base_round_trip.to_duration(), 10ms);
+  EXPECT_EQ(clock.report_queue().value().queue_delay.to_duration(), 100ms);
+  sample_path(clock, now, 100ms, 105ms, 105ms);
+  EXPECT_FALSE(clock.report_queue());
 }
 
 TEST(ClockOffsetTest, CountsVaryingQueuesInBothDirections) {
