@@ -120,6 +120,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void handle_client_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
                           Timestamp now) {
+    const ReceiveCounters& counters = connection.update_counters().counters;
+    connection.set_delivery_counts({static_cast<std::uint32_t>(counters.covered.datagram_count),
+                                    static_cast<std::uint32_t>(counters.received.datagram_count)});
     if (search_.handle_echo(connection, echo, arrival_time, now)) {
       if (echo.network_queue) connection.add_network_queue(*echo.network_queue);
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);

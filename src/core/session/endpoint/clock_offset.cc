@@ -19,7 +19,10 @@ constexpr Duration kRouteConfirmationTime = 700ms;
 constexpr std::size_t kRouteConfirmationCount = 4;
 // The highest ratio of a standing queue to the lower quartile of the delay above its minimum.
 constexpr int kStandingDelayPerVariation = 50;
-// A queue that overflows is constant too, until the flows that fill it have reacted to their losses.
+// The same for a queue that overflows, which varies by about one packet.
+constexpr int kOverflowDelayPerVariation = 1'000;
+constexpr double kMinOverflowLossFraction = 0.04;
+// A download lengthens its queue so slowly that the delay looks constant over a shorter time.
 constexpr Duration kObservationPeriod = 2s;
 // The longest queue of other traffic behind which the promises require a picture.
 constexpr Duration kMaxAccessQueueDelay = 200ms;
@@ -160,6 +163,12 @@ void ClockOffset::detect_longer_route(Timestamp now) {
   round_trip_bounds_.lower += increase;
 }
 
+bool ClockOffset::may_overflow() const {
+  const DeliveryCounts start = buckets_.front().delivery_counts;
+  return delivery_counts_.received_count - start.received_count <
+         (1 - kMinOverflowLossFraction) * (delivery_counts_.sent_count - start.sent_count);
+}
+
 void ClockOffset::measure_variation(Duration drift) {
   if (buckets_.size() < 2) return;
   const DurationPair variation =
@@ -168,6 +177,7 @@ void ClockOffset::measure_variation(Duration drift) {
   const Duration queue_variation = std::max(variation.downstream - variation.upstream, Duration{});
   max_standing_delay_ =
       (kStandingDelayPerVariation * queue_variation) + (3 * (variation.upstream + variation.downstream));
+  if (may_overflow()) *max_standing_delay_ += kOverflowDelayPerVariation * variation.downstream;
 
   const Duration base_difference = base_.upstream - base_.downstream;
   // A shorter route shows in the echoes before it does in their requests, so only a lasting difference counts.

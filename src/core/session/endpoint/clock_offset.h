@@ -56,6 +56,8 @@ class ClockOffset {
 
   /// Call before the first sample, which may wait in a queue that earlier measurements did not.
   void set_prior(Duration handshake_round_trip, const LinkState& link);
+  /// Call before add_sample, with the cumulative counts of downstream datagrams.
+  void set_delivery_counts(DeliveryCounts counts) { delivery_counts_ = counts; }
   void add_sample(const Sample& sample);
   /// Call after add_sample. `report` is from a client that may share the access link, or only its public address.
   void add_network_queue(const QueueReport& report);
@@ -80,9 +82,10 @@ class ClockOffset {
   struct Bucket {
     Timestamp start_time;
     DurationPair transit;
-    // At `start_time`: the upstream minus the downstream base transit, and RoundTripBounds::upper.
+    // At `start_time`: the upstream minus the downstream base transit, RoundTripBounds::upper, and the counts.
     Duration base_difference{};
     Duration max_round_trip{};
+    DeliveryCounts delivery_counts;
   };
 
   static constexpr std::size_t kMaxBucketCount = 8;
@@ -96,6 +99,8 @@ class ClockOffset {
   /// Returns each direction's queue delay in the bucket that has `rank` lower ones in that direction.
   [[nodiscard]] DurationPair select_queue_delays(std::span<const Bucket> buckets, std::size_t rank) const;
   void detect_longer_route(Timestamp now);
+  /// Returns whether `buckets_` span the loss of a queue that overflows, whose delay is nearly constant.
+  [[nodiscard]] bool may_overflow() const;
   void measure_variation(Duration drift);
   void update_round_trip_bounds(Timestamp now);
   [[nodiscard]] Duration estimate_standing_delay() const;
@@ -109,6 +114,7 @@ class ClockOffset {
   boost::container::static_vector<Bucket, kMaxBucketCount> buckets_;
   Duration handshake_round_trip_ = Duration::max();
   RoundTripBounds round_trip_bounds_;
+  DeliveryCounts delivery_counts_;
   // The upstream minus the downstream transit with empty queues, which a route change leaves as it is.
   std::optional<Duration> transit_difference_;
   // The longest downstream queue in `base_` that the variation in `buckets_` allows.

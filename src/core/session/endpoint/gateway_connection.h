@@ -52,6 +52,7 @@ class GatewayConnection {
   /// These two are ClockOffset's functions for a recent reading `time` of the monotonic clock.
   [[nodiscard]] Timestamp get_earliest_gateway_time(Timestamp time, Timestamp now) const;
   [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp time, Timestamp now) const;
+  void set_delivery_counts(DeliveryCounts counts) { clock_.set_delivery_counts(counts); }
   void add_network_queue(const QueueReport& report) { clock_.add_network_queue(report); }
   /// Call before the first echo, with the state that another connection has measured.
   void set_link_state(const ClockOffset::LinkState& link) { clock_.set_prior(get_handshake_round_trip(), link); }

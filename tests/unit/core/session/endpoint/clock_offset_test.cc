@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <random>
 #include <vector>
 
@@ -141,6 +142,18 @@ TEST(ClockOffsetTest, ReportsQueueButNotUnconfirmedLongerRoute) {
   EXPECT_EQ(clock.report_queue().value().queue_delay.to_duration(), 100ms);
   sample_path(clock, now, 100ms, 105ms, 105ms);
   EXPECT_FALSE(clock.report_queue());
+}
+
+TEST(ClockOffsetTest, SuspectsOverflowingQueueInNearlyConstantDelayWithLoss) {
+  for (const std::uint32_t received_percent : {90U, 99U}) {
+    ClockOffset clock = create_clock(100ms);
+    Timestamp now{100ms};
+    for (std::uint32_t count = 1; count < 60; ++count) {
+      clock.set_delivery_counts({100 * count, received_percent * count});
+      sample_path(clock, now, 100ms, 5ms, 95'200us);
+    }
+    EXPECT_EQ(clock.estimate_hidden_delay(), received_percent == 90 ? 100ms : 25ms);
+  }
 }
 
 TEST(ClockOffsetTest, CountsVaryingQueuesInBothDirections) {
