@@ -24,10 +24,6 @@ constexpr Duration kCompressionPeriod = 500ms;
 constexpr Duration kMaxJitter = 120ms;
 /// The lowest of many delays exceeds the propagation delay by at most this fraction of their range.
 constexpr double kBaseErrorFraction = 0.3;
-/// Two packets, below which no shaper can set its bucket.
-constexpr WireBytes kMinBucketSize{3'200};
-/// Jitter can make one datagram look undelayed, but a bucket does not let this many trains start slowly.
-constexpr int kBucketCredit = 100;
 /// Jitter does not give this many intervals between arrivals one rate, so the reports' own delays then have another
 /// cause, such as a busy upstream or a slewing clock.
 constexpr int kMinEvenSpacingCount = 6;
@@ -66,17 +62,11 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
   Duration lost_duration = std::max(lost_size, WireBytes{}) / peak_rate;
   for (const DeliverySample& sample : report.samples) {
     const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
-    if (sample.size > base_.get_value().size + kMinTimedSize &&
-        departure_time < sample.return_time + std::min(kMaxInstantDelay / 2, sample.size / peak_rate / 3) &&
-        get_jitter() < kMinRouteIncrease) {
-      bucket_credit_ = kBucketCredit;
-    }
     detect_even_spacing(sample, now);
     if (sample.is_probe) probe_finish_time_ = departure_time;
     // A sample shows the path's own delay unless it waited behind earlier ones.
     if (sample.first_send_time >= std::max(own_finish_time_, probe_finish_time_) &&
         (!previous_ || previous_->train_id != sample.train_id)) {
-      if (bucket_credit_ > 0 && departure_time > sample.return_time + (sample.size / peak_rate / 2)) --bucket_credit_;
       const WireBytes size_difference{std::abs((sample.size - std::exchange(first_sample_size_, sample.size)).count)};
       forward_range_.add_delay(sample.arrival_time - sample.send_time, size_difference / peak_rate);
     }
@@ -99,12 +89,10 @@ WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, T
   const BaseDelay& base = base_.get_value();
   const Duration elapsed = std::clamp(compute_excess_delay(send_time, arrival_time), 0ns, kMaxQueueDelay) +
                            (kMinTimingError / 2) + from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
-  size -= get_bucket_size();
+  if (size < kMinTimedSize) return {};
   // The base delay hides the transmission of its own burst, which took less than the round trip.
   return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
 }
-
-WireBytes DelayEstimator::get_bucket_size() const { return bucket_credit_ > 0 ? kMinBucketSize : WireBytes{}; }
 
 void DelayEstimator::claim_queue() {
   if (previous_) own_finish_time_ = previous_->arrival_time - base_.get_value().delay;

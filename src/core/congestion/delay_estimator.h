@@ -25,8 +25,6 @@ class DelayEstimator {
   /// Returns the least rate at which the link has carried `size` bytes that were sent from `send_time` on and had
   /// arrived by `arrival_time`. It holds however the arrivals were batched.
   [[nodiscard]] WireRate compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const;
-  /// Returns what the link may pass in no time at the start of a train.
-  [[nodiscard]] WireBytes get_bucket_size() const;
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.get_value().delay; }
   /// Returns the lowest excess delay of the latest report, which a frame's own transmission does not raise.
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }
@@ -95,7 +93,6 @@ class DelayEstimator {
   int even_interval_count_ = 0;
   bool is_spacing_even_ = false;
   bool has_longer_route_ = false;
-  int bucket_credit_ = 0;  // The slow starts of trains after which the link no longer counts as having a bucket.
 };
 
 }  // namespace vuora

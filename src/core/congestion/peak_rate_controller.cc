@@ -25,6 +25,8 @@ constexpr double kProbePacingGain = 2;
 /// The peak rate grows this slowly while it limits the flow and no train has measured it for this long.
 constexpr double kUnprovenGrowthPerSecond = 0.1;
 constexpr Duration kUnprovenGrowthDelay = 1s;
+/// It stays under promise 3's 1.25 times what the link has delivered.
+constexpr double kMaxUnprovenGain = 1.2;
 /// Flows that share a link leave it to one of them for a train at least this often.
 constexpr Duration kMaxPeakRateWindow = 30s;
 /// Averaging moves the rate by less than these factors in one report, so a larger change is a measurement.
@@ -42,6 +44,7 @@ void PeakRateController::set_uplink_rate(WireRate rate) {
 }
 
 WireBytes PeakRateController::activate_path(const PathEstimate& carried, Timestamp now) {
+  filter_.set_min_line_rate(min_line_rate_);
   shaper_.set_min_line_rate(min_line_rate_);
   if (carried.capacity <= WireRate{}) return start_probing(now);
   filter_.set_rate(std::max(carried.capacity, kMinLinkRate));
@@ -63,7 +66,7 @@ WireRate PeakRateController::get_proven_rate() const {
 
 WireRate PeakRateController::compute_max_shaper_rate() const {
   const WireRate line_rate = is_probing_ ? prober_.get_line_rate() : get_max_rate();
-  if (line_rate > min_line_rate_ / 2) return min_line_rate_;
+  if (line_rate > min_line_rate_ / 2 && report_time_ < probing_deadline_) return min_line_rate_;
   return is_probing_ ? line_rate / kMaxTrainSlowdown : WireRate{};
 }
 
@@ -97,10 +100,14 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
   if (!report.ends_probe && report_time_ < probing_deadline_) return {};
   const WireBytes train_size = prober_.finish_train(delays);
   const Duration remaining_time = probing_deadline_ - report_time_ - delays.get_min_round_trip();
-  if (train_size > WireBytes{} && remaining_time > 0ns) return train_size;
-  filter_.set_rate(prober_.get_proven_rate() > WireRate{} ? prober_.get_proven_rate() : kLightFlowRateLimit);
+  const WireRate saturated_rate = shaper_.get_saturated_rate();
+  if (train_size > WireBytes{} && remaining_time > 0ns && saturated_rate == WireRate{}) return train_size;
+  const WireRate rate = saturated_rate > WireRate{}
+                            ? std::clamp(prober_.get_proven_rate(), saturated_rate, saturated_rate * kMeasuredRiseRatio)
+                            : prober_.get_proven_rate();
+  filter_.set_rate(rate > WireRate{} ? rate : kLightFlowRateLimit);
   is_probing_ = false;
-  if (prober_.get_proven_rate() < kFastLineRate) {
+  if (saturated_rate == WireRate{}) {
     // Sessions that start together must take turns, because a test needs the uplink's whole rate.
     const Duration max_delay = remaining_time * 3 / 4 - kBucketTestSize / (min_line_rate_ / kMaxTrainSlowdown);
     std::minstd_rand generator(static_cast<std::uint32_t>(report_time_.time_since_epoch().count()));
@@ -117,7 +124,10 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   const double growth = kUnprovenGrowthPerSecond * to_seconds(std::min(interval, kReactionDelay));
   const bool has_no_queue = delays.get_queue_delay() < kMinDetectableQueue + delays.get_jitter() * 3 / 4;
   // A datagram that is lost at random has taken its time on the link.
-  const WireRate carried_rate = decision.max_random_loss_rate < 1 ? budget.delivery_rate : covered_rate_.get_rate();
+  const WireRate carried_rate = decision.max_random_loss_rate < 1
+                                    ? budget.delivery_rate
+                                    : std::min(covered_rate_.get_rate(), budget.delivery_rate / kMeasuredFallRatio);
+  if (has_no_queue) unproven_gain_ = std::clamp(rate / std::max(carried_rate, kMinCapacity), 1.0, unproven_gain_);
   if (has_no_queue && delays.get_jitter() < kMaxTargetJitter && carried_rate > rate) {
     // Soon after a fall the delivery rate is stale, so the peak rate only approaches it.
     filter_.set_rate(std::min(carried_rate, rate * (1 + (3 * growth))));
@@ -127,8 +137,8 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   const bool is_rate_filled =
       budget.delivery_rate > decision.content_rate * kLimitedFraction && rate < budget.share_limit;
   const bool is_trial_safe = delays.get_jitter() < kMaxTargetJitter || decision.content_rate < kLightFlowRateLimit * 2;
-  if (is_rate_filled && is_trial_safe && now > filter_.get_measurement_time() + kUnprovenGrowthDelay &&
-      (has_no_queue || budget.is_competing)) {
+  if (is_rate_filled && is_trial_safe && unproven_gain_ < kMaxUnprovenGain &&
+      now > filter_.get_measurement_time() + kUnprovenGrowthDelay && (has_no_queue || budget.is_competing)) {
     filter_.set_rate(rate * (1 + growth));
     unproven_gain_ *= get_rate() / rate;
   }
@@ -144,8 +154,9 @@ WireBytes PeakRateController::poll_train_size(const DelayEstimator& delays, cons
   if (is_shaped()) return is_unshared ? shaper_.poll_train_size(delays.get_min_round_trip(), now) : WireBytes{};
   if (now >= bucket_test_time_) {
     bucket_test_time_ = kNever;
-    const WireRate max_rate = std::min(get_rate() * kMaxTrainSlowdown, filter_.get_upper_bound());
-    if (max_rate >= min_line_rate_) return std::min(kBucketTestSize, get_rate() * 1s);
+    if (get_rate() >= std::min(min_line_rate_ / kMaxTrainSlowdown, kInitialCapacity) &&
+        filter_.get_upper_bound() >= min_line_rate_ && shaper_.get_saturated_rate() == WireRate{})
+      return std::min(kBucketTestSize, get_rate() * 1s);
   }
   const WireRate available_rate = std::min(get_rate(), budget.share_limit);
   // A flow that fills the link shows any fall as a queue.
@@ -191,7 +202,7 @@ void PeakRateController::update_decision(RateDecision& decision, const DelayEsti
   decision.peak_rate = get_rate();
   // Without jitter, a queue or a bucket, any datagram would show a much faster link.
   const bool is_rise_visible = 2 * delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue &&
-                               delays.get_bucket_size() == WireBytes{};
+                               filter_.get_bucket_size() == WireBytes{};
   const double max_gain = kMeasuredRiseRatio + (get_rate() / (kMinTimedSize / delays.get_timing_error()) / 4);
   decision.max_peak_rate = std::min(filter_.get_upper_bound(), is_rise_visible ? get_rate() * max_gain : kMaxCapacity);
   decision.shaper_rate = is_shaped() ? shaper_.get_rate() : WireRate{};

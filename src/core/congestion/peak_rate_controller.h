@@ -66,6 +66,8 @@ class PeakRateController {
     filter_.set_rate(min_rate);
     has_fallen_ = false;
   }
+  /// Call when the gateway's own uplink has caused the latest queue.
+  void forget_congestion() { shaper_.forget_recent_bucket(); }
   /// Call when a radio's hold has released less than the flow had queued.
   void handle_missed_hold_cycle(WireRate delivery_rate);
   /// Sets `peak_rate`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`. `own_delay` is the queue
@@ -103,7 +105,7 @@ class PeakRateController {
   WireRate min_line_rate_ = kFastLineRate;      // A link that seems this fast may hide a shaper.
   WireRate previous_rate_;                      // Of a shaper that is probed again.
   Timestamp report_time_;
-  Timestamp probing_deadline_;
+  Timestamp probing_deadline_ = Timestamp::min();
   Timestamp bucket_test_time_ = kNever;
   WireBytes first_train_size_;  // Of a repeated probing, until it is requested.
   double unproven_gain_ = 1;    // By which the rate has grown without a measurement.

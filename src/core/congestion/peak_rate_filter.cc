@@ -28,6 +28,10 @@ constexpr double kExactRateRatio = 1.03;
 constexpr int kErrorsPerVerification = 5;
 /// With a larger timing error, the delay of one datagram confirms no rate.
 constexpr Duration kMaxConfirmingError = 250us;
+/// A bucket does not let this many consecutive trains start slowly, nor a few of them exactly at the estimated rate.
+constexpr int kMinSlowStartCount = 100;
+constexpr int kExactStartWeight = 10;
+constexpr int kMaxBucketProofCount = 20;
 /// Measurements that do not contradict the estimate are averaged over this many segment durations.
 constexpr double kAveragedSegmentCount = 8;
 
@@ -63,7 +67,8 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
                                          sample.return_time + std::min(sample.size, sample.burst_size) / rate_);
   const Duration excess_delay = delays.compute_excess_delay(sample.send_time, sample.arrival_time);
   // A lost datagram may or may not have taken its time on the link.
-  if (continues_train && !sample.follows_loss && train_size_ > delays.get_bucket_size()) {
+  if (continues_train && !sample.follows_loss && train_size_ > get_bucket_size()) {
+    if (segment_.size == WireBytes{}) segment_.start_delay = excess_delay_;
     segment_.size += sample.size;
     const Duration interval = std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 1ns, 10s);
     segment_.arrival_duration += interval;
@@ -78,18 +83,40 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
 
   train_size_ += sample.size;
   excess_delay_ = excess_delay;
-  if (!continues_train && sample.size >= kMinTimedSize) {
-    const Duration duration = sample.size / rate_;
-    const Duration timing_error = delays.get_timing_error();
-    if (timing_error > kMaxConfirmingError || excess_delay + kMaxInstantDelay / 4 < duration * 2 / 3 ||
-        excess_delay > scale_duration(duration, kMinStretchRatio) + timing_error / 2) {
-      doubt_time_ = sample.send_time;
-    }
+  const bool follows_idle_link = !continues_train || excess_delay_ < sample.size / rate_ / 3;
+  // A sample that arrives one transmission time after the previous may have waited for tokens.
+  const bool is_back_to_back =
+      previous && std::chrono::abs(sample.arrival_time - previous->arrival_time - sample.size / rate_) <
+                      sample.size / rate_ / 10 + jitter / 2;
+  if (follows_idle_link && !is_back_to_back && sample.size >= kMinTimedSize) {
+    judge_first_sample(sample, excess_delay, delays.get_timing_error());
   }
   segment_.lower_bound =
       std::max({segment_.lower_bound,
-                delays.compute_min_rate(train_size_ - bound_start_size_, bound_start_time_, sample.arrival_time),
-                delays.compute_min_rate(sample.burst_size, sample.send_time, sample.arrival_time)});
+                delays.compute_min_rate(train_size_ - bound_start_size_ - get_bucket_size(), bound_start_time_,
+                                        sample.arrival_time),
+                delays.compute_min_rate(sample.burst_size - get_bucket_size(), sample.send_time, sample.arrival_time)});
+}
+
+WireBytes PeakRateFilter::get_bucket_size() const {
+  return slow_start_count_ < kMinSlowStartCount ? kMinBucketSize : WireBytes{};
+}
+
+void PeakRateFilter::judge_first_sample(const DeliverySample& sample, Duration excess_delay, Duration timing_error) {
+  const Duration duration = sample.size / rate_;
+  const bool is_early = excess_delay + kMaxInstantDelay / 4 < duration * 2 / 3;
+  const bool is_late = excess_delay > scale_duration(duration, kMinStretchRatio) + timing_error / 2;
+  if (is_early || is_late || timing_error > kMaxConfirmingError) doubt_time_ = sample.send_time;
+  const Duration link_delay =
+      excess_delay - (sample.return_time - sample.send_time) - sample.burst_size / min_line_rate_;
+  if (link_delay < std::min(timing_error, duration) / 5) {
+    // A flow that fills the link often finds the bucket empty, so each proof of it counts for long.
+    slow_start_count_ = std::max(std::min(slow_start_count_, 0) - (is_early ? kMinSlowStartCount : 0),
+                                 -kMaxBucketProofCount * kMinSlowStartCount);
+  } else if (!is_late) {
+    const int weight = link_delay > 2 * timing_error ? kExactStartWeight : 1;
+    slow_start_count_ = std::min(slow_start_count_ + weight, kMinSlowStartCount);
+  }
 }
 
 void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
@@ -108,7 +135,11 @@ void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
   WireRate lower_bound = segment.lower_bound;
   // Behind a queue, only the spacing of the arrivals counts. Batching can shorten it, but not below that of the sends.
   const Duration min_send_duration = std::min(kSegmentDuration / 2, kErrorsPerPacedSegment * timing_error);
-  const bool is_paced = is_measurement && segment.send_duration >= std::max(min_send_duration, timing_error);
+  // A bucket hides the pacing gain until a train of about eight times its size has emptied it.
+  const bool may_use_tokens =
+      train_size_ < get_bucket_size() * 8 && segment.start_delay < timing_error + kSegmentDuration / 8;
+  const bool is_paced =
+      is_measurement && !may_use_tokens && segment.send_duration >= std::max(min_send_duration, timing_error);
   if (is_paced) {
     lower_bound =
         std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin / 2));
@@ -118,6 +149,9 @@ void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
   if (segment.size > WireBytes{}) {
     if ((has_queue && is_paced) || min_duration > segment.send_duration + margin) {
       upper_bound_ = segment.size / min_duration;
+      // The bound from the delay allows for a bucket that the link may not have, and the spacing shows by how much.
+      const WireRate spacing_rate = segment.size / (segment.arrival_duration + timing_error);
+      if (segment.start_delay > timing_error) lower_bound = std::clamp(spacing_rate, lower_bound, lower_bound * 2);
       lower_bound = std::min(lower_bound, upper_bound_);
     } else {
       upper_bound_ = kMaxCapacity;

@@ -11,7 +11,11 @@ class PeakRateFilter {
   /// `delays` must have seen `report`.
   void add_report(const DeliveryReport& report, const DelayEstimator& delays);
   void set_rate(WireRate rate) { rate_ = std::clamp(rate, kMinCapacity, kMaxCapacity); }
+  /// A datagram that passes at `rate` or faster may have passed a token bucket.
+  void set_min_line_rate(WireRate rate) { min_line_rate_ = rate; }
 
+  /// Returns what the link may pass in no time at the start of a train.
+  [[nodiscard]] WireBytes get_bucket_size() const;
   [[nodiscard]] WireRate get_rate() const { return rate_; }
   /// Returns whether the latest segments contradict the estimate, but are too few to move it.
   [[nodiscard]] bool is_rise_pending() const;
@@ -33,6 +37,7 @@ class PeakRateFilter {
     Duration arrival_duration{};
     Duration send_duration{};
     Duration expected_duration{};  // On a link of the estimated rate.
+    Duration start_delay{};        // The excess delay of the sample before it.
     WireRate lower_bound;
     WireRate min_rate;  // These two bound the rate that explains every interval between two arrivals.
     WireRate max_rate = kMaxCapacity;
@@ -51,10 +56,12 @@ class PeakRateFilter {
   };
 
   void add_sample(const DeliverySample& sample, const DelayEstimator& delays);
+  void judge_first_sample(const DeliverySample& sample, Duration excess_delay, Duration timing_error);
   void finish_segment(const DelayEstimator& delays);
   void add_evidence(WireRate rate, const Segment& segment);
 
   WireRate rate_ = kInitialCapacity;
+  WireRate min_line_rate_ = kMaxCapacity;
   WireRate upper_bound_ = kMaxCapacity;
   std::optional<DeliverySample> previous_;
   Timestamp bound_start_time_;  // Of the part of the train over which the lower bound is taken.
@@ -67,6 +74,7 @@ class PeakRateFilter {
   Duration excess_delay_{};  // Of the latest sample.
   Segment segment_;
   Evidence evidence_;
+  int slow_start_count_ = 0;  // Of the trains since the latest whose first sample may have passed a bucket.
   bool is_exact_ = false;
 };
 

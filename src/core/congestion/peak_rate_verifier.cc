@@ -43,7 +43,7 @@ WireBytes PeakRateVerifier::poll_train_size(const PeakRateFilter& filter, const 
   if (now < train_time_ + round_trip + kFollowUpDelay || (!is_changing && !is_due)) return {};
   const Duration duration = kVerificationDuration + kJittersPerVerification * delays.get_jitter();
   const WireBytes size = std::clamp(std::min(rate, kMaxVerifiedRate) * duration,
-                                    kMinVerificationSize + delays.get_bucket_size(), kMaxVerificationSize);
+                                    kMinVerificationSize + filter.get_bucket_size(), kMaxVerificationSize);
   const WireRate allowance =
       std::min(available_rate * kPaddingFraction, kMaxVerificationSize / (kVerificationInterval * 3 / 4));
   const Timestamp paid_time = std::max(paid_time_, now - kPaddingCredit) + size / allowance;

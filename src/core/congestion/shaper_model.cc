@@ -52,20 +52,29 @@ void ShaperModel::add_sample(const DeliverySample& sample, const DelayEstimator&
   const Duration jitter = delays.get_jitter();
   const Duration idle_time = sample.first_send_time - std::exchange(departure_time_, sample.send_time + excess_delay);
   envelope_.add_bytes(sample.size, sample.first_send_time);
+  if (idle_time > 0ns) first_delay_ = excess_delay - 2 * jitter;
+  if (may_share_bucket_ && !was_unshaped_ && !is_shaped_ && sample.burst_size > kMinShaperBucketSize &&
+      excess_delay < sample.burst_size / min_line_rate_ + jitter / 2) {
+    set_shaper(std::max(saturated_rate_, rate_), kMaxBucketSize, departure_time_);
+  }
   if (bucket_size_ > WireBytes{}) {
     charge_tokens(sample, excess_delay, timing_error);
     if (sample.size >= kMinTimedSize) classify_burst(sample, excess_delay, idle_time, jitter);
   }
   const auto measurement = meter_.add_sample(sample, excess_delay, jitter);
-  if (!measurement || measurement->min_rate >= min_line_rate_ ||
-      measurement->interval_count <
-          (sample.is_probe && sample.size < kMinShaperBucketSize / 2 ? kMinProbeIntervalCount : kMinIntervalCount)) {
+  if (!measurement || measurement->min_rate >= min_line_rate_) return;
+  const bool is_certain = measurement->interval_count >= kMinIntervalCount || measurement->stretch > 16 * timing_error;
+  if (measurement->interval_count < (sample.is_probe ? kMinProbeIntervalCount : kMinIntervalCount) ||
+      (!is_certain && (measurement->min_rate >= max_shaper_rate || sample.size > kMinBucketSize))) {
     return;
+  }
+  if (is_certain) {
+    saturated_rate_ = std::max(saturated_rate_, measurement->min_rate);
   }
   if (is_shaped()) {
     update_rate(*measurement, timing_error);
   } else {
-    detect_bucket(*measurement, max_shaper_rate, timing_error);
+    detect_bucket(*measurement, max_shaper_rate, delays);
   }
 }
 
@@ -86,12 +95,13 @@ void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_d
                                  Duration jitter) {
   const Duration duration = sample.burst_size / rate_;
   const Duration line_duration = sample.burst_size / min_line_rate_;
-  if (2 * excess_delay < duration + line_duration * 3 / 4) {
+  if (!is_shaped_ && departure_time_ > suspicion_time_ + kSettlingTime) {
+    forget_bucket();
+  } else if (2 * excess_delay < duration + line_duration * 3 / 4) {
     slow_start_count_ = 0;
     // Even a link without a shaper may pass two datagrams at once.
-    if (excess_delay < line_duration && (!was_unshaped_ || sample.burst_size > kMinShaperBucketSize)) is_shaped_ = true;
-  } else if (!is_shaped_ && departure_time_ > suspicion_time_ + kSettlingTime) {
-    forget_bucket();
+    if (excess_delay < line_duration + jitter / 8 && (!was_unshaped_ || sample.burst_size > kMinShaperBucketSize))
+      is_shaped_ = true;
   } else if (excess_delay < duration + jitter && idle_time > duration) {
     // Jitter also delays most bursts that pass a bucket.
     slow_start_count_ += to_seconds(duration) / to_seconds(duration + 4 * jitter);
@@ -100,7 +110,10 @@ void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_d
 }
 
 void ShaperModel::detect_bucket(const SaturationMeter::Measurement& measurement, WireRate max_shaper_rate,
-                                Duration timing_error) {
+                                const DelayEstimator& delays) {
+  const Duration timing_error = delays.get_timing_error();
+  const bool has_other_traffic =
+      std::max(timing_error - 2 * delays.get_jitter(), first_delay_) > kMinShaperBucketSize / measurement.max_rate;
   if (measurement.min_rate > rate_ * kRateStep) bucket_size_ = {};
   if (envelope_.compute_excess(measurement.max_rate * kShaperRateTolerance, departure_time_ + timing_error) >
       kMinShaperBucketSize) {
@@ -108,10 +121,20 @@ void ShaperModel::detect_bucket(const SaturationMeter::Measurement& measurement,
     update_bucket_size(measurement);
     highest_rate_ = {};
     is_shaped_ = !was_unshaped_ && measurement.min_rate < max_shaper_rate;
+  } else if (has_other_traffic) {
+    // Other flows may have emptied the bucket.
+    may_share_bucket_ = may_share_bucket_ || max_shaper_rate > WireRate{};
+    if (!was_unshaped_ && measurement.min_rate < max_shaper_rate / 4)
+      set_shaper(measurement.min_rate, kMaxBucketSize, departure_time_);
   } else if (bucket_size_ == WireBytes{}) {
     was_unshaped_ = true;
   }
   accept_measurement(measurement);
+}
+
+void ShaperModel::forget_recent_bucket() {
+  if (departure_time_ < suspicion_time_ + kSettlingTime / 3) forget_bucket();
+  may_share_bucket_ = false;
 }
 
 void ShaperModel::forget_bucket() {
@@ -167,6 +190,7 @@ void ShaperModel::raise_rate() {
 bool ShaperModel::poll_rate_rise() {
   if (!std::exchange(has_risen_, false)) return false;
   forget_bucket();
+  saturated_rate_ = {};
   return true;
 }
 

@@ -20,6 +20,8 @@ class ShaperModel {
   void add_sample(const DeliverySample& sample, const DelayEstimator& delays, WireRate max_shaper_rate);
   /// Returns the size of a train that verifies the rate, or 0. The link must be shaped.
   [[nodiscard]] WireBytes poll_train_size(Duration round_trip, Timestamp now);
+  /// Forgets a bucket that was first suspected during the latest congestion.
+  void forget_recent_bucket();
   /// Returns true once after the rate has recently risen by an unknown factor, and then forgets the shaper.
   [[nodiscard]] bool poll_rate_rise();
 
@@ -27,6 +29,8 @@ class ShaperModel {
   [[nodiscard]] WireBytes get_bucket_size() const { return bucket_size_; }
   /// Returns the shaper's rate, or kMaxCapacity if the link is not shaped.
   [[nodiscard]] WireRate get_rate() const { return is_shaped() ? rate_ : kMaxCapacity; }
+  /// Returns the highest rate at which the link has been saturated, or 0.
+  [[nodiscard]] WireRate get_saturated_rate() const { return saturated_rate_; }
   /// Returns the rate to fill. It exceeds the shaper's while the bucket lasts, because only then can a rise show.
   [[nodiscard]] WireRate compute_trial_rate() const;
 
@@ -45,7 +49,8 @@ class ShaperModel {
   void charge_tokens(const DeliverySample& sample, Duration excess_delay, Duration timing_error);
   /// `idle_time` is the time for which the link had nothing to send before `sample`.
   void classify_burst(const DeliverySample& sample, Duration excess_delay, Duration idle_time, Duration jitter);
-  void detect_bucket(const SaturationMeter::Measurement& measurement, WireRate max_shaper_rate, Duration timing_error);
+  void detect_bucket(const SaturationMeter::Measurement& measurement, WireRate max_shaper_rate,
+                     const DelayEstimator& delays);
   void update_rate(const SaturationMeter::Measurement& measurement, Duration timing_error);
   void update_bucket_size(const SaturationMeter::Measurement& measurement);
   void accept_measurement(const SaturationMeter::Measurement& measurement);
@@ -57,17 +62,20 @@ class ShaperModel {
   WireRate rate_ = kMaxCapacity;
   WireRate measured_rate_;  // The upper bound of the latest measurement.
   WireRate highest_rate_;   // Since the bucket was found. A lower rate may be that of another bottleneck.
+  WireRate saturated_rate_;
   WireRate min_line_rate_ = kMaxCapacity;
   WireBytes bucket_size_;      // Only suspected unless `is_shaped_`.
   WireBytes unverified_size_;  // Of the frames since the latest verification.
   Window used_tokens_;
-  Timestamp departure_time_;  // Of the latest sample from the link.
-  Timestamp suspicion_time_;  // When the bucket was first suspected.
-  Timestamp empty_time_;      // When a sample last waited for tokens.
+  Timestamp departure_time_;                     // Of the latest sample from the link.
+  Timestamp suspicion_time_ = Timestamp::min();  // When the bucket was first suspected.
+  Timestamp empty_time_;                         // When a sample last waited for tokens.
   Timestamp verification_time_ = Timestamp::min();
+  Duration first_delay_{};       // Beyond the jitter, of the latest sample that waited behind none of this flow.
   double slow_start_count_ = 0;  // Of the consecutive bursts that the link delayed although it had been idle.
   bool is_shaped_ = false;
   bool was_unshaped_ = false;       // The link has been saturated without passing anything early.
+  bool may_share_bucket_ = false;   // The link has been saturated while other traffic used it.
   bool is_rise_suspected_ = false;  // The link has delivered more than the latest measurement explains.
   bool is_rise_test_due_ = false;
   bool has_risen_ = false;

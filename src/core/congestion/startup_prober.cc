@@ -41,15 +41,16 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples, const D
     const bool was_first_early =
         to_seconds(2 * first_delay) * static_cast<double>((train.size + sample.size - train.first_size).count) <
         to_seconds(span) * static_cast<double>(train.first_size.count);
-    if (train.size == WireBytes{} || (train.size <= delays.get_bucket_size() && was_first_early)) {
+    if (train.size == WireBytes{} || (train.size <= kMinBucketSize && was_first_early)) {
       train.first_arrival_time = sample.arrival_time;
       train.first_size = train.size + sample.size;
     }
+    train.may_have_passed_bucket = was_first_early || train.first_size > WireBytes{2'000};
     train.arrival_time = sample.arrival_time;
     train.size += sample.size;
     train.last_send_time = sample.send_time;
-    line_rate_ =
-        std::max(line_rate_, delays.compute_min_rate(sample.burst_size, sample.send_time, sample.arrival_time));
+    line_rate_ = std::max(
+        line_rate_, delays.compute_min_rate(sample.burst_size - kMinBucketSize, sample.send_time, sample.arrival_time));
   }
 }
 
@@ -57,7 +58,10 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   // Each train corrects the base delay, on which the bounds of the earlier ones rest.
   proven_rate_ = {};
   for (const Train& train : trains_) {
-    proven_rate_ = std::max(proven_rate_, delays.compute_min_rate(train.size, train.send_time, train.arrival_time));
+    proven_rate_ =
+        std::max(proven_rate_,
+                 delays.compute_min_rate(train.size - (train.may_have_passed_bucket ? kMinBucketSize : WireBytes{}),
+                                         train.send_time, train.arrival_time));
   }
   const Train train = trains_.back();
   // A busy uplink has spread this train, and the link has not delayed its end, so nothing refutes the assumed capacity.
@@ -84,14 +88,18 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   // The spacing of separate arrivals also measures a link with a queue.
   const WireRate spacing_rate = (train.size - train.first_size) / (span + timing_error / 4);
   if (is_evenly_spaced) proven_rate_ = std::max(proven_rate_, spacing_rate);
-  if (span > kErrorsPerPreciseTrain * timing_error && span < 1ms)
-    proven_rate_ = std::clamp(spacing_rate, proven_rate_, proven_rate_ * 1.25);
+  // The spacing shows whether the link has the bucket that the bound allows for.
+  const double max_gain = 1.1 * static_cast<double>(train.size.count) /
+                          static_cast<double>(std::max(train.size - kMinBucketSize, kMinTimedSize).count);
+  if (span > kErrorsPerPreciseTrain * timing_error && max_gain > 1)
+    proven_rate_ = std::clamp(spacing_rate, proven_rate_, proven_rate_ * max_gain);
   // A longer train overcomes jitter, but would only add to other traffic's queue.
-  const bool is_precise = is_evenly_spaced && span > train.last_send_time - train.send_time + 1ms &&
+  const bool is_precise = is_evenly_spaced && train_size_ > kFirstTrainSize &&
+                          span > train.last_send_time - train.send_time + 1ms &&
                           span > kErrorsPerPreciseTrain * std::min(timing_error, delays.get_jitter() + 5ms);
   const bool is_fast =
       proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize &&
-      (train_size_ >= kLongTrainSize || train.size / proven_rate_ > kErrorsPerPreciseTrain * timing_error);
+      (train_size_ >= kLongTrainSize || train.size / proven_rate_ > 2 * kErrorsPerPreciseTrain * timing_error);
   // A pause of the client merges arrivals, and may delay the last of them far beyond its transmission.
   const bool is_merged = train.sample_count < kMinSeparateArrivalCount &&
                          train.size / train.sample_count > kFirstTrainSize / 2 && timing_error > kBusyTimingError;

@@ -28,6 +28,7 @@ class StartupProber {
   struct Train {
     int sample_count = 0;
     bool has_loss = false;
+    bool may_have_passed_bucket = false;
     WireBytes size;
     Timestamp send_time;
     Timestamp last_send_time;
