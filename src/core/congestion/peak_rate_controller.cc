@@ -130,7 +130,7 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   if (has_no_queue) unproven_gain_ = std::clamp(rate / std::max(carried_rate, kMinCapacity), 1.0, unproven_gain_);
   if (has_no_queue && delays.get_jitter() < kMaxTargetJitter && carried_rate > rate) {
     // Soon after a fall the delivery rate is stale, so the peak rate only approaches it.
-    filter_.set_rate(std::min(carried_rate, rate * (1 + (3 * growth))));
+    filter_.set_rate(std::clamp(carried_rate, rate * (1 + (2 * growth)), rate * (1 + (3 * growth))));
     return;
   }
   // Jitter hides a rise from frames that are too short to measure it, so a flow that fills its rate tries a higher one.
@@ -177,7 +177,8 @@ WireRate PeakRateController::compute_pacing_rate(const BudgetStatus& budget, con
                                                  Duration own_delay) const {
   // Behind a long queue of its own, a frame should rather wait in the gateway, which can replace it.
   constexpr double kDrainPacingGain = 0.98;
-  const double gain = own_delay > kLongOwnQueue ? kDrainPacingGain : std::max(kPeakPacingGain / unproven_gain_, 1.0);
+  const double gain =
+      own_delay > kLongOwnQueue / 2 ? kDrainPacingGain : std::max(kPeakPacingGain / unproven_gain_, 1.0);
   WireRate rate = std::min(get_rate() * gain, shaper_.get_rate() * kPeakPacingGain);
   if (budget.is_limited_by_loss || budget.is_unresponsive) {
     rate = std::min(rate,

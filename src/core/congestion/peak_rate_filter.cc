@@ -190,7 +190,10 @@ void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
     evidence_ = {};
     const double error = to_seconds((segment.size / rate_) - segment.arrival_duration) /
                          to_seconds(std::max({segment.arrival_duration, segment.expected_duration, kSegmentDuration}));
-    if (is_paced && segment.send_duration < scale_duration(segment.size / rate_, has_queue ? kExactRateRatio : 1))
+    // Jitter stretches the intervals that remain between losses, but only a slower link also builds a queue.
+    const bool is_explained = error < 0 && segment.part_count > 1 && delays.get_queue_delay() < timing_error;
+    if (is_paced && !is_explained &&
+        segment.send_duration < scale_duration(segment.size / rate_, has_queue ? kExactRateRatio : 1))
       set_rate(rate_ * (1 + (error / kAveragedSegmentCount)));
   }
   if (previous_ && segment.size > WireBytes{}) {

@@ -11,8 +11,6 @@ constexpr std::size_t kMaxBurstCount = 4'096;
 constexpr std::size_t kMaxMissingCount = 4'096;
 /// Even a shallow buffer holds this much of a burst.
 constexpr std::int64_t kMinBufferDatagramCount = 2;
-/// Trains that left this far apart and share one arrival time were held, which the sender must see as jitter.
-constexpr Duration kMinHoldDuration = 10ms;
 
 bool is_between(Traffic value, Traffic minimum, Traffic maximum) {
   return value.datagram_count >= minimum.datagram_count && value.datagram_count <= maximum.datagram_count &&
@@ -69,12 +67,8 @@ class SentHistory::SampleBuilder {
       : feedback_(feedback), digest_(digest), arrivals_(feedback.arrivals.data(), feedback.arrivals.size()) {}
 
   void add_delivery(const SentBurst& datagrams) {
-    if (datagrams.train_id != sample_.train_id) {
-      if (!held_sample_ && sample_.size > WireBytes{} && datagrams.send_time > sample_.send_time + kMinHoldDuration) {
-        held_sample_ = sample_;
-      }
+    if (datagrams.train_id != sample_.train_id)
       sample_ = {.train_id = datagrams.train_id, .follows_loss = sample_.follows_loss};
-    }
     if (datagrams.send_time != sample_.send_time) sample_.burst_size = {};
     sample_.send_time = datagrams.send_time;
     sample_.return_time = datagrams.return_time;
@@ -86,10 +80,6 @@ class SentHistory::SampleBuilder {
       if (end_sequence <= sequence) continue;
       extend_sample(datagrams.get_slice(sequence, end_sequence));
       sample_.arrival_time = feedback_.report_time - std::chrono::microseconds{arrivals_.front().age_us};
-      if (held_sample_ && digest_.samples.size() + arrivals_.size() < digest_.samples.capacity()) {
-        digest_.samples.emplace_back(*held_sample_).arrival_time = sample_.arrival_time;
-      }
-      held_sample_.reset();
       digest_.samples.push_back(sample_);
       sample_.size = {};
       sample_.follows_loss = sample_.is_probe = false;
@@ -114,7 +104,6 @@ class SentHistory::SampleBuilder {
   FeedbackDigest& digest_;
   std::span<const ReportedArrival> arrivals_;
   DeliverySample sample_;
-  std::optional<DeliverySample> held_sample_;  // The end of an earlier train that arrived together with `sample_`.
 };
 
 void SentHistory::record_burst(const SentBurst& burst) {
