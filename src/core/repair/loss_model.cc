@@ -11,14 +11,16 @@ constexpr double kLossWindowDatagramCount = 2'000;
 /// A few isolated losses do not prove independence, so the fit includes this many losses from bursts of mean length 2.
 constexpr double kPriorLossCount = 2;
 constexpr double kPriorContinuationRate = 0.5;
+/// A longer run of losses is an outage.
+constexpr std::int64_t kMaxCountedBurstLength = 16;
 
 }  // namespace
 
 void LossModel::seed_loss_rate(double loss_rate) { lost_count_ = std::min(loss_rate, 1.0) * datagram_count_; }
 
 void LossModel::add_sample(const LossSample& sample) {
-  // Parity cannot repair an outage, so one counts no more than heavy random loss.
-  const std::int64_t lost_count = std::min(sample.lost_count, 4 + (sample.datagram_count / 8));
+  // Parity cannot repair an outage, so one counts no more than a burst and heavy random loss.
+  const std::int64_t lost_count = std::min(sample.lost_count, kMaxCountedBurstLength + (sample.datagram_count / 8));
   const std::int64_t burst_count = std::min(sample.lost_count - sample.consecutive_count, lost_count);
   datagram_count_ += static_cast<double>(sample.datagram_count);
   lost_count_ = std::min(lost_count_ + static_cast<double>(lost_count), datagram_count_);

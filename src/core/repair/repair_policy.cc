@@ -36,7 +36,10 @@ constexpr double kWireRatioPerLossRate = 22;
 constexpr double kParityRatio = 0.05;
 constexpr double kSlowRepairParityRatio = 0.25;
 constexpr double kUnrepairableParityRatio = 0.6;
-constexpr double kSpareParityRatio = 0.15;
+constexpr double kSpareParityRatio = 0.14;
+/// Above about 2% of independent loss, large frames often need a second retransmission, so they pay more from their
+/// video.
+constexpr double kParityRatioPerSquaredLossRate = 100;
 /// If losses follow each other more often than this, that much parity repairs too few of them.
 constexpr double kMaxSpareContinuationRate = 0.3;
 /// A small frame may be divided into this many fragments, because parity fragments have their size.
@@ -45,10 +48,9 @@ constexpr std::size_t kMaxSmallFrameDataCount = 4;
 constexpr double kBytesPerTargetFailureRate = 5'000;
 /// At this failure rate per wire byte, only a frame that would probably fail gets parity.
 constexpr double kMaxByteCost = 1e-4;
-/// The cost of a byte rises by a factor of e for each excess of parity of this size: a few fragments, or most of a
-/// frame.
+/// The cost of a byte rises by a factor of e for each excess of parity of this size: a few fragments, or a few frames.
 constexpr double kMinCostScaleSize = 4'000;
-constexpr double kCostScaleFraction = 0.005;  // Of the frame bytes in kRateWindow.
+constexpr double kCostScaleFraction = 0.03;  // Of the frame bytes in kRateWindow.
 /// A repeated recovery frame of at most the first size is divided into fragments of the second. They pass any MTU, and
 /// fit into a nearly full queue.
 constexpr std::size_t kMaxRobustFrameSize = 8'000;
@@ -165,7 +167,11 @@ double RepairPolicy::compute_parity_allowance(const FragmentLayout& layout, cons
     max_wire_ratio = std::clamp(1 + (kWireRatioPerLossRate * loss_model_.get_loss_rate()), kMaxLightWireRatio,
                                 2 * kMaxLightWireRatio);
   }
-  const double parity_ratio = get_repair_target(conditions).parity_ratio;
+  const double loss_rate = loss_model_.get_loss_rate();
+  const double heavy_loss_ratio =
+      std::min(kParityRatioPerSquaredLossRate * loss_rate * loss_rate, kSlowRepairParityRatio);
+  const double parity_ratio =
+      std::max(get_repair_target(conditions).parity_ratio, is_loss_independent ? heavy_loss_ratio : 0);
   const double spare_ratio = std::max(parity_ratio, is_loss_independent ? kSpareParityRatio : 0);
   // Parity lowers the encoder's target, so taking all of the unused rate would keep it unused.
   return std::max({body_size * (is_path_lossy() ? parity_ratio : 0),

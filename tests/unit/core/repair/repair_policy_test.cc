@@ -56,7 +56,7 @@ TEST(RepairPolicyTest, HeavyFlowParityFollowsLossUnusedRateAndRoundTrip) {
   RepairConditions full_path = kShortPath;
   full_path.available_rate = WireRate::from_mbps(15);
   EXPECT_EQ(measure_ratio(kNoLoss, kShortPath), 0);
-  EXPECT_NEAR(measure_ratio(kIndependentLoss, kShortPath), 0.15, 0.02);
+  EXPECT_NEAR(measure_ratio(kIndependentLoss, kShortPath), 0.14, 0.02);
   EXPECT_NEAR(measure_ratio(kIndependentLoss, full_path), 0.05, 0.01);
   EXPECT_NEAR(measure_ratio(kBurstyLoss, kShortPath), 0.05, 0.01);
   EXPECT_NEAR(measure_ratio(kBurstyLoss, kLongPath), 0.23, 0.02);
