@@ -133,7 +133,8 @@ bool EncoderControl::is_target_limited() const {
 
 bool EncoderControl::is_unresponsive() const {
   return !capabilities_.obeys_targets ||
-         unsolicited_rate_ > std::max(mean_target_rate_ * kUnresponsiveFactor, kMinUnresponsiveRate);
+         (measured_duration_ > 4 * kRateTimeConstant &&
+          unsolicited_rate_ > std::max(mean_target_rate_ * kUnresponsiveFactor, kMinUnresponsiveRate));
 }
 
 FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlog) const {
