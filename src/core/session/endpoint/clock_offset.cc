@@ -28,7 +28,8 @@ constexpr Duration kObservationPeriod = 2s;
 constexpr Duration kMaxAccessQueueDelay = 200ms;
 // Variation alone does not prove a standing queue, so it must leave a distant client half of its deadline.
 constexpr Duration kMaxUnprovenDelay = 125ms;
-constexpr Duration kMinReportedQueueDelay = 20ms;
+// A smaller delay or change of delay may be jitter.
+constexpr Duration kMinSignificantDelay = 20ms;
 // Another client's report may be false, so it counts for only this long after a connection's first sample.
 constexpr Duration kNetworkQueueDuration = 2 * kObservationPeriod;
 // Through a geostationary satellite.
@@ -62,13 +63,13 @@ void ClockOffset::add_sample(const Sample& sample) {
   network_delay_ = {};
   add_to_bucket(transit, now);
   detect_longer_route(now);
-  measure_variation(drift);
+  measure_variation(drift, now);
   update_round_trip_bounds(now);
 }
 
 void ClockOffset::add_network_queue(const QueueReport& report) {
   const Duration excess = get_min_round_trip() - report.base_round_trip.to_duration();
-  const bool is_explained = excess <= report.queue_delay.to_duration() + kMinReportedQueueDelay;
+  const bool is_explained = excess <= report.queue_delay.to_duration() + kMinSignificantDelay;
   if (is_explained && last_sample_time_ < start_time_ + kNetworkQueueDuration) network_delay_ = excess;
 }
 
@@ -76,7 +77,7 @@ std::optional<QueueReport> ClockOffset::report_queue() const {
   if (!last_sample_time_) return std::nullopt;
   // A delay that both directions have may be a longer route.
   const Duration queue_delay = get_proven_delay() + queue_delay_.downstream - queue_delay_.upstream;
-  if (queue_delay < kMinReportedQueueDelay) return std::nullopt;
+  if (queue_delay < kMinSignificantDelay) return std::nullopt;
   const Duration base_round_trip = round_trip_bounds_.upper + (2 * queue_delay_.upstream);
   return QueueReport{ShortDuration::from_duration(std::chrono::ceil<std::chrono::milliseconds>(base_round_trip)),
                      ShortDuration::from_duration(queue_delay)};
@@ -92,7 +93,12 @@ void ClockOffset::initialize_base(const DurationPair& transit, Timestamp now) {
   const Duration uncertainty = upper - lower;
   upper = std::min({std::max(upper, round_trip - max_excess), handshake_round_trip_, round_trip});
   lower = std::max(upper - uncertainty, Duration{});
-  base_ = {transit.upstream - std::min(queue_delay_.upstream, round_trip - upper), transit.downstream};
+  // An upstream queue that clearly exceeded the downstream one may have grown since.
+  const Duration excess = round_trip - upper;
+  const bool is_upstream_queued = queue_delay_.upstream > queue_delay_.downstream + kMinSignificantDelay;
+  const Duration upstream_delay =
+      std::max(queue_delay_.upstream, is_upstream_queued ? excess - queue_delay_.downstream : Duration{});
+  base_ = {transit.upstream - std::min(upstream_delay, excess), transit.downstream};
   start_time_ = period_start_time_ = now;
 }
 
@@ -169,7 +175,7 @@ bool ClockOffset::may_overflow() const {
          (1 - kMinOverflowLossFraction) * (delivery_counts_.sent_count - start.sent_count);
 }
 
-void ClockOffset::measure_variation(Duration drift) {
+void ClockOffset::measure_variation(Duration drift, Timestamp now) {
   if (buckets_.size() < 2) return;
   const DurationPair variation =
       select_queue_delays({buckets_.data(), buckets_.size()}, std::max<std::size_t>(buckets_.size() / 4, 1));
@@ -184,8 +190,11 @@ void ClockOffset::measure_variation(Duration drift) {
   Duration min_difference = base_difference;
   for (const Bucket& bucket : buckets_) min_difference = std::min(min_difference, bucket.base_difference);
   min_difference -= 2 * variation.upstream;
-  transit_difference_ = std::clamp(transit_difference_.value_or(min_difference) - (2 * drift), min_difference,
-                                   base_difference + *max_standing_delay_);
+  transit_difference_ = std::max(transit_difference_.value_or(min_difference) - (2 * drift), min_difference);
+  // A lower difference at a constant delay is a change of the clocks, unless the round trip has fallen too.
+  if (get_recent_decrease() > kMinSignificantDelay) route_decrease_time_ = now;
+  if (now < route_decrease_time_ + (2 * kObservationPeriod)) return;
+  transit_difference_ = std::min(*transit_difference_, base_difference + *max_standing_delay_);
 }
 
 void ClockOffset::update_round_trip_bounds(Timestamp now) {
@@ -212,8 +221,7 @@ Duration ClockOffset::estimate_standing_delay() const {
   const Duration round_trip = get_min_round_trip();
   const Duration proven_delay = get_proven_delay();
   // A recent decrease of the round trip is a shorter route, or part of the suspected queue.
-  const Duration decrease = buckets_.front().max_round_trip - round_trip_bounds_.upper;
-  Duration unproven_delay = kMaxUnprovenDelay - std::clamp(decrease, Duration{}, kMaxUnprovenDelay);
+  Duration unproven_delay = kMaxUnprovenDelay - std::clamp(get_recent_decrease(), Duration{}, kMaxUnprovenDelay);
   // The queue is assumed to be within kMaxAccessQueueDelay, unless it is seen to be longer.
   const Duration headroom = kMaxAccessQueueDelay - proven_delay - queue_delay_.downstream;
   if (headroom >= Duration{}) unproven_delay = std::min(unproven_delay, headroom + kMaxUnobservedRouteDecrease);

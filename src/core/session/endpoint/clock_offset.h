@@ -101,7 +101,11 @@ class ClockOffset {
   void detect_longer_route(Timestamp now);
   /// Returns whether `buckets_` span the loss of a queue that overflows, whose delay is nearly constant.
   [[nodiscard]] bool may_overflow() const;
-  void measure_variation(Duration drift);
+  /// Returns how far the round trip has fallen during `buckets_`.
+  [[nodiscard]] Duration get_recent_decrease() const {
+    return buckets_.front().max_round_trip - round_trip_bounds_.upper;
+  }
+  void measure_variation(Duration drift, Timestamp now);
   void update_round_trip_bounds(Timestamp now);
   [[nodiscard]] Duration estimate_standing_delay() const;
 
@@ -117,6 +121,7 @@ class ClockOffset {
   DeliveryCounts delivery_counts_;
   // The upstream minus the downstream transit with empty queues, which a route change leaves as it is.
   std::optional<Duration> transit_difference_;
+  Timestamp route_decrease_time_ = Timestamp::min();
   // The longest downstream queue in `base_` that the variation in `buckets_` allows.
   std::optional<Duration> max_standing_delay_;
   // Its maximum in the current observation period.

@@ -156,6 +156,15 @@ TEST(ClockOffsetTest, SuspectsOverflowingQueueInNearlyConstantDelayWithLoss) {
   }
 }
 
+TEST(ClockOffsetTest, CountsConstantQueueAcrossShorterRoute) {
+  ClockOffset clock;
+  Timestamp now;
+  sample_path(clock, now, 3s, 100ms, 100ms);
+  sample_path(clock, now, 1s, 100ms, 160ms);
+  const Duration base_delay = sample_path(clock, now, 3s, 5ms, 65ms);
+  EXPECT_LE(base_delay - clock.estimate_hidden_delay(), 5ms);
+}
+
 TEST(ClockOffsetTest, CountsVaryingQueuesInBothDirections) {
   ClockOffset clock;
   Timestamp now;
