@@ -76,10 +76,13 @@ constexpr Duration kDrainProgressTimeout = 800ms;
 constexpr Duration kMinDrainProgress = 15ms;
 /// A loss-based flow refills the queue sooner.
 constexpr Duration kQueueRefillTime = 1500ms;
-/// Beside such a flow the share exceeds the arrival rate by this gain, up to the slowest link that promise 5 covers.
-/// A keyframe of a fixed size would otherwise never arrive in time.
-constexpr double kCompetitionGain = 1.2;
-constexpr WireRate kMaxCompetitionShare = WireRate::from_mbps(4);
+/// An encoder that ignores its target loses its picture if it yields to such a flow, so it keeps this share, or the
+/// peak rate if that is lower.
+constexpr WireRate kCompetitionShare = WireRate::from_mbps(8);
+/// That flow's bursts can bias the peak rate far too low, so it is at least that of the slowest link of promise 5.
+constexpr WireRate kMinCompetitionPeakRate = WireRate::from_mbps(4);
+/// Trains above the peak rate reveal a higher one.
+constexpr double kCompetitionPacingGain = 1.15;
 
 }  // namespace
 
@@ -124,10 +127,20 @@ void BacklogRegulator::forget_congestion() {
   overflow_ = {};
 }
 
+void BacklogRegulator::handle_failed_recovery(const DelayEstimator& delays, Timestamp now) {
+  // A queue that was never empty is part of the base delay, and shows only as a timing error.
+  const Duration foreign_delay = std::max(delays.get_timing_error(), delays.get_foreign_queue_delay());
+  if (foreign_delay - delays.get_jitter() < kSaturatedQueueDelay) return;
+  share_ = std::max(share_, kCompetitionShare);
+  arrivals_ = {};
+  competition_end_time_ = now + kQueueRefillTime;
+}
+
 void BacklogRegulator::update_decision(RateDecision& decision) const {
   if (is_competing()) {
-    decision.budget = std::max(decision.budget, std::min(share_, kMaxCompetitionShare));
-    decision.pacing_rate = std::max(decision.pacing_rate, std::min(share_, kMaxCompetitionShare));
+    const WireRate rate = std::min({share_, kCompetitionShare, decision.peak_rate});
+    decision.budget = std::max(decision.budget, rate);
+    decision.pacing_rate = std::max(decision.pacing_rate, rate * kCompetitionPacingGain);
     return;
   }
   decision.budget = std::min(share_ * gain_, decision.pacing_rate);
@@ -139,7 +152,7 @@ void BacklogRegulator::update_decision(RateDecision& decision) const {
 }
 
 WireRate BacklogRegulator::get_min_peak_rate(WireRate max_rate) const {
-  if (is_competing()) return std::min(share_, kMaxCompetitionShare);
+  if (is_competing()) return std::min(share_, kMinCompetitionPeakRate);
   return is_link_underused_ ? std::min(share_, max_rate) : WireRate{};
 }
 
@@ -234,8 +247,8 @@ void BacklogRegulator::follow_arrival_rate(Duration queue_delay, Duration interv
   // What was lost beyond the peak rate has overflowed, however random it looks.
   const WireRate received_rate{arrivals_.received_byte_count / arrivals_.duration_s};
   const WireRate arrival_rate = std::min(covered_rate, std::max(received_rate, peak_rate_));
-  share_ = std::max(arrival_rate * (is_competing() && !is_dropping ? kCompetitionGain : 1),
-                    share_ / (1 + (to_seconds(interval) / to_seconds(kShareFallTime))));
+  share_ = std::max(arrival_rate, share_ / (1 + (to_seconds(interval) / to_seconds(kShareFallTime))));
+  if (is_competing() && !is_dropping) share_ = std::max(share_, kCompetitionShare);
   saturation_time_ = report_time_;
   if (overflow_.is_active) {
     const bool is_new = report_time_ > std::exchange(overflow_.time, report_time_) + (2 * kArrivalWindow);

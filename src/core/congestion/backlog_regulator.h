@@ -18,6 +18,8 @@ class BacklogRegulator {
                   WireRate sent_rate, Timestamp now);
   /// Returns to the peak rate, unless the link has a long queue.
   void forget_congestion();
+  /// See CongestionController::handle_failed_recovery.
+  void handle_failed_recovery(const DelayEstimator& delays, Timestamp now);
   /// Sets `budget` and `max_in_flight_size`, and lowers `pacing_rate`. While is_competing, it only raises the rates.
   void update_decision(RateDecision& decision) const;
 

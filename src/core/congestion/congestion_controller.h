@@ -50,6 +50,8 @@ class CongestionController {
   virtual void handle_feedback_timeout(Duration excess_delay) = 0;
   /// Sets whether the encoder ignores its rate target, so that only the budget keeps the flow within its link.
   virtual void set_unresponsive(bool /*is_unresponsive*/) {}
+  /// Call when a recovery frame has failed, and the budget would make the next one late too.
+  virtual void handle_failed_recovery(Timestamp /*now*/) {}
   /// Sets the rate of the gateway's own uplink. Call before activate_path.
   virtual void set_uplink_rate(WireRate /*rate*/) {}
   /// Undoes the latest cuts, whose cause was not the access link's congestion.

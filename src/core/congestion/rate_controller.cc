@@ -120,6 +120,13 @@ void RateController::set_unresponsive(bool is_unresponsive) {
   if (std::exchange(is_unresponsive_, is_unresponsive) != is_unresponsive) backlog_ = {};
 }
 
+void RateController::handle_failed_recovery(Timestamp now) {
+  if (!is_unresponsive_ || !decision_.is_measured) return;
+  backlog_.handle_failed_recovery(delays_, now);
+  peak_.limit_fall(backlog_.get_min_peak_rate(peak_.get_max_rate()));
+  update_decision(delays_.get_queue_delay());
+}
+
 void RateController::forget_congestion() {
   backlog_.forget_congestion();
   if (decision_.max_random_loss_rate < 1 &&

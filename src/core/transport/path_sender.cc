@@ -231,6 +231,11 @@ void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) 
   if (frame.body.size() > fragment_size) mtu_.repeat_search(now);
   if (frame.descriptor.index % kBaseDelayFrameCount == 0 && status_.peak_rate < kSlowLinkRate)
     queue_.push_probes({.ping_count = 1}, now);
+  const Duration send_budget = frame.send_deadline - frame.descriptor.capture_time;
+  if (frame.recovery_attempt > 1 && estimate_frame_size(frame.body.size()) / status_.drain_rate > send_budget * 3 / 4) {
+    controller_->handle_failed_recovery(now);
+    update_status();
+  }
   writer_.record_frame_start(now);
   frames_.start_frame(std::move(frame), uplink_share, now);
 }

@@ -45,5 +45,23 @@ TEST(PictureTest, RecoveryStartsAtLossReport) {
   EXPECT_LT(frozen_ms / picture["freezes"].get<double>(), 660);
 }
 
+TEST(PictureTest, FixedKeyframeCrossesQueueOfDownload) {
+  for (const int capacity_mbps : {5, 12}) {
+    for (const int queue_ms : {100, 195}) {
+      const SimulatedRun run(fmt::format(R"(
+        duration_s = 6
+        [[groups]]
+        name = "users"
+        session_count = 4
+        trace = "traces/call_center.csv"
+        adaptive = false
+        keyframe_bytes = 30000
+        link = {{ capacity_mbps = {}, queue_ms = {}, delay_ms = 35, cross_traffic_flows = 1 }})",
+                                         capacity_mbps, queue_ms));
+      EXPECT_THAT(run.get_failures(), testing::IsEmpty()) << capacity_mbps << " Mbps, " << queue_ms << " ms";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace vuora
