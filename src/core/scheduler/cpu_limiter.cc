@@ -1,6 +1,7 @@
 #include "core/scheduler/cpu_limiter.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -20,6 +21,9 @@ constexpr double kCpuLimitGain = 0.1;
 /// At full saturation, the limit falls by up to kMaxCpuLimitStep towards this multiple of the sent rate.
 constexpr double kMaxUnusedLimitRatio = 1.1;
 constexpr double kMaxCpuLimitStep = 0.88;
+/// Under this saturation, a shortage has ended, and the limit rises by this factor in each update.
+constexpr double kIdleSaturation = 0.15;
+constexpr double kIdleCpuLimitStep = 1.15;
 
 /// Three frames at 60 fps.
 constexpr Duration kMaxHeavyDelay = 36ms;
@@ -33,23 +37,36 @@ constexpr Duration kLightDelayGain = 20ms;
 /// A cursor that waits this long travels with the next frame.
 constexpr Duration kBatchFrameInterval = 18ms;
 
+/// A worker that gets this many streams in one update shares its core with their handshakes.
+constexpr std::size_t kMinBurstStreamCount = 12;
+constexpr Duration kSessionStartDelay = 120ms;
+
 Duration scale_delay(Duration delay, double factor) { return from_seconds(to_seconds(delay) * factor); }
 
 }  // namespace
 
-void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit) {
+void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit, Timestamp now) {
   const double severity = std::min(to_seconds(worst.input_delay) / to_seconds(kSevereInputDelay), 1.0);
   const double saturation =
       mean_saturation_ + ((std::min(worst.saturated_fraction, 1.0) + severity - mean_saturation_) * kLoadSampleWeight);
   mean_saturation_ = std::min(saturation, 1.0);
   mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
   update_delays(saturation, severity == 1);
+  const bool has_stalled = worst.stall_fraction > std::exchange(stall_fraction_, worst.stall_fraction);
+  if (worst.opened_stream_count >= kMinBurstStreamCount &&
+      (has_stalled || worst.saturated_fraction > kBatchingSaturation || now < session_start_time_)) {
+    session_start_time_ = now + kSessionStartDelay;
+  }
 
   if (mean_saturation_ > kFullSaturation) {
     limit_ = std::clamp(std::max(sent_rate, mean_sent_rate_) * kMaxUnusedLimitRatio, limit_ * kMaxCpuLimitStep, limit_);
   }
   const double slack = kTargetSaturation - mean_saturation_;
-  if (slack < 0 || light_delay_ == 0ns) limit_ = limit_ * (1 + (kCpuLimitGain * slack));
+  if (mean_saturation_ < kIdleSaturation) {
+    limit_ = limit_ * kIdleCpuLimitStep;
+  } else if (slack < 0 || light_delay_ == 0ns) {
+    limit_ = limit_ * (1 + (kCpuLimitGain * slack));
+  }
   min_limit_ = std::min(min_limit, max_rate_);
   limit_ = std::clamp(limit_, min_limit_, max_rate_);
 }

@@ -22,9 +22,11 @@ class CpuLimiter {
   explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), limit_(max_rate) {}
 
   /// Call it about every 50 ms. `worst` has the highest values of all workers.
-  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit);
+  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit, Timestamp now);
   [[nodiscard]] WireRate get_limit() const { return limit_; }
   [[nodiscard]] BatchPolicy get_batch_policy() const;
+  /// Returns until when new sessions should not start, because a burst of handshakes takes the workers' CPU time.
+  [[nodiscard]] Timestamp get_session_start_time() const { return session_start_time_; }
 
  private:
   void update_delays(double saturation, bool is_severe);
@@ -36,6 +38,8 @@ class CpuLimiter {
   Duration light_delay_{};
   double mean_saturation_ = 0;
   WireRate mean_sent_rate_;
+  double stall_fraction_ = 0;
+  Timestamp session_start_time_ = Timestamp::min();
 };
 
 }  // namespace vuora

@@ -25,7 +25,8 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
     rates.delivered = rates.delivered + load.delivered_rate;
     worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
              std::max(worst.input_delay, load.worker.input_delay),
-             std::max(worst.stall_fraction, load.worker.stall_fraction)};
+             std::max(worst.stall_fraction, load.worker.stall_fraction),
+             std::max(worst.opened_stream_count, load.worker.opened_stream_count)};
   }
   health_.stall_fraction = worst.stall_fraction;
   const TrafficRates previous = std::exchange(previous_rates_, rates);
@@ -36,7 +37,7 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   if (covered_rate > observation.delivered_rate)
     observation.loss_fraction = 1 - (observation.delivered_rate / covered_rate);
   uplink_.update_limit(observation, interval, now);
-  cpu_.update_limit(worst, rates.sent, min_cpu_limit);
+  cpu_.update_limit(worst, rates.sent, min_cpu_limit, now);
   update_loss_fraction(observation.common.loss_fraction, now);
   VUORA_CHECK_INVARIANT(get_rate() > WireRate{} && get_rate() <= configured_rate_);
 }

@@ -100,6 +100,7 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
   shares_.update_shares(demands_, pacing_rate, level);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
+  session_start_time_ = rate_controller_.get_session_start_time();
   batch_policy_ = rate_controller_.get_batch_policy();
   grant_pacer_.adapt_grant_rate(pacing_rate, delayed_flow_count * 4 > demands_.size());
   pacer_lock.lock();

@@ -62,6 +62,8 @@ class SharedUplink {
   [[nodiscard]] BatchPolicy get_batch_policy() const { return batch_policy_.load(std::memory_order_relaxed); }
   /// Returns whether the workers lack CPU time.
   [[nodiscard]] bool is_batching() const { return get_batch_policy().get_max_delay() > 0ns; }
+  /// See CpuLimiter::get_session_start_time.
+  [[nodiscard]] Timestamp get_session_start_time() const { return session_start_time_.load(std::memory_order_relaxed); }
   /// See UplinkEstimator::get_drain_count.
   [[nodiscard]] std::uint32_t get_drain_count() const { return drain_count_.load(std::memory_order_relaxed); }
   [[nodiscard]] UplinkHealth get_health() const;
@@ -74,6 +76,7 @@ class SharedUplink {
   GrantPacer grant_pacer_;
   std::atomic<WireRate> offered_rate_;
   std::atomic<Duration> recent_debt_;
+  std::atomic<Timestamp> session_start_time_ = Timestamp::min();
   std::atomic<BatchPolicy> batch_policy_;
   std::atomic<std::uint32_t> drain_count_ = 0;
 

@@ -12,9 +12,10 @@ namespace vuora {
 inline constexpr Duration kMinStallDuration = 5ms;
 
 struct WorkerLoad {
-  double saturated_fraction = 0;  // The part of the interval in which it left turns that the pacer permitted.
+  double saturated_fraction = 0;  // The part of the interval in which it left input or permitted turns.
   Duration input_delay{};         // The least wait of its most overdue stream in the interval.
   double stall_fraction = 0;      // Of the last kHealthWindow.
+  std::size_t opened_stream_count = 0;
 };
 
 /// Measures whether one shard's worker keeps up with its work.
@@ -29,6 +30,8 @@ class WorkerMeter {
   }
   /// Returns how often a worker with little traffic must run to measure its stalls.
   [[nodiscard]] Duration get_tick_interval() const { return stalls_.empty() ? 20ms : kMinStallDuration; }
+
+  void record_opened_stream() { ++opened_stream_count_; }
 
   /// Records the end of one round of reading and sending.
   void record_iteration(Duration input_delay, bool has_turns_left, Timestamp now) {
@@ -48,7 +51,8 @@ class WorkerMeter {
     for (const Stall& stall : stalls_) stall_duration += stall.end_time - std::max(stall.start_time, window_start_time);
     return {.saturated_fraction = to_seconds(std::exchange(saturated_duration_, {})) / to_seconds(interval),
             .input_delay = std::exchange(min_input_delay_, {}).value_or(0ns),
-            .stall_fraction = to_seconds(stall_duration) / to_seconds(kHealthWindow)};
+            .stall_fraction = to_seconds(stall_duration) / to_seconds(kHealthWindow),
+            .opened_stream_count = std::exchange(opened_stream_count_, 0)};
   }
 
  private:
@@ -65,6 +69,7 @@ class WorkerMeter {
   Timestamp iteration_end_time_;
   std::optional<Duration> min_input_delay_;
   Duration saturated_duration_{};
+  std::size_t opened_stream_count_ = 0;
   std::deque<Stall> stalls_;
 };
 

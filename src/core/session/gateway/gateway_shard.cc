@@ -67,6 +67,7 @@ GatewaySession& GatewayShard::modify_session(FlowId flow_id) {
 
 void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& claims,
                                         const ChannelSecrets& datagram_secrets, Timestamp now) {
+  worker_meter_.record_opened_stream();
   if (now >= connection_count_reset_time_) {
     connection_counts_.clear();
     connection_count_reset_time_ = now + 1s;

@@ -64,6 +64,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       notices_(connection),
       cursor_(connection, now),
       encoder_(context, connection, request, now),
+      start_delay_(request, now),
       first_frame_index_(request.first_frame_index),
       resume_deadline_(now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
@@ -177,7 +178,8 @@ void VideoFlow::advance_flow(Timestamp now) {
   if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
   encoder_.update_rate_target(desktop_.get_weight(), queue_delay - batching_.get_batch_queue_delay(now));
-  if (needs_grant() && now >= encoder_.get_grant_time()) {
+  if (needs_grant() && now >= get_grant_time()) {
+    start_delay_.record_grant();
     if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
   }
   if (now >= notices_.get_send_time()) notices_.send_notices(now);
@@ -218,8 +220,7 @@ void VideoFlow::discard_requested_frame(LossReason reason, Timestamp now) {
 
 Timestamp VideoFlow::get_next_timeout() const {
   return std::min({queue_.get_next_deadline(), requested_frame_ ? requested_frame_->send_deadline : kNever,
-                   notices_.get_send_time(), cursor_.get_send_time(),
-                   needs_grant() ? encoder_.get_grant_time() : kNever});
+                   notices_.get_send_time(), cursor_.get_send_time(), needs_grant() ? get_grant_time() : kNever});
 }
 
 std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp now) {

@@ -6,6 +6,7 @@
 #include "core/session/gateway/keyframe_size_monitor.h"
 #include "core/session/gateway/peer_stream.h"
 #include "core/session/gateway/repeated_messages.h"
+#include "core/session/gateway/start_delay.h"
 
 namespace vuora {
 
@@ -82,6 +83,9 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// See FlowControl::stall_budget.
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   [[nodiscard]] bool needs_grant() const;
+  [[nodiscard]] Timestamp get_grant_time() const {
+    return std::max(encoder_.get_grant_time(), start_delay_.get_end_time(context_.core.get_uplink()));
+  }
   [[nodiscard]] WireBytes get_started_size() const;
   [[nodiscard]] Duration get_send_budget() const;
   /// Returns the most that the path and the tokens permit.
@@ -114,6 +118,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   LossNoticeSender notices_;
   CursorSender cursor_;
   EncoderControl encoder_;
+  StartDelay start_delay_;
   FrameIndex first_frame_index_;
   Timestamp resume_deadline_;
   Traffic overflowed_traffic_;  // Both as of the last update_bottleneck.
