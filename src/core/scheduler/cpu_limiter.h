@@ -21,19 +21,22 @@ class CpuLimiter {
  public:
   explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), limit_(max_rate) {}
 
-  /// Call it about every 50 ms. `worst` has the highest values of all workers.
-  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate min_limit, Timestamp now);
+  /// Call it about every 50 ms. `worst` has the highest values of all workers. Under `low_limit`, a lower rate saves
+  /// little CPU time.
+  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, Timestamp now);
   [[nodiscard]] WireRate get_limit() const { return limit_; }
   [[nodiscard]] BatchPolicy get_batch_policy() const;
   /// Returns until when new sessions should not start, because a burst of handshakes takes the workers' CPU time.
   [[nodiscard]] Timestamp get_session_start_time() const { return session_start_time_; }
+  /// Returns whether the workers have no CPU time for a wave of keyframes.
+  [[nodiscard]] bool is_congested(Timestamp now) const;
 
  private:
-  void update_delays(double saturation, bool is_severe);
+  void update_delays(double saturation);
 
   WireRate max_rate_;
   WireRate limit_;
-  WireRate min_limit_;
+  WireRate low_limit_;
   Duration heavy_delay_{};
   Duration light_delay_{};
   double mean_saturation_ = 0;

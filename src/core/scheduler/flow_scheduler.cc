@@ -21,7 +21,7 @@ constexpr double kMaxCredit = 1;
 constexpr double kMaxBlockedCredit = 4;
 constexpr double kMaxIngestCredit = 2;
 /// While the workers lack CPU time, frames arrive in batches, and a requested one waits for its read.
-constexpr double kMaxBatchedCredit = 4;
+constexpr double kMaxBatchedCredit = 3;
 /// How far virtual time may then advance from the arrival of input that is still unread.
 constexpr double kMaxUnreadInputLead = 1;
 
@@ -117,7 +117,9 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
       state.flow_class == FlowClass::path_limited ? std::min(state.backlog, state.path_burst_size) : state.backlog;
   const VirtualTime backlog = static_cast<double>(size.count) / flow.weight;
   const VirtualTime depth =
-      state.flow_class == FlowClass::light ? permit_.light_quantum * kLightBucketSize : permit_.quantum * kBucketSize;
+      state.flow_class == FlowClass::light
+          ? permit_.light_quantum * kLightBucketSize
+          : (permit_.quantum * kBucketSize) + (permit_.share.bytes_per_second * to_seconds(state.batch_delay));
   const bool is_heavy = state.flow_class == FlowClass::overloaded || backlog > depth * kMaxBacklogPerBucket;
   flow.tokens = std::min(flow.tokens, is_heavy ? 0 : depth);
   flow.total_tag = std::max(flow.total_tag, permit_.virtual_time - (kMaxCredit * permit_.quantum));

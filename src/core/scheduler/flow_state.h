@@ -32,6 +32,7 @@ struct FlowState {
   WireBytes backlog;          // Repairs, the rest of the current frame and the queued frames.
   WireBytes path_burst_size;  // The most that the path takes in one turn.
   Duration ingest_delay{};    // How much longer than usual the newest frame took to reach the scheduler.
+  Duration batch_delay{};     // Its bucket also holds this much of its share, so that a batch leaves at once.
   Timestamp enqueue_time;     // Of the current frame.
 };
 

@@ -5,9 +5,9 @@
 namespace vuora {
 namespace {
 
-/// Under this rate, a flow's messages cost far more CPU time than its bytes, so a lower share would gain nothing.
-constexpr WireRate kMinCpuShare = WireRate::from_mbps(3);
-constexpr WireRate kMinCpuLimit = WireRate::from_mbps(200);
+/// Under this rate, a flow's messages cost far more CPU time than its bytes, so a lower share would gain little.
+constexpr WireRate kLowCpuShare = WireRate::from_mbps(3);
+constexpr WireRate kLowCpuLimitMargin = WireRate::from_mbps(200);
 
 }  // namespace
 
@@ -16,11 +16,11 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   const Duration interval = now - std::exchange(update_time_, now);
   TrafficRates rates{.sent = (sent - std::exchange(sent_, sent)) / interval};
   WorkerLoad worst;
-  WireRate min_cpu_limit = kMinCpuLimit;
+  WireRate low_cpu_limit = kLowCpuLimitMargin;
   paths_.clear();
   for (const ShardLoad& load : loads) {
     paths_.insert(paths_.end(), load.paths.begin(), load.paths.end());
-    for (const FlowDemand& demand : load.demands) min_cpu_limit = min_cpu_limit + std::min(demand.rate, kMinCpuShare);
+    for (const FlowDemand& demand : load.demands) low_cpu_limit = low_cpu_limit + std::min(demand.rate, kLowCpuShare);
     rates.covered = rates.covered + load.covered_rate;
     rates.delivered = rates.delivered + load.delivered_rate;
     worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
@@ -37,7 +37,7 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   if (covered_rate > observation.delivered_rate)
     observation.loss_fraction = 1 - (observation.delivered_rate / covered_rate);
   uplink_.update_limit(observation, interval, now);
-  cpu_.update_limit(worst, rates.sent, min_cpu_limit, now);
+  cpu_.update_limit(worst, rates.sent, low_cpu_limit, now);
   update_loss_fraction(observation.common.loss_fraction, now);
   VUORA_CHECK_INVARIANT(get_rate() > WireRate{} && get_rate() <= configured_rate_);
 }

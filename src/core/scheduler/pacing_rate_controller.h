@@ -37,8 +37,7 @@ class PacingRateController {
 
   [[nodiscard]] WireRate get_rate() const { return std::min(uplink_.get_limit(), cpu_.get_limit()); }
   [[nodiscard]] WireRate get_uplink_limit() const { return uplink_.get_limit(); }
-  [[nodiscard]] BatchPolicy get_batch_policy() const { return cpu_.get_batch_policy(); }
-  [[nodiscard]] Timestamp get_session_start_time() const { return cpu_.get_session_start_time(); }
+  [[nodiscard]] const CpuLimiter& get_cpu_limiter() const { return cpu_; }
   [[nodiscard]] WireRate get_configured_rate() const { return configured_rate_; }
   [[nodiscard]] std::uint32_t get_drain_count() const { return uplink_.get_drain_count(); }
   [[nodiscard]] PacingConstraint get_constraint() const;

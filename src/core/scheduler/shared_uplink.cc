@@ -72,6 +72,7 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   if (recent_debt != recent_debt_.load(std::memory_order_relaxed)) recent_debt_ = recent_debt;
   return {.balance = pacer_.get_balance(report_time_),
           .pacing_rate = pacer_.get_pacing_rate(),
+          .share = share,
           .virtual_time = virtual_time_,
           .quantum = static_cast<VirtualTime>(quantum.count) * (is_batching() ? kBatchedQuantumFraction : 1),
           .light_quantum = static_cast<VirtualTime>(quantum.count),
@@ -100,9 +101,10 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
   shares_.update_shares(demands_, pacing_rate, level);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
-  session_start_time_ = rate_controller_.get_session_start_time();
-  batch_policy_ = rate_controller_.get_batch_policy();
-  grant_pacer_.adapt_grant_rate(pacing_rate, delayed_flow_count * 4 > demands_.size());
+  session_start_time_ = rate_controller_.get_cpu_limiter().get_session_start_time();
+  batch_policy_ = rate_controller_.get_cpu_limiter().get_batch_policy();
+  grant_pacer_.adapt_grant_rate(
+      pacing_rate, delayed_flow_count * 4 > demands_.size() || rate_controller_.get_cpu_limiter().is_congested(now));
   pacer_lock.lock();
   pacer_.set_pacing_rate(pacing_rate, report_time_);
   // Workers that lack CPU time send unevenly, so they catch up as fast as the uplink permits.

@@ -21,6 +21,7 @@ struct ShardReport {
 struct SendPermit {
   WireBytes balance;
   WireRate pacing_rate;
+  WireRate share;  // Per unit of weight, in a storm.
   VirtualTime virtual_time = 0;
   VirtualTime quantum = 0;        // The unit in which service may lead or trail a flow's share.
   VirtualTime light_quantum = 0;  // The same for the bucket of a light flow.

@@ -376,6 +376,7 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   state.backlog = started_size + queue_.get_size();
   state.path_burst_size = path.drain_rate * kPathBurstDuration;
   state.ingest_delay = ingest_delay_ - min_ingest_delay_ + batching_.get_frame_delay();
+  if (!encoder_.is_unresponsive()) state.batch_delay = batching_.get_frame_delay();
   state.enqueue_time = current_enqueue_time_;
   if (path.drain_rate < std::min(uplink.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
     state.flow_class = FlowClass::path_limited;
