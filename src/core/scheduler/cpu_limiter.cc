@@ -44,8 +44,9 @@ constexpr Duration kBatchFrameInterval = 18ms;
 constexpr double kMinCursorBatchingDepth = 0.33;
 constexpr double kCursorBatchingDepthRange = 0.12;
 
-/// A worker that gets this many streams in one update shares its core with their handshakes.
-constexpr std::size_t kMinBurstStreamCount = 12;
+/// A burst of handshakes opens this many streams in each update, and this many in all.
+constexpr std::size_t kMinBurstStreamRate = 20;
+constexpr std::size_t kMinBurstStreamCount = 150;
 constexpr Duration kSessionStartDelay = 120ms;
 
 Duration scale_delay(Duration delay, double factor) { return from_seconds(to_seconds(delay) * factor); }
@@ -60,7 +61,9 @@ void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireR
   mean_sent_rate_ = mean_sent_rate_ + (sent_rate - mean_sent_rate_) * kLoadSampleWeight;
   update_delays(saturation);
   const bool has_stalled = worst.stall_fraction > std::exchange(stall_fraction_, worst.stall_fraction);
-  if (worst.opened_stream_count >= kMinBurstStreamCount &&
+  burst_stream_count_ =
+      worst.opened_stream_count < kMinBurstStreamRate ? 0 : burst_stream_count_ + worst.opened_stream_count;
+  if (burst_stream_count_ >= kMinBurstStreamCount &&
       (has_stalled || worst.saturated_fraction > kBatchingSaturation || now < session_start_time_)) {
     session_start_time_ = now + kSessionStartDelay;
     heavy_delay_ = kMaxHeavyDelay;  // The delayed sessions will all start at once.

@@ -21,8 +21,8 @@ class CpuLimiter {
  public:
   explicit CpuLimiter(WireRate max_rate) : max_rate_(max_rate), limit_(max_rate) {}
 
-  /// Call it about every 50 ms. `worst` has the highest values of all workers. Under `low_limit`, a lower rate saves
-  /// little CPU time.
+  /// Call it about every 50 ms. `worst` has the highest values of all workers, and the sum of their counts. Under
+  /// `low_limit`, a lower rate saves little CPU time.
   void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, Timestamp now);
   [[nodiscard]] WireRate get_limit() const { return limit_; }
   [[nodiscard]] BatchPolicy get_batch_policy() const;
@@ -42,6 +42,7 @@ class CpuLimiter {
   double mean_saturation_ = 0;
   WireRate mean_sent_rate_;
   double stall_fraction_ = 0;
+  std::size_t burst_stream_count_ = 0;
   Timestamp session_start_time_ = Timestamp::min();
 };
 

@@ -26,7 +26,7 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
     worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
              std::max(worst.input_delay, load.worker.input_delay),
              std::max(worst.stall_fraction, load.worker.stall_fraction),
-             std::max(worst.opened_stream_count, load.worker.opened_stream_count)};
+             worst.opened_stream_count + load.worker.opened_stream_count};
   }
   health_.stall_fraction = worst.stall_fraction;
   const TrafficRates previous = std::exchange(previous_rates_, rates);
