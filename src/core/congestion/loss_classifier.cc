@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -34,6 +35,8 @@ void LossClassifier::LossCounts::add_counts(double added_count, double added_los
   lost_count = (lost_count + added_lost_count) * decay;
 }
 
+void LossClassifier::record_congestion(Timestamp now) { congestion_end_time_ = now + kTestInterval / 2; }
+
 double LossClassifier::compute_tolerated_rate(bool has_queue) const {
   const double max_lost_count = small_.lost_count + (2 * std::min(small_.lost_count, std::sqrt(small_.lost_count)));
   return std::min((max_lost_count / small_.datagram_count) + (has_queue ? kToleratedQueueLossRate : kToleratedLossRate),
@@ -42,9 +45,11 @@ double LossClassifier::compute_tolerated_rate(bool has_queue) const {
 
 LossVerdict LossClassifier::add_sample(const LossSample& sample, bool has_queue, Timestamp now) {
   const auto small_lost_count = static_cast<double>(sample.small_lost_count);
-  if (!has_queue) small_.add_counts(static_cast<double>(sample.small_count), small_lost_count, kSmallDatagramWindow);
+  if (!has_queue && !has_loss_ended_)
+    small_.add_counts(static_cast<double>(sample.small_count), small_lost_count, kSmallDatagramWindow);
   clean_count_ = sample.lost_count > 0 ? 1 : clean_count_ + static_cast<double>(sample.datagram_count);
   small_.lost_count = std::min(small_.lost_count, small_.datagram_count * kRefutedLossCount / clean_count_);
+  has_loss_ended_ |= now < congestion_end_time_ && clean_count_ * kMaxRandomLossRate > kRefutedLossCount;
   const bool is_testing = missing_test_count_ > 0 && now < next_test_time_;
   missing_test_count_ -= is_testing ? sample.small_count : 0;
 
@@ -64,11 +69,12 @@ LossVerdict LossClassifier::add_sample(const LossSample& sample, bool has_queue,
   if (log_ratio_ < kSignificantLogRatio) return LossVerdict::random;
 
   log_ratio_ = 0;
-  const bool needs_test = !has_queue && now >= next_test_time_;
+  // Some policers drop small datagrams too, so loss that a cut has ended is not tested when it returns.
+  const bool needs_test = !std::exchange(has_loss_ended_, false) && !has_queue && now >= next_test_time_;
   const bool is_overload =
       large_.lost_count / kLargeDatagramWindow > (needs_test ? kMaxRandomLossRate : tolerated_rate) + kOverloadLossRate;
   if (is_overload || !needs_test) {
-    congestion_end_time_ = now + kTestInterval / 2;
+    record_congestion(now);
     return is_overload ? LossVerdict::overload : LossVerdict::congestion;
   }
   // The path may have changed, so the test outweighs the earlier datagrams.

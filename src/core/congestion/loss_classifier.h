@@ -21,6 +21,8 @@ class LossClassifier {
   static constexpr int kTestDatagramCount = 128;
 
   [[nodiscard]] LossVerdict add_sample(const LossSample& sample, bool has_queue, Timestamp now);
+  /// Call for congestion loss that add_sample has not seen.
+  void record_congestion(Timestamp now);
   /// Returns the loss rate of small datagrams if there has been congestion lately, and otherwise 1.
   [[nodiscard]] double get_max_random_loss_rate(Timestamp now) const {
     return now < congestion_end_time_ ? small_.lost_count / small_.datagram_count : 1;
@@ -40,8 +42,9 @@ class LossClassifier {
 
   LossCounts small_;
   LossCounts large_;
-  double clean_count_ = 1;  // Of the datagrams since the latest loss.
-  double log_ratio_ = 0;    // The cumulative sum test's log-likelihood ratio of congestion to random loss.
+  double clean_count_ = 1;       // Of the datagrams since the latest loss.
+  double log_ratio_ = 0;         // The cumulative sum test's log-likelihood ratio of congestion to random loss.
+  bool has_loss_ended_ = false;  // The loss has stopped soon after the latest verdict of congestion.
   std::int64_t missing_test_count_ = 0;
   Timestamp congestion_end_time_ = Timestamp::min();
   Timestamp next_test_time_ = Timestamp::min();

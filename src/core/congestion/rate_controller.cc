@@ -31,7 +31,7 @@ constexpr double kMinVolatility = 1.5;
 constexpr double kHeadroomPerVolatility = 0.15;
 constexpr double kMinVolatileUtilization = 0.6;
 /// The encoder slows down to drain a queue within kDrainDuration. A shorter one than this is a single frame.
-constexpr Duration kMinDrainedDelay = 4ms;
+constexpr Duration kMinDrainedDelay = 3ms;
 constexpr Duration kDrainDuration = 80ms;
 constexpr double kMinDrainFactor = 0.25;
 /// Two feedback intervals, so that one lost report stops nothing.
@@ -58,6 +58,8 @@ constexpr Duration kMaxSharedQueue = 50ms;
 constexpr Duration kMaxUnsharedError = 500us;
 /// The changes of an unshared link's capacity cause less than this.
 constexpr Duration kMaxVolatileError = 3ms;
+/// Probes that lose more have met a policer or a short queue.
+constexpr double kMaxRandomProbeLoss = 0.22;
 /// The pings of a loss test take a twentieth of the budget. A policer would drop closer ones, as it does a large
 /// datagram.
 constexpr WireBytes kBudgetPerPing{2'000};
@@ -96,8 +98,7 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
 
   ProbeRequest request;
   if (peak_.is_probing()) {
-    request.train_size = peak_.continue_probing(report, delays_, get_budget_status());
-    decision_.max_random_loss_rate = 1;
+    request.train_size = continue_probing(report, now);
   } else {
     apply_peak_rate(previous_peak_rate, now);
     request = update_share_limit(report, now);
@@ -129,11 +130,13 @@ void RateController::handle_failed_recovery(Timestamp now) {
 
 void RateController::forget_congestion() {
   backlog_.forget_congestion();
-  if (decision_.max_random_loss_rate < 1 &&
-      delays_.get_foreign_queue_delay() > kMinDetectableQueue + delays_.get_jitter())
-    return;
-  share_.undo_cuts();
-  losses_ = {};
+  peak_.forget_congestion();
+  // A full queue or a policer also looks like an MTU black hole, so cuts for loss are undone only gradually.
+  if (decision_.max_random_loss_rate < 1) {
+    share_.accelerate_growth();
+  } else {
+    share_.undo_cuts();
+  }
 }
 
 BudgetStatus RateController::get_budget_status() const {
@@ -145,8 +148,32 @@ BudgetStatus RateController::get_budget_status() const {
           .is_competing = is_competing()};
 }
 
+bool RateController::has_foreign_queue() const {
+  const Duration delay = delays_.get_foreign_queue_delay();
+  // Until the link is known to be shared, a timing error may be jitter in the forward direction alone.
+  const Duration error = share_.get_limit() > peak_.get_rate() ? delays_.get_timing_error() / 2 : 0ns;
+  return delay > std::max(kMinDetectableQueue + std::max(delays_.get_jitter(), error), delays_.get_queue_delay() / 5);
+}
+
 bool RateController::is_link_shared() const {
   return delays_.get_timing_error() > kMaxUnsharedError + 2 * delays_.get_jitter();
+}
+
+WireBytes RateController::continue_probing(const DeliveryReport& report, Timestamp now) {
+  // Probes also overflow a long queue, but its delay warns in time.
+  const DeliverySample& sample = report.samples.back();
+  has_probed_long_queue_ |= delays_.compute_excess_delay(sample.send_time, sample.arrival_time) >
+                            (has_foreign_queue() ? kMaxSharedQueue : kShortQueue);
+  excess_probe_loss_count_ += static_cast<double>(report.losses.lost_count) -
+                              (kMaxRandomProbeLoss * static_cast<double>(report.losses.datagram_count));
+  const WireBytes train_size = peak_.continue_probing(report, delays_, get_budget_status());
+  if (peak_.is_probing()) return train_size;
+  if (std::exchange(excess_probe_loss_count_, 0) > 0 && !has_probed_long_queue_) {
+    losses_.record_congestion(now);
+    share_.start_slowly(peak_.get_rate());
+  }
+  decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
+  return train_size;
 }
 
 void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
@@ -161,7 +188,11 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
     const bool is_below_delivery = peak_.get_rate() < delivery_rate_.get_rate();
     // The fall explains the queue and the losses, so they say nothing of other flows.
     if (peak_.is_exact() || is_below_delivery) delays_.claim_queue();
-    if (peak_.is_exact() && was_limiting) forget_congestion();
+    if (peak_.is_exact() && was_limiting) {
+      decision_.max_random_loss_rate = 1;
+      losses_ = {};
+      forget_congestion();
+    }
     if ((was_limiting || is_below_delivery) &&
         delays_.get_timing_error() < kMaxVolatileError + 2 * delays_.get_jitter() && !peak_.is_shaped()) {
       volatility_ += 1 - (peak_.get_rate() / previous_rate);
@@ -183,6 +214,7 @@ LinkObservation RateController::observe_link(Timestamp now) const {
           .queue_delay = is_peak_rate_trusted ? delays_.get_foreign_queue_delay() : delays_.get_queue_delay(),
           .mean_queue_delay = delays_.get_mean_foreign_delay(),
           .jitter = delays_.get_jitter(),
+          .timing_error = delays_.get_timing_error(),
           .round_trip = delays_.get_min_round_trip(),
           .tolerates_queue = tolerates_queue,
           .has_congestion_loss = decision_.max_random_loss_rate < 1 && delays_.get_timing_error() < kShortQueue,
@@ -193,9 +225,10 @@ ProbeRequest RateController::update_share_limit(const DeliveryReport& report, Ti
   if (delays_.has_longer_route()) forget_congestion();
   const Duration foreign_delay = delays_.get_foreign_queue_delay();
   const Duration own_delay = delays_.get_queue_delay() - foreign_delay;
-  const bool has_queue = foreign_delay > std::max(kMinDetectableQueue + delays_.get_jitter(), own_delay / 4);
-  const bool had_congestion_loss = losses_.get_max_random_loss_rate(now) < 1;
-  const LossVerdict verdict = losses_.add_sample(report.losses, has_queue, now);
+  const bool had_congestion_loss = decision_.max_random_loss_rate < 1;
+  // A shaper that delivers its whole rate has no tokens left, even if its queue is too short to show.
+  const bool is_bucket_empty = peak_.is_shaped() && delivery_rate_.get_rate() > peak_.get_drain_rate() * kUtilization;
+  const LossVerdict verdict = losses_.add_sample(report.losses, has_foreign_queue() || is_bucket_empty, now);
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
 
   const WireRate previous_limit = share_.get_limit();
@@ -204,7 +237,7 @@ ProbeRequest RateController::update_share_limit(const DeliveryReport& report, Ti
   // The losses of a flow's own overflow are reported until after its queue has drained.
   if (own_delay > 2 * kLongOwnQueue && foreign_delay < kShortQueue) share_.hold_limit();
   if (verdict == LossVerdict::congestion || verdict == LossVerdict::overload) {
-    const bool may_be_policed = !has_queue && !is_link_shared() && !is_competing();
+    const bool may_be_policed = !has_foreign_queue() && !is_link_shared() && !is_competing();
     if (may_be_policed && !had_congestion_loss && previous_limit > peak_.get_rate()) {
       // The pacer first tries shorter bursts, which is all that a buffer of a few datagrams needs.
       share_.hold_limit();

@@ -28,6 +28,8 @@ class RateController final : public CongestionController {
  private:
   void apply_peak_rate(WireRate previous_rate, Timestamp now);
   void apply_holds(const DeliverySample& sample);
+  [[nodiscard]] bool has_foreign_queue() const;
+  [[nodiscard]] WireBytes continue_probing(const DeliveryReport& report, Timestamp now);
   [[nodiscard]] ProbeRequest update_share_limit(const DeliveryReport& report, Timestamp now);
   void update_decision(Duration queue_delay);
   void update_rates(Duration queue_delay);
@@ -43,8 +45,10 @@ class RateController final : public CongestionController {
   RateDecision decision_;
   bool is_active_ = false;  // A standby path carries only messages.
   bool is_unresponsive_ = false;
+  bool has_probed_long_queue_ = false;
   double volatility_ = 0;
   Timestamp report_time_;
+  double excess_probe_loss_count_ = 0;  // Beyond what random loss explains.
   RateMeter delivery_rate_;
   WindowedExtremum<Duration> standing_delay_;
   DelayEstimator delays_;

@@ -17,7 +17,7 @@ constexpr Duration kMaxDeliveryRateWindow = 200ms;
 constexpr Duration kTargetDelay = 5ms;
 constexpr Duration kToleratedDelay = 70ms;
 /// One frame of another flow, or a late host, delays datagrams for a shorter time.
-constexpr Duration kMinCongestionDuration = 25ms;
+constexpr Duration kMinCongestionDuration = 20ms;
 /// A queue under this fraction of its maximum is draining, and needs no further cut.
 constexpr double kDrainingFraction = 0.85;
 /// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
@@ -28,7 +28,7 @@ constexpr double kDecreasePerMbps = 0.075;
 /// It takes at most this fraction of the rate that the flow uses.
 constexpr double kMaxUsedDecrease = 0.17;
 /// A cut for loss counts twice. It takes this fraction of the used rate, and at least twice that of an unused limit.
-constexpr double kLossDecrease = 0.17;
+constexpr double kLossDecrease = 0.14;
 /// An overload cuts the limit to this fraction less than the delivery rate.
 constexpr double kOverloadDecrease = 0.1;
 /// A flow uses a limit of up to this multiple of its delivery rate.
@@ -36,27 +36,38 @@ constexpr double kUsedRateGain = 1.1;
 /// A policer can be far below the peak rate, but one loss must not cut a light flow to its mean rate.
 constexpr double kMinPolicerCutFactor = 0.125;
 
-/// At 1 Mbps, the limit grows by the first of these per second, plus the second times the cube of its age in seconds.
-/// So it approaches the previous congestion slowly, and an obsolete limit is gone within seconds.
-constexpr double kLinearGrowth = 0.11;
-constexpr double kCubicGrowth = 0.025;
+/// Up to 1 Mbps, the limit grows by the first of these per second, plus the second times the cube of its age in
+/// seconds. So it approaches the previous congestion slowly, and an obsolete limit is gone within seconds.
+constexpr double kLinearGrowth = 0.1;
+constexpr double kCubicGrowth = 0.02;
+/// A slow start begins at this limit, and with the age at which it reaches the peak rate within the duration.
+constexpr WireRate kSlowStartLimit = WireRate::from_mbps(1);
+constexpr Duration kSlowStartDuration = 3s;
 /// See LinkObservation::tolerates_queue.
 constexpr double kTolerantGrowth = 2.4;
 /// The age decays with this time constant behind a queue at its target. A flow that has missed a cut of the others
 /// would otherwise grow faster than they do.
-constexpr Duration kLoadedAgeDecayTime = 600ms;
+constexpr Duration kLoadedAgeDecayTime = 750ms;
+/// Each start of `congested` multiplies it by this, even if no cut follows.
+constexpr double kCongestedAgeFactor = 0.7;
 /// The growth beside a loss-based flow is that of this age.
 constexpr double kCompetingAgeSeconds = 4;
 /// Quiet content says nothing of a policer or a short queue, and a radio that sleeps gives no warning before a freeze.
 /// Such a limit ages this much slower.
-constexpr double kUntestedAgingFactor = 0.3;
+constexpr double kUntestedAgingFactor = 0.4;
 
 }  // namespace
 
 ShareLimiter::ShareLimiter() : max_delivery_rate_(kMaxDeliveryRateWindow) {}
 
+void ShareLimiter::start_slowly(WireRate peak_rate) {
+  limit_ = std::min(limit_, kSlowStartLimit);
+  growth_age_s_ = std::sqrt(peak_rate.to_mbps()) / std::cbrt(1.5 * kCubicGrowth * to_seconds(kSlowStartDuration));
+}
+
 void ShareLimiter::add_observation(const LinkObservation& link) {
-  const Duration interval = std::min(link.time - std::exchange(link_, link).time, kMaxDeliveryRateWindow);
+  const Duration interval =
+      std::min(link.time - std::min(std::exchange(link_, link).time, link.time), kMaxDeliveryRateWindow);
   max_delivery_rate_.add_sample(link.delivery_rate, link.time);
   max_queue_delay_ = std::max(max_queue_delay_, link.queue_delay);
   const bool is_queue_long = link.queue_delay > compute_target_delay();
@@ -67,6 +78,7 @@ void ShareLimiter::add_observation(const LinkObservation& link) {
     state_ = State::growing;
   } else if (state_ == State::growing) {
     state_ = State::congested;
+    growth_age_s_ *= kCongestedAgeFactor;
     congestion_time_ = link.time;
     max_queue_delay_ = link.queue_delay;
   } else if (link.time > congestion_time_ + kCompetitionDuration + link.round_trip) {
@@ -98,7 +110,10 @@ void ShareLimiter::handle_overload() {
 
 void ShareLimiter::hold_limit() { hold_end_time_ = link_.time + link_.round_trip + kEncoderResponseTime; }
 
+void ShareLimiter::accelerate_growth() { growth_age_s_ = std::max(growth_age_s_, kCompetingAgeSeconds); }
+
 void ShareLimiter::undo_cuts() {
+  if (link_.time == kNever) return;
   if (link_.time < hold_end_time_ + kCompetitionDuration) limit_ = std::max(limit_, uncongested_limit_);
   hold_limit();
 }
@@ -109,8 +124,12 @@ WireRate ShareLimiter::get_available_rate() const {
 
 Duration ShareLimiter::compute_target_delay() const {
   if (link_.tolerates_queue) return kToleratedDelay;
-  // A link that is not known to be shared needs stronger evidence.
-  return (kTargetDelay * (limit_ > link_.peak_rate * 2 ? 2 : 1)) + std::min(link_.jitter, kMaxTargetJitter);
+  const Duration target = kTargetDelay + std::min(link_.jitter, kMaxTargetJitter);
+  if (limit_ < link_.peak_rate * 2) return target;
+  // A link that is not known to be shared needs stronger evidence if it is noisy, or if the flow fills it.
+  const bool is_uncertain =
+      link_.timing_error > kMinDetectableQueue || link_.delivery_rate > link_.peak_rate * kLimitedFraction;
+  return is_uncertain ? target + kTargetDelay : target;
 }
 
 WireRate ShareLimiter::compute_cut_limit(bool is_for_loss) const {
@@ -135,11 +154,11 @@ void ShareLimiter::cut_limit(WireRate limit) {
 }
 
 void ShareLimiter::grow_limit(Duration interval) {
-  const bool is_untested = (is_limited_by_loss_ && get_max_delivery_rate() < limit_ / 2) ||
+  const bool is_untested = (is_limited_by_loss_ && get_max_delivery_rate() < limit_ * kLimitedFraction) ||
                            (link_.jitter > kMaxTargetJitter && limit_ < link_.peak_rate);
   double interval_s = to_seconds(interval) * (is_untested ? kUntestedAgingFactor : 1);
   if (state_ == State::competing) {
-    growth_age_s_ = std::max(growth_age_s_, kCompetingAgeSeconds);
+    accelerate_growth();
   } else {
     const double load = std::clamp(to_seconds(std::max(link_.queue_delay, link_.mean_queue_delay) - link_.jitter) /
                                        to_seconds(compute_target_delay()),
@@ -147,7 +166,7 @@ void ShareLimiter::grow_limit(Duration interval) {
     growth_age_s_ /= 1 + (load * to_seconds(interval) / to_seconds(kLoadedAgeDecayTime));
   }
   growth_age_s_ += interval_s;
-  const double mbps = std::max(limit_, kMinLinkRate).to_mbps();
+  const double mbps = std::max(limit_.to_mbps(), 1.0);
   double growth = (kLinearGrowth + (kCubicGrowth * std::pow(growth_age_s_, 3))) / std::sqrt(mbps);
   if (link_.tolerates_queue && !is_limited_by_loss_) growth += kTolerantGrowth * std::sqrt(mbps);
   set_limit(limit_ + WireRate::from_mbps(growth * interval_s));

@@ -11,12 +11,13 @@ namespace vuora {
 
 /// What one report says of the link.
 struct LinkObservation {
-  Timestamp time;
+  Timestamp time = kNever;
   WireRate peak_rate = kInitialCapacity;
   WireRate delivery_rate;
   Duration queue_delay{};  // The lowest that other traffic has caused.
   Duration mean_queue_delay{};
   Duration jitter{};
+  Duration timing_error{};
   Duration round_trip{};
   /// A cut costs whole frames if the encoder ignores its target, and is needless if only the capacity varies. Such a
   /// flow yields only to a long queue, and regains a cut within a fraction of a second.
@@ -38,6 +39,8 @@ class ShareLimiter {
   ShareLimiter();
 
   void set_limit(WireRate limit) { limit_ = std::clamp(limit, kMinCapacity, kMaxCapacity); }
+  /// Starts far below `peak_rate`, and grows to it within seconds unless there is congestion.
+  void start_slowly(WireRate peak_rate);
   void add_observation(const LinkObservation& link);
   /// Call after add_observation if its report shows that the link's queue has overflowed.
   void handle_overflow();
@@ -45,6 +48,8 @@ class ShareLimiter {
   void handle_overload();
   /// Keeps the limit unchanged for one response time.
   void hold_limit();
+  /// Makes the limit grow as an old one does.
+  void accelerate_growth();
   /// Undoes a recent series of cuts.
   void undo_cuts();
 
