@@ -130,7 +130,6 @@ void RateController::handle_failed_recovery(Timestamp now) {
 
 void RateController::forget_congestion() {
   backlog_.forget_congestion();
-  peak_.forget_congestion();
   // A full queue or a policer also looks like an MTU black hole, so cuts for loss are undone only gradually.
   if (decision_.max_random_loss_rate < 1) {
     share_.accelerate_growth();
