@@ -32,6 +32,8 @@ constexpr Duration kEvenSpacingLifetime = 3s;
 /// A queue that the flow's own bytes would keep on a link of this fraction of the peak rate is its own. Otherwise each
 /// early arrival and each error of that rate would count as other traffic for as long as the queue stands.
 constexpr double kMinOwnDrainFraction = 0.96;
+/// A base delay that was raised for a slewing clock may include a queue, until an idle moment in this time corrects it.
+constexpr Duration kBaseIncreaseLifetime = 3s;
 /// Of kernel timestamps and send calls.
 constexpr Duration kMinTimingError = 80us;
 
@@ -53,7 +55,7 @@ void DelayEstimator::RangeMeter::add_delay(Duration delay, Duration tolerance) {
 DelayEstimator::DelayEstimator() : base_(kBasePeriod), return_base_(kBasePeriod), min_round_trip_(kBasePeriod) {}
 
 void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
-  update_base_delay(report, now);
+  update_base_delay(report, peak_rate, now);
   is_spacing_even_ = now < even_spacing_time_ + kEvenSpacingLifetime;
   queue_delay_ = foreign_queue_delay_ = kMaxQueueDelay;
   mean_foreign_delay_ = {};
@@ -88,7 +90,8 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
 WireRate DelayEstimator::compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const {
   const BaseDelay& base = base_.get_value();
   const Duration elapsed = std::clamp(compute_excess_delay(send_time, arrival_time), 0ns, kMaxQueueDelay) +
-                           (kMinTimingError / 2) + from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
+                           base_increase_ + (kMinTimingError / 2) +
+                           from_seconds(to_seconds(get_timing_error()) * kBaseErrorFraction);
   if (size < kMinTimedSize) return {};
   // The base delay hides the transmission of its own burst, which took less than the round trip.
   return std::max((size - base.size) / elapsed, size / (elapsed + get_min_round_trip()));
@@ -99,21 +102,35 @@ void DelayEstimator::claim_queue() {
   foreign_queue_delay_ = mean_foreign_delay_ = burst_foreign_delay_ = {};
 }
 
-void DelayEstimator::update_base_delay(const DeliveryReport& report, Timestamp now) {
+void DelayEstimator::update_base_delay(const DeliveryReport& report, WireRate peak_rate, Timestamp now) {
   BaseDelay lowest{.delay = Duration::max()};
+  const DeliverySample* previous = previous_ ? &*previous_ : nullptr;
   for (const DeliverySample& sample : report.samples) {
-    lowest = std::min(lowest, {sample.arrival_time - sample.send_time, std::max(sample.size, sample.burst_size)});
+    WireBytes size = std::max(sample.size, sample.burst_size);
+    // On a link that is never idle for long, even the least delayed sample has waited for part of the previous one.
+    if (previous != nullptr && sample.arrival_time - previous->arrival_time < sample.size / peak_rate * 5 / 4) {
+      const WireBytes sent_size = peak_rate * (sample.first_send_time - previous->send_time);
+      size += std::clamp(previous_wait_size_ - sent_size, WireBytes{}, kMinBucketSize * 2);
+    }
+    lowest = std::min(lowest, {sample.arrival_time - sample.send_time, size});
+    previous_wait_size_ = size;
+    previous = &sample;
   }
   min_round_trip_.add_sample({std::clamp(lowest.delay + report.return_delay, 0ns, kMaxQueueDelay), lowest.size}, now);
   // A clock that slews lengthens one direction by as much as it shortens the other, and leaves the round trip alone.
   const Duration min_base = get_min_round_trip() - report.return_delay;
   if (base_.get_value().delay < min_base - kReturnDelayError - (get_jitter() / 4)) {
+    if (previous_) base_increase_ = std::min(base_increase_ + min_base - base_.get_value().delay, kMaxQueueDelay);
+    base_increase_time_ = now;
     base_.reset_value({min_base, min_round_trip_.get_value().size}, now);
   }
   // A base delay that a slow clock keeps lowering would absorb a growing queue, which the round trip still shows.
   if (lowest.delay < base_.get_value().delay - (kReturnDelayError / 4) && get_jitter() < kReturnDelayError * 4) {
     base_.add_sample({min_base + kReturnDelayError, min_round_trip_.get_value().size}, now);
   }
+  const Duration base_decrease = std::max(base_.get_value().delay - lowest.delay, 0ns);
+  base_increase_ =
+      now < base_increase_time_ + kBaseIncreaseLifetime ? std::max(base_increase_ - base_decrease, 0ns) : 0ns;
   base_.add_sample(lowest, now);
   const Duration min_return_base = get_min_round_trip() - lowest.delay;
   if (return_base_.get_value() < min_return_base - kMinRouteIncrease / 2)

@@ -63,7 +63,7 @@ class DelayEstimator {
     int difference_count_ = 0;
   };
 
-  void update_base_delay(const DeliveryReport& report, Timestamp now);
+  void update_base_delay(const DeliveryReport& report, WireRate peak_rate, Timestamp now);
   void detect_even_spacing(const DeliverySample& sample, Timestamp now);
   void measure_jitter(const DeliverySample& sample, Duration foreign_delay, WireRate peak_rate, Timestamp now);
   [[nodiscard]] bool detect_longer_route(Duration return_delay, Timestamp now);
@@ -71,13 +71,16 @@ class DelayEstimator {
   WindowedExtremum<BaseDelay> base_;
   WindowedExtremum<Duration> return_base_;
   WindowedExtremum<BaseDelay> min_round_trip_;
+  Duration base_increase_{};  // By which the base delay may be too high.
+  Timestamp base_increase_time_ = Timestamp::min();
   Duration queue_delay_{};
   Duration foreign_queue_delay_{};
   Duration mean_foreign_delay_{};
   Timestamp own_finish_time_ = Timestamp::min();  // When an unshared link would have sent the latest sample.
   Timestamp probe_finish_time_ = Timestamp::min();
   std::optional<DeliverySample> previous_;
-  WireBytes first_sample_size_;  // Of the latest train that `forward_range_` has seen.
+  WireBytes previous_wait_size_;  // The bytes whose transmission the delay of `previous_` includes.
+  WireBytes first_sample_size_;   // Of the latest train that `forward_range_` has seen.
   RangeMeter forward_range_;
   RangeMeter return_range_;
   Duration compression_{};                        // By how much the current run of arrivals is shorter than its sends.

@@ -1,7 +1,6 @@
 #include "core/congestion/peak_rate_controller.h"
 
 #include <algorithm>
-#include <random>
 #include <utility>
 
 namespace vuora {
@@ -9,8 +8,6 @@ namespace {
 
 /// A link that seems to have this fraction of the uplink's rate may be faster, or shaped.
 constexpr double kMinLineFraction = 0.85;
-/// Empties a bucket of 128 KB whose rate is under 0.8 times that of the train.
-constexpr WireBytes kBucketTestSize{640'000};
 /// Other sessions on the uplink and jitter lower the rate of a train by up to this factor. A capacity seldom falls by
 /// as much during one.
 constexpr double kMaxTrainSlowdown = 4;
@@ -82,6 +79,7 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
     first_train_size_ = start_probing(now);
   }
   if (is_probing_) return;
+  if (report.ends_probe) bucket_tester_.finish_test(delays.get_min_round_trip(), now);
   covered_rate_.add_bytes(report.covered_size, report.samples.back().send_time);
   max_rate_.add_sample(get_rate(), now);
   has_fallen_ = get_drain_rate() < previous_rate * kMeasuredFallRatio;
@@ -107,13 +105,8 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
                             : prober_.get_proven_rate();
   filter_.set_rate(rate > WireRate{} ? rate : kLightFlowRateLimit);
   is_probing_ = false;
-  if (saturated_rate == WireRate{}) {
-    // Sessions that start together must take turns, because a test needs the uplink's whole rate.
-    const Duration max_delay = remaining_time * 3 / 4 - kBucketTestSize / (min_line_rate_ / kMaxTrainSlowdown);
-    std::minstd_rand generator(static_cast<std::uint32_t>(report_time_.time_since_epoch().count()));
-    bucket_test_time_ =
-        report_time_ + from_seconds(to_seconds(max_delay) * std::generate_canonical<float, 1>(generator));
-  }
+  if (saturated_rate == WireRate{})
+    bucket_tester_.schedule_test(min_line_rate_, report_time_ + remaining_time, report_time_);
   return {};
 }
 
@@ -152,16 +145,21 @@ WireBytes PeakRateController::poll_train_size(const DelayEstimator& delays, cons
                         decision.max_random_loss_rate >= 1 && rate < budget.share_limit * kLimitedFraction;
   const bool is_unshared = (budget.share_limit > get_rate() || is_quiet) && !budget.is_congested;
   if (is_shaped()) return is_unshared ? shaper_.poll_train_size(delays.get_min_round_trip(), now) : WireBytes{};
-  if (now >= bucket_test_time_) {
-    bucket_test_time_ = kNever;
-    if (get_rate() >= std::min(min_line_rate_ / kMaxTrainSlowdown, kInitialCapacity) &&
-        filter_.get_upper_bound() >= min_line_rate_ && shaper_.get_saturated_rate() == WireRate{})
-      return std::min(kBucketTestSize, get_rate() * 1s);
+  if (bucket_tester_.is_due(now) && needs_bucket_test(delays, is_unshared)) {
+    return bucket_tester_.start_test(get_rate(), now);
   }
   const WireRate available_rate = std::min(get_rate(), budget.share_limit);
   // A flow that fills the link shows any fall as a queue.
   if (rate > get_rate() * kLimitedFraction) return {};
   return verifier_.poll_train_size(filter_, delays, available_rate, now);
+}
+
+bool PeakRateController::needs_bucket_test(const DelayEstimator& delays, bool is_unshared) const {
+  if (filter_.get_upper_bound() < min_line_rate_ || shaper_.get_saturated_rate() > WireRate{}) return false;
+  if (min_line_rate_ < kFastLineRate && get_rate() >= min_line_rate_ / kMaxTrainSlowdown) return is_unshared;
+  // On a shared link, the tests of many sessions would overload it.
+  const bool has_other_flows = delays.get_timing_error() > kMinDetectableQueue / 2 + 2 * delays.get_jitter();
+  return is_unshared && !has_other_flows && get_rate() >= kInitialCapacity;
 }
 
 void PeakRateController::revert_unproven_growth(WireRate delivery_rate) {

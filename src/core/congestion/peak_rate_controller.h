@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/congestion/bucket_tester.h"
 #include "core/congestion/congestion_controller.h"
 #include "core/congestion/pacing_limits.h"
 #include "core/congestion/peak_rate_verifier.h"
@@ -66,8 +67,6 @@ class PeakRateController {
     filter_.set_rate(min_rate);
     has_fallen_ = false;
   }
-  /// Call when the gateway's own uplink has caused the latest queue.
-  void forget_congestion() { shaper_.forget_recent_bucket(); }
   /// Call when a radio's hold has released less than the flow had queued.
   void handle_missed_hold_cycle(WireRate delivery_rate);
   /// Sets `peak_rate`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`. `own_delay` is the queue
@@ -91,6 +90,7 @@ class PeakRateController {
 
  private:
   [[nodiscard]] WireBytes start_probing(Timestamp now);
+  [[nodiscard]] bool needs_bucket_test(const DelayEstimator& delays, bool is_unshared) const;
   /// See ShaperModel::add_sample.
   [[nodiscard]] WireRate compute_max_shaper_rate() const;
   [[nodiscard]] WireRate compute_pacing_rate(const BudgetStatus& budget, const RateDecision& decision,
@@ -99,6 +99,7 @@ class PeakRateController {
   PeakRateFilter filter_;
   ShaperModel shaper_;
   StartupProber prober_;
+  BucketTester bucket_tester_;
   PeakRateVerifier verifier_;
   WindowedExtremum<WireRate, std::greater<>> max_rate_;
   RateMeter covered_rate_{2 * kReactionDelay};  // Of the reported datagrams, whether they arrived or not.
@@ -106,7 +107,6 @@ class PeakRateController {
   WireRate previous_rate_;                      // Of a shaper that is probed again.
   Timestamp report_time_;
   Timestamp probing_deadline_ = Timestamp::min();
-  Timestamp bucket_test_time_ = kNever;
   WireBytes first_train_size_;  // Of a repeated probing, until it is requested.
   double unproven_gain_ = 1;    // By which the rate has grown without a measurement.
   bool is_probing_ = false;

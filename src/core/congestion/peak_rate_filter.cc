@@ -83,7 +83,8 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
 
   train_size_ += sample.size;
   excess_delay_ = excess_delay;
-  const bool follows_idle_link = !continues_train || excess_delay_ < sample.size / rate_ / 3;
+  const bool follows_idle_link =
+      !continues_train || (sample.size == sample.burst_size && excess_delay_ < sample.size / rate_ / 3);
   // A sample that arrives one transmission time after the previous may have waited for tokens.
   const bool is_back_to_back =
       previous && std::chrono::abs(sample.arrival_time - previous->arrival_time - sample.size / rate_) <

@@ -20,7 +20,7 @@ constexpr double kRateStep = 1.09;
 constexpr int kMinIntervalCount = 5;
 constexpr int kMinProbeIntervalCount = 2;
 /// A link has no bucket if it delays this many consecutive bursts after a pause, or fewer if it was only suspected.
-constexpr double kMaxSlowStartCount = 12;
+constexpr double kMaxSlowStartCount = 40;
 constexpr double kMaxSuspectedSlowStartCount = 3;
 /// A sample with this much more delay than the timing error has waited for tokens.
 constexpr Duration kMinTokenWait = 2ms;
@@ -130,11 +130,6 @@ void ShaperModel::detect_bucket(const SaturationMeter::Measurement& measurement,
     was_unshaped_ = true;
   }
   accept_measurement(measurement);
-}
-
-void ShaperModel::forget_recent_bucket() {
-  if (departure_time_ < suspicion_time_ + kSettlingTime / 3) forget_bucket();
-  may_share_bucket_ = false;
 }
 
 void ShaperModel::forget_bucket() {

@@ -20,8 +20,6 @@ class ShaperModel {
   void add_sample(const DeliverySample& sample, const DelayEstimator& delays, WireRate max_shaper_rate);
   /// Returns the size of a train that verifies the rate, or 0. The link must be shaped.
   [[nodiscard]] WireBytes poll_train_size(Duration round_trip, Timestamp now);
-  /// Forgets a bucket that was first suspected during the latest congestion.
-  void forget_recent_bucket();
   /// Returns true once after the rate has recently risen by an unknown factor, and then forgets the shaper.
   [[nodiscard]] bool poll_rate_rise();
 

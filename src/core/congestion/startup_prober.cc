@@ -101,8 +101,9 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
       proven_rate_ >= kInitialCapacity && train_size_ > kFirstTrainSize &&
       (train_size_ >= kLongTrainSize || train.size / proven_rate_ > 2 * kErrorsPerPreciseTrain * timing_error);
   // A pause of the client merges arrivals, and may delay the last of them far beyond its transmission.
-  const bool is_merged = train.sample_count < kMinSeparateArrivalCount &&
-                         train.size / train.sample_count > kFirstTrainSize / 2 && timing_error > kBusyTimingError;
+  const bool is_merged =
+      train.sample_count < kMinSeparateArrivalCount &&
+      train.size / train.sample_count > (timing_error > kBusyTimingError ? kMinBucketSize : kFirstTrainSize * 2);
   const WireRate max_rate = is_merged ? kMaxCapacity : train.size / std::max(span - timing_error, span / 2);
   const WireBytes next_size = std::min({train_size_ * kTrainGrowthFactor, max_rate * kMaxTrainDuration, kMaxTrainSize});
   const bool is_busy = !is_merged && train.sample_count >= kMinSeparateArrivalCount * 3 / 4 &&

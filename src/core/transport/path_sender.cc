@@ -177,7 +177,8 @@ void PathSender::update_status() {
   status_.has_standing_queue = decision.has_standing_queue;
   const WireRate capacity = decision.shaper_rate > WireRate{} ? decision.shaper_rate : decision.peak_rate;
   // The rest of a train that has found the link's limit would only fill its queue.
-  if (decision.budget < status_.drain_rate * kCancellingBudgetRatio) queue_.cancel_train();
+  const bool has_found_limit = decision.is_measured || decision.shaper_rate > WireRate{};
+  if (has_found_limit && decision.budget < status_.drain_rate * kCancellingBudgetRatio) queue_.cancel_train();
   status_.estimate = {.capacity = decision.is_measured ? capacity : WireRate{},
                       .max_datagram_size = datagram_size,
                       .loss_per_million = static_cast<std::uint32_t>(repair.get_loss_model().get_loss_rate() * 1e6),

@@ -1,6 +1,7 @@
 #include "core/transport/sent_history.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vuora {
 namespace {
@@ -67,8 +68,10 @@ class SentHistory::SampleBuilder {
       : feedback_(feedback), digest_(digest), arrivals_(feedback.arrivals.data(), feedback.arrivals.size()) {}
 
   void add_delivery(const SentBurst& datagrams) {
-    if (datagrams.train_id != sample_.train_id)
+    // The end of a probe that arrived together with a later train still counts, as part of that train.
+    if (std::exchange(sample_.train_id, datagrams.train_id) != datagrams.train_id && !sample_.is_probe) {
       sample_ = {.train_id = datagrams.train_id, .follows_loss = sample_.follows_loss};
+    }
     if (datagrams.send_time != sample_.send_time) sample_.burst_size = {};
     sample_.send_time = datagrams.send_time;
     sample_.return_time = datagrams.return_time;

@@ -94,9 +94,7 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
   const bool may_send = is_probe || pacer_.is_window_open(in_flight_.size());
   if (!may_send || (queued_indexes_.empty() && !create_segment())) {
     poll_time_ = kNever;
-    const bool is_blocked =
-        std::ranges::any_of(streams_, [](const auto& entry) { return !entry.second.unsent_bytes.empty(); });
-    if (is_blocked && retransmission_time_ == kNever) start_retransmission_timer(now);
+    if (find_blocked_channel() && retransmission_time_ == kNever) start_retransmission_timer(now);
     return std::nullopt;
   }
   if (!is_probe && pacing_time_ > now) {
@@ -115,13 +113,19 @@ std::optional<ChannelSegment> ChannelSender::poll_segment(Timestamp now) {
 /// Queues one segment, whose acknowledgment shows which others were lost and how much the reader has read.
 void ChannelSender::handle_retransmission_timeout() {
   retransmission_time_ = kNever;
-  const auto blocked =
-      std::ranges::find_if(streams_, [](const auto& entry) { return !entry.second.unsent_bytes.empty(); });
-  if (segments_.empty() && blocked != streams_.end()) segments_.push_back({.channel = blocked->first});
+  const std::optional<ChannelNumber> blocked_channel = find_blocked_channel();
+  if (segments_.empty() && blocked_channel) segments_.push_back({.channel = *blocked_channel});
   if (segments_.empty()) return;
   timeout_count_ = std::min(timeout_count_ + 1, kMaxSegmentTimeoutExponent);
   std::erase_if(in_flight_, [this](const Transmission& transmission) { return transmission.index == base_index_; });
   queued_indexes_.insert(base_index_);
+}
+
+std::optional<ChannelNumber> ChannelSender::find_blocked_channel() const {
+  for (const auto& [channel, stream] : streams_) {
+    if (!stream.unsent_bytes.empty()) return channel;
+  }
+  return std::nullopt;
 }
 
 bool ChannelSender::create_segment() {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <map>
+#include <optional>
 #include <set>
 
 #include "core/session/endpoint/channel_pacer.h"
@@ -53,6 +55,8 @@ class ChannelSender {
   void mark_acknowledged(const ChannelAcknowledgment& acknowledgment);
   [[nodiscard]] bool is_acknowledged(std::uint64_t index) const;
   void handle_retransmission_timeout();
+  /// Returns a channel that has bytes in no segment yet.
+  [[nodiscard]] std::optional<ChannelNumber> find_blocked_channel() const;
   /// Queues a segment from the next channel that may send. Returns false if there is none.
   [[nodiscard]] bool create_segment();
   void start_retransmission_timer(Timestamp now);
