@@ -73,7 +73,7 @@ TEST(AccessLinkTest, SessionsShareLinkWithShortQueue) {
 }
 
 /// Lowers a 30 Mbps link to `capacity_mbps` from 3 s to 6 s, under an encoder that ignores byte budgets.
-std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps) {
+std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps, double keyframe_time_s = 3) {
   return format_video_scenario(fmt::format(R"(
     size_scale = 0.05
     adaptive = false
@@ -85,7 +85,7 @@ std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps) {
     group = 'user'
     capacity_mbps = {1}
     [[events]]
-    at_s = 3
+    at_s = {2}
     action = 'force_keyframe'
     group = 'user'
     size_bytes = 1000000
@@ -94,11 +94,12 @@ std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps) {
     action = 'set_link'
     group = 'user'
     capacity_mbps = 30)",
-                                           keyframe_bytes, capacity_mbps));
+                                           keyframe_bytes, capacity_mbps, keyframe_time_s));
 }
 
 TEST(AccessLinkTest, ReportsKeyframeThatCannotCrossFadedLinkAsTooLarge) {
-  const SimulatedRun run(format_fade_scenario(100'000, 2.5));
+  // A keyframe that leaves whole before the fade is measured arrives late, and is decoded.
+  const SimulatedRun run(format_fade_scenario(100'000, 2.5, 4));
   EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::ContainsRegex("keyframe_size.*under 4 Mbps")));
 }
 
