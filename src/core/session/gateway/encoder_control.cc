@@ -32,6 +32,9 @@ constexpr double kUnresponsiveFactor = 2;
 constexpr WireRate kMinUnresponsiveRate = WireRate::from_mbps(0.5);
 /// A picture is frozen if the client confirms no newer one for this time and 1.5 round trips, which cover one recovery.
 constexpr Duration kRecoveryTimeout = 450ms;
+/// If frames are late, or several are lost, that recovery would fail too, so this time and one round trip suffice.
+constexpr Duration kRepeatedFailureTimeout = 300ms;
+constexpr FrameIndex kMaxSingleLossFrameCount = 4;
 /// Recovery frames for a frozen picture do not wait for each other's outcome. The smallest take half of a 0.5 Mbps
 /// link.
 constexpr Duration kFrozenGrantInterval = 200ms;
@@ -89,8 +92,14 @@ void EncoderControl::handle_client_status(Timestamp now) {
 }
 
 Duration EncoderControl::compute_overdue_time() const {
-  const Duration overdue_time = freeze_monitor_.get_unconfirmed_age() - kRecoveryTimeout -
-                                connection_.get_path().get_status().min_round_trip * 3 / 2;
+  const PathStatus& path = connection_.get_path().get_status();
+  const ClientStatus& client = connection_.get_client_status();
+  const bool has_repeated_failures =
+      client.newest_late_index ||
+      (client.last_decoded_index &&
+       path.newest_incomplete_index > *client.last_decoded_index + kMaxSingleLossFrameCount);
+  const Duration timeout = has_repeated_failures ? kRepeatedFailureTimeout : kRecoveryTimeout + path.min_round_trip / 2;
+  const Duration overdue_time = freeze_monitor_.get_unconfirmed_age() - path.min_round_trip - timeout;
   return overdue_time > 0ns && !is_unresponsive() ? overdue_time : 0ns;
 }
 
@@ -193,6 +202,7 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
   if (capacity.is_resuming && connection_.get_path().get_status().route.is_tunnelled) {
     budget = std::min(*budget, kMaxTunnelResumeBudget);
   }
+  if (is_picture_frozen()) budget = std::max(*budget / 2, kMinKeyframeBudget);
   if (!decoded_index || is_picture_frozen()) {
     // Whatever made the previous answer late or incomplete, a smaller one is less exposed to it.
     budget = std::min(*budget, max_budget_);
