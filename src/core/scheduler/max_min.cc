@@ -5,6 +5,9 @@
 namespace vuora {
 
 WireRate compute_share_per_weight(std::span<const FlowDemand> demands, WireRate capacity) {
+  WireRate message_rate;
+  for (const FlowDemand& demand : demands) message_rate = message_rate + demand.message_rate;
+  capacity = capacity - std::min(message_rate, capacity / 2);
   // Each pass satisfies the flows at or under the level and splits the rest, so the level rises until it is stable.
   WireRate level;
   while (true) {

@@ -50,6 +50,10 @@ DiscardCause get_discard_cause(LossReason reason) {
   }
 }
 
+WireBytes get_message_size(const ClientConnection& connection) {
+  return connection.get_gateway_record().transport.messages.value.wire_bytes;
+}
+
 }  // namespace
 
 VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
@@ -61,6 +65,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       current_frame_index_(request.first_frame_index),
       current_enqueue_time_(now),
       uplink_drain_count_(context.core.get_uplink().get_drain_count()),
+      message_size_(get_message_size(connection)),
       notices_(connection),
       cursor_(connection, now),
       encoder_(context, connection, request, now),
@@ -415,6 +420,8 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
   demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
+  const WireBytes message_size = get_message_size(connection_);
+  demand.message_rate = (message_size - std::exchange(message_size_, message_size)) / interval;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   const PathStatus& path = connection_.get_path().get_status();
   if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + batching_.get_frame_delay())

@@ -111,6 +111,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   WireRate max_rate_ = kUnlimitedRate;
   FlowBatching batching_;
   PathLossMeter loss_meter_;
+  WireBytes message_size_;                // Cumulative, as of the last collect_load.
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
   Bottleneck bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.
