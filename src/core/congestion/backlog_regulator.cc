@@ -11,7 +11,7 @@ namespace {
 
 /// The link is saturated above the first, and a window limits the flow above the second.
 constexpr Duration kSaturatedQueueDelay = 3ms;
-constexpr Duration kWindowQueueDelay = 20ms;
+constexpr Duration kWindowQueueDelay = 14ms;
 /// A longer queue is more than other flows' frames, so it also lowers a share that the flow does not use.
 constexpr Duration kStandingQueueDelay = 40ms;
 constexpr double kUsedShareFraction = 0.7;
@@ -31,9 +31,9 @@ constexpr WireRate kMinShare = WireRate::from_mbps(0.35);
 
 // Draining a queue.
 
-/// The fractions of the share that drain a short and a long queue. The second is half of promise 3's tolerance.
+/// The fractions of the share that drain a short and a long queue. The second is under half of promise 3's tolerance.
 constexpr double kShortDrainFraction = 0.02;
-constexpr double kLongDrainFraction = 0.05;
+constexpr double kLongDrainFraction = 0.04;
 /// While the window drains the queue, the rates must let the flow make up for pauses, up to this long.
 constexpr double kWindowBudgetGain = 1.03;
 constexpr double kMakeUpPacingGain = 1.2;
@@ -44,7 +44,7 @@ constexpr WireBytes kMinDrainWindow{30'000};
 // Growth.
 
 /// With the round trip and this multiple of the jitter, the time until the reports show that a rate is too high.
-constexpr Duration kQueueDetectionTime = 50ms;
+constexpr Duration kQueueDetectionTime = 30ms;
 constexpr int kDetectionJitterFactor = 6;
 /// The relative growth in one response time is the first, plus the second for each response time without saturation.
 constexpr double kInitialShareGrowth = 0.02;
@@ -52,6 +52,10 @@ constexpr double kShareGrowthStep = 0.08;
 constexpr double kMaxShareGrowth = 0.34;
 /// A flow with a smaller part of the peak rate grows up to this much faster, which equalizes the flows of a link.
 constexpr double kMaxFairnessGain = 2;
+/// A flow that has met no queue for over two response times may exceed its highest peak rate. Each further one adds
+/// this fraction of its mean rate.
+constexpr double kTrialRateStep = 0.05;
+constexpr double kMaxTrialRateGain = 1.3;
 /// Per second. A policer's bucket hides an excess for a long time, and then drops all of it.
 constexpr double kPolicedShareGrowth = 0.04;
 
@@ -62,9 +66,10 @@ constexpr double kOverflowRunCount = 2;
 constexpr double kOverflowLossTolerance = 0.04;
 /// Above the 10% that the promises cover.
 constexpr double kMaxRandomLossFraction = 0.15;
-/// A full queue drops small datagrams too, so more loss counts as random only once it has outlasted a lower share.
+/// A full queue drops small datagrams too, so more loss counts as random only if the received rate falls
+/// to this fraction while the loss lasts.
 constexpr double kMaxUntestedLossFraction = 0.02;
-constexpr Duration kMaxOverflowDuration = 400ms;
+constexpr double kRandomLossRateFraction = 0.85;
 /// Two overflows at rates within this ratio show a policer or a short buffer, for this long.
 constexpr double kSameOverflowRateRatio = 1.3;
 constexpr Duration kOverflowMemory = 10s;
@@ -102,10 +107,12 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
   detect_standing_queue(queue_delay, delays.get_min_round_trip());
   const bool has_paused = report.samples.back().train_id != latest_sample_.train_id && sent_rate < peak_rate_;
   const bool is_saturated = queue_delay > kSaturatedQueueDelay || overflow_.is_active || is_competing();
-  if (is_saturated || report.losses.consecutive_count > 0 || has_paused) {
+  if (overflow_.excess_count > kOverflowRunCount || has_paused) {
     train_start_time_ = now;
   }
-  is_link_underused_ = now > train_start_time_ + response_time;
+  const double age = to_seconds(now - std::max(train_start_time_, saturation_time_)) / to_seconds(response_time);
+  is_link_underused_ = !is_saturated && age > 1;
+  trial_rate_ = sent_rate * std::min(1 + (kTrialRateStep * (age - 2)), kMaxTrialRateGain);
   update_window(report, queue_delay);
 
   if (is_saturated) {
@@ -114,6 +121,10 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
     if (is_measured && (is_share_used || overflow_.is_active || queue_delay > kStandingQueueDelay)) {
       follow_arrival_rate(queue_delay, interval);
     }
+  } else if (delays.is_route_change_pending()) {
+    // The longer route may hide a queue.
+    saturation_time_ = now;
+    share_ = std::min(share_, peak_rate_);
   } else {
     arrivals_ = {};
     if (has_whole_link && !is_policed()) share_ = std::max(share_, peak_rate_);
@@ -147,23 +158,23 @@ void BacklogRegulator::update_decision(RateDecision& decision) const {
   decision.max_in_flight_size = window_;
   // The budget's bucket is too deep to enforce a gain near 1, so the pacing rate does that.
   if (decision.is_measured || share_ < peak_rate_) {
-    decision.pacing_rate = std::min(decision.pacing_rate, decision.budget * (gain_ < 1 ? 1 : kMakeUpPacingGain));
+    decision.pacing_rate =
+        std::min(decision.pacing_rate, decision.budget * (gain_ < 1 || is_policed() ? 1 : kMakeUpPacingGain));
   }
 }
 
 WireRate BacklogRegulator::get_min_peak_rate(WireRate max_rate) const {
   if (is_competing()) return std::min(share_, kMinCompetitionPeakRate);
-  return is_link_underused_ ? std::min(share_, max_rate) : WireRate{};
+  return is_link_underused_ ? std::min(share_, std::max(max_rate, trial_rate_)) : WireRate{};
 }
 
 void BacklogRegulator::detect_overflow(const LossSample& losses, const RateDecision& decision) {
   const bool has_congestion_loss = decision.is_measured && decision.max_random_loss_rate < 1;
-  if (!overflow_.is_active) overflow_.start_time = report_time_;
-  overflow_.is_lasting =
-      has_congestion_loss && (overflow_.is_lasting || report_time_ > overflow_.start_time + kMaxOverflowDuration);
+  if (!overflow_.is_active) overflow_.max_received_rate = {};
+  overflow_.is_random &= has_congestion_loss;
   if (has_congestion_loss) {
     overflow_.random_loss_rate = std::min(decision.max_random_loss_rate,
-                                          overflow_.is_lasting ? kMaxRandomLossFraction : kMaxUntestedLossFraction);
+                                          overflow_.is_random ? kMaxRandomLossFraction : kMaxUntestedLossFraction);
   }
   const auto run_count = static_cast<double>(losses.lost_count - losses.consecutive_count);
   const double tolerated_count =
@@ -212,7 +223,7 @@ void BacklogRegulator::update_window(const DeliveryReport& report, Duration queu
   // The link carried nothing during a hold, so the flow can pause for as long without missing its share.
   WireBytes window = window_.value_or(was_held ? previous_size + (share_ * kWindowQueueDelay) : in_flight_size_);
   window.count -= std::llround(static_cast<double>(report.covered_size.count) * kLongDrainFraction);
-  if (overflow_.is_active) window -= lost_size;
+  if (overflow_.excess_count > kOverflowRunCount) window -= lost_size;
   window_ = std::max(std::min(window, in_flight_size_ + (share_ * kMaxMakeUpDuration)), kMinDrainWindow);
 }
 
@@ -254,6 +265,8 @@ void BacklogRegulator::follow_arrival_rate(Duration queue_delay, Duration interv
     const bool is_new = report_time_ > std::exchange(overflow_.time, report_time_) + (2 * kArrivalWindow);
     if (is_new) overflow_.previous_rate = overflow_.rate;
     overflow_.rate = share_;
+    overflow_.max_received_rate = std::max(overflow_.max_received_rate, received_rate);
+    overflow_.is_random |= received_rate < overflow_.max_received_rate * kRandomLossRateFraction;
   }
 
   if (window_ > kMinDrainWindow) {

@@ -42,8 +42,8 @@ class BacklogRegulator {
     double random_loss_rate = 0;
     double excess_count = 0;  // Of the runs of losses, beyond the tolerated rate.
     bool is_active = false;
-    bool is_lasting = false;  // One overflow has outlasted the fall of the share, so its loss may be random.
-    Timestamp start_time;
+    bool is_random = false;             // A lower share has not ended the loss.
+    WireRate max_received_rate;         // While `is_active`.
     Timestamp time = Timestamp::min();  // When `rate` was last set.
     WireRate rate;                      // The share at the latest overflow.
     WireRate previous_rate;             // The share at the overflow before that one.
@@ -58,6 +58,7 @@ class BacklogRegulator {
   [[nodiscard]] bool is_policed() const;
 
   WireRate share_ = kMaxCapacity;  // The flow's part of the link.
+  WireRate trial_rate_;            // The peak rate to try while `is_link_underused_`.
   WireRate peak_rate_ = kMaxCapacity;
   double gain_ = 1;                  // The budget divided by `share_`.
   bool is_link_underused_ = false;   // The flow has sent at its pacing rate for a response time, and met no queue.
@@ -70,7 +71,7 @@ class BacklogRegulator {
   Duration max_queue_delay_{};  // Since `drain_time_`.
   Timestamp report_time_;
   Timestamp saturation_time_;      // When `share_` last followed the arrival rate.
-  Timestamp train_start_time_;     // Since then, the flow has sent without a pause, a queue or a run of losses.
+  Timestamp train_start_time_;     // Since then, the flow has sent without a pause or frequent loss.
   Timestamp drain_time_ = kNever;  // When the queue was last short or shrinking.
   Timestamp competition_end_time_ = Timestamp::min();
 };
