@@ -114,6 +114,16 @@ def test_herd_does_not_overload_its_target(tmp_path, failure):
     assert get_row(summary, "frame_delay", group="residents")["within_100ms_percent"] == 100
 
 
+@pytest.mark.parametrize("queue_ms", [2, 20])
+def test_uplink_that_overflows_until_its_pacing_follows_keeps_its_light_sessions(tmp_path, queue_ms):
+    groups = format_group(), format_group("gateway = 0\nlink.capacity_mbps = 50", 10, "designer", "heavy")
+    event = format_event('action = "set_uplink"\ncapacity_mbps = 80')
+    cluster = f"gateway_count = 2, uplink_mbps = 200, uplink_queue_ms = {queue_ms}"
+    summary = simulate_text(tmp_path, format_scenario(*groups, event, duration_s=8, cluster=cluster))
+
+    assert count_moves(summary, group="users") == 0
+
+
 def test_sessions_do_not_return_to_a_gateway_whose_fault_recurs(tmp_path):
     """The survivor's uplink limits the sessions, so they would leave it for any healthy gateway."""
     groups = [format_group(f"gateway = {index}", 5, "video", f"group{index}") for index in range(2)]

@@ -52,7 +52,7 @@ bool Placement::is_excluded(const DesktopSideConnection& connection, std::option
 
 void Placement::record_impairments(Timestamp now) {
   for (const DesktopSideConnection& connection : connections_) {
-    if (connection.is_established() && (connection.get_echoes().has_failed() || connection.is_impaired(now)))
+    if (connection.get_echoes().has_failed() || (connection.is_established() && connection.is_impaired(now)))
       impairment_times_[connection.get_gateway_id()] = now;
   }
 }
@@ -182,10 +182,12 @@ bool Placement::is_viable(const DesktopSideConnection& connection, std::optional
 DesktopSideConnection* Placement::choose_destination(MoveCause cause, DesktopSideConnection* top_connection,
                                                      DesktopSideConnection& standby, Timestamp now) {
   if (is_rejoining(now)) {
-    return connections_.find_connection([&](const DesktopSideConnection& connection) {
-      return connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway() &&
-             connection.is_ready(now);
+    DesktopSideConnection* previous = connections_.find_connection([&](const DesktopSideConnection& connection) {
+      return connection.is_established() &&
+             connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
     });
+    if (previous != nullptr && previous->is_ready(now)) return previous;
+    if (is_impaired(standby, now) && (previous == nullptr || previous->has_session_slot())) return nullptr;
   }
   if (get_wait_timeout(cause) == Duration{}) return &standby;
   if (!wait_start_time_) wait_start_time_ = now;

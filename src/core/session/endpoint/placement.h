@@ -32,7 +32,7 @@ class Placement {
   void handle_keyframe_grant(Timestamp now);
   /// The next choose_gateways takes any ready gateway, without waiting for a better-ranked one.
   void cancel_wait(Timestamp now);
-  /// For a while, the session activates no other gateway than `gateway_id`, whose stream it has replaced.
+  /// For a while, the session prefers `gateway_id`, whose stream it has replaced, to every impaired gateway.
   void rejoin_gateway(GatewayId gateway_id, Timestamp now);
   [[nodiscard]] bool is_rejoining(Timestamp now) const { return now < rejoin_deadline_; }
   /// Call when the session has lost or used its standby. Many others then have too, so the next dial is delayed.

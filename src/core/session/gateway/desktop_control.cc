@@ -6,10 +6,9 @@ namespace {
 /// Bounds the echoes that a desktop can cause.
 constexpr Duration kMinUpdateInterval = 5ms;
 
-LossReason get_loss_reason(CloseReason reason, Role closing_role, bool has_requested_move) {
+LossReason get_loss_reason(CloseReason reason, Role closing_role) {
   switch (reason) {
     case CloseReason::session_moved:
-      return has_requested_move ? LossReason::session_moved : LossReason::gateway_failed;
     case CloseReason::gateway_stopping:
       return LossReason::session_moved;
     case CloseReason::replaced:
@@ -86,8 +85,7 @@ void DesktopControl::handle_desktop_detached() {
 void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) {
   request_update(now);
   if (!flow_) return;
-  for (const LossNotice& notice :
-       flow_->close_flow(get_loss_reason(reason, closing_role, moves_.has_requested_move(now)), now)) {
+  for (const LossNotice& notice : flow_->close_flow(get_loss_reason(reason, closing_role), now)) {
     peers_.get_client()->stream.send_common_message(notice);
   }
   flow_.reset();

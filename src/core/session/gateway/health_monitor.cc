@@ -9,6 +9,7 @@ namespace {
 constexpr double kPriorWeight = 20;
 /// Bounds StreamSample::stall_ratio, so that a few desktops with bad networks of their own degrade no busy gateway.
 constexpr double kMaxStallRatio = 8;
+constexpr double kStreamWeightPerSecond = 60;
 constexpr double kMinStalledStreamFraction = 0.05;
 /// Under half of promise 5's 10%. TCP repairs most such losses too quickly for a stall.
 constexpr double kDegradedSegmentLoss = 0.045;
@@ -36,7 +37,9 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   const Duration interval = now - std::exchange(sample_time_, now).value_or(now);
   const StreamSample& stream = sample.stream;
   const auto weight = static_cast<double>(stream.heartbeat_count);
-  stall_ratio_.add_sample({weight * stream.stall_ratio / kMaxStallRatio, weight}, now);
+  // A stream that has stalled sends more heartbeats, which would bias a verdict that is weighted by them.
+  const double time_weight = to_seconds(stream.duration) * kStreamWeightPerSecond;
+  stall_ratio_.add_sample({time_weight * stream.stall_ratio / kMaxStallRatio, time_weight}, now);
   stalled_stream_fraction_.add_sample({stream.stall_ratio > 0 ? weight : 0, weight}, now);
   const double segment_loss = update_segment_losses(sample.segments, now);
   const bool has_lasting_loss =

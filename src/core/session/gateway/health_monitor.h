@@ -14,6 +14,7 @@ struct StreamSample {
   int heartbeat_count = 0;
   double stall_ratio = 0;  // The stalls within kHealthWindow, as a multiple of what is tolerated.
   bool has_new_stall = false;
+  Duration duration{};  // Over which the desktop sent the heartbeats.
 };
 
 /// The lost fraction of the segments that a gateway sent on a desktop's stream, and a lower bound for those it
@@ -75,6 +76,6 @@ class HealthMonitor {
 
 /// A gateway is degraded when it stalls for this fraction of kHealthWindow: a margin below promise 5's 30%, and well
 /// above a lone stall of 300 ms.
-inline constexpr double kDegradedStallFraction = 0.22;
+inline constexpr double kDegradedStallFraction = 0.24;
 
 }  // namespace vuora

@@ -15,8 +15,11 @@ constexpr Duration kMinHealthSampleInterval = 40ms;
 constexpr Duration kMaxHealthSampleInterval = 200ms;
 /// The interval between the probes of all clients together.
 constexpr Duration kTotalProbeInterval = 1500us;
+constexpr Duration kTotalUrgentProbeInterval = 500us;
 /// A comparison counts the probes that an overflow dropped within a round trip and this time of the overflow's report.
 constexpr Duration kOverflowReportDelay = 600ms;
+constexpr Duration kMinUplinkQueueDelay = 4ms;
+constexpr double kLimitedPacingFraction = 0.9;
 /// The probes of two gateways.
 constexpr WireBytes kProbePairSize{210};
 /// The probes of both gateways use this fraction of the access link, or more while the comparison is urgent.
@@ -29,10 +32,11 @@ constexpr WireRate kStandbyProbeBudget = WireRate::from_mbps(0.05);
 /// Up to promise 5's slowest link, a link is assumed to carry this multiple of its wire budget.
 constexpr double kMaxBudgetReduction = 3;
 constexpr WireRate kSlowestPromisedLinkRate = WireRate::from_mbps(4);
-constexpr int kMaxSparseSessionCount = 12;
-/// Heartbeats are all that a static screen costs, so they are as rare as promise 5's 2 s permit.
+constexpr int kMaxSparseSessionCount = 32;
+/// Heartbeats are all that a static screen costs, so they are as rare as promise 5 permits.
 constexpr Duration kMinStaticDuration = 200ms;
-constexpr Duration kIdleHeartbeatInterval = 470ms;
+constexpr Duration kTotalIdleHeartbeatInterval = 1500us;
+constexpr Duration kMaxIdleHeartbeatInterval = 470ms;
 constexpr Duration kDistantIdleHeartbeatInterval = 180ms;
 /// The extra samples of a static screen. Those to the client keep its access link under 20 kbps.
 constexpr Duration kIdleClientProbeInterval = 85ms;
@@ -61,7 +65,7 @@ void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, Timestam
   const Duration arrival_interval = now - std::exchange(heartbeat_arrival_time_, now);
   const Duration duration = heartbeat.stall_duration.to_duration();
   // A lasting backlog fills the window, and then counts as a new stall each time.
-  const Duration known_duration = std::min(previous.stall_duration.to_duration(), kHealthWindow / 2);
+  const Duration known_duration = std::min(previous.stall_duration.to_duration(), kHealthWindow * 9 / 10);
   if (duration > known_duration && new_stall_duration_ == 0ns) sample_time_ = now + kOwnStallReportDelay;
   new_stall_duration_ = std::max(new_stall_duration_, duration - known_duration);
 
@@ -79,7 +83,7 @@ GatewayHealth HealthSampler::describe_health(Timestamp now) const {
                        .is_comparing_loss = monitor.get_comparison_state().is_running,
                        .heartbeat_interval = ShortDuration::from_duration(idle_plan_.heartbeat_interval)};
   // A gateway that its sessions have left keeps testing itself through its standbys.
-  const bool is_tested = is_active_ ? needs_extra_samples() && now < stream_test_end_time_ && !monitor.is_degraded(now)
+  const bool is_tested = is_active_ ? now < stream_test_end_time_ && !monitor.is_degraded(now)
                                     : monitor.find_degradation(now) == DegradationCause::ingest_stalls;
   if (is_tested || needs_extra_samples())
     health.probe_interval =
@@ -99,7 +103,8 @@ StreamSample HealthSampler::sample_stream(double own_stall_fraction) {
   StreamSample sample{.has_new_stall = compute_fraction(std::exchange(new_stall_duration_, {})) > 0};
   if (!heartbeat_ || heartbeat_count_ == 0) return sample;
   sample.heartbeat_count = std::exchange(heartbeat_count_, 0);
-  const double heartbeat_rate = sample.heartbeat_count / to_seconds(std::exchange(heartbeat_span_, {}));
+  sample.duration = std::exchange(heartbeat_span_, {});
+  const double heartbeat_rate = sample.heartbeat_count / to_seconds(sample.duration);
   sample.stall_ratio = compute_fraction(heartbeat_->stall_duration.to_duration()) /
                        std::max(kToleratedStallFraction, to_seconds(kToleratedStallPerHeartbeat) * heartbeat_rate);
   return sample;
@@ -132,7 +137,12 @@ IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round
   if (round_trip > kLongRoundTrip) return {is_static ? kDistantIdleHeartbeatInterval : 0ns};
   if (needs_extra_samples())
     return {is_static ? get_primary_heartbeat_interval(round_trip) : 0ns, kIdleClientProbeInterval};
-  return {is_static ? kIdleHeartbeatInterval : 0ns};
+  const HealthMonitor& health = core_.get_health();
+  // Probes start, and a verdict reaches the desktop, only with a heartbeat.
+  if (health.has_stalling_streams() || health.get_comparison_state().is_urgent) return {};
+  const Duration interval = std::clamp(kTotalIdleHeartbeatInterval * health.get_active_count(),
+                                       get_primary_heartbeat_interval(round_trip), kMaxIdleHeartbeatInterval);
+  return {is_static ? interval : 0ns};
 }
 
 SegmentLosses HealthSampler::sample_segments(StreamId stream_id, Timestamp now) {
@@ -171,14 +181,16 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
       static_cast<std::uint32_t>(record.transport.sent.datagram_count) - connection.get_echoes().get_sent_probe_count(),
       {.comparison = connection.get_echoes().get_comparison()}};
   counts.path.datagrams[PathDirection::downstream] = {
-      static_cast<std::uint32_t>(confirmed.covered.datagram_count),
-      static_cast<std::uint32_t>(
-          (confirmed.received + confirmed.overflowed + confirmed.unsettled.value).datagram_count)};
+      static_cast<std::uint32_t>((confirmed.covered - confirmed.unsettled.value).datagram_count),
+      static_cast<std::uint32_t>((confirmed.received + confirmed.overflowed).datagram_count)};
   counts.path.datagrams[PathDirection::upstream] = connection.get_echoes().get_status_counts();
   const Counts previous = std::exchange(counts_, counts);
   PathLossSample sample;
   if (previous.connection_id != counts.connection_id) return sample;
   if (counts.other_datagram_count != previous.other_datagram_count) busy_time_ = now;
+  sample.may_be_congested =
+      connection.get_path().get_status().queue_delay >= kMinUplinkQueueDelay ||
+      core_.get_uplink().get_pacing_rate() < core_.get_config().scheduler.uplink_rate * kLimitedPacingFraction;
   send_rate_.add_bytes(counts.sent_size - previous.sent_size, now);
   // A paused client's socket drops the probes of its primary alone.
   if (std::exchange(overflow_count_, confirmed.overflowed.datagram_count) != confirmed.overflowed.datagram_count)
@@ -210,10 +222,10 @@ std::optional<ComparisonPlan> HealthSampler::plan_comparison(const PathStatus& p
   const ComparisonState state = health.get_comparison_state();
   // Standbys test only a gateway that has no active session.
   if (!state.is_running || (!is_active_ && health.get_active_count() > 0)) return std::nullopt;
-  const Duration probe_interval =
-      std::max({kTotalProbeInterval * (is_active_ ? health.get_active_count() : health.get_session_count()),
-                state.is_urgent ? EchoResponder::kMinEchoInterval : kCutProbeInterval,
-                kProbePairSize / compute_probe_budget(path, state.is_urgent)});
+  const Duration probe_interval = std::max({(state.is_urgent ? kTotalUrgentProbeInterval : kTotalProbeInterval) *
+                                                (is_active_ ? health.get_active_count() : health.get_session_count()),
+                                            state.is_urgent ? EchoResponder::kMinEchoInterval : kCutProbeInterval,
+                                            kProbePairSize / compute_probe_budget(path, state.is_urgent)});
   const Duration request_interval = state.lossy_direction == PathDirection::upstream
                                         ? probe_interval
                                         : std::max(4 * probe_interval, kProbeHeartbeatInterval);

@@ -42,7 +42,6 @@ bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {
   earliest_balancing_time_ =
       is_balancing_move(cause) || cause == MoveCause::gateway_degraded ? now + kBalancingInterval : now;
   limited_second_count_ = 0;
-  request_time_.reset();
   return std::exchange(reservation_expiry_time_, std::nullopt) || core_.acquire_session_slot();
 }
 
@@ -56,16 +55,11 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, T
   // The sessions' calls have random phases, which spreads the moves and their keyframes over one second.
   if (!core_.is_draining() && (limited_second_count_ < kMinLimitedSecondCount || now < earliest_balancing_time_))
     return std::nullopt;
-  request_time_ = now;
   if (core_.is_draining()) return MoveRequest{.cause = MoveCause::drain};
   return MoveRequest{.cause = share_per_weight < kCongestedShare ? MoveCause::overload : MoveCause::rebalance,
                      .share = std::min(share_per_weight * status.weight, load.pacing_rate),
                      .offered_rate = status.offered_rate,
                      .permits_search = core_.get_balancer().acquire_search(now)};
-}
-
-bool MovePlanner::has_requested_move(Timestamp now) const {
-  return request_time_ > now - kDestinationSearchTimeout - kReservationLifetime;
 }
 
 }  // namespace vuora

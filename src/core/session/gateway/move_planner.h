@@ -21,14 +21,11 @@ class MovePlanner {
 
   /// Returns the request for the desktop of the active session with `status`, if it should move. Call it once a second.
   [[nodiscard]] std::optional<MoveRequest> plan_move(const SessionStatus& status, Timestamp now);
-  /// Returns whether a move at `now` may be the answer to a request.
-  [[nodiscard]] bool has_requested_move(Timestamp now) const;
 
  private:
   GatewayCore& core_;
   std::optional<Timestamp> reservation_expiry_time_;
   Timestamp earliest_balancing_time_;
-  std::optional<Timestamp> request_time_;
   int limited_second_count_ = 0;  // Rises in each second in which the uplink limits the session, and otherwise falls.
 };
 

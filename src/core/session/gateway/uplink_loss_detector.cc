@@ -40,6 +40,11 @@ constexpr Duration kEvidenceLifetime = 700ms;
 constexpr double kMinComparedProbeCount = 200;
 constexpr double kUrgentProbeCount = 60;
 
+/// An uplink whose capacity has fallen overflows until the pacing rate has followed, so its loss must outlast this
+/// time. Fewer sessions than this count have no time for a second test, and their move harms no other gateway.
+constexpr Duration kCongestionTimeout = 900ms;
+constexpr int kMinCongestingSessionCount = 4;
+
 /// The pause between comparisons within kProbationDuration of excess loss.
 constexpr Duration kConfirmationDelay = 3s;
 /// Otherwise, the pause is this multiple of its duration.
@@ -72,14 +77,29 @@ bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_co
       comparison_ = Comparison{.start_time = now, .min_end_time = now + kMinComparisonDuration};
     return false;
   }
-  has_excess_loss_ = update_evidence(*comparison_, sample.comparison, session_count, now);
+  if (now < comparison_->confirmation_time) return false;
+  const double lost_count = sample.comparison[PathDirection::downstream].tested.count_losses();
+  comparison_->congestion_balance += sample.may_be_congested ? lost_count : -lost_count;
+  const bool is_conclusive = update_evidence(*comparison_, sample.comparison, session_count, now);
+  if (comparison_->evidence[PathDirection::downstream] == 0) comparison_->congestion_balance = 0;
+  const bool is_confirmation = now < probation_end_time_ || comparison_->confirmation_time > now - kHealthWindow;
+  if (is_conclusive && !is_confirmation && comparison_->congestion_balance > 0 &&
+      session_count >= kMinCongestingSessionCount) {
+    comparison_->evidence = {};
+    comparison_->confirmation_time = now + kCongestionTimeout;
+    comparison_->min_end_time = now + kCongestionTimeout + kHealthWindow;
+    return false;
+  }
+  has_excess_loss_ = is_conclusive;
   if (has_excess_loss_) {
     probation_end_time_ = now + kProbationDuration;
   } else {
     if (comparison_->probe_count < kMinComparedProbeCount || rise >= kElevatedLoss || now < comparison_->min_end_time) {
       return false;
     }
-    repetition_time_ = now + std::min((now - comparison_->start_time) * kComparisonPauseFactor, kMaxComparisonPause);
+    // A comparison explains only the loss that it has seen.
+    if (directions_[lossy_direction_].past_losses[0] >= kSuspiciousLoss)
+      repetition_time_ = now + std::min((now - comparison_->start_time) * kComparisonPauseFactor, kMaxComparisonPause);
     if (now >= probation_end_time_) ++false_alarm_count_;
   }
   if (now < probation_end_time_) repetition_time_ = now + kConfirmationDelay;
@@ -90,7 +110,10 @@ bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_co
 ComparisonState UplinkLossDetector::get_state() const {
   if (!comparison_) return {};
   const double probe_loss = directions_[lossy_direction_].probe_loss.compute_mean(kLossPriorWeight);
-  return {true, comparison_->probe_count < kUrgentProbeCount || probe_loss >= kSuspiciousLoss, lossy_direction_};
+  return {true,
+          (comparison_->probe_count < kUrgentProbeCount && history_time_ < comparison_->min_end_time) ||
+              probe_loss >= kSuspiciousLoss,
+          lossy_direction_};
 }
 
 double UplinkLossDetector::update_losses(const PathLossSample& sample, Timestamp now) {
@@ -129,9 +152,11 @@ bool UplinkLossDetector::update_evidence(Comparison& comparison, const LossCompa
     double& evidence = comparison.evidence[direction];
     const double step = std::min(compute_log_likelihood_ratio(counts[direction]), max_step);
     evidence = std::clamp(evidence + step, 0.0, kLossyConclusiveEvidence);
-    if (step <= 0 || probe_loss.compute_mean(kLossPriorWeight) < kMinProbeLoss) continue;
+    const double mean_loss = probe_loss.compute_mean(kLossPriorWeight);
+    if (step <= 0 || mean_loss < kElevatedLoss) continue;
     if (evidence >= kInconclusiveEvidence)
       comparison.min_end_time = std::max(comparison.min_end_time, now + kEvidenceLifetime);
+    if (mean_loss < kMinProbeLoss) continue;
     const bool is_reference_lossy = reference.count_losses() > kSuspiciousLoss * reference.sent_count;
     is_conclusive = is_conclusive || evidence >= (is_reference_lossy ? kLossyConclusiveEvidence : kConclusiveEvidence);
   }

@@ -15,6 +15,7 @@ inline constexpr Duration kProbationDuration = 20s;
 struct PathLossSample {
   EnumArray<PathDirection, DeliveryCounts> datagrams;  // Of an active session only.
   LossComparison comparison;
+  bool may_be_congested = false;  // The path has a queue, or the gateway paces below its configured rate.
 };
 
 /// What the sessions need to know to plan their probes. The alignment makes its atomic lock-free.
@@ -46,6 +47,8 @@ class UplinkLossDetector {
     Timestamp start_time;
     Timestamp min_end_time;  // Unless it finds excess loss.
     double probe_count = 0;
+    double congestion_balance = 0;  // The probes that were lost while `may_be_congested`, minus the other lost ones.
+    std::optional<Timestamp> confirmation_time;  // Set once the evidence has been discarded. It counts again from then.
     EnumArray<PathDirection, DeliveryCounts> reference_counts;
     EnumArray<PathDirection, double> evidence;  // The CUSUM of the log-likelihood ratio.
   };

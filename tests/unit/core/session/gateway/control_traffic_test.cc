@@ -33,15 +33,15 @@ SessionCost measure_static_screens(int session_count) {
       client_size += compute_wire_size(packet.bytes.size() + kAeadTagSize, IpVersion::v4);
     return true;
   };
-  run_static_screen(100s);
+  run_static_screen(40s);
 
   EXPECT_FALSE(sessions.front()->client_peer.frame_latencies.empty());
-  return {message_count / 100.0 / session_count, (client_size / Duration{100s}).to_mbps() * 1'000 / session_count};
+  return {message_count / 40.0 / session_count, (client_size / Duration{40s}).to_mbps() * 1'000 / session_count};
 }
 
 // A standby adds 4 messages a second and 3 kbps.
 TEST(ControlTrafficTest, StaticScreenCostsFewMessagesOnBusyGateway) {
-  const SessionCost cost = measure_static_screens(16);
+  const SessionCost cost = measure_static_screens(320);
   EXPECT_LE(cost.messages_per_second, 11);
   EXPECT_LE(cost.client_kbps, 8);
 }

@@ -69,8 +69,8 @@ TEST(HealthMonitorTest, AttributesEqualLossToClientsAndRarelyProbesThem) {
 TEST(HealthMonitorTest, SeparatesOwnStallsFromThoseOfStreams) {
   const auto find_cause = [](double stall_ratio, double process_stall_fraction, bool is_repeated = true) {
     HealthMonitor monitor;
-    monitor.add_sample({.stream = {20, stall_ratio, true}}, process_stall_fraction, {});
-    monitor.add_sample({.stream = {20, stall_ratio, is_repeated}}, process_stall_fraction, Timestamp{1s});
+    monitor.add_sample({.stream = {20, stall_ratio, true, 300ms}}, process_stall_fraction, {});
+    monitor.add_sample({.stream = {20, stall_ratio, is_repeated, 300ms}}, process_stall_fraction, Timestamp{1s});
     return monitor.find_degradation(Timestamp{1s});
   };
   EXPECT_EQ(find_cause(5, 0, false), std::nullopt);
@@ -94,7 +94,8 @@ TEST(HealthMonitorTest, FindsLastingSegmentLossButNotOneCut) {
 TEST(HealthMonitorTest, IgnoresFalseReportsOfOneSessionInHundred) {
   HealthMonitor monitor;
   for (int index = 0; index < 10'000; ++index) {
-    const StreamSample stream = index % 100 == 99 ? StreamSample{1'000'000, 1e9, true} : StreamSample{12, 0, true};
+    const StreamSample stream =
+        index % 100 == 99 ? StreamSample{1'000'000, 1e9, true, 1h} : StreamSample{12, 0, true, 200ms};
     PathLossSample path;
     path.datagrams[PathDirection::downstream] =
         index % 100 == 99 ? DeliveryCounts{1'000'000, 0} : DeliveryCounts{12, 12};
