@@ -39,13 +39,18 @@ Placement::Placement(ConnectionSet<DesktopSideConnection>& connections, std::uin
       dial_order_(to_seconds(Duration{seed % kStandbyDelaySpread.count()}) / to_seconds(kStandbyDelaySpread)) {}
 
 bool Placement::is_impaired(const DesktopSideConnection& connection, Timestamp now) const {
-  const auto entry = impairment_times_.find(connection.get_gateway_id());
-  return connection.is_impaired(now) || (entry != impairment_times_.end() && entry->second > now - kHealthWindow);
+  return connection.is_impaired(now) || was_impaired_since(connection.get_gateway_id(), now - kHealthWindow);
+}
+
+bool Placement::was_impaired_since(GatewayId gateway_id, Timestamp time) const {
+  const auto entry = impairment_times_.find(gateway_id);
+  return entry != impairment_times_.end() && entry->second > time;
 }
 
 bool Placement::is_excluded(const DesktopSideConnection& connection, std::optional<MoveCause> cause,
                             Timestamp now) const {
   if (!cause) return false;
+  if (is_balancing_move(*cause) && was_impaired_since(connection.get_gateway_id(), now - kRecoveryDelay)) return true;
   return is_planned_move(*cause) &&
          (connection.get_reservation().is_refused() || (cause != MoveCause::drain && is_impaired(connection, now)));
 }

@@ -49,6 +49,7 @@ class Placement {
   /// Returns whether the session would rather stay on its primary than move to `connection` for `cause`.
   [[nodiscard]] bool is_excluded(const DesktopSideConnection& connection, std::optional<MoveCause> cause,
                                  Timestamp now) const;
+  [[nodiscard]] bool was_impaired_since(GatewayId gateway_id, Timestamp time) const;
   void record_impairments(Timestamp now);
   /// Returns the ready connection other than `primary` whose gateway is the best destination of a move for
   /// `move_cause`.

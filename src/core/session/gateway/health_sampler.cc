@@ -39,7 +39,8 @@ constexpr Duration kTotalIdleHeartbeatInterval = 1500us;
 constexpr Duration kMaxIdleHeartbeatInterval = 470ms;
 constexpr Duration kDistantIdleHeartbeatInterval = 180ms;
 /// The extra samples of a static screen. Those to the client keep its access link under 20 kbps.
-constexpr Duration kIdleClientProbeInterval = 85ms;
+constexpr Duration kIdleClientProbeInterval = 90ms;
+constexpr Duration kProbedIdleHeartbeatInterval = 3 * kIdleClientProbeInterval - 5ms;
 constexpr Duration kIdleDesktopProbeInterval = 40ms;
 /// TCP repairs a loss at the next write, so a frame is about one frame interval late. A test of the stream follows.
 constexpr Duration kRetransmissionDelay = 12ms;
@@ -135,8 +136,7 @@ IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round
   if (!is_active_ || path.route.is_tunnelled) return {};
   const bool is_static = now >= busy_time_ + kMinStaticDuration;
   if (round_trip > kLongRoundTrip) return {is_static ? kDistantIdleHeartbeatInterval : 0ns};
-  if (needs_extra_samples())
-    return {is_static ? get_primary_heartbeat_interval(round_trip) : 0ns, kIdleClientProbeInterval};
+  if (needs_extra_samples()) return {is_static ? kProbedIdleHeartbeatInterval : 0ns, kIdleClientProbeInterval};
   const HealthMonitor& health = core_.get_health();
   // Probes start, and a verdict reaches the desktop, only with a heartbeat.
   if (health.has_stalling_streams() || health.get_comparison_state().is_urgent) return {};
@@ -181,7 +181,7 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
       static_cast<std::uint32_t>(record.transport.sent.datagram_count) - connection.get_echoes().get_sent_probe_count(),
       {.comparison = connection.get_echoes().get_comparison()}};
   counts.path.datagrams[PathDirection::downstream] = {
-      static_cast<std::uint32_t>((confirmed.covered - confirmed.unsettled.value).datagram_count),
+      static_cast<std::uint32_t>(confirmed.covered.datagram_count),
       static_cast<std::uint32_t>((confirmed.received + confirmed.overflowed).datagram_count)};
   counts.path.datagrams[PathDirection::upstream] = connection.get_echoes().get_status_counts();
   const Counts previous = std::exchange(counts_, counts);
