@@ -114,7 +114,7 @@ void PeakRateFilter::judge_first_sample(const DeliverySample& sample, Duration e
     // A flow that fills the link often finds the bucket empty, so each proof of it counts for long.
     slow_start_count_ = std::max(std::min(slow_start_count_, 0) - (is_early ? kMinSlowStartCount : 0),
                                  -kMaxBucketProofCount * kMinSlowStartCount);
-  } else if (!is_late) {
+  } else if (!is_late && (!is_early || sample.size <= kMinBucketSize / 2)) {
     const int weight = link_delay > 2 * timing_error ? kExactStartWeight : 1;
     slow_start_count_ = std::min(slow_start_count_ + weight, kMinSlowStartCount);
   }
@@ -152,7 +152,10 @@ void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
       upper_bound_ = segment.size / min_duration;
       // The bound from the delay allows for a bucket that the link may not have, and the spacing shows by how much.
       const WireRate spacing_rate = segment.size / (segment.arrival_duration + timing_error);
-      if (segment.start_delay > timing_error) lower_bound = std::clamp(spacing_rate, lower_bound, lower_bound * 2);
+      // It holds only if the bucket was empty: the sample before the segment waited, and no later one passed faster.
+      const bool was_saturated = segment.start_delay > std::max(timing_error, kMinTimedSize / spacing_rate) &&
+                                 segment.min_rate < upper_bound_ * kMinStretchRatio;
+      if (was_saturated) lower_bound = std::clamp(spacing_rate, lower_bound, lower_bound * 2);
       lower_bound = std::min(lower_bound, upper_bound_);
     } else {
       upper_bound_ = kMaxCapacity;
