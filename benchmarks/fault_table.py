@@ -103,11 +103,13 @@ def define_service_fault(*events: dict[str, Any]) -> Callable[[], Figures]:
     return partial(measure_scenario, scenario, RESUME, analyses=(measure_sessions, measure_records, measure_load))
 
 
-def define_inline_case(text: str, figure_names: str = RESUME) -> Callable[[], Figures]:
+def define_inline_case(
+    text: str, figure_names: str = RESUME, analysis: Callable[[SampledRun], Figures] = measure_moves
+) -> Callable[[], Figures]:
     scenario = tomllib.loads(text)
     for group in scenario["groups"]:
         group["trace"] = str(SCENARIO_DIRECTORY / group["trace"])
-    return partial(measure_scenario, scenario, figure_names, analyses=(measure_moves,))
+    return partial(measure_scenario, scenario, figure_names, analyses=(analysis,))
 
 
 def define_rebalancing() -> Callable[[], Figures]:
@@ -121,6 +123,28 @@ def define_rebalancing() -> Callable[[], Figures]:
     text = format_scenario(group, *events, duration_s=35, cluster="gateway_count = 2, uplink_mbps = 300")
     figure_names = "picture.shown_mbps moves.worst_gap_ms moves.max_moves_per_session"
     return define_inline_case("warmup_s = 30\n" + text, figure_names)
+
+
+def measure_pacing(run: SampledRun) -> Figures:
+    """Return the lowest pacing rate from 2 s after the uplink's fall, and from 5 s after its recovery."""
+    rows = [(int(row["time_ns"]) / 1e9, float(row["pacing_mbps"])) for row in run.export_table("uplink")]
+    return {
+        "slow_pacing_mbps": min(rate for time_s, rate in rows if 4 <= time_s < 8),
+        "recovered_pacing_mbps": min(rate for time_s, rate in rows if 13 <= time_s < 14),
+    }
+
+
+def define_slow_uplink() -> Callable[[], Figures]:
+    """A full uplink of 100 Mbps carries half of that from 2 s to 8 s."""
+    text = format_scenario(
+        format_group("", 10, "idle", "light"),
+        format_group("size_scale = 2", 8, "video", "heavy"),
+        format_event('action = "set_uplink"\ncapacity_mbps = 50', 2),
+        format_event('action = "set_uplink"\ncapacity_mbps = 100', 8),
+        duration_s=14,
+        cluster="uplink_mbps = 100",
+    )
+    return define_inline_case("warmup_s = 4\n" + text, "light_p99_ms max_share_error_percent", measure_pacing)
 
 
 def define_link_case(link: str, session_count: int, fault: str | None) -> Callable[[], Figures]:
@@ -221,6 +245,7 @@ FAULT_CASES: dict[str, Callable[[], Figures]] = {
     "rolling restart": partial(
         measure_scenario, load_scenario("rolling_restart"), "oldest_picture_ms moves.worst_gap_ms"
     ),
+    "slow uplink": define_slow_uplink(),
     "rebalancing": define_rebalancing(),
     "150 light sessions on 100 Mbps": define_inline_case(
         format_scenario(
