@@ -68,7 +68,9 @@ bool is_stale_file(const fs::path& path) {
   if (::read(file.get(), link_path.data(), kHeaderSize) <= 0 || link_path.front() == '\0') return false;
   std::error_code error;
   const fs::path target = fs::read_symlink(link_path.data(), error);
-  return (error ? error == std::errc::no_such_file_or_directory : target != path) && !is_locked(file);
+  // The temporary file of another gateway's upgrade_slot_file has the linked name plus an extension.
+  const fs::path linked_path = fs::path(path).replace_extension();
+  return (error ? error == std::errc::no_such_file_or_directory : target != linked_path) && !is_locked(file);
 }
 
 FileDescriptor open_locked_file(const fs::path& path, const fs::path& ledger_directory) {

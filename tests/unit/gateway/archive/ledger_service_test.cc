@@ -115,6 +115,16 @@ TEST_F(LedgerServiceTest, WipedDirectoryNeitherSeesNorKeepsTheOldSharedMemory) {
   EXPECT_FALSE(fs::exists(shared_memory_path));
 }
 
+TEST_F(LedgerServiceTest, StartKeepsTheTemporaryFileOfAnotherGatewaysUpgrade) {
+  run_sender_until_killed();
+  const fs::path temporary_path = read_shared_memory_path().concat(".AbCdEf");
+  fs::copy_file(read_shared_memory_path(), temporary_path);
+  LedgerServiceConfig other_config = config_;
+  other_config.data_directory /= "other";
+  const LedgerService service(other_config);
+  EXPECT_TRUE(fs::remove(temporary_path));
+}
+
 TEST_F(LedgerServiceTest, RunningGatewayKeepsItsDirectoryAndSharedMemory) {
   const LedgerService service(config_);
   EXPECT_THAT([&] { return LedgerService(config_).get_health(); },
