@@ -74,4 +74,12 @@ void fuzz_fleet_member(ByteView input) {
                  "a member changed in a round trip");
 }
 
+void fuzz_policy_holders(ByteView input) {
+  std::set<GatewayId> ids;
+  if (!try_call([&] { ids = parse_gateway_ids(view_as_text(input)); })) return;
+  for (const GatewayId id : ids) {
+    check_property(view_as_text(input).find(std::to_string(id)) != std::string_view::npos, "an id is not in the input");
+  }
+}
+
 }  // namespace vuora

@@ -24,6 +24,7 @@ auto select_target() {
                                                                {"archive_record", fuzz_archive_record},
                                                                {"etcd_response", fuzz_etcd_response},
                                                                {"fleet_member", fuzz_fleet_member},
+                                                               {"policy_holders", fuzz_policy_holders},
                                                                {"clip", fuzz_clip},
                                                                {"trace", fuzz_trace},
                                                                {"scenario", fuzz_scenario},
@@ -33,6 +34,7 @@ auto select_target() {
                                                                {"peer_message", fuzz_peer_message},
                                                                {"state_file", fuzz_state_file},
                                                                {"counter_slots", fuzz_counter_slots},
+                                                               {"retention_clock", fuzz_retention_clock},
                                                                {"policy_files", fuzz_policy_files},
                                                                {"policy_archive", fuzz_policy_archive},
                                                                {"settings", fuzz_settings}};

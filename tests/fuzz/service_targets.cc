@@ -19,6 +19,7 @@ void check_policy_entries(const std::vector<PolicyEntry>& entries) {
   check_property(table.get_digests() == reversed_table.get_digests(), "the digests depend on the merge order");
   const std::vector<KeyState> keys = derive_key_states({ClusterKey{}}, table);
   for (const PolicyEntry& entry : entries) {
+    static_cast<void>(table.has_applied_entry(entry));  // All that a HostChangeRecord does with its decoded entry.
     static_cast<void>(decide_access({.session_id = entry.subject_id}, keys, table, entry.get_time()));
   }
 }

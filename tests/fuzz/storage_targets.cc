@@ -5,6 +5,7 @@
 #include "core/session/endpoint/record_store.h"
 #include "gateway/admin/policy_archive.h"
 #include "gateway/archive/archive_schema.h"
+#include "gateway/archive/ledger_clock.h"
 #include "platform/io/key_file.h"
 #include "target_support.h"
 #include "targets.h"
@@ -86,6 +87,15 @@ void fuzz_counter_slots(ByteView input) {
     for (const LedgerEntry& entry : entries) static_cast<void>(derive_totals(entry));
   } catch (const StorageError&) {
     // The layout is a later release's.
+  }
+}
+
+/// An intact file has its content twice.
+void fuzz_retention_clock(ByteView input) {
+  const std::string copy(view_as_text(input));
+  for (const std::string& content : {copy, copy + copy}) {
+    const LedgerTime time = LedgerClock(write_input_file(view_as_bytes(content))).read_time();
+    check_property(time.retention_limit >= WallTime{}, "retention_limit is negative");
   }
 }
 

@@ -21,6 +21,7 @@ void fuzz_ledger_log(ByteView input);
 void fuzz_archive_record(ByteView input);
 void fuzz_etcd_response(ByteView input);
 void fuzz_fleet_member(ByteView input);
+void fuzz_policy_holders(ByteView input);
 void fuzz_clip(ByteView input);
 void fuzz_trace(ByteView input);
 void fuzz_scenario(ByteView input);
@@ -30,6 +31,7 @@ void fuzz_admin_request(ByteView input);
 void fuzz_peer_message(ByteView input);
 void fuzz_state_file(ByteView input);
 void fuzz_counter_slots(ByteView input);
+void fuzz_retention_clock(ByteView input);
 void fuzz_policy_files(ByteView input);
 void fuzz_policy_archive(ByteView input);
 

@@ -22,7 +22,9 @@ LedgerClock::LedgerClock(std::filesystem::path path) : path_(std::move(path)), a
   const std::string content = read_file(path_);
   const std::string first_copy = content.substr(0, content.size() / 2);
   if (content != first_copy + first_copy) return;
-  retention_clock_ = Decoder(view_as_bytes(first_copy)).decode_value<RetentionClock>().value_or(RetentionClock{});
+  const auto clock = Decoder(view_as_bytes(first_copy)).decode_value<RetentionClock>();
+  // The upper limit, in the year 2116, keeps sums of times from overflowing.
+  if (clock && clock->time_ns >= 0 && clock->time_ns < Duration::max().count() / 2) retention_clock_ = *clock;
 }
 
 LedgerTime LedgerClock::read_time() const {

@@ -176,7 +176,7 @@ void EtcdDirectory::read_policy_holders(const EtcdEntries& entries) {
   if (entry == entries.end()) return;
   policy_holder_ids_.clear();
   try {
-    nlohmann::json::parse(entry->second.value_or("[]")).get_to(policy_holder_ids_);
+    policy_holder_ids_ = parse_gateway_ids(entry->second.value_or("[]"));
   } catch (const std::exception& error) {
     spdlog::warn("ignoring the invalid directory entry {}: {}", kPolicyHoldersKey, error.what());
   }

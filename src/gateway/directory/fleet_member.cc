@@ -6,6 +6,16 @@
 #include "platform/io/address.h"
 
 namespace vuora {
+namespace {
+
+/// The library's own conversion casts a fraction or an out-of-range number.
+GatewayId parse_gateway_id(const nlohmann::ordered_json& value) {
+  const auto gateway_id = value.is_number() ? parse_number<GatewayId>(value.dump()) : std::nullopt;
+  if (!gateway_id) throw std::runtime_error("gateway_id must be an unsigned 32-bit integer");
+  return *gateway_id;
+}
+
+}  // namespace
 
 nlohmann::ordered_json describe_member(const FleetMember& member) {
   return {{"gateway_id", member.addresses.gateway_id},
@@ -26,10 +36,16 @@ FleetMember parse_member(const nlohmann::ordered_json& description) {
     std::ignore = split_address(address);
     return address;
   };
-  // The library's own conversion casts a fraction or an out-of-range number.
-  const std::optional<GatewayId> gateway_id = parse_number<GatewayId>(description.at("gateway_id").dump());
-  if (!gateway_id) throw std::runtime_error("gateway_id must be an unsigned 32-bit integer");
-  return {{*gateway_id, read_address("desktop_address"), read_address("client_address")}, read_address("peer_address")};
+  const GatewayId gateway_id = parse_gateway_id(description.at("gateway_id"));
+  return {{gateway_id, read_address("desktop_address"), read_address("client_address")}, read_address("peer_address")};
+}
+
+std::set<GatewayId> parse_gateway_ids(std::string_view text) {
+  const auto values = nlohmann::ordered_json::parse(text);
+  std::set<GatewayId> ids;
+  for (const auto& value : values.get_ref<const nlohmann::ordered_json::array_t&>())
+    ids.insert(parse_gateway_id(value));
+  return ids;
 }
 
 }  // namespace vuora

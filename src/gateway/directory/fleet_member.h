@@ -1,6 +1,8 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <set>
+#include <string_view>
 
 #include "core/protocol/messages.h"
 
@@ -19,5 +21,7 @@ struct FleetMember {
 [[nodiscard]] nlohmann::ordered_json describe_members(const std::vector<FleetMember>& members);
 /// Throws std::exception if a field is missing or an address is not host:port.
 [[nodiscard]] FleetMember parse_member(const nlohmann::ordered_json& description);
+/// Throws std::exception unless `text` is a JSON array of gateway ids.
+[[nodiscard]] std::set<GatewayId> parse_gateway_ids(std::string_view text);
 
 }  // namespace vuora

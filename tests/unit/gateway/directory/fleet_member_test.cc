@@ -17,5 +17,12 @@ TEST(FleetMemberTest, RefusesGatewayIdThatIsNoUnsigned32BitInteger) {
   }
 }
 
+TEST(FleetMemberTest, ParsesOnlyAnArrayOfGatewayIds) {
+  EXPECT_EQ(parse_gateway_ids("[3, 0]"), (std::set<GatewayId>{0, 3}));
+  for (const char* text : {"[4294967296]", "[-1]", "[1.5]", "[6e71]", "[[1]]", "1", "null"}) {
+    EXPECT_THROW(std::ignore = parse_gateway_ids(text), std::exception) << text;
+  }
+}
+
 }  // namespace
 }  // namespace vuora
