@@ -103,7 +103,7 @@ std::vector<PolicyEntry> PolicyTable::propose_overlap_ends(WallTime start_time, 
 
 WallTime PolicyTable::get_expiry_horizon() const {
   const PolicyEntry* horizon = find_entry(PolicyKind::expiry_horizon, 0);
-  return horizon != nullptr ? horizon->get_time() : WallTime{};
+  return horizon != nullptr ? std::max(horizon->get_time(), WallTime{}) : WallTime{};
 }
 
 const PolicyEntry* PolicyTable::find_entry(PolicyKind kind, std::uint64_t subject_id) const {

@@ -64,6 +64,12 @@ TEST(PolicyTableTest, KeepsANewEntryFromAClockThatIsBehind) {
   EXPECT_TRUE(table.propose_expiry_horizon(kStartTime + 100h, kRetentionEnd + 72h));
 }
 
+TEST(PolicyTableTest, NegativeEntryDoesNotLowerTheExpiryHorizon) {
+  PolicyTable table;
+  table.merge_entry({.kind = PolicyKind::expiry_horizon, .time_ns = -33});
+  EXPECT_EQ(table.get_expiry_horizon(), WallTime{});
+}
+
 class AccessRulesTest : public testing::Test {
  protected:
   AccessDecision decide_at(Duration age, Duration issue_delay = {}, std::uint32_t key_id = 1) {
