@@ -22,7 +22,7 @@ also supplies that difference, as Linux does. It reveals neither the offset nor 
 
 ## Steps
 
-The fixed list is 52 seeds that failed one of the two clauses at some time. The counts leave out reasons other than `late`.
+The fixed list is 51 seeds that failed one of the two clauses at some time. The counts leave out reasons other than `late`.
 
 | Step | Result |
 | --- | --- |
@@ -38,6 +38,8 @@ The fixed list is 52 seeds that failed one of the two clauses at some time. The 
 | 5,000 seeds from 2,000,087,000,000; 12,000 unseen from 2,000,091,000,000; 8,000 from 91,000,000 | 2 and 0; 5 and 2; 0 and 0 |
 | With over 4% loss, require 20 times less variation | Six of those 7 seeds pass, beside a new loop for shared links. |
 | Keep the evidence of a shorter route for 4 s; attribute a growing upstream queue | 2000087009436 and 2000091007976 pass. |
+| 10,000 unseen seeds from 2,000,093,000,000, with a checker that allows 2 s to learn a route; 5,000 from 93,000,000 | 1 and 7; 0 and 0 |
+| Ignore the part of a report that a confirmed longer route explains | For 2000093003918, where reports had made 8,735 frames `late` on an empty link |
 
 ## What no client can decide
 

@@ -35,7 +35,7 @@ constexpr Duration kNetworkQueueDuration = 2 * kObservationPeriod;
 // Through a geostationary satellite.
 constexpr Duration kMaxRouteRoundTrip = 700ms;
 // The route may have become this much shorter since the newest sample.
-constexpr Duration kMaxUnobservedRouteDecrease = 25ms;
+constexpr Duration kMaxUnobservedRouteDecrease = 24ms;
 
 }  // namespace
 
@@ -70,7 +70,9 @@ void ClockOffset::add_sample(const Sample& sample) {
 void ClockOffset::add_network_queue(const QueueReport& report) {
   const Duration excess = get_min_round_trip() - report.base_round_trip.to_duration();
   const bool is_explained = excess <= report.queue_delay.to_duration() + kMinSignificantDelay;
-  if (is_explained && last_sample_time_ < start_time_ + kNetworkQueueDuration) network_delay_ = excess;
+  if (!is_explained || last_sample_time_ >= start_time_ + kNetworkQueueDuration) return;
+  // The other client may have taken a longer route, which this one has confirmed since its handshake, for a queue.
+  network_delay_ = excess - (round_trip_bounds_.upper - std::min(round_trip_bounds_.upper, handshake_round_trip_));
 }
 
 std::optional<QueueReport> ClockOffset::report_queue() const {

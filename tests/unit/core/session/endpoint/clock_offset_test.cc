@@ -87,7 +87,7 @@ TEST(ClockOffsetTest, TakesUpstreamQueueOfNewConnectionFromAnotherOne) {
   ClockOffset clock;
   clock.set_prior(150ms, other.get_link_state());
   EXPECT_EQ(sample_path(clock, now, 100ms, 120ms, 30ms), 30ms);
-  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 24ms);
 }
 
 TEST(ClockOffsetTest, FollowsLongerRouteAfterInitialQueueHasDrained) {
@@ -97,7 +97,7 @@ TEST(ClockOffsetTest, FollowsLongerRouteAfterInitialQueueHasDrained) {
   sample_path(clock, now, 500ms, 20ms, 80ms);
   EXPECT_EQ(sample_path(clock, now, 5s, 200ms, 200ms), 200ms);
   EXPECT_EQ(clock.get_min_round_trip(), 400ms);
-  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 24ms);
 }
 
 TEST(ClockOffsetTest, CountsShorterRouteOnceIfEchoesShowItBeforeRequests) {
@@ -106,7 +106,7 @@ TEST(ClockOffsetTest, CountsShorterRouteOnceIfEchoesShowItBeforeRequests) {
   sample_path(clock, now, 3s, 300ms, 300ms);
   sample_path(clock, now, 300ms, 300ms, 100ms);
   EXPECT_EQ(sample_path(clock, now, 300ms, 100ms, 100ms), 100ms);
-  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 24ms);
 }
 
 TEST(ClockOffsetTest, CountsConstantQueueThatHandshakeDidNotSee) {
@@ -117,7 +117,7 @@ TEST(ClockOffsetTest, CountsConstantQueueThatHandshakeDidNotSee) {
   EXPECT_EQ(clock.estimate_hidden_delay(), 200ms);
   // A TCP proxy on a satellite link shortens the handshake too, so its evidence expires.
   sample_path(clock, now, 2s, 5ms, 195ms);
-  EXPECT_EQ(clock.estimate_hidden_delay(), 25ms);
+  EXPECT_EQ(clock.estimate_hidden_delay(), 24ms);
 }
 
 TEST(ClockOffsetTest, CountsQueueOfAnotherClientBrieflyIfItExplainsVaryingRoundTrip) {
@@ -131,7 +131,15 @@ TEST(ClockOffsetTest, CountsQueueOfAnotherClientBrieflyIfItExplainsVaryingRoundT
   EXPECT_EQ(estimate_delay(1s, 10ms, 250ms), 240ms);
   EXPECT_EQ(estimate_delay(5s, 10ms, 250ms), 125ms);
   EXPECT_EQ(estimate_delay(1s, 10ms, 100ms), 125ms);
-  EXPECT_EQ(estimate_delay(1s, 0ms, 250ms), 25ms);
+  EXPECT_EQ(estimate_delay(1s, 0ms, 250ms), 24ms);
+}
+
+TEST(ClockOffsetTest, IgnoresReportThatTakesLongerRouteForQueue) {
+  ClockOffset clock = create_clock(10ms);
+  Timestamp now{100ms};
+  sample_path(clock, now, 1s, 305ms, 305ms);
+  clock.add_network_queue({ShortDuration::from_duration(10ms), ShortDuration::from_duration(600ms)});
+  EXPECT_EQ(clock.estimate_hidden_delay(), 125ms);
 }
 
 TEST(ClockOffsetTest, ReportsQueueButNotUnconfirmedLongerRoute) {
@@ -152,7 +160,7 @@ TEST(ClockOffsetTest, SuspectsOverflowingQueueInNearlyConstantDelayWithLoss) {
       clock.set_delivery_counts({100 * count, received_percent * count});
       sample_path(clock, now, 100ms, 5ms, 95'200us);
     }
-    EXPECT_EQ(clock.estimate_hidden_delay(), received_percent == 90 ? 100ms : 25ms);
+    EXPECT_EQ(clock.estimate_hidden_delay(), received_percent == 90 ? 100ms : 24ms);
   }
 }
 
@@ -268,7 +276,7 @@ TEST(ClockOffsetTest, SuspectsQueueInVaryingRoundTripButNotInConstantOne) {
     ClockOffset clock;
     Timestamp now;
     for (int index = 0; index < 90; ++index) sample_path(clock, now, 100ms, 5ms, 105ms + (index % 30) * increment);
-    EXPECT_EQ(create_clock(109ms, clock).estimate_hidden_delay(), increment > 0ms ? 109ms : 25ms);
+    EXPECT_EQ(create_clock(109ms, clock).estimate_hidden_delay(), increment > 0ms ? 109ms : 24ms);
   }
 }
 
