@@ -64,3 +64,6 @@ interval grows with the session count.
 On 13 hosts, the survivors of two kills spent 0.8 core each on the handshakes of new standbys. Those dials are now spread over 3 ms
 for each session of the primary, up to 3 s, and a dead standby no longer makes an endpoint probe its primary at 50 ms. The gain
 of these two changes has not been measured alone.
+
+A streaming tunnel sends a heartbeat every 100 ms. After a cut at 4 Mbps and 2% loss, the worst resume of 16 seeds fell from
+2.15 to 1.87 s.

@@ -98,6 +98,7 @@ class Simulation {
     VirtualClock& clock = domain.clock;
     Network& links = domain.network.get_links();
     const Network::PacketHandler deliver_packet = [this, &clock](const PacketHeader& header, MutableByteView bytes) {
+      if (options_.report_delivery) options_.report_delivery(header, bytes.size());
       if (header.direction == Direction::to_gateway && plan_.is_divided()) {
         exchange_.post_packet(header, bytes, clock.get_time());
       } else {

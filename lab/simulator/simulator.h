@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "lab/link/packet.h"
 #include "lab/scenario/scenario.h"
 
 namespace vuora {
@@ -29,6 +30,8 @@ struct SimulationOptions {
   std::size_t thread_count = 1;  // It changes no result.
   /// Optional. Called as the simulation advances, with the scenario's time and duration.
   std::function<void(Duration time, Duration duration)> report_progress;
+  /// Optional. Called for each packet that the network delivers, from any of the threads.
+  std::function<void(const PacketHeader& header, std::size_t size)> report_delivery;
 };
 
 /// Runs a scenario on a virtual clock and leaves a finished run in `run_directory`. Equal inputs give equal tables.

@@ -9,7 +9,7 @@
 
 namespace vuora {
 
-/// The traffic of a connection while its screen is static. 0 disables a field.
+/// The heartbeats and probes of a connection outside a comparison. 0 disables a field.
 struct IdlePlan {
   Duration heartbeat_interval{};
   /// A probe follows whenever the connection has sent nothing for this long. The heartbeat interval then varies by as

@@ -38,6 +38,7 @@ constexpr Duration kMinStaticDuration = 200ms;
 constexpr Duration kTotalIdleHeartbeatInterval = 1500us;
 constexpr Duration kMaxIdleHeartbeatInterval = 470ms;
 constexpr Duration kDistantIdleHeartbeatInterval = 180ms;
+constexpr Duration kTunnelHeartbeatInterval = 100ms;
 /// The extra samples of a static screen. Those to the client keep its access link under 20 kbps.
 constexpr Duration kIdleClientProbeInterval = 90ms;
 constexpr Duration kProbedIdleHeartbeatInterval = 3 * kIdleClientProbeInterval - 5ms;
@@ -132,9 +133,10 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
 }
 
 IdlePlan HealthSampler::plan_idle_traffic(const PathStatus& path, Duration round_trip, Timestamp now) const {
-  // A tunnel's failure takes longer to detect, and TCP hides its losses.
-  if (!is_active_ || path.route.is_tunnelled) return {};
+  if (!is_active_) return {};
   const bool is_static = now >= busy_time_ + kMinStaticDuration;
+  // A tunnel's failure takes longer to detect, and TCP hides its losses.
+  if (path.route.is_tunnelled) return {is_static ? 0ns : kTunnelHeartbeatInterval};
   if (round_trip > kLongRoundTrip) return {is_static ? kDistantIdleHeartbeatInterval : 0ns};
   if (needs_extra_samples()) return {is_static ? kProbedIdleHeartbeatInterval : 0ns, kIdleClientProbeInterval};
   const HealthMonitor& health = core_.get_health();

@@ -39,7 +39,7 @@ SessionCost measure_static_screens(int session_count) {
   return {message_count / 40.0 / session_count, (client_size / Duration{40s}).to_mbps() * 1'000 / session_count};
 }
 
-// A standby adds 4 messages a second and 3 kbps.
+// These count one connection. StaticTrafficTest includes the standby.
 TEST(ControlTrafficTest, StaticScreenCostsFewMessagesOnBusyGateway) {
   const SessionCost cost = measure_static_screens(320);
   EXPECT_LE(cost.messages_per_second, 11);
