@@ -25,6 +25,8 @@ class DelayEstimator {
   /// Returns the least rate at which the link has carried `size` bytes that were sent from `send_time` on and had
   /// arrived by `arrival_time`. It holds however the arrivals were batched.
   [[nodiscard]] WireRate compute_min_rate(WireBytes size, Timestamp send_time, Timestamp arrival_time) const;
+  /// Returns the bytes whose transmission the base delay includes.
+  [[nodiscard]] WireBytes get_base_size() const { return base_.get_value().size; }
   [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.get_value().delay; }
   /// Returns the lowest excess delay of the latest report, which a frame's own transmission does not raise.
   [[nodiscard]] Duration get_queue_delay() const { return queue_delay_; }

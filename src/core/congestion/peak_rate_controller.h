@@ -63,7 +63,7 @@ class PeakRateController {
   void revert_unproven_growth(WireRate delivery_rate);
   /// Undoes a fall below `min_rate`, which other flows' frames have caused. Call after add_report.
   void limit_fall(WireRate min_rate) {
-    if (get_rate() >= min_rate) return;
+    if (get_rate() >= min_rate || filter_.is_rate_serialized()) return;
     filter_.set_rate(min_rate);
     has_fallen_ = false;
   }

@@ -66,6 +66,13 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
   const Timestamp finish_time = std::max(expected_finish_time_ + sample.size / rate_,
                                          sample.return_time + std::min(sample.size, sample.burst_size) / rate_);
   const Duration excess_delay = delays.compute_excess_delay(sample.send_time, sample.arrival_time);
+  // The base delay includes the transmission of its own sample, at the old rate or at the new.
+  if (serialization_.add_sample(sample.burst_size - delays.get_base_size() / 2, excess_delay) &&
+      serialization_.get_rate() * kMinStretchRatio < rate_) {
+    set_rate(serialization_.get_rate());
+    evidence_ = {};
+    is_exact_ = true;
+  }
   // A lost datagram may or may not have taken its time on the link.
   if (continues_train && !sample.follows_loss && train_size_ > get_bucket_size()) {
     if (segment_.size == WireBytes{}) segment_.start_delay = excess_delay_;
@@ -153,9 +160,10 @@ void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
       // The bound from the delay allows for a bucket that the link may not have, and the spacing shows by how much.
       const WireRate spacing_rate = segment.size / (segment.arrival_duration + timing_error);
       // It holds only if the bucket was empty: the sample before the segment waited, and no later one passed faster.
-      const bool was_saturated = segment.start_delay > std::max(timing_error, kMinTimedSize / spacing_rate) &&
+      const bool was_saturated = segment.arrival_duration > segment.send_duration &&
+                                 segment.start_delay > std::max(timing_error, kMinTimedSize / spacing_rate) &&
                                  segment.min_rate < upper_bound_ * kMinStretchRatio;
-      if (was_saturated) lower_bound = std::clamp(spacing_rate, lower_bound, lower_bound * 2);
+      if (was_saturated) lower_bound = std::max(lower_bound, std::min(spacing_rate, segment.lower_bound * 2));
       lower_bound = std::min(lower_bound, upper_bound_);
     } else {
       upper_bound_ = kMaxCapacity;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/congestion/delay_estimator.h"
+#include "core/congestion/serialization_meter.h"
 
 namespace vuora {
 
@@ -22,6 +23,8 @@ class PeakRateFilter {
   [[nodiscard]] bool is_fall_pending() const { return evidence_.segment_count > 0 && !evidence_.is_increase; }
   /// Returns the upper bound of the latest segment of several samples, or kMaxCapacity.
   [[nodiscard]] WireRate get_upper_bound() const { return std::max(upper_bound_, rate_); }
+  /// Returns whether the delays of single datagrams confirm the rate, which other traffic cannot cause.
+  [[nodiscard]] bool is_rate_serialized() const { return serialization_.agrees_with(rate_); }
   /// Returns whether the latest change came from long segments of equal rate, as only an unshared link gives.
   [[nodiscard]] bool is_exact() const { return is_exact_; }
   /// Returns when the latest train left whose first sample did not confirm the estimate.
@@ -74,6 +77,7 @@ class PeakRateFilter {
   Duration excess_delay_{};  // Of the latest sample.
   Segment segment_;
   Evidence evidence_;
+  SerializationMeter serialization_;
   int slow_start_count_ = 0;  // Of the trains since the latest whose first sample may have passed a bucket.
   bool is_exact_ = false;
 };

@@ -88,7 +88,13 @@ void ShaperModel::charge_tokens(const DeliverySample& sample, Duration excess_de
   }
   used_tokens_.size += sample.size;
   if (sample.size >= kMinTimedSize && !sample.is_probe) unverified_size_ += sample.size;
-  if (excess_delay > kMinTokenWait + timing_error + sample.burst_size / min_line_rate_) empty_time_ = sample.send_time;
+  if (excess_delay > kMinTokenWait + timing_error + sample.burst_size / min_line_rate_) {
+    empty_time_ = sample.send_time;
+    // The delay may have another cause, so it never lowers the tokens.
+    const WireBytes used_size = std::min(used_tokens_.compute_excess(rate_, departure_time_), bucket_size_);
+    if (used_size + kMinShaperBucketSize > bucket_size_)
+      used_tokens_ = {.start_time = departure_time_, .size = used_size, .starts_empty = true};
+  }
 }
 
 void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_delay, Duration idle_time,
@@ -161,7 +167,7 @@ void ShaperModel::accept_measurement(const SaturationMeter::Measurement& measure
   if (rate_ < measurement.min_rate || rate_ > measurement.max_rate) rate_ = measurement.min_rate;
   measured_rate_ = measurement.max_rate;
   if (measurement.max_rate * kRateStep > highest_rate_) highest_rate_ = rate_;
-  used_tokens_ = {.start_time = departure_time_, .size = bucket_size_};
+  used_tokens_ = {.start_time = departure_time_, .size = bucket_size_, .starts_empty = true};
   empty_time_ = verification_time_ = departure_time_;
   is_rise_suspected_ = is_rise_test_due_ = false;
 }
@@ -172,11 +178,12 @@ void ShaperModel::raise_rate() {
   const double proven_gain =
       departure_time_ < empty_time_ + kSettlingTime ? rate_ * kShaperRateTolerance / measured_rate_ : 1;
   rate_ = std::min(rate_ * kRateStep, kMaxCapacity);
-  if (proven_gain > kRateStep && rate_ < highest_rate_) {
+  if (proven_gain > std::sqrt(kRateStep) && rate_ < highest_rate_) {
     rate_ = measured_rate_ = highest_rate_;
   } else {
-    has_risen_ = proven_gain > kRateStep * kRateStep;
+    has_risen_ = proven_gain > kRateStep * (used_tokens_.starts_empty ? 1 : std::sqrt(kRateStep));
   }
+  if (used_tokens_.starts_empty) return;
   // The bucket may also be larger than it seemed.
   used_tokens_.size -=
       std::max(used_tokens_.compute_excess(rate_, departure_time_) - bucket_size_ * 3 / 4, WireBytes{});

@@ -37,6 +37,7 @@ class ShaperModel {
   struct Window {
     Timestamp start_time = kNever;
     WireBytes size;
+    bool starts_empty = false;  // The bucket was empty at `start_time`, so its size does not matter.
 
     /// Returns the tokens that these bytes have taken from a bucket that refills at `rate`.
     [[nodiscard]] WireBytes compute_excess(WireRate rate, Timestamp end_time) const {
