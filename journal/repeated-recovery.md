@@ -28,6 +28,13 @@ All figures are simulated.
 The first timeout, a round trip and 550 ms, also fired after every single loss on a long path, and replaced a good picture with
 small ones. Parity on a 3 KB frame doubles its size, which made it late at 0.35 Mbps, so it now applies only if it fits.
 
+## First keyframes in an office
+
+Each of 40 agents that start within 2 s measures the whole link, and got a first keyframe of 300 KB. Behind a 300 ms buffer that froze
+pictures for over 2 s. A first keyframe on a busy link now has the budget of a 4 Mbps link. On 60 drawn shared links of the tuning half,
+smooth seconds rose from 98.5 to 98.9%, and the three worst freezes fell from 2.74, 2.27 and 1.87 s to 2.61, 0.13 and 1.25 s. The same
+limit on every recovery frame cost 6% of the rate beside a download.
+
 ## Fixed keyframes beside a download
 
 72 sessions on 5 to 80 Mbps, with one or three downloads in queues of 100 to 199 ms. Probes that meet the download's start

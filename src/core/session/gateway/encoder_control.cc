@@ -22,6 +22,9 @@ constexpr Duration kResumeMeasurementTimeout = 150ms;
 constexpr Duration kAnnouncedKeyframeTimeout = 50ms;
 /// Without a measurement, a byte budget must fit the slowest link that promise 5 covers.
 constexpr WireRate kUnmeasuredBudgetRate = WireRate::from_mbps(4);
+/// Other traffic shows as this much queue, or as a lower fraction of the peak rate than the flow's own queue explains.
+constexpr Duration kBusyLinkQueueDelay = 4ms;
+constexpr double kBusyLinkRateFraction = 0.125;
 /// In a TCP tunnel, one lost segment makes a keyframe late, so the first after a move has few segments.
 constexpr PayloadBytes kMaxTunnelResumeBudget{8'000};
 /// An encoder above this fraction of its target may be limited by it.
@@ -183,11 +186,15 @@ Timestamp EncoderControl::get_grant_time() const {
 
 std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue, const ServiceForecast& forecast,
                                                         Duration send_budget) {
-  const bool is_rate_assumed = capabilities_.obeys_targets && !connection_.get_path().get_status().is_measured;
-  const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
   // Until the client confirms this epoch, its status describes the previous one.
   const std::optional<FrameIndex> decoded_index =
       connection_.is_epoch_confirmed() ? connection_.get_client_status().last_decoded_index : std::nullopt;
+  // A new flow has measured the whole link, and does not know its share of a busy one yet.
+  const PathStatus& path = connection_.get_path().get_status();
+  const bool is_link_busy = path.foreign_queue_delay > kBusyLinkQueueDelay + path.jitter ||
+                            path.sustainable_rate < path.peak_rate * kBusyLinkRateFraction;
+  const bool is_rate_assumed = capabilities_.obeys_targets && (!path.is_measured || (!decoded_index && is_link_busy));
+  const WireRate rate = is_rate_assumed ? std::min(forecast.rate, kUnmeasuredBudgetRate) : forecast.rate;
   const RecoveryCapacity capacity{.rate = convert_to_payload_rate(rate),
                                   .send_budget = send_budget,
                                   .link_queue_delay = connection_.get_path().get_status().queue_delay,

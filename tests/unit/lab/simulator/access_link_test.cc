@@ -97,8 +97,15 @@ std::string format_fade_scenario(int keyframe_bytes, double capacity_mbps, doubl
                                            keyframe_bytes, capacity_mbps, keyframe_time_s));
 }
 
+TEST(AccessLinkTest, RecoversFromLateKeyframeThatLeftBeforeFadeWasMeasured) {
+  const SimulatedRun run(format_fade_scenario(100'000, 2.5));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  EXPECT_TRUE(std::ranges::any_of(run.read_rows<OutcomeRow>(), [](const OutcomeRow& row) {
+    return row.is_shown && row.time > 4s && row.time < 5s;
+  }));
+}
+
 TEST(AccessLinkTest, ReportsKeyframeThatCannotCrossFadedLinkAsTooLarge) {
-  // A keyframe that leaves whole before the fade is measured arrives late, and is decoded.
   const SimulatedRun run(format_fade_scenario(100'000, 2.5, 4));
   EXPECT_THAT(run.get_failures(), testing::ElementsAre(testing::ContainsRegex("keyframe_size.*under 4 Mbps")));
 }
