@@ -10,11 +10,14 @@ namespace {
 /// The loss rates are averaged over this many datagrams.
 constexpr double kSmallDatagramWindow = 400;
 constexpr double kLargeDatagramWindow = 64;
+constexpr double kUncongestedWindow = 800;
 /// Above the 10% that the promises cover.
 constexpr double kMaxRandomLossRate = 0.11;
 /// Random loss that the small datagrams may have missed, without and with a queue.
 constexpr double kToleratedLossRate = 0.02;
 constexpr double kToleratedQueueLossRate = 0.003;
+/// A loss rate that has lasted without a verdict is tolerated too, up to this.
+constexpr double kMaxUntestedLossRate = 0.05;
 /// Congestion and overload exceed the tolerated rate by this much.
 constexpr double kCongestionLossRate = 0.08;
 constexpr double kOverloadLossRate = 0.15;
@@ -35,12 +38,17 @@ void LossClassifier::LossCounts::add_counts(double added_count, double added_los
   lost_count = (lost_count + added_lost_count) * decay;
 }
 
-void LossClassifier::record_congestion(Timestamp now) { congestion_end_time_ = now + kTestInterval / 2; }
+void LossClassifier::record_congestion(Timestamp now) {
+  congestion_end_time_ = now + kTestInterval / 2;
+  uncongested_ = {};
+}
 
 double LossClassifier::compute_tolerated_rate(bool has_queue) const {
   const double max_lost_count = small_.lost_count + (2 * std::min(small_.lost_count, std::sqrt(small_.lost_count)));
-  return std::min((max_lost_count / small_.datagram_count) + (has_queue ? kToleratedQueueLossRate : kToleratedLossRate),
-                  kMaxRandomLossRate);
+  const double untested_rate =
+      std::clamp(2 * uncongested_.lost_count / kUncongestedWindow,
+                 has_queue ? kToleratedQueueLossRate : kToleratedLossRate, kMaxUntestedLossRate);
+  return std::min((max_lost_count / small_.datagram_count) + untested_rate, kMaxRandomLossRate);
 }
 
 LossVerdict LossClassifier::add_sample(const LossSample& sample, bool has_queue, Timestamp now) {
@@ -60,6 +68,8 @@ LossVerdict LossClassifier::add_sample(const LossSample& sample, bool has_queue,
   const auto delivered_count = static_cast<double>(std::max<std::int64_t>(
       sample.datagram_count - sample.small_count - sample.lost_count + sample.small_lost_count, 0));
   large_.add_counts(lost_count + delivered_count, lost_count, kLargeDatagramWindow);
+  if (now >= congestion_end_time_ && log_ratio_ <= kSignificantLogRatio / 2)
+    uncongested_.add_counts(lost_count + delivered_count, lost_count, kUncongestedWindow);
   if (sample.lost_count == 0 && log_ratio_ <= 0) return LossVerdict::random;
 
   const double tolerated_rate = is_testing ? kMaxRandomLossRate : compute_tolerated_rate(has_queue);

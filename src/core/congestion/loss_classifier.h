@@ -42,6 +42,7 @@ class LossClassifier {
 
   LossCounts small_;
   LossCounts large_;
+  LossCounts uncongested_;       // Large datagrams over a longer window, since the latest congestion ended.
   double clean_count_ = 1;       // Of the datagrams since the latest loss.
   double log_ratio_ = 0;         // The cumulative sum test's log-likelihood ratio of congestion to random loss.
   bool has_loss_ended_ = false;  // The loss has stopped soon after the latest verdict of congestion.

@@ -132,7 +132,7 @@ void RateController::forget_congestion() {
   backlog_.forget_congestion();
   // A full queue or a policer also looks like an MTU black hole, so cuts for loss are undone only gradually.
   if (decision_.max_random_loss_rate < 1) {
-    share_.accelerate_growth();
+    if (!has_foreign_queue()) share_.accelerate_growth();
   } else {
     share_.undo_cuts();
   }
@@ -213,10 +213,10 @@ LinkObservation RateController::observe_link(Timestamp now) const {
           .queue_delay = is_peak_rate_trusted ? delays_.get_foreign_queue_delay() : delays_.get_queue_delay(),
           .mean_queue_delay = delays_.get_mean_foreign_delay(),
           .jitter = delays_.get_jitter(),
-          .timing_error = delays_.get_timing_error(),
           .round_trip = delays_.get_min_round_trip(),
           .tolerates_queue = tolerates_queue,
           .has_congestion_loss = decision_.max_random_loss_rate < 1 && delays_.get_timing_error() < kShortQueue,
+          .is_delay_uncertain = std::max(delays_.get_timing_error(), standing_delay_.get_value()) > kMinDetectableQueue,
           .is_route_change_pending = delays_.is_route_change_pending()};
 }
 
@@ -227,7 +227,10 @@ ProbeRequest RateController::update_share_limit(const DeliveryReport& report, Ti
   const bool had_congestion_loss = decision_.max_random_loss_rate < 1;
   // A shaper that delivers its whole rate has no tokens left, even if its queue is too short to show.
   const bool is_bucket_empty = peak_.is_shaped() && delivery_rate_.get_rate() > peak_.get_drain_rate() * kUtilization;
-  const LossVerdict verdict = losses_.add_sample(report.losses, has_foreign_queue() || is_bucket_empty, now);
+  // The delivery rate omits a train of padding, so the train's losses must not cut the limit to that rate.
+  const LossVerdict verdict = report.samples.back().is_probe
+                                  ? LossVerdict::random
+                                  : losses_.add_sample(report.losses, has_foreign_queue() || is_bucket_empty, now);
   decision_.max_random_loss_rate = losses_.get_max_random_loss_rate(now);
 
   const WireRate previous_limit = share_.get_limit();

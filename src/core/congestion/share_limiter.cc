@@ -13,8 +13,12 @@ constexpr Duration kEncoderResponseTime = 120ms;
 /// Spans a dozen frames.
 constexpr Duration kMaxDeliveryRateWindow = 200ms;
 
-/// The frames of a link's flows have fixed phases, and only a longer queue delays all of them.
-constexpr Duration kTargetDelay = 5ms;
+/// The target queue is this plus the time of kTargetBacklog at the flow's rate. A faster flow must yield first, because
+/// it takes more of the queue for its own.
+constexpr Duration kTargetDelay = 2500us;
+constexpr WireBytes kTargetBacklog{900};
+/// See LinkObservation::is_delay_uncertain and LinkObservation::tolerates_queue.
+constexpr Duration kUncertainDelayMargin = 7ms;
 constexpr Duration kToleratedDelay = 70ms;
 /// One frame of another flow, or a late host, delays datagrams for a shorter time.
 constexpr Duration kMinCongestionDuration = 20ms;
@@ -22,6 +26,8 @@ constexpr Duration kMinCongestionDuration = 20ms;
 constexpr double kDrainingFraction = 0.85;
 /// Flows that all yield to delay empty their queue sooner. A loss-based flow refills it sooner.
 constexpr Duration kCompetitionDuration = 1500ms;
+/// It also fills more than this.
+constexpr Duration kMinCompetingDelay = 15ms;
 
 /// A cut adds this to the reciprocal of the limit in Mbps, so a limit far above the others' falls to them in few cuts.
 constexpr double kDecreasePerMbps = 0.075;
@@ -40,6 +46,9 @@ constexpr double kMinPolicerCutFactor = 0.125;
 /// seconds. So it approaches the previous congestion slowly, and an obsolete limit is gone within seconds.
 constexpr double kLinearGrowth = 0.1;
 constexpr double kCubicGrowth = 0.02;
+/// Per second, of a young limit that loss has caused. A policer's bucket hides an excess, and a slow flow needs long to
+/// count its losses.
+constexpr double kMaxLossyGrowth = 0.15;
 /// A slow start begins at this limit, and with the age at which it reaches the peak rate within the duration.
 constexpr WireRate kSlowStartLimit = WireRate::from_mbps(1);
 constexpr Duration kSlowStartDuration = 3s;
@@ -48,6 +57,8 @@ constexpr double kTolerantGrowth = 2.4;
 /// The age decays with this time constant behind a queue at its target. A flow that has missed a cut of the others
 /// would otherwise grow faster than they do.
 constexpr Duration kLoadedAgeDecayTime = 750ms;
+/// A queue that causes no cut for this long is noise.
+constexpr Duration kMaxCutInterval = 10s;
 /// Each start of `congested` multiplies it by this, even if no cut follows.
 constexpr double kCongestedAgeFactor = 0.7;
 /// The growth beside a loss-based flow is that of this age.
@@ -70,9 +81,10 @@ void ShareLimiter::add_observation(const LinkObservation& link) {
       std::min(link.time - std::min(std::exchange(link_, link).time, link.time), kMaxDeliveryRateWindow);
   max_delivery_rate_.add_sample(link.delivery_rate, link.time);
   max_queue_delay_ = std::max(max_queue_delay_, link.queue_delay);
+  ignored_delay_ = std::min(ignored_delay_, link.queue_delay);
   const bool is_queue_long = link.queue_delay > compute_target_delay();
   if (state_ == State::competing) {
-    if (is_queue_long) congestion_time_ = link.time;
+    if (is_queue_long && link.queue_delay > kMinCompetingDelay) congestion_time_ = link.time;
     if (link.time > congestion_time_ + kCompetitionDuration) state_ = State::growing;
   } else if (!is_queue_long) {
     state_ = State::growing;
@@ -82,10 +94,7 @@ void ShareLimiter::add_observation(const LinkObservation& link) {
     congestion_time_ = link.time;
     max_queue_delay_ = link.queue_delay;
   } else if (link.time > congestion_time_ + kCompetitionDuration + link.round_trip) {
-    state_ = State::competing;
-    congestion_time_ = link.time;
-    uncongested_limit_ = limit_ = std::max(limit_, congested_delivery_rate_);
-    is_cutting_ = false;
+    handle_standing_queue();
   } else if (link.time >= congestion_time_ + kMinCongestionDuration + link.jitter && !link.is_route_change_pending &&
              to_seconds(link.queue_delay) > to_seconds(max_queue_delay_) * kDrainingFraction) {
     cut_limit(compute_cut_limit(false));
@@ -93,6 +102,15 @@ void ShareLimiter::add_observation(const LinkObservation& link) {
   if (state_ == State::congested || is_held()) return;
   if (link.time > hold_end_time_ + kEncoderResponseTime) is_cutting_ = false;
   if (limit_ < kMaxCapacity) grow_limit(interval);
+}
+
+void ShareLimiter::handle_standing_queue() {
+  const bool is_short = link_.queue_delay <= kMinCompetingDelay;
+  if (is_short) ignored_delay_ = link_.queue_delay;
+  state_ = is_short ? State::growing : State::competing;
+  congestion_time_ = link_.time;
+  uncongested_limit_ = limit_ = std::max(limit_, congested_delivery_rate_);
+  is_cutting_ = false;
 }
 
 void ShareLimiter::handle_overflow() {
@@ -105,7 +123,10 @@ void ShareLimiter::handle_overload() {
   if (state_ == State::competing) state_ = State::congested;
   congestion_time_ = link_.time;
   const WireRate rate = std::max(get_max_delivery_rate(), get_available_rate() * kMinPolicerCutFactor);
+  // On a long path, a smaller cut would delay this one for too long.
+  if (is_cutting_ && !was_cut_for_overload_) hold_end_time_ = link_.time;
   cut_limit(std::min(limit_, rate) * (1 - kOverloadDecrease));
+  was_cut_for_overload_ = true;
 }
 
 void ShareLimiter::hold_limit() { hold_end_time_ = link_.time + link_.round_trip + kEncoderResponseTime; }
@@ -124,12 +145,10 @@ WireRate ShareLimiter::get_available_rate() const {
 
 Duration ShareLimiter::compute_target_delay() const {
   if (link_.tolerates_queue) return kToleratedDelay;
-  const Duration target = kTargetDelay + std::min(link_.jitter, kMaxTargetJitter);
-  if (limit_ < link_.peak_rate * 2) return target;
-  // A link that is not known to be shared needs stronger evidence if it is noisy, or if the flow fills it.
-  const bool is_uncertain =
-      link_.timing_error > kMinDetectableQueue || link_.delivery_rate > link_.peak_rate * kLimitedFraction;
-  return is_uncertain ? target + kTargetDelay : target;
+  // A link that is not known to be shared needs stronger evidence.
+  const bool needs_margin = link_.is_delay_uncertain && limit_ > link_.peak_rate * 2;
+  return kTargetDelay + (kTargetBacklog / std::max(get_available_rate(), kMinLinkRate)) +
+         (needs_margin ? kUncertainDelayMargin : 0ns) + ignored_delay_ + std::min(link_.jitter, kMaxTargetJitter);
 }
 
 WireRate ShareLimiter::compute_cut_limit(bool is_for_loss) const {
@@ -147,6 +166,7 @@ void ShareLimiter::cut_limit(WireRate limit) {
     congested_delivery_rate_ = get_max_delivery_rate();
   }
   set_limit(limit);
+  was_cut_for_overload_ = false;
   is_limited_by_loss_ = link_.has_congestion_loss;
   growth_age_s_ = 0;
   max_queue_delay_ = link_.queue_delay;
@@ -159,7 +179,7 @@ void ShareLimiter::grow_limit(Duration interval) {
   double interval_s = to_seconds(interval) * (is_untested ? kUntestedAgingFactor : 1);
   if (state_ == State::competing) {
     accelerate_growth();
-  } else {
+  } else if (hold_end_time_ == Timestamp::min() || link_.time < hold_end_time_ + kMaxCutInterval) {
     const double load = std::clamp(to_seconds(std::max(link_.queue_delay, link_.mean_queue_delay) - link_.jitter) /
                                        to_seconds(compute_target_delay()),
                                    0.0, 1.0);
@@ -168,6 +188,9 @@ void ShareLimiter::grow_limit(Duration interval) {
   growth_age_s_ += interval_s;
   const double mbps = std::max(limit_.to_mbps(), 1.0);
   double growth = (kLinearGrowth + (kCubicGrowth * std::pow(growth_age_s_, 3))) / std::sqrt(mbps);
+  if (is_limited_by_loss_ && state_ != State::competing) {
+    growth = std::min(growth, limit_.to_mbps() * kMaxLossyGrowth * std::max(growth_age_s_ / kCompetingAgeSeconds, 1.0));
+  }
   if (link_.tolerates_queue && !is_limited_by_loss_) growth += kTolerantGrowth * std::sqrt(mbps);
   set_limit(limit_ + WireRate::from_mbps(growth * interval_s));
 }

@@ -17,12 +17,12 @@ struct LinkObservation {
   Duration queue_delay{};  // The lowest that other traffic has caused.
   Duration mean_queue_delay{};
   Duration jitter{};
-  Duration timing_error{};
   Duration round_trip{};
   /// A cut costs whole frames if the encoder ignores its target, and is needless if only the capacity varies. Such a
   /// flow yields only to a long queue, and regains a cut within a fraction of a second.
   bool tolerates_queue = false;
   bool has_congestion_loss = false;  // Recently, in a short queue or a policer.
+  bool is_delay_uncertain = false;   // The path is noisy, or the flow keeps a queue of its own.
   bool is_route_change_pending = false;
 };
 
@@ -67,12 +67,14 @@ class ShareLimiter {
   [[nodiscard]] WireRate get_available_rate() const;
   [[nodiscard]] Duration compute_target_delay() const;
   [[nodiscard]] WireRate compute_cut_limit(bool is_for_loss) const;
+  void handle_standing_queue();
   void cut_limit(WireRate limit);
   void grow_limit(Duration interval);
 
   LinkObservation link_;
   State state_ = State::growing;
   bool is_limited_by_loss_ = false;
+  bool was_cut_for_overload_ = false;
   bool is_cutting_ = false;  // A series of cuts is in progress.
   WireRate limit_ = kMaxCapacity;
   WireRate uncongested_limit_ = kMaxCapacity;  // Before the latest series of cuts.
@@ -80,6 +82,7 @@ class ShareLimiter {
   double growth_age_s_ = 0;
   Timestamp congestion_time_;  // In `congested`, when that state began. In `competing`, when the queue was last long.
   Timestamp hold_end_time_ = Timestamp::min();
+  Duration ignored_delay_{};    // A short delay that has ignored the cuts, such as that behind one frame.
   Duration max_queue_delay_{};  // Since the latest cut, or the start of `congested`.
   WindowedExtremum<WireRate, std::greater<>> max_delivery_rate_;
 };
