@@ -43,9 +43,10 @@ void write_gateway_config(const std::filesystem::path& run_directory, const Clus
       {"admin_bind", format_address(control.admin_bind_address)},
       {"uplink_mbps", cluster.scheduler.uplink_rate.to_mbps()},
       {"max_sessions", static_cast<std::int64_t>(cluster.max_sessions)},
-      {"thread_count",
-       static_cast<std::int64_t>(cluster.thread_count.value_or(choose_shard_count(
-           cluster.scheduler.uplink_rate, std::min(cluster.max_sessions, plan.run.relay.session_hosts.size()))))},
+      {"thread_count", static_cast<std::int64_t>(cluster.thread_count.value_or(std::min(
+                           cluster.gateway_core_count.value_or(SIZE_MAX),
+                           choose_shard_count(cluster.scheduler.uplink_rate,
+                                              std::min(cluster.max_sessions, plan.run.relay.session_hosts.size())))))},
       {"scheduler", get_enum_name(cluster.scheduler.kind)},
       {"debt_policy", get_enum_name(cluster.scheduler.debt_policy)},
       {"estimator", get_enum_name(cluster.transport.estimator)},

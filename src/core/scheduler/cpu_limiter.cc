@@ -36,8 +36,8 @@ constexpr Duration kMaxLightDelay = 100ms;
 /// The change of a delay in one update, for each unit of saturation.
 constexpr Duration kHeavyDelayRiseGain = 100ms;
 constexpr Duration kHeavyDelayFallGain = 3ms;
-constexpr Duration kLightDelayRiseGain = 40ms;
-constexpr Duration kLightDelayFallGain = 5ms;
+constexpr Duration kLightDelayRiseGain = 15ms;
+constexpr Duration kLightDelayFallGain = 20ms;
 /// A cursor that waits this long travels with the next frame.
 constexpr Duration kBatchFrameInterval = 18ms;
 /// Light flows' cursors start to wait when the low limit is this fraction of the limit, and wait fully this much later.
@@ -53,7 +53,8 @@ Duration scale_delay(Duration delay, double factor) { return from_seconds(to_sec
 
 }  // namespace
 
-void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, Timestamp now) {
+void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, WireRate min_limit,
+                              Timestamp now) {
   const double severity = std::min(to_seconds(worst.input_delay) / to_seconds(kSevereInputDelay), 1.0);
   const double saturation =
       mean_saturation_ + ((std::min(worst.saturated_fraction, 1.0) + severity - mean_saturation_) * kLoadSampleWeight);
@@ -78,8 +79,8 @@ void CpuLimiter::update_limit(const WorkerLoad& worst, WireRate sent_rate, WireR
   } else if (slack < 0 ? limit_ > low_limit_ : light_delay_ == 0ns || limit_ < low_limit_) {
     limit_ = limit_ * (1 + (kCpuLimitGain * slack));
   }
-  low_limit_ = std::min(low_limit, max_rate_);
-  limit_ = std::clamp(limit_, low_limit_ * kMinLimitFraction, max_rate_);
+  low_limit_ = std::min(std::max(low_limit, min_limit), max_rate_);
+  limit_ = std::min(std::max({limit_, low_limit_ * kMinLimitFraction, min_limit}), max_rate_);
 }
 
 void CpuLimiter::update_delays(double saturation) {
@@ -89,7 +90,7 @@ void CpuLimiter::update_delays(double saturation) {
     heavy_delay_ = std::clamp(heavy_delay_ + step, 0ns, kMaxHeavyDelay);
   }
   const double light_excess = saturation - kTargetSaturation;
-  if (light_excess < 0 || limit_ <= low_limit_) {
+  if (light_excess < 0 || (limit_ <= low_limit_ && heavy_delay_ == kMaxHeavyDelay)) {
     const Duration step = scale_delay(light_excess > 0 ? kLightDelayRiseGain : kLightDelayFallGain, light_excess);
     light_delay_ = std::clamp(light_delay_ + step, 0ns, kMaxLightDelay);
   }

@@ -23,7 +23,7 @@ class CpuLimiter {
 
   /// Call it about every 50 ms. `worst` has the highest values of all workers, and the sum of their counts. Under
   /// `low_limit`, a lower rate saves little CPU time.
-  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, Timestamp now);
+  void update_limit(const WorkerLoad& worst, WireRate sent_rate, WireRate low_limit, WireRate min_limit, Timestamp now);
   [[nodiscard]] WireRate get_limit() const { return limit_; }
   [[nodiscard]] BatchPolicy get_batch_policy() const;
   /// Returns until when new sessions should not start, because a burst of handshakes takes the workers' CPU time.

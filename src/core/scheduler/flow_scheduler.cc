@@ -105,7 +105,7 @@ void FlowScheduler::refill_tokens(Flow& flow, const FlowState& state) const {
   }
   // A frame that waited for a worker or a stall ranks as if it had arrived in time.
   if (flow.lowest_activity == FlowActivity::idle)
-    credit = std::min(credit, now - history_.get_value(state.ingest_delay));
+    credit = std::min(credit, now - history_.get_value(state.ingest_delay - state.batch_delay));
   const VirtualTime unused = std::clamp(now - credit - flow.tag, 0.0, now - std::exchange(flow.refill_time, now));
   flow.tag += unused;
   flow.tokens += unused;
@@ -122,6 +122,10 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
           : (permit_.quantum * kBucketSize) + (permit_.share.bytes_per_second * to_seconds(state.batch_delay));
   const bool is_heavy = state.flow_class == FlowClass::overloaded || backlog > depth * kMaxBacklogPerBucket;
   flow.tokens = std::min(flow.tokens, is_heavy ? 0 : depth);
+  if (state.batch_delay > 0ns && state.flow_class != FlowClass::light) {
+    // Tokens beyond this batch would be taken from the backlogged flows when the capacity falls.
+    flow.tokens = std::min(flow.tokens, backlog + permit_.quantum);
+  }
   flow.total_tag = std::max(flow.total_tag, permit_.virtual_time - (kMaxCredit * permit_.quantum));
   flow.is_background = state.flow_class == FlowClass::background;
   if (flow.is_background) {

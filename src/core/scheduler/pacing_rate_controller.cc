@@ -8,6 +8,9 @@ namespace {
 /// Under this rate, a flow's messages cost far more CPU time than its bytes, so a lower share would gain little.
 constexpr WireRate kLowCpuShare = WireRate::from_mbps(3);
 constexpr WireRate kLowCpuLimitMargin = WireRate::from_mbps(200);
+/// Under this rate, an encoder that cannot shrink a keyframe of 300 KB never recovers, and its attempts cost more CPU
+/// time than its deltas. Each adaptive flow, which a lower rate does make cheaper, cancels one such flow.
+constexpr WireRate kMinCpuLimitPerUnresponsiveFlow = WireRate::from_mbps(12);
 
 }  // namespace
 
@@ -17,10 +20,13 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   TrafficRates rates{.sent = (sent - std::exchange(sent_, sent)) / interval};
   WorkerLoad worst;
   WireRate low_cpu_limit = kLowCpuLimitMargin;
+  double unresponsive_majority = 0;
   paths_.clear();
   for (const ShardLoad& load : loads) {
     paths_.insert(paths_.end(), load.paths.begin(), load.paths.end());
     for (const FlowDemand& demand : load.demands) low_cpu_limit = low_cpu_limit + std::min(demand.rate, kLowCpuShare);
+    unresponsive_majority +=
+        (2 * static_cast<double>(load.unresponsive_flow_count)) - static_cast<double>(load.demands.size());
     rates.covered = rates.covered + load.covered_rate;
     rates.delivered = rates.delivered + load.delivered_rate;
     worst = {std::max(worst.saturated_fraction, load.worker.saturated_fraction),
@@ -37,7 +43,7 @@ void PacingRateController::update_rate(std::span<const ShardLoad> loads, WireByt
   if (covered_rate > observation.delivered_rate)
     observation.loss_fraction = 1 - (observation.delivered_rate / covered_rate);
   uplink_.update_limit(observation, interval, now);
-  cpu_.update_limit(worst, rates.sent, low_cpu_limit, now);
+  cpu_.update_limit(worst, rates.sent, low_cpu_limit, kMinCpuLimitPerUnresponsiveFlow * unresponsive_majority, now);
   update_loss_fraction(observation.common.loss_fraction, now);
   VUORA_CHECK_INVARIANT(get_rate() > WireRate{} && get_rate() <= configured_rate_);
 }

@@ -21,7 +21,8 @@ struct ShardLoad {
   WireRate offered_rate;
   WireRate covered_rate;  // The bytes that clients have reported as received or lost.
   WireRate delivered_rate;
-  std::size_t delayed_flow_count = 0;  // Flows whose frames wait outside the gateway's queue.
+  std::size_t delayed_flow_count = 0;       // Flows whose frames wait outside the gateway's queue.
+  std::size_t unresponsive_flow_count = 0;  // Flows whose encoder ignores its target.
   WorkerLoad worker;
 };
 

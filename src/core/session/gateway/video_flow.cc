@@ -422,6 +422,7 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
   const WireBytes message_size = get_message_size(connection_);
   demand.message_rate = (message_size - std::exchange(message_size_, message_size)) / interval;
+  if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   const PathStatus& path = connection_.get_path().get_status();
   if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + batching_.get_frame_delay())
