@@ -1,5 +1,7 @@
 # Fairness when the workers lack CPU time
 
+[cpu-batching.md](cpu-batching.md) replaces the design chosen here.
+
 ## Problem
 
 Pinned to three cores, `full_gateway.toml` had a light p99 of 14 to 19 ms and share errors of 200%. Frames queued in the ingest

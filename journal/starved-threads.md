@@ -17,6 +17,9 @@ worker's three sessions showed no frame, while the other threads were mostly idl
 A thread is starved when it was preempted, and got under a quarter of at least 20 ms that it spent in workers. The count of
 involuntary context switches tells that from a stop of the whole process, after which every thread is needed at once.
 
+Under TSan on a VM, the test then passed 15 of 15 runs on 8, 4 and 2 cores, with at least 360 frames in every light session.
+Before, one worker's sessions showed none in 6 of 6 runs on a loaded machine.
+
 ## What failed
 
 I tried to provoke the defect in a release build with `SCHED_IDLE`, which leaves the thread 0.3% of its core. The old code

@@ -78,7 +78,7 @@ Timestamp SimulatedWorker::send_bursts(std::span<OutgoingBurst> bursts) {
     const bool is_accepted = outgoing.burst.route.is_tunnelled ? tunnel_burst(outgoing) : send_burst(outgoing);
     outgoing.accepted_count =
         is_accepted ? count_segments(outgoing.burst.bytes.size(), outgoing.burst.segment_size) : 0;
-    charge_operation(CpuOperation::burst_send, outgoing.burst.bytes.size(), outgoing.stream_id);
+    charge_operation(CpuOperation::burst_send, outgoing.burst.bytes.size());
   }
   return process_.get_local_time();
 }
@@ -87,7 +87,7 @@ void SimulatedWorker::send_stream_message(StreamId stream_id, ByteView message) 
   const auto stream = streams_.find(stream_id);
   if (stream == streams_.end()) return;
   context_.network.write_stream(stream->second.header, StreamContent::message, message);
-  charge_operation(CpuOperation::stream_write, message.size(), stream_id);
+  charge_operation(CpuOperation::stream_write, message.size());
 }
 
 bool SimulatedWorker::is_stream_writable(StreamId stream_id) {
@@ -198,8 +198,8 @@ void SimulatedWorker::run_timed_step(Timestamp now) {
   timer_.set_expiry(sleeps ? std::max(wake_time, earliest_wake_time_) : earliest_wake_time_);
 }
 
-void SimulatedWorker::charge_operation(CpuOperation operation, std::size_t size, std::optional<StreamId> stream_id) {
-  if (cpu_) cpu_->charge_operation(operation, size, context_.clock.get_time(), stream_id);
+void SimulatedWorker::charge_operation(CpuOperation operation, std::size_t size) {
+  if (cpu_) cpu_->charge_operation(operation, size, context_.clock.get_time());
 }
 
 }  // namespace vuora

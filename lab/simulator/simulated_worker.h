@@ -52,7 +52,7 @@ class SimulatedWorker final : private GatewayIo, private GatewayTracer {
   void handle_timer();
   /// Reads input or sends one batch, and sets the timer to the end of that work.
   void run_timed_step(Timestamp now);
-  void charge_operation(CpuOperation operation, std::size_t size, std::optional<StreamId> stream_id = {});
+  void charge_operation(CpuOperation operation, std::size_t size);
 
   const SimulatedProcess& process_;
   SimulationContext& context_;

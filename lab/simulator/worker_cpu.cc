@@ -3,13 +3,9 @@
 namespace vuora {
 namespace {
 
-/// The kernel's copy and the cipher. With the costs below, `idle.toml` takes 1.3 cores and `full_gateway.toml` 3.5,
-/// about what version 0.2.0 needed on saturated EPYC cores; see journal/cpu-limit.md.
+/// The kernel's copy and the cipher. With the costs below, `full_gateway.toml` takes about 3.5 cores, as it does
+/// in real runs on the slower EPYC VMs; see journal/cpu-batching.md.
 constexpr double kCpuSecondsPerByte = 0.5e-9;
-/// Much of a message's cost is the wait for the memory of its session and socket.
-constexpr Duration kCacheLifetime = 2ms;
-constexpr int kCachedCostDivisor = 2;
-
 Duration get_operation_cost(CpuOperation operation) {
   switch (operation) {
     case CpuOperation::iteration:
@@ -30,11 +26,8 @@ Duration get_operation_cost(CpuOperation operation) {
 
 }  // namespace
 
-void WorkerCpu::charge_operation(CpuOperation operation, std::size_t size, Timestamp now,
-                                 std::optional<std::uint64_t> flow_id) {
-  const bool is_cached = flow_id && now < std::exchange(cache_expiry_times_[*flow_id], now + kCacheLifetime);
-  const Duration cost = (get_operation_cost(operation) / (is_cached ? kCachedCostDivisor : 1)) +
-                        from_seconds(kCpuSecondsPerByte * static_cast<double>(size));
+void WorkerCpu::charge_operation(CpuOperation operation, std::size_t size, Timestamp now) {
+  const Duration cost = get_operation_cost(operation) + from_seconds(kCpuSecondsPerByte * static_cast<double>(size));
   idle_time_ = std::max(idle_time_, now) + (cost * static_cast<std::int64_t>(sharing_count_));
 }
 

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 
 #include "core/session/gateway/ingest_queue.h"
 #include "lab/simulator/simulated_process.h"
@@ -19,9 +18,7 @@ class WorkerCpu {
   /// `sharing_count` is the number of workers on this one's core, which multiplies every cost.
   WorkerCpu(BufferPool& pool, std::size_t sharing_count) : pool_(pool), sharing_count_(sharing_count) {}
 
-  /// An operation costs less if one on the same `flow_id` has just loaded the flow's state into the cache.
-  void charge_operation(CpuOperation operation, std::size_t size, Timestamp now,
-                        std::optional<std::uint64_t> flow_id = {});
+  void charge_operation(CpuOperation operation, std::size_t size, Timestamp now);
   /// Returns when the work charged so far ends.
   [[nodiscard]] Timestamp get_idle_time() const { return idle_time_; }
 
@@ -55,8 +52,7 @@ class WorkerCpu {
   std::size_t sharing_count_;
   Timestamp idle_time_;
   std::deque<QueuedPacket> datagrams_;
-  std::map<std::uint64_t, std::size_t> stream_indexes_;    // By flow id.
-  std::map<std::uint64_t, Timestamp> cache_expiry_times_;  // By flow id.
+  std::map<std::uint64_t, std::size_t> stream_indexes_;  // By flow id.
   std::deque<Stream> streams_;
   IngestQueue readable_streams_;
   bool has_input_left_ = false;
