@@ -25,7 +25,6 @@ LossReason get_interruption_reason(MoveCause cause) {
     case MoveCause::drain:
     case MoveCause::overload:
     case MoveCause::rebalance:
-    case MoveCause::gateway_degraded:  // An overloaded uplink degrades a gateway too.
       return LossReason::session_moved;
     case MoveCause::client_disconnected:
       return LossReason::connection_lost;
