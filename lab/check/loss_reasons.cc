@@ -1,6 +1,7 @@
 #include "lab/check/loss_reasons.h"
 
 #include <functional>
+#include <optional>
 
 #include "lab/check/keyframe_fit.h"
 #include "lab/check/promise_limits.h"
@@ -15,6 +16,11 @@ constexpr Duration kDeadlineMargin = 10ms;
 constexpr Duration kMaxClockUncertainty = promise::kFrameDeadline / 2;
 /// A client tells a longer route from a queue within this time.
 constexpr Duration kRouteLearningTime = 3s;
+/// A client has seen its link's queue empty once it has shown every frame within kMaxPromptAge for kPromptDuration.
+constexpr Duration kMaxPromptAge = 20ms;
+constexpr Duration kPromptDuration = 5s;
+/// It then allows only for a route that has become shorter since its last echo.
+constexpr Duration kMaxMeasuredUncertainty = 35ms;
 /// A running client's newest measurement of the round trip started within this time.
 constexpr Duration kMaxEchoAge = 250ms;
 /// A desktop moves only to a gateway that has sent the client a datagram within this time.
@@ -55,6 +61,30 @@ Duration find_route_measurement_time(const LostFrame& loss) {
   return time;
 }
 
+/// Returns whether the client had measured the propagation delay of its current route before the frame's capture.
+bool is_route_measured(const LostFrame& loss) {
+  const GroupRecords& group = loss.run.get_group(loss.session);
+  std::optional<Duration> end_time;  // Of a run of prompt frames.
+  for (const OutcomeRow* outcome = &loss.outcome; outcome != loss.session.outcomes.data();) {
+    const CapturedRow* frame = loss.session.find_frame((--outcome)->frame_index);
+    if (frame == nullptr || frame->size_bytes == 0) continue;
+    const Interval since_capture{frame->capture_time, loss.outcome.time};
+    const auto [min_delay, max_delay] = group.link.find_delay_range(since_capture);
+    if (min_delay != max_delay || outcome->gateway != loss.outcome.gateway ||
+        has_fault(group.faults, {Action::restart_clients}, since_capture)) {
+      return false;
+    }
+    if (!outcome->is_shown || outcome->time - frame->capture_time - min_delay > kMaxPromptAge) {
+      end_time.reset();
+    } else if (!end_time) {
+      end_time = outcome->time;
+    } else if (*end_time - outcome->time >= kPromptDuration) {
+      return true;
+    }
+  }
+  return false;
+}
+
 /// Returns whether the frame's age beyond the propagation delay was near the deadline.
 bool has_deadline_passed(const LostFrame& loss) {
   const LinkHistory& link = loss.run.get_group(loss.session).link;
@@ -63,9 +93,10 @@ bool has_deadline_passed(const LostFrame& loss) {
   const Duration max_delay = link.find_delay_range({find_route_measurement_time(loss), loss.outcome.time}).maximum;
   const Duration jitter =
       std::max(link.get_settings(loss.frame.capture_time).jitter, link.get_settings(loss.outcome.time).jitter);
-  const Duration uncertainty = std::min(2 * max_delay, kMaxClockUncertainty) + (2 * jitter);
-  return loss.outcome.time - loss.frame.capture_time - min_delay >=
-         promise::kFrameDeadline - uncertainty - kDeadlineMargin;
+  const Duration remaining_time = promise::kFrameDeadline - kDeadlineMargin - (2 * jitter) -
+                                  (loss.outcome.time - loss.frame.capture_time - min_delay);
+  if (remaining_time > std::min(2 * max_delay, kMaxClockUncertainty)) return false;
+  return remaining_time <= kMaxMeasuredUncertainty || !is_route_measured(loss);
 }
 
 bool has_relay_drop(const LostFrame& loss) {

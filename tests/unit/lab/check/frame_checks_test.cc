@@ -143,12 +143,15 @@ TEST(LateFrameTest, CountsLongerRouteOnlyUntilItsLastDatagramHasArrived) {
 }
 
 TEST(LateFrameTest, FailsLateVerdictThatCountsPropagationDelay) {
-  for (const Duration age : {414ms, 415ms}) {
-    SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 300"));
-    run.add_stream({});
-    run.make_frames_late({5980ms, 6s});
-    run.get_rows<OutcomeRow>().back().time = 5980ms + age;
-    EXPECT_EQ(run.find_broken_clauses(), age == 414ms ? "true_reason" : "");
+  // The later stream is too short for the client to have measured its route.
+  for (const auto& [begin, min_age] : {std::pair{1s, 415ms}, {0s, 505ms}}) {
+    for (const Duration age : {min_age - 1ms, min_age}) {
+      SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 300"));
+      run.add_stream({.begin = begin});
+      run.make_frames_late({5980ms, 6s});
+      run.get_rows<OutcomeRow>().back().time = 5980ms + age;
+      EXPECT_EQ(run.find_broken_clauses(), age < min_age ? "true_reason" : "");
+    }
   }
 }
 
