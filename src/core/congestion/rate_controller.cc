@@ -123,6 +123,12 @@ void RateController::set_unresponsive(bool is_unresponsive) {
 
 void RateController::handle_failed_recovery(Timestamp now) {
   if (!is_unresponsive_ || !decision_.is_measured) return;
+  // One expiring keyframe a second corrects a low first estimate too slowly, so it doubles unless a train has bounded
+  // it.
+  constexpr WireRate kMinResumeLinkRate = WireRate::from_mbps(4);
+  if (!peak_.is_shaped() && decision_.max_peak_rate > kMinResumeLinkRate) {
+    peak_.limit_fall(std::min(peak_.get_rate() * 2, kMinResumeLinkRate));
+  }
   backlog_.handle_failed_recovery(delays_, now);
   peak_.limit_fall(backlog_.get_min_peak_rate(peak_.get_max_rate()));
   update_decision(delays_.get_queue_delay());

@@ -59,7 +59,7 @@ constexpr double kTolerantGrowth = 2.4;
 constexpr Duration kLoadedAgeDecayTime = 750ms;
 /// A queue that causes no cut for this long is noise.
 constexpr Duration kMaxCutInterval = 10s;
-/// Each start of `congested` multiplies it by this, even if no cut follows.
+/// Each start of `congested` multiplies the age by this, even if no cut follows.
 constexpr double kCongestedAgeFactor = 0.7;
 /// The growth beside a loss-based flow is that of this age.
 constexpr double kCompetingAgeSeconds = 4;
@@ -176,7 +176,7 @@ void ShareLimiter::cut_limit(WireRate limit) {
 void ShareLimiter::grow_limit(Duration interval) {
   const bool is_untested = (is_limited_by_loss_ && get_max_delivery_rate() < limit_ * kLimitedFraction) ||
                            (link_.jitter > kMaxTargetJitter && limit_ < link_.peak_rate);
-  double interval_s = to_seconds(interval) * (is_untested ? kUntestedAgingFactor : 1);
+  const double interval_s = to_seconds(interval) * (is_untested ? kUntestedAgingFactor : 1);
   if (state_ == State::competing) {
     accelerate_growth();
   } else if (hold_end_time_ == Timestamp::min() || link_.time < hold_end_time_ + kMaxCutInterval) {
