@@ -57,3 +57,15 @@ any frame of such a period, whatever its size. From 8 s on, one of 3,960 updates
 The longest freeze is 11.6 s. It was 6.9 s while the flow sent twice its payload, probably because that load overflowed the queue
 sooner and so made the download back off. Overflowing the queue on purpose would shorten the freezes in the same way. I did not build
 that: it harms the user's other traffic, and many sessions behind one link would break the bound on its rate.
+
+## Fresh seeds, and what remains
+
+Of 5,000 seeds from 2000092000000, on a 32-core VM, 7 fail `picture_age`, and none `session_start`, `keyframe_size` or
+`screen_refresh`. That build also doubled an unbounded peak rate, up to 4 Mbps, after a fixed keyframe had failed, which fixes
+2000091001418. The causes below are read from frame timelines, and not confirmed by a fix.
+
+| Seeds, without the prefix 200009200 | Timeline |
+| --- | --- |
+| 0138, 2068, 3265, 4042 | At about 0.6 Mbps a session, with a cursor and a call or a channel, even the smallest frames expire or are superseded unsent. Messages probably use all of the minimum budget. Before an epoch's first picture, each repeated keyframe also supersedes the one before it. |
+| 2375, 4988 | With 6 to 7% loss at 230 to 290 ms one way, the first keyframe is captured only after 4 s, and is then lost. |
+| 1620 | Nine sessions on 4.6 Mbps keep a 205 ms queue overflowing. |
