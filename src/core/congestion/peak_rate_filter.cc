@@ -114,7 +114,8 @@ void PeakRateFilter::judge_first_sample(const DeliverySample& sample, Duration e
   const Duration duration = sample.size / rate_;
   const bool is_early = excess_delay + kMaxInstantDelay / 4 < duration * 2 / 3;
   const bool is_late = excess_delay > scale_duration(duration, kMinStretchRatio) + timing_error / 2;
-  if (is_early || is_late || timing_error > kMaxConfirmingError) doubt_time_ = sample.send_time;
+  // A probe that renewed the doubt would make a static screen send probes for ever.
+  if (!sample.is_probe && (is_early || is_late || timing_error > kMaxConfirmingError)) doubt_time_ = sample.send_time;
   const Duration link_delay =
       excess_delay - (sample.return_time - sample.send_time) - sample.burst_size / min_line_rate_;
   if (link_delay < std::min(timing_error, duration) / 5) {
