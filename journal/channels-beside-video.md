@@ -43,3 +43,26 @@ The two rows in bold miss the target. The first is not diagnosed.
 All kept 60 fps, but **the long transfer breaks `pacing_rate`** in 19 of 514,097 cases, first with a burst of 5.48 ms at 632 s.
 The run without a transfer passes. The cause is not diagnosed. To reproduce it, simulate two groups of one `office.csv` session
 with `capacity_mbps = 20` for 760 s, the first with `channel_mbps = 100`.
+
+## The cause, and the figures at 973cd5e
+
+A transfer leaves the link idle only for moments, and its other direction keeps a queue upstream. When the old minima expired,
+the base delay came from a small datagram that had waited behind a large one, or was raised as if the clock had slewed. Single
+datagrams then proved up to eight times the capacity. The upstream queue also counted as jitter.
+
+| Change, each added to the one above | Rise of the p99, call center on 4 and 1 Mbps |
+| --- | --- |
+| The reports' delays are not jitter while arrivals are evenly spaced, among [other changes](burst-bound.md) | 8.3 ms; breaks `pacing_rate` |
+| The base delay records the bytes that its sample waited for | 4.4 ms; breaks it |
+| A raised base delay proves no rate until an idle moment confirms it | 0.6 ms |
+
+| Case, simulated once; every clause holds | p99 without and with, in ms |
+| --- | --- |
+| Office on 20 Mbps for 760 s, moving 1.10 GB down and 1.58 GB up | 16.33, 17.26 |
+| Another session beside it | 16.31, 16.31 |
+| Office at 150 ms with 3 ms of jitter | 18.42, 19.08 |
+| Call center on 4 Mbps, 1 Mbps up, which shows 2% fewer bytes beside the transfer | 68.05, 61.20 |
+| Four sessions whose transfers fill a 100 Mbps uplink | 4.36, 5.15 |
+| Eight other sessions on that uplink | 1.65, 1.31 |
+
+`ChannelPacer` stays. It runs at the ends and is the only control of the upstream, which the gateway's controller does not see.
