@@ -56,6 +56,10 @@ constexpr double kMaxFairnessGain = 2;
 /// this fraction of its mean rate.
 constexpr double kTrialRateStep = 0.05;
 constexpr double kMaxTrialRateGain = 1.3;
+/// Probes that a busy uplink has slowed prove too low a peak rate. So until the link is first saturated, a flow without
+/// longer pauses has no such limit. That ends before promise 3 bounds its bursts.
+constexpr Duration kPeakSearchDuration = 1200ms;
+constexpr Duration kMaxSlowStartPause = 6ms;
 /// Per second. A policer's bucket hides an excess for a long time, and then drops all of it.
 constexpr double kPolicedShareGrowth = 0.04;
 
@@ -63,13 +67,20 @@ constexpr double kPolicedShareGrowth = 0.04;
 
 /// An overflow is this many runs of losses beyond the random loss rate plus the tolerance.
 constexpr double kOverflowRunCount = 2;
-constexpr double kOverflowLossTolerance = 0.04;
+constexpr double kOverflowLossTolerance = 0.03;
 /// Above the 10% that the promises cover.
 constexpr double kMaxRandomLossFraction = 0.15;
 /// A full queue drops small datagrams too, so more loss counts as random only if the received rate falls
 /// to this fraction while the loss lasts.
 constexpr double kMaxUntestedLossFraction = 0.02;
 constexpr double kRandomLossRateFraction = 0.85;
+/// Loss under the rate of the latest overflow is random too. It is averaged over this many datagrams, and capped.
+constexpr double kSafeLossWindow = 200;
+constexpr double kMaxSafeLossFraction = 0.025;
+/// Far above a policer's rate the runs are few and long, so one counts again after this many datagrams.
+constexpr std::int64_t kLongRunLength = 3;
+/// For this long after a queue has measured the share, loss without a queue is random and hardly lowers it.
+constexpr Duration kQueuedShareMemory = 1500ms;
 /// Two overflows at rates within this ratio show a policer or a short buffer, for this long.
 constexpr double kSameOverflowRateRatio = 1.3;
 constexpr Duration kOverflowMemory = 10s;
@@ -99,20 +110,30 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
   ignored_delay_ = std::clamp(delays.get_queue_delay() - jitter, 0ns, ignored_delay_);
   const Duration queue_delay =
       delays.is_route_change_pending() ? 0ns : delays.get_queue_delay() - jitter - ignored_delay_;
-  if (share_ == kMaxCapacity) share_ = decision.budget;
+  if (share_ == kMaxCapacity) {
+    share_ = decision.budget;
+    slow_start_end_time_ = now + kPeakSearchDuration;
+  }
   const bool is_share_used = sent_rate > share_ * kUsedShareFraction;
   const bool has_whole_link = share_ > std::exchange(peak_rate_, decision.peak_rate) * (1 - kLongDrainFraction);
 
   detect_overflow(report.losses, decision);
   detect_standing_queue(queue_delay, delays.get_min_round_trip());
-  const bool has_paused = report.samples.back().train_id != latest_sample_.train_id && sent_rate < peak_rate_;
+  const bool is_slow_start = now < slow_start_end_time_;
+  const DeliverySample& newest = report.samples.back();
+  const bool has_paused =
+      newest.train_id != latest_sample_.train_id &&
+      (is_slow_start
+           ? newest.send_time > latest_sample_.send_time + (report.covered_size / peak_rate_) + kMaxSlowStartPause
+           : sent_rate < peak_rate_);
   const bool is_saturated = queue_delay > kSaturatedQueueDelay || overflow_.is_active || is_competing();
   if (overflow_.excess_count > kOverflowRunCount || has_paused) {
     train_start_time_ = now;
   }
   const double age = to_seconds(now - std::max(train_start_time_, saturation_time_)) / to_seconds(response_time);
   is_link_underused_ = !is_saturated && age > 1;
-  trial_rate_ = sent_rate * std::min(1 + (kTrialRateStep * (age - 2)), kMaxTrialRateGain);
+  trial_rate_ =
+      is_slow_start ? kMaxCapacity : sent_rate * std::min(1 + (kTrialRateStep * (age - 2)), kMaxTrialRateGain);
   update_window(report, queue_delay);
 
   if (is_saturated) {
@@ -134,7 +155,7 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
 }
 
 void BacklogRegulator::forget_congestion() {
-  if (!window_) share_ = peak_rate_;
+  if (!window_ && share_ < kMaxCapacity) share_ = std::min(share_ * 2, peak_rate_);
   overflow_ = {};
 }
 
@@ -171,14 +192,24 @@ WireRate BacklogRegulator::get_min_peak_rate(WireRate max_rate) const {
 void BacklogRegulator::detect_overflow(const LossSample& losses, const RateDecision& decision) {
   const bool has_congestion_loss = decision.is_measured && decision.max_random_loss_rate < 1;
   if (!overflow_.is_active) overflow_.max_received_rate = {};
-  overflow_.is_random &= has_congestion_loss;
+  overflow_.is_random &=
+      has_congestion_loss && (overflow_.is_active || overflow_.safe_loss_rate > kMaxSafeLossFraction);
   if (has_congestion_loss) {
     overflow_.random_loss_rate = std::min(decision.max_random_loss_rate,
                                           overflow_.is_random ? kMaxRandomLossFraction : kMaxUntestedLossFraction);
   }
-  const auto run_count = static_cast<double>(losses.lost_count - losses.consecutive_count);
-  const double tolerated_count =
-      (overflow_.random_loss_rate + kOverflowLossTolerance) * static_cast<double>(losses.datagram_count);
+  const auto run_count =
+      static_cast<double>(std::max(losses.lost_count - losses.consecutive_count, losses.lost_count / kLongRunLength));
+  const auto datagram_count = static_cast<double>(losses.datagram_count);
+  const bool is_rate_safe =
+      report_time_ > overflow_.time + kOverflowMemory || share_ < overflow_.rate * (1 + kShortDrainFraction);
+  if (is_rate_safe && overflow_.excess_count <= kOverflowRunCount) {
+    overflow_.safe_loss_rate +=
+        (run_count - (overflow_.safe_loss_rate * datagram_count)) / (kSafeLossWindow + datagram_count);
+  }
+  overflow_.random_loss_rate =
+      std::max(overflow_.random_loss_rate, std::min(overflow_.safe_loss_rate, kMaxSafeLossFraction));
+  const double tolerated_count = (overflow_.random_loss_rate + kOverflowLossTolerance) * datagram_count;
   overflow_.excess_count = std::clamp(overflow_.excess_count + run_count - tolerated_count, 0.0, 2 * kOverflowRunCount);
   overflow_.is_active = overflow_.excess_count > kOverflowRunCount && (has_congestion_loss || is_policed());
 }
@@ -198,6 +229,8 @@ void BacklogRegulator::detect_standing_queue(Duration queue_delay, Duration roun
   const Duration age = report_time_ - drain_time_ - round_trip - queue_delay;
   if (queue_delay > kStandingQueueDelay && (is_competing() || age > kDrainProgressTimeout)) {
     competition_end_time_ = report_time_ + kQueueRefillTime;
+  } else if (overflow_.excess_count > kOverflowRunCount) {
+    ignored_delay_ = {};  // It may be a full queue.
   } else if (max_queue_delay_ <= kStandingQueueDelay && age > kDrainProgressTimeout / 2) {
     ignored_delay_ = std::min(ignored_delay_ + queue_delay, kStandingQueueDelay);
   }
@@ -258,14 +291,23 @@ void BacklogRegulator::follow_arrival_rate(Duration queue_delay, Duration interv
   // What was lost beyond the peak rate has overflowed, however random it looks.
   const WireRate received_rate{arrivals_.received_byte_count / arrivals_.duration_s};
   const WireRate arrival_rate = std::min(covered_rate, std::max(received_rate, peak_rate_));
+  const bool has_grown = share_ > overflow_.rate * (1 + kShareGrowthStep);
   share_ = std::max(arrival_rate, share_ / (1 + (to_seconds(interval) / to_seconds(kShareFallTime))));
+  if (!overflow_.is_active && !is_dropping) {
+    overflow_.min_share = std::min(share_, peak_rate_) * (1 - kLongDrainFraction);
+    overflow_.min_share_end_time = report_time_ + kQueuedShareMemory;
+  } else if (queue_delay < kSaturatedQueueDelay && report_time_ < overflow_.min_share_end_time) {
+    share_ = std::max(share_, overflow_.min_share);
+  }
   if (is_competing() && !is_dropping) share_ = std::max(share_, kCompetitionShare);
-  saturation_time_ = report_time_;
+  saturation_time_ = slow_start_end_time_ = report_time_;
   if (overflow_.is_active) {
     const bool is_new = report_time_ > std::exchange(overflow_.time, report_time_) + (2 * kArrivalWindow);
-    if (is_new) overflow_.previous_rate = overflow_.rate;
+    if (is_new || has_grown) overflow_.previous_rate = overflow_.rate;
     overflow_.rate = share_;
-    overflow_.max_received_rate = std::max(overflow_.max_received_rate, received_rate);
+    const bool may_be_random =
+        arrivals_.received_byte_count > arrivals_.covered_byte_count * (1 - kMaxRandomLossFraction);
+    overflow_.max_received_rate = may_be_random ? std::max(overflow_.max_received_rate, received_rate) : WireRate{};
     overflow_.is_random |= received_rate < overflow_.max_received_rate * kRandomLossRateFraction;
   }
 

@@ -16,7 +16,7 @@ class BacklogRegulator {
   /// `delays` must have seen `report`. `decision` is the previous one, and `sent_rate` is the flow's recent mean.
   void add_report(const DeliveryReport& report, const DelayEstimator& delays, const RateDecision& decision,
                   WireRate sent_rate, Timestamp now);
-  /// Returns to the peak rate, unless the link has a long queue.
+  /// Forgets the overflows, and doubles the share unless the link has a long queue.
   void forget_congestion();
   /// See CongestionController::handle_failed_recovery.
   void handle_failed_recovery(const DelayEstimator& delays, Timestamp now);
@@ -40,6 +40,9 @@ class BacklogRegulator {
   /// Loss that a policer or a short buffer causes.
   struct Overflow {
     double random_loss_rate = 0;
+    double safe_loss_rate = 0;  // While the share is too low to overflow.
+    WireRate min_share;         // Just under the share that a queue last measured.
+    Timestamp min_share_end_time = Timestamp::min();
     double excess_count = 0;  // Of the runs of losses, beyond the tolerated rate.
     bool is_active = false;
     bool is_random = false;             // A lower share has not ended the loss.
@@ -70,6 +73,7 @@ class BacklogRegulator {
   Duration ignored_delay_{};    // A short delay that did not drain, such as an error of the base delay.
   Duration max_queue_delay_{};  // Since `drain_time_`.
   Timestamp report_time_;
+  Timestamp slow_start_end_time_;
   Timestamp saturation_time_;      // When `share_` last followed the arrival rate.
   Timestamp train_start_time_;     // Since then, the flow has sent without a pause or frequent loss.
   Timestamp drain_time_ = kNever;  // When the queue was last short or shrinking.
