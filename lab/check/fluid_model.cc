@@ -23,6 +23,13 @@ IntervalSet find_disconnections(const ExemptionList& exemptions, const Attachmen
   return IntervalSet(std::move(intervals));
 }
 
+/// A session probes its link before its first frame, and those bytes compete by its weight like any others.
+Interval get_traffic_interval(const SessionRecords& session, const Attachment& attachment) {
+  const Interval interval = attachment.interval;
+  if (interval.begin != session.attachments.front().interval.begin) return interval;
+  return {std::min(session.plan.start_time, interval.begin), interval.end};
+}
+
 bool was_started(const FluidFlow& flow, const CapturedRow& frame) {
   return std::ranges::any_of(flow.session->find_sends(frame.frame_index),
                              [](const SendRow& send) { return send.first_send_time != kNoTime; });
@@ -89,6 +96,7 @@ FluidModel::FluidModel(const CheckContext& context)
 
 void FluidModel::add_session_flows(const SessionRecords& session, const ExemptionList& exemptions) {
   for (const Attachment& attachment : session.attachments) {
+    const Interval traffic_interval = get_traffic_interval(session, attachment);
     flows_.push_back(
         {.session = &session,
          .attachment = attachment,
@@ -97,8 +105,8 @@ void FluidModel::add_session_flows(const SessionRecords& session, const Exemptio
          .cross_traffic_periods = exemptions.find_intervals(Clause::fair_share, {}, {ExemptionReason::cross_traffic}),
          .queue_drains = exemptions.find_intervals(Clause::fair_share, {}, {ExemptionReason::link_queue_draining}),
          .remaining_frames = select_rows(session.captured, attachment.interval, &CapturedRow::capture_time),
-         .remaining_wire = select_rows(session.wire, attachment.interval, &WireRow::time),
-         .remaining_drops = select_rows(session.drops, attachment.interval, &RelayDropRow::time)});
+         .remaining_wire = select_rows(session.wire, traffic_interval, &WireRow::time),
+         .remaining_drops = select_rows(session.drops, traffic_interval, &RelayDropRow::time)});
   }
 }
 
@@ -110,7 +118,8 @@ void FluidModel::select_active_flows(Duration now) {
   std::map<std::size_t, std::vector<std::size_t>> flows_by_link;
   for (std::size_t index = 0; index < flows_.size(); ++index) {
     const FluidFlow& flow = flows_[index];
-    if (!flow.attachment.interval.intersects({now - (2 * kHistoryLength), now + kHistoryLength})) continue;
+    const Interval interval = get_traffic_interval(*flow.session, flow.attachment);
+    if (!interval.intersects({now - (2 * kHistoryLength), now + kHistoryLength})) continue;
     active_flows_.push_back(index);
     flows_by_gateway_[flow.attachment.gateway].push_back(index);
     if (has_shared_links_[flow.session->plan.group_index])
