@@ -121,7 +121,7 @@ void FlowScheduler::enqueue_flow(FlowId flow_id, const FlowState& state) {
           ? permit_.light_quantum * kLightBucketSize
           : (permit_.quantum * kBucketSize) + (permit_.share.bytes_per_second * to_seconds(state.batch_delay));
   const bool is_heavy = state.flow_class == FlowClass::overloaded || backlog > depth * kMaxBacklogPerBucket;
-  flow.tokens = std::min(flow.tokens, is_heavy ? 0 : depth);
+  flow.tokens = state.is_path_under_share ? depth : std::min(flow.tokens, is_heavy ? 0 : depth);
   if (state.batch_delay > 0ns && state.flow_class != FlowClass::light) {
     // Tokens beyond this batch would be taken from the backlogged flows when the capacity falls.
     flow.tokens = std::min(flow.tokens, backlog + permit_.quantum);

@@ -27,7 +27,8 @@ struct FlowState {
   bool has_urgent_traffic = false;
   // The fields below apply to a flow that is ready.
   FlowClass flow_class = FlowClass::normal;
-  bool is_speculative = false;  // It is overloaded, and its current frame will probably miss its deadline.
+  bool is_speculative = false;       // It is overloaded, and its current frame will probably miss its deadline.
+  bool is_path_under_share = false;  // Its path alone keeps it under its share, so it needs no tokens.
   std::uint32_t weight = 1;
   WireBytes backlog;          // Repairs, the rest of the current frame and the queued frames.
   WireBytes path_burst_size;  // The most that the path takes in one turn.

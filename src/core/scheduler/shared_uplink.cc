@@ -12,8 +12,8 @@ constexpr WireBytes kMaxQuantum{48'000};
 /// A gateway that lacks CPU time loses capacity when a storm starts, so its shares fall further than estimated.
 constexpr double kBatchedQuantumFraction = 0.5;
 
-/// With no backlogged flow to follow, virtual time advances at this multiple of the share, which refills the buckets.
-constexpr double kUncontendedShareRatio = 2;
+/// With no bulk flow to follow, virtual time advances at the share, and at this multiple of it while no flow is ready.
+constexpr double kIdleShareRatio = 4;
 
 /// The uplink time that a light frame may wait for one turn of another flow.
 constexpr Duration kMaxTurnDuration = 250us;
@@ -50,6 +50,7 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
   const Duration interval = std::max(now - report_time_, 0ns);
   report_time_ += interval;
   sent_ += report.sent;
+  const bool was_busy = std::ranges::any_of(reports_, &ShardReport::has_ready_flow);
   reports_[shard_index] = report;
   VirtualTime peer_tag = kNoTag;
   VirtualTime max_tag = kNoTag;
@@ -58,7 +59,8 @@ SendPermit SharedUplink::exchange_report(std::size_t shard_index, const ShardRep
     if (&other != &reports_[shard_index]) peer_tag = std::min(peer_tag, other.head_tag);
   }
 
-  if (!has_bulk_flow_) virtual_time_ += share.bytes_per_second * to_seconds(interval) * kUncontendedShareRatio;
+  if (!has_bulk_flow_)
+    virtual_time_ += share.bytes_per_second * to_seconds(interval) * (was_busy ? 1 : kIdleShareRatio);
   const VirtualTime head_tag = std::min(peer_tag, report.head_tag);
   has_bulk_flow_ = head_tag != kNoTag;
   if (has_bulk_flow_) virtual_time_ = std::max(virtual_time_, head_tag);

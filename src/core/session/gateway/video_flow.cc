@@ -182,7 +182,9 @@ void VideoFlow::advance_flow(Timestamp now) {
   const Duration queue_delay = backlog / forecast.rate;
   if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
-  encoder_.update_rate_target(desktop_.get_weight(), queue_delay - batching_.get_batch_queue_delay(now));
+  // A lower target would not shorten a deliberate delay.
+  const Duration deliberate_delay = batching_.get_batch_queue_delay(now) + get_debt_delay();
+  encoder_.update_rate_target(desktop_.get_weight(), queue_delay - deliberate_delay);
   if (needs_grant() && now >= get_grant_time()) {
     start_delay_.record_grant();
     if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
@@ -368,7 +370,7 @@ PayloadBytes VideoFlow::get_stall_budget(Timestamp now) const {
   const bool is_shed_soon = admission.is_recurring(now) || queue_.get_size() / forecast.rate > kLimitingQueueDelay / 2;
   const bool is_near_overload =
       encoder_.get_unsolicited_rate() > forecast.rate * (admission.is_recurring(now) ? kNearOverloadFraction : 1);
-  return is_near_overload && is_shed_soon ? admission.get_budget() : PayloadBytes{};
+  return (is_near_overload || encoder_.is_unresponsive()) && is_shed_soon ? admission.get_budget() : PayloadBytes{};
 }
 
 void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestamp now) const {
@@ -385,6 +387,7 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   state.enqueue_time = current_enqueue_time_;
   if (path.drain_rate < std::min(uplink.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
     state.flow_class = FlowClass::path_limited;
+    state.is_path_under_share = path.pacing_rate < share;
   } else if (encoder_.get_offered_rate() > share) {
     state.flow_class = FlowClass::overloaded;
     state.is_speculative = !connection_.get_path().can_start_frame() &&
@@ -394,11 +397,17 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   }
 }
 
-Timestamp VideoFlow::get_release_time() const {
+Duration VideoFlow::get_debt_delay() const {
   const SharedUplink& uplink = context_.core.get_uplink();
   const Duration delay = uplink.get_debt_delay(encoder_.get_offered_rate());
-  if (delay == 0ns || encoder_.get_offered_rate() > uplink.get_fair_share(desktop_.get_weight())) return {};
-  return current_capture_time_ + min_ingest_delay_ + delay;
+  const bool is_exempt = delay == 0ns || (encoder_.is_unresponsive() &&
+                                          encoder_.get_offered_rate() > uplink.get_fair_share(desktop_.get_weight()));
+  return is_exempt ? 0ns : delay;
+}
+
+Timestamp VideoFlow::get_release_time() const {
+  const Duration delay = get_debt_delay();
+  return delay == 0ns ? Timestamp{} : current_capture_time_ + min_ingest_delay_ + delay;
 }
 
 Duration VideoFlow::get_send_budget() const {

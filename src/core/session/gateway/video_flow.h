@@ -82,6 +82,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] ServiceForecast get_forecast(Timestamp now) const;
   /// See FlowControl::stall_budget.
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
+  [[nodiscard]] Duration get_debt_delay() const;
   [[nodiscard]] bool needs_grant() const;
   [[nodiscard]] Timestamp get_grant_time() const {
     return std::max(encoder_.get_grant_time(), start_delay_.get_end_time(context_.core.get_uplink()));
