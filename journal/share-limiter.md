@@ -47,3 +47,12 @@ whatever it was not shown, so its results gave directions, and the values were r
   stalled until its timeout. A joining session's first second is also seldom smooth, which limits that office to 97.0%.
 - The loop was expected to shrink. It gained more rules than it lost. The rules of the final loop were not each
   removed alone.
+
+## Result at d94a282
+
+`check` passed in every case of `benchmarks/link_targets.py`, in three simulations and one real run. The held-out ranking went from
+90.8% to 91.9% smooth and from 12 failed clauses to 3, but from 5.09 to 4.85 Mbps. Beside a download it went from 3.18 to 2.36 Mbps.
+Other changes share in these figures.
+
+Real runs came only at the end, which was a mistake. In five of five, `access_links.toml` took 8 to 11 s to regain a dip that the
+simulator regains in 0.2 s. The cause was not traced. The guess is that a real fall is seldom measured exactly, so its cuts stay.
