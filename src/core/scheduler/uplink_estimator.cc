@@ -18,7 +18,7 @@ constexpr double kMinUplinkFraction = 0.04;
 
 /// The common delay and loss that start a limit, and those that show that a probe has passed the capacity.
 constexpr Duration kEntryQueueDelay = 3ms;
-constexpr Duration kProbeQueueDelay = 700us;
+constexpr Duration kProbeQueueDelay = 250us;
 constexpr double kEntryLossFraction = 0.02;
 constexpr double kProbeLossFraction = 0.005;
 /// No probe causes this multiple of the entry values, so the capacity has fallen.
@@ -40,13 +40,13 @@ constexpr double kMinBusyQueueFraction = 0.85;
 /// fraction of the limit that ends a probe.
 constexpr double kProbeStartFraction = 0.96;
 constexpr double kProbeEndFraction = 0.985;
-/// Per second. The slow rate adds about 2 ms of queue before the reports show it.
+/// Per second. The slow rate adds about 3 ms of queue before the reports show it.
 constexpr double kApproachGrowthRate = 0.06;
-constexpr double kSlowGrowthRate = 0.022;
+constexpr double kSlowGrowthRate = 0.009;
 /// Loss on access links and distant clients' old reports make a first estimate too low. This corrects it in a second.
 constexpr double kInexactGrowthRate = 0.25;
 /// Beyond this multiple of an exact capacity, the growth rate rises with the excess, up to kFastGrowthRate.
-constexpr double kCapacityRiseRatio = 1.035;
+constexpr double kCapacityRiseRatio = 1.01;
 constexpr double kGrowthRatePerExcess = 4;
 constexpr double kFastGrowthRate = 2;
 /// After this time the limit grows even if too little is offered to test it.
