@@ -8,7 +8,7 @@ there, and requested keyframes were read first, so on two cores storm users got 
 
 ## Result
 
-**A moderate shortage is now fair. A deep one is not: `fair_share` still breaks while the capacity falls.**
+**`fair_share` still breaks: in 5 of 9 [final runs](#final-measurements) on four, three and two cores, and always on two.**
 
 Real runs of `full_gateway.toml` for 9 s, mostly two at a time on a 32-core EPYC VM of family 26, where even an unconfined gateway
 had a light p99 of 5 to 6 ms. Rates are those of the storm. The VMs differed by a factor of about two in speed, and a VM's speed
@@ -67,3 +67,33 @@ another on the same flow. I never measured that factor, and it rewards batching,
 
 They add up to about 3.5 cores for `full_gateway.toml`. Unbatched real runs took 3.4 to 3.6 on the slower VMs, so I kept them. A
 handshake now costs its worker 150 µs. A real one took about 500 µs, on a thread of its own that competes with all workers.
+
+## Final measurements
+
+95c1546 alternating with 350dc1b, three runs of the whole scenarios on a 32-core EPYC VM that ran nothing else. Steal time was
+under 1% unless stated. The rig's own gain, measured earlier as 13%, is not taken out, and it explains the whole gain per core.
+
+| Measure | 350dc1b | 95c1546 | Target |
+| --- | --- | --- | --- |
+| `full_gateway.toml`, Gbps per core | 1.94 at 8% steal, 2.24, 2.17 | 2.28, 2.42, 2.51 | Twice |
+| Its light p99, ms | 5.32, 2.46, 2.57 | 2.64, 2.50, 2.60 | 2.5 |
+| Its light p99.9, ms | 10.03, 8.29, 8.23 | 8.26, 8.03, 8.45 | 8.5 |
+| Its shown payload, % | 87.4, 87.7, 87.6 | 87.4, 87.5, 87.5 | 87 |
+| Its share error, % | 6.6, 5.7, 6.5 | 6.4, 8.6, 7.3 | 5 |
+| `storm.toml`, share error, % | | 3.1, 2.4, 2.2 | 5 |
+| Its light p99, ms | | 1.60, 1.53, 1.63 | |
+| `idle.toml`, cores | 1.84, 1.74, 1.76 | 1.74, 1.72, 1.64 | 0.9 |
+| `static_screens.toml`, cores | | 0.220, 0.200, 0.206 | 0.2 |
+| Payload per core over the TLS proxy's, 100 sessions | | 1.10, 1.49, 1.18 at 2% steal | 1.5 |
+| The same with 1,000 | | 1.18, 1.14, **collapsed to 4 Mbps at 37% steal** | 1.5 |
+| `shift_start.toml`, admission, ms | | 1,536, 1,320, 1,437 | |
+
+| Cores | Wire Gbps | Light p99, ms | Share error, % | Windows that broke `fair_share` |
+| --- | --- | --- | --- | --- |
+| 4 | 9.60, 9.60, 9.60 | 3.7, 2.9, 4.3 | 8.5, 5.1, 12.5 | 0, 0, 15 |
+| 4, one with a busy loop | 9.51, 9.59, 9.49 | 7.4, 4.9, 7.3 | 7.1, 9.8, 7.9 | 0, 0, 0 |
+| 3 | 8.95, 9.45, 9.56 | 6.2, 4.2, 4.4 | 13.7, 5.5, 5.0 | 193, 0, 0 |
+| 2 | 2.68, 3.28, 6.08 | 43, 50, 5.0 | 54, 31, 64 | 15,100, 7,362, 157 |
+
+No other clause broke in these. Admission took 753 to 777 ms before. I suspect that the delay of first grants also applies on
+a gateway with spare cores, because one stall during the burst starts it.
