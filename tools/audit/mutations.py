@@ -63,7 +63,7 @@ MUTATIONS = {
     "channel_reset": Mutation("received", INPUT, "kind = 'channel_reset'"),
     "cursor_newest": Mutation("received", "session_id == 1 and kind == 'cursor'", "kind = 'audio'", 5),
     "cursor_freeze": Mutation(
-        "received", "session_id == 1 and kind == 'cursor' and time_ns < 3e9", "kind = 'audio'", 11
+        "received", "session_id == 1 and kind == 'cursor' and time_ns < 3e9", "time_ns = time_ns + 167_000_000"
     ),
     "revocation_closes": Mutation("states", "session_id == 9", "time_ns = time_ns + 3_500_000_000"),
     "revocation_persists": Mutation("captured", "session_id == 1", "session_id = 10"),
