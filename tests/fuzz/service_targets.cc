@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "core/protocol/codec.h"
 #include "gateway/admin/access_rules.h"
 #include "gateway/admin/peer_channel.h"
@@ -20,7 +22,9 @@ void check_policy_entries(const std::vector<PolicyEntry>& entries) {
   const std::vector<KeyState> keys = derive_key_states({ClusterKey{}}, table);
   for (const PolicyEntry& entry : entries) {
     static_cast<void>(table.has_applied_entry(entry));  // All that a HostChangeRecord does with its decoded entry.
-    static_cast<void>(decide_access({.session_id = entry.subject_id}, keys, table, entry.get_time()));
+    // The wall clock is never negative, nor near the largest WallTime.
+    const WallTime now = std::clamp(entry.get_time(), WallTime{}, WallTime::max() - 24h);
+    static_cast<void>(decide_access({.session_id = entry.subject_id}, keys, table, now));
   }
 }
 
