@@ -55,4 +55,6 @@ whatever it was not shown, so its results gave directions, and the values were r
 Other changes share in these figures.
 
 Real runs came only at the end, which was a mistake. In five of five, `access_links.toml` took 8 to 11 s to regain a dip that the
-simulator regains in 0.2 s. The cause was not traced. The guess is that a real fall is seldom measured exactly, so its cuts stay.
+simulator regains in 0.2 s. Cuts were undone only after an exact fall of the peak rate. A flow that had no limit now also trusts a
+fall to under half. One real run then took 1.53 s. With that group alone, one run took 0.9 s, and one without the change had not
+recovered after 8 s. The other figures are from before this change.

@@ -193,7 +193,9 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
     const bool is_below_delivery = peak_.get_rate() < delivery_rate_.get_rate();
     // The fall explains the queue and the losses, so they say nothing of other flows.
     if (peak_.is_exact() || is_below_delivery) delays_.claim_queue();
-    if (peak_.is_exact() && was_limiting) {
+    // A real host's timing is seldom exact, but it cannot halve the rate of a flow that had no limit.
+    has_capacity_fallen_ |= was_limiting && is_below_delivery && peak_.get_rate() < peak_.get_max_rate() / 2;
+    if ((peak_.is_exact() || has_capacity_fallen_) && was_limiting) {
       decision_.max_random_loss_rate = 1;
       losses_ = {};
       forget_congestion();
@@ -203,6 +205,7 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
       volatility_ += 1 - (peak_.get_rate() / previous_rate);
     }
   }
+  if (peak_.get_rate() > peak_.get_max_rate() * kLimitedFraction) has_capacity_fallen_ = false;
   peak_.grow_rate(delays_, get_budget_status(), decision_, now - report_time_, now);
 }
 
@@ -210,7 +213,7 @@ LinkObservation RateController::observe_link(Timestamp now) const {
   const bool tolerates_queue = is_unresponsive_ || volatility_ > kMinVolatility;
   // Other flows' frames can lower the peak rate to the flow's own rate, and it would then take their queue for its own.
   const bool is_peak_rate_trusted =
-      tolerates_queue ||
+      tolerates_queue || has_capacity_fallen_ ||
       ((peak_.is_exact() || peak_.is_shaped() || peak_.get_rate() > peak_.get_max_rate() * kLimitedFraction) &&
        share_.get_limit() > peak_.get_max_rate() / 2);
   return {.time = now,

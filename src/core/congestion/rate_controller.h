@@ -46,6 +46,7 @@ class RateController final : public CongestionController {
   bool is_active_ = false;  // A standby path carries only messages.
   bool is_unresponsive_ = false;
   bool has_probed_long_queue_ = false;
+  bool has_capacity_fallen_ = false;  // The peak rate is far below its maximum, and other flows did not cause that.
   double volatility_ = 0;
   Timestamp report_time_;
   double excess_probe_loss_count_ = 0;  // Beyond what random loss explains.
