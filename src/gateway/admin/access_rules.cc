@@ -34,11 +34,6 @@ const KeyState* find_key_state(const std::vector<KeyState>& keys, std::uint32_t 
   return state != keys.end() ? &*state : nullptr;
 }
 
-PolicyVersion get_policy_version(const TokenClaims& claims) {
-  const std::int64_t time_ns = claims.issue_time.time_since_epoch().count() - 1;
-  return claims.policy_version.value_or(PolicyVersion{time_ns, time_ns});
-}
-
 AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeyState>& keys, const PolicyTable& table,
                              WallTime now) {
   const PolicyVersion version = get_policy_version(claims);

@@ -3,6 +3,7 @@
 // What the key file and the policy table mean for a token. Sans-I/O.
 
 #include "core/session/gateway/access_policy.h"
+#include "core/session/gateway/policy_version.h"
 #include "gateway/admin/policy_table.h"
 
 namespace vuora {
@@ -23,9 +24,6 @@ struct KeyState {
 
 /// Returns null if no key has `key_id`.
 [[nodiscard]] const KeyState* find_key_state(const std::vector<KeyState>& keys, std::uint32_t key_id);
-
-/// Returns the token's version. Without one, the changes since its issue time apply to it.
-[[nodiscard]] PolicyVersion get_policy_version(const TokenClaims& claims);
 
 [[nodiscard]] AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeyState>& keys,
                                            const PolicyTable& table, WallTime now);

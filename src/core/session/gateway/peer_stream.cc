@@ -1,5 +1,7 @@
 #include "core/session/gateway/peer_stream.h"
 
+#include "core/session/gateway/policy_version.h"
+
 namespace vuora {
 namespace {
 
@@ -144,7 +146,8 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
 }
 
 bool PeerStream::may_join_peer(const PeerStream& other) const {
-  return is_policy_current_ || claims_.admission_time >= other.claims_.issue_time;
+  return is_same_session(claims_, other.claims_) &&
+         (is_policy_current_ || claims_.admission_time >= other.claims_.issue_time);
 }
 
 void PeerStream::send_token(std::optional<WallTime> admission_time) {

@@ -49,7 +49,7 @@ class PeerStream {
   [[nodiscard]] bool has_answered() const { return has_answered_; }
   /// Applies the access policy and the idle timeout, and returns why the connection must close.
   [[nodiscard]] std::optional<CloseReason> check_access(Timestamp now);
-  /// Returns false if this end may be from an ended session with the same id, and the policy cannot tell.
+  /// Returns false if this end is from another session with the same id, or may be and the policy cannot tell.
   [[nodiscard]] bool may_join_peer(const PeerStream& other) const;
 
   /// Closes the stream unless the peer has. Later messages are not sent.

@@ -1,5 +1,7 @@
 #include "core/session/gateway/session_peers.h"
 
+#include "core/session/gateway/policy_version.h"
+
 namespace vuora {
 namespace {
 
@@ -26,6 +28,23 @@ void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& c
       *peers_.emplace_back(new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, now}, .secrets = secrets});
   peer.stream.report_event({.kind = SessionEventKind::connection_opened});
   if (const std::optional<CloseReason> refusal = peer.stream.check_access(now)) close_peer(peer, *refusal, now);
+  close_ended_peers(now);
+}
+
+void SessionPeers::close_ended_peers(Timestamp now) {
+  for (const auto& later : peers_) {
+    if (later->state == PeerState::closing) continue;
+    for (const auto& peer : peers_) {
+      if (is_ended_before(peer->stream.get_claims(), later->stream.get_claims()))
+        close_peer(*peer, CloseReason::session_ended, now);
+    }
+  }
+}
+
+bool SessionPeers::is_client_ended() const {
+  const TokenClaims& claims = client_->stream.get_claims();
+  return get_policy_version(claims).end_time_ns <= get_policy_version(desktop_->stream.get_claims()).end_time_ns ||
+         context_.core.get_policy().check_claims(claims).refusal == CloseReason::session_ended;
 }
 
 void SessionPeers::handle_stream_closed(StreamId stream_id, Timestamp now) {
@@ -57,7 +76,8 @@ void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp 
   if (!is_desktop) return;
   // The previous desktop's exit closed its client's connection, whose final record may have reached neither end.
   for (const auto& other : peers_) {
-    if (other->connection && other.get() != client_)
+    if (other->connection && other.get() != client_ &&
+        is_same_session(peer.stream.get_claims(), other->stream.get_claims()))
       peer.stream.send_message(FinalCheckpoint{other->connection->get_gateway_record()});
   }
   observer_.handle_desktop_attached(now);
@@ -134,8 +154,8 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
 }
 
 void SessionPeers::detach_desktop(CloseReason reason, Timestamp now) {
-  const bool ends_session = reason == CloseReason::session_closed || reason == CloseReason::session_ended ||
-                            reason == CloseReason::session_revoked;
+  const bool ends_session = reason == CloseReason::session_closed || reason == CloseReason::session_revoked ||
+                            (reason == CloseReason::session_ended && client_ != nullptr && is_client_ended());
   if (client_ != nullptr && (observer_.is_active() || ends_session)) {
     client_->state = PeerState::closing;
     client_->accepts_handovers = is_orderly_close(reason);
@@ -184,6 +204,7 @@ void SessionPeers::check_access(Timestamp now) {
     if (peer->state == PeerState::closing) continue;
     if (const std::optional<CloseReason> refusal = peer->stream.check_access(now)) close_peer(*peer, *refusal, now);
   }
+  close_ended_peers(now);
 }
 
 void SessionPeers::send_membership() {

@@ -69,6 +69,10 @@ class SessionPeers {
  private:
   /// Closes one of two peers in the same role, or asks `peer` to repeat its Hello. Returns whether `peer` may attach.
   [[nodiscard]] bool replace_peer(SessionPeer& current, SessionPeer& peer, Timestamp now);
+  /// Closes each peer whose end another peer's token proves, because the policy may lack that end.
+  void close_ended_peers(Timestamp now);
+  /// Returns whether the end of the desktop's token applies to the client's token too.
+  [[nodiscard]] bool is_client_ended() const;
   [[nodiscard]] bool open_connection(SessionPeer& peer, Timestamp now);
   void detach_desktop(CloseReason reason, Timestamp now);
   void detach_client(CloseReason reason, Role closing_role, Timestamp now);

@@ -90,16 +90,21 @@ TestGateway::TestGateway(const GatewayCoreConfig& config)
     : core_(config, policy_, ledger_, now_), shard_(core_, 0, *this, pool_, nullptr, 1, now_) {}
 
 TestSession& TestGateway::add_session() {
+  const SessionId session_id = sessions_.size() + 1;
+  return add_endpoints(
+      {FakePolicy::create_token(session_id, Role::desktop), FakePolicy::create_token(session_id, Role::client)});
+}
+
+TestSession& TestGateway::add_endpoints(const std::vector<Token>& tokens) {
   TestSession& session = sessions_.emplace_back(*this);
-  const auto create_config = [&](Role role) {
-    return EndpointConfig{.token = FakePolicy::create_token(sessions_.size(), role),
-                          .gateways = {{0, "gateway:1", "gateway:2"}},
-                          .seed = sessions_.size()};
-  };
-  session.desktop =
-      create_desktop_session(create_config(Role::desktop), {}, session.desktop_peer, session.desktop_peer, now_);
-  session.client =
-      create_client_session(create_config(Role::client), session.client_peer, pool_, session.client_peer, now_);
+  for (const Token& token : tokens) {
+    const EndpointConfig config{.token = token, .gateways = {{0, "gateway:1", "gateway:2"}}, .seed = sessions_.size()};
+    if (token.claims.role == Role::desktop) {
+      session.desktop = create_desktop_session(config, {}, session.desktop_peer, session.desktop_peer, now_);
+    } else {
+      session.client = create_client_session(config, session.client_peer, pool_, session.client_peer, now_);
+    }
+  }
   session.desktop_peer.endpoint = session.desktop.get();
   session.client_peer.endpoint = session.client.get();
   return session;
@@ -125,7 +130,7 @@ void TestGateway::run_step(Duration duration) {
   }
   for (const TestSession& session : sessions_) {
     for (Endpoint* endpoint : {session.desktop_peer.endpoint, session.client_peer.endpoint}) {
-      if (now_ >= endpoint->get_next_timeout()) endpoint->handle_timeout(now_);
+      if (endpoint != nullptr && now_ >= endpoint->get_next_timeout()) endpoint->handle_timeout(now_);
     }
   }
   static_cast<void>(shard_.run_cycle(now_));

@@ -30,6 +30,8 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
   Endpoint* endpoint = nullptr;
   StreamId stream_id = 0;  // Of the newest connection.
   bool has_keyframe_grant = false;
+  SessionEvent last_event;
+  int renewal_request_count = 0;
   std::vector<Timestamp> capture_times;   // By frame index.
   std::vector<Duration> frame_latencies;  // Of the shown frames.
 
@@ -42,8 +44,8 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
 
   void handle_frame_outcome(const FrameOutcome& outcome, Timestamp now) override;
   void handle_keyframe_grant(const KeyframeGrant& /*grant*/, Timestamp /*now*/) override { has_keyframe_grant = true; }
-  void handle_session_event(const SessionEvent& /*event*/, Timestamp /*now*/) override {}
-  void handle_token_expiring(Timestamp /*now*/) override {}
+  void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override { last_event = event; }
+  void handle_token_expiring(Timestamp /*now*/) override { ++renewal_request_count; }
   void handle_audio(std::uint64_t /*index*/, ByteView /*payload*/, Timestamp /*now*/) override {}
   void handle_rate_target(PayloadRate /*target*/, Timestamp /*now*/) override {}
   void handle_frames_lost(const LossNotice& /*notice*/, Timestamp /*now*/) override {}
@@ -73,6 +75,8 @@ class TestGateway final : private GatewayIo {
   explicit TestGateway(const GatewayCoreConfig& config);
 
   TestSession& add_session();
+  /// Adds a session object with one end for each of `tokens`.
+  TestSession& add_endpoints(const std::vector<Token>& tokens);
 
   /// Advances the clock by `duration`, delivers the packets of the previous step, and fires the timers.
   void run_step(Duration duration);
@@ -84,6 +88,7 @@ class TestGateway final : private GatewayIo {
 
   [[nodiscard]] Timestamp get_time() const { return now_; }
   [[nodiscard]] GatewayShard& get_shard() { return shard_; }
+  [[nodiscard]] FakePolicy& get_policy() { return policy_; }
   [[nodiscard]] const FakeLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] GatewayStatus get_status() const;
 

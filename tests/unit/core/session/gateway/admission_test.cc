@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include "core/session/gateway/test_gateway.h"
+
+namespace vuora {
+namespace {
+
+/// The gateway's policy has no entries, like that of a gateway that missed them.
+class AdmissionTest : public testing::Test {
+ protected:
+  static Token create_token(Role role, const std::string& account, std::optional<PolicyVersion> version) {
+    TokenClaims claims = FakePolicy::create_token(7, role).claims;
+    claims.account = account;
+    claims.policy_version = version;
+    return issue_token(FakePolicy::kKey, claims);
+  }
+
+  TestSession& start_session(const std::string& account, std::optional<PolicyVersion> version) {
+    TestSession& session = gateway_.add_endpoints(
+        {create_token(Role::desktop, account, version), create_token(Role::client, account, version)});
+    EXPECT_GT(count_shown_frames(session, session), 0U);
+    return session;
+  }
+
+  /// Submits frames on the desktop of `sender` for 4 s, and returns how many the client of `receiver` showed.
+  std::size_t count_shown_frames(TestSession& sender, TestSession& receiver) {
+    receiver.client_peer.frame_latencies.clear();
+    for (int step = 0; step < 4'000; ++step) {
+      if (step % 20 == 0) sender.submit_frame(1'000, gateway_.get_time());
+      receiver.client_peer.capture_times.resize(sender.client_peer.capture_times.size());
+      gateway_.run_step(1ms);
+    }
+    return receiver.client_peer.frame_latencies.size();
+  }
+
+  static constexpr PolicyVersion kFirstVersion{};
+  static constexpr PolicyVersion kVersionAfterEnd{.end_time_ns = 100};
+  TestGateway gateway_{{.scheduler = {.uplink_rate = WireRate::from_mbps(20)}}};
+};
+
+TEST_F(AdmissionTest, TokenFromAfterAnEndClosesTheEndedSession) {
+  TestSession& ended = start_session("acme", kFirstVersion);
+  TestSession& client = gateway_.add_endpoints({create_token(Role::client, "acme", kVersionAfterEnd)});
+  EXPECT_EQ(count_shown_frames(ended, client), 0U);
+  EXPECT_EQ(ended.desktop_peer.last_event.cause, "session_ended");
+  EXPECT_EQ(ended.client_peer.last_event.cause, "session_ended");
+  TestSession& desktop = gateway_.add_endpoints({create_token(Role::desktop, "acme", kVersionAfterEnd)});
+  EXPECT_GT(count_shown_frames(desktop, client), 0U);
+}
+
+TEST_F(AdmissionTest, EndedTokenDoesNotTakeOverTheNextSession) {
+  TestSession& session = start_session("acme", kVersionAfterEnd);
+  for (const Role role : {Role::client, Role::desktop}) {
+    for (const auto& version : {std::optional(kFirstVersion), std::optional<PolicyVersion>()}) {
+      const TestSession& ended = gateway_.add_endpoints({create_token(role, "acme", version)});
+      EXPECT_EQ(count_shown_frames(session, session), 200U);
+      EXPECT_EQ((role == Role::client ? ended.client_peer : ended.desktop_peer).last_event.cause, "session_ended");
+    }
+  }
+}
+
+TEST_F(AdmissionTest, ClientOfAnotherAccountDoesNotJoin) {
+  TestSession& session = start_session("alice", kFirstVersion);
+  TestSession& other = gateway_.add_endpoints({create_token(Role::client, "bob", kFirstVersion)});
+  EXPECT_EQ(count_shown_frames(session, other), 0U);
+  EXPECT_EQ(other.client_peer.last_event.state, SessionState::refused);
+  EXPECT_EQ(count_shown_frames(session, session), 200U);
+}
+
+TEST_F(AdmissionTest, JoinsRenewedOfflineTokensWithDifferentIssueTimes) {
+  TestSession& session = gateway_.add_endpoints({create_token(Role::desktop, "", PolicyVersion{100, 100}),
+                                                 create_token(Role::client, "acme", PolicyVersion{200, 200})});
+  EXPECT_GT(count_shown_frames(session, session), 0U);
+}
+
+}  // namespace
+}  // namespace vuora
