@@ -91,7 +91,7 @@ std::vector<LedgerEntry> fetch_peer_entries(const GatewayConfig& config, const L
   std::erase_if(peers, [&](const FleetMember& peer) { return local_ids.contains(peer.addresses.gateway_id); });
   if (peers.empty()) return {};
 
-  const ClusterKey key = read_key_file(config.key_file).front();
+  const std::vector<ClusterKey> keys = read_key_file(config.key_file);
   const LedgerRequest request{filter.account,
                               filter.session_id,
                               filter.gateway_id,
@@ -102,7 +102,7 @@ std::vector<LedgerEntry> fetch_peer_entries(const GatewayConfig& config, const L
   call_members(peers, [&](const FleetMember& peer) {
     PeerReply& reply = replies[&peer - peers.data()];
     try {
-      reply = call_peer(peer.peer_address, key, request);
+      reply = call_peer(peer, keys, request);
     } catch (const std::exception& error) {
       reply.error = fmt::format("gateway {} ({})", peer.addresses.gateway_id, error.what());
     }

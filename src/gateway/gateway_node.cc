@@ -136,7 +136,7 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
         return answer_ledger_request(sources, request);
       },
       [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};
-  peer_server_.emplace(config.peer.bind_address, policy_,
+  peer_server_.emplace(config.peer.bind_address, config.core.gateway_id, policy_,
                        [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });
 
   HttpRoutes routes = status_service_.create_monitoring_routes(is_loopback_address(config.admin.bind_address));

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
-#include <thread>
 
 #include "platform/io/clock.h"
 #include "platform/io/random.h"
+#include "platform/io/thread_group.h"
 
 namespace vuora {
 namespace {
@@ -37,10 +37,12 @@ std::size_t call_members(std::span<const FleetMember> members, const MemberCall&
       }
     }
   };
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(members.size(), kMaxConcurrentCalls)) threads.emplace_back(run_calls);
+  ThreadGroup threads(kMaxConcurrentCalls);
+  for (std::size_t thread_count = 1; thread_count < std::min(members.size(), kMaxConcurrentCalls); ++thread_count) {
+    if (!threads.try_start_task(run_calls)) break;
+  }
   run_calls();
-  threads.clear();
+  threads.wait_for_tasks();
   return success_count;
 }
 

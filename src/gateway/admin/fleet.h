@@ -13,7 +13,7 @@ namespace vuora {
 /// A blocking call to one gateway. It reports failure by an exception.
 using MemberCall = std::function<void(const FleetMember&)>;
 
-/// Calls each of `members`, on temporary threads. Returns the number of calls that succeeded.
+/// Calls each of `members`, on temporary threads if the system has any. Returns the number of calls that succeeded.
 std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call);
 
 /// The current fleet list, which always includes the local gateway. Thread-safe.

@@ -3,6 +3,8 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <nlohmann/json.hpp>
+
 #include "core/protocol/codec.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
@@ -19,13 +21,30 @@ constexpr Duration kPeerTimeout = 1s;
 constexpr std::size_t kMaxMessageSize = 64'000'000;
 constexpr Duration kLedgerReplyTimeout = 2min;
 constexpr std::size_t kMaxConcurrentLedgerQueries = 4;
+constexpr std::size_t kMaxConcurrentSessionQueries = 64;
+/// Further calls run on the acceptor's thread.
+constexpr std::size_t kMaxCallThreadCount = 512;
+/// Zero bytes after a received message, which stand for the fields that its sender's release lacks.
+constexpr std::size_t kMessagePaddingSize = 256;
 
-/// Returns the key file's key with `key_id`, or its first one if `key_id` is unset.
-std::optional<ClusterKey> find_file_key(const PolicyStore& policy, std::optional<std::uint32_t> key_id) {
+std::vector<ClusterKey> list_file_keys(const PolicyStore& policy) {
+  std::vector<ClusterKey> keys;
   for (const KeyState& state : policy.get_key_states()) {
-    if (!state.rotation_time && state.key.key_id == key_id.value_or(state.key.key_id)) return state.key;
+    if (!state.rotation_time) keys.push_back(state.key);
   }
-  return std::nullopt;
+  return keys;
+}
+
+/// Returns the `session_id` claim of a call to `gateway_id`. Release 0.2.0 sends 0, and ignores the claim.
+SessionId encode_callee_id(GatewayId gateway_id) { return SessionId{gateway_id} + 1; }
+
+std::string describe_wrong_callee(std::uint64_t expected_id, GatewayId actual_id) {
+  return fmt::format("gateway {} answers at the peer address of gateway {}", actual_id, expected_id);
+}
+
+bool has_operation(const PeerRequest& request, GatewayOperation operation) {
+  const auto* gateway_request = std::get_if<GatewayRequest>(&request);
+  return gateway_request != nullptr && gateway_request->operation == operation;
 }
 
 ClusterKey derive_peer_key(const ClusterKey& key) { return {key.key_id, derive_secret(key.secret, "vuora peer", {})}; }
@@ -51,7 +70,9 @@ class PeerMessageStream {
       wait_for_event(POLLIN, timeout);
       stream_.receive_records(scratch, [&](StreamRecord received) { record = std::move(received); });
     }
-    std::optional<Message> message = Decoder(record->body.get_bytes()).decode_value<Message>();
+    ByteVector bytes(record->body.get_bytes().size() + kMessagePaddingSize);
+    std::ranges::copy(record->body.get_bytes(), bytes.begin());
+    std::optional<Message> message = Decoder(bytes).decode_value<Message>();
     if (!message) throw std::runtime_error("the peer sent a message that this release cannot decode");
     return std::move(*message);
   }
@@ -67,26 +88,23 @@ class PeerMessageStream {
   RecordStream stream_;
 };
 
-/// An exception from `create_reply` becomes the reply's error.
-void send_reply(PeerMessageStream& stream, const std::function<PeerReply()>& create_reply) {
-  PeerReply reply;
-  try {
-    reply = create_reply();
-  } catch (const std::exception& error) {
-    reply.error = error.what();
+TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys) {
+  const SocketAddress address = resolve_address(peer.peer_address);
+  for (const ClusterKey& key : file_keys) {
+    const Token token = issue_token(derive_peer_key(key), {.session_id = encode_callee_id(peer.addresses.gateway_id)});
+    try {
+      return connect_tls(address, token, kPeerTimeout);
+    } catch (const HandshakeError& error) {
+      if (error.status != HandshakeStatus::authentication_failed) throw;
+    }
   }
-  stream.send_message(reply);
+  throw std::runtime_error(
+      fmt::format("handshake with {} failed: authentication_failed with every key of key_file", peer.peer_address));
 }
 
-}  // namespace
-
-PeerReply call_peer(const std::string& peer_address, const PolicyStore& policy, const PeerRequest& request) {
-  return call_peer(peer_address, find_file_key(policy, std::nullopt).value(), request);
-}
-
-PeerReply call_peer(const std::string& peer_address, const ClusterKey& file_key, const PeerRequest& request) {
-  const Token token = issue_token(derive_peer_key(file_key), {});
-  TlsConnection connection = connect_tls(resolve_address(peer_address), token, kPeerTimeout);
+PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey> file_keys,
+                            const PeerRequest& request) {
+  TlsConnection connection = connect_to_peer(peer, file_keys);
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
   stream.send_message(request);
   auto reply = stream.receive_message<PeerReply>(std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout
@@ -95,34 +113,85 @@ PeerReply call_peer(const std::string& peer_address, const ClusterKey& file_key,
   return reply;
 }
 
-PeerServer::PeerServer(const std::string& bind_address, const PolicyStore& policy, RequestHandler handle_request)
-    : handle_request_(std::move(handle_request)),
+/// Release 0.2.0 names itself only in its status documents.
+GatewayId fetch_legacy_gateway_id(const FleetMember& peer, std::span<const ClusterKey> file_keys) {
+  return nlohmann::json::parse(exchange_messages(peer, file_keys, GatewayRequest{}).json).at("gateway_id");
+}
+
+}  // namespace
+
+PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const PeerRequest& request) {
+  return call_peer(peer, list_file_keys(policy), request);
+}
+
+PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request) {
+  // Release 0.2.0 would start a drain that is meant for another gateway.
+  if (has_operation(request, GatewayOperation::start_drain)) call_peer(peer, file_keys, GatewayRequest{});
+  PeerReply reply = exchange_messages(peer, file_keys, request);
+  const GatewayId actual_id = reply.gateway_id ? *reply.gateway_id : fetch_legacy_gateway_id(peer, file_keys);
+  if (actual_id != peer.addresses.gateway_id) {
+    throw std::runtime_error(describe_wrong_callee(peer.addresses.gateway_id, actual_id));
+  }
+  return reply;
+}
+
+PeerServer::PeerServer(const std::string& bind_address, GatewayId gateway_id, const PolicyStore& policy,
+                       RequestHandler handle_request)
+    : gateway_id_(gateway_id),
+      handle_request_(std::move(handle_request)),
+      calls_(kMaxCallThreadCount),
       acceptor_(
           resolve_address(bind_address), TokenClaims{}.role,
           [&policy](std::uint32_t key_id) {
-            const std::optional<ClusterKey> key = find_file_key(policy, key_id);
-            return key ? std::optional(derive_peer_key(*key)) : std::nullopt;
+            const std::vector<ClusterKey> keys = list_file_keys(policy);
+            const auto key = std::ranges::find(keys, key_id, &ClusterKey::key_id);
+            return key != keys.end() ? std::optional(derive_peer_key(*key)) : std::nullopt;
           },
-          [this](AcceptedConnection connection) { serve_connection(std::move(connection)); }) {}
+          [this](AcceptedConnection connection) { start_call(std::move(connection)); }) {}
 
-void PeerServer::serve_connection(AcceptedConnection connection) {
+void PeerServer::start_call(AcceptedConnection connection) {
+  const auto shared = std::make_shared<AcceptedConnection>(std::move(connection));
+  if (!calls_.try_start_task([this, shared] { serve_connection(std::move(*shared), true); })) {
+    serve_connection(std::move(*shared), false);
+  }
+}
+
+void PeerServer::serve_connection(AcceptedConnection connection, bool has_own_thread) {
   try {
-    auto stream = std::make_unique<PeerMessageStream>(std::move(connection.socket), connection.secrets);
-    const auto request = stream->receive_message<PeerRequest>();
-    const auto create_reply = [this, request] { return handle_request_(request); };
-    std::erase_if(ledger_queries_, [](const auto& query) { return query.wait_for(0s) == std::future_status::ready; });
-    if (!std::holds_alternative<LedgerRequest>(request)) {
-      send_reply(*stream, create_reply);
-    } else if (ledger_queries_.size() < kMaxConcurrentLedgerQueries) {
-      ledger_queries_.push_back(std::async(std::launch::async, [stream = std::move(stream), create_reply]() mutable {
-        send_reply(*std::exchange(stream, nullptr), create_reply);
-      }));
-    } else {
-      stream->send_message(PeerReply{.error = "it is answering too many ledger queries"});
-    }
+    PeerMessageStream stream(std::move(connection.socket), connection.secrets);
+    const auto request = stream.receive_message<PeerRequest>();
+    const SessionId callee_id = connection.claims.session_id;
+    PeerReply reply = callee_id == 0 || callee_id == encode_callee_id(gateway_id_)
+                          ? dispatch_request(request, has_own_thread)
+                          : PeerReply{.error = describe_wrong_callee(callee_id - 1, gateway_id_)};
+    reply.gateway_id = gateway_id_;
+    stream.send_message(reply);
   } catch (const std::exception& error) {
     spdlog::debug("cannot reply to the peer {}: {}", format_address(connection.peer_address), error.what());
   }
+}
+
+PeerReply PeerServer::dispatch_request(const PeerRequest& request, bool has_own_thread) {
+  const auto create_reply = [&]() -> PeerReply {
+    try {
+      return handle_request_(request);
+    } catch (const std::exception& error) {
+      return {.error = error.what()};
+    }
+  };
+  const auto run_query = [&](std::atomic<std::size_t>& query_count, std::size_t max_count) {
+    PeerReply reply = ++query_count <= max_count && has_own_thread
+                          ? create_reply()
+                          : PeerReply{.error = "it is answering too many ledger queries"};
+    --query_count;
+    return reply;
+  };
+  if (std::holds_alternative<LedgerRequest>(request))
+    return run_query(ledger_query_count_, kMaxConcurrentLedgerQueries);
+  if (has_operation(request, GatewayOperation::get_session)) {
+    return run_query(session_query_count_, kMaxConcurrentSessionQueries);
+  }
+  return create_reply();
 }
 
 }  // namespace vuora

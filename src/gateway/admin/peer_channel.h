@@ -2,12 +2,17 @@
 
 // Calls between gateways: one request and one reply per TLS connection. The pre-shared key is derived from a key of
 // the key file under a label of its own, so no session token opens this port, and a wiped gateway still can.
+//
+// A release may append fields to a request or to PeerReply. Older releases ignore them, and in an older release's
+// message they decode as zero, empty or unset.
 
-#include <future>
+#include <atomic>
 #include <variant>
 
 #include "core/ledger/ledger_entry.h"
 #include "gateway/admin/policy_store.h"
+#include "gateway/directory/fleet_member.h"
+#include "platform/io/thread_group.h"
 #include "platform/io/tls_acceptor.h"
 
 namespace vuora {
@@ -53,27 +58,37 @@ struct PeerReply {
   std::vector<LedgerEntry> ledger_entries;                  // For get_session and LedgerRequest.
   bool is_synchronized = false;                             // For PolicyPull, as is the next.
   std::optional<std::vector<GatewayId>> previous_peer_ids;  // Set while it catches up, unless its disk was empty.
+  std::optional<GatewayId> gateway_id;                      // PeerServer sets it. Unset in release 0.2.0.
 };
 
-/// Blocks for at most a second per step, except for the reply to a LedgerRequest.
-/// Throws std::exception if the call fails or the peer reports an error.
-PeerReply call_peer(const std::string& peer_address, const PolicyStore& policy, const PeerRequest& request);
-/// The same, with a key of the key file.
-PeerReply call_peer(const std::string& peer_address, const ClusterKey& file_key, const PeerRequest& request);
+/// Blocks for at most a second per step, except for the reply to a LedgerRequest. Throws std::exception if the call
+/// fails, the peer reports an error, or another gateway than `peer` has its address.
+PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const PeerRequest& request);
+/// The same, with the keys of the key file, of which the peer must have one.
+PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request);
 
-/// Answers calls one at a time, on a thread of its own. Each LedgerRequest gets another, so it delays no revocation.
+/// Answers each call on a thread of its own. Calls that read the ledger have their own limits, so that blocked storage
+/// leaves threads for the others.
 class PeerServer {
  public:
   using RequestHandler = std::function<PeerReply(const PeerRequest&)>;
 
-  /// An exception from `handle_request` becomes the reply's error.
-  PeerServer(const std::string& bind_address, const PolicyStore& policy, RequestHandler handle_request);
+  /// Refuses the calls that are not for `gateway_id`. An exception from `handle_request` becomes the reply's error.
+  PeerServer(const std::string& bind_address, GatewayId gateway_id, const PolicyStore& policy,
+             RequestHandler handle_request);
+
+  [[nodiscard]] SocketAddress get_address() const { return acceptor_.get_address(); }
 
  private:
-  void serve_connection(AcceptedConnection connection);
+  void start_call(AcceptedConnection connection);
+  void serve_connection(AcceptedConnection connection, bool has_own_thread);
+  PeerReply dispatch_request(const PeerRequest& request, bool has_own_thread);
 
+  GatewayId gateway_id_;
   RequestHandler handle_request_;
-  std::vector<std::future<void>> ledger_queries_;
+  std::atomic<std::size_t> ledger_query_count_ = 0;
+  std::atomic<std::size_t> session_query_count_ = 0;
+  ThreadGroup calls_;
   TlsAcceptor acceptor_;
 };
 

@@ -79,7 +79,7 @@ bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
   }
   task_->request_iteration();
   save_changes({&entry, 1});
-  const auto push_entry = [&](const FleetMember& peer) { call_peer(peer.peer_address, policy_, PolicyPush{{entry}}); };
+  const auto push_entry = [&](const FleetMember& peer) { call_peer(peer, policy_, PolicyPush{{entry}}); };
   const bool is_alone = fleet_.is_alone();
   const bool is_replicated = fleet_.call_any_peer(push_entry);
   const bool is_archived = reconcile_with_archive();
@@ -106,7 +106,7 @@ std::vector<PolicyEntry> PolicyReplicator::push_to_members(std::vector<PolicyEnt
   std::mutex mutex;
   std::vector<PolicyEntry> raised_entries;
   call_members(fleet_.sample_peers(), [&](const FleetMember& peer) {
-    const PeerReply reply = call_peer(peer.peer_address, policy_, push);
+    const PeerReply reply = call_peer(peer, policy_, push);
     const std::scoped_lock lock(mutex);
     std::ranges::copy(reply.entries, std::back_inserter(raised_entries));
   });
@@ -165,7 +165,7 @@ Duration PolicyReplicator::run_iteration() {
 
 void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   const bool was_synchronized = policy_.is_synchronized();
-  const PeerReply reply = call_peer(peer.peer_address, policy_, PolicyPull{policy_.get_digests(), was_synchronized});
+  const PeerReply reply = call_peer(peer, policy_, PolicyPull{policy_.get_digests(), was_synchronized});
   merge_entries(reply.entries);
   if (reply.is_synchronized) {
     policy_.mark_synchronized();
@@ -173,7 +173,7 @@ void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
     record_disk(peer.addresses.gateway_id, reply.previous_peer_ids);
   }
   std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
-  if (!entries.empty()) call_peer(peer.peer_address, policy_, PolicyPush{std::move(entries)});
+  if (!entries.empty()) call_peer(peer, policy_, PolicyPush{std::move(entries)});
 }
 
 void PolicyReplicator::record_disk(GatewayId gateway_id,

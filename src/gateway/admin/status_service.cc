@@ -94,7 +94,7 @@ bool StatusService::has_available_peer() const {
 
 PeerReply StatusService::call_member(const FleetMember& member, const GatewayRequest& request) const {
   if (member.addresses.gateway_id == fleet_.get_local_id()) return handle_request(request);
-  return call_peer(member.peer_address, policy_, request);
+  return call_peer(member, policy_, request);
 }
 
 Json StatusService::call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const {

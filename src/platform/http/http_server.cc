@@ -6,37 +6,39 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "core/base/error.h"
 #include "platform/io/address.h"
 #include "platform/io/file.h"
 #include "platform/io/process_settings.h"
 #include "platform/io/socket_option.h"
+#include "platform/io/thread_group.h"
 
 namespace vuora {
 namespace {
 
-/// Further connections wait in the kernel's listen queue.
-constexpr std::size_t kMaxConnectionCount = 64;
+/// A request may wait 1.2 s for a silent gateway, so this serves 800 such requests a second. Further connections wait
+/// in the kernel's listen queue.
+constexpr std::size_t kMaxConnectionCount = 1'024;
 /// The largest valid request is a token renewal of a few hundred bytes.
 constexpr std::size_t kMaxBodySize = 16'384;
 /// Bounds how long an idle connection occupies a thread and delays shutdown.
 constexpr std::chrono::seconds kSocketTimeout = 2s;
 constexpr std::size_t kMinTokenSize = 16;
 
-/// Runs each connection on a new thread, so that an idle server has none and a slow client delays no other.
+/// Runs each connection on a new thread, or on the accepting thread while the system refuses one.
 class ConnectionThreads final : public httplib::TaskQueue {
  public:
   void enqueue(std::function<void()> serve_connection) override {
-    const auto is_finished = [](const auto& task) { return task.wait_for(0s) == std::future_status::ready; };
-    while (std::erase_if(tasks_, is_finished) == 0 && tasks_.size() >= kMaxConnectionCount) tasks_.back().wait_for(5ms);
-    tasks_.push_back(std::async(std::launch::async, std::move(serve_connection)));
+    while (threads_.count_running_tasks() >= kMaxConnectionCount) std::this_thread::sleep_for(5ms);
+    if (!threads_.try_start_task(serve_connection)) serve_connection();
   }
 
-  void shutdown() override { tasks_.clear(); }
+  void shutdown() override { threads_.wait_for_tasks(); }
 
  private:
-  std::vector<std::future<void>> tasks_;
+  ThreadGroup threads_{kMaxConnectionCount};
 };
 
 std::unique_ptr<httplib::Server> create_server(const HttpServerConfig& config) {

@@ -182,7 +182,7 @@ TlsConnection connect_tls(const SocketAddress& address, const Token& token, Dura
   }
   if (status == HandshakeStatus::complete) return {.socket = std::move(socket), .secrets = handshake.export_secrets()};
   const std::string_view cause = status == HandshakeStatus::in_progress ? "timeout" : get_enum_name(status);
-  throw std::runtime_error(fmt::format("handshake with {} failed: {}", format_address(address), cause));
+  throw HandshakeError(status, fmt::format("handshake with {} failed: {}", format_address(address), cause));
 }
 
 }  // namespace vuora

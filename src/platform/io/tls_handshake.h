@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <stdexcept>
 
 #include "core/base/socket_address.h"
 #include "core/protocol/token.h"
@@ -60,7 +61,14 @@ struct TlsConnection {
   ConnectionSecrets secrets;
 };
 
-/// Connects and runs the handshake, blocking for at most `timeout`. Throws std::runtime_error with the cause.
+struct HandshakeError : std::runtime_error {
+  HandshakeError(HandshakeStatus last_status, const std::string& message)
+      : std::runtime_error(message), status(last_status) {}
+
+  HandshakeStatus status;  // `in_progress` after a timeout.
+};
+
+/// Connects and runs the handshake, blocking for at most `timeout`. Throws HandshakeError or std::system_error.
 [[nodiscard]] TlsConnection connect_tls(const SocketAddress& address, const Token& token, Duration timeout,
                                         std::string_view protocol_name = kProtocolName);
 
