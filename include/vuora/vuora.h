@@ -67,7 +67,7 @@ typedef struct vuora_session_config {
   size_t gateway_count;
   void* user_data;
   void (*handle_event)(void* user_data, const vuora_session_event* event);
-  /** Half of the token's lifetime has passed. Repeats until vuora_renew_token succeeds. */
+  /** Half of the token's lifetime has passed, or its key will retire. Repeats until vuora_renew_token succeeds. */
   void (*handle_token_expiring)(void* user_data);
   /** A gap in `index` is a lost message. */
   void (*handle_audio)(void* user_data, uint64_t index, const uint8_t* data, size_t size);

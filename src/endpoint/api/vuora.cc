@@ -63,6 +63,8 @@ ByteView view_data(const void* data, std::size_t size) {
   return {static_cast<const std::uint8_t*>(size > 0 ? require_pointer(data, "data") : data), size};
 }
 
+Duration compute_token_age(const Token& token) { return std::max(get_wall_time() - token.claims.issue_time, 0ns); }
+
 Token convert_token(const char* text) {
   std::optional<Token> token = parse_token(require_pointer(text, "token"));
   if (!token) throw InputError("token is malformed; expected the output of `vuora token`");
@@ -107,7 +109,7 @@ EndpointConfig convert_config(const vuora_session_config& config, Role role,
     throw InputError("token must have the role " + std::string(get_enum_name(role)) + ", got " +
                      std::string(get_enum_name(result.token.claims.role)));
   }
-  result.token_age = std::max(get_wall_time() - result.token.claims.issue_time, 0ns);
+  result.token_age = compute_token_age(result.token);
   for (const char* address :
        std::span(require_pointer(config.gateway_addresses, "gateway_addresses"), config.gateway_count)) {
     std::ignore = split_address(require_pointer(address, "a gateway address"));
@@ -326,8 +328,10 @@ vuora_status vuora_set_channel_callback(vuora_session* session,
 }
 
 vuora_status vuora_renew_token(vuora_session* session, const char* token) {
-  return call_endpoint(session,
-                       [&](auto& endpoint, Timestamp now) { endpoint.renew_token(convert_token(token), now); });
+  return call_endpoint(session, [&](auto& endpoint, Timestamp now) {
+    const Token renewed = convert_token(token);
+    endpoint.renew_token(renewed, compute_token_age(renewed), now);
+  });
 }
 
 vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* statistics) {

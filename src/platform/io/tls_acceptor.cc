@@ -28,6 +28,7 @@ struct PendingHandshake {
   Descriptor socket;
   asio::steady_timer timer;
   SocketAddress peer_address;
+  Secret key_secret{};
   std::optional<TlsHandshake> tls;  // Created on the first input, so that a silent peer costs no TLS state.
 };
 
@@ -99,13 +100,21 @@ class TlsAcceptor::Listener {
   }
 
   void handle_input(std::uint64_t id, PendingHandshake& handshake) {
-    if (!handshake.tls) handshake.tls.emplace(handshake.socket.native_handle(), select_key_);
+    if (!handshake.tls) {
+      handshake.tls.emplace(handshake.socket.native_handle(), [this, &handshake](const TokenClaims& claims) {
+        const std::optional<ClusterKey> key = select_key_(claims);
+        if (key) handshake.key_secret = key->secret;
+        return key;
+      });
+    }
     const HandshakeStatus status = handshake.tls->advance_handshake();
     if (status == HandshakeStatus::in_progress) {
       wait_for_input(id, handshake);
       return;
     }
-    if (status == HandshakeStatus::complete) {
+    // A reload during the handshake may have given the key's id to another secret.
+    if (status == HandshakeStatus::complete &&
+        select_key_(handshake.tls->get_claims()).value_or(ClusterKey{}).secret == handshake.key_secret) {
       handle_connection_({.socket = FileDescriptor(handshake.socket.release()),
                           .peer_address = handshake.peer_address,
                           .claims = handshake.tls->get_claims(),

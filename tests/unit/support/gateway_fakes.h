@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 
 #include "core/ledger/ledger_sink.h"
@@ -7,7 +8,7 @@
 
 namespace vuora {
 
-/// One cluster key, and a wall clock that stands still.
+/// Cluster keys, and a wall clock that stands still.
 class FakePolicy final : public AccessPolicy {
  public:
   static constexpr ClusterKey kKey{.key_id = 1, .secret = {7}};
@@ -22,13 +23,20 @@ class FakePolicy final : public AccessPolicy {
   }
 
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override {
-    return key_id == kKey.key_id ? std::optional(kKey) : std::nullopt;
+    const auto key = std::ranges::find(keys, key_id, &ClusterKey::key_id);
+    return key != keys.end() ? std::optional(*key) : std::nullopt;
   }
 
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override {
-    if (claims.expiry_time <= kNow) return {.refusal = CloseReason::token_expired};
-    return {.weight = claims.weight};
+    if (claims.expiry_time <= kNow)
+      return {.refusal = CloseReason::token_expired, .accepts_handovers = accepts_handovers};
+    return {.weight = claims.weight,
+            .remaining_key_lifetime = claims.key_id == kKey.key_id ? remaining_key_lifetime : std::nullopt};
   }
+
+  bool accepts_handovers = false;
+  std::vector<ClusterKey> keys{kKey};
+  std::optional<Duration> remaining_key_lifetime;  // Of kKey.
 };
 
 /// Counts the slots that a gateway opens, and stores nothing.

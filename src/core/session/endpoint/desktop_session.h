@@ -40,7 +40,8 @@ class DesktopSession : public Endpoint {
   virtual void send_audio(ByteView payload, Timestamp now) = 0;
   /// The channels may outlive the session, so that their last bytes can be read.
   [[nodiscard]] virtual const std::shared_ptr<ReliableChannels>& get_channels() const = 0;
-  virtual void renew_token(const Token& token, Timestamp now) = 0;
+  virtual void renew_token(const Token& token, Duration token_age, Timestamp now) = 0;
+  void renew_token(const Token& token, Timestamp now) { renew_token(token, Duration{}, now); }
   [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
 };
 

@@ -93,13 +93,17 @@ class SessionConnections : public Interface {
   void close_session(Timestamp now) final { request_close(CloseReason::session_closed, now); }
   [[nodiscard]] bool is_closed() const final { return event_.state == SessionState::closed; }
 
-  void renew_token(const Token& token, Timestamp now) final {
+  using Interface::renew_token;
+  void renew_token(const Token& token, Duration token_age, Timestamp now) final {
     const TokenClaims& claims = get_token().claims;
     if (token.claims.session_id != claims.session_id || token.claims.role != claims.role) {
       throw InputError("the renewed token must be a " + std::string(get_enum_name(claims.role)) +
                        " token for session " + std::to_string(claims.session_id));
     }
-    token_.set_token(token, now);
+    if (token.claims.account != claims.account && !token.claims.account.empty() && !claims.account.empty()) {
+      throw InputError("the renewed token must have the session's account, \"" + claims.account + '"');
+    }
+    token_.renew_token(token, token_age, now);
     token_renewal_time_ = now;
     for (Connection& connection : connections_) {
       if (connection.is_established()) connection.send_common_message(TokenRenewal{format_token(token)});

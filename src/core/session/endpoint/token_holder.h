@@ -19,13 +19,22 @@ class TokenHolder {
     renewal_time_ = issue_time + get_lifetime() / 2;
   }
 
+  /// `age` comes from the wall clock. A clock that is ahead must not make each renewal request the next at once.
+  void renew_token(const Token& token, Duration age, Timestamp now) {
+    set_token(token, now - age);
+    renewal_time_ = std::max(renewal_time_, now + std::min(get_retry_interval(), get_lifetime() / 4));
+  }
+
   /// Takes a gateway's resumption token or its withdrawal, unless it is for other claims, as before a renewal.
+  /// A copy with a lifetime of 0 says that the token's key will retire before the token expires.
   void apply_resumption_token(std::string_view text) {
     const std::optional<Token> token = parse_token(text);
     if (!token) return;
     TokenClaims expected_claims = token_.claims;
     expected_claims.admission_time = token->claims.admission_time;
     if (token->claims == expected_claims) token_ = *token;
+    expected_claims.expiry_time = expected_claims.issue_time;
+    if (token->claims == expected_claims) renewal_time_ = Timestamp::min();
   }
 
   /// A gateway has refused the token.
@@ -34,12 +43,13 @@ class TokenHolder {
   /// Returns true at half-life, and then at intervals until the token is replaced.
   [[nodiscard]] bool poll_renewal(Timestamp now) {
     if (now < renewal_time_) return false;
-    renewal_time_ = now + std::clamp<Duration>(get_lifetime() / 16, 1s, 60s);
+    renewal_time_ = now + get_retry_interval();
     return true;
   }
 
  private:
   [[nodiscard]] Duration get_lifetime() const { return token_.claims.expiry_time - token_.claims.issue_time; }
+  [[nodiscard]] Duration get_retry_interval() const { return std::clamp<Duration>(get_lifetime() / 16, 1s, 60s); }
 
   Token token_;
   Timestamp renewal_time_;

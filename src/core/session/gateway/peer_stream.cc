@@ -21,6 +21,7 @@ PeerStream::PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id
       stream_id_(stream_id),
       activity_time_(now),
       claims_(std::move(claims)),
+      key_(context.core.get_policy().find_key(claims_.key_id)),
       peer_address_(context.io.get_peer_address(stream_id)),
       message_limits_(kEnumSize<PeerChannel>, TokenBucket(kMessageRateLimit, kMessageLimitDepth, now)) {
   context_.stream_flow_ids[stream_id] = flow_id;
@@ -57,23 +58,42 @@ void PeerStream::handle_hello(const Hello& hello, Timestamp now) {
 }
 
 void PeerStream::handle_renewal(const TokenRenewal& renewal) {
+  std::optional<Token> token = parse_token(renewal.token);
+  if (!token || token->claims.session_id != claims_.session_id || token->claims.role != claims_.role ||
+      token->claims.account != claims_.account) {
+    context_.count_rejection(Rejection::access_denied);
+    return;
+  }
+  pending_renewal_ = std::make_unique<Token>(std::move(*token));
+  apply_renewal();
+}
+
+void PeerStream::apply_renewal() {
   const AccessPolicy& policy = context_.core.get_policy();
-  const std::optional<Token> token = parse_token(renewal.token);
-  const std::optional<ClusterKey> key = token ? policy.find_key(token->claims.key_id) : std::nullopt;
-  if (!token || !key || !verify_token(*key, *token) || token->claims.session_id != claims_.session_id ||
-      token->claims.role != claims_.role || token->claims.account != claims_.account ||
-      policy.check_claims(token->claims).refusal) {
+  const std::optional<ClusterKey> key = policy.find_key(pending_renewal_->claims.key_id);
+  if (!key) return;  // The rotation may not have arrived yet.
+  const bool is_authentic = verify_token(*key, *pending_renewal_);
+  const std::optional<CloseReason> refusal =
+      is_authentic ? policy.check_claims(pending_renewal_->claims).refusal : std::nullopt;
+  if (refusal == CloseReason::gateway_not_ready) return;
+  const std::unique_ptr<Token> token = std::move(pending_renewal_);
+  if (!is_authentic || refusal) {
     context_.count_rejection(Rejection::access_denied);
     return;
   }
   claims_ = token->claims;
-  resumption_token_time_ = {};
+  key_ = key;
+  resumption_token_time_ = renewal_request_time_ = {};
+}
+
+void PeerStream::request_renewal() {
+  TokenClaims claims = claims_;
+  claims.expiry_time = claims.issue_time;
+  if (key_) send_common_message(TokenRenewal{format_token(issue_token(*key_, claims))});
 }
 
 void PeerStream::send_checkpoint(const GatewayRecord& record) {
-  if (const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims_.key_id)) {
-    send_message(GatewayToClient{sign_checkpoint(*key, record)});
-  }
+  if (key_) send_message(GatewayToClient{sign_checkpoint(*key_, record)});
 }
 
 void PeerStream::handle_handover(const LedgerHandover& handover, Timestamp now) {
@@ -132,7 +152,11 @@ bool PeerStream::admit_message(PeerChannel channel, std::size_t size, Timestamp 
 
 std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
   if (now - activity_time_ > kIdleTimeout) return CloseReason::idle_timeout;
-  const AccessDecision decision = context_.core.get_policy().check_claims(claims_);
+  if (pending_renewal_) apply_renewal();
+  AccessDecision decision = context_.core.get_policy().check_claims(claims_);
+  const std::optional<ClusterKey> current_key = context_.core.get_policy().find_key(claims_.key_id);
+  if (key_ && (!current_key || current_key->secret != key_->secret)) key_.reset();
+  if (!key_ && !decision.refusal) decision = {.refusal = CloseReason::key_retired, .weight = decision.weight};
   if (decision.refusal) context_.count_rejection(Rejection::access_denied);
   weight_ = std::clamp(decision.weight, 1U, kMaxWeight);
   if (decision.admission_time && has_hello_ && now >= resumption_token_time_) {
@@ -140,6 +164,10 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
     send_token(decision.admission_time);
   } else if (!decision.admission_time && decision.is_policy_current && claims_.admission_time) {
     send_token(std::nullopt);
+  }
+  if (decision.remaining_key_lifetime && has_hello_ && now >= renewal_request_time_) {
+    renewal_request_time_ = now + (*decision.remaining_key_lifetime / 2);
+    request_renewal();
   }
   is_policy_current_ = decision.is_policy_current;
   return decision.refusal;
@@ -152,9 +180,7 @@ bool PeerStream::may_join_peer(const PeerStream& other) const {
 
 void PeerStream::send_token(std::optional<WallTime> admission_time) {
   claims_.admission_time = admission_time;
-  if (const std::optional<ClusterKey> key = context_.core.get_policy().find_key(claims_.key_id)) {
-    send_common_message(TokenRenewal{format_token(issue_token(*key, claims_))});
-  }
+  if (key_) send_common_message(TokenRenewal{format_token(issue_token(*key_, claims_))});
 }
 
 }  // namespace vuora

@@ -72,6 +72,10 @@ class PeerStream {
  private:
   /// Sends a resumption token, or without `admission_time` the broker's token, which replaces it.
   void send_token(std::optional<WallTime> admission_time);
+  /// Takes or refuses `pending_renewal_`, unless the policy cannot judge it yet.
+  void apply_renewal();
+  /// Sends a copy of the token with a lifetime of 0, which makes the endpoint ask its application for a new one.
+  void request_renewal();
 
   ShardContext& context_;
   StreamId stream_id_;
@@ -82,6 +86,9 @@ class PeerStream {
   bool has_hello_ = false;
   bool has_answered_ = false;
   TokenClaims claims_;
+  std::optional<ClusterKey> key_;  // Signed `claims_`. A reload may give its id to another secret.
+  std::unique_ptr<Token> pending_renewal_;
+  Timestamp renewal_request_time_;  // The earliest time of the next request.
   SocketAddress peer_address_;
   std::uint64_t instance_id_ = 0;
   Timestamp instance_start_time_ = kNever;

@@ -21,8 +21,11 @@ namespace vuora {
 
 /// Returns whether `later` was issued after an `end` that applies to `claims`.
 [[nodiscard]] inline bool is_ended_before(const TokenClaims& claims, const TokenClaims& later) {
+  // Renewals keep a version for ever, whereas a token that is issued after the entry's deletion names no end.
+  constexpr Duration kMinEntryRetention = 60h;
   const std::int64_t end_time_ns = get_proven_end_time_ns(later);
-  return end_time_ns > 0 && end_time_ns > get_policy_version(claims).end_time_ns;
+  return end_time_ns > 0 && end_time_ns > get_policy_version(claims).end_time_ns &&
+         claims.issue_time - kMinEntryRetention < WallTime{Duration{end_time_ns}};
 }
 
 /// Returns false if the tokens name different accounts, or an `end` separates them.

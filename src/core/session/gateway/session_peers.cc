@@ -19,6 +19,13 @@ SessionPeer& SessionPeers::get_peer(StreamId stream_id) {
 void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& secrets,
                                         Timestamp now) {
   maintenance_time_ = now;
+  // Refused connections stay open for their handovers, and must not lock out the next session with this id.
+  const auto refused = std::ranges::find_if(
+      peers_, [](const auto& peer) { return peer->state == PeerState::closing && !peer->connection; });
+  if (peers_.size() == peers_.capacity() && refused != peers_.end()) {
+    (*refused)->stream.close_stream();
+    peers_.erase(refused);
+  }
   if (peers_.size() == peers_.capacity()) {
     context_.count_rejection(Rejection::connection_limit);
     context_.io.close_stream(stream_id);

@@ -21,5 +21,15 @@ TEST(TokenHolderTest, LateResumptionTokenDoesNotUndoARenewal) {
   EXPECT_EQ(holder.get_token().claims, renewed_token.claims);
 }
 
+TEST(TokenHolderTest, CountsTheAgeOfARenewedTokenWithoutRenewingInALoop) {
+  const Token token = issue_token({}, {.expiry_time = WallTime{16min}});
+  TokenHolder holder(token, Timestamp{});
+  for (const auto& [age, delay] : {std::pair(5min, 3min), std::pair(60min, 1min)}) {
+    holder.renew_token(token, age, Timestamp{});
+    EXPECT_FALSE(holder.poll_renewal(Timestamp{delay - 1s}));
+    EXPECT_TRUE(holder.poll_renewal(Timestamp{delay}));
+  }
+}
+
 }  // namespace
 }  // namespace vuora

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/base/error.h"
 #include "core/session/gateway/test_gateway.h"
 
 namespace vuora {
@@ -71,6 +72,62 @@ TEST_F(AdmissionTest, JoinsRenewedOfflineTokensWithDifferentIssueTimes) {
   TestSession& session = gateway_.add_endpoints({create_token(Role::desktop, "", PolicyVersion{100, 100}),
                                                  create_token(Role::client, "acme", PolicyVersion{200, 200})});
   EXPECT_GT(count_shown_frames(session, session), 0U);
+}
+
+TEST_F(AdmissionTest, JoinsATokenThatWasIssuedAfterTheEndsEntryWasDeleted) {
+  TokenClaims claims = create_token(Role::client, "acme", kFirstVersion).claims;
+  claims.issue_time += 80h;
+  claims.expiry_time += 80h;
+  TestSession& session = gateway_.add_endpoints(
+      {create_token(Role::desktop, "acme", kVersionAfterEnd), issue_token(FakePolicy::kKey, claims)});
+  EXPECT_GT(count_shown_frames(session, session), 0U);
+}
+
+TEST_F(AdmissionTest, ClosesTheSessionsOfAKeyWhoseIdHasANewSecret) {
+  TestSession& session = start_session("acme", kFirstVersion);
+  gateway_.get_policy().keys.front().secret = {8};
+  for (int step = 0; step < 1'100 && session.desktop_peer.renewal_request_count == 0; ++step) gateway_.run_step(1ms);
+  EXPECT_EQ(session.desktop_peer.renewal_request_count, 1);
+  EXPECT_GT(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
+}
+
+TEST_F(AdmissionTest, RequestsRenewalsUntilItHasATokenOfTheNewKey) {
+  constexpr ClusterKey kRotatedKey{.key_id = 2, .secret = {8}};
+  TestSession& session = start_session("acme", kFirstVersion);
+  // The desktop renews before the gateway has the rotation.
+  session.desktop->renew_token(issue_token(kRotatedKey, create_token(Role::desktop, "acme", kFirstVersion).claims),
+                               gateway_.get_time());
+  EXPECT_EQ(count_shown_frames(session, session), 200U);
+  gateway_.get_policy().keys.push_back(kRotatedKey);
+  gateway_.get_policy().remaining_key_lifetime = 3s;
+  EXPECT_EQ(count_shown_frames(session, session), 200U);
+  EXPECT_EQ(session.desktop_peer.renewal_request_count, 0);
+  EXPECT_EQ(session.client_peer.renewal_request_count, 2);
+
+  session.client->renew_token(issue_token(kRotatedKey, create_token(Role::client, "acme", kFirstVersion).claims),
+                              gateway_.get_time());
+  gateway_.run_step(1ms);
+  gateway_.get_policy().keys = {kRotatedKey};
+  EXPECT_EQ(count_shown_frames(session, session), 200U);
+  EXPECT_EQ(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
+}
+
+TEST_F(AdmissionTest, RefusedConnectionsDoNotLockOutTheNextSession) {
+  constexpr StreamId kRefusedCount = 8;
+  gateway_.get_policy().accepts_handovers = true;
+  gateway_.filter_packet = [](const TestPacket& packet) { return packet.stream_id >= kRefusedCount; };
+  for (StreamId id = 0; id < kRefusedCount; ++id)
+    gateway_.add_endpoints({FakePolicy::create_token(7, Role::client, -1s)});
+  for (int step = 0; step < 10; ++step) gateway_.run_step(1ms);
+  gateway_.add_endpoints({create_token(Role::client, "acme", kFirstVersion)});
+  for (int step = 0; step < 10; ++step) gateway_.run_step(1ms);
+  EXPECT_EQ(gateway_.get_ledger().slot_count, 1U);
+}
+
+TEST_F(AdmissionTest, EndpointRefusesARenewalWithAnotherAccount) {
+  TestSession& session = start_session("alice", kFirstVersion);
+  EXPECT_THROW(session.client->renew_token(create_token(Role::client, "bob", kFirstVersion), gateway_.get_time()),
+               InputError);
 }
 
 }  // namespace
