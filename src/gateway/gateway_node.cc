@@ -17,6 +17,7 @@ namespace {
 
 /// A snapshot takes time on every worker thread, so a flood of requests must not set its rate.
 constexpr Duration kMinSnapshotInterval = 10ms;
+constexpr Duration kMemberSaveInterval = 200ms;
 
 LedgerServiceConfig create_ledger_config(const GatewayConfig& config) {
   LedgerServiceConfig ledger{.gateway_id = config.core.gateway_id,
@@ -52,9 +53,9 @@ HttpServerConfig prepare_admin_config(const GatewayConfig& config) {
 
 }  // namespace
 
-GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer)
+GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer, LogQueue& audit_output)
     : core_config_(config.core),
-      audit_log_(config.core.gateway_id),
+      audit_log_(config.core.gateway_id, audit_output),
       policy_(config.key_file, config.data_directory / "policy"),
       ledger_(create_ledger_config(config)),
       fleet_(config.get_local_member()),
@@ -66,6 +67,11 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
     if (!is_postgres_uri(config.archive)) ledger_peers_.emplace(config.data_directory);
     directory_.emplace(config.etcd, config.get_local_member(), config.gateways, config.data_directory / "members.json");
     poll_directory();
+    save_members();
+    member_save_task_.emplace("vuora-members", [this] {
+      save_members();
+      return kMemberSaveInterval;
+    });
   }
   // A restarted or wiped gateway learns the revocations before it accepts a session.
   replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive,
@@ -75,6 +81,8 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
   start_servers(config);
   if (directory_) directory_->start_registration();
 }
+
+GatewayNode::~GatewayNode() { is_stopping_ = true; }
 
 void GatewayNode::poll_directory() {
   if (!directory_) return;
@@ -86,12 +94,24 @@ void GatewayNode::poll_directory() {
     directory_->start_recording_policy_holders();
   }
   fleet_.set_current(is_connected);
-  if (ledger_peers_ && fleet_.is_complete()) ledger_peers_->save_changes(get_monotonic_time());
+}
+
+void GatewayNode::save_members() {
+  directory_->update_cache();
+  if (!ledger_peers_) return;
+  std::unique_lock lock(unsaved_members_mutex_);
+  for (const auto& [gateway_id, member] : std::exchange(unsaved_members_, {})) ledger_peers_->add_members({member});
+  lock.unlock();
+  if (fleet_.is_complete()) ledger_peers_->save_changes(get_monotonic_time());
 }
 
 void GatewayNode::reload_config(const GatewayConfig& config) {
   policy_.load_key_file(config.key_file);
-  if (!directory_) set_members(config.gateways);
+  if (directory_) {
+    directory_->set_static_members(config.gateways);
+  } else {
+    set_members(config.gateways);
+  }
 }
 
 GatewaySnapshot GatewayNode::take_snapshot() {
@@ -116,9 +136,14 @@ void GatewayNode::start_drain() {
 }
 
 void GatewayNode::set_members(const std::vector<FleetMember>& members) {
+  const bool had_peers = fleet_.get_member_count() > 1;
   fleet_.set_members(members);
-  if (ledger_peers_) ledger_peers_->add_members(fleet_.get_members());
-  if (data_plane_ && !members.empty()) publish_members();
+  if (ledger_peers_) {
+    const std::scoped_lock lock(unsaved_members_mutex_);
+    for (const FleetMember& member : fleet_.get_members()) unsaved_members_[member.addresses.gateway_id] = member;
+  }
+  if (member_save_task_) member_save_task_->request_iteration();
+  if (data_plane_ && (had_peers || !members.empty())) publish_members();
 }
 
 void GatewayNode::publish_members() {
@@ -129,12 +154,13 @@ void GatewayNode::publish_members() {
 }
 
 void GatewayNode::start_servers(const GatewayConfig& config) {
+  const LedgerSources sources{.archive = config.archive,
+                              .data_directories = {config.data_directory},
+                              .is_cancelled = [this] { return is_stopping_.load(); }};
   const Overloaded peer_handlers{
       [this](const PolicyPush& push) { return replicator_->handle_push(push); },
       [this](const PolicyPull& pull) { return replicator_->handle_pull(pull); },
-      [sources = LedgerSources{config.archive, {config.data_directory}}](const LedgerRequest& request) {
-        return answer_ledger_request(sources, request);
-      },
+      [sources](const LedgerRequest& request) { return answer_ledger_request(sources, request); },
       [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};
   peer_server_.emplace(config.peer.bind_address, config.core.gateway_id, policy_,
                        [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/admin/drain_destinations.h"
 #include "gateway/admin/session_control.h"
 #include "gateway/admin/status_service.h"
 #include "gateway/archive/ledger_service.h"
@@ -15,15 +16,16 @@ using TracerFactory = decltype(DataPlaneConfig::create_tracer);
 class GatewayNode final : public ManagedGateway {
  public:
   /// Returns once the gateway accepts sessions. `config` must be valid. `create_tracer` may be empty.
-  GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer);
+  GatewayNode(const GatewayConfig& config, const TracerFactory& create_tracer, LogQueue& audit_output);
+  ~GatewayNode() override;
 
-  /// Applies the directory's changes. Call it periodically, from the thread that calls reload_config.
+  /// Applies the directory's changes. Call it periodically. Performs no I/O.
   void poll_directory();
   /// Applies the key file and the static gateway list. Changes nothing if it throws.
   void reload_config(const GatewayConfig& config);
 
   [[nodiscard]] std::size_t get_active_session_count() { return data_plane_->get_core().get_active_session_count(); }
-  [[nodiscard]] bool has_drain_destination() const { return status_service_.has_available_peer(); }
+  [[nodiscard]] bool has_drain_destination() { return drain_destinations_.probe_peers(); }
 
   [[nodiscard]] GatewaySnapshot take_snapshot() override;
   void start_drain() override;
@@ -32,10 +34,14 @@ class GatewayNode final : public ManagedGateway {
  private:
   void set_members(const std::vector<FleetMember>& members);
   void publish_members();
+  void save_members();
   void start_servers(const GatewayConfig& config);
 
   GatewayCoreConfig core_config_;
   std::atomic<bool> is_draining_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  std::mutex unsaved_members_mutex_;
+  std::map<GatewayId, FleetMember> unsaved_members_;  // For `ledger_peers_`.
   std::mutex snapshot_mutex_;
   Timestamp next_snapshot_time_;
 
@@ -48,6 +54,8 @@ class GatewayNode final : public ManagedGateway {
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;
   std::optional<EtcdDirectory> directory_;
+  std::optional<PeriodicTask> member_save_task_;
+  DrainDestinations drain_destinations_{fleet_, policy_};
   StatusService status_service_;
   std::optional<SessionControl> session_control_;
   std::optional<PeerServer> peer_server_;

@@ -2,7 +2,6 @@
 
 #include <fmt/chrono.h>
 
-#include <cstdio>
 #include <nlohmann/json.hpp>
 
 #include "platform/io/address.h"
@@ -35,10 +34,10 @@ Json describe_event(const SessionEvent& event) {
 
 }  // namespace
 
-AuditLog::AuditLog(GatewayId gateway_id) : gateway_id_(gateway_id) {
+AuditLog::AuditLog(GatewayId gateway_id, LogQueue& output) : gateway_id_(gateway_id), output_(output) {
   task_.emplace("vuora-audit", [this] {
     write_queued_events();
-    return 1h;  // record_event requests each iteration.
+    return 1s;  // For `events_dropped`. record_event requests the other iterations.
   });
 }
 
@@ -49,6 +48,7 @@ AuditLog::~AuditLog() {
 
 void AuditLog::write_event(std::string_view name, const Json& fields) const {
   write_line(get_wall_time(), name, fields);
+  output_.flush_lines();
 }
 
 void AuditLog::record_event(SessionEvent event) {
@@ -62,6 +62,10 @@ void AuditLog::record_event(SessionEvent event) {
 }
 
 void AuditLog::write_line(WallTime time, std::string_view name, const Json& fields) const {
+  if (!queue_line(time, name, fields)) ++dropped_event_count_;
+}
+
+bool AuditLog::queue_line(WallTime time, std::string_view name, const Json& fields) const {
   Json line{{"time", fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(time)),
                                  time.time_since_epoch() % 1s / 1ms)},
             {"level", "info"},
@@ -69,16 +73,16 @@ void AuditLog::write_line(WallTime time, std::string_view name, const Json& fiel
             {"message", "audit"},
             {"event", name}};
   line.update(fields);
-  std::fputs((format_json(line) + '\n').c_str(), stderr);
+  return output_.queue_line(format_json(line) + '\n');
 }
 
 void AuditLog::write_queued_events() {
   std::unique_lock lock(mutex_);
   const auto events = std::exchange(events_, {});
-  const std::uint64_t dropped_event_count = std::exchange(dropped_event_count_, 0);
   lock.unlock();
   for (const auto& [time, event] : events) write_line(time, get_enum_name(event.kind), describe_event(event));
-  if (dropped_event_count > 0) write_event("events_dropped", {{"count", dropped_event_count}});
+  const std::uint64_t count = dropped_event_count_;
+  if (count > 0 && queue_line(get_wall_time(), "events_dropped", {{"count", count}})) dropped_event_count_ -= count;
 }
 
 }  // namespace vuora

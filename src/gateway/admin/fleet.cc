@@ -119,9 +119,9 @@ std::optional<FleetMember> Fleet::sample_unlisted_peer() const {
   return former_members_[generate_random<std::uint32_t>() % former_members_.size()];
 }
 
-bool Fleet::call_any_peer(const MemberCall& call) const {
-  const std::vector<FleetMember> peers = sample_peers();
-  std::span remaining(peers);
+bool call_any_member(std::vector<FleetMember> members, const MemberCall& call) {
+  std::ranges::shuffle(members, std::minstd_rand(generate_random<std::uint32_t>()));
+  std::span remaining(members);
   for (std::size_t batch_size = 1; !remaining.empty(); batch_size *= kBatchGrowthFactor) {
     const std::span batch = remaining.first(std::min(batch_size, remaining.size()));
     if (call_members(batch, call) > 0) return true;

@@ -16,6 +16,9 @@ using MemberCall = std::function<void(const FleetMember&)>;
 /// Calls each of `members`, on temporary threads if the system has any. Returns the number of calls that succeeded.
 std::size_t call_members(std::span<const FleetMember> members, const MemberCall& call);
 
+/// Calls `members` in random order, in batches of growing size, until a call succeeds. Returns whether one did.
+bool call_any_member(std::vector<FleetMember> members, const MemberCall& call);
+
 /// The current fleet list, which always includes the local gateway. Thread-safe.
 class Fleet {
  public:
@@ -44,8 +47,7 @@ class Fleet {
   /// empty disk, and can then neither register nor find a peer.
   [[nodiscard]] std::optional<FleetMember> sample_unlisted_peer() const;
 
-  /// Calls random peers, in batches of growing size, until a call succeeds. Returns whether one did.
-  bool call_any_peer(const MemberCall& call) const;
+  bool call_any_peer(const MemberCall& call) const { return call_any_member(sample_peers(), call); }
 
  private:
   FleetMember local_member_;

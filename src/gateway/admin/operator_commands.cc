@@ -104,7 +104,11 @@ void drain_gateway(AdminClient& client, std::optional<GatewayId> gateway_id, Dur
                       status["active_sessions"].dump(), to_seconds(timeout)));
     }
     std::this_thread::sleep_for(kDrainPollInterval);
+    const bool was_draining = status.at("state") == "draining";
     status = client.send_get(path);
+    if (was_draining && status.at("state") != "draining") {
+      throw std::runtime_error("the gateway has restarted and is not draining; repeat the command");
+    }
   }
   print_json_rows(std::cout, format,
                   {{"gateway_id", status["gateway_id"]},

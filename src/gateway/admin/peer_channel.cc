@@ -80,7 +80,7 @@ class PeerMessageStream {
  private:
   void wait_for_event(short event, Duration timeout = kPeerTimeout) const {
     if (!wait_for_socket(stream_.get_socket(), event, get_monotonic_time() + timeout)) {
-      throw std::runtime_error("the call to the peer timed out");
+      throw PeerTimeoutError("the call to the peer timed out");
     }
   }
 
@@ -95,6 +95,7 @@ TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKe
     try {
       return connect_tls(address, token, kPeerTimeout);
     } catch (const HandshakeError& error) {
+      if (error.status == HandshakeStatus::in_progress) throw PeerTimeoutError(error.what());
       if (error.status != HandshakeStatus::authentication_failed) throw;
     }
   }

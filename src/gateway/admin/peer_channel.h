@@ -61,6 +61,11 @@ struct PeerReply {
   std::optional<GatewayId> gateway_id;                      // PeerServer sets it. Unset in release 0.2.0.
 };
 
+/// The peer did not answer in time, so it may still be running.
+struct PeerTimeoutError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// Blocks for at most a second per step, except for the reply to a LedgerRequest. Throws std::exception if the call
 /// fails, the peer reports an error, or another gateway than `peer` has its address.
 PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const PeerRequest& request);

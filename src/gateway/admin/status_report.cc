@@ -92,8 +92,9 @@ std::size_t count_spare_capacities(std::vector<double> capacities, double demand
 
 Json summarize_gateway(const GatewaySnapshot& snapshot) {
   const GatewayStatus& status = snapshot.status;
+  const bool is_catching_up = !snapshot.is_policy_synchronized && status.availability != Availability::draining;
   return {{"gateway_id", snapshot.config.gateway_id},
-          {"state", snapshot.is_policy_synchronized ? get_enum_name(status.availability) : kCatchingUpState},
+          {"state", is_catching_up ? kCatchingUpState : get_enum_name(status.availability)},
           {"active_sessions", status.active_session_count},
           {"max_sessions", snapshot.config.max_sessions},
           {"standby_sessions", status.standby_session_count},

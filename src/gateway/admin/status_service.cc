@@ -10,7 +10,7 @@ namespace vuora {
 namespace {
 
 /// Every gateway adds this much of its own log, because the archive may lag, be down or not be shared. A longer scan
-/// would delay the revocations that arrive on the same thread.
+/// could exceed the timeout of a peer's call.
 constexpr std::chrono::minutes kDefaultHistory = 1h;
 constexpr std::chrono::minutes kMaxHistory = std::chrono::days{31};
 
@@ -81,15 +81,6 @@ PeerReply StatusService::handle_request(const GatewayRequest& request) const {
               .ledger_entries = ledger_.read_session_entries(request.session_id, get_wall_time() - kDefaultHistory)};
   }
   return {.json = format_json(summarize_gateway(gateway_.take_snapshot()))};
-}
-
-bool StatusService::has_available_peer() const {
-  return fleet_.call_any_peer([this](const FleetMember& peer) {
-    const std::string state = Json::parse(call_member(peer, {GatewayOperation::get_summary}).json).at("state");
-    if (!accepts_moves(state) || state == get_enum_name(Availability::full)) {
-      throw std::runtime_error("its state is " + state);
-    }
-  });
 }
 
 PeerReply StatusService::call_member(const FleetMember& member, const GatewayRequest& request) const {

@@ -30,8 +30,6 @@ class StatusService {
   [[nodiscard]] HttpRoutes create_status_routes() const;
 
   [[nodiscard]] PeerReply handle_request(const GatewayRequest& request) const;
-  /// Asks the peers whether one of them can take a session.
-  [[nodiscard]] bool has_available_peer() const;
 
  private:
   struct FleetReplies {

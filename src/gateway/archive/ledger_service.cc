@@ -8,6 +8,7 @@
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/shared_memory.h"
 #include "gateway/archive/sql_archive.h"
+#include "gateway/archive/stall_monitor.h"
 #include "platform/io/clock.h"
 #include "platform/io/periodic_task.h"
 #include "platform/io/random.h"
@@ -22,6 +23,8 @@ constexpr Duration kStatusQueryTimeout = 2s;
 constexpr Duration kExpiryInterval = 10min;
 constexpr Duration kExpiryBatchInterval = 1s;
 constexpr Duration kHealthLogInterval = 5s;
+/// A write that has been blocked for this long counts as a failure.
+constexpr Duration kStorageStallTimeout = 10s;
 
 /// Starts a thread that calls `run_step`, and then again at the time that it returned.
 std::unique_ptr<PeriodicTask> start_periodic_thread(const std::string& name, const LedgerClock& clock,
@@ -38,6 +41,12 @@ void log_status_change(std::string_view resource, const ErrorStatus& previous, c
   } else if (!previous.current_error.empty() && current.current_error.empty()) {
     spdlog::info("ledger {} has recovered", resource);
   }
+}
+
+void report_stall(const StallMonitor& monitor, ErrorStatus& status) {
+  const Duration duration = monitor.get_stall_duration();
+  if (duration >= kStorageStallTimeout)
+    status.current_error = fmt::format("a write has been blocked for {} s", duration / 1s);
 }
 
 LedgerQuery create_session_query(const std::filesystem::path& data_directory, SessionId session_id,
@@ -65,7 +74,8 @@ struct LedgerService::Components {
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
     const auto is_cancelled = [this] { return get_monotonic_time() >= stop_deadline.load(); };
     if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
-    return std::make_shared<SqlArchive>(config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled});
+    return std::make_shared<SqlArchive>(
+        config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled, .stall_monitor = &archive_monitor});
   }
 
   [[nodiscard]] Timestamp delete_expired_connections(Duration retention, LedgerTime now) const {
@@ -80,8 +90,21 @@ struct LedgerService::Components {
     return now.monotonic + kExpiryInterval;
   }
 
+  Timestamp run_task(LedgerTask task, LedgerTime now) {
+    std::optional<StallMonitor::Call> call;
+    if (task == LedgerTask::write_log) call.emplace(disk_monitor);
+    return ledger.run_task(task, now);
+  }
+
+  [[nodiscard]] LedgerHealth get_health(Timestamp now) const {
+    LedgerHealth health = ledger.get_health(now);
+    report_stall(disk_monitor, health.disk);
+    report_stall(archive_monitor, health.archive);
+    return health;
+  }
+
   void log_health_changes(Timestamp now) {
-    const LedgerHealth previous = std::exchange(logged_health, ledger.get_health(now));
+    const LedgerHealth previous = std::exchange(logged_health, get_health(now));
     log_status_change("disk", previous.disk, logged_health.disk);
     log_status_change("archive", previous.archive, logged_health.archive);
     if (logged_health.torn_segment_count > previous.torn_segment_count ||
@@ -96,6 +119,8 @@ struct LedgerService::Components {
   LedgerClock clock;
   FileStorage storage;
   std::atomic<Timestamp> stop_deadline = kNever;
+  StallMonitor disk_monitor;
+  mutable StallMonitor archive_monitor;
   Ledger ledger;
   LedgerHealth logged_health;
   std::map<LedgerTask, std::unique_ptr<PeriodicTask>> task_threads;
@@ -110,7 +135,7 @@ LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(st
   for (const LedgerTask task : kEnumValues<LedgerTask>) {
     components.task_threads[task] =
         start_periodic_thread(std::string(get_enum_name(task)), components.clock,
-                              [&components, task](LedgerTime now) { return components.ledger.run_task(task, now); });
+                              [&components, task](LedgerTime now) { return components.run_task(task, now); });
   }
   components.health_thread = start_periodic_thread("health", components.clock, [&components](LedgerTime now) {
     components.log_health_changes(now.monotonic);
@@ -128,11 +153,12 @@ LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(st
 }
 
 LedgerService::~LedgerService() {
-  components_->stop_deadline = get_monotonic_time() + kStopTimeout;
   components_->health_thread = {};
   for (const LedgerTask task : kEnumValues<LedgerTask>) {
     components_->task_threads[task] = {};
     components_->ledger.flush_task(task, components_->clock.read_time());
+    // The archive stays in use for as long as the disk is blocked.
+    if (task == LedgerTask::write_log) components_->stop_deadline = get_monotonic_time() + kStopTimeout;
   }
   components_->log_health_changes(get_monotonic_time());
   // Otherwise the slots hold the only copy of some records, which the next start recovers.
@@ -143,7 +169,7 @@ LedgerSink& LedgerService::get_sink() { return components_->ledger.get_sink(); }
 
 LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }
 
-LedgerHealth LedgerService::get_health() const { return components_->ledger.get_health(get_monotonic_time()); }
+LedgerHealth LedgerService::get_health() const { return components_->get_health(get_monotonic_time()); }
 
 std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_id, WallTime start_time) const {
   const LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);

@@ -126,7 +126,7 @@ void visit_data_directories(const LedgerSources& sources, const LedgerFilter& fi
 
 std::optional<SqlArchive> open_archive(const LedgerSources& sources) {
   if (sources.archive.empty()) return std::nullopt;
-  return SqlArchive(sources.archive, {.timeout = sources.archive_timeout});
+  return SqlArchive(sources.archive, {.timeout = sources.archive_timeout, .is_cancelled = sources.is_cancelled});
 }
 
 /// `log_contents` holds the same partition.

@@ -14,7 +14,8 @@ struct LedgerSources {
   /// If set, log files that ended before this time are skipped, like those that the archive holds.
   std::optional<WallTime> log_start_time;
   std::function<void(const std::filesystem::path&)> report_damaged_file = [](const std::filesystem::path&) {};
-  std::span<const LedgerEntry> peer_entries;  // From the logs of gateways on other hosts.
+  std::span<const LedgerEntry> peer_entries;                  // From the logs of gateways on other hosts.
+  std::function<bool()> is_cancelled = [] { return false; };  // As in SqlOptions.
 };
 
 [[nodiscard]] bool has_ledger_directory(const std::filesystem::path& data_directory);

@@ -7,9 +7,12 @@
 #include <boost/algorithm/string/trim_all.hpp>
 #include <boost/endian/buffers.hpp>
 #include <boost/endian/conversion.hpp>
+#include <future>
+#include <thread>
 
 #include "core/base/error.h"
 #include "core/ledger/archive.h"
+#include "gateway/archive/postgres_hosts.h"
 #include "platform/io/clock.h"
 
 namespace vuora {
@@ -19,24 +22,20 @@ constexpr Oid kByteaOid = 17;
 constexpr Oid kBigintOid = 20;
 constexpr int kBinaryFormat = 1;
 constexpr std::chrono::milliseconds kCancellationPollInterval = 100ms;
-
-using ConnectionSettings = std::map<std::string, std::string>;
+constexpr Duration kCancelRequestTimeout = 500ms;
+/// How long a host may acknowledge nothing. A writer then looks for the new primary, whereas a reader's query fails.
+constexpr const char* kWriterTcpTimeoutMs = "5000";
+constexpr const char* kReaderTcpTimeoutMs = "30000";
 
 /// libpq's parse errors are not reported, because they quote the URI with any password in it.
-std::optional<ConnectionSettings> parse_settings(const std::string& text) {
-  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(PQconninfoParse(text.c_str(), nullptr),
-                                                                             PQconninfoFree);
-  if (!options) return std::nullopt;
-  ConnectionSettings settings;
-  for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
-    if (option->val != nullptr) settings[option->keyword] = option->val;
-  }
-  return settings;
+std::optional<PostgresSettings> parse_settings(const std::string& text) {
+  PQconninfoOption* options = PQconninfoParse(text.c_str(), nullptr);
+  return options != nullptr ? std::optional(convert_postgres_options(options)) : std::nullopt;
 }
 
 /// Returns null to keep libpq's choice. libpq ignores sslmode on a Unix socket.
 const char* choose_default_ssl_mode(const std::string& uri) {
-  ConnectionSettings settings = parse_settings(uri).value();
+  PostgresSettings settings = parse_settings(uri).value();
   const std::string& host = settings[settings.contains("hostaddr") ? "hostaddr" : "host"];
   const bool is_loopback = host == "localhost" || host == "127.0.0.1" || host == "::1";
   return is_loopback || std::getenv("PGSSLMODE") != nullptr ? nullptr : "verify-full";
@@ -76,14 +75,19 @@ class PostgresRow final : public SqlRow {
 class PostgresConnection final : public SqlConnection {
  public:
   PostgresConnection(const std::string& uri, SqlOptions options) : options_(std::move(options)) {
+    static PostgresHostCache host_cache;
+    const PostgresHost hosts = host_cache.order_hosts(uri);
     // The URI overrides the settings before it.
     const auto keywords = std::to_array<const char*>(
-        {"sslmode", "target_session_attrs", "connect_timeout", "application_name", "dbname", nullptr});
+        {"sslmode", "target_session_attrs", "connect_timeout", "application_name", "keepalives_idle",
+         "keepalives_interval", "tcp_user_timeout", "dbname", "host", "hostaddr", "port", nullptr});
     // Of several hosts, libpq would take the first that answers, even a read-only standby.
-    const auto values =
-        std::to_array<const char*>({choose_default_ssl_mode(uri), options_.is_writer ? "read-write" : nullptr, "3",
-                                    "vuora", uri.c_str(), nullptr});
+    const auto values = std::to_array<const char*>(
+        {choose_default_ssl_mode(uri), options_.is_writer ? "read-write" : nullptr, "3", "vuora", "2", "1",
+         options_.is_writer ? kWriterTcpTimeoutMs : kReaderTcpTimeoutMs, uri.c_str(), hosts.name.c_str(),
+         hosts.address.c_str(), hosts.port.c_str(), nullptr});
     connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 1));
+    host_cache.record_connection(uri, hosts, connection_.get());
     check_call(PQstatus(connection_.get()) == CONNECTION_OK && PQsetnonblocking(connection_.get(), 1) == 0);
     PQsetErrorVerbosity(connection_.get(), PQERRORS_TERSE);  // The details can quote a row.
     PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
@@ -156,12 +160,31 @@ class PostgresConnection final : public SqlConnection {
     pollfd request{.fd = PQsocket(connection_.get()), .events = events};
     const Timestamp deadline = get_monotonic_time() + options_.timeout;
     while (::poll(&request, 1, kCancellationPollInterval.count()) <= 0) {
-      if (options_.is_cancelled()) throw ArchiveError("archive: cancelled while waiting for the server");
-      if (get_monotonic_time() >= deadline) {
-        throw ArchiveError(fmt::format("archive: the server did not answer within {} s", to_seconds(options_.timeout)));
-      }
+      const bool is_cancelled = options_.is_cancelled();
+      if (!is_cancelled && get_monotonic_time() < deadline) continue;
+      cancel_statement();
+      if (is_cancelled) throw ArchiveError("archive: cancelled while waiting for the server");
+      throw ArchiveError(fmt::format("archive: the server did not answer within {} s", to_seconds(options_.timeout)));
     }
     check_call(PQconsumeInput(connection_.get()) == 1);
+  }
+
+  /// A server process that waits for a lock or a standby does not notice a closed socket, and keeps its connection
+  /// slot. PQcancel has no timeout, so it runs on a detached thread. PgBouncer forwards it only while the connection is
+  /// open.
+  void cancel_statement() {
+    std::packaged_task<void()> task(
+        [request = std::shared_ptr<PGcancel>(PQgetCancel(connection_.get()), PQfreeCancel)] {
+          std::array<char, 256> message{};
+          PQcancel(request.get(), message.data(), message.size());
+        });
+    const std::future<void> result = task.get_future();
+    try {
+      std::thread(std::move(task)).detach();
+    } catch (const std::system_error& error) {
+      throw ArchiveError(fmt::format("archive: cannot cancel a statement that got no answer: {}", error.what()));
+    }
+    result.wait_for(kCancelRequestTimeout);
   }
 
   void check_call(bool has_succeeded) const {
@@ -179,7 +202,7 @@ class PostgresConnection final : public SqlConnection {
 bool is_postgres_connection_string(const std::string& text) { return parse_settings(text).has_value(); }
 
 void validate_postgres_uri(const std::string& uri) {
-  const std::optional<ConnectionSettings> settings = parse_settings(uri);
+  const std::optional<PostgresSettings> settings = parse_settings(uri);
   if (!settings) {
     throw InputError("archive is not a valid URI of the form postgresql://USER@HOST:PORT/DATABASE?KEYWORD=VALUE");
   }

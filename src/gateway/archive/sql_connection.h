@@ -51,18 +51,22 @@ class SqlConnection {
   virtual void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,
                                  const SqlRowVisitor& visit_row) = 0;
 
-  void begin_write_transaction() {
+  virtual void begin_write_transaction() {
     execute_statement(std::string(get_dialect().begin_write), {}, {});
     execute_statement(std::string("SELECT ").append(get_dialect().write_settings), {}, {});
   }
 };
 
+class StallMonitor;
+
 struct SqlOptions {
   bool is_writer = false;  // A writer creates a missing file and schema.
   /// The longest wait for a lock, or for a server that sends nothing.
   Duration timeout = 30s;
-  /// Polled during each wait, which it ends early.
+  /// Polled during each wait, which it ends early, and during an SQLite reader's statements.
   std::function<bool()> is_cancelled = [] { return false; };
+  /// Optional. Observes the statements of SQLite, whose file operations have no timeout.
+  StallMonitor* stall_monitor = nullptr;
 };
 
 [[nodiscard]] bool is_postgres_uri(std::string_view location);

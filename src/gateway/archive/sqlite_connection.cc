@@ -8,12 +8,17 @@
 #include <unordered_map>
 
 #include "core/ledger/archive.h"
+#include "gateway/archive/stall_monitor.h"
 #include "platform/io/file.h"
 
 namespace vuora {
 namespace {
 
 constexpr Duration kLockRetryInterval = 10ms;
+/// A writer that waits for readers keeps new readers out. These bound one such wait, before and within a transaction.
+constexpr Duration kReaderWaitTimeout = 500ms;
+constexpr Duration kCommitLockTimeout = 5s;
+constexpr int kInstructionsPerCancellationPoll = 100'000;
 
 class SqliteRow final : public SqlRow {
  public:
@@ -32,7 +37,8 @@ class SqliteRow final : public SqlRow {
 /// Keeps SQLite's rollback journal: the archive stays one file, which a user can read without write permission.
 class SqliteConnection final : public SqlConnection {
  public:
-  SqliteConnection(std::string path, SqlOptions options) : path_(std::move(path)), options_(std::move(options)) {
+  SqliteConnection(std::string path, SqlOptions options)
+      : path_(std::move(path)), options_(std::move(options)), lock_timeout_(options_.timeout) {
     try {
       if (options_.is_writer) create_directories_durably(std::filesystem::path(path_).parent_path());
     } catch (const std::system_error& error) {
@@ -44,7 +50,9 @@ class SqliteConnection final : public SqlConnection {
     const int result = sqlite3_open_v2(path_.c_str(), &database, flags, nullptr);
     database_.reset(database);
     check_result(result);
-    check_result(sqlite3_busy_handler(database, wait_for_lock, &options_));
+    check_result(sqlite3_busy_handler(database, wait_for_lock, this));
+    if (!options_.is_writer)
+      sqlite3_progress_handler(database, kInstructionsPerCancellationPoll, poll_cancellation, this);
   }
 
   [[nodiscard]] const SqlDialect& get_dialect() const override {
@@ -64,6 +72,7 @@ class SqliteConnection final : public SqlConnection {
 
   void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,
                          const SqlRowVisitor& visit_row) override {
+    const auto call = monitor_call();
     sqlite3_stmt* statement = prepare_statement(sql);
     int index = 0;
     for (const SqlValue& parameter : parameters) check_result(bind_parameter(statement, ++index, parameter));
@@ -75,12 +84,46 @@ class SqliteConnection final : public SqlConnection {
     sqlite3_reset(statement);
   }
 
+  void begin_write_transaction() override {
+    wait_for_readers();
+    SqlConnection::begin_write_transaction();
+  }
+
  private:
   using Statement = std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)>;
 
+  /// Returns once no other connection has a lock. Between its attempts it holds none, so that new readers can pass.
+  void wait_for_readers() {
+    const Timestamp deadline = get_monotonic_time() + options_.timeout;
+    lock_timeout_ = std::min(options_.timeout, kReaderWaitTimeout);
+    int result = try_exclusive_lock();
+    while (result == SQLITE_BUSY && get_monotonic_time() < deadline && !options_.is_cancelled()) {
+      std::this_thread::sleep_for(lock_timeout_);
+      result = try_exclusive_lock();
+    }
+    lock_timeout_ = options_.timeout;
+    check_result(result);
+  }
+
+  int try_exclusive_lock() {
+    const auto call = monitor_call();
+    return sqlite3_exec(database_.get(), "BEGIN EXCLUSIVE; ROLLBACK", nullptr, nullptr, nullptr);
+  }
+
+  [[nodiscard]] std::optional<StallMonitor::Call> monitor_call() const {
+    if (options_.stall_monitor == nullptr) return std::nullopt;
+    return std::optional<StallMonitor::Call>(std::in_place, *options_.stall_monitor);
+  }
+
+  static int poll_cancellation(void* context) {
+    return static_cast<const SqliteConnection*>(context)->options_.is_cancelled() ? 1 : 0;
+  }
+
   static int wait_for_lock(void* context, int retry_count) {
-    const auto& options = *static_cast<const SqlOptions*>(context);
-    if (kLockRetryInterval * retry_count >= options.timeout || options.is_cancelled()) return 0;
+    const auto& connection = *static_cast<const SqliteConnection*>(context);
+    const bool is_writing = sqlite3_txn_state(connection.database_.get(), nullptr) == SQLITE_TXN_WRITE;
+    const Duration timeout = std::min(connection.lock_timeout_, is_writing ? kCommitLockTimeout : Duration::max());
+    if (kLockRetryInterval * retry_count >= timeout || connection.options_.is_cancelled()) return 0;
     std::this_thread::sleep_for(kLockRetryInterval);
     return 1;
   }
@@ -107,6 +150,7 @@ class SqliteConnection final : public SqlConnection {
 
   std::string path_;
   SqlOptions options_;
+  Duration lock_timeout_;
   std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
   std::unordered_map<std::string, Statement> statements_;
 };

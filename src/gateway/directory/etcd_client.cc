@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 #include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <ranges>
+#include <set>
 
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -28,6 +30,8 @@ constexpr std::size_t kMaxWatchResponseSize = 16'000'000;
 /// More changes than this within kBurstWindow cost etcd more in separate responses than a new watch does.
 constexpr std::size_t kBurstChangeCount = 16;
 constexpr Duration kBurstWindow = 1s;
+/// A token holds a Raft index, and a restored or emptied etcd answers no call with it until it reaches that index.
+constexpr int kMaxUnansweredCallsPerToken = 2;
 
 std::string encode_base64(std::string_view text) {
   ByteVector output(((text.size() + 2) / 3 * 4) + 1);
@@ -87,10 +91,16 @@ class EtcdClient::History {
     const Write& write = writes_[key] = parse_write(key_value);
     revision_ = std::max(revision_, write.revision);
     if (is_deleted || write.lease_id.empty()) writes_.erase(key);
+    if (is_deleted) {
+      keys_.erase(key);
+    } else {
+      keys_.insert(key);
+    }
     entries[key] = is_deleted ? std::nullopt : std::optional(decode_base64(key_value.value("value", "")));
   }
 
   [[nodiscard]] std::int64_t get_revision() const { return revision_; }
+  [[nodiscard]] std::size_t get_key_count() const { return keys_.size(); }
 
   /// Returns a revision of 0 if no key exists.
   [[nodiscard]] Write find_newest_write() const {
@@ -101,6 +111,7 @@ class EtcdClient::History {
   std::size_t prefix_size_;
   std::int64_t revision_;
   std::map<std::string, Write> writes_;
+  std::set<std::string> keys_;
 };
 
 /// The connections to one etcd member, and their authentication token.
@@ -109,7 +120,8 @@ class EtcdClient::Endpoint {
   Endpoint(const std::string& url, const EtcdConfig& config)
       : call_client(url, config.tls, kCallTimeout, kCallTimeout),
         watch_client(url, config.tls, kCallTimeout, kWatchTimeout),
-        long_call_client(url, config.tls, kCallTimeout, kLongCallTimeout) {
+        long_call_client(url, config.tls, kCallTimeout, kLongCallTimeout),
+        authentication_client(url, config.tls, kCallTimeout, kLongCallTimeout) {
     if (config.user.empty()) return;
     credentials_ = json{{"name", config.user}, {"password", read_secret_file(config.password_file)}}.dump();
   }
@@ -120,12 +132,16 @@ class EtcdClient::Endpoint {
                    const decltype(HttpCall::receive_data)& receive_data = {}) {
     // A member that has lost its leader then fails the call, instead of serving stale data or blocking.
     HttpCall call{"POST", path, request.dump(), {{"Grpc-Metadata-Hasleader", "true"}}, receive_data};
-    if (!credentials_.empty()) call.headers["Authorization"] = get_token();
+    if (const std::string token = get_token(); !token.empty()) call.headers["Authorization"] = token;
     try {
-      return parse_response(path, client.send_request(call));
+      json response = parse_response(path, client.send_request(call));
+      unanswered_call_count_ = 0;
+      return response;
     } catch (const HttpError& error) {
-      const std::scoped_lock lock(token_mutex_);
-      if (error.status_code != kHttpUnavailable) token_.clear();
+      if (error.status_code != kHttpUnavailable) discard_token();
+      throw;
+    } catch (const std::runtime_error&) {
+      if (&client == &call_client && ++unanswered_call_count_ >= kMaxUnansweredCallsPerToken) discard_token();
       throw;
     }
   }
@@ -136,6 +152,7 @@ class EtcdClient::Endpoint {
   HttpClient call_client;
   HttpClient watch_client;
   HttpClient long_call_client;
+  HttpClient authentication_client;  // A listing with a stale token may occupy `long_call_client`.
 
  private:
   static json parse_response(const std::string& path, const HttpResponse& response) {
@@ -144,18 +161,31 @@ class EtcdClient::Endpoint {
                     fmt::format("etcd answered {} with status {}: {:.300}", path, response.status_code, response.body));
   }
 
+  /// Returns an empty token without credentials, and while etcd has authentication disabled, as an emptied one has.
   std::string get_token() {
+    if (credentials_.empty()) return "";
     const std::scoped_lock lock(token_mutex_);
-    if (!token_.empty()) return token_;
+    if (token_) return *token_;
     require_response();
     const HttpCall call{"POST", "/v3/auth/authenticate", credentials_};
-    token_ = parse_response(call.path, long_call_client.send_request(call)).at("token");
-    return token_;
+    const HttpResponse response = authentication_client.send_request(call);
+    if (response.status_code != kHttpOk && response.body.find("authentication is not enabled") != std::string::npos) {
+      spdlog::warn("etcd_user is set, but etcd has authentication disabled");
+      return token_.emplace();
+    }
+    return token_.emplace(parse_response(call.path, response).at("token").get<std::string>());
+  }
+
+  void discard_token() {
+    const std::scoped_lock lock(token_mutex_);
+    token_.reset();
+    unanswered_call_count_ = 0;
   }
 
   std::string credentials_;
   std::mutex token_mutex_;
-  std::string token_;
+  std::optional<std::string> token_;
+  std::atomic<int> unanswered_call_count_ = 0;  // Consecutive ones.
 };
 
 // A random first endpoint spreads a fleet over the members.
@@ -176,8 +206,10 @@ LeaseId EtcdClient::grant_lease(std::chrono::seconds time_to_live) {
 }
 
 bool EtcdClient::renew_lease(const LeaseId& lease_id) {
+  const json result = get_endpoint().call_method("/v3/lease/keepalive", {{"ID", lease_id}}).at("result");
+  lease_revision_ = parse_revision(result.value("/header/revision"_json_pointer, "0"));
   // An expired lease has a TTL of 0, and the API omits zero values.
-  return get_endpoint().call_method("/v3/lease/keepalive", {{"ID", lease_id}}).at("result").contains("TTL");
+  return result.contains("TTL");
 }
 
 void EtcdClient::revoke_lease(const LeaseId& lease_id) {
@@ -231,6 +263,21 @@ bool EtcdClient::verify_history() {
 }
 
 void EtcdClient::watch_entries(const EntryHandler& handle_changes) {
+  const Timestamp start_time = get_monotonic_time();
+  record_progress(start_time);
+  try {
+    run_watch([&](const EtcdEntries& entries) {
+      record_progress(start_time);
+      handle_changes(entries);
+    });
+  } catch (const std::exception&) {
+    record_progress(kNever);
+    throw;
+  }
+  record_progress(kNever);
+}
+
+void EtcdClient::run_watch(const EntryHandler& handle_changes) {
   json range = create_key_range(key_prefix_);
   range["start_revision"] = history_->get_revision() + 1;
   range["progress_notify"] = true;
@@ -263,10 +310,32 @@ void EtcdClient::watch_entries(const EntryHandler& handle_changes) {
   if (window_change_count <= kBurstChangeCount) throw std::runtime_error("etcd closed the watch");
 }
 
+void EtcdClient::record_progress(Timestamp start_time) {
+  const std::scoped_lock lock(progress_mutex_);
+  progress_ = {start_time, history_->get_revision(), history_->get_key_count()};
+}
+
+bool EtcdClient::has_watch_stalled() {
+  std::unique_lock lock(progress_mutex_);
+  const WatchProgress progress = progress_;
+  lock.unlock();
+  const std::int64_t revision = std::exchange(checked_revision_, lease_revision_);
+  if (std::exchange(checked_progress_, progress) != progress || progress.start_time == kNever ||
+      revision <= progress.revision)
+    return false;
+  json range = create_key_range(key_prefix_);
+  range.update(
+      {{"revision", revision}, {"min_mod_revision", progress.revision + 1}, {"keys_only", true}, {"limit", 1}});
+  const json response = get_endpoint().call_method("/v3/kv/range", range);
+  // `count` ignores min_mod_revision, so it reveals a deletion.
+  return response.contains("kvs") || response.value("count", "0") != std::to_string(progress.key_count);
+}
+
 void EtcdClient::cancel_long_calls() {
   for (const auto& endpoint : endpoints_) {
     endpoint->watch_client.cancel_request();
     endpoint->long_call_client.cancel_request();
+    endpoint->authentication_client.cancel_request();
   }
 }
 

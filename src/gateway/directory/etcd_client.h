@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 #include <optional>
 
 #include "gateway/directory/etcd_config.h"
@@ -40,6 +41,9 @@ class EtcdClient {
   /// Passes on each change after the last listing or watch. Returns in a burst of changes: etcd sends the rest to a
   /// later watch in one response, at a fifth of the cost.
   void watch_entries(const EntryHandler& handle_changes);
+  /// Returns whether the watch has delivered nothing since the previous call, and lacks a change that etcd had
+  /// at the lease renewal before that call. For the thread that holds the lease.
+  [[nodiscard]] bool has_watch_stalled();
   /// Makes a listing, a watch or an authentication in progress fail.
   void cancel_long_calls();
 
@@ -47,12 +51,27 @@ class EtcdClient {
   class Endpoint;
   class History;
 
+  struct WatchProgress {
+    Timestamp start_time = kNever;  // kNever unless a watch is running.
+    std::int64_t revision = 0;
+    std::size_t key_count = 0;
+
+    bool operator==(const WatchProgress&) const = default;
+  };
+
+  void record_progress(Timestamp start_time);
+  void run_watch(const EntryHandler& handle_changes);
   [[nodiscard]] Endpoint& get_endpoint() const { return *endpoints_[endpoint_index_ % endpoints_.size()]; }
 
   std::string key_prefix_;
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
   std::atomic<std::size_t> endpoint_index_;
   std::unique_ptr<History> history_;
+  std::mutex progress_mutex_;
+  WatchProgress progress_;
+  std::int64_t lease_revision_ = 0;    // etcd's revision at the last renewal.
+  std::int64_t checked_revision_ = 0;  // This and the next are as of the last has_watch_stalled.
+  WatchProgress checked_progress_;
 };
 
 }  // namespace vuora

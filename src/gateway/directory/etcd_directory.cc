@@ -20,6 +20,10 @@ constexpr Duration kWatchPause = 500ms;
 /// The cache serves only a start during an outage of etcd. A fleet of 1,000 writes it within 30 s of a change: at once,
 /// that is 120 MB and 2,000 syncs for each change, on disks that gateways and etcd may share.
 constexpr Duration kCacheDelayPerMember = 30ms;
+/// A check reads every key, and runs only while the watch is behind etcd's revision, as it is if other programs write
+/// to the cluster. The fleet then makes under 40 checks a second.
+constexpr Duration kWatchCheckInterval = 3s;
+constexpr Duration kWatchCheckIntervalPerMember = 25ms;
 /// Its value is a JSON array of gateway ids.
 constexpr const char* kPolicyHoldersKey = "policy_holders";
 /// The disk of each holder lists all of its peers, so a few suffice, and most changes of a large fleet need no write.
@@ -98,6 +102,7 @@ void EtcdDirectory::start_registration() {
       renew_registration();
       write_policy_holders();
     });
+    check_watch();
     return kRenewalInterval;
   };
   registration_task_.emplace("vuora-lease", run_renewal, [this] { client_.cancel_long_calls(); });
@@ -135,6 +140,19 @@ void EtcdDirectory::renew_registration() {
   const GatewayId local_id = local_member_.addresses.gateway_id;
   is_key_claimed_ = client_.claim_key(std::to_string(local_id), describe_member(local_member_).dump(), *lease_id_);
   if (!is_key_claimed_) throw create_duplicate_id_error(local_id);
+}
+
+void EtcdDirectory::check_watch() {
+  const Timestamp now = get_monotonic_time();
+  if (now < next_watch_check_time_ || !registration_health_.is_healthy()) return;
+  next_watch_check_time_ = now + kWatchCheckInterval + (kWatchCheckIntervalPerMember * get_member_count());
+  try {
+    if (!client_.has_watch_stalled()) return;
+    spdlog::warn("the watch of etcd has stalled, so it will be restarted");
+    client_.select_next_endpoint();
+  } catch (const std::exception& error) {
+    spdlog::debug("cannot check the watch of etcd: {}", error.what());
+  }
 }
 
 Duration EtcdDirectory::watch_directory() {
@@ -204,19 +222,30 @@ void EtcdDirectory::poll_members(const std::function<void(const std::vector<Flee
   const Timestamp now = get_monotonic_time();
   std::unique_lock lock(view_mutex_);
   const std::optional<std::vector<FleetMember>> members = view_.poll_members(now);
-  lock.unlock();
-  if (members) {
-    apply_members(*members);
+  if (members && cache_write_time_ == kNever) {
     const Duration delay = generate_random_delay(kCacheDelayPerMember * members->size());
     // Rounding down makes a small fleet write at once.
-    if (cache_write_time_ == kNever) cache_write_time_ = now + std::chrono::floor<std::chrono::seconds>(delay);
+    cache_write_time_ = now + std::chrono::floor<std::chrono::seconds>(delay);
   }
-  if (now >= cache_write_time_) write_cache();
+  lock.unlock();
+  if (members) apply_members(*members);
+}
+
+void EtcdDirectory::set_static_members(const std::vector<FleetMember>& members) {
+  const std::scoped_lock lock(view_mutex_);
+  view_.set_static_members(members);
+}
+
+void EtcdDirectory::update_cache() {
+  std::unique_lock lock(view_mutex_);
+  const bool is_due = get_monotonic_time() >= cache_write_time_;
+  lock.unlock();
+  if (is_due) write_cache();
 }
 
 void EtcdDirectory::write_cache() {
-  cache_write_time_ = kNever;
   std::unique_lock lock(view_mutex_);
+  cache_write_time_ = kNever;
   const std::vector<FleetMember> members = view_.list_members();
   lock.unlock();
   cache_health_.run_operation([&] { write_file_atomically(cache_file_, describe_members(members).dump()); });

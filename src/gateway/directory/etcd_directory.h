@@ -24,8 +24,11 @@ class EtcdDirectory {
   /// Adds the local gateway to the directory, and adds it again whenever the directory loses it.
   void start_registration();
 
-  /// If the list has changed, passes it to `apply_members`. Writes the cache when that is due.
+  /// If the list has changed, passes it to `apply_members`. Performs no I/O.
   void poll_members(const std::function<void(const std::vector<FleetMember>&)>& apply_members);
+  /// Writes the cache if that is due.
+  void update_cache();
+  void set_static_members(const std::vector<FleetMember>& members);
 
   /// Returns some of the last members that had a policy table with entries. Unlike a registration, this outlives them,
   /// so it distinguishes a wiped gateway whose peers are down from the first gateway of a fleet.
@@ -44,6 +47,8 @@ class EtcdDirectory {
   void renew_registration();
   /// Returns whether the gateway has a lease. It has none while it backs off.
   bool renew_lease();
+  /// Cancels a watch that is connected but delivers nothing, as behind a stalled proxy.
+  void check_watch();
   /// Returns the delay until the next call.
   Duration watch_directory();
   /// Applies a new listing, and returns its members.
@@ -60,6 +65,7 @@ class EtcdDirectory {
   std::optional<LeaseId> lease_id_;
   FleetBackoff grant_backoff_;
   Timestamp next_grant_time_;
+  Timestamp next_watch_check_time_;
   bool is_key_claimed_ = false;
   std::atomic<bool> is_key_missing_ = false;
   std::atomic<bool> is_stopping_ = false;
@@ -67,10 +73,10 @@ class EtcdDirectory {
   std::atomic<bool> has_listing_ = false;         // One that the watch can continue from.
   std::atomic<bool> is_history_verified_ = true;  // Cleared by each sign that etcd may have lost data.
   FleetBackoff watch_backoff_;
-  Timestamp cache_write_time_ = kNever;
 
   std::mutex view_mutex_;
   MembershipView view_;
+  Timestamp cache_write_time_ = kNever;
   std::set<GatewayId> policy_holder_ids_;
   std::atomic<bool> is_policy_holder_ = false;
 

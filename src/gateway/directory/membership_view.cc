@@ -7,13 +7,26 @@ namespace vuora {
 MembershipView::MembershipView(FleetMember local_member, const std::vector<FleetMember>& cached_members,
                                const std::vector<FleetMember>& static_members)
     : local_member_(std::move(local_member)) {
-  for (const FleetMember& member : static_members) {
-    entries_[member.addresses.gateway_id] = {.member = member, .is_static = true};
-  }
+  set_static_members(static_members);
   for (const FleetMember& member : cached_members) entries_[member.addresses.gateway_id].member = member;
   entries_[local_member_.addresses.gateway_id] = {local_member_, true};
   // A gateway that knows only itself must not replace the list that its sessions already have.
   has_changed_ = entries_.size() > 1;
+}
+
+void MembershipView::set_static_members(const std::vector<FleetMember>& members) {
+  std::map<GatewayId, FleetMember> previous_members = std::exchange(static_members_, {});
+  for (const FleetMember& member : members) {
+    const GatewayId gateway_id = member.addresses.gateway_id;
+    static_members_[gateway_id] = member;
+    if (previous_members[gateway_id] == member || entries_[gateway_id].is_registered) continue;
+    entries_[gateway_id] = {.member = member, .is_static = true};
+    has_changed_ = true;
+  }
+  const auto is_removed = [this](const auto& item) {
+    return item.second.is_static && !static_members_.contains(item.first);
+  };
+  has_changed_ |= std::erase_if(entries_, is_removed) > 0;
 }
 
 void MembershipView::apply_listing(const MemberChanges& listing, Timestamp now) {

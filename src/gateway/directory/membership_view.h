@@ -23,6 +23,9 @@ class MembershipView {
   MembershipView(FleetMember local_member, const std::vector<FleetMember>& cached_members,
                  const std::vector<FleetMember>& static_members = {});
 
+  /// Replaces the static list. An entry has no effect if its gateway has registered, unless it is new or changed and
+  /// the gateway has left.
+  void set_static_members(const std::vector<FleetMember>& members);
   /// Applies a complete listing.
   void apply_listing(const MemberChanges& listing, Timestamp now);
   /// `changes` may merge many revisions, so a new local entry may hide the loss of the previous one.
@@ -43,6 +46,7 @@ class MembershipView {
   };
 
   FleetMember local_member_;
+  std::map<GatewayId, FleetMember> static_members_;
   std::map<GatewayId, Entry> entries_;
   Timestamp grace_end_time_ = kNever;
   bool has_deferred_removals_ = false;  // Spares each poll a scan of the fleet.

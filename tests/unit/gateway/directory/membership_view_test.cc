@@ -87,5 +87,15 @@ TEST_F(MembershipViewTest, KeepsAStaticMemberUntilItHasRegisteredAndLeft) {
   EXPECT_THAT(poll_ids_after(1h), ElementsAre(0));
 }
 
+TEST_F(MembershipViewTest, AppliesANewStaticListToUnregisteredGateways) {
+  view.set_static_members({create_member(2, "old"), create_member(3), create_member(4)});
+  EXPECT_THAT(poll_ids_after(1min), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_EQ(view.list_members().at(2), create_member(2));
+  view.apply_changes({{2, std::nullopt}}, now);
+  view.set_static_members({create_member(2, "old"), create_member(4, "moved")});
+  EXPECT_THAT(poll_ids_after(1min), ElementsAre(0, 1, 4));
+  EXPECT_EQ(view.list_members().back(), create_member(4, "moved"));
+}
+
 }  // namespace
 }  // namespace vuora
