@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/common_options.h"
+#include "gateway/archive/archive_migration.h"
 #include "gateway/archive/ledger_table.h"
 #include "gateway/fleet_ledger.h"
 #include "platform/io/clock.h"
@@ -64,6 +65,7 @@ CommandAction define_options(CLI::App& command) {
     std::optional<GatewayConfig> config;
     if (query.sources.archive.empty() && query.sources.data_directories.empty()) {
       config = load_gateway_config({options->config_file});
+      check_archive_migration(config->data_directory, config->archive);
       query.sources.archive = config->archive;
       if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};
     }

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "gateway/archive/file_storage.h"
 #include "gateway/archive/sql_archive.h"
 #include "gateway/directory/etcd_client.h"
 #include "gateway/gateway_config.h"
@@ -42,6 +43,60 @@ void validate_listener(const std::string& name, const ListenerConfig& listener) 
 
 bool is_in_fleet(const GatewayConfig& config) { return config.gateways.size() > 1 || !config.etcd.endpoints.empty(); }
 
+/// A host name is not resolved, because it may resolve differently on other hosts.
+bool is_loopback_literal(const std::string& text) {
+  const HostAndPort address = split_address(text);
+  const std::optional<SocketAddress> numeric = parse_numeric_address(address);
+  return numeric ? is_loopback_address(*numeric) : address.host == "localhost";
+}
+
+/// Returns whether a listener on `address` takes the connections to `other`. An IPv6 wildcard includes IPv4.
+bool covers_address(const SocketAddress& address, const SocketAddress& other) {
+  const bool is_wildcard =
+      address.ip == SocketAddress{}.ip && (address.ip_version == IpVersion::v6 || other.ip_version == IpVersion::v4);
+  return address == other || (is_wildcard && address.port == other.port);
+}
+
+void validate_bind_addresses(const GatewayConfig& config) {
+  std::map<std::string, std::string> texts{{"desktop_bind", config.desktop.bind_address},
+                                           {"client_bind", config.client.bind_address},
+                                           {"peer_bind", config.peer.bind_address},
+                                           {"admin_bind", config.admin.bind_address}};
+  if (!config.metrics_bind_address.empty()) texts["metrics_bind"] = config.metrics_bind_address;
+  std::map<std::string, SocketAddress> addresses;
+  for (const auto& setting : texts) {
+    validate_setting(setting.first, [&] {
+      const SocketAddress address = resolve_address(setting.second);
+      require_condition(address.port != 0, "must have a port from 1 to 65535, got " + setting.second);
+      for (const auto& [other_key, other] : addresses) {
+        require_condition(!covers_address(address, other) && !covers_address(other, address),
+                          fmt::format("{} is also used by {}", setting.second, other_key));
+      }
+      addresses[setting.first] = address;
+    });
+  }
+}
+
+/// Requires that `path`, or else its nearest ancestor that exists, is a directory.
+void require_directory_path(std::string_view key, std::filesystem::path path) {
+  std::error_code ignored_error;
+  while (path.has_relative_path() && !exists(path, ignored_error)) path = path.parent_path();
+  require_condition(is_directory(path), fmt::format("{}: {} is not a directory", key, path.string()));
+}
+
+void validate_storage_paths(const GatewayConfig& config) {
+  const std::filesystem::path data_directory = resolve_storage_path(config.data_directory);
+  require_directory_path("data_directory", data_directory);
+  if (is_postgres_uri(config.archive)) return;
+  const std::filesystem::path archive = resolve_storage_path(config.archive);
+  require_condition(!config.archive.ends_with('/'), "archive must name a file, got " + config.archive);
+  require_condition(
+      *archive.lexically_relative(data_directory).begin() == "..",
+      fmt::format(
+          "archive must be outside data_directory, because each restores the other; stop the gateway and move {}",
+          config.archive));
+}
+
 void validate_fleet(const GatewayConfig& config) {
   for (const FleetMember& member : config.gateways) {
     const std::string suffix = fmt::format(" of gateway {}", member.addresses.gateway_id);
@@ -55,11 +110,22 @@ void validate_fleet(const GatewayConfig& config) {
                                   config.core.gateway_id, local.addresses.desktop_address,
                                   local.addresses.client_address, local.peer_address));
   }
+  // With etcd, the gateway registers itself.
+  require_condition(
+      config.gateways.empty() || !config.etcd.endpoints.empty() ||
+          std::ranges::count(config.gateways, config.get_local_member()) > 0,
+      fmt::format("[[gateways]] must include this gateway, whose gateway_id is {}", config.core.gateway_id));
   require_condition(!is_in_fleet(config) || is_loopback_address(config.desktop.bind_address) ||
                         !is_loopback_address(config.peer.bind_address),
                     fmt::format("peer_bind must not be a loopback address while desktop_bind is {}: gateways on "
                                 "other hosts could not deliver revocations",
                                 config.desktop.bind_address));
+  require_condition(!is_in_fleet(config) || is_loopback_address(config.desktop.bind_address) ||
+                        is_loopback_literal(config.desktop.get_advertised_address()) ||
+                        !is_loopback_literal(config.peer.get_advertised_address()),
+                    fmt::format("peer_advertise must not be a loopback address while desktop_advertise is {}: gateways "
+                                "on other hosts would call themselves",
+                                config.desktop.get_advertised_address()));
 }
 
 void validate_admin(const HttpServerConfig& admin) {
@@ -100,13 +166,16 @@ void validate_gateway_config(const GatewayConfig& config) {
   validate_fleet(config);
   validate_admin(config.admin);
   validate_etcd(config.etcd);
-  if (config.metrics_bind_address.empty()) return;
-  validate_setting("metrics_bind", [&] { std::ignore = resolve_address(config.metrics_bind_address); });
+  validate_bind_addresses(config);
+  validate_storage_paths(config);
 }
 
 void validate_gateway_files(const GatewayConfig& config) {
   std::ignore = read_key_file(config.key_file);
-  validate_server_files(config.admin);
+  HttpServerConfig admin = config.admin;
+  std::error_code ignored_error;
+  if (exists(config.get_admin_token_file(), ignored_error)) admin.token_file = config.get_admin_token_file();
+  validate_server_files(admin);
   const EtcdClient etcd_client(config.etcd);  // Reads its files, and does not connect.
   if (is_postgres_uri(config.archive) || !std::filesystem::exists(config.archive)) return;
   try {

@@ -24,7 +24,8 @@ LedgerServiceConfig create_ledger_config(const GatewayConfig& config) {
                              .slot_count = config.core.get_max_connections(),
                              .data_directory = config.data_directory,
                              .archive = config.archive,
-                             .log_retention = std::chrono::days{config.log_retention_days}};
+                             .log_retention = std::chrono::days{config.log_retention_days},
+                             .client_address = config.client.get_advertised_address()};
   if (config.archive_retention_days > 0) ledger.archive_retention = std::chrono::days{config.archive_retention_days};
   return ledger;
 }

@@ -1,6 +1,7 @@
 #include "gateway/setting.h"
 
 #include <ranges>
+#include <regex>
 
 #include "gateway/archive/sql_connection.h"
 
@@ -12,6 +13,18 @@ auto create_text_setter(auto& variable) {
     variable = text;
     return true;
   };
+}
+
+/// Makes the relative paths among the parameters of a PostgreSQL `uri` start at `directory`.
+std::string resolve_uri_paths(const std::string& uri, const std::filesystem::path& directory) {
+  // `system` is libpq's name for the system's certificate authorities.
+  const std::regex relative_path_key("[?&](passfile|ssl(rootcert|cert|key|crl|crldir))=(?!/|%2[Ff]|(system)?(&|$))");
+  std::string replacement = "$&";
+  for (const unsigned char character : (directory / "").string()) {
+    replacement += std::isalnum(character) != 0 || character == '/' ? std::string(1, static_cast<char>(character))
+                                                                    : fmt::format("%{:02X}", character);
+  }
+  return std::regex_replace(uri, relative_path_key, replacement);
 }
 
 }  // namespace
@@ -43,7 +56,9 @@ SettingBinding bind_archive_location(std::string& variable) {
   SettingBinding binding = bind_string(variable);
   binding.read_key = [&variable](TomlTable& table, std::string_view key) {
     const std::optional<std::string> text = table.read_string(key);
-    if (text) variable = is_sqlite_path(*text) ? table.read_path(key)->string() : *text;
+    if (text)
+      variable =
+          is_sqlite_path(*text) ? table.read_path(key)->string() : resolve_uri_paths(*text, table.get_file_directory());
   };
   return binding;
 }

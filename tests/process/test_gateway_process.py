@@ -135,10 +135,13 @@ def test_status_reaches_a_hexadecimal_ipv6_address_and_reports_a_failed_output(f
 
 def test_validate_reads_every_file_that_a_start_would(fleet, tmp_path):
     (tmp_path / "invalid").write_text("short\n")
+    (tmp_path / "damaged").mkdir()
+    (tmp_path / "damaged/admin.token").touch()
     etcd = {"etcd_endpoints": ["https://" + allocate_address()]}
     for settings, expected_text in [
         ({"archive": "invalid"}, "not a database"),
         ({"admin_token_file": "invalid"}, "at least 16 characters"),
+        ({"data_directory": "damaged"}, "admin.token must hold"),
         ({"admin_certificate_file": "invalid", "admin_private_key_file": "invalid"}, "cannot load the PEM certificate"),
         (etcd | {"etcd_ca_file": "invalid"}, "cannot load a PEM certificate authority"),
         (etcd | {"etcd_user": "vuora", "etcd_password_file": "missing"}, "missing: No such file"),

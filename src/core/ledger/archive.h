@@ -26,6 +26,11 @@ struct Watermark {
 
 using Watermarks = std::map<SegmentId, Watermark>;
 
+/// The least size of each of some watermarks.
+using WatermarkSizes = std::map<SegmentId, std::size_t>;
+
+inline constexpr const char* kLostWatermarkMessage = "archive: it was restored or wiped during an upload";
+
 /// One connection to the fleet's archive. Each method may block, and throws ArchiveError on failure.
 class Archive {
  public:
@@ -33,8 +38,13 @@ class Archive {
 
   [[nodiscard]] virtual Watermarks read_watermarks(GatewayId uploader_id) = 0;
   /// Merges `entries` and replaces `watermarks` in one transaction. A watermark of size 0 is deleted.
-  virtual void write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
-                           const Watermarks& watermarks) = 0;
+  void write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries, const Watermarks& watermarks) {
+    write_dependent_batch(uploader_id, entries, watermarks, {});
+  }
+  /// The same, for `watermarks` that also cover entries of earlier batches. It fails unless the stored watermarks still
+  /// have `required_sizes`, because a restore of the archive has then removed those entries.
+  virtual void write_dependent_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                                     const Watermarks& watermarks, const WatermarkSizes& required_sizes) = 0;
   /// Returns at least the entries within `minutes` that `uploader_id` wrote, merged with other gateways' copies.
   [[nodiscard]] virtual std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) = 0;
 };

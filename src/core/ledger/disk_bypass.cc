@@ -22,22 +22,23 @@ bool DiskBypass::upload_backlog(Duration min_age, LedgerTime now) {
       return;
     }
     const std::shared_ptr<Archive> archive = connect_archive_();
-    if (archive->read_watermarks(gateway_id_)[segment_id_].size < watermark_.size)
-      batches = std::move(unlogged_batches);
-    if (!batches.empty()) upload_batches(*archive, batches, now.wall);
+    const std::size_t stored_size = archive->read_watermarks(gateway_id_)[segment_id_].size;
+    if (stored_size < watermark_.size) batches = std::move(unlogged_batches);
+    if (!batches.empty()) upload_batches(*archive, batches, {{segment_id_, stored_size}}, now.wall);
     verification_time_ = now.monotonic + kVerificationInterval;
   });
 }
 
-void DiskBypass::upload_batches(Archive& archive, const std::vector<EntryBatch>& batches, WallTime now) {
+void DiskBypass::upload_batches(Archive& archive, const std::vector<EntryBatch>& batches,
+                                const WatermarkSizes& required_sizes, WallTime now) {
   const bool is_new_segment = segment_minute_ != floor_to_minute(now);
-  const SegmentId segment_id = is_new_segment ? history_.create_segment_id(now + kSegmentIdLead) : segment_id_;
+  const SegmentId segment_id = is_new_segment ? history_.reserve_segment_id(now + kSegmentIdLead) : segment_id_;
   Watermark watermark = is_new_segment ? Watermark{} : watermark_;
   ++watermark.size;
   std::vector<LedgerEntry> entries;
   for (const EntryBatch& batch : batches) entries.insert(entries.end(), batch.entries->begin(), batch.entries->end());
   for (const LedgerEntry& entry : entries) watermark.minutes.extend_to(entry.get_minute());
-  archive.write_batch(gateway_id_, entries, {{segment_id, watermark}});
+  archive.write_dependent_batch(gateway_id_, entries, {{segment_id, watermark}}, required_sizes);
   segment_minute_ = floor_to_minute(now);
   segment_id_ = segment_id;
   watermark_ = watermark;

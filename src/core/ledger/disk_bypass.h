@@ -22,7 +22,8 @@ class DiskBypass {
   void collect_health(LedgerHealth& health) const { errors_.add_to_status(health.archive); }
 
  private:
-  void upload_batches(Archive& archive, const std::vector<EntryBatch>& batches, WallTime now);
+  void upload_batches(Archive& archive, const std::vector<EntryBatch>& batches, const WatermarkSizes& required_sizes,
+                      WallTime now);
 
   GatewayId gateway_id_;
   EntryBacklog& backlog_;

@@ -105,6 +105,18 @@ SegmentId HistoryLog::create_segment_id(WallTime time) {
   return time - Duration{random_() % Duration::period::den};
 }
 
+SegmentId HistoryLog::reserve_segment_id(WallTime time) {
+  const SegmentId id = create_segment_id(time);
+  const std::scoped_lock lock(mutex_);
+  reserved_ids_.insert(id);
+  return id;
+}
+
+bool HistoryLog::is_reserved_id(SegmentId id) const {
+  const std::scoped_lock lock(mutex_);
+  return reserved_ids_.contains(id);
+}
+
 void HistoryLog::count_damage(SegmentDamage damage) {
   const std::scoped_lock lock(mutex_);
   ++damage_counts_[damage];

@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 #include <random>
+#include <set>
 
 #include "core/ledger/entry_backlog.h"
 #include "core/ledger/log_format.h"
@@ -32,6 +33,9 @@ class HistoryLog {
   [[nodiscard]] std::vector<SharedEntries> get_cached_batches(SegmentId id) const;
   /// Returns a random id within the second before `time`, which makes a collision with a lost segment negligible.
   [[nodiscard]] SegmentId create_segment_id(WallTime time);
+  /// The same, for a segment that only the archive will hold.
+  [[nodiscard]] SegmentId reserve_segment_id(WallTime time);
+  [[nodiscard]] bool is_reserved_id(SegmentId id) const;
   /// Returns whether a closed record or a handover was appended since the last call.
   [[nodiscard]] bool take_upload_request() { return has_upload_request_.exchange(false); }
 
@@ -56,6 +60,7 @@ class HistoryLog {
 
   mutable std::mutex mutex_;
   std::map<SegmentId, SegmentFile> segments_;
+  std::set<SegmentId> reserved_ids_;
   std::deque<CachedBatch> cached_batches_;
   std::size_t cached_entry_count_ = 0;
   EnumArray<SegmentDamage, std::uint64_t> damage_counts_;

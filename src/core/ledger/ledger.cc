@@ -49,6 +49,10 @@ Ledger::~Ledger() = default;
 
 LedgerSink& Ledger::get_sink() { return components_->collector; }
 
+void Ledger::import_entries(std::vector<LedgerEntry> entries, Timestamp now) {
+  components_->backlog.append_batch(BatchKind::closed, std::move(entries), now);
+}
+
 Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {
   switch (task) {
     case LedgerTask::collect:

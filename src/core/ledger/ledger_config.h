@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 
+#include "core/ledger/retention_clock.h"
 #include "core/protocol/types.h"
 
 namespace vuora {
@@ -15,16 +17,25 @@ struct LedgerConfig {
   std::uint64_t seed = 0;
   /// A sending thread calls this to have LedgerTask::urgent run at once. It must not block.
   std::function<void()> wake_urgent_task = [] {};
+  /// The archive's retention, or 0 if it has none.
+  Duration archive_retention{};
+  /// When the archive last held the whole log, if a predecessor stopped with a backlog.
+  std::optional<Timestamp> backlog_start_time;
 };
 
 /// Simultaneous readings of both clocks.
 struct LedgerTime {
   Timestamp monotonic;
   WallTime wall;
-  WallTime retention_limit = WallTime::max();  // From a RetentionClock, if `wall` can step.
+  WallTime retention_limit = WallTime::max();   // From a RetentionClock, if `wall` can step.
+  Duration running_duration = Duration::max();  // From the same RetentionClock.
 
-  /// Returns the time by which history expires.
-  [[nodiscard]] WallTime get_retention_time() const { return std::min(wall, retention_limit); }
+  /// Returns the time before which history is older than `retention`. Entries from the RetentionClock's calibration may
+  /// have any time, so it returns nothing until they are that old by the running time, at the clock's highest rate.
+  [[nodiscard]] std::optional<WallTime> compute_expiry_time(Duration retention) const {
+    if (running_duration < RetentionClock::kCalibrationDuration + retention - (retention / 5)) return std::nullopt;
+    return std::min(wall, retention_limit) - retention;
+  }
 };
 
 }  // namespace vuora

@@ -27,6 +27,10 @@ ConnectionKey LedgerEntry::get_key() const { return {get_identity().session_id, 
 
 Minute LedgerEntry::get_minute() const { return floor_to_minute(time); }
 
+WallTime clamp_entry_time(WallTime time) {
+  return std::clamp<WallTime>(time, {}, floor_to_minute(WallTime{Duration{Decoder::kMaxMagnitude}}));
+}
+
 RecordRank compute_rank(const GatewayCopy& copy) {
   // `sent` grows with `version` in authentic copies. It comes first so that a forged version cannot erase traffic.
   const auto sent_bytes = std::max<std::int64_t>(copy.record.transport.sent.wire_bytes.count, 0);

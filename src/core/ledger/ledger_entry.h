@@ -46,6 +46,9 @@ struct LedgerEntry {
 
 [[nodiscard]] inline Minute floor_to_minute(WallTime time) { return std::chrono::floor<std::chrono::minutes>(time); }
 
+/// Limits `time` to the years 1970 to 2043, which a Decoder accepts.
+[[nodiscard]] WallTime clamp_entry_time(WallTime time);
+
 /// Of two copies of a record, the one with the lexicographically higher rank is kept.
 using RecordRank = std::array<std::uint64_t, 4>;
 [[nodiscard]] RecordRank compute_rank(const GatewayCopy& copy);

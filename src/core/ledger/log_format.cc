@@ -47,9 +47,19 @@ bool is_other_session(ByteView frame, SessionId session_id) {
   return prefix && prefix->gateway_identity && prefix->gateway_identity->session_id != session_id;
 }
 
+/// Releases up to 0.2.0 stored any reading of the wall clock as an entry's time, which is its first member.
+ByteVector clamp_encoded_time(ByteView payload) {
+  Decoder decoder(payload);
+  ByteVector bytes;
+  encode_value(clamp_entry_time(WallTime{Duration{decoder.decode_value<std::int64_t>().value_or(0)}}), bytes);
+  std::ranges::copy(decoder.get_remaining_bytes(), std::back_inserter(bytes));
+  return bytes;
+}
+
 LedgerEntry decode_frame(ByteView frame, const SegmentFile& segment) {
   const std::uint16_t version = boost::endian::load_little_u16(&frame[kVersionOffset]);
   auto entry = Decoder(frame.subspan(kHeaderSize), version).decode_value<LedgerEntry>();
+  if (!entry) entry = Decoder(clamp_encoded_time(frame.subspan(kHeaderSize)), version).decode_value<LedgerEntry>();
   if (version > kRecordFormatVersion || !entry || !(entry->gateway || entry->client)) {
     throw StorageError(
         fmt::format("{} has an entry that needs a later release (format version {})", segment.get_name(), version));

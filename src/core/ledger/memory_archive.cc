@@ -13,8 +13,12 @@ ArchiveConnector MemoryArchive::get_connector() {
 
 Watermarks MemoryArchive::read_watermarks(GatewayId uploader_id) { return watermarks_[uploader_id]; }
 
-void MemoryArchive::write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
-                                const Watermarks& watermarks) {
+void MemoryArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                                          const Watermarks& watermarks, const WatermarkSizes& required_sizes) {
+  for (const auto& [id, size] : required_sizes) {
+    const Watermarks& stored = watermarks_[uploader_id];
+    if ((stored.contains(id) ? stored.at(id).size : 0) < size) throw ArchiveError(kLostWatermarkMessage);
+  }
   for (const LedgerEntry& entry : entries) {
     contents_[entry.get_key()].add_entry(entry);
     uploaded_keys_[uploader_id].insert(entry.get_key());

@@ -15,8 +15,8 @@ class MemoryArchive : public Archive {
   [[nodiscard]] const LedgerContents& get_contents() const { return contents_; }
 
   [[nodiscard]] Watermarks read_watermarks(GatewayId uploader_id) override;
-  void write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
-                   const Watermarks& watermarks) override;
+  void write_dependent_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                             const Watermarks& watermarks, const WatermarkSizes& required_sizes) override;
   [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
 
  private:

@@ -1,17 +1,45 @@
 #include "core/ledger/replicator.h"
 
+#include <fmt/core.h>
+
+#include "core/ledger/memory_storage.h"
+
 namespace vuora {
 namespace {
 
 /// Each delay is drawn between a tenth of its maximum and the maximum, so that gateways do not connect together.
 constexpr Duration kMaxCloseDelay = 1s;
 constexpr Duration kMaxRetryDelay = 4s;
+/// Between the rounds of a long upload or download.
+constexpr Duration kMaxPartialDelay = 50ms;
 /// After the end of each minute. 1,000 gateways then open about 50 connections a second.
 constexpr Duration kMaxMinuteDelay = 20s;
 
 /// These bound the duration of a connection and of a transaction.
 constexpr std::size_t kMaxSegmentsPerRound = 8;
 constexpr std::size_t kMaxEntriesPerBatch = 4'096;
+
+/// Linux fails a read by whole pages.
+constexpr std::size_t kReadBlockSize = 4'096;
+
+struct SegmentCopy {
+  MemoryStorage storage;  // Its file has zeros in place of the unreadable blocks.
+  bool has_unreadable_block = false;
+};
+
+SegmentCopy copy_readable_blocks(const LogStorage& storage, const SegmentFile& segment) {
+  SegmentCopy copy;
+  ByteVector& bytes = copy.storage.get_files()[segment.get_name()] = ByteVector(segment.size);
+  for (std::size_t offset = 0; offset < segment.size; offset += kReadBlockSize) {
+    try {
+      std::ranges::copy(storage.read_file(segment.get_name(), offset, std::min(kReadBlockSize, segment.size - offset)),
+                        &bytes[offset]);
+    } catch (const StorageError&) {
+      copy.has_unreadable_block = true;
+    }
+  }
+  return copy;
+}
 
 }  // namespace
 
@@ -22,8 +50,9 @@ Replicator::Replicator(const LedgerConfig& config, const LogStorage& storage, Hi
       history_(history),
       connect_archive_(std::move(connect_archive)),
       random_(~config.seed),
+      duplicate_detector_(history, now),
       next_round_time_(now + draw_delay(kMaxCloseDelay)),
-      complete_time_(now) {}
+      complete_time_(config.backlog_start_time.value_or(now)) {}
 
 Timestamp Replicator::run_due_round(LedgerTime now) {
   if (!history_.is_loaded()) return kNever;
@@ -33,7 +62,7 @@ Timestamp Replicator::run_due_round(LedgerTime now) {
   if (now.monotonic >= next_round_time_) {
     const Duration idle_delay = floor_to_minute(now.wall) + 1min - now.wall + draw_delay(kMaxMinuteDelay);
     const RoundResult result = run_round(now, true);
-    const Duration busy_delay = draw_delay(result == RoundResult::failed ? kMaxRetryDelay : kMaxCloseDelay);
+    const Duration busy_delay = draw_delay(result == RoundResult::failed ? kMaxRetryDelay : kMaxPartialDelay);
     next_round_time_ = now.monotonic + (result == RoundResult::complete ? idle_delay : busy_delay);
   }
   return next_round_time_;
@@ -45,11 +74,11 @@ void Replicator::flush_uploads(LedgerTime now) {
 }
 
 Replicator::RoundResult Replicator::run_round(LedgerTime now, bool includes_maintenance) {
-  Round round{
-      .time = now.wall, .retention_time = now.get_retention_time(), .remaining_segment_count = kMaxSegmentsPerRound};
+  Round round{.time = now, .remaining_segment_count = kMaxSegmentsPerRound};
   const bool has_succeeded = archive_errors_.run_attempt([&] {
     round.archive = connect_archive_();
     Watermarks watermarks = round.archive->read_watermarks(config_.gateway_id);
+    duplicate_detector_.check_stored_watermarks(watermarks, now);
     {
       const std::scoped_lock lock(watermark_mutex_);
       watermarks_.swap(watermarks);
@@ -112,6 +141,11 @@ void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
     damage = scan_segment(storage_, segment, watermark.size, add_entry);
   } catch (const StorageError&) {
     add_cached_entries();
+    // The watermark stays, because the unreadable entries may become readable again.
+    ErrorTracker<StorageError>().run_attempt([&] {
+      scan_segment(copy_readable_blocks(storage_, segment).storage, segment, watermark.size,
+                   [&](LedgerEntry& entry, std::size_t) { add_entry(entry, watermark.size); });
+    });
     if (!entries.empty()) commit_entries(watermark.size);
     throw;
   }
@@ -123,13 +157,20 @@ void Replicator::upload_segment(Round& round, const SegmentFile& segment) {
 // One segment a minute, newest first. A full gateway's 30 days are verified every 3 days.
 void Replicator::verify_next_segment(Round& round) {
   const auto segments = history_.get_segments();
-  if (segments.empty() || verification_minute_ == floor_to_minute(round.time)) return;
+  if (segments.empty() || verification_minute_ == floor_to_minute(round.time.wall)) return;
   const auto verified = segments.lower_bound(verified_id_);
   const SegmentFile& segment = std::prev(verified == segments.begin() ? segments.end() : verified)->second;
-  process_segment(round, [&] {
-    verification_minute_ = floor_to_minute(round.time);
+  const bool is_verified = process_segment(round, [&] {
+    verification_minute_ = floor_to_minute(round.time.wall);
     verified_id_ = segment.id;
     record_damage(segment.id, scan_segment(storage_, segment, 0, [](LedgerEntry&, std::size_t) {}));
+  });
+  if (is_verified || rewritten_ids_.contains(segment.id) || get_watermark(segment.id).size < segment.size) return;
+  process_segment(round, [&] {
+    if (!copy_readable_blocks(storage_, segment).has_unreadable_block || !history_.seal_segment(segment)) return;
+    download_segment(round, segment.id, segment.size);
+    record_damage(segment.id, SegmentDamage::corrupt);
+    rewritten_ids_.insert(segment.id);
   });
 }
 
@@ -140,9 +181,14 @@ void Replicator::rewrite_damaged_segments(Round& round) {
     if (!history_.seal_segment(segment)) continue;
     process_segment(round, [&] {
       std::vector<LedgerEntry> entries;
-      scan_segment(storage_, segment, 0, [&](LedgerEntry& entry, std::size_t) { entries.push_back(std::move(entry)); });
+      if (!rewritten_ids_.contains(id)) {
+        scan_segment(storage_, segment, 0,
+                     [&](LedgerEntry& entry, std::size_t) { entries.push_back(std::move(entry)); });
+      }
       const SegmentFile replacement = history_.write_segment(entries, id);
+      rewritten_ids_.insert(id);
       history_.remove_segment(id);
+      rewritten_ids_.erase(id);
       damaged_ids_.erase(id);
       if (replacement.size > 0) upload_segment(round, replacement);
     });
@@ -152,7 +198,7 @@ void Replicator::rewrite_damaged_segments(Round& round) {
 void Replicator::expire_segments(Round& round) {
   for (const auto& item : history_.get_segments()) {
     const SegmentFile& segment = item.second;
-    if (!is_expired(segment.id, round.retention_time)) break;
+    if (!is_expired(segment.id, round.time)) break;
     if (segment.size > get_watermark(segment.id).size || !history_.seal_segment(segment)) continue;
     process_segment(round, [&] {
       history_.remove_segment(segment.id);
@@ -168,20 +214,26 @@ void Replicator::restore_segments(Round& round) {
     const SegmentId id = item.first;
     const MinuteRange minutes = item.second.minutes;
     const std::size_t local_size = segments.contains(id) ? segments.at(id).size : 0;
-    if (local_size >= item.second.size || id > round.time) continue;
-    if (is_expired(id, round.retention_time)) {
-      expired_watermarks[id] = {local_size, minutes};
+    if (local_size >= item.second.size || id > round.time.wall) continue;
+    if (is_expired(id, round.time)) {
+      // Until then, the watermark keeps other gateways from deleting entries whose time may be wrong.
+      if (round.time.compute_expiry_time(config_.archive_retention)) expired_watermarks[id] = {local_size, minutes};
       continue;
     }
-    const bool is_restored = process_segment(round, [&] {
-      const std::vector<LedgerEntry> entries = round.archive->read_uploaded_entries(config_.gateway_id, minutes);
-      const SegmentFile restored = history_.write_segment(entries, id);
-      commit_batch(round, {}, {{id, {local_size, minutes}}, {restored.id, {restored.size, minutes}}});
-      restored_entry_count_ += entries.size();
-    });
-    if (!is_restored) break;
+    // Two gateways with one id would download each other's segments without end.
+    if (duplicate_detector_.has_duplicate() || downloaded_sizes_[id] >= item.second.size) continue;
+    if (!process_segment(round, [&] { download_segment(round, id, local_size); })) break;
   }
   if (!expired_watermarks.empty()) commit_batch(round, {}, expired_watermarks);
+}
+
+void Replicator::download_segment(Round& round, SegmentId id, std::size_t local_size) {
+  const auto [archived_size, minutes] = get_watermark(id);
+  const std::vector<LedgerEntry> entries = round.archive->read_uploaded_entries(config_.gateway_id, minutes);
+  const SegmentFile restored = history_.write_segment(entries, id);
+  commit_batch(round, {}, {{id, {local_size, minutes}}, {restored.id, {restored.size, minutes}}});
+  downloaded_sizes_[id] = archived_size;
+  restored_entry_count_ += entries.size();
 }
 
 void Replicator::record_damage(SegmentId id, SegmentDamage damage) {
@@ -189,7 +241,10 @@ void Replicator::record_damage(SegmentId id, SegmentDamage damage) {
 }
 
 void Replicator::commit_batch(Round& round, const std::vector<LedgerEntry>& entries, const Watermarks& watermarks) {
-  round.archive->write_batch(config_.gateway_id, entries, watermarks);
+  WatermarkSizes required_sizes;
+  for (const auto& [id, watermark] : watermarks) required_sizes[id] = get_watermark(id).size;
+  duplicate_detector_.add_known_watermarks(watermarks);
+  round.archive->write_dependent_batch(config_.gateway_id, entries, watermarks, required_sizes);
   const std::scoped_lock lock(watermark_mutex_);
   for (const auto& [id, watermark] : watermarks) watermarks_[id] = watermark;
 }
@@ -208,8 +263,9 @@ std::size_t Replicator::compute_backlog_bytes() const {
   return backlog_bytes;
 }
 
-bool Replicator::is_expired(SegmentId id, WallTime now) const {
-  return now - id - kMaxSegmentAge > config_.log_retention;
+bool Replicator::is_expired(SegmentId id, LedgerTime now) const {
+  const std::optional<WallTime> expiry_time = now.compute_expiry_time(config_.log_retention);
+  return expiry_time && id < *expiry_time - kMaxSegmentAge;
 }
 
 Duration Replicator::draw_delay(Duration maximum) { return maximum - Duration{random_() % (maximum.count() * 9 / 10)}; }
@@ -217,6 +273,11 @@ Duration Replicator::draw_delay(Duration maximum) { return maximum - Duration{ra
 void Replicator::collect_health(LedgerHealth& health, Timestamp now) const {
   disk_errors_.add_to_status(health.disk);
   archive_errors_.add_to_status(health.archive);
+  if (duplicate_detector_.has_duplicate() && health.archive.current_error.empty()) {
+    health.archive.current_error =
+        fmt::format("another gateway writes to this archive as gateway_id {}; give each a unique id, and restart both",
+                    config_.gateway_id);
+  }
   health.restored_entry_count = restored_entry_count_;
   health.archive_backlog_bytes = compute_backlog_bytes();
   if (health.archive_backlog_bytes > 0) health.archive_backlog_age = std::max(now - complete_time_.load(), Duration{});

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/ledger/duplicate_uploader_detector.h"
 #include "core/ledger/error_tracker.h"
 #include "core/ledger/history_log.h"
 #include "core/ledger/ledger_config.h"
@@ -26,8 +27,7 @@ class Replicator {
  private:
   struct Round {
     std::shared_ptr<Archive> archive;
-    WallTime time;
-    WallTime retention_time;
+    LedgerTime time;
     std::size_t remaining_segment_count = 0;
     std::string disk_error;
   };
@@ -45,12 +45,14 @@ class Replicator {
   void rewrite_damaged_segments(Round& round);
   void expire_segments(Round& round);
   void restore_segments(Round& round);
+  /// Downloads the entries of segment `id` into a new segment, and lowers the watermark of `id` to `local_size`.
+  void download_segment(Round& round, SegmentId id, std::size_t local_size);
 
   void record_damage(SegmentId id, SegmentDamage damage);
   void commit_batch(Round& round, const std::vector<LedgerEntry>& entries, const Watermarks& watermarks);
   [[nodiscard]] Watermark get_watermark(SegmentId id) const;
   [[nodiscard]] std::size_t compute_backlog_bytes() const;
-  [[nodiscard]] bool is_expired(SegmentId id, WallTime now) const;
+  [[nodiscard]] bool is_expired(SegmentId id, LedgerTime now) const;
   [[nodiscard]] Duration draw_delay(Duration maximum);
 
   LedgerConfig config_;
@@ -60,10 +62,13 @@ class Replicator {
   std::mt19937_64 random_;
   ErrorTracker<ArchiveError> archive_errors_;
   ErrorTracker<StorageError> disk_errors_;
+  DuplicateUploaderDetector duplicate_detector_;
   Timestamp next_round_time_;
   Minute verification_minute_;
   SegmentId verified_id_ = SegmentId::max();
   std::set<SegmentId> damaged_ids_;
+  std::set<SegmentId> rewritten_ids_;  // Damaged segments whose intact entries are in another segment.
+  WatermarkSizes downloaded_sizes_;
   std::atomic<Timestamp> complete_time_;  // When the archive last held the whole log.
   std::atomic<std::uint64_t> restored_entry_count_ = 0;
 

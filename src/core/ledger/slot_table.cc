@@ -56,9 +56,9 @@ struct SlotTable::Header {
   std::atomic<std::uint64_t> layout_id;
   std::atomic<Minute> minute;
 
-  /// Limits a damaged value to the range of a WallTime.
+  /// Limits a damaged value to the range of an entry's time.
   [[nodiscard]] Minute read_minute() const {
-    return std::clamp(minute.load(), Minute{}, floor_to_minute(WallTime::max()));
+    return std::clamp(minute.load(), Minute{}, floor_to_minute(clamp_entry_time(WallTime::max())));
   }
 };
 

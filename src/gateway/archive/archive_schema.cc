@@ -114,7 +114,7 @@ SqlValue encode_column(const std::optional<ClientRecord>& record) { return encod
 Minute decode_minute(const SqlRow& row, int column) { return Minute{std::chrono::minutes{row.get_integer(column)}}; }
 
 LedgerEntry decode_entry(const SqlRow& row, std::string_view account) {
-  return {.time = decode_minute(row, 0),
+  return {.time = clamp_entry_time(decode_minute(row, 0)),
           .account = std::string(account),
           .gateway = decode_record<GatewayCopy>(row.get_bytes(1)),
           .client = decode_record<ClientRecord>(row.get_bytes(2))};

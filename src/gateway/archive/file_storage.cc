@@ -21,6 +21,12 @@ auto convert_errors(const std::filesystem::path& path, const Operation& operatio
 
 }  // namespace
 
+std::filesystem::path resolve_storage_path(const std::filesystem::path& path) {
+  std::error_code error;
+  const std::filesystem::path resolved = weakly_canonical(absolute(path), error);
+  return error ? absolute(path).lexically_normal() : resolved;
+}
+
 std::map<std::string, std::size_t> FileStorage::list_files() const {
   return convert_errors(directory_, [](const std::filesystem::path& directory) {
     std::map<std::string, std::size_t> sizes;

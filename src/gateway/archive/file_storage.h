@@ -10,6 +10,9 @@ namespace vuora {
   return data_directory / "ledger";
 }
 
+/// Returns the canonical form of a path that need not exist. On a failing disk, it leaves links unresolved.
+[[nodiscard]] std::filesystem::path resolve_storage_path(const std::filesystem::path& path);
+
 /// Log files in an existing directory. Thread-safe, with one writer for each file.
 class FileStorage final : public LogStorage {
  public:

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "core/protocol/codec.h"
+#include "core/ledger/ledger_entry.h"
+#include "gateway/archive/value_file.h"
 #include "platform/io/clock.h"
-#include "platform/io/file.h"
 
 namespace vuora {
 namespace {
@@ -12,26 +12,30 @@ namespace {
 /// Entries from a wall clock that is far behind would expire as soon as it is corrected. Beyond this lag, they get the
 /// RetentionClock's time.
 constexpr Duration kMaxWallClockLag = 12h;
-constexpr Duration kMinClockSaveInterval = 1min;
+/// The RetentionClock would need four times as long to make up for this lead.
+constexpr Duration kMaxWallClockLead = std::chrono::days{365};
+constexpr Duration kMinClockSaveInterval = 10min;
 
 }  // namespace
 
-LedgerClock::LedgerClock(std::filesystem::path path) : path_(std::move(path)), advance_time_(get_monotonic_time()) {
-  if (!exists(path_)) return;
-  // The file holds the encoding twice, which detects damage.
-  const std::string content = read_file(path_);
-  const std::string first_copy = content.substr(0, content.size() / 2);
-  if (content != first_copy + first_copy) return;
-  const auto clock = Decoder(view_as_bytes(first_copy)).decode_value<RetentionClock>();
+LedgerClock::LedgerClock(std::filesystem::path path)
+    : path_(std::move(path)), advance_time_(get_monotonic_time()), agreement_time_(advance_time_) {
+  const auto clock = read_value_file<RetentionClock>(path_);
   // The upper limit, in the year 2116, keeps sums of times from overflowing.
   if (clock && clock->time_ns >= 0 && clock->time_ns < Duration::max().count() / 2) retention_clock_ = *clock;
 }
 
 LedgerTime LedgerClock::read_time() const {
   const std::scoped_lock lock(mutex_);
-  LedgerTime now{get_monotonic_time(), get_wall_time(), retention_clock_.get_time()};
-  if (now.wall + kMaxWallClockLag < now.retention_limit)
+  LedgerTime now{get_monotonic_time(), get_wall_time(), retention_clock_.get_time(), retention_clock_.running_duration};
+  if (now.wall == clamp_entry_time(now.wall)) {
+    wall_offset_ = now.wall.time_since_epoch() - now.monotonic.time_since_epoch();
+  } else if (wall_offset_) {
+    now.wall = WallTime{now.monotonic.time_since_epoch() + *wall_offset_};
+  }
+  if (now.wall < now.retention_limit - kMaxWallClockLag)
     now.wall = now.retention_limit + (now.monotonic - advance_time_);
+  now.wall = clamp_entry_time(now.wall);
   return now;
 }
 
@@ -39,17 +43,22 @@ void LedgerClock::save_time() {
   std::unique_lock lock(mutex_);
   const Timestamp now = get_monotonic_time();
   if (now - advance_time_ < kMinClockSaveInterval) return;
-  retention_clock_.advance_time(now - std::exchange(advance_time_, now), get_wall_time());
+  const WallTime wall_time = clamp_entry_time(get_wall_time());
+  retention_clock_.advance_time(now - std::exchange(advance_time_, now), wall_time);
+  const Duration lag = retention_clock_.is_calibrated() ? retention_clock_.get_time() - wall_time : 0s;
+  if (lag <= kMaxWallClockLag && -lag <= kMaxWallClockLead) agreement_time_ = now;
+  // The wall clock may have been wrong throughout the calibration. A new one only postpones deletions.
+  if (now - agreement_time_ >= RetentionClock::kCalibrationDuration) retention_clock_ = {};
   const RetentionClock clock = retention_clock_;
   lock.unlock();
-  if (get_wall_time() + kMaxWallClockLag < clock.get_time()) {
+  if (lag > kMaxWallClockLag) {
     spdlog::warn(
-        "the ledger ignores the wall clock, which has stepped back; if it is right, stop the gateway and delete {}",
+        "the ledger ignores the wall clock for 24 hours, because it has stepped back; if it is right, stop the gateway "
+        "and delete {}",
         path_.string());
   }
   try {
-    const std::string copy(view_as_text(Encoder().encode_message(clock)));
-    write_file_atomically(path_, copy + copy);
+    write_value_file(path_, clock);
   } catch (const std::system_error& error) {
     spdlog::warn("cannot save the retention clock: {}", error.what());
   }

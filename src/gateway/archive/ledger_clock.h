@@ -14,8 +14,9 @@ class LedgerClock {
   /// A missing or damaged file starts a new RetentionClock.
   explicit LedgerClock(std::filesystem::path path);
 
+  /// The wall time is always one that an entry can have.
   [[nodiscard]] LedgerTime read_time() const;
-  /// Advances the RetentionClock and writes its file, at most once a minute. It logs a failure.
+  /// Advances the RetentionClock and writes its file, at most once in 10 minutes. It logs a failure.
   void save_time();
 
  private:
@@ -23,6 +24,8 @@ class LedgerClock {
   mutable std::mutex mutex_;
   RetentionClock retention_clock_;
   Timestamp advance_time_;
+  Timestamp agreement_time_;                     // When the wall clock last agreed with `retention_clock_`.
+  mutable std::optional<Duration> wall_offset_;  // From the monotonic clock, at the last reading within range.
 };
 
 }  // namespace vuora

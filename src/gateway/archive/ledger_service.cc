@@ -3,6 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "core/ledger/ledger.h"
+#include "gateway/archive/archive_migration.h"
+#include "gateway/archive/archive_retention.h"
+#include "gateway/archive/backlog_time_file.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/ledger_clock.h"
 #include "gateway/archive/ledger_query.h"
@@ -19,9 +22,7 @@ namespace {
 /// How long a stop waits for the archive. Entries that it does not upload are in the log for the next start.
 constexpr Duration kStopTimeout = 3s;
 constexpr Duration kStatusQueryTimeout = 2s;
-/// While expired connections remain, one batch is deleted at the shorter interval.
-constexpr Duration kExpiryInterval = 10min;
-constexpr Duration kExpiryBatchInterval = 1s;
+constexpr Duration kStateSaveInterval = 2s;
 constexpr Duration kHealthLogInterval = 5s;
 /// A write that has been blocked for this long counts as a failure.
 constexpr Duration kStorageStallTimeout = 10s;
@@ -63,12 +64,16 @@ struct LedgerService::Components {
   explicit Components(LedgerServiceConfig service_config)
       : config(std::move(service_config)),
         memory(SharedMemory::open_for_writing(get_ledger_directory(config.data_directory),
-                                              compute_slot_region_size(config.slot_count))),
+                                              compute_slot_region_size(config.slot_count),
+                                              fmt::format("{} {}", config.gateway_id, config.client_address))),
         clock(config.data_directory / "retention_clock.v1"),
+        backlog_time_file(config.data_directory / "archive_backlog_time.v1", clock.read_time()),
+        migration(config.gateway_id, config.data_directory, config.archive),
         storage(get_ledger_directory(config.data_directory)),
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
-             [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); }},
+             [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
+             config.archive_retention.value_or(0s), backlog_time_file.get_start_time()},
             memory.get_region(), storage, [this] { return connect_archive(); }, clock.read_time()) {}
 
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
@@ -78,16 +83,38 @@ struct LedgerService::Components {
         config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled, .stall_monitor = &archive_monitor});
   }
 
-  [[nodiscard]] Timestamp delete_expired_connections(Duration retention, LedgerTime now) const {
+  [[nodiscard]] Timestamp delete_expired_connections(ArchiveRetention& retention, LedgerTime now) const {
     try {
-      if (connect_archive()->delete_connections(config.gateway_id,
-                                                floor_to_minute(now.get_retention_time() - retention))) {
-        return now.monotonic + kExpiryBatchInterval;
-      }
-    } catch (const ArchiveError& error) {
+      return now.monotonic + retention.delete_expired_connections(*connect_archive(), now);
+    } catch (const std::runtime_error& error) {
       spdlog::warn("cannot apply the archive's retention: {}", error.what());
     }
-    return now.monotonic + kExpiryInterval;
+    return now.monotonic + ArchiveRetention::kMaxInterval;
+  }
+
+  /// Saves what the next start needs besides the records.
+  void save_state(LedgerTime now) {
+    clock.save_time();
+    try {
+      memory.update_header();
+      backlog_time_file.save_health(ledger.get_health(now.monotonic), now);
+    } catch (const std::system_error& error) {
+      spdlog::debug("cannot save the ledger's state: {}", error.what());  // The log writer reports a failing disk.
+    }
+  }
+
+  [[nodiscard]] Duration run_migration_step() {
+    // A query fails until the SQLite file exists, and the first upload may be a second away.
+    if (!is_postgres_uri(config.archive) && !std::exchange(has_opened_archive, true)) {
+      ErrorTracker<ArchiveError>().run_attempt([this] { std::ignore = connect_archive(); });
+    }
+    return migration.run_step([this] { return connect_archive(); });
+  }
+
+  [[nodiscard]] LedgerHealth get_health(Timestamp now) const {
+    LedgerHealth health = ledger.get_health(now);
+    migration.collect_health(health);
+    return health;
   }
 
   Timestamp run_task(LedgerTask task, LedgerTime now) {
@@ -117,6 +144,9 @@ struct LedgerService::Components {
   LedgerServiceConfig config;
   SharedMemory memory;
   LedgerClock clock;
+  BacklogTimeFile backlog_time_file;
+  ArchiveMigration migration;
+  bool has_opened_archive = false;
   FileStorage storage;
   std::atomic<Timestamp> stop_deadline = kNever;
   StallMonitor disk_monitor;
@@ -127,11 +157,13 @@ struct LedgerService::Components {
   std::unique_ptr<PeriodicTask> health_thread;
   std::unique_ptr<PeriodicTask> expiry_thread;
   std::unique_ptr<PeriodicTask> clock_thread;
+  std::unique_ptr<PeriodicTask> migration_thread;
 };
 
 LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(std::make_unique<Components>(config)) {
   SharedMemory::remove_stale_files();
   Components& components = *components_;
+  components.ledger.import_entries(components.memory.read_orphaned_entries(), get_monotonic_time());
   for (const LedgerTask task : kEnumValues<LedgerTask>) {
     components.task_threads[task] =
         start_periodic_thread(std::string(get_enum_name(task)), components.clock,
@@ -142,12 +174,14 @@ LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(st
     return now.monotonic + kHealthLogInterval;
   });
   components.clock_thread = start_periodic_thread("clock", components.clock, [&components](LedgerTime now) {
-    components.clock.save_time();
-    return now.monotonic + kExpiryInterval;
+    components.save_state(now);
+    return now.monotonic + kStateSaveInterval;
   });
+  components.migration_thread =
+      std::make_unique<PeriodicTask>("ledger-migrate", [&components] { return components.run_migration_step(); });
   if (!config.archive_retention) return;
   components.expiry_thread = start_periodic_thread(
-      "expiry", components.clock, [&components, retention = *config.archive_retention](LedgerTime now) {
+      "expiry", components.clock, [&components, retention = ArchiveRetention(config)](LedgerTime now) mutable {
         return components.delete_expired_connections(retention, now);
       });
 }
@@ -160,6 +194,11 @@ LedgerService::~LedgerService() {
     // The archive stays in use for as long as the disk is blocked.
     if (task == LedgerTask::write_log) components_->stop_deadline = get_monotonic_time() + kStopTimeout;
   }
+  components_->migration_thread = {};
+  while (components_->run_migration_step() == 0s) {
+  }
+  components_->clock_thread = {};
+  components_->save_state(components_->clock.read_time());
   components_->log_health_changes(get_monotonic_time());
   // Otherwise the slots hold the only copy of some records, which the next start recovers.
   if (components_->logged_health.unsaved_entry_count == 0) components_->memory.remove_file();

@@ -19,6 +19,7 @@ struct LedgerServiceConfig {
   /// Bounds the archive's size: the gateway deletes connections that ended this long ago. Off by default, because
   /// deleted history cannot settle a dispute. Set it when policy limits retention. See journal/ledger-storage.md.
   std::optional<Duration> archive_retention;
+  std::string client_address;  // As advertised. It distinguishes gateways of different fleets on one host.
 };
 
 struct SessionHistory {

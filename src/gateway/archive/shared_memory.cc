@@ -1,13 +1,16 @@
 #include "gateway/archive/shared_memory.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <array>
 
 #include "core/base/error.h"
+#include "core/ledger/log_storage.h"
 #include "core/ledger/slot_table.h"
 #include "platform/io/file.h"
 
@@ -21,6 +24,52 @@ constexpr std::string_view kFilePrefix = "vuora-ledger-";
 constexpr std::string_view kLinkName = "slots";
 constexpr std::size_t kHeaderSize = 4'096;
 constexpr mode_t kFileMode = 0640;
+
+/// A rename or a bind mount keeps it, and a copy does not.
+struct DirectoryIdentity {
+  std::uint32_t device_major = 0;
+  std::uint32_t device_minor = 0;
+  std::uint64_t inode = 0;
+  std::int64_t birth_time_ns = 0;
+
+  bool operator==(const DirectoryIdentity&) const = default;
+};
+
+/// Version 0, of releases up to 0.2.0, has only the link's path, from the first byte on. Those releases delete a file
+/// by that path, unless the first byte is 0.
+struct SlotFileHeader {
+  std::array<char, kHeaderSize - 40> link_path{};
+  std::uint64_t version = 0;
+  std::uint64_t writer_id = 0;
+  DirectoryIdentity directory;
+
+  [[nodiscard]] fs::path get_link_path() const {
+    const auto text = std::string_view(link_path.data(), link_path.size()).substr(link_path.front() == '\0' ? 1 : 0);
+    return text.substr(0, text.find('\0'));
+  }
+  /// After a rollback, the earlier release has overwritten only the path.
+  [[nodiscard]] bool has_identity() const { return version > 0 && link_path.front() == '\0'; }
+};
+static_assert(sizeof(SlotFileHeader) == kHeaderSize);
+
+/// How a directory relates to the file that its link names:
+///   owner      the file was written for this directory
+///   successor  it replaces the stopped writer's directory, which may still exist in another container
+///   copy       the writer's directory is another one
+enum class LinkRole : std::uint8_t { owner, successor, copy };
+
+DirectoryIdentity read_directory_identity(const fs::path& directory) {
+  struct statx status{};
+  check_system_call(::statx(AT_FDCWD, directory.c_str(), 0, STATX_INO | STATX_BTIME, &status), directory.native());
+  const Duration birth_time = (status.stx_btime.tv_sec * 1s) + Duration{status.stx_btime.tv_nsec};
+  return {status.stx_dev_major, status.stx_dev_minor, status.stx_ino, birth_time.count()};
+}
+
+SlotFileHeader read_slot_file_header(const FileDescriptor& file) {
+  SlotFileHeader header;
+  check_system_call(::pread(file.get(), &header, sizeof(header), 0), "read the header of the counter slots");
+  return header;
+}
 
 bool is_slot_file_path(const fs::path& path) {
   return path.parent_path() == kDirectory && path.filename().string().starts_with(kFilePrefix);
@@ -40,11 +89,12 @@ std::optional<fs::path> resolve_link(const fs::path& link_path) {
   return target;
 }
 
-fs::path create_linked_file(const fs::path& link_path) {
+fs::path create_linked_file(const fs::path& link_path, ByteView region) {
   std::string path = fmt::format("{}/{}XXXXXX", kDirectory, kFilePrefix);
   const FileDescriptor file(check_system_call(::mkostemp(path.data(), O_CLOEXEC), path));
   try {
     check_system_call(::fchmod(file.get(), kFileMode), path);
+    append_file_durably(path, std::string(kHeaderSize, '\0').append(view_as_text(region)), fs::perms{kFileMode});
     fs::remove(link_path);
     fs::create_symlink(path, link_path);
   } catch (const std::system_error&) {
@@ -54,23 +104,59 @@ fs::path create_linked_file(const fs::path& link_path) {
   return path;
 }
 
+ByteView get_slot_region(const std::string& content) {
+  return view_as_bytes(content).subspan(std::min(kHeaderSize, content.size()));
+}
+
 bool is_locked(const FileDescriptor& file) {
   struct flock lock{.l_type = F_RDLCK};
   check_system_call(::fcntl(file.get(), F_OFD_GETLK, &lock), "fcntl(F_OFD_GETLK)");
   return lock.l_type != F_UNLCK;
 }
 
-bool is_stale_file(const fs::path& path) {
-  if (!is_slot_file_path(path) || read_owner(path) != ::geteuid()) return false;
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, kHeaderSize + 1> link_path{};
+/// Returns false if the link cannot be read for another reason than its absence.
+bool has_lost_link(const fs::path& path, const SlotFileHeader& header) {
   // A file with an empty header is still being created.
-  if (::read(file.get(), link_path.data(), kHeaderSize) <= 0 || link_path.front() == '\0') return false;
+  if (header.get_link_path().empty()) return false;
   std::error_code error;
-  const fs::path target = fs::read_symlink(link_path.data(), error);
+  const fs::path target = fs::read_symlink(header.get_link_path(), error);
   // The temporary file of another gateway's upgrade_slot_file has the linked name plus an extension.
-  const fs::path linked_path = fs::path(path).replace_extension();
-  return (error ? error == std::errc::no_such_file_or_directory : target != linked_path) && !is_locked(file);
+  return error ? error == std::errc::no_such_file_or_directory : target != fs::path(path).replace_extension();
+}
+
+LinkRole find_link_role(const fs::path& path, const fs::path& ledger_directory) {
+  const FileDescriptor file = open_file(path, O_RDONLY | O_NOFOLLOW, path.native());
+  const SlotFileHeader header = read_slot_file_header(file);
+  if (header.has_identity() && header.directory == read_directory_identity(ledger_directory)) return LinkRole::owner;
+  std::error_code ignored_error;
+  const bool has_other_directory =
+      !header.get_link_path().empty() && !has_lost_link(path, header) &&
+      !fs::equivalent(header.get_link_path().parent_path(), ledger_directory, ignored_error);
+  if (has_other_directory) return LinkRole::copy;
+  if (!header.has_identity()) return LinkRole::owner;
+  return is_locked(file) ? LinkRole::copy : LinkRole::successor;
+}
+
+using OrphanVisitor = std::function<void(const fs::path&, const SlotFileHeader&, const std::vector<LedgerEntry>&)>;
+
+/// Visits this user's files that have no writer and no visible link. The link may be on a disk that is not mounted, or
+/// in another container. A gateway that opens a file meanwhile waits for the visit.
+void visit_orphaned_files(const OrphanVisitor& visit_file) {
+  for (const fs::directory_entry& entry : fs::directory_iterator(kDirectory)) {
+    const fs::path& path = entry.path();
+    if (!is_slot_file_path(path) || read_owner(path) != ::geteuid()) continue;
+    try {
+      const FileDescriptor file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK, path.native());
+      if (::flock(file.get(), LOCK_SH | LOCK_NB) < 0 || is_locked(file)) continue;
+      const SlotFileHeader header = read_slot_file_header(file);
+      if (!has_lost_link(path, header)) continue;
+      const std::string content = read_file(path);
+      visit_file(path, header, SlotTable::read_entries(get_slot_region(content), RecordOrigin::final));
+    } catch (const std::runtime_error& error) {
+      // Another gateway has removed the file, or a later release wrote it.
+      spdlog::debug("skipping {}: {}", path.string(), error.what());
+    }
+  }
 }
 
 FileDescriptor open_locked_file(const fs::path& path, const fs::path& ledger_directory) {
@@ -82,11 +168,27 @@ FileDescriptor open_locked_file(const fs::path& path, const fs::path& ledger_dir
   return file;
 }
 
+/// Returns the path of the file that the link's directory owns, and a descriptor that holds its lock.
+std::pair<fs::path, FileDescriptor> lock_own_file(const fs::path& link_path, const fs::path& ledger_directory) {
+  std::string inherited_content;
+  if (const std::optional<fs::path> path = resolve_link(link_path)) {
+    const LinkRole role = find_link_role(*path, ledger_directory);
+    if (role == LinkRole::successor) inherited_content = read_file(*path);
+    if (role == LinkRole::owner) {
+      FileDescriptor file = open_locked_file(*path, ledger_directory);
+      // Another gateway's remove_stale_files may be deleting a file without records.
+      check_system_call(::flock(file.get(), LOCK_EX), path->native());
+      if (fs::exists(*path)) return {*path, std::move(file)};
+    }
+  }
+  const fs::path path = create_linked_file(link_path, get_slot_region(inherited_content));
+  return {path, open_locked_file(path, ledger_directory)};
+}
+
 /// Replaces a file that has an earlier release's layout, and returns whether it did. A crash leaves either file whole.
 bool upgrade_slot_file(const fs::path& path) {
   const std::string content = read_file(path);
-  const std::optional<ByteVector> region =
-      SlotTable::upgrade_region(view_as_bytes(content).subspan(std::min(kHeaderSize, content.size())));
+  const std::optional<ByteVector> region = SlotTable::upgrade_region(get_slot_region(content));
   if (!region) return false;
   write_file_atomically(path, content.substr(0, kHeaderSize).append(view_as_text(*region)));
   fs::permissions(path, fs::perms{kFileMode});
@@ -107,34 +209,58 @@ SharedMemory::SharedMemory(FileDescriptor file, fs::path file_path, fs::path lin
   mapping_ = map_memory(file_size_, protection, MAP_SHARED | MAP_POPULATE, mapped_file.get(), file_path_.native());
 }
 
-SharedMemory SharedMemory::open_for_writing(const fs::path& ledger_directory, std::size_t size) {
+SharedMemory SharedMemory::open_for_writing(const fs::path& ledger_directory, std::size_t size,
+                                            std::string_view writer_name) {
   create_directories_durably(ledger_directory);
   // Keeps two gateways that start together from each creating a file.
   const FileDescriptor directory_lock = lock_path(ledger_directory);
 
   const fs::path link_path = fs::canonical(ledger_directory) / kLinkName;
-  const std::optional<fs::path> existing_path = resolve_link(link_path);
-  const fs::path path = existing_path ? *existing_path : create_linked_file(link_path);
-  FileDescriptor file = open_locked_file(path, ledger_directory);
+  auto [path, file] = lock_own_file(link_path, ledger_directory);
   if (upgrade_slot_file(path)) file = open_locked_file(path, ledger_directory);
   // Allocating now turns a full /dev/shm into an error at start, and not a SIGBUS in a sending thread.
   check_system_call(::fallocate(file.get(), 0, 0, static_cast<off_t>(kHeaderSize + size)), path.native());
-  check_system_call(::pwrite(file.get(), link_path.c_str(), link_path.native().size() + 1, 0), path.native());
-  return {std::move(file), path, link_path, PROT_READ | PROT_WRITE};
+  SharedMemory memory(std::move(file), path, link_path, PROT_READ | PROT_WRITE);
+  memory.writer_id_ = XXH3_64bits(writer_name.data(), writer_name.size());
+  memory.update_header();
+  return memory;
+}
+
+void SharedMemory::update_header() const {
+  if (resolve_link(link_path_) != file_path_) return;
+  SlotFileHeader header{
+      .version = 1, .writer_id = writer_id_, .directory = read_directory_identity(link_path_.parent_path())};
+  link_path_.native().copy(&header.link_path[1], header.link_path.size() - 1);
+  check_system_call(::pwrite(file_.get(), &header, sizeof(header), 0), file_path_.native());
 }
 
 std::optional<SharedMemory> SharedMemory::open_for_reading(const fs::path& ledger_directory) {
   const fs::path link_path = ledger_directory / kLinkName;
   const std::optional<fs::path> path = resolve_link(link_path);
-  if (!path) return std::nullopt;
+  if (!path || find_link_role(*path, ledger_directory) == LinkRole::copy) return std::nullopt;
   return SharedMemory(open_file(*path, O_RDONLY | O_NOFOLLOW, path->native()), *path, link_path, PROT_READ);
 }
 
 void SharedMemory::remove_stale_files() {
-  std::error_code ignored_error;  // Another gateway may remove the same file.
-  for (const fs::directory_entry& entry : fs::directory_iterator(kDirectory)) {
-    if (is_stale_file(entry.path())) fs::remove(entry.path(), ignored_error);
-  }
+  visit_orphaned_files([](const fs::path& path, const SlotFileHeader&, const std::vector<LedgerEntry>& entries) {
+    if (entries.empty()) fs::remove(path);
+  });
+}
+
+std::vector<LedgerEntry> SharedMemory::read_orphaned_entries() const {
+  std::vector<LedgerEntry> closed_entries;
+  visit_orphaned_files(
+      [&](const fs::path& path, const SlotFileHeader& header, const std::vector<LedgerEntry>& entries) {
+        if (header.writer_id != writer_id_ || header.get_link_path() != link_path_) return;
+        spdlog::warn(
+            "{} has {} ledger records of an earlier {}; mount that disk and restart, or delete the file if the disk is "
+            "lost",
+            path.string(), entries.size(), link_path_.parent_path().string());
+        // The endpoints of an open connection hand over their copies, as after the loss of a host.
+        std::ranges::copy_if(entries, std::back_inserter(closed_entries),
+                             [](const LedgerEntry& entry) { return entry.gateway && entry.gateway->record.is_closed; });
+      });
+  return closed_entries;
 }
 
 MutableByteView SharedMemory::get_region() const {
@@ -144,10 +270,10 @@ MutableByteView SharedMemory::get_region() const {
 bool SharedMemory::has_running_writer() const { return is_locked(file_); }
 
 void SharedMemory::remove_file() const {
-  std::error_code ignored_error;  // The next start replaces a link that remains.
-  const bool owns_link = resolve_link(link_path_) == file_path_;
-  fs::remove(file_path_, ignored_error);
-  if (owns_link) fs::remove(link_path_, ignored_error);
+  std::error_code error;
+  if (resolve_link(link_path_) == file_path_) fs::remove(link_path_, error);
+  // On a read-only disk, the next start needs this file, because it cannot link another.
+  if (!error) fs::remove(file_path_, error);
 }
 
 }  // namespace vuora

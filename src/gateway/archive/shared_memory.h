@@ -1,14 +1,15 @@
 #pragma once
 
 // A gateway's slots are in a file in /dev/shm, so they outlive the process and no write waits for a disk. The symbolic
-// link `slots` in the ledger directory names the file, and the file's first page holds the path of that link. A wiped
-// directory therefore cannot find the old file, and any gateway can tell that the file is stale.
+// link `slots` in the ledger directory names the file. The file's first page identifies that directory, because a copy
+// of the directory has the same link.
 
 #include <filesystem>
 #include <memory>
 #include <optional>
 
 #include "core/base/bytes.h"
+#include "core/ledger/ledger_entry.h"
 #include "platform/io/file_descriptor.h"
 
 namespace vuora {
@@ -18,12 +19,18 @@ class SharedMemory {
   /// Locks and maps the directory's file with at least `size` bytes, or a new, zeroed one.
   /// Converts the slots of an earlier release, and throws StorageError for those of a later one.
   /// Throws InputError if a running gateway holds the lock.
-  [[nodiscard]] static SharedMemory open_for_writing(const std::filesystem::path& ledger_directory, std::size_t size);
+  /// `writer_name` distinguishes the gateway from others whose directory has the same path in their containers.
+  [[nodiscard]] static SharedMemory open_for_writing(const std::filesystem::path& ledger_directory, std::size_t size,
+                                                     std::string_view writer_name = {});
   /// Returns nothing if the directory has no file.
   [[nodiscard]] static std::optional<SharedMemory> open_for_reading(const std::filesystem::path& ledger_directory);
 
-  /// Deletes this user's files that no ledger directory refers to.
+  /// Deletes this user's files that hold no record, and that no visible ledger directory refers to.
   static void remove_stale_files();
+  /// Returns the closed records that the same gateway left unsaved in files whose directory is absent or replaced.
+  [[nodiscard]] std::vector<LedgerEntry> read_orphaned_entries() const;
+  /// Keeps the file with its directory after that was mounted again or restored in place. Throws std::system_error.
+  void update_header() const;
 
   [[nodiscard]] MutableByteView get_region() const;
   [[nodiscard]] bool has_running_writer() const;
@@ -36,6 +43,7 @@ class SharedMemory {
   FileDescriptor file_;
   std::filesystem::path link_path_;
   std::filesystem::path file_path_;
+  std::uint64_t writer_id_ = 0;
   std::size_t file_size_;
   std::shared_ptr<std::uint8_t> mapping_;
 };

@@ -78,14 +78,38 @@ void SqlArchive::visit_watermarks(SegmentId first_id,
               });
 }
 
-void SqlArchive::write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
-                             const Watermarks& watermarks) {
+std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
+  std::map<GatewayId, SegmentRange> ranges;
+  execute_sql("SELECT uploader_id, MIN(segment_id), MAX(segment_id) FROM ledger_watermarks GROUP BY uploader_id", {},
+              [&](const SqlRow& row) {
+                ranges[static_cast<GatewayId>(row.get_integer(0))] = {SegmentId{Duration{row.get_integer(1)}},
+                                                                      SegmentId{Duration{row.get_integer(2)}}};
+              });
+  return ranges;
+}
+
+void SqlArchive::lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes) {
+  for (const auto& [id, size] : required_sizes) {
+    if (size == 0) continue;
+    bool is_stored = false;
+    execute_sql(
+        "UPDATE ledger_watermarks SET size = size WHERE uploader_id = ? AND segment_id = ? AND size >= ? RETURNING "
+        "size",
+        encode_row(uploader_id, static_cast<std::uint64_t>(id.time_since_epoch().count()), size),
+        [&](const SqlRow&) { is_stored = true; });
+    if (!is_stored) throw ArchiveError(kLostWatermarkMessage);
+  }
+}
+
+void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                                       const Watermarks& watermarks, const WatermarkSizes& required_sizes) {
   // PostgreSQL refuses two updates of a row in one statement. Key order also keeps gateways from deadlocking.
   LedgerContents contents;
   for (const LedgerEntry& entry : entries) contents[entry.get_key()].add_entry(entry);
   connection_->begin_write_transaction();
   write_connections(contents);
   write_minutes(uploader_id, contents);
+  lock_watermarks(uploader_id, required_sizes);
   for (const auto& [id, watermark] : watermarks) {
     const auto segment_id = static_cast<std::uint64_t>(id.time_since_epoch().count());
     execute_sql("DELETE FROM ledger_watermarks WHERE uploader_id = ? AND segment_id = ?",
@@ -221,11 +245,25 @@ void SqlArchive::read_minutes(Minute first, Minute last, std::span<ConnectionHis
   });
 }
 
-bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end) {
+std::vector<ConnectionKey> SqlArchive::find_ended_connections(Minute end) {
   std::vector<ConnectionKey> keys;
-  execute_sql("SELECT session_id, connection_id FROM ledger_connections WHERE last_minute < ? LIMIT ?",
-              encode_row(end, kMaxRowsPerStatement),
-              [&](const SqlRow& row) { keys.emplace_back(row.get_integer(0), row.get_integer(1)); });
+  std::size_t row_count = 0;
+  for (std::size_t offset = 0; offset == row_count && keys.empty(); offset += kMaxRowsPerStatement) {
+    execute_sql(R"(SELECT last_minute, gateway_record, client_record, session_id, connection_id FROM ledger_connections
+                   WHERE last_minute < ? ORDER BY last_minute DESC LIMIT ? OFFSET ?)",
+                encode_row(end, kMaxRowsPerStatement, offset), [&](const SqlRow& row) {
+                  ++row_count;
+                  // The gateway of a `live` record may only be cut off from the archive.
+                  const std::optional<GatewayCopy> copy = decode_entry(row, {}).gateway;
+                  if (!copy || copy->origin != RecordOrigin::live)
+                    keys.emplace_back(row.get_integer(3), row.get_integer(4));
+                });
+  }
+  return keys;
+}
+
+bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end) {
+  std::vector<ConnectionKey> keys = find_ended_connections(end);
   std::ranges::sort(keys);
   connection_->begin_write_transaction();
   for (const auto& [session_id, connection_id] : keys) {

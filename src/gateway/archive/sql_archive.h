@@ -6,28 +6,39 @@
 
 namespace vuora {
 
+struct SegmentRange {
+  SegmentId oldest_id;
+  SegmentId newest_id;
+};
+
 /// The archive in SQLite or PostgreSQL. After an ArchiveError, the instance must be destroyed.
 class SqlArchive final : public Archive {
  public:
   SqlArchive(const std::string& location, const SqlOptions& options);
 
   [[nodiscard]] Watermarks read_watermarks(GatewayId uploader_id) override;
-  void write_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
-                   const Watermarks& watermarks) override;
+  void write_dependent_batch(GatewayId uploader_id, const std::vector<LedgerEntry>& entries,
+                             const Watermarks& watermarks, const WatermarkSizes& required_sizes) override;
   [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
 
   /// Visits every gateway's watermarks.
   void visit_watermarks(SegmentId first_id, const std::function<void(SegmentId id, std::size_t size)>& visit_watermark);
+  /// Returns the range of each uploader's watermarks.
+  [[nodiscard]] std::map<GatewayId, SegmentRange> read_segment_ranges();
   /// Visits each connection of `partition` that matches `filter` once.
   void visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
                        ConnectionPartition partition = {});
 
-  /// Deletes a bounded number of the connections whose last entry is before `end`. Returns false if there were none.
+  /// Deletes a bounded number of the ended connections whose last entry is before `end`. Returns false if there were
+  /// none.
   bool delete_connections(GatewayId uploader_id, Minute end);
 
  private:
   void execute_sql(std::string_view sql, const SqlValues& parameters = {}, const SqlRowVisitor& visit_row = {});
   void insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action);
+  /// Locks the watermarks until the transaction ends. Throws ArchiveError if one is smaller than required.
+  void lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes);
+  [[nodiscard]] std::vector<ConnectionKey> find_ended_connections(Minute end);
   void write_connections(const LedgerContents& contents);
   void write_minutes(GatewayId uploader_id, const LedgerContents& contents);
   /// Adds the entries that `filter` needs to histories that have only their last one, and visits them.

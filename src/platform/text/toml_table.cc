@@ -131,8 +131,10 @@ std::optional<std::filesystem::path> TomlTable::read_path(std::string_view key) 
   const std::optional<std::string> value = read_string(key);
   if (!value) return std::nullopt;
   if (value->empty()) reject_key(key, "must be a path, got an empty string");
-  return source_->path.parent_path() / *value;
+  return get_file_directory() / *value;
 }
+
+std::filesystem::path TomlTable::get_file_directory() const { return source_->path.parent_path(); }
 
 std::optional<std::size_t> TomlTable::read_choice_index(std::string_view key,
                                                         std::span<const std::string_view> choices) {

@@ -31,6 +31,7 @@ class TomlTable {
   [[nodiscard]] std::optional<std::vector<std::string>> read_strings(std::string_view key);
   /// A relative path starts at the file's directory.
   [[nodiscard]] std::optional<std::filesystem::path> read_path(std::string_view key);
+  [[nodiscard]] std::filesystem::path get_file_directory() const;
 
   template <typename Enum>
   [[nodiscard]] std::optional<Enum> read_enum(std::string_view key) {

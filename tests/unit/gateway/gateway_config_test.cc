@@ -89,6 +89,45 @@ TEST_F(GatewayConfigTest, RefusesAFleetThatCouldNotConnect) {
               HasSubstr("peer_bind must not be a loopback address"));
 }
 
+TEST_F(GatewayConfigTest, RefusesAFleetThatCouldNotReachThisGateway) {
+  const std::string peer =
+      "[[gateways]]\nid = 1\ndesktop_address = 'a:1'\nclient_address = 'a:2'\npeer_address = 'a:3'\n";
+  const std::string etcd = "etcd_endpoints = ['http://192.0.2.1:2']\n";
+  EXPECT_THAT(get_error(peer), HasSubstr("must include this gateway"));
+  EXPECT_EQ(get_error(etcd + peer), "");
+  EXPECT_THAT(get_error(etcd + "desktop_bind = '192.0.2.1:1'\npeer_bind = '0.0.0.0:3'\npeer_advertise = '127.0.0.1:3'"),
+              HasSubstr("peer_advertise must not be a loopback address"));
+}
+
+TEST_F(GatewayConfigTest, RefusesListenersThatCouldNotBind) {
+  EXPECT_THAT(get_error("peer_bind = '127.0.0.1:7403'"), HasSubstr("also used by admin_bind"));
+  EXPECT_THAT(get_error("metrics_bind = '[::]:7400'"), HasSubstr("also used by desktop_bind"));
+  EXPECT_THAT(get_error("admin_bind = '127.0.0.1:0'"), HasSubstr("admin_bind: must have a port"));
+  EXPECT_EQ(get_error("metrics_bind = '192.0.2.1:7400'"), "");
+  EXPECT_EQ(get_error("metrics_bind = '0.0.0.0:1'\nadmin_bind = '[::1]:1'"), "");
+}
+
+TEST_F(GatewayConfigTest, RefusesStoragePathsThatCouldNotHoldTwoCopies) {
+  const auto get_path_error = [&](const std::string& data_directory, const std::string& archive) {
+    return get_error("", {{"--data-directory", directory.get_path() / data_directory},
+                          {"--archive", directory.get_path() / archive}});
+  };
+  std::filesystem::create_directory_symlink(".", directory.get_path() / "link");
+  for (const char* archive : {"data/archive", "link/data/a/archive", "data"}) {
+    EXPECT_THAT(get_path_error("data/", archive), HasSubstr("must be outside data_directory"));
+  }
+  EXPECT_EQ(get_path_error("data", "data.sqlite"), "");
+  EXPECT_EQ(get_path_error("data/", "data/../archive"), "");
+  EXPECT_THAT(get_path_error("data", "archive/"), HasSubstr("must name a file"));
+  EXPECT_THAT(get_path_error("gateway.toml", "archive"), HasSubstr("gateway.toml is not a directory"));
+  EXPECT_THAT(get_path_error("gateway.toml/data", "archive"), HasSubstr("gateway.toml is not a directory"));
+}
+
+TEST_F(GatewayConfigTest, RelativePathsInAUriStartAtTheFile) {
+  EXPECT_THAT(load_text("archive = 'postgresql://h/d?passfile=pgpass&sslcert=/c&sslrootcert=system'").archive,
+              AllOf(HasSubstr("?passfile=/"), testing::EndsWith("/pgpass&sslcert=/c&sslrootcert=system")));
+}
+
 TEST_F(GatewayConfigTest, SampleFileAndManualCoverEverySetting) {
   std::string sample = read_text_file("packaging/gateway.toml");
   boost::replace_all(sample, "\n# ", "\n## ");

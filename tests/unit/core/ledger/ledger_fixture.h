@@ -31,7 +31,7 @@ class LedgerFixture : public testing::Test {
 
   void advance_time(Duration duration, Duration step = 100ms) {
     for (; duration > 0s; duration -= step) {
-      now_ = {now_.monotonic + step, now_.wall + step, now_.retention_limit};
+      now_ = {now_.monotonic + step, now_.wall + step, now_.retention_limit, now_.running_duration};
       ledger_->run_tasks(now_);
     }
   }

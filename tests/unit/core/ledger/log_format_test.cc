@@ -75,5 +75,14 @@ TEST_F(LogFormatTest, EntryOfALaterReleaseIsAnErrorAndNotDamage) {
   EXPECT_THROW(scan_bytes(bytes_), StorageError);
 }
 
+TEST_F(LogFormatTest, EntryFromAClockPastTheDecodersRangeGetsTheLatestValidTime) {
+  LedgerEntry entry = entries_.front();
+  entry.time = std::chrono::sys_days{std::chrono::year{2045} / 1 / 1};
+  append_frame(entry, kFirstMinute, bytes_);
+  entry.time = clamp_entry_time(entry.time);
+  entries_.push_back(entry);
+  EXPECT_EQ(scan_bytes(bytes_), ScanResult(entries_, SegmentDamage::none));
+}
+
 }  // namespace
 }  // namespace vuora

@@ -1,3 +1,4 @@
+#include <boost/core/null_deleter.hpp>
 #include <random>
 
 #include "core/ledger/ledger_fixture.h"
@@ -120,6 +121,134 @@ TEST_F(ReplicatorTest, RandomFaultsLoseNoClosedRecord) {
     expect_both_copies(sent_count);
   }
   EXPECT_GT(sent_count, 900);
+}
+
+/// Restores `backup` between a read of the watermarks and the next write.
+class RestoringArchive : public MemoryArchive {
+ public:
+  Watermarks read_watermarks(GatewayId uploader_id) override {
+    Watermarks watermarks = MemoryArchive::read_watermarks(uploader_id);
+    if (const auto contents = std::exchange(backup, std::nullopt)) MemoryArchive::operator=(*contents);
+    return watermarks;
+  }
+
+  std::optional<MemoryArchive> backup;
+};
+
+TEST_F(ReplicatorTest, RestoreDuringAnUploadLeavesNoGap) {
+  for (const DiskFault fault : {DiskFault::none, DiskFault::unavailable}) {
+    RestoringArchive archive;
+    storage_.set_fault(fault);
+    ledger_ = std::make_unique<Ledger>(
+        LedgerConfig{.gateway_id = 1}, region_, storage_,
+        [&] { return std::shared_ptr<Archive>(&archive, boost::null_deleter()); }, now_);
+    save_closed_connection(10);
+    const MemoryArchive backup = static_cast<const MemoryArchive&>(archive);
+    save_closed_connection(20);
+    archive.backup = backup;
+    save_closed_connection(40);
+    advance_time(10s);
+    EXPECT_EQ(sum_contents(archive.get_contents()).sent, make_traffic(70)) << get_enum_name(fault);
+    restart_ledger(Failure::disk);
+  }
+}
+
+TEST_F(ReplicatorTest, GatewaysWithOneIdReportItAndStopCopyingEachOther) {
+  save_closed_connection(10);
+  restart_ledger(Failure::process);
+  MemoryStorage other_storage;
+  ByteVector other_region(region_.size());
+  Ledger other({.gateway_id = 1, .seed = 99}, other_region, other_storage, archive_.get_connector(), now_);
+  for (int second = 0; second < 900; ++second) {
+    advance_time(1s, 1s);
+    other.run_tasks(now_);
+    ASSERT_LT(storage_.get_files().size() + other_storage.get_files().size(), 50);
+  }
+  const std::string errors =
+      get_health().archive.current_error + other.get_health(now_.monotonic).archive.current_error;
+  EXPECT_NE(errors.find("gateway_id 1"), std::string::npos);
+}
+
+TEST_F(ReplicatorTest, RestoredArchiveAndDiskBypassAreNotTakenForAnotherGateway) {
+  save_closed_connection(10);
+  const MemoryArchive backup = std::exchange(archive_, {});
+  restart_ledger(Failure::disk);
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    advance_time(5s);
+    archive_ = backup;
+    storage_.set_fault(DiskFault::full);
+    save_closed_connection(1);
+    storage_.set_fault(DiskFault::none);
+    advance_time(5min, 1s);
+  }
+  expect_both_copies(14);
+  EXPECT_EQ(get_health().archive.current_error, "");
+}
+
+/// A disk on which `faulty_name` cannot be removed, or has an unreadable byte.
+class FaultyFileStorage : public MemoryStorage {
+ public:
+  [[nodiscard]] ByteVector read_file(const std::string& name, std::size_t offset, std::size_t size) const override {
+    if (name == faulty_name && offset <= unreadable_offset && unreadable_offset < offset + size)
+      throw StorageError("I/O error");
+    return MemoryStorage::read_file(name, offset, size);
+  }
+  void remove_file(const std::string& name) override {
+    if (name == faulty_name && !is_removable) throw StorageError("operation not permitted");
+    MemoryStorage::remove_file(name);
+  }
+
+  std::string faulty_name;
+  std::size_t unreadable_offset = SIZE_MAX;
+  bool is_removable = true;
+};
+
+class FaultyFileTest : public ReplicatorTest {
+ protected:
+  static constexpr int kRecordCount = 200;
+
+  /// Writes one segment, and restarts the ledger on a copy of it in `faulty_storage_`.
+  void restart_on_faulty_storage(bool is_archived) {
+    archive_.set_available(is_archived);
+    for (SessionId id = 0; id < kRecordCount; ++id)
+      ASSERT_TRUE(store_handover(make_closed_record(1, {.session_id = id})));
+    advance_time(3s);
+    archive_.set_available(true);
+    faulty_storage_.get_files() = storage_.get_files();
+    faulty_storage_.faulty_name = storage_.get_files().begin()->first;
+    ledger_ = std::make_unique<Ledger>(LedgerConfig{.gateway_id = 1}, region_, faulty_storage_,
+                                       archive_.get_connector(), now_);
+  }
+
+  FaultyFileStorage faulty_storage_;
+};
+
+TEST_F(FaultyFileTest, DamagedSegmentThatCannotBeRemovedIsCopiedOnce) {
+  restart_on_faulty_storage(true);
+  faulty_storage_.is_removable = false;
+  faulty_storage_.get_files().begin()->second[20] ^= 1;
+  advance_time(20min, 1s);
+  EXPECT_EQ(faulty_storage_.get_files().size(), 2);
+}
+
+TEST_F(FaultyFileTest, UnreadableSectorDelaysOnlyItsOwnEntries) {
+  restart_on_faulty_storage(false);
+  faulty_storage_.unreadable_offset = 5'000;
+  advance_time(5min, 1s);
+  EXPECT_GT(read_archive_totals().sent.datagram_count, kRecordCount * 3 / 4);
+  EXPECT_NE(get_health().disk.current_error, "");
+  faulty_storage_.unreadable_offset = SIZE_MAX;
+  advance_time(2min, 1s);
+  EXPECT_EQ(read_archive_totals().sent.datagram_count, kRecordCount);
+}
+
+TEST_F(FaultyFileTest, ArchivedSegmentWithAnUnreadableSectorIsRestored) {
+  restart_on_faulty_storage(true);
+  faulty_storage_.unreadable_offset = 5'000;
+  advance_time(5min, 1s);
+  LedgerContents contents;
+  read_gateway_ledger({faulty_storage_}, contents);
+  EXPECT_EQ(contents.size(), kRecordCount);
 }
 
 }  // namespace

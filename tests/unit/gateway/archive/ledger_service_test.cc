@@ -9,9 +9,12 @@
 
 #include "core/base/error.h"
 #include "core/ledger/history_log.h"
+#include "core/ledger/ledger.h"
+#include "core/ledger/slot_table.h"
 #include "core/ledger/test_records.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/ledger_sources.h"
+#include "gateway/archive/shared_memory.h"
 #include "gateway/archive/sql_archive.h"
 #include "gateway/archive/test_postgres.h"
 #include "platform/io/clock.h"
@@ -106,13 +109,96 @@ TEST_F(LedgerServiceTest, ReleasingSharedMemoryMovesItsRecordsToTheLog) {
   EXPECT_EQ(sum_contents(read_data_directory()), expected_totals);
 }
 
-TEST_F(LedgerServiceTest, WipedDirectoryNeitherSeesNorKeepsTheOldSharedMemory) {
+TEST_F(LedgerServiceTest, WipedDirectoryNeitherSeesNorDeletesTheOldOpenRecords) {
   run_sender_until_killed();
   const fs::path shared_memory_path = read_shared_memory_path();
   fs::remove_all(config_.data_directory);
   const LedgerService service(config_);
   EXPECT_TRUE(read_data_directory().empty());
+  EXPECT_TRUE(fs::remove(shared_memory_path));
+}
+
+TEST_F(LedgerServiceTest, StartDeletesSharedMemoryWithoutRecordsOrDirectory) {
+  std::ignore =
+      SharedMemory::open_for_writing(get_ledger_directory(config_.data_directory), compute_slot_region_size(1));
+  const fs::path shared_memory_path = read_shared_memory_path();
+  fs::remove_all(config_.data_directory);
+  const LedgerService service(config_);
   EXPECT_FALSE(fs::exists(shared_memory_path));
+}
+
+TEST_F(LedgerServiceTest, StartWithoutTheDiskSavesClosedRecordsAndKeepsTheSlotsForItsReturn) {
+  {
+    const auto memory =
+        SharedMemory::open_for_writing(get_ledger_directory(config_.data_directory), compute_slot_region_size(1), "1 ");
+    SlotTable table(memory.get_region());
+    table.get_slots().front().open_slot(kIdentity, "acme");
+    table.get_slots().front().write_gateway_record(make_closed_record(10));
+  }
+  const fs::path absent_directory = directory_.get_path() / "absent";
+  fs::rename(config_.data_directory, absent_directory);
+  LedgerServiceConfig other_config = config_;
+  ++other_config.gateway_id;
+  std::ignore = LedgerService(other_config);
+  EXPECT_EQ(read_archive_totals().sent, Traffic{});
+  std::ignore = LedgerService(config_);
+  EXPECT_EQ(read_archive_totals().sent, make_traffic(10));
+
+  fs::remove_all(config_.data_directory);
+  fs::rename(absent_directory, config_.data_directory);
+  const fs::path shared_memory_path = read_shared_memory_path();
+  std::ignore = LedgerService(config_);
+  EXPECT_EQ(sum_contents(read_data_directory()).sent, make_traffic(10));
+  EXPECT_FALSE(fs::exists(shared_memory_path));
+}
+
+TEST_F(LedgerServiceTest, CopyOfADirectoryNeitherReadsNorTakesTheOriginalsSlots) {
+  LedgerServiceConfig copy_config = config_;
+  copy_config.data_directory = directory_.get_path() / "copy";
+  copy_config.archive += ".copy";
+  const auto expect_empty_copy = [&] {
+    fs::create_directories(get_ledger_directory(copy_config.data_directory));
+    fs::copy_symlink(config_.data_directory / "ledger/slots", copy_config.data_directory / "ledger/slots");
+    EXPECT_TRUE(read_stopped_ledgers({.data_directories = {copy_config.data_directory}}).empty());
+    std::ignore = LedgerService(copy_config);
+    EXPECT_TRUE(read_stopped_ledgers({copy_config.archive}).empty());
+    EXPECT_TRUE(fs::exists(read_shared_memory_path()));
+  };
+  run_sender_until_killed();
+  expect_empty_copy();
+  LedgerService service(config_);
+  const auto slot = service.get_sink().open_slot(kIdentity, "acme");
+  expect_empty_copy();
+}
+
+TEST_F(LedgerServiceTest, MovedOrRestoredDirectoryRecoversTheSlotsOfItsCrash) {
+  const fs::path other_path = directory_.get_path() / "other";
+  run_sender_until_killed();
+  const LedgerTotals expected_totals = sum_contents(read_data_directory());
+  const fs::path shared_memory_path = read_shared_memory_path();
+  fs::rename(config_.data_directory, other_path);
+  EXPECT_EQ(sum_contents(read_stopped_ledgers({.data_directories = {other_path}})), expected_totals);
+  fs::copy(other_path, config_.data_directory, fs::copy_options::recursive | fs::copy_options::copy_symlinks);
+  std::ignore = LedgerService(config_);
+  EXPECT_EQ(read_archive_totals(), expected_totals);
+  EXPECT_TRUE(fs::exists(shared_memory_path));
+  release_shared_memory(other_path);
+  EXPECT_FALSE(fs::exists(shared_memory_path));
+}
+
+TEST_F(LedgerServiceTest, RestartKeepsTheAgeOfTheArchiveBacklog) {
+  fs::create_directories(config_.archive);  // SQLite cannot open a directory.
+  std::optional<LedgerService> service(config_);
+  add_closed_connection(*service, 10);
+  const Timestamp close_time = get_monotonic_time();
+  ASSERT_TRUE(wait_until([&] { return service->get_health().archive.error_count > 0; }));
+  service.emplace(config_);
+  ASSERT_TRUE(wait_until([&] { return service->get_health().archive_backlog_bytes > 0; }));
+  const Duration min_age = get_monotonic_time() - close_time;
+  EXPECT_GE(service->get_health().archive_backlog_age, min_age * 9 / 10);
+  fs::remove(config_.archive);
+  service.reset();
+  EXPECT_FALSE(fs::exists(config_.data_directory / "archive_backlog_time.v1"));
 }
 
 TEST_F(LedgerServiceTest, StartKeepsTheTemporaryFileOfAnotherGatewaysUpgrade) {

@@ -1,0 +1,70 @@
+#include "gateway/archive/archive_migration.h"
+
+#include <gmock/gmock.h>
+
+#include "core/ledger/memory_archive.h"
+#include "core/ledger/test_records.h"
+#include "gateway/archive/ledger_sources.h"
+#include "gateway/archive/sql_archive.h"
+#include "platform/io/file.h"
+#include "support/temporary_directory.h"
+
+namespace vuora {
+namespace {
+
+class ArchiveMigrationTest : public testing::Test {
+ protected:
+  static constexpr const char* kTargetUri = "postgresql:///unused";
+
+  /// The source has more entries than one batch holds.
+  ArchiveMigrationTest() {
+    std::vector<LedgerEntry> entries;
+    for (int index = 0; index < 4'500; ++index) {
+      const ConnectionIdentity identity{.connection_id = 1, .session_id = static_cast<SessionId>((index % 5) - 2)};
+      entries.push_back(
+          make_entry(make_gateway_record(index, {}, identity), RecordOrigin::live, kFirstMinute + (index * 1min)));
+    }
+    SqlArchive(source_, {.is_writer = true}).write_batch(1, entries, {});
+    run_migration(source_);
+  }
+
+  /// Returns the error after `step_count` steps of a new process.
+  std::string run_migration(const std::string& archive, int step_count = 10) {
+    ArchiveMigration migration(1, directory_.get_path(), archive);
+    while (step_count-- > 0) std::ignore = migration.run_step(target_.get_connector());
+    LedgerHealth health;
+    migration.collect_health(health);
+    return health.archive.current_error;
+  }
+
+  TemporaryDirectory directory_;
+  std::string source_ = directory_.get_path() / "archive.db";
+  MemoryArchive target_;
+};
+
+TEST_F(ArchiveMigrationTest, CopiesEveryMinuteDespiteAnOutageAndARestart) {
+  EXPECT_NO_THROW(check_archive_migration(directory_.get_path(), source_));
+  target_.set_available(false);
+  EXPECT_NE(run_migration(kTargetUri), "");
+  target_.set_available(true);
+  EXPECT_EQ(run_migration(kTargetUri, 1), "");
+  EXPECT_THROW(check_archive_migration(directory_.get_path(), kTargetUri), ArchiveError);
+  EXPECT_EQ(run_migration(kTargetUri), "");
+  EXPECT_NO_THROW(check_archive_migration(directory_.get_path(), kTargetUri));
+  ASSERT_EQ(target_.get_contents().size(), 5);
+  visit_ledger({source_}, {.needs_every_minute = true}, [&](const ConnectionHistory& history) {
+    EXPECT_TRUE(target_.get_contents().at(history.get_key()).get_entries() == history.get_entries());
+  });
+}
+
+TEST_F(ArchiveMigrationTest, DamagedSourceFailsUntilItIsRemoved) {
+  write_file_atomically(source_, std::string(4'096, 'x'));
+  EXPECT_THAT(run_migration(kTargetUri), testing::HasSubstr("not a database"));
+  EXPECT_THROW(check_archive_migration(directory_.get_path(), kTargetUri), ArchiveError);
+  std::filesystem::remove(source_);
+  EXPECT_NO_THROW(check_archive_migration(directory_.get_path(), kTargetUri));
+  EXPECT_EQ(run_migration(kTargetUri), "");
+}
+
+}  // namespace
+}  // namespace vuora
