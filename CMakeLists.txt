@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(vuora VERSION 0.2.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
+project(vuora VERSION 0.3.0 DESCRIPTION "Fair, paced remote desktop streaming" LANGUAGES C CXX)
 
 option(VUORA_BUILD_TESTS "Build the unit tests" ON)
 option(VUORA_BUILD_BENCHMARKS "Build the peers and experiments, which need libsrt and liburing" OFF)

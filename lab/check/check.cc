@@ -2,11 +2,14 @@
 
 #include <fmt/core.h>
 
+#include <boost/scope_exit.hpp>
 #include <nlohmann/json.hpp>
 #include <ostream>
 #include <sstream>
 
+#include "core/base/error.h"
 #include "lab/check/analysis.h"
+#include "platform/io/file.h"
 #include "platform/text/text_file.h"
 
 namespace vuora {
@@ -72,17 +75,30 @@ nlohmann::ordered_json build_summary(const RunRecords& run, const RunAnalysis& a
   return summary;
 }
 
+/// Leaves an equal file alone, so that a read-only run can be checked again.
+void write_summary(const std::filesystem::path& path, const std::string& text) {
+  if (exists(path) && read_file(path) == text) return;
+  try {
+    write_text_file(path, text);
+  } catch (const std::system_error& error) {
+    throw InputError(error.what());  // The exit code of any other error means that the run is invalid.
+  }
+}
+
 }  // namespace
 
 CheckResult check_run(const std::filesystem::path& run_directory, std::ostream& output) {
   const RunRecords run(run_directory);
   const RunAnalysis analysis = analyze_run(run);
-  write_text_file(run_directory / kSummaryFileName, build_summary(run, analysis).dump(2) + '\n');
-  for (const ResultTable& table : analysis.tables) print_table(output, table);
-  print_table(output, build_figure_table(analysis, &RunFigure::description));
-  print_table(output, build_promise_table(analysis));
-  for (const std::string& failure : analysis.failures) output << format_cell(failure) << '\n';
-  output << describe_verdict(analysis) << '\n';
+  std::ostringstream text;
+  for (const ResultTable& table : analysis.tables) print_table(text, table);
+  print_table(text, build_figure_table(analysis, &RunFigure::description));
+  print_table(text, build_promise_table(analysis));
+  for (const std::string& failure : analysis.failures) text << format_cell(failure) << '\n';
+  text << describe_verdict(analysis) << '\n';
+  // A closed pipe must not prevent the summary, nor a failed write the verdict.
+  BOOST_SCOPE_EXIT_ALL(&) { output << text.view(); };
+  write_summary(run_directory / kSummaryFileName, build_summary(run, analysis).dump(2) + '\n');
   return {kExitCodes[analysis.verdict], analysis.failures};
 }
 

@@ -18,14 +18,6 @@ using Reason = ExemptionReason;
 constexpr std::array kPictureClauses{Clause::screen_refresh, Clause::resume_time, Clause::session_start,
                                      Clause::picture_age};
 
-/// Returns when a link carries too little for picture_age, which counts as an outage.
-IntervalSet find_link_outages(const Group& group, const LinkHistory& link) {
-  const int session_count = std::min(group.link.sessions_per_link, group.session_count);
-  return link.find_periods([&](const LinkSettings& /*settings*/, WireRate capacity) {
-    return capacity < WireRate::from_mbps(promise::kMinPictureMbps * session_count);
-  });
-}
-
 IntervalSet find_lossy_or_bloated_periods(const LinkHistory& link) {
   return link.find_periods([](const LinkSettings& settings, WireRate capacity) {
     return settings.loss_percent > promise::kMaxPictureLossPercent ||
@@ -44,22 +36,27 @@ std::vector<Interval> find_gray_loss_periods(const GatewayRecords& gateway) {
   return periods;
 }
 
-void add_link_exemptions(const Group& group, const LinkHistory& link, ExemptionList& list) {
-  const IntervalSet outages = find_link_outages(group, link);
+/// Adds the exemptions that depend on how many sessions share `link`.
+void add_link_share_exemptions(const LinkRecords& link, ExemptionList& list) {
+  for (const Clause clause : {Clause::screen_refresh, Clause::picture_age}) {
+    list.add_intervals(clause, Reason::link_outage, link.picture_outages.get_intervals());
+  }
+  for (const Interval& period : link.degradations.get_intervals()) {
+    if (period.get_length() < promise::kFrameDeadline) continue;
+    list.add_interval(Clause::resume_time, Reason::link_below_promise, period);
+    list.add_interval(Clause::session_start, Reason::link_below_promise, period);
+  }
+}
+
+void add_link_exemptions(const LinkHistory& link, ExemptionList& list) {
   const IntervalSet bad_periods = find_lossy_or_bloated_periods(link);
   for (const Clause clause : {Clause::screen_refresh, Clause::picture_age}) {
-    list.add_intervals(clause, Reason::link_outage, outages.get_intervals());
     list.add_intervals(clause, Reason::link_below_promise, bad_periods.get_intervals());
   }
   const IntervalSet fades = link.find_periods([](const LinkSettings& settings, WireRate capacity) {
     return capacity == WireRate{} || (settings.capacity_trace && capacity.to_mbps() < promise::kMinPictureMbps);
   });
   list.add_intervals(Clause::link_rate, Reason::link_outage, fades.get_intervals());
-  for (const Interval& period : link.get_degradations().get_intervals()) {
-    if (period.get_length() < promise::kFrameDeadline) continue;
-    list.add_interval(Clause::resume_time, Reason::link_below_promise, period);
-    list.add_interval(Clause::session_start, Reason::link_below_promise, period);
-  }
   for (Duration time{}; time < kEndOfTime; time = link.get_phase_interval(time).end) {
     const Interval phase = link.get_phase_interval(time);
     const LinkSettings& settings = link.get_settings(time);
@@ -79,7 +76,7 @@ ExemptionList list_group_exemptions(const RunRecords& run, std::size_t group_ind
   const Group& group = run.scenario.groups[group_index];
   const GroupRecords& records = run.groups[group_index];
   ExemptionList list;
-  add_link_exemptions(group, records.link, list);
+  add_link_exemptions(records.link, list);
   // A gateway with a gray failure is no target for a move, but still owes its sessions a picture.
   const IntervalSet total_outages = find_fleet_outages(run, find_fault_periods);
   for (const Clause clause : kPictureClauses) {
@@ -406,6 +403,7 @@ ExemptionTable compute_exemptions(const RunRecords& run) {
     const SessionRecords& session = run.sessions[index];
     ExemptionList& list = table.sessions[index];
     list = group_lists[session.plan.group_index];
+    add_link_share_exemptions(run.links[session.plan.link_index], list);
     SessionExemptionFinder(run, fleet_outages, session, list).add_exemptions();
     ledger_finder.add_exemptions(session, list);
   });

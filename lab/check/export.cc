@@ -231,7 +231,7 @@ void export_table(const std::filesystem::path& run_directory, std::string_view t
     throw InputError(fmt::format("TABLE must be one of {}, got {}", fmt::join(get_export_table_names(), ", "),
                                  quote_text(table_name)));
   }
-  std::ignore = read_run_status(run_directory);
+  const RunStatus status = read_run_status(run_directory);
   const Scenario scenario = load_run_scenario(run_directory);
   std::vector<std::string> column_names;
   std::istringstream header{std::string(definition->header)};
@@ -239,6 +239,7 @@ void export_table(const std::filesystem::path& run_directory, std::string_view t
   TablePrinter printer(output, TableFormat::csv, column_names);
   definition->export_rows({run_directory, scenario, printer});
   printer.finish_table();
+  if (!status.is_finished) throw std::runtime_error("the run did not finish, so the table may be incomplete");
 }
 
 }  // namespace vuora

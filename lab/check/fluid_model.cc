@@ -52,7 +52,8 @@ void update_overshoot(LinkOvershoot& overshoot, const LinkHistory& link, Interva
 std::vector<bool> find_groups_with_shared_links(const Scenario& scenario) {
   std::vector<bool> is_shared;
   for (const Group& group : scenario.groups) {
-    is_shared.push_back(group.link.sessions_per_link > 1 || group.link.cross_traffic_flows > 0);
+    is_shared.push_back(std::min(group.link.sessions_per_link, group.session_count) > 1 ||
+                        group.link.cross_traffic_flows > 0);
   }
   for (const Event& event : scenario.events) {
     if (event.group_index && event.link.cross_traffic_flows > 0) is_shared[*event.group_index] = true;

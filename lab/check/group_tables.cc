@@ -97,13 +97,18 @@ void add_loss_rows(ResultTable& table, const Group& group, const GroupStatistics
 
 /// Returns the capture time from which every frame is timely for a second, or until `phase` ends.
 Duration find_settling_time(const SessionRecords& session, Interval phase, Duration link_delay) {
+  const std::span<const CapturedRow> frames = select_rows(session.captured, phase, &CapturedRow::capture_time);
+  const std::span<const OutcomeRow> outcomes = session.find_outcomes_since(phase.begin);
+  auto outcome = outcomes.begin();
   Duration settling_time = phase.begin;
-  for (const OutcomeRow& outcome : session.find_outcomes_since(phase.begin)) {
-    const CapturedRow* frame = session.find_frame(outcome.frame_index);
-    if (frame == nullptr || frame->capture_time < phase.begin) continue;
-    if (frame->capture_time >= std::min(phase.end, settling_time + 1s)) break;
-    const bool is_timely = outcome.is_shown && outcome.time - frame->capture_time - link_delay <= kTimelyDelay;
-    settling_time = is_timely ? std::min(settling_time, frame->capture_time) : kEndOfTime;
+  for (const CapturedRow& frame : frames) {
+    if (frame.is_static()) continue;
+    if (frame.capture_time >= settling_time + 1s) break;
+    outcome = std::find_if(outcome, outcomes.end(),
+                           [&](const OutcomeRow& row) { return row.is_shown && row.frame_index >= frame.frame_index; });
+    const bool is_timely = outcome != outcomes.end() && outcome->frame_index == frame.frame_index &&
+                           outcome->time - frame.capture_time - link_delay <= kTimelyDelay;
+    settling_time = is_timely ? std::min(settling_time, frame.capture_time) : kEndOfTime;
   }
   return settling_time;
 }

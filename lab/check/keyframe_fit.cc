@@ -22,8 +22,9 @@ WireRate compute_session_capacity(const RunRecords& run, const SessionRecords& s
     if (&other == &session) continue;
     for (const WireRow& row : select_rows(other.wire, window, &WireRow::time)) unused_bytes -= row.wire_bytes;
   }
-  const double bytes = std::max(link_bytes / (settings.sessions_per_link + settings.cross_traffic_flows),
-                                unused_bytes / (1 + settings.cross_traffic_flows));
+  const double bytes =
+      std::max(link_bytes / (run.count_link_sessions(session, window.end) + settings.cross_traffic_flows),
+               unused_bytes / (1 + settings.cross_traffic_flows));
   return {bytes / to_seconds(window.get_length())};
 }
 
@@ -48,7 +49,8 @@ WireRate compute_available_capacity(const RunRecords& run, const SessionRecords&
 
 bool can_cross_link(const RunRecords& run, const SessionRecords& session, const CapturedRow& frame) {
   const LinkSettings& settings = run.get_group(session).link.get_settings(frame.capture_time);
-  const bool is_shared = settings.sessions_per_link + settings.cross_traffic_flows > 1;
+  const bool is_shared =
+      run.count_link_sessions(session, frame.capture_time + promise::kFrameDeadline) + settings.cross_traffic_flows > 1;
   const Duration available_time =
       promise::kFrameDeadline - settings.jitter - (is_shared ? settings.queue_duration : 0ns);
   const WireRate capacity = compute_available_capacity(run, session, frame.capture_time);

@@ -3,14 +3,6 @@
 #include "lab/check/promise_limits.h"
 
 namespace vuora {
-namespace {
-
-bool is_degraded(const LinkSettings& link, WireRate capacity) {
-  return capacity.to_mbps() / (link.sessions_per_link + link.cross_traffic_flows) < promise::kMinResumeMbps ||
-         link.loss_percent > promise::kMaxResumeLossPercent || link.jitter >= promise::kFrameDeadline;
-}
-
-}  // namespace
 
 LinkHistory::LinkHistory(const Scenario& scenario, std::size_t group_index)
     : end_time_(scenario.duration + promise::kMaxResumeTime),
@@ -21,17 +13,40 @@ LinkHistory::LinkHistory(const Scenario& scenario, std::size_t group_index)
     phases_.push_back({{event.time, kEndOfTime}, &event.link});
   }
   outages_ = find_periods([](const LinkSettings& /*link*/, WireRate capacity) { return capacity == WireRate{}; });
-  degradations_ = find_periods(is_degraded);
 }
 
-IntervalSet LinkHistory::find_periods(const std::function<bool(const LinkSettings&, WireRate)>& predicate) const {
+IntervalSet LinkHistory::find_shared_periods(
+    std::span<const Duration> start_times,
+    const std::function<bool(const LinkSettings&, WireRate, int)>& predicate) const {
   std::vector<Interval> periods;
   for (Duration time{}; time < end_time_;) {
-    const Segment segment = find_segment(time);
-    if (predicate(get_settings(time), segment.capacity)) periods.push_back({time, segment.end_time});
+    Segment segment = find_segment(time);
+    const int session_count = count_started_sessions(start_times, time);
+    if (session_count < std::ssize(start_times))
+      segment.end_time = std::min(segment.end_time, start_times[session_count]);
+    if (predicate(get_settings(time), segment.capacity, session_count)) periods.push_back({time, segment.end_time});
     time = segment.end_time;
   }
   return IntervalSet(std::move(periods));
+}
+
+IntervalSet LinkHistory::find_degradations(std::span<const Duration> start_times) const {
+  return find_shared_periods(start_times, [](const LinkSettings& link, WireRate capacity, int session_count) {
+    return capacity.to_mbps() / (session_count + link.cross_traffic_flows) < promise::kMinResumeMbps ||
+           link.loss_percent > promise::kMaxResumeLossPercent || link.jitter >= promise::kFrameDeadline;
+  });
+}
+
+IntervalSet LinkHistory::find_picture_outages(std::span<const Duration> start_times) const {
+  return find_shared_periods(start_times, [](const LinkSettings& /*link*/, WireRate capacity, int session_count) {
+    return capacity < WireRate::from_mbps(promise::kMinPictureMbps * session_count);
+  });
+}
+
+IntervalSet LinkHistory::find_periods(const std::function<bool(const LinkSettings&, WireRate)>& predicate) const {
+  return find_shared_periods({}, [&](const LinkSettings& link, WireRate capacity, int /*session_count*/) {
+    return predicate(link, capacity);
+  });
 }
 
 double LinkHistory::compute_known_capacity(Interval step) const {

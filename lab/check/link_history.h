@@ -7,6 +7,11 @@
 
 namespace vuora {
 
+/// Returns how many sessions use a link at `time`, and at least 1. `start_times` has the start of each, in order.
+[[nodiscard]] inline int count_started_sessions(std::span<const Duration> start_times, Duration time) {
+  return std::max(static_cast<int>(std::ranges::upper_bound(start_times, time) - start_times.begin()), 1);
+}
+
 /// The true state of one group's access links over time, from the scenario alone.
 class LinkHistory {
  public:
@@ -46,7 +51,10 @@ class LinkHistory {
   /// Returns when the link delivers nothing.
   [[nodiscard]] const IntervalSet& get_outages() const { return outages_; }
   /// Returns when a session's part of the link is worse than promise 5 covers. It includes the outages.
-  [[nodiscard]] const IntervalSet& get_degradations() const { return degradations_; }
+  /// `start_times` has the start of each session on the link, in order.
+  [[nodiscard]] IntervalSet find_degradations(std::span<const Duration> start_times) const;
+  /// Returns when that part is too little for picture_age, which counts as an outage.
+  [[nodiscard]] IntervalSet find_picture_outages(std::span<const Duration> start_times) const;
 
  private:
   struct Phase {
@@ -55,11 +63,14 @@ class LinkHistory {
   };
 
   [[nodiscard]] const Phase& find_phase(Duration time) const;
+  /// The same as find_periods, but `predicate` also gets the number of sessions on the link.
+  [[nodiscard]] IntervalSet find_shared_periods(
+      std::span<const Duration> start_times,
+      const std::function<bool(const LinkSettings&, WireRate, int)>& predicate) const;
 
   Duration end_time_;
   std::vector<Phase> phases_;
   IntervalSet outages_;
-  IntervalSet degradations_;
 };
 
 }  // namespace vuora

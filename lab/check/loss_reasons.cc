@@ -164,7 +164,7 @@ bool has_endpoint_fault(const LostFrame& loss, Action action) {
 bool has_connection_fault(const LostFrame& loss) {
   const GroupRecords& group = loss.run.get_group(loss.session);
   const Interval interval = get_causal_interval(loss);
-  return !group.link.get_degradations().find_intersecting(interval).empty() ||
+  return loss.run.links[loss.session.plan.link_index].degradations.intersects(interval) ||
          has_fault(group.faults, {Action::pause_clients, Action::restart_clients, Action::restart_desktops},
                    interval) ||
          has_gateway_fault(loss);

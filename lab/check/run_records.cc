@@ -276,6 +276,13 @@ RunRecords::RunRecords(const fs::path& run_directory)
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {
     groups.push_back(create_group_records(scenario, index));
   }
+  for (const SessionRecords& session : sessions) {
+    if (session.plan.link_index < links.size()) continue;
+    LinkRecords& link = links.emplace_back();
+    for (const SessionRecords& member : find_link_sessions(session)) link.start_times.push_back(member.plan.start_time);
+    link.degradations = get_group(session).link.find_degradations(link.start_times);
+    link.picture_outages = get_group(session).link.find_picture_outages(link.start_times);
+  }
   run_in_parallel({
       [&] { load_session_rows(*this, run_directory, &SessionRecords::captured, &CapturedRow::frame_index); },
       [&] { load_session_rows(*this, run_directory, &SessionRecords::sends); },

@@ -122,6 +122,13 @@ struct GroupRecords {
   Duration max_change_interval{};  // The longest time between two frames of its traces that are not empty.
 };
 
+/// One access link. A group's last link can have fewer sessions than `sessions_per_link`.
+struct LinkRecords {
+  std::vector<Duration> start_times;  // Of its sessions, in order.
+  IntervalSet degradations;
+  IntervalSet picture_outages;
+};
+
 /// Everything that a run recorded, indexed for the checks. Its members point into `scenario`, so it cannot move.
 struct RunRecords {
   /// Throws InputError if `run_directory` holds no run, or a damaged one.
@@ -134,6 +141,10 @@ struct RunRecords {
   }
   /// Returns the sessions that share the access link of `session`, which is one of them.
   [[nodiscard]] std::span<const SessionRecords> find_link_sessions(const SessionRecords& session) const;
+  /// Returns how many of them have started at `time`.
+  [[nodiscard]] int count_link_sessions(const SessionRecords& session, Duration time) const {
+    return count_started_sessions(links[session.plan.link_index].start_times, time);
+  }
   [[nodiscard]] WireRate get_uplink_rate() const { return scenario.cluster.scheduler.uplink_rate; }
   [[nodiscard]] WireRate get_pacing_rate() const;
   /// Returns the pacing rate, or the capacity of the real uplink of `gateway` at `time` if that is lower.
@@ -148,6 +159,7 @@ struct RunRecords {
   std::vector<SessionRecords> sessions;
   std::vector<GatewayRecords> gateways;
   std::vector<GroupRecords> groups;
+  std::vector<LinkRecords> links;
   std::vector<ProcessRow> processes;
   std::vector<RigDelayRow> rig_delays;
   std::vector<HostLoadRow> host_loads;

@@ -228,8 +228,8 @@ class ShareChecker {
     ShareRange share{std::min(window_share, service.minimum),
                      std::min(std::max(window_share, service.maximum), compute_link_ceiling(index))};
     // The queue of a shared link, not the gateway, divides that link. check_shared_link judges the sum.
-    const LinkSettings& link = get_link(index).get_settings(window_.begin);
-    if (is_link_limited(index) && (link.sessions_per_link > 1 || flow.cross_traffic_periods.intersects(window_))) {
+    const bool is_shared = run_.count_link_sessions(*flow.session, window_.end) > 1;
+    if (is_link_limited(index) && (is_shared || flow.cross_traffic_periods.intersects(window_))) {
       share.minimum = 0;
     }
     judge_window(index, totals.sent, is_link_limited(index) ? totals.carried : totals.sent, share, [&] {

@@ -2,13 +2,15 @@
 
 #include <filesystem>
 
+#include "lab/records/run_files.h"
 #include "lab/scenario/scenario.h"
+#include "platform/io/file_descriptor.h"
 
 namespace vuora {
 
 VUORA_ENUM(RunKind, real, simulated);
 
-// What a run may create in its directory, besides its tables and its copy of the scenario. A new run removes these.
+// What a run may create in its directory, besides its tables and its copy of the scenario.
 inline constexpr std::string_view kNodesDirectoryName = "nodes";  // Configuration, keys, ledgers, archive and services.
 inline constexpr std::string_view kLogsDirectoryName = "logs";
 inline constexpr std::string_view kVideoDirectoryName = "video";
@@ -19,17 +21,26 @@ struct RunStatus {
   RunKind kind = RunKind::real;
   std::string scenario_name;  // The original scenario's file name.
   bool is_finished = false;
+  /// The files that the run wrote outside nodes/. Empty until it finishes, and for a run of release 0.2.0 or earlier.
+  RunManifest manifest;
 };
+
+/// Creates `run_directory`, and excludes other runs from it for as long as the result lasts. Throws InputError if
+/// another run is using it.
+[[nodiscard]] FileDescriptor lock_run_directory(const std::filesystem::path& run_directory);
 
 /// Validates the scenario and copies it, with its traces, into `run_directory`, which then stands alone.
 /// Replaces an earlier run there. Throws InputError if the directory holds anything else that it would overwrite.
 Scenario create_run_directory(const std::filesystem::path& scenario_path, const std::filesystem::path& run_directory,
                               RunKind kind);
 
-/// Marks the run as finished. The checker refuses a run without this mark as invalid.
+/// Marks the run as finished, and records its manifest. The checker refuses a run without this mark as invalid.
 void finish_run_directory(const std::filesystem::path& run_directory);
 
-/// Throws InputError if `run_directory` holds no run.
+/// Removes the files of the run in `run_directory`, and keeps all others.
+void remove_run(const std::filesystem::path& run_directory);
+
+/// Throws InputError if `run_directory` holds no run, or if its inputs or tables differ from its manifest.
 [[nodiscard]] RunStatus read_run_status(const std::filesystem::path& run_directory);
 
 [[nodiscard]] std::filesystem::path get_run_scenario_path(const std::filesystem::path& run_directory);

@@ -112,6 +112,10 @@ std::filesystem::path write_report(const ReportRequest& request) {
   std::filesystem::path path =
       request.output_path.empty() ? request.run_directory / kReportFileName : request.output_path;
   write_text_file(path, *markup);
+  // The page states the verdict, but a plot has none.
+  if (request.plot && !run.status.is_finished) {
+    throw std::runtime_error("the run did not finish, so the plot may be incomplete");
+  }
   return path;
 }
 

@@ -23,7 +23,6 @@
 #include "platform/io/clock.h"
 #include "platform/io/key_file.h"
 #include "platform/io/process_settings.h"
-#include "platform/text/text_file.h"
 
 namespace vuora {
 namespace {
@@ -42,7 +41,7 @@ constexpr std::size_t kMemoryPerSession = 1'000'000;
 
 /// What all hosts must agree on.
 struct HostSettings {
-  std::string scenario_text;
+  std::vector<std::string> checksums;  // Of the scenario, and of its traces and clips.
   std::vector<std::string> hosts;
   std::uint32_t core_count = 1;  // The first host's applies.
 };
@@ -103,11 +102,17 @@ class Run {
   }
 
   void create_plan() {
-    const HostSettings local{read_text_file(get_run_scenario_path(directory_)), options_.hosts,
-                             count_available_cores()};
+    HostSettings local{.hosts = options_.hosts, .core_count = static_cast<std::uint32_t>(count_available_cores())};
+    for (const auto& [path, checksum] : compute_manifest(directory_, kInputsDirectoryName)) {
+      local.checksums.push_back(checksum);
+    }
     const HostSettings first = hosts_.exchange_values(hosts_.is_first_host() ? local : HostSettings{}).front();
-    if (first.scenario_text != local.scenario_text || first.hosts != local.hosts) {
-      throw InputError("the scenario and --hosts must be the same as on host 0");
+    const bool is_equal = first.checksums == local.checksums && first.hosts == local.hosts;
+    const std::uint32_t host_index =
+        std::ranges::max(hosts_.exchange_values<std::uint32_t>(is_equal ? 0 : options_.host_index));
+    if (host_index > 0) {
+      throw InputError(fmt::format(
+          "host {}: the traces, the clips, the scenario and --hosts must be the same as on host 0", host_index));
     }
     plan_ = plan_addresses(scenario_, options_, compute_placement(scenario_, get_host_count(), first.core_count),
                            ports_, hosts_);
@@ -258,6 +263,7 @@ int run_scenario(const RunOptions& options) {
   validate_hosts(options);
   const CoreAllocation cores = allocate_host_cores(options, load_scenario(options.scenario_path).cluster);
   const ClusterKey key = options.key_file.empty() ? generate_cluster_key(1) : read_key_file(options.key_file).front();
+  const FileDescriptor lock = lock_run_directory(options.output_directory);
   const Scenario scenario = create_run_directory(options.scenario_path, options.output_directory, RunKind::real);
   raise_descriptor_limit();
   {

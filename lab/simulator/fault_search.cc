@@ -12,6 +12,7 @@
 #include "core/base/error.h"
 #include "lab/check/check.h"
 #include "lab/check/clause.h"
+#include "lab/records/run_directory.h"
 #include "lab/simulator/fault_case.h"
 #include "platform/io/file_descriptor.h"
 #include "platform/text/text_file.h"
@@ -42,12 +43,21 @@ std::string_view find_clause_name(std::string_view failure) {
   return "error";
 }
 
+/// Keeps the files that the search did not write.
+void remove_seed_files(std::uint64_t seed, const fs::path& run_directory) {
+  remove_run(run_directory);
+  for (const auto& [name, text] : draw_fault_case(seed).files) fs::remove(get_case_directory(run_directory) / name);
+  remove_unless_occupied(get_case_directory(run_directory));
+  remove_unless_occupied(run_directory);
+}
+
 pid_t start_seed_process(const FaultSearchConfig& config, std::uint64_t seed) {
   const fs::path run_directory = get_run_directory(config, seed);
   if (fs::exists(run_directory) && !fs::exists(get_case_directory(run_directory))) {
     throw InputError(fmt::format("{} exists and is not from an earlier search", run_directory.string()));
   }
   fs::create_directories(get_case_directory(run_directory));
+  fs::remove(get_failures_path(run_directory));
   std::ignore = std::fflush(stdout);
   const pid_t process_id = check_system_call(::fork(), "fork");
   if (process_id != 0) return process_id;
@@ -57,7 +67,7 @@ pid_t start_seed_process(const FaultSearchConfig& config, std::uint64_t seed) {
   const std::vector<std::string> failures = run_fault_case(seed, run_directory);
   if (!failures.empty())
     write_text_file(get_failures_path(run_directory), fmt::format("{}\n", fmt::join(failures, "\n")));
-  if (failures.empty() && !config.keeps_passing_runs) fs::remove_all(run_directory);
+  if (failures.empty() && !config.keeps_passing_runs) remove_seed_files(seed, run_directory);
   std::_Exit(failures.empty() ? EXIT_SUCCESS : kExitFailuresWritten);
 }
 

@@ -170,6 +170,8 @@ class Simulation {
 
 void simulate_scenario(const std::filesystem::path& scenario_path, const std::filesystem::path& run_directory,
                        const SimulationOptions& options) {
+  std::ignore = load_scenario(scenario_path);  // An invalid scenario leaves no directory.
+  const FileDescriptor lock = lock_run_directory(run_directory);
   const Scenario scenario = create_run_directory(scenario_path, run_directory, RunKind::simulated);
   raise_descriptor_limit();  // Each domain has its own table files.
   Simulation(scenario, run_directory, options).run_scenario();

@@ -193,15 +193,33 @@ events = [
     assert not find_processes(run)
 
 
-@pytest.mark.sanitizer
-def test_first_host_checks_the_parts_of_all_hosts(start_scenario, tmp_path):
+def create_host_options(tmp_path, host_count):
     key_file = tmp_path / "cluster.key"
     key_file.write_text(f"1 {os.urandom(32).hex()}\n")
     with socket.create_server(("127.0.0.1", 0)) as listener:
         port = listener.getsockname()[1]
+    return ["--hosts=" + ",".join(["127.0.0.1"] * host_count), f"--port={port}", f"--key-file={key_file}"]
+
+
+def test_every_host_refuses_a_trace_that_differs(start_scenario, tmp_path):
+    options = create_host_options(tmp_path, 2)
+    parts = []
+    for index in range(2):
+        (trace := tmp_path / f"host-{index}/trace.csv").parent.mkdir()
+        trace.write_text(f"timestamp_us,size_bytes,keyframe\n0,{1000 + index},1\n")
+        text = f"duration_s = 1\ngroups = [{{ name = 'a', session_count = 2, trace = '{trace}' }}]"
+        parts.append(start_scenario(text, *options, f"--host-index={index}"))
+
+    for part in parts:
+        assert part.wait_for_exit() == 2
+        assert "host 1: the traces" in part.output
+
+
+@pytest.mark.sanitizer
+def test_first_host_checks_the_parts_of_all_hosts(start_scenario, tmp_path):
     text = "duration_s = 5\ncluster.gateway_count = 3\nevents = [{at_s = 2, action = 'drain_gateway', gateway = 1}]"
     text += format_group("moved", "gateway = 1", 4) + format_group("office", "link.sessions_per_link = 4", 4)
-    options = ["--hosts=127.0.0.1,127.0.0.1,127.0.0.1", f"--port={port}", f"--key-file={key_file}"]
+    options = create_host_options(tmp_path, 3)
     first, *others = [start_scenario(text, *options, f"--host-index={index}") for index in range(3)]
 
     first.wait_for_results()
@@ -211,3 +229,10 @@ def test_first_host_checks_the_parts_of_all_hosts(start_scenario, tmp_path):
     assert len(last_gateways) == 8
     assert set(last_gateways.values()) == {0, 2}
     assert_ledger_equals_wire(first)
+
+    # A later run recognizes and removes every file of this one.
+    scenario = first.output_directory.parent / "short.toml"
+    scenario.write_text("duration_s = 1" + format_group("office", "", 1))
+    run_vuora("simulate", scenario, "--output", first.output_directory)
+    names = {path.name for path in first.output_directory.iterdir()}
+    assert names == {"vuora-run.toml", "inputs", "tables", "summary.json"}

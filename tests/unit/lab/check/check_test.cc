@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "lab/check/exemptions.h"
 #include "lab/check/export.h"
 #include "lab/check/synthetic_run.h"
 #include "support/input_error.h"
@@ -201,6 +202,67 @@ TEST_F(CheckTest, MarksRelayOverflowInvalid) {
 TEST_F(CheckTest, MarksUnfinishedRunInvalid) {
   create_run_directory(run_.get_path() / "s.toml", run_.get_path(), RunKind::real);
   EXPECT_EQ(check_run(run_.get_path(), output_).exit_code, kExitRunInvalid);
+}
+
+TEST_F(CheckTest, FailsExportOfUnfinishedRun) {
+  create_run_directory(run_.get_path() / "s.toml", run_.get_path(), RunKind::real);
+  EXPECT_THAT([&] { export_table(run_.get_path(), "wire", output_); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("did not finish")));
+}
+
+TEST_F(CheckTest, PrintsVerdictIfSummaryCannotBeWritten) {
+  run_.write_run();
+  std::filesystem::create_symlink("missing/summary.json", run_.get_path() / kSummaryFileName);
+  EXPECT_THAT([&] { return check_run(run_.get_path(), output_); }, throws_input_error("summary.json"));
+  EXPECT_THAT(output_.str(), HasSubstr("Promises"));
+}
+
+TEST_F(CheckTest, CountsAbandonedFramesAsOverhead) {
+  for (SendRow& send : run_.get_rows<SendRow>()) {
+    send.is_discarded = true;
+    send.reason = send.frame_index % 2 == 0 ? LossReason::superseded : LossReason::network_loss;
+  }
+  EXPECT_EQ(read_summary()["traffic"][0]["wire_per_payload"], 4);
+}
+
+nlohmann::json measure_settling_ms(const SyntheticRun& run) {
+  run.write_run();
+  std::ostringstream output;
+  std::ignore = check_run(run.get_path(), output);
+  return nlohmann::json::parse(
+      read_text_file(run.get_path() / kSummaryFileName))["link_changes"][0]["worst_settling_ms"];
+}
+
+TEST(SettlingTimeTest, IgnoresEmptyTicksAndCountsFramesWithoutOutcome) {
+  SyntheticRun run("events = [{ at_s = 2, action = 'set_link', group = 'a', capacity_mbps = 90 }]" +
+                   SyntheticRun::format_group("a", 1));
+  run.add_stream({});
+  for (std::size_t index = 1; index < run.get_rows<CapturedRow>().size(); index += 2) {
+    run.get_rows<CapturedRow>()[index].size_bytes = 0;
+    run.get_rows<OutcomeRow>()[index].is_shown = false;
+  }
+  EXPECT_EQ(measure_settling_ms(run), 0);
+  std::erase_if(run.get_rows<OutcomeRow>(),
+                [](const OutcomeRow& row) { return row.time > 2s && row.time < 3s + 26ms; });
+  EXPECT_EQ(measure_settling_ms(run), 1'000);
+  std::erase_if(run.get_rows<OutcomeRow>(), [](const OutcomeRow& row) { return row.time > 2s; });
+  EXPECT_EQ(measure_settling_ms(run), "inf");
+}
+
+TEST(SharedLinkExemptionTest, CountsOnlyTheSessionsThatUseTheLink) {
+  // Sessions 0 to 2 join the first link at 0, 1 and 2 s. Session 3 is alone on the second.
+  SyntheticRun run(
+      SyntheticRun::format_group("a", 4, "ramp_s = 4\nlink = { capacity_mbps = 10, sessions_per_link = 3 }"));
+  run.write_run();
+  const ExemptionTable table = compute_exemptions(RunRecords(run.get_path()));
+  const auto is_exempt = [&](std::size_t session_id, Duration time) {
+    return table.sessions[session_id]
+        .find_intervals(Clause::resume_time, {}, {ExemptionReason::link_below_promise})
+        .contains(time);
+  };
+  EXPECT_FALSE(is_exempt(0, 1'900ms));
+  EXPECT_TRUE(is_exempt(0, 2'100ms));
+  EXPECT_FALSE(is_exempt(3, 5s));
 }
 
 TEST_F(CheckTest, RejectsRowOfUnknownSession) {

@@ -54,6 +54,54 @@ TEST_F(RunDirectoryTest, ReplacesOnlyTheEarlierRun) {
   EXPECT_EQ(read_text_file(output_ / "notes.txt"), "notes");
 }
 
+TEST_F(RunDirectoryTest, KeepsForeignFilesInsideItsDirectories) {
+  for (const bool is_finished : {false, true}) {
+    create_run();
+    if (is_finished) finish_run_directory(output_);
+    const std::array names{"video/recording.mp4", "logs/notes.txt", "inputs/mine.csv", "tables/wire/wire.csv",
+                           "nodes/a"};
+    for (const char* name : names) {
+      fs::create_directories((output_ / name).parent_path());
+      write_text_file(output_ / name, "data");
+    }
+    create_run();
+    finish_run_directory(output_);
+    remove_run(output_);
+    for (const char* name : names) EXPECT_TRUE(fs::exists(output_ / name)) << name;
+    fs::remove_all(output_);
+  }
+}
+
+TEST_F(RunDirectoryTest, RefusesForeignFileWithTheNameOfItsOwn) {
+  create_run();
+  finish_run_directory(output_);
+  for (const std::string name :
+       {"video/0.h264", "logs/relay-0.log", "nodes/cluster.key", "report.html", "summary.json"}) {
+    fs::create_directories((output_ / name).parent_path());
+    write_text_file(output_ / name, "data");
+    EXPECT_THAT([&] { create_run(); }, throws_input_error(name + " exists and is not from an earlier run"));
+    EXPECT_TRUE(fs::remove(output_ / name));
+  }
+}
+
+TEST_F(RunDirectoryTest, RefusesDirectoryThatAnotherRunUses) {
+  const FileDescriptor lock = lock_run_directory(output_);
+  EXPECT_THAT([&] { std::ignore = lock_run_directory(output_); }, throws_input_error("is in use by another run"));
+}
+
+TEST_F(RunDirectoryTest, DetectsChangedMissingAndAddedTables) {
+  create_run();
+  TableWriter<WireRow>(output_, "a").append_row({});
+  finish_run_directory(output_);
+  const auto read_status = [&] { return read_run_status(output_); };
+  TableWriter<WireRow>(output_, "b").append_row({});
+  EXPECT_THAT(read_status, throws_input_error("tables/wire/b.rows is not from this run"));
+  write_text_file(output_ / "tables/wire/a.rows", "");
+  EXPECT_THAT(read_status, throws_input_error("tables/wire/a.rows has changed"));
+  fs::remove_all(output_ / "tables");
+  EXPECT_THAT(read_status, throws_input_error("tables/wire/a.rows is missing"));
+}
+
 TEST_F(RunDirectoryTest, KeepsEarlierRunIfScenarioIsInvalid) {
   create_run();
   finish_run_directory(output_);
