@@ -1,5 +1,7 @@
 #include "lab/check/group_statistics.h"
 
+#include <cmath>
+
 #include "core/scheduler/max_min.h"
 #include "lab/check/messages.h"
 #include "lab/check/pictures.h"
@@ -77,18 +79,12 @@ void add_frames(const SessionRecords& session, const LinkHistory& link, const In
   statistics.frame_delays.add_samples(delays);
 }
 
-/// The fragments of a frame that the gateway abandoned are overhead.
-bool is_sent_whole(const SendRow& send) {
-  return !send.is_discarded || send.reason == LossReason::network_loss ||
-         send.reason == LossReason::client_socket_overflow;
-}
-
 void add_sends(const SessionRecords& session, Interval measured, GroupStatistics& statistics) {
   Distribution estimates;
   for (const SendRow& send : session.sends) {
     const CapturedRow* frame = session.find_frame(send.frame_index);
     if (frame == nullptr || !measured.contains(send.first_send_time)) continue;
-    if (is_sent_whole(send)) statistics.sent_payload_bytes += frame->size_bytes;
+    statistics.sent_payload_bytes += std::llround(frame->size_bytes * (1.0 - send.unsent_fraction));
     estimates.add_sample(send.estimate_mbps);
   }
   if (const std::optional<double> median = estimates.compute_quantile(0.5)) {

@@ -140,6 +140,15 @@ GroupRecords create_group_records(const Scenario& scenario, std::size_t group_in
   return group;
 }
 
+/// For a run of version 1, which recorded only that the gateway abandoned a frame. That frame counts as unsent.
+void estimate_unsent_fractions(std::vector<SendRow>& sends) {
+  for (SendRow& send : sends) {
+    const bool is_lost_in_transit =
+        send.reason == LossReason::network_loss || send.reason == LossReason::client_socket_overflow;
+    send.unsent_fraction = send.is_discarded && !is_lost_in_transit ? 1 : 0;
+  }
+}
+
 void index_session(SessionRecords& session, const Group& group, bool has_static_ticks) {
   merge_send_rows(session.sends);
   session.attachments = find_attachments(session);
@@ -309,6 +318,7 @@ RunRecords::RunRecords(const fs::path& run_directory)
   }
   run_for_each_index(sessions.size(), [&](std::size_t index) {
     const std::size_t group_index = sessions[index].plan.group_index;
+    if (status.version == 1) estimate_unsent_fractions(sessions[index].sends);
     index_session(sessions[index], scenario.groups[group_index], groups[group_index].has_static_ticks);
   });
   for (const SessionRecords& session : sessions) {

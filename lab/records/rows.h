@@ -79,6 +79,7 @@ struct SendRow {
   bool is_discarded = false;
   LossReason reason = LossReason::unknown;
   std::uint8_t shard_index = 0;
+  float unsent_fraction = 0;  // Padding in a run whose status file has version 1.
 };
 
 VUORA_ENUM(MessageChannel, cursor, input, audio_down, audio_up);

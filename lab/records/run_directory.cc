@@ -23,8 +23,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kStatusFileName = "vuora-run.toml";
-/// Version 1 has no `version` key and no manifest.
-constexpr std::int64_t kStatusVersion = 2;
 /// The cleanup process of an interrupted run holds the lock for less than this.
 constexpr Duration kLockTimeout = 1s;
 constexpr std::string_view kStagingDirectoryName = "inputs.new";
@@ -41,7 +39,7 @@ void write_toml_file(const fs::path& path, const toml::table& table) {
 void write_run_status(const fs::path& run_directory, const RunStatus& status) {
   toml::array files;
   for (const auto& [path, checksum] : status.manifest) files.push_back(toml::table{{"path", path}, {"xxh3", checksum}});
-  write_toml_file(run_directory / kStatusFileName, toml::table{{"version", kStatusVersion},
+  write_toml_file(run_directory / kStatusFileName, toml::table{{"version", status.version},
                                                                {"kind", get_enum_name(status.kind)},
                                                                {"scenario_name", status.scenario_name},
                                                                {"finished", status.is_finished},
@@ -54,14 +52,14 @@ RunStatus parse_run_status(const fs::path& run_directory) {
                                  run_directory.string(), kStatusFileName));
   }
   TomlTable table = TomlTable::parse_file(run_directory / kStatusFileName);
-  const std::int64_t version = table.read_integer("version", 1, kStatusVersion).value_or(1);
-  RunStatus status{.kind = table.read_enum<RunKind>("kind").value_or(RunKind::real),
+  RunStatus status{.version = table.read_integer("version", 1, kRunStatusVersion).value_or(1),
+                   .kind = table.read_enum<RunKind>("kind").value_or(RunKind::real),
                    .scenario_name = table.read_string("scenario_name").value_or(""),
                    .is_finished = table.read_boolean("finished").value_or(false)};
   for (TomlTable& file : table.read_tables("files")) {
     status.manifest[file.read_string("path").value_or("")] = file.read_string("xxh3").value_or("");
   }
-  if (version > 1 && status.is_finished && status.manifest.empty()) {
+  if (status.version > 1 && status.is_finished && status.manifest.empty()) {
     throw InputError(fmt::format("the run is damaged: {} lists no files", (run_directory / kStatusFileName).string()));
   }
   return status;

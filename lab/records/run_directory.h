@@ -17,11 +17,15 @@ inline constexpr std::string_view kVideoDirectoryName = "video";
 inline constexpr std::string_view kSummaryFileName = "summary.json";
 inline constexpr std::string_view kReportFileName = "report.html";
 
+/// A status file of version 1 has no `version` key and no manifest.
+inline constexpr std::int64_t kRunStatusVersion = 2;
+
 struct RunStatus {
+  std::int64_t version = kRunStatusVersion;
   RunKind kind = RunKind::real;
   std::string scenario_name;  // The original scenario's file name.
   bool is_finished = false;
-  /// The files that the run wrote outside nodes/. Empty until it finishes, and for a run of release 0.2.0 or earlier.
+  /// The files that the run wrote outside nodes/. Empty until it finishes.
   RunManifest manifest;
 };
 

@@ -21,6 +21,7 @@ struct FrameTransfer {
   /// repaired. Unset if it was acknowledged, or if what the client needs may still be in flight.
   std::optional<LossReason> loss_reason;
   bool is_acknowledged = false;
+  float unsent_fraction = 0;  // Of its bytes. Valid if `first_send_time` is set.
 };
 
 class FrameTransferObserver {

@@ -118,6 +118,10 @@ FrameTransfer OutgoingFrame::describe_transfer(Timestamp now) const {
   if (first_send_time_ != kNever) {
     transfer.first_send_time = first_send_time_;
     transfer.last_send_time = last_send_time_;
+    if (has_unsent_data()) {
+      transfer.unsent_fraction = 1 - (static_cast<float>(next_index_ * get_layout().get_fragment_size()) /
+                                      static_cast<float>(get_layout().get_body_size()));
+    }
   }
   return transfer;
 }

@@ -217,11 +217,8 @@ TEST_F(CheckTest, PrintsVerdictIfSummaryCannotBeWritten) {
   EXPECT_THAT(output_.str(), HasSubstr("Promises"));
 }
 
-TEST_F(CheckTest, CountsAbandonedFramesAsOverhead) {
-  for (SendRow& send : run_.get_rows<SendRow>()) {
-    send.is_discarded = true;
-    send.reason = send.frame_index % 2 == 0 ? LossReason::superseded : LossReason::network_loss;
-  }
+TEST_F(CheckTest, CountsOnlyTheSentPartOfAbandonedFrames) {
+  for (SendRow& send : run_.get_rows<SendRow>()) send.unsent_fraction = 0.5;
   EXPECT_EQ(read_summary()["traffic"][0]["wire_per_payload"], 4);
 }
 
@@ -235,7 +232,8 @@ nlohmann::json measure_settling_ms(const SyntheticRun& run) {
 
 TEST(SettlingTimeTest, IgnoresEmptyTicksAndCountsFramesWithoutOutcome) {
   SyntheticRun run("events = [{ at_s = 2, action = 'set_link', group = 'a', capacity_mbps = 90 }]" +
-                   SyntheticRun::format_group("a", 1));
+                       SyntheticRun::format_group("a", 1),
+                   "0,1000,1\n20000,0,0\n");
   run.add_stream({});
   for (std::size_t index = 1; index < run.get_rows<CapturedRow>().size(); index += 2) {
     run.get_rows<CapturedRow>()[index].size_bytes = 0;
