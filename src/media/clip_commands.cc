@@ -1,11 +1,9 @@
-#include <cstdio>
-#include <cstring>
-#include <system_error>
+#include <fmt/core.h>
 
-#include "core/base/error.h"
 #include "core/protocol/codec.h"
 #include "media/clip_reader.h"
 #include "media/commands.h"
+#include "media/output_file.h"
 #include "media/receiving_session.h"
 #include "media/sending_session.h"
 
@@ -16,25 +14,21 @@ namespace {
 constexpr Duration kCloseDelay = 500ms;
 /// If the input stalls for longer, the schedule moves, so that the frames that follow are not sent in one burst.
 constexpr Duration kMaxScheduleLag = 100ms;
+/// After a signal, the reader of the output must take something within this time.
+constexpr Duration kOutputTimeout = 5s;
 
-class OutputFile {
- public:
-  explicit OutputFile(const std::string& path)
-      : error_prefix_("cannot write " + path),
-        file_(path == "-" ? stdout : std::fopen(path.c_str(), "wb"), std::fclose) {
-    if (!file_) throw InputError(error_prefix_ + ": " + std::strerror(errno));
-  }
-
-  void write_bytes(ByteView bytes) {
-    if (std::fwrite(bytes.data(), 1, bytes.size(), file_.get()) != bytes.size() || std::fflush(file_.get()) != 0) {
-      throw std::system_error(errno, std::generic_category(), error_prefix_);
+void flush_output(OutputFile& output) {
+  for (Timestamp deadline = kNever; output.get_queued_size() > 0;) {
+    if (output.write_chunk(MediaSession::kPollInterval)) {
+      deadline = kNever;
+    } else if (get_session_time() > deadline) {
+      throw std::runtime_error(
+          fmt::format("the reader of --output did not take the last {} bytes", output.get_queued_size()));
+    } else if (MediaSession::has_received_signal()) {
+      deadline = std::min(deadline, get_session_time() + kOutputTimeout);
     }
   }
-
- private:
-  std::string error_prefix_;
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_;
-};
+}
 
 }  // namespace
 
@@ -42,6 +36,7 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
   ClipReader reader(input_path);
   std::optional<ClipFrame> frame = reader.read_frame();
   SendingSession session(options, /*obeys_targets=*/false, nullptr);
+  std::jthread interrupter = reader.interrupt_when([&] { return !session.is_running(); });
   session.wait_for_first_grant();
   ByteVector keyframe_storage;
   bool needs_keyframe = false;
@@ -54,6 +49,7 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
     }
     session.submit_frame(frame->payload, frame->type == ClipFrameType::keyframe, get_session_time());
   }
+  interrupter = {};
   session.sleep_until(get_session_time() + kCloseDelay);
   session.finish_session();
 }
@@ -61,11 +57,19 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
 void receive_clip(const SessionOptions& options, const std::string& output_path) {
   ReceivingSession session(options);  // First, so that an invalid option leaves an existing output file intact.
   OutputFile output(output_path);
-  const auto write_frames = [&](Duration timeout) {
-    for (const DecodableFrame& frame : session.take_frames(timeout)) output.write_bytes(frame.payload);
+  const auto queue_frames = [&](Duration timeout) {
+    for (const DecodableFrame& frame : session.take_frames(timeout)) output.queue_bytes(frame.payload);
   };
-  while (session.is_running()) write_frames(MediaSession::kPollInterval);
-  write_frames(0s);
+  while (session.is_running()) {
+    if (output.get_queued_size() == 0) {
+      queue_frames(MediaSession::kPollInterval);
+    } else {
+      output.write_chunk(MediaSession::kPollInterval);
+    }
+  }
+  session.stop_session();
+  queue_frames(0s);
+  flush_output(output);
   session.finish_session();
 }
 
@@ -73,7 +77,10 @@ void split_clip(const std::string& input_path, const std::string& output_path) {
   ClipReader reader(input_path);
   OutputFile output(output_path);
   Encoder encoder;
-  while (const std::optional<ClipFrame> frame = reader.read_frame()) output.write_bytes(encoder.encode_message(*frame));
+  while (const std::optional<ClipFrame> frame = reader.read_frame()) {
+    output.queue_bytes(encoder.encode_message(*frame));
+    flush_output(output);
+  }
 }
 
 }  // namespace vuora

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <atomic>
+#include <functional>
+#include <thread>
+
 #include "media/clip/access_unit_parser.h"
 #include "media/libav.h"
 
@@ -13,19 +17,25 @@ class ClipReader {
 
   /// Returns nothing at the end. The payload is valid until the next call.
   [[nodiscard]] std::optional<ClipFrame> read_frame();
+  /// Starts a thread that ends the input once `condition` holds, also while the calling thread waits for a pipe in
+  /// read_frame. The frame that this call then returns may be incomplete.
+  [[nodiscard]] std::jthread interrupt_when(std::function<bool()> condition);
 
  private:
   void open_filter();
+  void apply_new_parameter_sets();
   [[nodiscard]] bool read_filtered_packet();
   [[nodiscard]] Duration compute_interval();
 
   std::string error_prefix_;
+  std::atomic<bool> is_interrupted_ = false;
   AvPointer<AVFormatContext> format_;
   AVStream* stream_ = nullptr;
   AvPointer<AVBSFContext> filter_;
   AvPointer<AVPacket> packet_{check_allocation(av_packet_alloc())};
   std::optional<AccessUnitParser> parser_;
   bool has_started_ = false;
+  bool has_new_parameter_sets_ = false;
   std::int64_t previous_decode_time_ = AV_NOPTS_VALUE;  // These two are in the stream's time base.
   std::int64_t previous_duration_ = 0;
 };

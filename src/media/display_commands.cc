@@ -17,14 +17,18 @@ constexpr Duration kInputPollInterval = 2ms;
 void send_display(const SessionOptions& options, const std::string& display_name, int frame_rate) {
   const std::unique_ptr<ScreenCapture> capture = open_x_capture(display_name);
   const std::unique_ptr<InputSink> input_sink = open_x_input(display_name);
-  const ScreenImage first_image = capture->capture_image();
-  VideoEncoder encoder(first_image.width, first_image.height, frame_rate);
+  ScreenImage previous_image = capture->capture_image();
+  VideoEncoder encoder(previous_image.width, previous_image.height, frame_rate);
   SendingSession session(options, /*obeys_targets=*/true, input_sink.get());
   session.wait_for_first_grant();
   const Duration frame_interval = Duration{1s} / frame_rate;
   for (Timestamp tick = get_session_time(); session.sleep_until(tick);
        tick = std::max(tick + frame_interval, get_session_time())) {
     const ScreenImage image = capture->capture_image();
+    if (image.width != previous_image.width || image.height != previous_image.height) {
+      encoder = VideoEncoder(image.width, image.height, frame_rate);  // Its first picture is a keyframe.
+    }
+    previous_image = image;
     const EncodedPicture picture =
         encoder.encode_picture(image.pixels, image.row_size, session.get_target_bit_rate(), session.take_grant());
     session.submit_frame(picture.payload, picture.is_keyframe, tick);

@@ -3,6 +3,7 @@
 // The messages that `view` and `receive` send to `send` as input, encoded by protocol/codec.h.
 
 #include <cstdint>
+#include <string>
 #include <variant>
 
 namespace vuora {
@@ -10,10 +11,11 @@ namespace vuora {
 struct KeyEvent {
   std::uint32_t keysym = 0;  // The X keysym of the key without modifiers.
   bool is_pressed = false;
+  std::string key_name;  // The XKB name of its position, which overrides `keysym`. Release 0.2.0 omits and ignores it.
 };
 
 struct ButtonEvent {
-  std::uint8_t button = 0;  // Numbered as in X, where 4 and 5 are the wheel.
+  std::uint8_t button = 0;  // Numbered as in X, where 4 to 7 are the wheels.
   bool is_pressed = false;
 };
 

@@ -55,14 +55,12 @@ MediaSession::MediaSession(SessionOptions options)
   for (const std::string& address : options_.gateway_addresses) addresses_.push_back(address.c_str());
   std::signal(SIGINT, handle_stop_signal);
   std::signal(SIGTERM, handle_stop_signal);
+  if (std::signal(SIGHUP, handle_stop_signal) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // Under nohup.
 }
 
-bool MediaSession::is_running() const {
-  if (close_cause_ == nullptr) return !has_stop_signal && !has_stop_request_;
-  const std::string_view cause = close_cause_.load();
-  if (cause != "session_closed") throw std::runtime_error(fmt::format("the session was closed: {}", cause));
-  return false;
-}
+bool MediaSession::has_received_signal() { return has_stop_signal; }
+
+bool MediaSession::is_running() const { return close_cause_ == nullptr && !has_stop_signal && !has_stop_request_; }
 
 bool MediaSession::sleep_until(Timestamp time) const {
   for (Timestamp now = get_session_time(); now < time && is_running(); now = get_session_time()) {
@@ -81,8 +79,16 @@ void MediaSession::open_session(vuora_client_config config) {
   check_status(vuora_open_client(&config, &handle_));
 }
 
-void MediaSession::finish_session() {
+void MediaSession::stop_session() {
+  if (handle_ != nullptr) cause_before_stop_ = close_cause_;
   close_session();
+}
+
+void MediaSession::finish_session() {
+  stop_session();
+  if (cause_before_stop_ != nullptr && std::string_view(cause_before_stop_) != "session_closed") {
+    throw std::runtime_error(fmt::format("the session was closed: {}", cause_before_stop_));
+  }
   if (frame_count_ > 0 && sum_counts(lost_frame_counts_) >= frame_count_)
     throw std::runtime_error("every frame was lost");
 }

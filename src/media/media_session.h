@@ -28,13 +28,16 @@ class MediaSession {
   MediaSession& operator=(const MediaSession&) = delete;
   virtual ~MediaSession() = default;
 
-  /// Returns false after the session has closed, or after request_stop, SIGINT or SIGTERM. A second signal ends the
-  /// process. Throws std::runtime_error if the session closed for another reason than the other end's request.
+  /// Returns whether SIGINT, SIGTERM or SIGHUP has arrived. A second one ends the process.
+  [[nodiscard]] static bool has_received_signal();
+  /// Returns false after the session has closed, after request_stop, or after such a signal.
   [[nodiscard]] bool is_running() const;
   /// Returns is_running, early if that becomes false.
   bool sleep_until(Timestamp time) const;
   /// Closes the session, and prints the number of frames and the reasons for the lost ones.
-  /// Throws std::runtime_error if there were frames and all of them were lost.
+  void stop_session();
+  /// Calls stop_session. Throws std::runtime_error if the session had closed for another reason than the other end's
+  /// request, or if there were frames and all of them were lost.
   void finish_session();
 
  protected:
@@ -69,6 +72,7 @@ class MediaSession {
   std::string token_;
   vuora_session* handle_ = nullptr;
   std::atomic<const char*> close_cause_ = nullptr;
+  const char* cause_before_stop_ = nullptr;
   std::atomic<bool> has_been_active_ = false;
   std::atomic<bool> has_stop_request_ = false;
   std::uint64_t frame_count_ = 0;

@@ -21,6 +21,8 @@ ReceivingSession::ReceivingSession(const SessionOptions& options) : MediaSession
   vuora_client_config config{};
   config.handle_frame = [](void* self, const vuora_frame_outcome* outcome) {
     auto& session = get_session<ReceivingSession>(self);
+    // A tick of an unchanged screen is no frame.
+    if (outcome->loss_reason != nullptr && std::string_view(outcome->loss_reason) == "encoder_skipped") return;
     session.count_frame(outcome->size);
     if (outcome->loss_reason != nullptr) session.count_lost_frames(outcome->loss_reason, 1);
     if (outcome->size > 0) session.queue_frame(*outcome);
@@ -71,7 +73,6 @@ void ReceivingSession::send_input(const ViewerMessage& message) {
 void ReceivingSession::queue_frame(const vuora_frame_outcome& outcome) {
   std::unique_lock lock(mutex_);
   condition_.wait(lock, [&] { return queued_size_ < kMaxQueuedSize || is_closing_; });
-  if (is_closing_) return;
   frames_.push_back(
       {.payload = {outcome.data, outcome.data + outcome.size}, .is_shown = outcome.loss_reason == nullptr});
   queued_size_ += outcome.size;

@@ -17,7 +17,9 @@ SendingSession::SendingSession(const SessionOptions& options, bool obeys_targets
     get_session<SendingSession>(self).count_lost_frames(reason, count);
   };
   config.handle_input = [](void* self, const std::uint8_t* data, std::size_t size) {
-    const std::optional<ViewerMessage> message = Decoder({data, size}).decode_value<ViewerMessage>();
+    ByteVector bytes(data, data + size);
+    bytes.push_back(0);  // An omitted `key_name` decodes as empty.
+    const std::optional<ViewerMessage> message = Decoder(bytes).decode_value<ViewerMessage>();
     if (message) get_session<SendingSession>(self).handle_message(*message);
   };
   if (input_sink != nullptr) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/base/error.h"
+#include "media/key_names.h"
 
 namespace vuora {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr SDL_Point kInitialSize{640, 360};
 constexpr std::uint8_t kWheelUpButton = 4;
 constexpr std::uint8_t kWheelDownButton = 5;
+constexpr std::uint8_t kWheelLeftButton = 6;
+constexpr std::uint8_t kWheelRightButton = 7;
 /// X numbers the side buttons after the four wheel directions.
 constexpr std::uint8_t kSideButtonOffset = 4;
 constexpr std::uint32_t kUnicodeKeysymOffset = 0x1000000;
@@ -63,21 +66,26 @@ std::uint32_t convert_to_keysym(SDL_Keycode key) {
   return key <= XK_ydiaeresis ? key : kUnicodeKeysymOffset + key;  // Any other key code is a Unicode code point.
 }
 
+void turn_wheel(std::uint8_t button, int step_count, const ViewerWindow::InputHandler& handle_input) {
+  for (int step = 0; step < step_count; ++step) {
+    for (const bool is_pressed : {true, false}) handle_input(ButtonEvent{button, is_pressed});
+  }
+}
+
 void convert_input(const SDL_Event& event, const ViewerWindow::InputHandler& handle_input) {
   if (event.type == SDL_KEYDOWN || event.type == SDL_KEYUP) {
-    const std::uint32_t keysym = convert_to_keysym(event.key.keysym.sym);
-    // The desktop's X server repeats a held key by itself.
-    if (keysym != 0 && event.key.repeat == 0) handle_input(KeyEvent{keysym, event.type == SDL_KEYDOWN});
+    if (event.key.repeat != 0) return;  // The desktop's X server repeats a held key by itself.
+    handle_input(KeyEvent{convert_to_keysym(event.key.keysym.sym), event.type == SDL_KEYDOWN,
+                          find_key_name(event.key.keysym.scancode)});
   } else if (event.type == SDL_MOUSEBUTTONDOWN || event.type == SDL_MOUSEBUTTONUP) {
     const std::uint8_t button = event.button.button + (event.button.button >= SDL_BUTTON_X1 ? kSideButtonOffset : 0);
     handle_input(PointerEvent{event.button.x, event.button.y});
     handle_input(ButtonEvent{button, event.type == SDL_MOUSEBUTTONDOWN});
   } else if (event.type == SDL_MOUSEMOTION) {
     handle_input(PointerEvent{event.motion.x, event.motion.y});
-  } else if (event.type == SDL_MOUSEWHEEL && event.wheel.y != 0) {
-    for (const bool is_pressed : {true, false}) {
-      handle_input(ButtonEvent{event.wheel.y > 0 ? kWheelUpButton : kWheelDownButton, is_pressed});
-    }
+  } else if (event.type == SDL_MOUSEWHEEL) {
+    turn_wheel(event.wheel.y > 0 ? kWheelUpButton : kWheelDownButton, std::abs(event.wheel.y), handle_input);
+    turn_wheel(event.wheel.x > 0 ? kWheelRightButton : kWheelLeftButton, std::abs(event.wheel.x), handle_input);
   }
 }
 

@@ -1,11 +1,15 @@
 #include "media/x_display.h"
 
+#include <X11/XKBlib.h>
 #include <X11/Xutil.h>
 #include <X11/extensions/XShm.h>
 #include <X11/extensions/XTest.h>
 #include <sys/shm.h>
 
+#include <cstring>
+#include <map>
 #include <set>
+#include <span>
 
 #include "core/base/error.h"
 #include "platform/io/file_descriptor.h"
@@ -15,56 +19,115 @@ namespace {
 
 using DisplayPointer = std::unique_ptr<Display, int (*)(Display*)>;
 
-/// The XTEST pointer has 10 buttons, and Xlib ends the process on a request for another.
+/// The XTEST pointer has 10 buttons.
 constexpr std::uint8_t kMaxButton = 10;
 
 DisplayPointer open_display(const std::string& name, const char* required_extension) {
   DisplayPointer display(XOpenDisplay(name.c_str()), XCloseDisplay);
   if (!display) throw InputError("cannot open X display " + name);
+  // By default, Xlib ends the process on any error. With these handlers, the failed call returns.
+  XSetErrorHandler([](Display* /*display*/, XErrorEvent* /*error*/) { return 0; });
+  XSetIOErrorHandler([](Display* /*display*/) { return 0; });
+  XSetIOErrorExitHandler(display.get(), [](Display* /*display*/, void* /*user_data*/) {}, nullptr);
   if (XInitExtension(display.get(), required_extension) == nullptr) {
     throw InputError("X display " + name + " lacks the extension " + required_extension);
   }
   return display;
 }
 
-class XCapture final : public ScreenCapture {
+/// An image in memory that the X server shares.
+class SharedImage {
  public:
-  explicit XCapture(const std::string& display_name) : display_(open_display(display_name, "MIT-SHM")) {
-    const Screen* screen = DefaultScreenOfDisplay(display_.get());
-    image_.reset(XShmCreateImage(display_.get(), screen->root_visual, screen->root_depth, ZPixmap, nullptr, &segment_,
-                                 screen->width, screen->height));
+  SharedImage(Display* display, unsigned width, unsigned height) : display_(display) {
+    const Screen* screen = DefaultScreenOfDisplay(display);
+    image_.reset(
+        XShmCreateImage(display, screen->root_visual, screen->root_depth, ZPixmap, nullptr, &segment_, width, height));
     if (!image_ || image_->bits_per_pixel != 32 || image_->red_mask != 0xff0000 || image_->byte_order != LSBFirst) {
-      throw InputError("X display " + display_name + " must have depth 24, got " + std::to_string(screen->root_depth));
+      throw InputError(std::string("X display ") + DisplayString(display) + " must have depth 24, got " +
+                       std::to_string(screen->root_depth));
     }
     const std::size_t size = static_cast<std::size_t>(image_->bytes_per_line) * image_->height;
     segment_.shmid = check_system_call(::shmget(IPC_PRIVATE, size, IPC_CREAT | 0600), "create shared memory");
     segment_.shmaddr = image_->data = static_cast<char*>(::shmat(segment_.shmid, nullptr, 0));
-    XShmAttach(display_.get(), &segment_);
-    XSync(display_.get(), False);
+    XShmAttach(display, &segment_);
+    XSync(display, False);
     ::shmctl(segment_.shmid, IPC_RMID, nullptr);
     if (reinterpret_cast<std::intptr_t>(segment_.shmaddr) == -1) throw std::bad_alloc();
   }
-  ~XCapture() override { ::shmdt(segment_.shmaddr); }
-
-  ScreenImage capture_image() override {
-    if (XShmGetImage(display_.get(), DefaultRootWindow(display_.get()), image_.get(), 0, 0, AllPlanes) == False) {
-      throw std::runtime_error("cannot capture the X display");
-    }
-    return {.width = image_->width,
-            .height = image_->height,
-            .row_size = image_->bytes_per_line,
-            .pixels = reinterpret_cast<const std::uint8_t*>(image_->data)};
+  ~SharedImage() {
+    XShmDetach(display_, &segment_);
+    ::shmdt(segment_.shmaddr);
   }
 
+  [[nodiscard]] XImage& get_image() const { return *image_; }
+
  private:
-  DisplayPointer display_;
+  Display* display_;
   XShmSegmentInfo segment_{};
   std::unique_ptr<XImage, void (*)(XImage*)> image_{nullptr, [](XImage* image) { XDestroyImage(image); }};
 };
 
+class XCapture final : public ScreenCapture {
+ public:
+  explicit XCapture(const std::string& display_name) : display_(open_display(display_name, "MIT-SHM")) {}
+
+  ScreenImage capture_image() override {
+    resize_image();
+    while (XShmGetImage(display_.get(), DefaultRootWindow(display_.get()), &image_->get_image(), 0, 0, AllPlanes) ==
+           False) {
+      if (!resize_image()) throw std::runtime_error("cannot capture the X display");
+    }
+    const XImage& image = image_->get_image();
+    return {.width = image.width,
+            .height = image.height,
+            .row_size = image.bytes_per_line,
+            .pixels = reinterpret_cast<const std::uint8_t*>(image.data)};
+  }
+
+ private:
+  /// Returns false if the image already has the display's size.
+  bool resize_image() {
+    XWindowAttributes root;
+    if (XGetWindowAttributes(display_.get(), DefaultRootWindow(display_.get()), &root) == 0) {
+      throw std::runtime_error("the connection to the X display was lost");
+    }
+    if (image_ && image_->get_image().width == root.width && image_->get_image().height == root.height) return false;
+    image_ = std::make_unique<SharedImage>(display_.get(), root.width, root.height);
+    return true;
+  }
+
+  DisplayPointer display_;
+  std::unique_ptr<SharedImage> image_;
+};
+
+/// Returns the key code of each XKB key name and alias.
+std::map<std::string, KeyCode> read_keycodes(Display* display) {
+  const std::unique_ptr<XkbDescRec, void (*)(XkbDescPtr)> keyboard(
+      XkbGetMap(display, 0, XkbUseCoreKbd), [](XkbDescPtr description) { XkbFreeKeyboard(description, 0, True); });
+  if (!keyboard || XkbGetNames(display, XkbKeyNamesMask | XkbKeyAliasesMask, keyboard.get()) != Success) {
+    throw InputError(std::string("X display ") + DisplayString(display) + " lacks the extension XKEYBOARD");
+  }
+  const auto convert_name = [](const char* name) { return std::string(name, ::strnlen(name, XkbKeyNameLength)); };
+  std::map<std::string, KeyCode> keycodes;
+  for (int keycode = keyboard->min_key_code; keycode <= keyboard->max_key_code; ++keycode) {
+    keycodes[convert_name(keyboard->names->keys[keycode].name)] = keycode;
+  }
+  for (const XkbKeyAliasRec& alias : std::span(keyboard->names->key_aliases, keyboard->names->num_key_aliases)) {
+    keycodes.emplace(convert_name(alias.alias), keycodes[convert_name(alias.real)]);
+  }
+  keycodes.erase("");
+  return keycodes;
+}
+
 class XInput final : public InputSink {
  public:
-  explicit XInput(const std::string& display_name) : display_(open_display(display_name, "XTEST")) {}
+  explicit XInput(const std::string& display_name)
+      : display_(open_display(display_name, "XTEST")), keycodes_(read_keycodes(display_.get())) {
+    // The X server keeps what a killed sender held, and ignores the release of anything else.
+    for (const auto& [name, keycode] : keycodes_) held_keycodes_.insert(keycode);
+    for (std::uint32_t button = 1; button <= kMaxButton; ++button) held_buttons_.insert(button);
+    release_held_input();
+  }
   ~XInput() override { release_held_input(); }
 
   void apply_event(const InputEvent& event) override {
@@ -73,7 +136,10 @@ class XInput final : public InputSink {
   }
 
   void release_held_input() override {
-    for (const std::uint32_t keysym : std::exchange(held_keysyms_, {})) apply_event(KeyEvent{.keysym = keysym});
+    for (const std::uint32_t keycode : std::exchange(held_keycodes_, {})) {
+      XTestFakeKeyEvent(display_.get(), keycode, False, CurrentTime);
+    }
+    XFlush(display_.get());
     for (const std::uint32_t button : std::exchange(held_buttons_, {})) {
       apply_event(ButtonEvent{.button = static_cast<std::uint8_t>(button)});
     }
@@ -86,10 +152,11 @@ class XInput final : public InputSink {
   }
 
   void inject_event(const KeyEvent& event) {
-    const KeyCode keycode = XKeysymToKeycode(display_.get(), event.keysym);
+    const auto entry = keycodes_.find(event.key_name);
+    const KeyCode keycode = entry != keycodes_.end() ? entry->second : XKeysymToKeycode(display_.get(), event.keysym);
     if (keycode == 0) return;
     XTestFakeKeyEvent(display_.get(), keycode, event.is_pressed, CurrentTime);
-    record_state(held_keysyms_, event.keysym, event.is_pressed);
+    record_state(held_keycodes_, keycode, event.is_pressed);
   }
 
   void inject_event(const ButtonEvent& event) {
@@ -103,7 +170,8 @@ class XInput final : public InputSink {
   }
 
   DisplayPointer display_;
-  std::set<std::uint32_t> held_keysyms_;
+  std::map<std::string, KeyCode> keycodes_;
+  std::set<std::uint32_t> held_keycodes_;
   std::set<std::uint32_t> held_buttons_;
 };
 

@@ -1,14 +1,17 @@
 """Real video and a live desktop, through real gateways."""
 
 import contextlib
+import ctypes
 import os
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from lab import VUORA_BINARY, run_vuora, wait_until
+from live_session import DesktopConfig, Endpoint, Frame, GrantHandler, load_library
 
 MEDIA_BINARY = VUORA_BINARY.with_name("vuora-media")
 FRAME_RATE = 30
@@ -181,6 +184,78 @@ def test_closing_either_end_closes_both(session, tmp_path, role):
     assert [process.wait(15) for process in ends.values()] == [0, 0]
 
 
+@pytest.mark.parametrize("role", ["desktop", "client"])
+def test_closing_either_end_closes_both_while_the_input_pipe_is_idle(session, tmp_path, role):
+    clip = encode_clip(tmp_path / "clip.h264", "-c:v libx264 -preset ultrafast -crf 40", duration_s=0.5).read_bytes()
+    output_path = tmp_path / "output.h264"
+    ends = {
+        "client": session.start_end("client", "receive", "--output", output_path),
+        "desktop": session.start_end("desktop", "send", "--input", "-", stdin=subprocess.PIPE, bufsize=0),
+    }
+    # The first bytes of the repeated clip complete the last frame, so the sender then waits in a read.
+    ends["desktop"].stdin.write(clip + clip[:20])
+    wait_until(lambda: output_path.exists() and output_path.read_bytes().endswith(clip[-20:]))
+    ends[role].terminate()
+    assert [process.wait(15) for process in ends.values()] == [0, 0]
+
+
+@pytest.mark.parametrize(("cause", "exit_code"), [("broker", 3), ("signal", 0)])
+def test_slow_reader_gets_every_counted_byte_after_a_close(session, tmp_path, cause, exit_code):
+    clip_path = encode_clip(tmp_path / "clip.h264", H264_OPTIONS, duration_s=1)
+    clip_path.write_bytes(clip_path.read_bytes() * 120)
+    receiver = session.start_end("client", "receive", "--output", "-", stdout=subprocess.PIPE, pipesize=4096)
+    sender = session.start_end("desktop", "send", "--input", clip_path)
+    size = len(os.read(receiver.stdout.fileno(), 1))
+    wait_until(lambda: read_input_offset(sender, clip_path) > 200_000)
+    if cause == "broker":
+        session.gateways[0].run_command("session", "end", "1")
+    else:
+        receiver.terminate()
+    assert sender.wait(15) == exit_code
+    size += len(receiver.stdout.read())
+    assert receiver.wait(15) == exit_code
+    assert f" frames, {size} bytes" in (tmp_path / "client.log").read_text()
+
+
+def read_input_offset(process, path):
+    descriptor = next(link for link in Path(f"/proc/{process.pid}/fd").iterdir() if link.resolve() == path)
+    return int(Path(f"/proc/{process.pid}/fdinfo/{descriptor.name}").read_text().split()[1])
+
+
+def test_parameter_sets_that_change_in_the_container_take_effect(session, tmp_path):
+    parts = [
+        encode_clip(
+            tmp_path / "part.flv", f"-c:v libx264 -bf 0 -flvflags no_sequence_end+no_metadata {options}", 0.5
+        ).read_bytes()
+        for options in ("-s 320x240", "-s 160x120 -output_ts_offset 0.5")
+    ]
+    flv_header_size = 13
+    (source_path := tmp_path / "clip.flv").write_bytes(parts[0] + parts[1][flv_header_size:])
+    receiver = session.start_end("client", "receive", "--output", tmp_path / "output.h264")
+    assert (session.start_end("desktop", "send", "--input", source_path).wait(60), receiver.wait(30)) == (0, 0)
+    assert find_source_indexes(tmp_path / "output.h264", source_path) == list(range(FRAME_RATE))
+
+
+def test_receiver_does_not_count_ticks_of_an_unchanged_screen(session, tmp_path):
+    receiver = session.start_end("client", "receive", "--output", tmp_path / "output")
+    grants = []
+    config = DesktopConfig(ignores_targets=True, handle_keyframe_grant=GrantHandler(lambda *_: grants.append(True)))
+    token = (tmp_path / "desktop.token").read_text().strip()
+    with contextlib.closing(Endpoint("desktop", token, session.gateways, config)) as desktop:
+        wait_until(lambda: grants)
+        for data in (b"first", b"", b"", b"last"):
+            assert (
+                load_library().vuora_submit_frame(
+                    desktop.handle, ctypes.byref(Frame(data, len(data), 0, bool(data))), None
+                )
+                == 0
+            )
+    receiver.wait(15)
+    log = (tmp_path / "client.log").read_text()
+    assert "vuora-media: 2 frames," in log
+    assert "encoder_skipped" not in log
+
+
 def test_scenario_refuses_another_codec(tmp_path):
     encode_clip(tmp_path / "clip.avi", "-c:v mpeg4", duration_s=0.2)
     scenario_path = tmp_path / "scenario.toml"
@@ -193,8 +268,8 @@ def test_scenario_refuses_another_codec(tmp_path):
 class VirtualDisplay:
     def __init__(self, start_process):
         options = ["-displayfd", "1", "-screen", "0", "640x360x24", "-nolisten", "tcp", "-noreset", "-r"]
-        server = start_process("Xvfb", *options, stdout=subprocess.PIPE)
-        self.name = f":{int(server.stdout.readline())}"
+        self.server = start_process("Xvfb", *options, stdout=subprocess.PIPE)
+        self.name = f":{int(self.server.stdout.readline())}"
         self.environment = {
             **os.environ,
             "DISPLAY": self.name,
@@ -204,6 +279,23 @@ class VirtualDisplay:
 
     def run_xdotool(self, *arguments):
         subprocess.run(["xdotool", *arguments], env=self.environment, check=True, timeout=30)
+
+    @contextlib.contextmanager
+    def open_connection(self):
+        xlib = ctypes.CDLL("libX11.so.6")
+        xlib.XOpenDisplay.restype = ctypes.c_void_p
+        connection = ctypes.c_void_p(xlib.XOpenDisplay(self.name.encode()))
+        yield xlib, connection
+        xlib.XCloseDisplay(connection)
+
+    def set_key(self, keycode, is_pressed):
+        with self.open_connection() as (_, connection):
+            ctypes.CDLL("libXtst.so.6").XTestFakeKeyEvent(connection, keycode, is_pressed, ctypes.c_ulong(0))
+
+    def list_held_keys(self):
+        with self.open_connection() as (xlib, connection):
+            xlib.XQueryKeymap(connection, keymap := ctypes.create_string_buffer(32))
+        return [keycode for keycode in range(256) if int.from_bytes(keymap.raw, "little") >> keycode & 1]
 
     def capture_pixels(self, screenshot_path):
         """Saves a screenshot, and returns the luminance of its pixels."""
@@ -248,3 +340,58 @@ def test_typed_keys_reach_a_remote_terminal_before_and_after_a_gateway_kill(sess
     assert typed_path.read_text() == "Before the kill!\nAfter the kill: 1 + 1\n"
     viewer.terminate()
     assert (sender.wait(15), viewer.wait(15)) == (0, 0)
+
+
+class LiveDesktop:
+    """A sender and a viewer that has the focus, each on its own display with the keyboard `layout`."""
+
+    def __init__(self, session, layout="us"):
+        self.session = session
+        self.desktop, self.client = VirtualDisplay(session.start_process), VirtualDisplay(session.start_process)
+        for display in (self.desktop, self.client):
+            display.run_xdotool("key", "Shift_L")  # setxkbmap applies to the keyboard that was used last.
+            subprocess.run(["setxkbmap", layout], env=display.environment, check=True)
+        self.sender = self.start_sender()
+        self.viewer = session.start_end("client", "view", env=self.client.environment)
+        wait_until(session.list_activations)
+        self.client.run_xdotool("search", "--sync", "--name", "Vuora Desk", "windowfocus", "--sync")
+
+    def start_sender(self):
+        return self.session.start_end("desktop", "send", "--display", self.desktop.name, "--fps", "10")
+
+    def set_key(self, keycode, is_pressed):
+        """Returns once the desktop holds the same key as the client."""
+        self.client.set_key(keycode, is_pressed)
+        wait_until(lambda: self.desktop.list_held_keys() == [keycode] * is_pressed, timeout_s=10)
+
+
+@pytest.mark.parametrize("layout", ["de", "ru"])
+def test_every_key_of_a_keyboard_reaches_the_same_key_of_the_desktop(session, layout):
+    pair = LiveDesktop(session, layout)
+    for keycode in [*range(9, 92), 94, 95, 96, *range(104, 109), *range(110, 120), 127, 133, 134, 135]:
+        print("keycode", keycode)
+        pair.set_key(keycode, True)
+        pair.set_key(keycode, False)
+
+
+def test_restarted_sender_releases_the_key_that_the_killed_one_held(session):
+    pair = LiveDesktop(session)
+    pair.set_key(38, True)
+    pair.sender.kill()
+    pair.sender.wait()
+    pair.viewer.kill()
+    assert pair.desktop.list_held_keys() == [38]
+    pair.start_sender()
+    wait_until(lambda: pair.desktop.list_held_keys() == [], timeout_s=10)
+
+
+def test_viewer_follows_a_smaller_display_and_closes_when_the_display_ends(session, tmp_path):
+    pair = LiveDesktop(session)
+    subprocess.run(
+        ["xrandr", "--output", "screen", "--off", "--fb", "320x200"], env=pair.desktop.environment, check=True
+    )
+    command = ["xdotool", "search", "--name", "Vuora Desk", "getwindowgeometry"]
+    wait_until(lambda: b"320x200" in subprocess.check_output(command, env=pair.client.environment), timeout_s=10)
+    pair.desktop.server.terminate()
+    assert (pair.sender.wait(15), pair.viewer.wait(15)) == (3, 0)
+    assert "the connection to the X display was lost" in (tmp_path / "desktop.log").read_text()

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <SDL_scancode.h>
+
+#include <string>
+
+namespace vuora {
+
+/// Returns the XKB name of a key's position, such as "AC01". It is empty for an unknown key, and for Escape and the
+/// modifiers other than AltGr: XKB options exchange those, and SDL then reports the function and not the position.
+[[nodiscard]] std::string find_key_name(SDL_Scancode scancode);
+
+}  // namespace vuora

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "core/base/bytes.h"
+#include "core/base/time.h"
+#include "platform/io/file_descriptor.h"
+
+namespace vuora {
+
+/// A file or pipe whose reader cannot block the caller for longer than a timeout.
+class OutputFile {
+ public:
+  /// The path "-" is standard output. Throws InputError.
+  explicit OutputFile(const std::string& path);
+
+  void queue_bytes(ByteView bytes) { queued_bytes_.insert(queued_bytes_.end(), bytes.begin(), bytes.end()); }
+  /// Writes the first few kilobytes of the queue. Returns false if the reader made no room for them within `timeout`.
+  /// Throws std::system_error.
+  bool write_chunk(Duration timeout);
+  [[nodiscard]] std::size_t get_queued_size() const { return queued_bytes_.size(); }
+
+ private:
+  std::string error_prefix_;
+  FileDescriptor file_;
+  std::deque<std::uint8_t> queued_bytes_;
+};
+
+}  // namespace vuora
