@@ -103,6 +103,8 @@ void validate_fleet(const GatewayConfig& config) {
     validate_advertised_address("desktop_address" + suffix, member.addresses.desktop_address);
     validate_advertised_address("client_address" + suffix, member.addresses.client_address);
     validate_advertised_address("peer_address" + suffix, member.peer_address);
+    require_condition(std::ranges::count(config.gateways, member.peer_address, &FleetMember::peer_address) == 1,
+                      fmt::format("peer_address{} must be unique, got {} twice", suffix, member.peer_address));
     const FleetMember local = config.get_local_member();
     require_condition(member.addresses.gateway_id != config.core.gateway_id || member == local,
                       fmt::format("the [[gateways]] entry for gateway_id {} must have this gateway's advertised "

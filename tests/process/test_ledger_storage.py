@@ -1,8 +1,11 @@
-"""The ledger's history through changes of the clock and of the archive."""
+"""The ledger's history through changes of the clock, the disk and the archive."""
 
 import shutil
+import signal
 
-from lab import query_ledger, run_vuora, wait_until
+import pytest
+
+from lab import query_ledger, run_program, run_vuora, wait_until
 from test_clock_steps import SteppedGateway
 
 
@@ -36,3 +39,20 @@ def test_move_to_postgres_keeps_history_that_only_sqlite_has(postgres, fleet, op
     gateway.start_process()
     wait_until(lambda: run_vuora("ledger", "--config", gateway.config_file, check=False).returncode == 0)
     assert rows and gateway.run_command("ledger", "--history") == rows
+
+
+def test_start_on_a_read_only_disk_keeps_the_slots_through_a_crash(fleet, open_session):
+    unshare = ["unshare", "--mount", "--map-root-user"]
+    if run_program(*unshare, "true", check=False).returncode != 0:
+        pytest.skip("this user cannot create a mount namespace")
+    (gateway,) = fleet.start_gateways(1)
+    gateway.stop_process()
+    script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+    gateway.command_prefix = [*unshare, "sh", "-c", script, gateway.data_directory]
+    gateway.start_process()
+    open_session([gateway], 1).wait_for_frames()
+    gateway.stop_process(signal.SIGKILL)
+    (row,) = query_ledger("--data-directory", gateway.data_directory, "--group-by", "session")
+    gateway.start_process()
+    query = ("--archive", fleet.directory / "archive.sqlite")
+    wait_until(lambda: sum(other["sent_datagrams"] for other in query_ledger(*query)) >= row["sent_datagrams"] > 0)

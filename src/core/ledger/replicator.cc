@@ -163,6 +163,11 @@ void Replicator::verify_next_segment(Round& round) {
   const bool is_verified = process_segment(round, [&] {
     verification_minute_ = floor_to_minute(round.time.wall);
     verified_id_ = segment.id;
+    std::map<std::string, std::size_t> file_sizes = storage_.list_files();
+    for (const auto& [id, file] : segments) {
+      if (file_sizes[file.get_name()] < file.size && file.size <= get_watermark(id).size)
+        record_damage(id, SegmentDamage::torn);
+    }
     record_damage(segment.id, scan_segment(storage_, segment, 0, [](LedgerEntry&, std::size_t) {}));
   });
   if (is_verified || rewritten_ids_.contains(segment.id) || get_watermark(segment.id).size < segment.size) return;

@@ -1,8 +1,10 @@
 #include "gateway/archive/archive_schema.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <bit>
+#include <boost/endian/conversion.hpp>
 
 #include "core/ledger/archive.h"
 #include "core/protocol/codec.h"
@@ -56,6 +58,17 @@ ByteView skip_rank(ByteView bytes) {
   return bytes;
 }
 
+/// A checksum, then a byte that no encoded number ends with. Releases up to 0.2.0 ignore it, and write none.
+using RecordTrailer = std::array<std::uint8_t, 5>;
+constexpr std::uint8_t kTrailerMarker = 0xff;
+
+RecordTrailer compute_record_trailer(ByteView bytes) {
+  RecordTrailer trailer{};
+  boost::endian::store_little_u32(trailer.data(), XXH32(bytes.data(), bytes.size(), 0));
+  trailer.back() = kTrailerMarker;
+  return trailer;
+}
+
 template <typename Record>
 ByteVector encode_record(const std::optional<Record>& record) {
   ByteVector bytes;
@@ -64,6 +77,7 @@ ByteVector encode_record(const std::optional<Record>& record) {
   append_rank(compute_rank(*record), bytes);
   encode_value(kRecordFormatVersion, bytes);
   encode_value(*record, bytes);
+  std::ranges::copy(compute_record_trailer(bytes), std::back_inserter(bytes));
   return bytes;
 }
 
@@ -72,8 +86,14 @@ std::optional<Record> decode_record(ByteView bytes) {
   if (bytes.empty()) return std::nullopt;
   Decoder decoder(skip_rank(bytes));
   const auto version = decoder.decode_value<std::uint8_t>();
-  auto record = Decoder(decoder.get_remaining_bytes(), version.value_or(0)).decode_value<Record>();
-  if (!version || *version > kRecordFormatVersion || !record) {
+  decoder = Decoder(decoder.get_remaining_bytes(), version.value_or(0));
+  auto record = decoder.decode_value<Record>();
+  const ByteView trailer = decoder.get_remaining_bytes();
+  const bool is_intact =
+      bytes.back() == kTrailerMarker
+          ? std::ranges::equal(trailer, compute_record_trailer(bytes.first(bytes.size() - trailer.size())))
+          : trailer.empty();
+  if (!version || *version > kRecordFormatVersion || !record || !is_intact) {
     throw ArchiveError("archive: a record is damaged, or needs a later release");
   }
   return record;

@@ -96,7 +96,7 @@ struct LedgerService::Components {
   void save_state(LedgerTime now) {
     clock.save_time();
     try {
-      memory.update_header();
+      if (std::exchange(has_saved_state, true)) memory.repair_link();  // The link is new at the first call.
       backlog_time_file.save_health(ledger.get_health(now.monotonic), now);
     } catch (const std::system_error& error) {
       spdlog::debug("cannot save the ledger's state: {}", error.what());  // The log writer reports a failing disk.
@@ -111,12 +111,6 @@ struct LedgerService::Components {
     return migration.run_step([this] { return connect_archive(); });
   }
 
-  [[nodiscard]] LedgerHealth get_health(Timestamp now) const {
-    LedgerHealth health = ledger.get_health(now);
-    migration.collect_health(health);
-    return health;
-  }
-
   Timestamp run_task(LedgerTask task, LedgerTime now) {
     std::optional<StallMonitor::Call> call;
     if (task == LedgerTask::write_log) call.emplace(disk_monitor);
@@ -125,6 +119,7 @@ struct LedgerService::Components {
 
   [[nodiscard]] LedgerHealth get_health(Timestamp now) const {
     LedgerHealth health = ledger.get_health(now);
+    migration.collect_health(health);
     report_stall(disk_monitor, health.disk);
     report_stall(archive_monitor, health.archive);
     return health;
@@ -147,6 +142,7 @@ struct LedgerService::Components {
   BacklogTimeFile backlog_time_file;
   ArchiveMigration migration;
   bool has_opened_archive = false;
+  bool has_saved_state = false;
   FileStorage storage;
   std::atomic<Timestamp> stop_deadline = kNever;
   StallMonitor disk_monitor;

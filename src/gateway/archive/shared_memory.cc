@@ -25,16 +25,6 @@ constexpr std::string_view kLinkName = "slots";
 constexpr std::size_t kHeaderSize = 4'096;
 constexpr mode_t kFileMode = 0640;
 
-/// A rename or a bind mount keeps it, and a copy does not.
-struct DirectoryIdentity {
-  std::uint32_t device_major = 0;
-  std::uint32_t device_minor = 0;
-  std::uint64_t inode = 0;
-  std::int64_t birth_time_ns = 0;
-
-  bool operator==(const DirectoryIdentity&) const = default;
-};
-
 /// Version 0, of releases up to 0.2.0, has only the link's path, from the first byte on. Those releases delete a file
 /// by that path, unless the first byte is 0.
 struct SlotFileHeader {
@@ -89,19 +79,39 @@ std::optional<fs::path> resolve_link(const fs::path& link_path) {
   return target;
 }
 
+/// Returns the name that the file gets if `ledger_directory` cannot take a link.
+fs::path get_unlinked_path(const fs::path& ledger_directory) {
+  const auto [major, minor, inode, birth_time_ns] = read_directory_identity(ledger_directory);
+  return fmt::format("{}/{}{}-{}-{}-{}", kDirectory, kFilePrefix, major, minor, inode, birth_time_ns);
+}
+
 fs::path create_linked_file(const fs::path& link_path, ByteView region) {
   std::string path = fmt::format("{}/{}XXXXXX", kDirectory, kFilePrefix);
   const FileDescriptor file(check_system_call(::mkostemp(path.data(), O_CLOEXEC), path));
   try {
     check_system_call(::fchmod(file.get(), kFileMode), path);
     append_file_durably(path, std::string(kHeaderSize, '\0').append(view_as_text(region)), fs::perms{kFileMode});
-    fs::remove(link_path);
-    fs::create_symlink(path, link_path);
+    std::error_code error;
+    fs::remove(link_path, error);
+    fs::create_symlink(path, link_path, error);
+    if (!error) return path;
+    // The gateway runs on a read-only or full disk, but not in another user's directory.
+    if (error == std::errc::permission_denied) throw std::system_error(error, link_path.string());
+    fs::path unlinked_path = get_unlinked_path(link_path.parent_path());
+    fs::rename(path, unlinked_path);
+    return unlinked_path;
   } catch (const std::system_error&) {
     fs::remove(path);
     throw;
   }
-  return path;
+}
+
+std::optional<fs::path> find_slot_file(const fs::path& ledger_directory) {
+  if (!fs::exists(ledger_directory)) return std::nullopt;
+  fs::path unlinked_path = get_unlinked_path(ledger_directory);
+  const std::optional<uid_t> owner = read_owner(unlinked_path);
+  if (owner == ::geteuid() || owner == read_owner(ledger_directory / ".")) return unlinked_path;
+  return resolve_link(ledger_directory / kLinkName);
 }
 
 ByteView get_slot_region(const std::string& content) {
@@ -171,7 +181,7 @@ FileDescriptor open_locked_file(const fs::path& path, const fs::path& ledger_dir
 /// Returns the path of the file that the link's directory owns, and a descriptor that holds its lock.
 std::pair<fs::path, FileDescriptor> lock_own_file(const fs::path& link_path, const fs::path& ledger_directory) {
   std::string inherited_content;
-  if (const std::optional<fs::path> path = resolve_link(link_path)) {
+  if (const std::optional<fs::path> path = find_slot_file(ledger_directory)) {
     const LinkRole role = find_link_role(*path, ledger_directory);
     if (role == LinkRole::successor) inherited_content = read_file(*path);
     if (role == LinkRole::owner) {
@@ -222,12 +232,22 @@ SharedMemory SharedMemory::open_for_writing(const fs::path& ledger_directory, st
   check_system_call(::fallocate(file.get(), 0, 0, static_cast<off_t>(kHeaderSize + size)), path.native());
   SharedMemory memory(std::move(file), path, link_path, PROT_READ | PROT_WRITE);
   memory.writer_id_ = XXH3_64bits(writer_name.data(), writer_name.size());
-  memory.update_header();
+  memory.parent_identity_ = read_directory_identity(link_path.parent_path().parent_path());
+  memory.write_header();
   return memory;
 }
 
-void SharedMemory::update_header() const {
-  if (resolve_link(link_path_) != file_path_) return;
+void SharedMemory::repair_link() const {
+  const fs::path directory = link_path_.parent_path();
+  // Files under the mount point of an absent disk would be hidden when it returns.
+  if (!is_symlink(link_path_) && read_directory_identity(directory.parent_path()) == parent_identity_) {
+    create_directories_durably(directory);
+    fs::create_symlink(file_path_, link_path_);
+  }
+  if (resolve_link(link_path_) == file_path_) write_header();
+}
+
+void SharedMemory::write_header() const {
   SlotFileHeader header{
       .version = 1, .writer_id = writer_id_, .directory = read_directory_identity(link_path_.parent_path())};
   link_path_.native().copy(&header.link_path[1], header.link_path.size() - 1);
@@ -235,10 +255,10 @@ void SharedMemory::update_header() const {
 }
 
 std::optional<SharedMemory> SharedMemory::open_for_reading(const fs::path& ledger_directory) {
-  const fs::path link_path = ledger_directory / kLinkName;
-  const std::optional<fs::path> path = resolve_link(link_path);
+  const std::optional<fs::path> path = find_slot_file(ledger_directory);
   if (!path || find_link_role(*path, ledger_directory) == LinkRole::copy) return std::nullopt;
-  return SharedMemory(open_file(*path, O_RDONLY | O_NOFOLLOW, path->native()), *path, link_path, PROT_READ);
+  return SharedMemory(open_file(*path, O_RDONLY | O_NOFOLLOW, path->native()), *path, ledger_directory / kLinkName,
+                      PROT_READ);
 }
 
 void SharedMemory::remove_stale_files() {
@@ -270,10 +290,10 @@ MutableByteView SharedMemory::get_region() const {
 bool SharedMemory::has_running_writer() const { return is_locked(file_); }
 
 void SharedMemory::remove_file() const {
-  std::error_code error;
-  if (resolve_link(link_path_) == file_path_) fs::remove(link_path_, error);
-  // On a read-only disk, the next start needs this file, because it cannot link another.
-  if (!error) fs::remove(file_path_, error);
+  std::error_code ignored_error;  // The next start replaces a link that remains.
+  const bool owns_link = resolve_link(link_path_) == file_path_;
+  fs::remove(file_path_, ignored_error);
+  if (owns_link) fs::remove(link_path_, ignored_error);
 }
 
 }  // namespace vuora

@@ -14,6 +14,16 @@
 
 namespace vuora {
 
+/// A rename or a bind mount keeps it, and a copy does not.
+struct DirectoryIdentity {
+  std::uint32_t device_major = 0;
+  std::uint32_t device_minor = 0;
+  std::uint64_t inode = 0;
+  std::int64_t birth_time_ns = 0;
+
+  bool operator==(const DirectoryIdentity&) const = default;
+};
+
 class SharedMemory {
  public:
   /// Locks and maps the directory's file with at least `size` bytes, or a new, zeroed one.
@@ -29,8 +39,9 @@ class SharedMemory {
   static void remove_stale_files();
   /// Returns the closed records that the same gateway left unsaved in files whose directory is absent or replaced.
   [[nodiscard]] std::vector<LedgerEntry> read_orphaned_entries() const;
-  /// Keeps the file with its directory after that was mounted again or restored in place. Throws std::system_error.
-  void update_header() const;
+  /// Keeps the file with its directory after that was deleted, mounted again or restored in place.
+  /// Throws std::system_error.
+  void repair_link() const;
 
   [[nodiscard]] MutableByteView get_region() const;
   [[nodiscard]] bool has_running_writer() const;
@@ -39,10 +50,12 @@ class SharedMemory {
 
  private:
   SharedMemory(FileDescriptor file, std::filesystem::path file_path, std::filesystem::path link_path, int protection);
+  void write_header() const;
 
   FileDescriptor file_;
   std::filesystem::path link_path_;
   std::filesystem::path file_path_;
+  DirectoryIdentity parent_identity_;  // Of the directory that holds the ledger directory.
   std::uint64_t writer_id_ = 0;
   std::size_t file_size_;
   std::shared_ptr<std::uint8_t> mapping_;

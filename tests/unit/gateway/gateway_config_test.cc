@@ -95,6 +95,7 @@ TEST_F(GatewayConfigTest, RefusesAFleetThatCouldNotReachThisGateway) {
   const std::string etcd = "etcd_endpoints = ['http://192.0.2.1:2']\n";
   EXPECT_THAT(get_error(peer), HasSubstr("must include this gateway"));
   EXPECT_EQ(get_error(etcd + peer), "");
+  EXPECT_THAT(get_error(etcd + peer + boost::replace_first_copy(peer, "id = 1", "id = 2")), HasSubstr("a:3 twice"));
   EXPECT_THAT(get_error(etcd + "desktop_bind = '192.0.2.1:1'\npeer_bind = '0.0.0.0:3'\npeer_advertise = '127.0.0.1:3'"),
               HasSubstr("peer_advertise must not be a loopback address"));
 }

@@ -251,5 +251,27 @@ TEST_F(FaultyFileTest, ArchivedSegmentWithAnUnreadableSectorIsRestored) {
   EXPECT_EQ(contents.size(), kRecordCount);
 }
 
+TEST_F(ReplicatorTest, RestoresEverySegmentThatIsDeletedWhileItRuns) {
+  for (int index = 0; index < 20; ++index) {
+    save_closed_connection(1);
+    restart_ledger(Failure::process);
+  }
+  advance_time(5s);
+  storage_.get_files().clear();
+  advance_time(85s);
+  expect_both_copies(20);
+}
+
+TEST_F(ReplicatorTest, RefillsAWipedArchiveWithAMonthOfSegmentsWithinSeconds) {
+  for (int hour = 0; hour < 720; ++hour) {
+    ASSERT_TRUE(add_closed_connection(1));
+    advance_time(1h, 1h);
+  }
+  archive_ = {};
+  while (archive_.get_contents().empty()) advance_time(1s);
+  advance_time(5s, 10ms);
+  expect_both_copies(720);
+}
+
 }  // namespace
 }  // namespace vuora

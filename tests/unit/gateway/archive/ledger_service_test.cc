@@ -275,5 +275,18 @@ TEST_F(LedgerServiceTest, RecordsReachPostgresAfterItsRestartWhileTheLogDirector
   EXPECT_EQ(read_archive_totals().delivered, make_traffic(10));
 }
 
+TEST_F(LedgerServiceTest, RecreatesADeletedLedgerDirectoryButNotOnAnotherDisk) {
+  const fs::path ledger_directory = get_ledger_directory(config_.data_directory);
+  const auto memory = SharedMemory::open_for_writing(ledger_directory, compute_slot_region_size(1));
+  fs::remove_all(ledger_directory);
+  memory.repair_link();
+  EXPECT_TRUE(SharedMemory::open_for_reading(ledger_directory));
+  fs::rename(config_.data_directory, directory_.get_path() / "absent");
+  fs::create_directory(config_.data_directory);
+  memory.repair_link();
+  EXPECT_FALSE(fs::exists(ledger_directory));
+  memory.remove_file();
+}
+
 }  // namespace
 }  // namespace vuora

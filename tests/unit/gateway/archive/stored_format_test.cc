@@ -3,7 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include "core/ledger/archive.h"
+#include "core/ledger/test_records.h"
 #include "core/protocol/codec.h"
+#include "gateway/archive/archive_schema.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/ledger_service.h"
 #include "support/temporary_directory.h"
@@ -49,6 +52,23 @@ TEST(StoredFormatTest, CountersStayReadableAfterTheirEnumerationGrows) {
   const auto counters = Decoder(bytes).decode_value<StoredCounters<NewCause>>().value();
   EXPECT_EQ(counters.counts.values, (std::array{1, 2, 0}));
   EXPECT_EQ(counters.following_member, 9);
+}
+
+TEST(StoredFormatTest, AnyChangedBitOfAnArchivedRecordIsDetected) {
+  struct RecordRow : SqlRow {
+    [[nodiscard]] std::int64_t get_integer(int /*column*/) const override { return 0; }
+    [[nodiscard]] ByteView get_bytes(int column) const override { return column == 1 ? bytes : ByteView{}; }
+
+    ByteVector bytes;
+  } row;
+  const LedgerEntry entry = make_entry(make_closed_record(1'000), RecordOrigin::final);
+  row.bytes = std::get<ByteVector>(encode_column(entry.gateway));
+  ASSERT_EQ(decode_entry(row, "").gateway, entry.gateway);
+  for (std::size_t bit_index = 0; bit_index < row.bytes.size() * 8; ++bit_index) {
+    row.bytes[bit_index / 8] ^= 1U << (bit_index % 8);
+    ASSERT_THROW(std::ignore = decode_entry(row, ""), ArchiveError) << bit_index;
+    row.bytes[bit_index / 8] ^= 1U << (bit_index % 8);
+  }
 }
 
 }  // namespace
