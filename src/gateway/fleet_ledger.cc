@@ -86,7 +86,7 @@ std::vector<LedgerEntry> fetch_peer_entries(const GatewayConfig& config, const L
     peers = list.get_members();
   }
   std::set<GatewayId> local_ids = list_sqlite_archive_writers(config.archive);
-  local_ids.merge(HostChangeRecord(config.archive).list_gateways());
+  local_ids.merge(list_archive_users(config.archive));
   local_ids.insert(config.core.gateway_id);
   std::erase_if(peers, [&](const FleetMember& peer) { return local_ids.contains(peer.addresses.gateway_id); });
   if (peers.empty()) return {};

@@ -92,7 +92,7 @@ void GatewayNode::poll_directory() {
   if (!policy_.is_synchronized()) {
     fleet_.set_policy_holders(directory_->get_policy_holders());
   } else if (policy_.get_entry_count() > 0) {
-    directory_->start_recording_policy_holders();
+    directory_->set_policy_holders(replicator_->list_holders());
   }
   fleet_.set_current(is_connected);
 }
@@ -108,6 +108,7 @@ void GatewayNode::save_members() {
 
 void GatewayNode::reload_config(const GatewayConfig& config) {
   policy_.load_key_file(config.key_file);
+  replicator_->handle_key_file_reload();
   if (directory_) {
     directory_->set_static_members(config.gateways);
   } else {
@@ -119,10 +120,13 @@ GatewaySnapshot GatewayNode::take_snapshot() {
   const std::scoped_lock lock(snapshot_mutex_);
   std::this_thread::sleep_until(next_snapshot_time_);
   next_snapshot_time_ = get_monotonic_time() + kMinSnapshotInterval;
+  auto health = ledger_.get_health();
+  if (health.disk.current_error.empty()) health.disk.current_error = replicator_->get_disk_error();
+  if (health.archive.current_error.empty()) health.archive.current_error = replicator_->get_archive_error();
   return {.config = core_config_,
           .status = data_plane_->get_status(),
           .ledger = ledger_.get_totals(),
-          .ledger_health = ledger_.get_health(),
+          .ledger_health = std::move(health),
           .member_count = fleet_.get_member_count(),
           .is_directory_connected = !directory_ || directory_->is_connected(),
           .is_policy_synchronized = policy_.is_synchronized(),
@@ -139,6 +143,7 @@ void GatewayNode::start_drain() {
 void GatewayNode::set_members(const std::vector<FleetMember>& members) {
   const bool had_peers = fleet_.get_member_count() > 1;
   fleet_.set_members(members);
+  if (replicator_) replicator_->update_holders();
   if (ledger_peers_) {
     const std::scoped_lock lock(unsaved_members_mutex_);
     for (const FleetMember& member : fleet_.get_members()) unsaved_members_[member.addresses.gateway_id] = member;

@@ -43,19 +43,23 @@ AccessDecision decide_access(const TokenClaims& claims, const std::vector<KeySta
   AccessDecision decision{.weight = claims.weight};
   if (weight_change != nullptr && weight_change->time_ns > version.weight_time_ns)
     decision.weight = weight_change->weight;
+  // A leaked key signs tokens for any account, so a retired key's tokens hand over nothing.
+  const bool is_key_valid = key != nullptr && !key->is_retired(now);
   const auto refuse_access = [&](CloseReason reason, WallTime start_time) {
     decision.refusal = reason;
-    decision.accepts_handovers = start_time > now - kRefusedHandoverPeriod && start_time < now + kRefusedHandoverPeriod;
+    decision.accepts_handovers =
+        is_key_valid && start_time > now - kRefusedHandoverPeriod && start_time < now + kRefusedHandoverPeriod;
   };
   if (const PolicyEntry* revocation = table.find_entry(PolicyKind::session_revocation, claims.session_id)) {
     refuse_access(CloseReason::session_revoked, revocation->get_time());
   } else if (end != nullptr && end->time_ns > version.end_time_ns) {
     refuse_access(CloseReason::session_ended, end->get_time());
-  } else if (key == nullptr || key->is_retired(now)) {
-    // A leaked key signs tokens for any account, so a retired key's tokens hand over nothing.
+  } else if (!is_key_valid) {
     decision.refusal = CloseReason::key_retired;
   } else if (claims.expiry_time <= now || claims.issue_time < table.get_expiry_horizon()) {
     refuse_access(CloseReason::token_expired, claims.expiry_time);
+  } else if (key->retirement_time < claims.expiry_time) {
+    decision.remaining_key_lifetime = key->retirement_time - now;
   }
   return decision;
 }

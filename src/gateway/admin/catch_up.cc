@@ -11,6 +11,7 @@ constexpr std::size_t kConfirmedDiskCount = 2;
 }  // namespace
 
 bool CatchUpProgress::is_sufficient() const {
+  if (lacks_known_change) return false;
   if (is_archive_current) return true;
   // Each disk that has answered may be wiped or restored, so a single missing peer may have the only copy of a change.
   const std::set<GatewayId> missing_ids = list_missing_peers();

@@ -18,11 +18,15 @@ struct CatchUpProgress {
   std::set<GatewayId> previous_member_ids;
   /// For the local gateway and each peer that has answered, whether its disk was empty.
   std::map<GatewayId, bool> is_disk_empty;
+  /// The archive has a whole table under this gateway's keys, or none at all.
   bool has_archive_answered = false;
   /// All gateways share the archive, and it cannot have been restored since it last had a synchronized table.
   bool is_archive_current = false;
-  /// The gateways of this host, if a HostChangeRecord shows that the table has their changes.
+  /// The gateways of this host and those that left while it ran, if a HostChangeRecord shows that the table has their
+  /// changes.
   std::set<GatewayId> covered_ids;
+  /// A HostChangeRecord or etcd proves that the fleet had an entry that the table lacks.
+  bool lacks_known_change = false;
 
   /// Returns whether that includes a copy of every confirmed change. Every peer must have been tried.
   [[nodiscard]] bool is_sufficient() const;

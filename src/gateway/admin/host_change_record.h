@@ -4,33 +4,37 @@
 
 namespace vuora {
 
-/// The latest policy change of each gateway that uses one SQLite archive. It is in /dev/shm, which a restored disk
-/// snapshot does not roll back, so it shows whether a table from this host's disk is current. A reboot erases it.
-/// Thread-safe.
+/// The latest change in each bucket, for each gateway that uses one SQLite archive. It is in /dev/shm, which a restored
+/// disk snapshot does not roll back, so it shows whether a table from this host's disk is current. A reboot erases it.
+/// The const methods are thread-safe.
 class HostChangeRecord {
  public:
-  /// With PostgreSQL, `archive` is the gateway's own policy directory.
-  explicit HostChangeRecord(const std::filesystem::path& archive);
+  /// Records that the gateway uses `archive`, which with PostgreSQL is its own policy directory. `policy` has only the
+  /// disk's entries. This and record_changes throw std::system_error on failure.
+  HostChangeRecord(const std::filesystem::path& archive, GatewayId gateway_id, const PolicyStore& policy);
 
-  /// Records that the gateway uses the archive, and deletes the records of archives whose directory is gone.
-  /// This and the next two methods throw std::system_error on failure.
-  void register_gateway(GatewayId gateway_id) const;
-  /// Records the newest entry of a synchronized table, unless the gateway has recorded a change.
-  void record_table(GatewayId gateway_id, const PolicyStore& policy) const;
-  void record_change(GatewayId gateway_id, const PolicyEntry& entry) const;
+  /// `changes` and `is_synchronized` were read from the policy before its table was saved.
+  void record_changes(const std::vector<PolicyEntry>& changes, bool is_synchronized);
 
   [[nodiscard]] std::set<GatewayId> list_gateways() const;
-  /// Returns whether a gateway has recorded a table or a change, and `policy` has every recorded entry.
-  [[nodiscard]] bool is_table_current(const PolicyStore& policy) const;
+  /// Returns whether a gateway has recorded a table, and the policy has every recorded entry.
+  [[nodiscard]] bool is_table_current() const;
+  /// Returns whether the policy lacks an entry that this gateway's previous process saved.
+  [[nodiscard]] bool lacks_own_change() const;
 
  private:
-  /// Returns false if the directory is missing, or if another user made it.
-  [[nodiscard]] bool is_authentic() const;
-  void write_entry(GatewayId gateway_id, std::optional<PolicyEntry> entry) const;
+  /// Returns nothing if the gateway has recorded no table.
+  [[nodiscard]] std::optional<std::vector<PolicyEntry>> read_entries(GatewayId gateway_id) const;
 
-  std::filesystem::path archive_;
+  const PolicyStore& policy_;
+  GatewayId gateway_id_;
   std::filesystem::path directory_;
-  mutable std::mutex write_mutex_;
+  std::vector<PolicyEntry> loaded_changes_;
+  std::optional<std::vector<PolicyEntry>> previous_entries_;  // Of this gateway's previous process.
+  std::optional<std::set<PolicyEntry>> written_entries_;
 };
+
+/// Returns the gateways that have used the SQLite `archive` since the host booted.
+[[nodiscard]] std::set<GatewayId> list_archive_users(const std::filesystem::path& archive);
 
 }  // namespace vuora

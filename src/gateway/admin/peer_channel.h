@@ -17,8 +17,8 @@
 
 namespace vuora {
 
-/// The peer merges the entries, and replies once they are on its disk. If it has seen a token whose issue time is after
-/// an entry of that session, the reply has the entry with that time.
+/// The peer merges the entries, and replies once they are on its disk. The reply has the result of its
+/// PolicyStore::raise_entries.
 struct PolicyPush {
   std::vector<PolicyEntry> entries;
 };
@@ -59,6 +59,7 @@ struct PeerReply {
   bool is_synchronized = false;                             // For PolicyPull, as is the next.
   std::optional<std::vector<GatewayId>> previous_peer_ids;  // Set while it catches up, unless its disk was empty.
   std::optional<GatewayId> gateway_id;                      // PeerServer sets it. Unset in release 0.2.0.
+  std::int64_t wall_time_ns = 0;                            // For PolicyPush and PolicyPull. 0 in release 0.2.0.
 };
 
 /// The peer did not answer in time, so it may still be running.

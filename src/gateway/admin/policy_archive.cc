@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "core/ledger/archive.h"
 #include "core/protocol/codec.h"
@@ -13,13 +14,15 @@
 namespace vuora {
 namespace {
 
-/// A broker's request waits this long for an archive that does not answer.
 constexpr Duration kPolicyArchiveTimeout = 2s;
 /// An attempt to write a bucket fails only if another gateway's succeeds.
 constexpr int kMaxBucketWriteAttempts = 8;
-/// After the buckets, an empty row for each gateway id records that this gateway has stored a synchronized table.
-/// Its digest_tag is SqlDialect::write_stamp.
+/// After the buckets, a row for each gateway id records that this gateway has stored a synchronized table.
+/// Its digest_tag is SqlDialect::write_stamp, and its entries are that table's latest changes, or empty in release
+/// 0.2.0.
 constexpr std::int64_t kFirstWriterRowIndex = PolicyTable::kBucketCount;
+/// Replaces the stamps under a key once a gateway without that key has stored the table.
+constexpr std::int64_t kOutdatedStamp = -1;
 
 struct SealedBucket {
   Secret salt{};
@@ -37,6 +40,8 @@ class ArchivedTable {
     const auto read_row = [&](const SqlRow& row) {
       digest_tags_[row.get_integer(0)] = row.get_integer(1);
       if (row.get_integer(0) < kFirstWriterRowIndex) return;
+      state_ = std::max(state_, ArchivedPolicy::incomplete);
+      if (row.get_integer(1) == kOutdatedStamp) return;
       const bool is_original = row.get_integer(1) == row.get_integer(2);
       state_ = std::max(state_, is_original ? ArchivedPolicy::current : ArchivedPolicy::complete);
     };
@@ -48,12 +53,26 @@ class ArchivedTable {
 
   ArchivedPolicy reconcile_table(GatewayId local_id) {
     const bool was_synchronized = policy_.is_synchronized();
+    const std::vector<PolicyEntry> changes = policy_.list_latest_changes();
     for (std::int64_t index = 0; index < kFirstWriterRowIndex; ++index) reconcile_bucket(index);
     const std::int64_t writer_index = kFirstWriterRowIndex + local_id;
-    if (was_synchronized && (state_ != ArchivedPolicy::current || !digest_tags_.contains(writer_index)))
-      write_stamp(writer_index);
+    if (!was_synchronized) return has_writers_changes() ? state_ : ArchivedPolicy::incomplete;
+    if (has_written_ || state_ != ArchivedPolicy::current || !digest_tags_.contains(writer_index))
+      write_stamp(writer_index, changes);
     return state_;
   }
+
+  /// Deletes the row with the rotated keys, unless it has an entry that the policy lacks.
+  void delete_key_bucket() {
+    constexpr std::int64_t kIndex = PolicyTable::kKeyBucketIndex;
+    const std::optional<std::vector<PolicyEntry>> entries = read_bucket(kIndex);
+    if (!entries || entries->empty() || !policy_.has_applied_entries(*entries)) return;
+    connection_.execute_statement(
+        "DELETE FROM policy_buckets WHERE key_tag = ? AND bucket_index = ? AND digest_tag = ?",
+        SqlValues{key_tag_, kIndex, digest_tags_[kIndex]}, {});
+  }
+
+  [[nodiscard]] std::int64_t get_key_tag() const { return key_tag_; }
 
  private:
   /// Unlike a plain digest, a tag reveals nothing about a key.
@@ -76,7 +95,9 @@ class ArchivedTable {
     for (int attempt = 0; !is_bucket_equal(index); ++attempt) {
       if (attempt == kMaxBucketWriteAttempts)
         throw ArchiveError("archive: other gateways keep changing the policy table");
-      if (!merge_bucket(index) && !policy_.is_synchronized()) {
+      if (const std::optional<std::vector<PolicyEntry>> entries = read_bucket(index)) {
+        policy_.merge_entries(*entries);
+      } else if (!policy_.is_synchronized()) {
         // Only a synchronized gateway has every entry of a damaged bucket. The cleared tag makes it rewrite the row.
         connection_.execute_statement("UPDATE policy_buckets SET digest_tag = 0 WHERE key_tag = ? AND bucket_index = ?",
                                       SqlValues{key_tag_, index}, {});
@@ -87,19 +108,31 @@ class ArchivedTable {
     }
   }
 
-  /// Returns false if the row is damaged.
-  [[nodiscard]] bool merge_bucket(std::int64_t index) {
-    bool is_intact = true;
-    const auto merge_row = [&](const SqlRow& row) {
+  /// Returns nothing if the row is damaged.
+  [[nodiscard]] std::optional<std::vector<PolicyEntry>> read_bucket(std::int64_t index) {
+    std::optional<std::vector<PolicyEntry>> entries(std::in_place);
+    const auto read_row = [&](const SqlRow& row) {
       digest_tags_[index] = row.get_integer(0);
-      const std::optional<std::vector<PolicyEntry>> entries = open_bucket(index, row.get_bytes(1));
-      is_intact = entries.has_value();
-      if (entries) policy_.merge_entries(*entries);
+      entries = open_bucket(index, row.get_bytes(1));
     };
     connection_.execute_statement(
         "SELECT digest_tag, entries FROM policy_buckets WHERE key_tag = ? AND bucket_index = ?",
-        SqlValues{key_tag_, index}, merge_row);
-    return is_intact;
+        SqlValues{key_tag_, index}, read_row);
+    return entries;
+  }
+
+  /// Returns false if the policy lacks a change that a gateway has stored, as after the deletion or restore of one row.
+  [[nodiscard]] bool has_writers_changes() {
+    bool has_changes = true;
+    const auto check_row = [&](const SqlRow& row) {
+      const std::optional<std::vector<PolicyEntry>> changes = open_bucket(row.get_integer(0), row.get_bytes(1));
+      has_changes = has_changes && changes && policy_.has_applied_entries(*changes);
+    };
+    connection_.execute_statement(
+        "SELECT bucket_index, entries FROM policy_buckets WHERE key_tag = ? AND bucket_index >= ? AND length(entries) "
+        "> 0",
+        SqlValues{key_tag_, kFirstWriterRowIndex}, check_row);
+    return has_changes;
   }
 
   [[nodiscard]] std::optional<std::vector<PolicyEntry>> open_bucket(std::int64_t index, ByteView bytes) const {
@@ -110,8 +143,7 @@ class ArchivedTable {
     return Decoder(plaintext).decode_value<std::vector<PolicyEntry>>();
   }
 
-  /// Returns false if another gateway has changed the row since it was read.
-  [[nodiscard]] bool write_bucket(std::int64_t index, const std::vector<PolicyEntry>& entries) {
+  [[nodiscard]] ByteVector seal_bucket(std::int64_t index, const std::vector<PolicyEntry>& entries) const {
     ByteVector plaintext;
     encode_value(entries, plaintext);
     const auto salt = generate_random<Secret>();
@@ -119,6 +151,12 @@ class ArchivedTable {
     create_cipher(salt).seal_message(index, {}, plaintext, ciphertext.data());
     ByteVector bytes;
     encode_value(SealedBucket{salt, ciphertext}, bytes);
+    return bytes;
+  }
+
+  /// Returns false if another gateway has changed the row since it was read.
+  [[nodiscard]] bool write_bucket(std::int64_t index, const std::vector<PolicyEntry>& entries) {
+    has_written_ = true;
     const std::int64_t digest_tag = derive_tag("digest", PolicyTable::compute_digest(entries));
     bool is_written = false;
     connection_.execute_statement(
@@ -126,18 +164,18 @@ class ArchivedTable {
            DO UPDATE SET digest_tag = excluded.digest_tag, entries = excluded.entries WHERE existing.digest_tag = ?
            RETURNING )")
             .append(connection_.get_dialect().write_settings),
-        SqlValues{key_tag_, index, digest_tag, std::move(bytes), digest_tags_[index]},
+        SqlValues{key_tag_, index, digest_tag, seal_bucket(index, entries), digest_tags_[index]},
         [&](const SqlRow&) { is_written = true; });
     return is_written;
   }
 
-  void write_stamp(std::int64_t index) {
+  void write_stamp(std::int64_t index, const std::vector<PolicyEntry>& changes) {
     const SqlDialect& dialect = connection_.get_dialect();
     connection_.execute_statement(
-        fmt::format(R"(INSERT INTO policy_buckets VALUES (?, ?, {}, '') ON CONFLICT (key_tag, bucket_index)
-           DO UPDATE SET digest_tag = excluded.digest_tag RETURNING {})",
+        fmt::format(R"(INSERT INTO policy_buckets VALUES (?, ?, {}, ?) ON CONFLICT (key_tag, bucket_index)
+           DO UPDATE SET digest_tag = excluded.digest_tag, entries = excluded.entries RETURNING {})",
                     dialect.write_stamp, dialect.write_settings),
-        SqlValues{key_tag_, index}, {});
+        SqlValues{key_tag_, index, seal_bucket(index, changes)}, {});
   }
 
   SqlConnection& connection_;
@@ -145,21 +183,67 @@ class ArchivedTable {
   Secret secret_;
   std::int64_t key_tag_;
   std::map<std::int64_t, std::int64_t> digest_tags_;
-  ArchivedPolicy state_ = ArchivedPolicy::incomplete;
+  ArchivedPolicy state_ = ArchivedPolicy::unused;
+  bool has_written_ = false;
 };
+
+bool has_table(SqlConnection& connection, std::string_view table) {
+  bool is_found = false;
+  connection.execute_statement(
+      boost::replace_first_copy(std::string(connection.get_dialect().find_schema), "ledger_schema", table), {},
+      [&](const SqlRow&) { is_found = true; });
+  return is_found;
+}
+
+/// The rows under keys that a gateway lacks.
+struct ForeignRows {
+  bool has_entries = false;
+  std::vector<std::int64_t> stamped_key_tags;
+};
+
+ForeignRows read_foreign_rows(SqlConnection& connection, const std::set<std::int64_t>& own_key_tags) {
+  ForeignRows rows;
+  connection.execute_statement(
+      "SELECT key_tag, MIN(bucket_index), MAX(bucket_index) FROM policy_buckets WHERE digest_tag <> ? GROUP BY key_tag",
+      SqlValues{kOutdatedStamp}, [&](const SqlRow& row) {
+        if (own_key_tags.contains(row.get_integer(0))) return;
+        rows.has_entries = rows.has_entries || row.get_integer(1) < kFirstWriterRowIndex;
+        if (row.get_integer(2) >= kFirstWriterRowIndex) rows.stamped_key_tags.push_back(row.get_integer(0));
+      });
+  return rows;
+}
 
 }  // namespace
 
 ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id) {
   const auto connection = open_sql_connection(location, {.is_writer = true, .timeout = kPolicyArchiveTimeout});
-  connection->execute_statement(R"(CREATE TABLE IF NOT EXISTS policy_buckets (
+  // PostgreSQL checks the privilege to create a table even if the table exists.
+  if (!has_table(*connection, "policy_buckets")) {
+    connection->execute_statement(R"(CREATE TABLE IF NOT EXISTS policy_buckets (
       key_tag BIGINT, bucket_index BIGINT, digest_tag BIGINT NOT NULL, entries BYTEA NOT NULL,
       PRIMARY KEY (key_tag, bucket_index)))",
-                                {}, {});
-  ArchivedPolicy result = ArchivedPolicy::incomplete;
+                                  {}, {});
+  }
+  const bool was_synchronized = policy.is_synchronized();
+  const std::set<Secret> removed_secrets = policy.list_removed_secrets();
+  ArchivedPolicy result = ArchivedPolicy::unused;
+  std::set<std::int64_t> key_tags;
   for (const KeyState& state : policy.get_key_states()) {
-    if (!state.rotation_time)
-      result = std::max(result, ArchivedTable(*connection, state.key.secret, policy).reconcile_table(local_id));
+    if (state.rotation_time) continue;
+    ArchivedTable table(*connection, state.key.secret, policy);
+    result = std::max(result, table.reconcile_table(local_id));
+    key_tags.insert(table.get_key_tag());
+  }
+  const ForeignRows foreign_rows = read_foreign_rows(*connection, key_tags);
+  if (foreign_rows.has_entries) result = std::max(result, ArchivedPolicy::incomplete);
+  if (was_synchronized) {
+    for (const std::int64_t key_tag : foreign_rows.stamped_key_tags) {
+      connection->execute_statement(
+          fmt::format("UPDATE policy_buckets SET digest_tag = ? WHERE key_tag = ? AND bucket_index >= ? RETURNING {}",
+                      connection->get_dialect().write_settings),
+          SqlValues{kOutdatedStamp, key_tag, kFirstWriterRowIndex}, {});
+    }
+    for (const Secret& secret : removed_secrets) ArchivedTable(*connection, secret, policy).delete_key_bucket();
   }
   // An SQLite file may be one host's only, and its stamps do not change in a restore.
   return is_postgres_uri(location) ? result : std::min(result, ArchivedPolicy::complete);
@@ -169,10 +253,7 @@ std::set<GatewayId> list_sqlite_archive_writers(const std::string& location) {
   const auto connection = open_sql_connection(location, {});
   std::set<GatewayId> ids;
   const auto add_ids = [&](const std::string& table, const std::string& expression) {
-    bool has_table = false;
-    connection->execute_statement("SELECT 1 FROM sqlite_schema WHERE name = '" + table + "'", {},
-                                  [&](const SqlRow&) { has_table = true; });
-    if (!has_table) return;
+    if (!has_table(*connection, table)) return;
     connection->execute_statement("SELECT DISTINCT " + expression + " AS id FROM " + table + " WHERE id >= 0", {},
                                   [&](const SqlRow& row) { ids.insert(static_cast<GatewayId>(row.get_integer(0))); });
   };

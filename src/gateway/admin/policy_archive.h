@@ -5,14 +5,15 @@
 namespace vuora {
 
 enum class ArchivedPolicy : std::uint8_t {
-  incomplete,  // The archive is new, wiped or damaged.
+  unused,      // The archive is new or wiped.
+  incomplete,  // A row is damaged or missing, or the fleet has stored its table under other keys.
   complete,    // It has a table that was synchronized once, but it may be a restored copy.
   current,     // This PostgreSQL server has run without a restart or a restore since it got a synchronized table.
 };
 
 /// Merges the archive's copy of the policy table into `policy`, and writes back the buckets that differ. The copy holds
 /// rotated keys, so it is encrypted, once for each key of the key file.
-/// Returns the state in which it found that copy.
+/// A synchronized `policy` marks the copies of other keys as outdated. Returns the state in which it found that copy.
 /// Throws ArchiveError. Several gateways and threads may call it at once.
 ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id);
 

@@ -14,10 +14,12 @@ constexpr std::size_t kMaxBroadcastRoundCount = 8;
 
 }  // namespace
 
-PolicyBroadcaster::PolicyBroadcaster(const Fleet& fleet, EntryPusher push_entries, EntryMerger merge_entries)
+PolicyBroadcaster::PolicyBroadcaster(const Fleet& fleet, EntryPusher push_entries, EntryMerger merge_entries,
+                                     EntryRaiser raise_entries)
     : fleet_(fleet),
       push_entries_(std::move(push_entries)),
       merge_entries_(std::move(merge_entries)),
+      raise_entries_(std::move(raise_entries)),
       rounds_(kMaxBroadcastRoundCount) {
   task_.emplace("vuora-broadcast", [this] { return start_round(); });
 }
@@ -75,7 +77,10 @@ void PolicyBroadcaster::broadcast_entries(const std::vector<PolicyEntry>& entrie
     answering_peers.push_back(peer);
     std::ranges::copy(reply, std::back_inserter(raised_entries));
   });
+  if (raise_entries_) std::ranges::copy(raise_entries_(entries, answering_peers), std::back_inserter(raised_entries));
   if (raised_entries.empty()) return;
+  std::ranges::sort(raised_entries);
+  raised_entries.erase(std::ranges::unique(raised_entries).begin(), raised_entries.end());
   merge_entries_(raised_entries);
   call_members(answering_peers, [&](const FleetMember& peer) { push_entries_(peer, raised_entries); });
 }

@@ -15,9 +15,13 @@ class PolicyBroadcaster {
   using EntryPusher =
       std::function<std::vector<PolicyEntry>(const FleetMember&, const std::vector<PolicyEntry>& entries)>;
   using EntryMerger = std::function<void(std::span<const PolicyEntry>)>;
+  /// Returns the entries whose time the local gateway raises, once each member has answered or failed.
+  using EntryRaiser = std::function<std::vector<PolicyEntry>(std::span<const PolicyEntry> entries,
+                                                             std::span<const FleetMember> answering_peers)>;
 
-  /// Raised entries go to `merge_entries`, and then to the members that answered. Both callbacks run concurrently.
-  PolicyBroadcaster(const Fleet& fleet, EntryPusher push_entries, EntryMerger merge_entries);
+  /// Raised entries go to `merge_entries`, and then to the members that answered. The callbacks run concurrently.
+  PolicyBroadcaster(const Fleet& fleet, EntryPusher push_entries, EntryMerger merge_entries,
+                    EntryRaiser raise_entries = {});
   /// Sends the queued entries.
   ~PolicyBroadcaster();
 
@@ -34,6 +38,7 @@ class PolicyBroadcaster {
   const Fleet& fleet_;
   EntryPusher push_entries_;
   EntryMerger merge_entries_;
+  EntryRaiser raise_entries_;
   std::mutex mutex_;
   std::condition_variable round_end_condition_;
   std::vector<PolicyEntry> queued_entries_;

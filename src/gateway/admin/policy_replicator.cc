@@ -32,6 +32,11 @@ constexpr Duration kFleetArchiveInterval = 250ms;
 constexpr Duration kIsolationTimeout = 2s;
 /// A larger push is a bulk repair, which must not become a burst of tasks for the workers.
 constexpr std::size_t kMaxEnforcedEntryCount = 64;
+/// How long a request waits for a copy that it needs, on the local disk or in the archive.
+constexpr Duration kRequiredCopyTimeout = 10s;
+/// How long it waits for the archive otherwise, and how long a peer's push waits for the disk.
+constexpr Duration kOptionalCopyTimeout = 1s;
+constexpr const char* kArchiveOperationName = "reconciling the policy table with the archive";
 
 Duration compute_upload_interval(const Fleet& fleet) {
   return std::min<Duration>(kFleetArchiveInterval * fleet.get_member_count(), kArchiveInterval);
@@ -40,7 +45,9 @@ Duration compute_upload_interval(const Fleet& fleet) {
 std::optional<std::vector<GatewayId>> list_previous_peers(const PolicyStore& policy) {
   const std::optional<std::set<GatewayId>>& ids = policy.get_previous_peer_ids();
   if (!ids) return std::nullopt;
-  return std::vector(ids->begin(), ids->end());
+  std::vector all_ids(ids->begin(), ids->end());
+  std::ranges::copy(policy.get_previous_former_ids(), std::back_inserter(all_ids));
+  return all_ids;
 }
 
 }  // namespace
@@ -52,78 +59,146 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
       archive_location_(std::move(archive_location)),
       enforce_policy_(std::move(enforce_policy)),
       is_membership_static_(is_membership_static),
-      host_record_(is_postgres_uri(archive_location_) ? policy.get_directory()
-                                                      : std::filesystem::path(archive_location_)),
+      host_record_(
+          is_postgres_uri(archive_location_) ? policy.get_directory() : std::filesystem::path(archive_location_),
+          fleet.get_local_id(), policy),
       reconciliation_time_(get_monotonic_time()),
-      archive_backoff_(generate_random<std::uint64_t>()) {
-  host_record_.register_gateway(fleet_.get_local_id());
+      archive_backoff_(generate_random<std::uint64_t>()),
+      broadcaster_(
+          fleet,
+          [this](const FleetMember& peer, const std::vector<PolicyEntry>& entries) {
+            return send_request(peer, PolicyPush{entries}).entries;
+          },
+          std::bind_front(&PolicyReplicator::merge_entries, this),
+          std::bind_front(&PolicyReplicator::raise_entries, this)) {
   record_disk(fleet_.get_local_id(), list_previous_peers(policy_));
-  if (catch_up_table() && !policy_.is_synchronized() && reconcile_with_archive()) judge_progress();
+  holders_.former_peer_ids = progress_.previous_member_ids;
+  holders_.former_peer_ids.merge(fleet_.get_policy_holders());
+  holders_.former_peer_ids.erase(fleet_.get_local_id());
+  update_holders();
+  if (catch_up_table() && !policy_.is_synchronized() &&
+      OperationHealth(kArchiveOperationName).run_operation([this] { reconcile_with_archive(); })) {
+    judge_progress();
+  }
   if (!policy_.is_synchronized()) {
     spdlog::info("new sessions are refused until the policy table is current; no answer yet from gateways [{}]",
                  fmt::join(list_awaited_peers(), ", "));
   }
-  save_table();
+  disk_task_.emplace("policy-disk", "saving the policy table", [this] { save_table(); }, [] { return true; });
+  std::ignore = disk_task_->wait_for_run(disk_task_->request_run(), kRequiredCopyTimeout);
   // The random phase spreads the connections of gateways that start together.
   archive_attempt_time_ = get_monotonic_time() - generate_random_delay(compute_upload_interval(fleet_));
+  archive_task_.emplace(
+      "policy-archive", kArchiveOperationName, [this] { reconcile_with_archive(); },
+      [this] { return is_archive_due(); });
   task_.emplace("vuora-policy", [this] { return run_iteration(); });
-  archive_task_.emplace("policy-archive", [this] { return run_archive_iteration(); });
 }
 
-bool PolicyReplicator::commit_entry(const PolicyEntry& entry) {
+PolicyReplicator::~PolicyReplicator() {
+  task_.reset();
+  std::ignore = disk_task_->wait_for_run(disk_task_->request_run(), kOptionalCopyTimeout);
+}
+
+CommitResult PolicyReplicator::commit_entry(PolicyEntry entry) {
+  entry.time_ns = -1;
+  entry = policy_.raise_entries({&entry, 1}, get_wall_time()).front();
   merge_entries({&entry, 1});
   enforce_entries({&entry, 1});
-  {
-    const std::scoped_lock lock(pending_mutex_);
-    pending_entries_.push_back(entry);
-  }
+  broadcaster_.queue_entry(entry);
   task_->request_iteration();
-  save_changes({&entry, 1});
-  const auto push_entry = [&](const FleetMember& peer) { call_peer(peer, policy_, PolicyPush{{entry}}); };
-  const bool is_alone = fleet_.is_alone();
-  const bool is_replicated = fleet_.call_any_peer(push_entry);
-  const bool is_archived = reconcile_with_archive();
-  if (is_replicated || (is_alone && is_archived)) return is_archived;
-  throw HttpError(kHttpUnavailable,
-                  fmt::format("gateway {} applied the change, but {}", fleet_.get_local_id(),
-                              is_alone ? "has the only copy; repeat the request when the archive is available"
-                                       : "no other gateway confirmed it; repeat the request on another gateway"));
+  std::uint64_t disk_ticket = disk_task_->request_run();
+  std::uint64_t archive_ticket = archive_task_->request_run();
+  const PolicyEntry first_entry = entry;
+  // A revocation applies whatever its time. For the others, every gateway must have it before the caller's next token.
+  if (entry.kind != PolicyKind::session_revocation) broadcaster_.wait_for_entry(entry);
+  entry = policy_.find_entry(entry.kind, entry.subject_id).value_or(entry);
+
+  const PolicyHolders holders = update_holders();
+  std::set<GatewayId> other_host_ids;
+  std::ranges::set_difference(holders.peer_ids, holders.same_host_ids,
+                              std::inserter(other_host_ids, other_host_ids.end()));
+  const bool is_alone = fleet_.is_complete() && holders.peer_ids.empty();
+  const bool is_on_other_host = store_on_peer(entry, other_host_ids);
+  const bool is_replicated = is_on_other_host || store_on_peer(entry, holders.same_host_ids);
+  if (entry != first_entry) {
+    merge_entries({&entry, 1});
+    enforce_entries({&entry, 1});
+    disk_ticket = disk_task_->request_run();
+    archive_ticket = archive_task_->request_run();
+  }
+  if (const auto error = disk_task_->wait_for_run(disk_ticket, kRequiredCopyTimeout)) throw std::runtime_error(*error);
+
+  // A fleet on one host has no better second disk than that host's.
+  const bool is_confirmed = is_on_other_host || (is_replicated && !holders.includes_other_host());
+  const bool needs_archive = !is_confirmed && (is_alone || is_replicated) &&
+                             (is_postgres_uri(archive_location_) || !holders.includes_other_host());
+  const bool is_archived =
+      !archive_task_->wait_for_run(archive_ticket, needs_archive ? kRequiredCopyTimeout : kOptionalCopyTimeout);
+  if (is_confirmed || (needs_archive && is_archived)) return {entry.get_time(), is_archived};
+  std::string cause = "no other gateway confirmed it; repeat the request on another gateway";
+  if (needs_archive) {
+    cause = "has the only copy; repeat the request when the archive is available";
+  } else if (!holders.former_peer_ids.empty()) {
+    cause = fmt::format(
+        "its host has the only copy; start one of gateways [{}], or run `vuora policy accept` if they are gone for "
+        "good, and repeat the request",
+        fmt::join(holders.former_peer_ids, ", "));
+  } else if (is_replicated) {
+    cause = "no other host confirmed it; repeat the request on another host";
+  }
+  throw HttpError(kHttpUnavailable, fmt::format("gateway {} applied the change, but {}", fleet_.get_local_id(), cause));
 }
 
-void PolicyReplicator::broadcast_entries() {
-  const std::scoped_lock broadcast_lock(broadcast_mutex_);
-  std::unique_lock pending_lock(pending_mutex_);
-  std::vector<PolicyEntry> entries = std::exchange(pending_entries_, {});
-  pending_lock.unlock();
-  const std::vector<PolicyEntry> raised_entries = push_to_members(std::move(entries));
-  merge_entries(raised_entries);
-  std::ignore = push_to_members(raised_entries);
-}
-
-std::vector<PolicyEntry> PolicyReplicator::push_to_members(std::vector<PolicyEntry> entries) const {
-  if (entries.empty()) return {};
-  const PeerRequest push = PolicyPush{std::move(entries)};
+bool PolicyReplicator::store_on_peer(PolicyEntry& entry, const std::set<GatewayId>& peer_ids) {
+  std::vector<FleetMember> peers = fleet_.sample_peers();
+  std::erase_if(peers, [&](const FleetMember& peer) { return !peer_ids.contains(peer.addresses.gateway_id); });
+  if (peers.empty()) return false;
+  const auto find_answer_time = [this](const FleetMember& peer) {
+    return contacts_.find_answer_time(peer.addresses.gateway_id);
+  };
+  std::iter_swap(peers.begin(), std::ranges::max_element(peers, {}, find_answer_time));
   std::mutex mutex;
-  std::vector<PolicyEntry> raised_entries;
-  call_members(fleet_.sample_peers(), [&](const FleetMember& peer) {
-    const PeerReply reply = call_peer(peer, policy_, push);
+  const PeerRequest push = PolicyPush{{entry}};
+  const bool is_revocation = entry.kind == PolicyKind::session_revocation;
+  const auto push_entry = [&](const FleetMember& peer) {
+    const PeerReply reply = send_request(peer, push);
+    // The peer discards an entry from before its expiry horizon. The broadcast has already raised the other kinds.
+    if (!is_revocation || reply.entries.empty()) return;
+    send_request(peer, PolicyPush{reply.entries});
     const std::scoped_lock lock(mutex);
-    std::ranges::copy(reply.entries, std::back_inserter(raised_entries));
-  });
-  return raised_entries;
+    entry = std::max(entry, reply.entries.front());
+  };
+  return call_members(std::span(peers).first(1), push_entry) > 0 ||
+         call_any_member({peers.begin() + 1, peers.end()}, push_entry);
+}
+
+std::vector<PolicyEntry> PolicyReplicator::raise_entries(std::span<const PolicyEntry> entries,
+                                                         std::span<const FleetMember> answering_peers) {
+  std::set<GatewayId> unknown_ids = contacts_.list_peers();
+  unknown_ids.merge(fleet_.get_peer_ids());
+  for (const FleetMember& peer : answering_peers) unknown_ids.erase(peer.addresses.gateway_id);
+  if (!policy_.is_synchronized()) unknown_ids.insert(fleet_.get_local_id());
+  if (unknown_ids.size() < 2) return policy_.raise_entries(entries);
+  // Two of them may have confirmed a change. It is in a shared archive, and its time is from one of their clocks.
+  std::ignore = archive_task_->wait_for_run(archive_task_->request_run(), kOptionalCopyTimeout);
+  return policy_.raise_entries(entries, contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(WallTime{}));
+}
+
+PeerReply PolicyReplicator::send_request(const FleetMember& peer, const PeerRequest& request) {
+  PeerReply reply = call_peer(peer, policy_, request);
+  contacts_.record_answer(
+      peer.addresses.gateway_id,
+      reply.wall_time_ns != 0 ? std::optional(WallTime{Duration{reply.wall_time_ns}}) : std::nullopt,
+      get_monotonic_time());
+  return reply;
 }
 
 PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
   merge_entries(push.entries);
   enforce_entries(push.entries);
-  save_changes(push.entries);
-  PeerReply reply;
-  for (const PolicyEntry& entry : push.entries) {
-    const WallTime issue_time = policy_.get_max_issue_time(entry.subject_id);
-    if (entry.is_session_entry() && issue_time > entry.get_time())
-      reply.entries.emplace_back(entry).time_ns = issue_time.time_since_epoch().count();
-  }
-  return reply;
+  if (const auto error = disk_task_->wait_for_run(disk_task_->request_run(), kOptionalCopyTimeout))
+    throw std::runtime_error(*error);
+  return {.entries = policy_.raise_entries(push.entries), .wall_time_ns = get_wall_time().time_since_epoch().count()};
 }
 
 PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
@@ -133,7 +208,8 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
   return {.digests = policy_.get_digests(),
           .entries = copy_differing_buckets(pull.digests),
           .is_synchronized = is_synchronized,
-          .previous_peer_ids = is_synchronized ? std::nullopt : list_previous_peers(policy_)};
+          .previous_peer_ids = is_synchronized ? std::nullopt : list_previous_peers(policy_),
+          .wall_time_ns = get_wall_time().time_since_epoch().count()};
 }
 
 std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
@@ -141,31 +217,66 @@ std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
   return policy_.is_synchronized() ? std::set<GatewayId>{} : progress_.list_missing_peers();
 }
 
+std::string PolicyReplicator::get_disk_error() { return disk_task_->get_error(kRequiredCopyTimeout); }
+
+std::string PolicyReplicator::get_archive_error() { return archive_task_->get_error(kRequiredCopyTimeout); }
+
 Duration PolicyReplicator::get_reconciliation_age() const { return get_monotonic_time() - reconciliation_time_.load(); }
 
+PolicyHolders PolicyReplicator::update_holders() {
+  const std::scoped_lock lock(holders_mutex_);
+  std::set<GatewayId> archive_user_ids;
+  host_record_health_.run_operation([&] { archive_user_ids = host_record_.list_gateways(); });
+  holders_.update_members(fleet_.get_members(), fleet_.get_local_id(), std::move(archive_user_ids));
+  if (is_membership_static_) holders_.former_peer_ids.clear();
+  return holders_;
+}
+
+std::set<GatewayId> PolicyReplicator::list_holders() const {
+  const std::scoped_lock lock(holders_mutex_);
+  std::set<GatewayId> ids = holders_.peer_ids;
+  ids.insert(holders_.former_peer_ids.begin(), holders_.former_peer_ids.end());
+  ids.insert(fleet_.get_local_id());
+  return ids;
+}
+
+std::set<GatewayId> PolicyReplicator::end_catch_up() {
+  std::set<GatewayId> skipped_ids = list_awaited_peers();
+  {
+    const std::scoped_lock lock(holders_mutex_);
+    skipped_ids.merge(std::exchange(holders_.former_peer_ids, {}));
+  }
+  policy_.mark_synchronized();
+  request_save();
+  return skipped_ids;
+}
+
 Duration PolicyReplicator::run_iteration() {
-  broadcast_entries();
   const Timestamp now = get_monotonic_time();
   if (!policy_.is_synchronized() && now >= catch_up_time_ + kCatchUpIntervalPerMember * fleet_.get_member_count()) {
     catch_up_table();
-    save_table();
+    request_save();
   }
   const Duration interval = now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
   if (now >= attempt_time_ + interval) {
     attempt_time_ = now;
-    policy_.expire_entries();
     std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
     if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
-    has_attempt_failed_ = call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); }) == 0;
+    const std::size_t answer_count =
+        call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); });
+    has_attempt_failed_ = answer_count == 0;
+    if (answer_count < peers.size()) has_missed_peer_ = true;
     if (!has_attempt_failed_ || fleet_.is_alone()) reconciliation_time_ = now;
-    save_table();
+    contacts_.erase_former_members(fleet_.get_peer_ids(), now);
+    policy_.expire_entries(contacts_.estimate_max_wall_time(get_monotonic_time()));
+    request_save();
   }
   return kFastReconciliationInterval;
 }
 
 void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   const bool was_synchronized = policy_.is_synchronized();
-  const PeerReply reply = call_peer(peer, policy_, PolicyPull{policy_.get_digests(), was_synchronized});
+  const PeerReply reply = send_request(peer, PolicyPull{policy_.get_digests(), was_synchronized});
   merge_entries(reply.entries);
   if (reply.is_synchronized) {
     policy_.mark_synchronized();
@@ -173,7 +284,7 @@ void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
     record_disk(peer.addresses.gateway_id, reply.previous_peer_ids);
   }
   std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
-  if (!entries.empty()) call_peer(peer, policy_, PolicyPush{std::move(entries)});
+  if (!entries.empty()) send_request(peer, PolicyPush{std::move(entries)});
 }
 
 void PolicyReplicator::record_disk(GatewayId gateway_id,
@@ -209,54 +320,83 @@ bool PolicyReplicator::catch_up_table() {
 
 void PolicyReplicator::judge_progress() {
   const std::scoped_lock lock(progress_mutex_);
+  const std::set<GatewayId> holder_ids = fleet_.get_policy_holders();
   progress_.covered_ids.clear();
-  host_record_health_.run_operation([this] {
-    if (host_record_.is_table_current(policy_)) progress_.covered_ids = host_record_.list_gateways();
+  host_record_health_.run_operation([&] {
+    if (!host_record_.is_table_current()) return;
+    progress_.covered_ids = host_record_.list_gateways();
+    // Without a shared archive, those that left first wait for this gateway, or an operator has removed it from the
+    // holders.
+    if (!is_postgres_uri(archive_location_) && (holder_ids.empty() || holder_ids.contains(fleet_.get_local_id()))) {
+      progress_.covered_ids.insert(policy_.get_previous_former_ids().begin(), policy_.get_previous_former_ids().end());
+    }
   });
+  // A new fleet may have the paths of an earlier one, but etcd lists holders only for a table with entries.
+  const bool is_table_empty = policy_.get_entry_count() == 0;
+  const bool is_fleet_new =
+      is_table_empty && std::ranges::all_of(progress_.is_disk_empty, [](const auto& disk) { return disk.second; });
+  progress_.lacks_known_change =
+      (is_table_empty && !holder_ids.empty()) || (!is_fleet_new && host_record_.lacks_own_change());
   if (progress_.is_sufficient()) policy_.mark_synchronized();
+  if (policy_.is_synchronized() || !progress_.list_missing_peers().empty()) return;
+  if ((progress_.lacks_known_change || is_archive_incomplete_) && !std::exchange(has_reported_loss_, true)) {
+    spdlog::warn(
+        "the policy table is incomplete: {}. Restore it, or run `vuora policy accept` and repeat recent revocations",
+        is_archive_incomplete_ ? "the archive's copy is damaged or needs another key_file"
+                               : "no disk or archive that has answered has all of the fleet's earlier changes");
+  }
 }
 
 void PolicyReplicator::save_table() {
-  disk_health_.run_operation([this] {
-    const bool is_synchronized = policy_.is_synchronized();
-    policy_.save_table();
-    const WallTime change_time = fleet_.get_change_time();
-    if (!is_synchronized || !fleet_.is_complete() || change_time == saved_change_time_) return;
-    host_record_.record_table(fleet_.get_local_id(), policy_);
-    policy_.save_peer_ids(fleet_.get_peer_ids());
-    saved_change_time_ = change_time;
-  });
-}
-
-void PolicyReplicator::save_changes(std::span<const PolicyEntry> entries) {
+  const bool is_synchronized = policy_.is_synchronized();
+  const std::vector<PolicyEntry> changes = policy_.list_latest_changes();
+  policy_.recreate_directory();
+  policy_.save_times();
   policy_.save_table();
-  // The change of a gateway that is catching up says nothing about the entries before it.
-  if (!entries.empty() && policy_.is_synchronized()) {
-    host_record_.record_change(fleet_.get_local_id(), entries.back());
-  }
+  host_record_.record_changes(changes, is_synchronized);
+  if (!is_synchronized || !fleet_.is_complete()) return;
+  std::unique_lock lock(holders_mutex_);
+  const PolicyHolders holders = holders_;
+  lock.unlock();
+  policy_.save_peer_ids(holders.peer_ids, holders.former_peer_ids);
 }
 
-Duration PolicyReplicator::run_archive_iteration() {
+bool PolicyReplicator::is_archive_due() const {
   const Timestamp now = get_monotonic_time();
+  if (now < archive_retry_time_) return false;
+  // A peer that does not answer may be on the other side of a partition, where it still writes to a shared archive.
+  const bool is_equal =
+      policy_.get_digests() == archived_digests_ && !(has_missed_peer_ && is_postgres_uri(archive_location_));
+  const Duration interval = is_equal ? kArchiveInterval : compute_upload_interval(fleet_);
+  return !policy_.is_synchronized() || get_reconciliation_age() > kIsolationTimeout ||
+         now >= archive_attempt_time_ + interval;
+}
+
+void PolicyReplicator::reconcile_with_archive() {
+  archive_attempt_time_ = get_monotonic_time();
+  has_missed_peer_ = false;
+  archived_digests_.reset();
   const bool is_synchronized = policy_.is_synchronized();
   const PolicyTable::Digests digests = policy_.get_digests();
-  const Duration interval = digests == archived_digests_ ? kArchiveInterval : compute_upload_interval(fleet_);
-  if (!is_synchronized || get_reconciliation_age() > kIsolationTimeout || now >= archive_attempt_time_ + interval) {
-    archive_attempt_time_ = now;
-    archived_digests_ = reconcile_with_archive() && is_synchronized ? std::optional(digests) : std::nullopt;
-    if (!archived_digests_)
-      return kReconciliationInterval + archive_backoff_.choose_retry_delay(fleet_.get_member_count(), now);
-  }
-  return kReconciliationInterval;
-}
-
-bool PolicyReplicator::reconcile_with_archive() {
-  return archive_health_.run_operation([this] {
+  const auto delay_retry = [this] {
+    archive_retry_time_ =
+        get_monotonic_time() + archive_backoff_.choose_retry_delay(fleet_.get_member_count(), archive_attempt_time_);
+  };
+  try {
     const ArchivedPolicy state = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
     const std::scoped_lock lock(progress_mutex_);
-    progress_.has_archive_answered = true;
+    is_archive_incomplete_ = state == ArchivedPolicy::incomplete;
+    progress_.has_archive_answered = !is_archive_incomplete_;
     progress_.is_archive_current = state == ArchivedPolicy::current;
-  });
+  } catch (const std::exception&) {
+    delay_retry();
+    throw;
+  }
+  if (is_synchronized) {
+    archived_digests_ = digests;
+  } else {
+    delay_retry();
+  }
 }
 
 void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {

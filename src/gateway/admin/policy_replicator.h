@@ -1,9 +1,13 @@
 #pragma once
 
 #include "gateway/admin/catch_up.h"
+#include "gateway/admin/coalesced_task.h"
 #include "gateway/admin/fleet.h"
 #include "gateway/admin/host_change_record.h"
 #include "gateway/admin/peer_channel.h"
+#include "gateway/admin/peer_contacts.h"
+#include "gateway/admin/policy_broadcaster.h"
+#include "gateway/admin/policy_holders.h"
 #include "gateway/directory/fleet_backoff.h"
 #include "gateway/directory/operation_health.h"
 #include "platform/io/periodic_task.h"
@@ -12,6 +16,11 @@ namespace vuora {
 
 /// Applies the policy to the connections of one session, or of all if the argument is unset.
 using PolicyEnforcer = std::function<void(std::optional<SessionId>)>;
+
+struct CommitResult {
+  WallTime time;
+  bool is_archived = false;
+};
 
 /// Keeps the policy tables of the fleet and the archive equal, without etcd. The gateway that accepts a change pushes
 /// it to every member and to the archive. Each gateway also reconciles its table with a random peer every second, and
@@ -23,42 +32,55 @@ class PolicyReplicator {
   /// commit_entry and handle_push call `enforce_policy` for each change, before they confirm it.
   PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool is_membership_static, std::string archive_location,
                    PolicyEnforcer enforce_policy);
+  ~PolicyReplicator();
 
-  /// Applies `entry`, and returns once it is on this gateway's disk and another's, or the archive's in a fleet of one.
-  /// Returns whether the archive has it too. If it throws, the entry is still in force here and still spreads.
-  bool commit_entry(const PolicyEntry& entry);
-
-  /// Pushes the committed entries to every member. Returns once each has answered or failed.
-  void broadcast_entries();
+  /// Applies `entry` with a time after that of every confirmed change. Returns once it is on two disks and, unless it
+  /// is a revocation, each member has answered or failed. If it throws, the entry is still in force here and still
+  /// spreads.
+  CommitResult commit_entry(PolicyEntry entry);
 
   PeerReply handle_push(const PolicyPush& push);
   [[nodiscard]] PeerReply handle_pull(const PolicyPull& pull) const;
+  /// Stores the table in the archive under the key file's current keys, in the background.
+  void handle_key_file_reload() { archive_task_->request_run(); }
+  /// Saves the store's state in the background.
+  void request_save() { disk_task_->request_run(); }
 
+  /// Call it after each change of the fleet list.
+  PolicyHolders update_holders();
+  /// Returns the gateways that a wiped one must wait for, including the local one.
+  [[nodiscard]] std::set<GatewayId> list_holders() const;
   /// Returns the gateways whose answer this one needs to catch up.
   [[nodiscard]] std::set<GatewayId> list_awaited_peers() const;
-  /// Takes the table as current, because an operator says so.
-  void end_catch_up() { policy_.mark_synchronized(); }
+  /// Takes the table as current and the missing gateways as gone, because an operator says so. Returns their ids.
+  std::set<GatewayId> end_catch_up();
 
+  /// These return why the table cannot be stored at present, or an empty string.
+  [[nodiscard]] std::string get_disk_error();
+  [[nodiscard]] std::string get_archive_error();
   /// Returns the time since the last reconciliation, which does not grow while the gateway has no peer.
   [[nodiscard]] Duration get_reconciliation_age() const;
 
  private:
   Duration run_iteration();
+  /// Calls `peer`, and records the contact.
+  PeerReply send_request(const FleetMember& peer, const PeerRequest& request);
   void reconcile_with_peer(const FleetMember& peer);
-  /// Returns the entries of the replies.
-  [[nodiscard]] std::vector<PolicyEntry> push_to_members(std::vector<PolicyEntry> entries) const;
+  /// Orders `entries` after the changes that only the peers that did not answer may have.
+  [[nodiscard]] std::vector<PolicyEntry> raise_entries(std::span<const PolicyEntry> entries,
+                                                       std::span<const FleetMember> answering_peers);
+  /// Returns whether a peer with one of `peer_ids` has saved `entry`, whose time it may raise.
+  bool store_on_peer(PolicyEntry& entry, const std::set<GatewayId>& peer_ids);
   /// Records that the table has merged the disk of `gateway_id`, which was empty if `previous_peer_ids` is unset.
   void record_disk(GatewayId gateway_id, const std::optional<std::vector<GatewayId>>& previous_peer_ids);
   /// Runs a catch-up round, which calls peers until one is synchronized. Returns whether it tried all of them in vain.
   bool catch_up_table();
   /// Marks the table as synchronized if the answers so far suffice.
   void judge_progress();
+  /// This and reconcile_with_archive throw on failure.
   void save_table();
-  /// Writes the table with `entries` to the disk, and throws on failure.
-  void save_changes(std::span<const PolicyEntry> entries);
-  Duration run_archive_iteration();
-  /// Returns whether it succeeded.
-  bool reconcile_with_archive();
+  [[nodiscard]] bool is_archive_due() const;
+  void reconcile_with_archive();
   void merge_entries(std::span<const PolicyEntry> entries);
   void enforce_entries(std::span<const PolicyEntry> entries) const;
   [[nodiscard]] std::vector<PolicyEntry> copy_differing_buckets(const PolicyTable::Digests& peer_digests) const;
@@ -70,24 +92,27 @@ class PolicyReplicator {
   bool is_membership_static_;
   HostChangeRecord host_record_;
   OperationHealth host_record_health_{"reading the policy change records in /dev/shm"};
+  PeerContacts contacts_;
+  mutable std::mutex holders_mutex_;
+  PolicyHolders holders_;
   mutable std::mutex progress_mutex_;
   CatchUpProgress progress_;
-  std::mutex broadcast_mutex_;
-  std::mutex pending_mutex_;
-  std::vector<PolicyEntry> pending_entries_;
+  bool is_archive_incomplete_ = false;
+  bool has_reported_loss_ = false;
   std::atomic<Timestamp> reconciliation_time_;
   std::atomic<Timestamp> fast_mode_end_time_;
-  Timestamp attempt_time_;  // Only the task uses this and the next three.
+  std::atomic<bool> has_missed_peer_ = false;  // Since the archive was last read.
+  Timestamp attempt_time_;                     // Only the task uses this and the next two.
   Timestamp catch_up_time_;
-  WallTime saved_change_time_;  // Of the fleet list whose ids are on disk.
   bool has_attempt_failed_ = false;
-  OperationHealth disk_health_{"saving the policy table"};
-  Timestamp archive_attempt_time_;  // Only the archive task uses this and the next two.
+  Timestamp archive_attempt_time_;  // Only the archive task uses this and the next three.
+  Timestamp archive_retry_time_;
   FleetBackoff archive_backoff_;
   std::optional<PolicyTable::Digests> archived_digests_;
-  OperationHealth archive_health_{"reconciling the policy table with the archive"};
+  std::optional<CoalescedTask> disk_task_;
+  std::optional<CoalescedTask> archive_task_;
+  PolicyBroadcaster broadcaster_;
   std::optional<PeriodicTask> task_;
-  std::optional<PeriodicTask> archive_task_;
 };
 
 }  // namespace vuora

@@ -1,7 +1,9 @@
 #include "gateway/admin/policy_store.h"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 
+#include <functional>
 #include <sstream>
 
 #include "core/base/error.h"
@@ -16,6 +18,7 @@ namespace {
 
 /// Exists once the directory has held a synchronized table, which may be empty. It lists the peers' ids.
 constexpr std::string_view kMarkerFileName = "synchronized";
+constexpr std::string_view kFormerPeersFileName = "former_peers.v1";
 /// How long before this gateway's start a resumption token may have been issued. It covers the reboot of a host.
 constexpr Duration kMaxResumptionAge = 5min;
 /// Each step of the expiry horizon rewrites every bucket in the fleet.
@@ -40,16 +43,26 @@ std::set<GatewayId> read_peer_ids(const std::filesystem::path& path) {
   return ids;
 }
 
+std::uint64_t read_parent_device(const std::filesystem::path& path) {
+  const std::string parent = absolute(path).parent_path();
+  struct stat status{};
+  check_system_call(::stat(parent.c_str(), &status), parent);
+  return status.st_dev;
+}
+
 }  // namespace
 
 PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory)
     : directory_(std::move(directory)),
       start_time_(get_wall_time()),
-      monotonic_start_time_(get_monotonic_time()),
-      next_expiry_time_(monotonic_start_time_ + PolicyTable::kSessionRetention) {
+      clock_(directory_ / "clock.v1", start_time_, get_monotonic_time()),
+      issue_times_(directory_ / "issue_times.v1") {
   load_key_file(key_file);
   create_directories_durably(directory_);
+  parent_device_ = read_parent_device(directory_);
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
+  if (exists(directory_ / kFormerPeersFileName))
+    saved_former_ids_ = previous_former_ids_ = read_peer_ids(directory_ / kFormerPeersFileName);
   if (!exists(directory_ / kMarkerFileName)) return;
   saved_peer_ids_ = previous_peer_ids_ = read_peer_ids(directory_ / kMarkerFileName);
 }
@@ -68,31 +81,67 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   if (!is_synchronized && claims.admission_time < start_time_ - kMaxResumptionAge) {
     return {.refusal = CloseReason::gateway_not_ready};
   }
-  record_issue_time(claims.session_id, claims.issue_time);
+  // Release 0.2.0 renews a token without a version by deriving one from its first issue time.
+  const PolicyVersion version = get_policy_version(claims);
+  const WallTime issue_time =
+      is_derived_from_issue_time(version)
+          ? std::max(claims.issue_time, WallTime{Duration{std::min(version.end_time_ns, INT64_MAX - 1) + 1}})
+          : claims.issue_time;
   const WallTime now = get_wall_time();
-  const std::shared_lock lock(mutex_);
+  std::shared_lock lock(mutex_);
   AccessDecision decision = decide_access(claims, key_states_, table_, now);
   decision.is_policy_current = is_synchronized;
-  if (!is_synchronized || decision.refusal) return decision;
+  const KeyState* key = find_key_state(key_states_, claims.key_id);
+  if (key == nullptr || key->is_retired(now)) return decision;
   // A gateway that has lost the rotation would serve the session beyond its key's retirement.
-  if (find_key_state(key_states_, claims.key_id)->retirement_time == WallTime::max()) decision.admission_time = now;
+  if (is_synchronized && !decision.refusal && key->retirement_time == WallTime::max()) decision.admission_time = now;
+  lock.unlock();
+  std::atomic<WallTime>& max_time = max_issue_times_[claims.session_id % kIssueTimeSlotCount];
+  for (WallTime time = max_time; time < issue_time;) {
+    if (max_time.compare_exchange_weak(time, issue_time)) break;
+  }
+  if (issue_time > now + 1s) issue_times_.record_time(claims.session_id, issue_time);
   return decision;
 }
 
 void PolicyStore::record_issue_time(SessionId session_id, WallTime issue_time) const {
-  std::atomic<WallTime>& max_time = max_issue_times_[session_id % kIssueTimeSlotCount];
-  for (WallTime time = max_time; time < issue_time;) {
-    if (max_time.compare_exchange_weak(time, issue_time)) break;
-  }
+  issue_times_.record_time(session_id, issue_time);
 }
 
-WallTime PolicyStore::get_max_issue_time(SessionId session_id) const {
-  return max_issue_times_[session_id % kIssueTimeSlotCount];
+std::vector<PolicyEntry> PolicyStore::raise_entries(std::span<const PolicyEntry> entries, WallTime min_time) const {
+  std::vector<PolicyEntry> raised_entries;
+  for (const PolicyEntry& entry : entries) {
+    const WallTime time = std::max(min_time, compute_min_time(entry));
+    if (time > entry.get_time()) raised_entries.emplace_back(entry).time_ns = time.time_since_epoch().count();
+  }
+  return raised_entries;
+}
+
+WallTime PolicyStore::compute_min_time(const PolicyEntry& entry) const {
+  const WallTime logged_time = issue_times_.get_max_time(entry.subject_id);
+  const std::shared_lock lock(mutex_);
+  WallTime time;
+  if (entry.kind == PolicyKind::key_rotation) {
+    for (const KeyState& state : key_states_) {
+      if (state.rotation_time && state.key.key_id != entry.subject_id)
+        time = std::max(time, *state.rotation_time + 1ns);
+    }
+  } else if (entry.is_session_entry()) {
+    time = std::max(
+        {logged_time, max_issue_times_[entry.subject_id % kIssueTimeSlotCount].load(), table_.get_expiry_horizon()});
+    for (const PolicyKind kind : {PolicyKind::session_weight, PolicyKind::session_end}) {
+      const PolicyEntry* other = table_.find_entry(kind, entry.subject_id);
+      if (other != nullptr && *other != entry) time = std::max(time, other->get_time() + 1ns);
+    }
+  }
+  return time;
 }
 
 void PolicyStore::load_key_file(const std::filesystem::path& key_file) {
   std::vector<ClusterKey> keys = read_key_file(key_file);
   const std::scoped_lock lock(mutex_);
+  for (const ClusterKey& key : file_keys_) removed_secrets_.insert(key.secret);
+  for (const ClusterKey& key : keys) removed_secrets_.erase(key.secret);
   file_keys_ = std::move(keys);
   key_states_ = derive_key_states(file_keys_, table_);
 }
@@ -102,27 +151,47 @@ std::vector<KeyState> PolicyStore::get_key_states() const {
   return key_states_;
 }
 
+std::set<Secret> PolicyStore::list_removed_secrets() const {
+  const std::shared_lock lock(mutex_);
+  return removed_secrets_;
+}
+
 bool PolicyStore::merge_entries(std::span<const PolicyEntry> entries) {
   bool has_changed = false;
   for (const PolicyEntry& entry : entries) {
     // Only a gateway whose clock was days ahead sends such a horizon, which would refuse every current token.
     if (entry.kind == PolicyKind::expiry_horizon && is_synchronized_ && entry.get_time() > get_wall_time()) continue;
-    const std::scoped_lock lock(mutex_);  // Per entry, so that a large merge stalls no worker.
-    if (!table_.merge_entry(entry, get_monotonic_time())) continue;
-    has_changed = true;
-    if (entry.kind == PolicyKind::key_rotation || entry.kind == PolicyKind::overlap_end) {
-      key_states_ = derive_key_states(file_keys_, table_);
-    }
+    has_changed = merge_entry(entry, std::nullopt) || has_changed;
   }
   return has_changed;
 }
 
-void PolicyStore::expire_entries() {
+bool PolicyStore::merge_entry(const PolicyEntry& entry, std::optional<Timestamp> merge_time) {
   const Timestamp now = get_monotonic_time();
-  // It ignores a forward step since the start, which would retire a key early and for good.
-  const WallTime wall_time = std::min(get_wall_time(), start_time_ + (now - monotonic_start_time_));
+  const std::scoped_lock lock(mutex_);  // Per entry, so that a large merge stalls no worker.
+  if (!table_.merge_entry(entry, merge_time.value_or(now))) return false;
+  if (entry.is_session_entry() && !merge_time) clock_.record_merge(entry.get_time(), now);
+  if (entry.is_session_entry() || entry.kind == PolicyKind::key_rotation) {
+    latest_changes_[PolicyTable::get_bucket_index(entry.kind, entry.subject_id)] = entry;
+  }
+  if (entry.kind == PolicyKind::key_rotation || entry.kind == PolicyKind::overlap_end) {
+    key_states_ = derive_key_states(file_keys_, table_);
+  }
+  return true;
+}
+
+void PolicyStore::expire_entries(std::optional<WallTime> peer_time) {
+  const Timestamp now = get_monotonic_time();
+  // A forward step must not retire a key early and for good.
+  const WallTime wall_time = clock_.limit_wall_time(get_wall_time(), now);
   std::shared_lock lock(mutex_);
   std::vector<PolicyEntry> entries = table_.propose_overlap_ends(start_time_, wall_time, now);
+  if (is_synchronized_) {
+    // The host may have booted with a wrong clock, so an end before the start needs a peer's clock too, if there is
+    // one.
+    std::ranges::copy(table_.propose_overlap_ends({}, std::min(wall_time, peer_time.value_or(wall_time)), now),
+                      std::back_inserter(entries));
+  }
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kPolicyExpiryInterval;
     const WallTime hour = std::chrono::floor<std::chrono::hours>(get_wall_time());
@@ -144,11 +213,32 @@ void PolicyStore::save_table() {
   }
 }
 
-void PolicyStore::save_peer_ids(const std::set<GatewayId>& peer_ids) {
+void PolicyStore::save_peer_ids(const std::set<GatewayId>& peer_ids, const std::set<GatewayId>& former_peer_ids) {
   const std::scoped_lock lock(save_mutex_);
-  if (peer_ids == saved_peer_ids_) return;
-  write_file_atomically(directory_ / kMarkerFileName, fmt::format("{}\n", fmt::join(peer_ids, " ")));
-  saved_peer_ids_ = peer_ids;
+  const auto save_ids = [this](std::string_view file_name, const std::set<GatewayId>& ids, auto& saved_ids) {
+    if (ids == saved_ids) return;
+    write_file_atomically(directory_ / file_name, fmt::format("{}\n", fmt::join(ids, " ")));
+    saved_ids = ids;
+  };
+  save_ids(kFormerPeersFileName, former_peer_ids, saved_former_ids_);
+  save_ids(kMarkerFileName, peer_ids, saved_peer_ids_);
+}
+
+void PolicyStore::recreate_directory() {
+  const std::scoped_lock lock(save_mutex_);
+  if (exists(saved_peer_ids_ ? directory_ / kMarkerFileName : directory_)) return;
+  if (read_parent_device(directory_) != parent_device_)
+    throw std::runtime_error("the file system of " + directory_.string() + " is not mounted");
+  create_directories_durably(directory_);
+  saved_digests_ = {};
+  saved_peer_ids_.reset();
+  saved_former_ids_.clear();
+}
+
+void PolicyStore::save_times() {
+  const std::scoped_lock lock(save_mutex_);
+  issue_times_.save_times(clock_.limit_wall_time(get_wall_time(), get_monotonic_time()));
+  clock_.save_state(get_monotonic_time());
 }
 
 PolicyTable::Digests PolicyStore::get_digests() const {
@@ -172,9 +262,16 @@ std::optional<PolicyEntry> PolicyStore::find_entry(PolicyKind kind, std::uint64_
   return entry != nullptr ? std::optional(*entry) : std::nullopt;
 }
 
-bool PolicyStore::has_applied_entry(const PolicyEntry& entry) const {
+bool PolicyStore::has_applied_entries(std::span<const PolicyEntry> entries) const {
   const std::shared_lock lock(mutex_);
-  return table_.has_applied_entry(entry);
+  return std::ranges::all_of(entries, std::bind_front(&PolicyTable::has_applied_entry, &table_));
+}
+
+std::vector<PolicyEntry> PolicyStore::list_latest_changes() const {
+  const std::shared_lock lock(mutex_);
+  std::vector<PolicyEntry> changes;
+  for (const auto& [index, entry] : latest_changes_) changes.emplace_back(entry).secret.reset();
+  return changes;
 }
 
 std::vector<PolicyEntry> PolicyStore::copy_bucket(std::size_t bucket_index) const {
@@ -189,11 +286,13 @@ std::filesystem::path PolicyStore::get_bucket_path(std::size_t bucket_index) con
 void PolicyStore::load_bucket(std::size_t bucket_index) {
   const std::filesystem::path path = get_bucket_path(bucket_index);
   if (!exists(path)) return;
-  const std::optional<BucketFile> file = Decoder(view_as_bytes(read_file(path))).decode_value<BucketFile>();
+  std::optional<BucketFile> file = Decoder(view_as_bytes(read_file(path))).decode_value<BucketFile>();
   if (!file || file->digest != PolicyTable::compute_digest(file->entries)) {
     throw InputError(path.string() + " is corrupt and may hold revocations; delete it to restore it from the fleet");
   }
-  merge_entries(file->entries);
+  std::ranges::sort(file->entries, {}, &PolicyEntry::time_ns);
+  for (const PolicyEntry& entry : file->entries)
+    merge_entry(entry, entry.is_session_entry() ? clock_.find_merge_time(entry.get_time()) : std::nullopt);
   saved_digests_[bucket_index] = file->digest;
 }
 

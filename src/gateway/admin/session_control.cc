@@ -71,7 +71,7 @@ Json SessionControl::issue_tokens(const HttpRequest& request) const {
   tokens.policy_version = {end ? end->time_ns : 0, weight_change ? weight_change->time_ns : 0};
   const WallTime issue_time = policy_.get_entry_time();
   Json issued = issue_session_tokens(policy_.get_key_states().front().key, tokens, issue_time);
-  policy_.record_issue_time(tokens.session_id, issue_time);
+  record_issue_time(tokens.session_id, issue_time);
   for (const Json& token : issued) audit_token("token_issued", token);
   return issued;
 }
@@ -84,6 +84,8 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   if (!token) throw InputError("token is not a session token");
   const std::optional<ClusterKey> key = policy_.find_key(token->claims.key_id);
   if (!key || !verify_token(*key, *token)) throw HttpError(kHttpForbidden, "token was not issued by this fleet");
+  // Read first, so that a concurrent change applies to the old token or to the new one.
+  const PolicyVersion current_version = read_policy_version(token->claims.session_id);
   const AccessDecision decision = policy_.check_claims(token->claims);
   if (decision.refusal) {
     throw HttpError(kHttpForbidden, fmt::format("token is refused: {}", get_enum_name(*decision.refusal)));
@@ -93,12 +95,14 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   claims.weight = decision.weight;
   claims.admission_time.reset();
   claims.expiry_time = compute_expiry_time(now, read_lifetime(fields));
-  // A change that has not yet reached this gateway applies to the new token too.
-  claims.policy_version = get_policy_version(claims);
+  // A change that has not yet reached this gateway applies to the new token too. A version that is derived from an
+  // issue time is as wrong as its signer's clock, so it is not kept.
+  if (is_derived_from_issue_time(get_policy_version(claims))) claims.policy_version = current_version;
   // Backdated, because the other end resumes only if it was admitted after `issue_time`. Endpoints derive the half-life
   // from `issue_time`, so it moves back by at most a quarter of the lifetime.
   claims.issue_time = std::clamp(claims.issue_time, now - ((claims.expiry_time - now) / 4), now);
   Json renewed = describe_token(issue_token(policy_.get_key_states().front().key, claims));
+  record_issue_time(claims.session_id, claims.issue_time);
   audit_token("token_renewed", renewed);
   return renewed;
 }
@@ -110,7 +114,6 @@ void SessionControl::audit_token(std::string_view event_name, Json token) const 
 
 Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request) {
   PolicyEntry entry{.kind = kind, .subject_id = parse_parameter("the session id", request.path_parameter)};
-  entry.time_ns = choose_change_time(entry.subject_id).time_since_epoch().count();
   Json result{{"session_id", entry.subject_id}, {"change", get_enum_name(kind)}};
   if (kind == PolicyKind::session_weight) {
     const RequestFields fields(request, {"weight"});
@@ -124,38 +127,34 @@ Json SessionControl::change_session(PolicyKind kind, const HttpRequest& request)
     throw HttpError(kHttpUnavailable, fmt::format("the policy table has reached its limit of {} entries", limit));
   }
   audit_log_.write_event(get_enum_name(kind), result);
-  result["archived"] = replicator_.commit_entry(entry);
-  // The change would apply to the caller's next token, if the gateway that issues it lacked the change.
-  if (kind != PolicyKind::session_revocation) replicator_.broadcast_entries();
-  result["time"] = format_wall_time(entry.get_time());
+  const CommitResult commit = replicator_.commit_entry(entry);
+  result["archived"] = commit.is_archived;
+  result["time"] = format_wall_time(commit.time);
   return result;
 }
 
 Json SessionControl::rotate_key(const HttpRequest& request) {
   const RequestFields fields(request, {"overlap_s"});
   const auto overlap_s = fields.read_integer("overlap_s", 0, kMaxTokenLifetime.count());
-  const WallTime previous_time = policy_.get_key_states().front().rotation_time.value_or(WallTime{});
   const PolicyEntry entry{.kind = PolicyKind::key_rotation,
                           .subject_id = kRotatedKeyIdBit | (generate_random<std::uint32_t>() % kRotatedKeyIdBit),
-                          .time_ns = std::max(get_wall_time(), previous_time + 1ns).time_since_epoch().count(),
                           .overlap_s = static_cast<std::uint32_t>(overlap_s.value_or(kMaxTokenLifetime.count())),
                           .secret = generate_random<Secret>()};
   audit_log_.write_event(get_enum_name(entry.kind), {{"key_id", entry.subject_id}, {"overlap_s", entry.overlap_s}});
   replicator_.commit_entry(entry);
-  replicator_.broadcast_entries();  // The caller's next token must be valid on every gateway.
   return list_keys();
 }
 
 Json SessionControl::accept_table(const HttpRequest& request) {
   std::ignore = RequestFields(request, {});
-  Json result{{"skipped_gateways", fmt::format("{}", fmt::join(replicator_.list_awaited_peers(), " "))},
+  Json result{{"skipped_gateways", fmt::format("{}", fmt::join(replicator_.end_catch_up(), " "))},
               {"policy_entries", policy_.get_entry_count()}};
   audit_log_.write_event("policy_accepted", result);
-  replicator_.end_catch_up();
   return result;
 }
 
 Json SessionControl::list_keys() const {
+  require_synchronized(policy_);
   const WallTime now = get_wall_time();
   Json keys = Json::array();
   for (const KeyState& state : policy_.get_key_states()) {
@@ -171,12 +170,16 @@ Json SessionControl::list_keys() const {
   return keys;
 }
 
-WallTime SessionControl::choose_change_time(SessionId session_id) const {
-  WallTime time = std::max(policy_.get_entry_time(), policy_.get_max_issue_time(session_id));
-  for (const PolicyKind kind : {PolicyKind::session_weight, PolicyKind::session_end}) {
-    if (const auto entry = policy_.find_entry(kind, session_id)) time = std::max(time, entry->get_time() + 1ns);
-  }
-  return time;
+PolicyVersion SessionControl::read_policy_version(SessionId session_id) const {
+  const auto read_time = [&](PolicyKind kind) {
+    return policy_.find_entry(kind, session_id).value_or(PolicyEntry{}).time_ns;
+  };
+  return {read_time(PolicyKind::session_end), read_time(PolicyKind::session_weight)};
+}
+
+void SessionControl::record_issue_time(SessionId session_id, WallTime issue_time) const {
+  policy_.record_issue_time(session_id, issue_time);
+  replicator_.request_save();
 }
 
 }  // namespace vuora

@@ -25,8 +25,8 @@ class SessionControl {
   [[nodiscard]] Json list_keys() const;
   /// `token` is from describe_token.
   void audit_token(std::string_view event_name, Json token) const;
-  /// Returns the current time, raised if necessary to follow the session's entries and tokens from faster clocks.
-  [[nodiscard]] WallTime choose_change_time(SessionId session_id) const;
+  [[nodiscard]] PolicyVersion read_policy_version(SessionId session_id) const;
+  void record_issue_time(SessionId session_id, WallTime issue_time) const;
 
   const PolicyStore& policy_;
   PolicyReplicator& replicator_;

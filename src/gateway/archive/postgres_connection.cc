@@ -109,8 +109,10 @@ class PostgresConnection final : public SqlConnection {
         .table_options = "",
         .least = "LEAST",
         .greatest = "GREATEST",
-        .write_stamp = "(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + txid_current() % 4294967296",
-        .expected_stamp = "(extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + xmin::text::bigint"};
+        .write_stamp = R"(((extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + txid_current() % 4294967296)
+            # (SELECT oid::bigint << 31 FROM pg_database WHERE datname = current_database()))",
+        .expected_stamp = R"(((extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + xmin::text::bigint)
+            # (SELECT oid::bigint << 31 FROM pg_database WHERE datname = current_database()))"};
     return kDialect;
   }
 

@@ -36,7 +36,7 @@ struct SqlDialect {
   std::string_view least;
   std::string_view greatest;
   /// BIGINT expressions, for a write and for a read of a row. With PostgreSQL, they are equal only until the server
-  /// restarts or the row is copied, one of which every restore does.
+  /// restarts or the row or its database is copied, one of which every restore does.
   std::string_view write_stamp = "0";
   std::string_view expected_stamp = "0";
 };

@@ -200,11 +200,19 @@ void EtcdDirectory::read_policy_holders(const EtcdEntries& entries) {
   }
 }
 
+void EtcdDirectory::set_policy_holders(std::set<GatewayId> ids) {
+  if (ids.size() > kMaxPolicyHolderCount) ids.erase(std::next(ids.begin(), kMaxPolicyHolderCount), ids.end());
+  const std::scoped_lock lock(view_mutex_);
+  expected_holder_ids_ = std::move(ids);
+}
+
 void EtcdDirectory::write_policy_holders() {
-  if (!is_policy_holder_ || !is_key_claimed_ || !has_listing_) return;
+  if (!is_key_claimed_ || !has_listing_) return;
   std::unique_lock lock(view_mutex_);
-  const std::set<GatewayId> ids = view_.list_lowest_ids(kMaxPolicyHolderCount);
-  if (*ids.begin() != local_member_.addresses.gateway_id || ids == policy_holder_ids_) return;
+  const std::set<GatewayId> ids = expected_holder_ids_;
+  if (ids.empty() || !view_.list_lowest_ids(1).contains(local_member_.addresses.gateway_id) ||
+      ids == policy_holder_ids_)
+    return;
   lock.unlock();
   client_.put_entry(kPolicyHoldersKey, nlohmann::json(ids).dump());
 }

@@ -34,7 +34,7 @@ class EtcdDirectory {
   /// so it distinguishes a wiped gateway whose peers are down from the first gateway of a fleet.
   [[nodiscard]] std::set<GatewayId> get_policy_holders();
   /// Keeps those ids current from now on, while the local gateway has the lowest id. Its table must be synchronized.
-  void start_recording_policy_holders() { is_policy_holder_ = true; }
+  void set_policy_holders(std::set<GatewayId> ids);
 
   /// Returns whether the registration and the watch both work. Thread-safe.
   [[nodiscard]] bool is_connected() const {
@@ -78,7 +78,7 @@ class EtcdDirectory {
   MembershipView view_;
   Timestamp cache_write_time_ = kNever;
   std::set<GatewayId> policy_holder_ids_;
-  std::atomic<bool> is_policy_holder_ = false;
+  std::set<GatewayId> expected_holder_ids_;
 
   OperationHealth registration_health_{"registration in etcd"};
   OperationHealth watch_health_{"watching etcd"};

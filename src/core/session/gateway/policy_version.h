@@ -12,11 +12,15 @@ namespace vuora {
   return claims.policy_version.value_or(PolicyVersion{time_ns, time_ns});
 }
 
-/// Returns the time of the `end` that the token's issuer had, or 0. A version with two equal times is derived from an
-/// issue time, and names no change.
+/// Such a version names no change. A session's end and weight change have different times.
+[[nodiscard]] inline bool is_derived_from_issue_time(const PolicyVersion& version) {
+  return version.end_time_ns == version.weight_time_ns && version.end_time_ns != 0;
+}
+
+/// Returns the time of the `end` that the token's issuer had, or 0.
 [[nodiscard]] inline std::int64_t get_proven_end_time_ns(const TokenClaims& claims) {
   const PolicyVersion version = get_policy_version(claims);
-  return version.end_time_ns == version.weight_time_ns ? 0 : version.end_time_ns;
+  return is_derived_from_issue_time(version) ? 0 : version.end_time_ns;
 }
 
 /// Returns whether `later` was issued after an `end` that applies to `claims`.

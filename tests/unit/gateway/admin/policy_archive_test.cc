@@ -81,5 +81,30 @@ TEST_F(PolicyArchiveTest, DamagedCopyIsIncompleteUntilASynchronizedGatewayRepair
   EXPECT_EQ(wiped.get_entry_count(), 1U);
 }
 
+TEST_F(PolicyArchiveTest, CopyWithADeletedRowIsIncomplete) {
+  EXPECT_EQ(reconcile_policy_archive(archive, add_store(), 0), ArchivedPolicy::unused);
+  reconcile_policy_archive(archive, add_synchronized_store({.kind = PolicyKind::session_revocation, .subject_id = 7}),
+                           0);
+  open_sql_connection(archive, {.is_writer = true})
+      ->execute_statement("DELETE FROM policy_buckets WHERE bucket_index = 8", {}, {});
+  EXPECT_EQ(reconcile_policy_archive(archive, add_store(), 1), ArchivedPolicy::incomplete);
+}
+
+TEST_F(PolicyArchiveTest, RemovedKeyOpensNoRotatedKey) {
+  PolicyStore& running =
+      add_synchronized_store({.kind = PolicyKind::key_rotation, .subject_id = 9, .secret = Secret{1}});
+  PolicyStore& old_key_holder = add_store();
+  reconcile_policy_archive(archive, running, 0);
+  write_key_file(key_file, {generate_cluster_key(2)});
+  running.load_key_file(key_file);
+  reconcile_policy_archive(archive, running, 0);
+
+  EXPECT_EQ(reconcile_policy_archive(archive, old_key_holder, 1), ArchivedPolicy::incomplete);
+  EXPECT_FALSE(old_key_holder.find_key(9));
+  PolicyStore& wiped = add_store();
+  EXPECT_EQ(reconcile_policy_archive(archive, wiped, 1), ArchivedPolicy::complete);
+  EXPECT_TRUE(wiped.find_key(9));
+}
+
 }  // namespace
 }  // namespace vuora

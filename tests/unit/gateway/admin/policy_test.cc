@@ -153,6 +153,20 @@ TEST_F(AccessRulesTest, SaturatesTheRetirementTime) {
   EXPECT_EQ(derive_keys().back().retirement_time, WallTime::max());
 }
 
+TEST_F(AccessRulesTest, RetiredKeyHandsOverNothingAfterAnEnd) {
+  table.merge_entry(create_entry(PolicyKind::session_end, kSessionId, kStartTime));
+  EXPECT_TRUE(decide_at(1s).accepts_handovers);
+  rotate_key(20, 0s, 0);
+  EXPECT_FALSE(decide_at(1s).accepts_handovers);
+}
+
+TEST_F(AccessRulesTest, ReportsOnlyARetirementBeforeTheTokensExpiry) {
+  rotate_key(20, 0s, 48 * 3'600);
+  EXPECT_EQ(decide_at(1s).remaining_key_lifetime, std::nullopt);
+  rotate_key(21, 1s, 6);
+  EXPECT_EQ(decide_at(2s).remaining_key_lifetime, 5s);
+}
+
 class PolicyStoreTest : public testing::Test {
  protected:
   PolicyStoreTest() { write_key_file(key_file, {generate_cluster_key(1)}); }
@@ -219,6 +233,53 @@ TEST_F(PolicyStoreTest, RefusesADamagedListOfPeers) {
     write_text_file(table_directory / "synchronized", damaged);
     EXPECT_THROW(PolicyStore(key_file, table_directory), InputError) << damaged;
   }
+}
+
+TEST_F(PolicyStoreTest, RaisesAChangeAboveATokenOfAnEarlierProcess) {
+  const WallTime issue_time = entry.get_time() + 96h;
+  {
+    PolicyStore store(key_file, table_directory);
+    for (const SessionId session_id : {kSessionId + 2, kSessionId}) {
+      store.record_issue_time(session_id, issue_time);
+      store.save_times();
+    }
+  }
+  const PolicyStore store(key_file, table_directory);
+  EXPECT_THAT(store.raise_entries({&entry, 1}), testing::ElementsAre(create_entry(entry.kind, kSessionId, issue_time)));
+  ++entry.subject_id;
+  EXPECT_THAT(store.raise_entries({&entry, 1}), testing::IsEmpty());
+}
+
+TEST_F(PolicyStoreTest, RaisesAChangeAboveOtherChangesAndTheExpiryHorizon) {
+  PolicyStore store(key_file, table_directory);
+  const std::array known = {create_entry(PolicyKind::expiry_horizon, 0, kStartTime + 1h),
+                            create_entry(PolicyKind::session_end, 1, kStartTime + 2h)};
+  store.merge_entries(known);
+  EXPECT_THAT(store.raise_entries(known), testing::IsEmpty());
+  const std::array late = {create_entry(PolicyKind::session_weight, 1, kStartTime),
+                           create_entry(PolicyKind::session_revocation, 2, kStartTime)};
+  EXPECT_THAT(store.raise_entries(late),
+              testing::ElementsAre(create_entry(PolicyKind::session_weight, 1, kStartTime + 2h + 1ns),
+                                   create_entry(PolicyKind::session_revocation, 2, kStartTime + 1h)));
+}
+
+TEST_F(PolicyStoreTest, DeletesAnEntryThatSeveralProcessesHaveHeldForItsRetention) {
+  const std::array entries = {create_entry(PolicyKind::session_end, 1, get_wall_time() - 200h),
+                              create_entry(PolicyKind::session_end, 2, get_wall_time() - 100h)};
+  for (const PolicyEntry& new_entry : entries) {
+    PolicyStore store(key_file, table_directory);
+    store.expire_entries(std::nullopt);
+    EXPECT_FALSE(store.find_entry(PolicyKind::expiry_horizon, 0));
+    store.merge_entries({&new_entry, 1});
+    store.save_times();
+    store.save_table();
+    const Timestamp now = get_monotonic_time();
+    PolicyClock(table_directory / "clock.v1", get_wall_time(), now).save_state(now + 40h);
+  }
+  PolicyStore store(key_file, table_directory);
+  store.expire_entries(std::nullopt);
+  EXPECT_FALSE(store.find_entry(PolicyKind::session_end, 1));
+  EXPECT_TRUE(store.find_entry(PolicyKind::session_end, 2));
 }
 
 }  // namespace

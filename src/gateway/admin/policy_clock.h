@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "core/base/time.h"
+
+namespace vuora {
+
+/// Carries the monotonic clock's evidence across restarts: for how long this gateway's processes have held each
+/// session entry, and whether the wall clock has stepped forward since the host booted. Thread-safe.
+class PolicyClock {
+ public:
+  /// A missing or damaged file gives no evidence, which only delays deletions.
+  PolicyClock(std::filesystem::path path, WallTime wall_time, Timestamp now);
+
+  /// Returns `wall_time` without the forward steps since a gateway process first started in this boot.
+  [[nodiscard]] WallTime limit_wall_time(WallTime wall_time, Timestamp now) const;
+  void record_merge(WallTime entry_time, Timestamp now);
+  /// Returns the latest time at which a saved entry with `entry_time` can have been merged, without the downtime since.
+  [[nodiscard]] std::optional<Timestamp> find_merge_time(WallTime entry_time) const;
+  /// Writes the file if it is outdated. Call it before saving entries, on one thread at a time. Throws on failure.
+  void save_state(Timestamp now);
+
+ private:
+  std::filesystem::path path_;
+  std::string boot_id_;
+  Timestamp start_time_;
+  Timestamp origin_time_;  // When the total run time would have been 0 without downtime.
+  Duration wall_offset_;   // The wall time minus the monotonic time.
+  std::string saved_content_;
+  mutable std::mutex mutex_;
+  std::map<std::chrono::hours, WallTime> min_entry_times_;  // Of the merges, by the run time, rounded up.
+};
+
+}  // namespace vuora

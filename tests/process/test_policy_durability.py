@@ -1,0 +1,260 @@
+"""A confirmed change is on two hosts, follows every earlier one, and outlasts restores and key changes."""
+
+import json
+import os
+import shutil
+import signal
+import time
+
+import pytest
+
+from fleet import allocate_address
+from lab import run_etcdctl, run_program, run_vuora, wait_until
+from test_catch_up import assert_revoked, kill_gateways, request_renewal, revoke_session, wipe_host
+from test_clock_steps import SteppedGateway
+
+
+def assert_starts_catching_up(gateway):
+    """A gateway that can catch up does so before it opens its admin port."""
+    gateway.start_process()
+    assert not gateway.is_serving()
+
+
+def reload_gateway(gateway):
+    reload_count = gateway.log_file.read_text().count("reloaded ")
+    gateway.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: gateway.log_file.read_text().count("reloaded ") > reload_count)
+
+
+def partition_fleet(fleet, *sides):
+    """Gives each gateway a closed port as the peer address of those on other sides."""
+    for side in sides:
+        for gateway in side:
+            gateway.write_config(fleet.gateways)
+            text = gateway.config_file.read_text()
+            for other in set(fleet.gateways) - set(side):
+                text = text.replace(other.settings["peer_bind"], allocate_address())
+            gateway.config_file.write_text(text)
+            reload_gateway(gateway)
+
+
+def replace_key_file(fleet):
+    """Returns the previous content."""
+    key_file = fleet.directory / "cluster.key"
+    previous_content = key_file.read_text()
+    run_vuora("key", "generate", key_file)
+    key_file.write_text(key_file.read_text().splitlines()[-1])
+    return previous_content
+
+
+def run_sql(url, statements):
+    run_program("psql", "--set=ON_ERROR_STOP=1", url, input=statements)
+
+
+def test_last_host_in_etcd_does_not_pass_for_the_whole_fleet(etcd, fleet):
+    last, stopped = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
+
+    def read_directory(key):
+        return run_etcdctl(etcd.urls[0], "get", "--print-value-only", f"/vuora/gateways/{key}").strip()
+
+    def stop_peer():
+        wait_until(lambda: last.get_member_ids() == [0, 1])
+        stopped.stop_process()
+        wait_until(lambda: (last.data_directory / "policy/synchronized").read_text() == "\n")
+
+    wait_until(lambda: last.get_member_ids() == [0, 1])
+    token = revoke_session(last)
+    wait_until(lambda: read_directory("policy_holders") == "[0,1]")
+    stop_peer()
+    assert last.send_request("POST", "/v1/sessions/7/revoke")[0] == 503
+    last.stop_process()
+    last.start_process()
+    assert_revoked([last], token)
+    assert "start one of gateways [1]" in last.send_request("POST", "/v1/sessions/7/revoke")[1]
+
+    last.stop_process()
+    wipe_host(fleet, last)
+    assert_starts_catching_up(last)
+    assert last.get_status()["awaited_gateways"] == "1"
+    assert last.send_request("GET", "/v1/keys")[0] == 503
+    assert last.call_api("POST", "/v1/policy/accept")["skipped_gateways"] == "1"
+    last.call_api("POST", "/v1/sessions/7/revoke")
+
+
+def test_deleted_bucket_file_needs_the_archive(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    token = revoke_session(gateway)
+    (bucket_file,) = gateway.data_directory.glob("policy/bucket-*")
+    gateway.call_api("POST", "/v1/sessions/8/end")
+    gateway.stop_process()
+    bucket_file.unlink()
+    archive = fleet.directory / "archive.sqlite"
+    moved_archive = archive.rename(fleet.directory / "moved.sqlite")
+    archive.mkdir()
+    assert_starts_catching_up(gateway)
+    gateway.stop_process()
+    archive.rmdir()
+    moved_archive.rename(archive)
+    gateway.start_process()
+    assert_revoked([gateway], token)
+
+
+def test_archive_follows_the_key_file_and_outdates_the_old_key(postgres, fleet):
+    (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
+    revoke_session(gateway)
+    old_content = replace_key_file(fleet)
+    reload_gateway(gateway)
+    query = "SELECT count(*) FROM policy_buckets WHERE digest_tag = -1"
+    wait_until(lambda: run_program("psql", "-Atc", query, postgres.urls[0]).stdout.strip() == "1")
+    gateway.stop_process()
+    gateway.wipe_data()
+    gateway.start_process()
+    assert gateway.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
+
+    gateway.stop_process()
+    gateway.wipe_data()
+    (fleet.directory / "cluster.key").write_text(old_content)
+    assert_starts_catching_up(gateway)
+
+
+def test_copy_of_a_database_has_no_vote(postgres, fleet):
+    run_sql(postgres.urls[0], "CREATE DATABASE vuora")
+    gateways = fleet.start_gateways(2, archive=postgres.urls[0].replace("/postgres?", "/vuora?"))
+    gateways[0].call_api("POST", "/v1/sessions/1/end")
+    for gateway in gateways:
+        gateway.stop_process()
+    run_sql(
+        postgres.urls[0],
+        "CREATE DATABASE copy TEMPLATE vuora; DROP DATABASE vuora; ALTER DATABASE copy RENAME TO vuora",
+    )
+    assert_starts_catching_up(gateways[0])
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_change_from_a_slow_clock_follows_one_that_its_gateway_missed(fleet, is_partitioned):
+    host = SteppedGateway(fleet, archive="slow.sqlite")
+    slow = host.gateway
+    slow.stop_process()
+    neighbor, *others = [fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(3)]
+    fleet.start_together(fleet.gateways)
+    slow.call_api("POST", "/v1/sessions/1/end")
+    host.set_offset("-10m")
+    sides = ([slow, neighbor], others) if is_partitioned else ([slow], [neighbor, *others])
+    signing_key_ids = []
+    for path, name, values in (
+        ("/v1/sessions/7/weight", "weight", (5, 9)),
+        ("/v1/keys/rotate", "overlap_s", (3600, 0)),
+    ):
+        partition_fleet(fleet, *sides)
+        others[0].call_api("POST", path, **{name: values[0]})
+        signing_key_ids.append(others[0].call_api("GET", "/v1/keys")[0]["key_id"])
+        if not is_partitioned:
+            slow.write_config(fleet.gateways)
+            reload_gateway(slow)
+        slow.call_api("POST", path, **{name: values[1]})
+    partition_fleet(fleet, fleet.gateways)
+    for gateway in fleet.gateways:
+        wait_until(lambda gateway=gateway: len(gateway.call_api("GET", "/v1/keys")) == 3)
+        assert gateway.call_api("GET", "/v1/keys")[0]["key_id"] not in signing_key_ids
+        wait_until(lambda gateway=gateway: gateway.call_api("POST", "/v1/tokens", session_id=7)[0]["weight"] == 9)
+
+
+def issue_token_on_fast_clock(fleet, host):
+    environment = os.environ | {"LD_PRELOAD": host.gateway.environment["LD_PRELOAD"], "FAKETIME": "+1h"}
+    arguments = "--key-file", fleet.directory / "cluster.key", "--session", 7, "--format", "json"
+    return json.loads(run_vuora("token", *arguments, env=environment).stdout)[1]["token"]
+
+
+def test_end_after_a_restart_applies_to_an_offline_token_and_its_renewal(fleet):
+    host = SteppedGateway(fleet)
+    token = issue_token_on_fast_clock(fleet, host)
+    renewed_token = host.gateway.call_api("POST", "/v1/tokens/renew", token=token)["token"]
+    host.restart_process()
+    host.gateway.call_api("POST", "/v1/sessions/7/end")
+    assert [host.get_refusal(token), host.get_refusal(renewed_token)] == ["session_ended"] * 2
+
+
+@pytest.mark.parametrize(("overlap_s", "start_offset", "refusal"), [(2, "+0d", "key_retired"), (3600, "+4d", "")])
+def test_overlap_ends_for_good_during_downtime_but_not_by_a_step(fleet, overlap_s, start_offset, refusal):
+    host = SteppedGateway(fleet)
+    token = host.issue_token()
+    host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=overlap_s)
+    kill_gateways([host.gateway])
+    time.sleep(2 if refusal else 0)
+    host.set_offset(start_offset)
+    host.gateway.start_process()
+    host.gateway.stop_process()
+    host.set_offset("-1m")
+    host.gateway.start_process()
+    assert host.get_refusal(token) == refusal
+
+
+def test_gateway_with_a_blocked_disk_applies_changes(fleet):
+    origin, _, blocked = fleet.start_hosts(3)
+    log_file = blocked.data_directory / "policy/issue_times.v1"
+    blocked.call_api("POST", "/v1/tokens", session_id=1)
+    wait_until(log_file.exists)
+    log_file.unlink()
+    os.mkfifo(log_file)
+    blocked.call_api("POST", "/v1/tokens", session_id=2)
+    origin.call_api("POST", "/v1/sessions/1/end")
+    token = revoke_session(origin)
+    wait_until(lambda: request_renewal(blocked, token)[0] == 403)
+    assert not list(blocked.data_directory.glob("policy/bucket-*"))
+    kill_gateways([blocked])
+
+
+def test_emptied_policy_directory_is_reported_and_written_again(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    revoke_session(gateway)
+    directory = gateway.data_directory / "policy"
+    gateway.process.send_signal(signal.SIGSTOP)
+    os.waitpid(gateway.process.pid, os.WUNTRACED)
+    shutil.rmtree(directory)
+    directory.touch()
+    gateway.process.send_signal(signal.SIGCONT)
+    assert gateway.send_request("POST", "/v1/sessions/8/revoke")[0] == 500
+    assert "policy" in gateway.get_status()["disk_error"]
+    directory.unlink()
+    gateway.call_api("POST", "/v1/sessions/8/revoke")
+    assert len(list(directory.glob("bucket-*"))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="admission needs no quorum, so that sessions survive the loss of two gateways")
+def test_gateway_that_is_cut_off_from_a_revocation_refuses_its_token(fleet):
+    isolated, *others = fleet.start_hosts(3)
+    partition_fleet(fleet, [isolated], others)
+    assert request_renewal(isolated, revoke_session(others[0]))[0] != 200
+
+
+@pytest.mark.xfail(strict=True, reason="a missing host may have the only copy of a revocation")
+def test_restarted_fleet_serves_with_one_missing_host(fleet):
+    first, _ = fleet.start_hosts(2)
+    kill_gateways(fleet.gateways)
+    first.start_process()
+    assert first.is_serving()
+
+
+@pytest.mark.xfail(strict=True, reason="the token equals one that a correct clock signs after the end")
+def test_end_applies_to_an_unseen_offline_token_from_a_fast_clock(fleet):
+    host = SteppedGateway(fleet)
+    token = issue_token_on_fast_clock(fleet, host)
+    host.gateway.call_api("POST", "/v1/sessions/7/end")
+    assert host.get_refusal(token) == "session_ended"
+
+
+@pytest.mark.xfail(
+    strict=True, reason="an archive that missed a change, or was restored with its memory, looks current"
+)
+def test_running_archive_without_a_confirmed_revocation_has_no_vote(postgres, fleet):
+    run_sql(postgres.urls[0], "CREATE DATABASE vuora")
+    *holders, absent = fleet.start_gateways(3, archive=postgres.urls[0].replace("/postgres?", "/vuora?"))
+    wait_until(lambda: absent.call_api("POST", "/v1/sessions/1/end")["archived"])
+    kill_gateways([absent])
+    run_sql(postgres.urls[0], "ALTER DATABASE vuora ALLOW_CONNECTIONS false")
+    run_sql(postgres.urls[0], "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = 'vuora'")
+    token = revoke_session(holders[0])
+    kill_gateways(holders)
+    run_sql(postgres.urls[0], "ALTER DATABASE vuora ALLOW_CONNECTIONS true")
+    absent.start_process()
+    assert request_renewal(absent, token)[0] != 200
