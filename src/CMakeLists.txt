@@ -10,8 +10,8 @@ vuora_add_library(core/session/endpoint vuora_core_transport)
 vuora_add_library(platform/io vuora_core_protocol OpenSSL::SSL)
 if(WIN32)
   # The other files serve only the gateway and Linux's fast path.
-  vuora_filter_sources(vuora_platform_io INCLUDE address os_windows random record_stream tcp_socket tls_handshake
-                       wake_moderator)
+  vuora_filter_sources(vuora_platform_io INCLUDE address host_resolver os_windows random record_stream tcp_socket
+                       tls_handshake wake_moderator)
   target_link_libraries(vuora_platform_io PUBLIC ws2_32 winmm)
 else()
   vuora_filter_sources(vuora_platform_io EXCLUDE os_windows)

@@ -3,7 +3,7 @@
 #include <optional>
 #include <set>
 
-#include "endpoint/host_resolver.h"
+#include "platform/io/host_resolver.h"
 
 namespace vuora {
 

@@ -5,8 +5,8 @@
 
 #include "core/base/buffer_pool.h"
 #include "core/session/endpoint/endpoint.h"
-#include "endpoint/host_resolver.h"
 #include "endpoint/http_proxy.h"
+#include "platform/io/host_resolver.h"
 
 namespace vuora {
 

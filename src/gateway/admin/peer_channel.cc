@@ -7,6 +7,7 @@
 
 #include "core/protocol/codec.h"
 #include "platform/io/address.h"
+#include "platform/io/blocking_resolver.h"
 #include "platform/io/clock.h"
 #include "platform/io/record_stream.h"
 #include "platform/io/tcp_socket.h"
@@ -88,8 +89,8 @@ class PeerMessageStream {
   RecordStream stream_;
 };
 
-TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys) {
-  const SocketAddress address = resolve_address(peer.peer_address);
+TlsConnection connect_to_address(const FleetMember& peer, const SocketAddress& address,
+                                 std::span<const ClusterKey> file_keys) {
   for (const ClusterKey& key : file_keys) {
     const Token token = issue_token(derive_peer_key(key), {.session_id = encode_callee_id(peer.addresses.gateway_id)});
     try {
@@ -103,13 +104,42 @@ TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKe
       fmt::format("handshake with {} failed: authentication_failed with every key of key_file", peer.peer_address));
 }
 
+/// Tries each address of the peer's host, starting with the one that last answered.
+TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, Duration lookup_timeout) {
+  static std::mutex mutex;
+  static std::map<std::string, SocketAddress> last_addresses;
+  const auto [host_name, port] = split_address(peer.peer_address);
+  ResolvedHost host = wait_for_addresses(host_name, lookup_timeout);
+  const std::string message = fmt::format("cannot resolve address \"{}\"", peer.peer_address);
+  if (host.addresses.empty() && host.is_pending) throw PeerTimeoutError(message + ": DNS did not answer");
+  if (host.addresses.empty()) throw std::runtime_error(message);
+  for (SocketAddress& address : host.addresses) address.port = port;
+  std::unique_lock lock(mutex);
+  std::ranges::stable_partition(host.addresses, std::bind_front(std::equal_to(), last_addresses[peer.peer_address]));
+  lock.unlock();
+  std::exception_ptr error;
+  for (const SocketAddress& address : host.addresses) {
+    try {
+      TlsConnection connection = connect_to_address(peer, address, file_keys);
+      lock.lock();
+      last_addresses[peer.peer_address] = address;
+      return connection;
+    } catch (const PeerTimeoutError&) {
+      error = std::current_exception();
+    } catch (const std::runtime_error&) {
+      if (!error) error = std::current_exception();
+    }
+  }
+  std::rethrow_exception(error);
+}
+
 PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey> file_keys,
                             const PeerRequest& request) {
-  TlsConnection connection = connect_to_peer(peer, file_keys);
+  const Duration timeout = std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout : kPeerTimeout;
+  TlsConnection connection = connect_to_peer(peer, file_keys, timeout);
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
   stream.send_message(request);
-  auto reply = stream.receive_message<PeerReply>(std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout
-                                                                                                : kPeerTimeout);
+  auto reply = stream.receive_message<PeerReply>(timeout);
   if (!reply.error.empty()) throw std::runtime_error(reply.error);
   return reply;
 }

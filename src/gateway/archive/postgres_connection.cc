@@ -4,6 +4,7 @@
 #include <libpq-fe.h>
 #include <poll.h>
 
+#include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/trim_all.hpp>
 #include <boost/endian/buffers.hpp>
 #include <boost/endian/conversion.hpp>
@@ -23,6 +24,8 @@ constexpr Oid kBigintOid = 20;
 constexpr int kBinaryFormat = 1;
 constexpr std::chrono::milliseconds kCancellationPollInterval = 100ms;
 constexpr Duration kCancelRequestTimeout = 500ms;
+/// PgBouncer accepts a connection, and then waits for its server.
+constexpr Duration kRoleQueryTimeout = 3s;
 /// How long a host may acknowledge nothing. A writer then looks for the new primary, whereas a reader's query fails.
 constexpr const char* kWriterTcpTimeoutMs = "5000";
 constexpr const char* kReaderTcpTimeoutMs = "30000";
@@ -33,12 +36,24 @@ std::optional<PostgresSettings> parse_settings(const std::string& text) {
   return options != nullptr ? std::optional(convert_postgres_options(options)) : std::nullopt;
 }
 
-/// Returns null to keep libpq's choice. libpq ignores sslmode on a Unix socket.
-const char* choose_default_ssl_mode(const std::string& uri) {
-  PostgresSettings settings = parse_settings(uri).value();
+/// Returns an empty string to keep libpq's choice. libpq ignores sslmode on a Unix socket.
+const char* choose_default_ssl_mode(PostgresSettings settings) {
   const std::string& host = settings[settings.contains("hostaddr") ? "hostaddr" : "host"];
   const bool is_loopback = host == "localhost" || host == "127.0.0.1" || host == "::1";
-  return is_loopback || std::getenv("PGSSLMODE") != nullptr ? nullptr : "verify-full";
+  return is_loopback || std::getenv("PGSSLMODE") != nullptr ? "" : "verify-full";
+}
+
+/// Returns the settings of `uri`, with defaults for those that it lacks.
+PostgresSettings create_settings(const std::string& uri, bool is_writer) {
+  PostgresSettings settings = parse_settings(uri).value();
+  std::erase_if(settings, [](const auto& setting) { return setting.second.empty(); });
+  settings.insert({{"sslmode", choose_default_ssl_mode(settings)},
+                   {"connect_timeout", "3"},
+                   {"application_name", "vuora"},
+                   {"keepalives_idle", "2"},
+                   {"keepalives_interval", "1"},
+                   {"tcp_user_timeout", is_writer ? kWriterTcpTimeoutMs : kReaderTcpTimeoutMs}});
+  return settings;
 }
 
 std::string number_placeholders(std::string_view sql) {
@@ -74,23 +89,41 @@ class PostgresRow final : public SqlRow {
 /// Uses libpq's asynchronous calls, because its blocking ones wait forever for a stopped server.
 class PostgresConnection final : public SqlConnection {
  public:
-  PostgresConnection(const std::string& uri, SqlOptions options) : options_(std::move(options)) {
+  PostgresConnection(const std::string& uri, SqlOptions options)
+      : options_(std::move(options)), timeout_(options_.timeout) {
     static PostgresHostCache host_cache;
-    const PostgresHost hosts = host_cache.order_hosts(uri);
-    // The URI overrides the settings before it.
-    const auto keywords = std::to_array<const char*>(
-        {"sslmode", "target_session_attrs", "connect_timeout", "application_name", "keepalives_idle",
-         "keepalives_interval", "tcp_user_timeout", "dbname", "host", "hostaddr", "port", nullptr});
-    // Of several hosts, libpq would take the first that answers, even a read-only standby.
-    const auto values = std::to_array<const char*>(
-        {choose_default_ssl_mode(uri), options_.is_writer ? "read-write" : nullptr, "3", "vuora", "2", "1",
-         options_.is_writer ? kWriterTcpTimeoutMs : kReaderTcpTimeoutMs, uri.c_str(), hosts.name.c_str(),
-         hosts.address.c_str(), hosts.port.c_str(), nullptr});
-    connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 1));
-    host_cache.record_connection(uri, hosts, connection_.get());
-    check_call(PQstatus(connection_.get()) == CONNECTION_OK && PQsetnonblocking(connection_.get(), 1) == 0);
-    PQsetErrorVerbosity(connection_.get(), PQERRORS_TERSE);  // The details can quote a row.
-    PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
+    PostgresSettings settings = create_settings(uri, options_.is_writer);
+    // libpq would trust the state that PgBouncer cached before a failover, so verify_role queries it.
+    const std::string role = settings["target_session_attrs"];
+    const bool needs_primary = role.empty() || role == "read-write" || role == "primary";
+    if (needs_primary) settings["target_session_attrs"] = "any";
+    std::vector<PostgresHost> hosts = host_cache.order_hosts(uri);
+    std::vector<PostgresHost> configured_hosts;
+    std::string errors;
+    do {
+      set_hosts(settings, hosts);
+      if (!connect_server(settings)) {
+        errors += " " + get_error_message();
+        break;
+      }
+      if (hosts.empty()) hosts = configured_hosts = list_configured_hosts(connection_.get());
+      // A reader may name a standby as its only host.
+      if (!needs_primary || (role.empty() && !options_.is_writer && configured_hosts.size() == 1)) return;
+      const PostgresHost server = get_connected_host(connection_.get());
+      const auto position =
+          std::ranges::find_if(hosts, [&](const PostgresHost& host) { return host.matches_server(server); });
+      hosts.erase(hosts.begin(), std::ranges::next(position, 1, hosts.end()));
+      try {
+        verify_role(hosts.empty() ? std::max(options_.timeout, kRoleQueryTimeout) : kRoleQueryTimeout);
+        host_cache.record_primary(uri, configured_hosts, server);
+        return;
+      } catch (const ArchiveError& error) {
+        errors += fmt::format(" server at \"{}\", port {}: {}.", server.name, server.port,
+                              boost::erase_first_copy(std::string(error.what()), "archive: "));
+      }
+    } while (!hosts.empty());
+    host_cache.erase_primary(uri);  // The hosts of a service file may have changed.
+    throw ArchiveError("archive:" + errors);
   }
 
   [[nodiscard]] const SqlDialect& get_dialect() const override {
@@ -129,6 +162,34 @@ class PostgresConnection final : public SqlConnection {
  private:
   using Result = std::unique_ptr<PGresult, decltype(&PQclear)>;
 
+  /// Connects to the first host that answers. Returns whether one did.
+  bool connect_server(const PostgresSettings& settings) {
+    std::vector<const char*> keywords;
+    std::vector<const char*> values;
+    for (const auto& [keyword, value] : settings) {
+      keywords.push_back(keyword.c_str());
+      values.push_back(value.c_str());
+    }
+    keywords.push_back(nullptr);
+    values.push_back(nullptr);
+    connection_.reset(PQconnectdbParams(keywords.data(), values.data(), 0));
+    if (PQstatus(connection_.get()) != CONNECTION_OK) return false;
+    PQsetErrorVerbosity(connection_.get(), PQERRORS_TERSE);  // The details can quote a row.
+    PQsetNoticeProcessor(connection_.get(), [](void*, const char*) {}, nullptr);
+    return PQsetnonblocking(connection_.get(), 1) == 0;
+  }
+
+  /// Throws ArchiveError unless the server is a primary, and accepts the writes of a writer.
+  void verify_role(Duration timeout) {
+    const char* sql = options_.is_writer ? "SELECT 1 WHERE current_setting('transaction_read_only') = 'on'"
+                                         : "SELECT 1 WHERE pg_is_in_recovery()";
+    timeout_ = timeout;
+    bool is_read_only = false;
+    execute_statement(sql, {}, [&](const SqlRow&) { is_read_only = true; });
+    timeout_ = options_.timeout;
+    if (is_read_only) throw ArchiveError("session is read-only");
+  }
+
   void send_statement(const std::string& sql, std::span<const SqlValue> parameters) {
     std::vector<boost::endian::big_int64_buf_t> integers;
     integers.reserve(parameters.size());
@@ -160,13 +221,13 @@ class PostgresConnection final : public SqlConnection {
 
   void wait_for_socket(std::int16_t events) {
     pollfd request{.fd = PQsocket(connection_.get()), .events = events};
-    const Timestamp deadline = get_monotonic_time() + options_.timeout;
+    const Timestamp deadline = get_monotonic_time() + timeout_;
     while (::poll(&request, 1, kCancellationPollInterval.count()) <= 0) {
       const bool is_cancelled = options_.is_cancelled();
       if (!is_cancelled && get_monotonic_time() < deadline) continue;
       cancel_statement();
       if (is_cancelled) throw ArchiveError("archive: cancelled while waiting for the server");
-      throw ArchiveError(fmt::format("archive: the server did not answer within {} s", to_seconds(options_.timeout)));
+      throw ArchiveError(fmt::format("archive: the server did not answer within {} s", to_seconds(timeout_)));
     }
     check_call(PQconsumeInput(connection_.get()) == 1);
   }
@@ -190,12 +251,16 @@ class PostgresConnection final : public SqlConnection {
   }
 
   void check_call(bool has_succeeded) const {
-    if (has_succeeded) return;
-    // A failed connection has a line for each host and attempt, and the last one may hold the cause.
-    throw ArchiveError("archive: " + boost::trim_fill_copy(std::string(PQerrorMessage(connection_.get())), " "));
+    if (!has_succeeded) throw ArchiveError("archive: " + get_error_message());
+  }
+
+  /// A failed connection has a line for each host and attempt, and the last one may hold the cause.
+  [[nodiscard]] std::string get_error_message() const {
+    return boost::trim_fill_copy(std::string(PQerrorMessage(connection_.get())), " ");
   }
 
   SqlOptions options_;
+  Duration timeout_;  // Of the current statement.
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
 };
 

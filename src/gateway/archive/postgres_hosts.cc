@@ -4,9 +4,12 @@
 #include <boost/algorithm/string/split.hpp>
 
 #include "platform/io/address.h"
+#include "platform/io/blocking_resolver.h"
 
 namespace vuora {
 namespace {
+
+constexpr Duration kPrimaryLookupTimeout = 100ms;
 
 std::vector<std::string> split_host_list(const std::string& list) {
   std::vector<std::string> items;
@@ -14,14 +17,15 @@ std::vector<std::string> split_host_list(const std::string& list) {
   return items;
 }
 
-/// Returns whether `host.name` has `host.address` and at least one other address.
-bool is_one_of_several_addresses(const PostgresHost& host) {
-  std::vector<SocketAddress> addresses;
-  for (const IpVersion version : {IpVersion::v4, IpVersion::v6}) {
-    std::ranges::copy(look_up_addresses(host.name, version), std::back_inserter(addresses));
+std::string apply_default_port(const std::string& port) { return port.empty() ? "5432" : port; }
+
+/// Returns a host for each known address of `host`, or else `host` itself.
+std::vector<PostgresHost> expand_host(const PostgresHost& host) {
+  std::vector<PostgresHost> hosts;
+  for (const SocketAddress& address : wait_for_addresses(host.name, kPrimaryLookupTimeout).addresses) {
+    hosts.push_back({host.name, split_address(format_address(address)).host, host.port});
   }
-  const std::optional<SocketAddress> address = parse_numeric_address({host.address});
-  return address && addresses.size() > 1 && std::ranges::count(addresses, *address) > 0;
+  return hosts.empty() ? std::vector{host} : hosts;
 }
 
 }  // namespace
@@ -35,48 +39,67 @@ PostgresSettings convert_postgres_options(PQconninfoOption* options) {
   return settings;
 }
 
-PostgresHost PostgresHostCache::order_hosts(const std::string& uri) {
-  std::unique_lock lock(mutex_);
-  std::vector<PostgresHost> hosts = entries_[uri].hosts;
-  const PostgresHost primary = entries_[uri].primary;
-  lock.unlock();
-  if (hosts.empty()) return {};
-  const auto is_primary = [&](const PostgresHost& host) {
-    return host.port == primary.port &&
-           (host.address.empty() ? host.name == primary.name : host.address == primary.address);
-  };
-  std::ranges::stable_partition(hosts, is_primary);
-  if (hosts.front().address.empty() && !primary.address.empty() && is_one_of_several_addresses(primary)) {
-    hosts.insert(hosts.begin(), primary);
-  }
-  PostgresHost lists = hosts.front();
-  for (const PostgresHost& host : std::span(hosts).subspan(1)) {
-    lists = {lists.name + ',' + host.name, lists.address + ',' + host.address, lists.port + ',' + host.port};
-  }
-  return lists;
+bool PostgresHost::matches_server(const PostgresHost& server) const {
+  return port == server.port && (address.empty() ? name == server.name : address == server.address);
 }
 
-void PostgresHostCache::record_connection(const std::string& uri, const PostgresHost& ordered_hosts,
-                                          PGconn* connection) {
-  const std::scoped_lock lock(mutex_);
-  Entry& entry = entries_[uri];
-  if (PQstatus(connection) != CONNECTION_OK) {
-    entry = {};  // The hosts of a service file may have changed.
-    return;
-  }
+std::vector<PostgresHost> list_configured_hosts(PGconn* connection) {
   PostgresSettings settings = convert_postgres_options(PQconninfo(connection));
-  if (settings["target_session_attrs"] != "read-write" && settings["target_session_attrs"] != "primary") return;
-  entry.primary = {PQhost(connection), PQhostaddr(connection), PQport(connection)};
-  if (!entry.hosts.empty() || !ordered_hosts.name.empty() || !ordered_hosts.address.empty()) return;
   std::vector<std::string> names = split_host_list(settings["host"]);
   std::vector<std::string> addresses = split_host_list(settings["hostaddr"]);
-  std::vector<std::string> ports = split_host_list(settings["port"]);
-  const std::size_t host_count = std::max(names.size(), addresses.size());
-  names.resize(host_count);
-  addresses.resize(host_count);
-  for (std::size_t index = 0; index < host_count; ++index) {
-    entry.hosts.push_back({names[index], addresses[index], ports[index % ports.size()]});
+  const std::vector<std::string> ports = split_host_list(settings["port"]);
+  std::vector<PostgresHost> hosts(std::max(names.size(), addresses.size()));
+  names.resize(hosts.size());
+  addresses.resize(hosts.size());
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    hosts[index] = {names[index], addresses[index], apply_default_port(ports[index % ports.size()])};
   }
+  return hosts;
+}
+
+PostgresHost get_connected_host(const PGconn* connection) {
+  return {PQhost(connection), PQhostaddr(connection), apply_default_port(PQport(connection))};
+}
+
+void set_hosts(PostgresSettings& settings, const std::vector<PostgresHost>& hosts) {
+  if (hosts.empty()) return;
+  const auto join_values = [&](std::string PostgresHost::* field) {
+    std::string list;
+    for (const PostgresHost& host : hosts) list += ',' + host.*field;
+    return list.substr(1);
+  };
+  settings["host"] = join_values(&PostgresHost::name);
+  settings["hostaddr"] = join_values(&PostgresHost::address);
+  settings["port"] = join_values(&PostgresHost::port);
+}
+
+std::vector<PostgresHost> PostgresHostCache::order_hosts(const std::string& uri) {
+  std::unique_lock lock(mutex_);
+  const Entry entry = entries_[uri];
+  lock.unlock();
+  const auto is_primary = [&](const PostgresHost& host) { return host.matches_server(entry.primary); };
+  std::vector<PostgresHost> hosts;
+  for (const PostgresHost& host : entry.hosts) {
+    // A Unix socket has no address, and an IPv6 literal would lose its zone.
+    const bool needs_lookup = is_primary(host) && host.address.empty() && !entry.primary.address.empty() &&
+                              host.name.find(':') == std::string::npos;
+    std::ranges::copy(needs_lookup ? expand_host(host) : std::vector{host}, std::back_inserter(hosts));
+  }
+  std::ranges::stable_partition(hosts, is_primary);
+  return hosts;
+}
+
+void PostgresHostCache::record_primary(const std::string& uri, std::vector<PostgresHost> configured_hosts,
+                                       PostgresHost primary) {
+  const std::scoped_lock lock(mutex_);
+  Entry& entry = entries_[uri];
+  entry.primary = std::move(primary);
+  if (!configured_hosts.empty()) entry.hosts = std::move(configured_hosts);
+}
+
+void PostgresHostCache::erase_primary(const std::string& uri) {
+  const std::scoped_lock lock(mutex_);
+  entries_.erase(uri);
 }
 
 }  // namespace vuora

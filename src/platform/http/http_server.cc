@@ -1,7 +1,6 @@
 #include "platform/http/http_server.h"
 
 #include <fmt/core.h>
-#include <httplib.h>
 #include <openssl/crypto.h>
 
 #include <future>
@@ -9,6 +8,7 @@
 #include <thread>
 
 #include "core/base/error.h"
+#include "platform/http/bounded_server.h"
 #include "platform/io/address.h"
 #include "platform/io/file.h"
 #include "platform/io/process_settings.h"
@@ -23,8 +23,6 @@ namespace {
 constexpr std::size_t kMaxConnectionCount = 1'024;
 /// The largest valid request is a token renewal of a few hundred bytes.
 constexpr std::size_t kMaxBodySize = 16'384;
-/// Bounds how long an idle connection occupies a thread and delays shutdown.
-constexpr std::chrono::seconds kSocketTimeout = 2s;
 constexpr std::size_t kMinTokenSize = 16;
 
 /// Runs each connection on a new thread, or on the accepting thread while the system refuses one.
@@ -42,14 +40,7 @@ class ConnectionThreads final : public httplib::TaskQueue {
 };
 
 std::unique_ptr<httplib::Server> create_server(const HttpServerConfig& config) {
-  if (config.certificate_file.empty()) return std::make_unique<httplib::Server>();
-  auto server = std::make_unique<httplib::SSLServer>(config.certificate_file.c_str(), config.private_key_file.c_str());
-  // Loading does not detect a key of another algorithm than the certificate's.
-  if (!server->is_valid() || SSL_CTX_check_private_key(server->ssl_context()) != 1) {
-    throw InputError(fmt::format("cannot load the PEM certificate {} with the private key {}",
-                                 config.certificate_file.string(), config.private_key_file.string()));
-  }
-  return server;
+  return std::make_unique<BoundedServer>(config.certificate_file, config.private_key_file);
 }
 
 /// Returns the expected Authorization header, which is empty without a `token_file`.
@@ -125,8 +116,6 @@ class HttpServer::Listener {
  private:
   void configure_server() {
     server_->new_task_queue = [] { return new ConnectionThreads; };
-    server_->set_keep_alive_max_count(1).set_keep_alive_timeout(kSocketTimeout.count());
-    server_->set_read_timeout(kSocketTimeout).set_write_timeout(kSocketTimeout);
     server_->set_payload_max_length(kMaxBodySize).set_tcp_nodelay(true);
     // Runs before the body is read, so only an authorized request for a known route reaches the handler below.
     server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {

@@ -1,4 +1,4 @@
-#include "endpoint/host_resolver.h"
+#include "platform/io/host_resolver.h"
 
 #include "platform/io/address.h"
 #include "platform/io/os.h"

@@ -48,7 +48,7 @@ class HostResolver {
   IpVersion preferred_version_ = IpVersion::v6;
 };
 
-/// Returns the resolver that all sessions of the process share. It calls getaddrinfo.
+/// Returns the resolver that the process shares. It calls getaddrinfo.
 [[nodiscard]] std::shared_ptr<HostResolver> get_system_resolver();
 
 }  // namespace vuora
