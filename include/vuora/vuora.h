@@ -41,13 +41,13 @@ typedef enum vuora_status {
   VUORA_OK = 0,
   VUORA_ERROR_INVALID_ARGUMENT = 1, /**< Includes a function of the other role. */
   VUORA_ERROR_QUEUE_FULL = 2,
-  VUORA_ERROR_CLOSED = 3,
+  VUORA_ERROR_CLOSED = 3, /**< The session has closed, or is closing and sends nothing new. */
   VUORA_ERROR_SYSTEM = 4,
   VUORA_ERROR_CHANNEL_RESET = 5 /**< The other end restarted. The next call starts a new byte stream. */
 } vuora_status;
 
 typedef enum vuora_state {
-  VUORA_STATE_CONNECTING = 0, /**< At the start, and during each failover. */
+  VUORA_STATE_CONNECTING = 0, /**< At the start, and during each failover or outage. */
   VUORA_STATE_ACTIVE = 1,
   VUORA_STATE_REFUSED = 2, /**< The session keeps trying. */
   VUORA_STATE_CLOSED = 3   /**< Final. */
@@ -93,8 +93,9 @@ typedef struct vuora_desktop_config {
   void (*handle_rate_target)(void* user_data, uint64_t bits_per_second);
   /** The first grant means that a client is connected: start capturing then. */
   void (*handle_keyframe_grant)(void* user_data, const vuora_keyframe_grant* grant);
-  /** The desktop or a gateway discarded these frames. A grant follows if the encoder must act. The reason
-   *  "session_closed" means that the session ended before the client had confirmed their outcomes. */
+  /** The desktop or a gateway discarded these frames, or they were in transit when the session was interrupted. Each is
+   *  reported once. A grant follows if the encoder must act. The reason "session_closed" means that the session ended,
+   *  or its client was replaced, before that client had confirmed their outcomes. */
   void (*handle_frames_lost)(void* user_data, uint64_t first_index, uint32_t frame_count, const char* reason);
   /** Called once for each event, in order, also across a failover. */
   void (*handle_input)(void* user_data, const uint8_t* data, size_t size);
@@ -193,10 +194,13 @@ VUORA_API vuora_status vuora_write_channel(vuora_session* session, uint32_t chan
  *  bytes and then VUORA_ERROR_CLOSED. */
 VUORA_API vuora_status vuora_read_channel(vuora_session* session, uint32_t channel, void* buffer, size_t buffer_size,
                                           size_t* read_size);
-/** Sets `*size` to the number of written bytes that the other end has not acknowledged. */
+/** Sets `*size` to the number of written bytes that the other end has not acknowledged. It fails once after a reset,
+ * and the next write still fails. After the close it gives VUORA_ERROR_CLOSED, and `*size` is what may not have
+ * arrived. */
 VUORA_API vuora_status vuora_get_channel_backlog(vuora_session* session, uint32_t channel, size_t* size);
 /** `handle_channel` is called with the session's `user_data` whenever bytes of `channel` arrive or are acknowledged, or
- *  it is reset. Setting it calls it once for each channel that has changed before. It may be NULL. */
+ *  it is reset, or the session closes before its bytes are acknowledged. Setting it calls it once for each channel that
+ *  has changed before. It may be NULL. */
 VUORA_API vuora_status vuora_set_channel_callback(vuora_session* session,
                                                   void (*handle_channel)(void* user_data, uint32_t channel));
 

@@ -69,6 +69,8 @@ class Dial : public std::enable_shared_from_this<Dial> {
   }
 
  private:
+  friend ConnectionError get_pending_error(const Dial& dial);
+
   using Step = ConnectionAttempt::Step;
 
   void advance_race() {
@@ -218,5 +220,7 @@ std::shared_ptr<Dial> start_dial(asio::io_context& context, const ConnectionOpti
   asio::post(context, bind_weakly(*dial, [&dial = *dial, address] { dial.select_route(address); }));
   return dial;
 }
+
+ConnectionError get_pending_error(const Dial& dial) { return dial.get_current_error(); }
 
 }  // namespace vuora

@@ -33,5 +33,7 @@ class Dial;
 /// call before it returns. Releasing the result cancels the dial; `options` and `observer` must last until then.
 [[nodiscard]] std::shared_ptr<Dial> start_dial(boost::asio::io_context& context, const ConnectionOptions& options,
                                                const std::string& address, const Token& token, DialObserver& observer);
+/// Returns the error that names the step for which `dial` is waiting.
+[[nodiscard]] ConnectionError get_pending_error(const Dial& dial);
 
 }  // namespace vuora

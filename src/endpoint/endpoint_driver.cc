@@ -49,6 +49,11 @@ void EndpointDriver::send_stream_message(ConnectionHandle connection_handle, Byt
     connection->send_stream_message(message, payload);
 }
 
+std::optional<ConnectionError> EndpointDriver::get_dial_error(ConnectionHandle connection_handle) const {
+  const SocketConnection* connection = find_connection(connection_handle);
+  return connection != nullptr ? connection->get_dial_error() : std::nullopt;
+}
+
 std::size_t EndpointDriver::get_unsent_size(ConnectionHandle connection_handle) const {
   const SocketConnection* connection = find_connection(connection_handle);
   return connection != nullptr ? connection->get_unsent_size() : 0;

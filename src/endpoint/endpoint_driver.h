@@ -30,6 +30,7 @@ class EndpointDriver final : public EndpointIo, public ConnectionOwner {
   void prefetch_addresses(std::span<const std::string> addresses) override;
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
+  [[nodiscard]] std::optional<ConnectionError> get_dial_error(ConnectionHandle connection_handle) const override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 

@@ -163,10 +163,11 @@ void EndpointLoop::close_on_signals() {
   });
 }
 
-void EndpointLoop::run_until_closed() {
+void EndpointLoop::run_until_closed(const std::function<void()>& handle_exception) {
   try {
     state_->run_until_closed();
   } catch (...) {
+    handle_exception();
     state_->drivers_.clear();
     throw;
   }

@@ -49,7 +49,8 @@ class EndpointLoop {
   void close_on_signals();
 
   /// Returns once every endpoint is closed and its last messages are sent. It then destroys the endpoints.
-  void run_until_closed();
+  /// If an exception ends the loop, `handle_exception` may read the endpoints before that.
+  void run_until_closed(const std::function<void()>& handle_exception = [] {});
 
   /// Runs `task` on the loop's thread, where it may call the endpoints, and then reads every endpoint's timeout again.
   void post_task(std::function<void(Timestamp now)> task);

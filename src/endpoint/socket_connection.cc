@@ -71,6 +71,10 @@ class AsioConnection final : public SocketConnection,
 
   [[nodiscard]] std::size_t get_unsent_size() const override { return stream_ ? stream_->get_unsent_size() : 0; }
 
+  [[nodiscard]] std::optional<ConnectionError> get_dial_error() const override {
+    return dial_ ? std::optional(get_pending_error(*dial_)) : std::nullopt;
+  }
+
   /// Closing a socket with unread input resets the connection and discards its output, so an open connection
   /// half-closes and reads on until the gateway closes.
   void close_connection() override {

@@ -35,6 +35,7 @@ class SocketConnection {
   virtual void send_stream_message(ByteView message, ByteView payload) = 0;
   virtual void send_datagram(ByteView datagram, bool is_tunnelled) = 0;
   [[nodiscard]] virtual std::size_t get_unsent_size() const = 0;
+  [[nodiscard]] virtual std::optional<ConnectionError> get_dial_error() const = 0;
   /// The connection no longer uses its owner, and keeps itself alive until its last messages are sent.
   virtual void close_connection() = 0;
   /// Delivers the tunnelled datagrams that have arrived, with the records around them.

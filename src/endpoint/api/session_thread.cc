@@ -12,13 +12,14 @@ thread_local const SessionThread* current_session_thread = nullptr;
 
 }  // namespace
 
-void SessionThread::start_thread(std::function<void(const std::string& message)> handle_failure) {
-  thread_ = std::thread([this, handle_failure = std::move(handle_failure)] {
+void SessionThread::start_thread(std::function<void()> save_state,
+                                 std::function<void(const std::string& message)> handle_failure) {
+  thread_ = std::thread([this, save_state = std::move(save_state), handle_failure = std::move(handle_failure)] {
     current_session_thread = this;
     set_thread_name("vuora-session");
     std::optional<std::string> failure;
     try {
-      loop_.run_until_closed();
+      loop_.run_until_closed(save_state);
     } catch (const std::exception& error) {
       failure = error.what();
     }

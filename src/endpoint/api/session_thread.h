@@ -15,8 +15,8 @@ class SessionThread {
   /// Only for set-up, before start_thread.
   [[nodiscard]] EndpointLoop& get_loop() { return loop_; }
 
-  /// `handle_failure` runs on the thread if an exception ends the loop.
-  void start_thread(std::function<void(const std::string& message)> handle_failure);
+  /// `handle_failure` runs on the thread if an exception ends the loop. `save_state` runs first, while tasks still do.
+  void start_thread(std::function<void()> save_state, std::function<void(const std::string& message)> handle_failure);
   /// Closes the endpoints and waits for the thread. Call it before destroying what the endpoints refer to.
   void join_thread();
   [[nodiscard]] bool is_current_thread() const;

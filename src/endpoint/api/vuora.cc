@@ -20,7 +20,7 @@ static_assert(VUORA_CHANNEL_COUNT == kChannelCount && VUORA_CHANNEL_BUFFER_SIZE 
 struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
   std::unique_ptr<EndpointObserver> observer;
   std::variant<DesktopSession*, ClientSession*> endpoint;  // The loop owns it, so only a task may use it.
-  SessionStatistics final_statistics{.state = SessionState::closed};
+  SessionStatistics final_statistics;
   ChannelCallback* channel_callback = nullptr;  // Part of `observer`.
   std::shared_ptr<ReliableChannels> channels;
   std::mutex closed_channel_mutex;  // Guards `channels` once the thread has ended.
@@ -104,7 +104,8 @@ EndpointConfig convert_config(const vuora_session_config& config, Role role,
   EndpointConfig result{.token = convert_token(config.token),
                         .seed = generate_random<std::uint64_t>(),
                         .broker_secret = convert_secret(secret),
-                        .read_clock_slew = read_clock_slew};
+                        .read_clock_slew = read_clock_slew,
+                        .read_suspended_duration = read_suspended_duration};
   if (result.token.claims.role != role) {
     throw InputError("token must have the role " + std::string(get_enum_name(role)) + ", got " +
                      std::string(get_enum_name(result.token.claims.role)));
@@ -141,6 +142,30 @@ vuora_status call_endpoint(vuora_session* session, const Function& function) {
   });
 }
 
+/// As call_endpoint, for a function that gives the session something to send.
+template <typename Function>
+vuora_status call_sender(vuora_session* session, const Function& function) {
+  return call_endpoint(session, [&]<typename Session>(Session& endpoint, Timestamp now)
+                         requires std::invocable<Function, Session&, Timestamp>
+                       {
+                         if (endpoint.is_closing()) throw StatusError(VUORA_ERROR_CLOSED, "the session is closing");
+                         function(endpoint, now);
+                       });
+}
+
+/// Runs `task` where it may use the session's channels. Returns false if they have closed.
+bool access_channels(vuora_session* session, const std::function<void(Timestamp now)>& task) {
+  bool is_open = false;
+  const auto session_task = [&](Timestamp now) {
+    task(now);
+    is_open = !session->channels->is_closed();
+  };
+  if (require_pointer(session, "session")->thread.run_task(session_task)) return is_open;
+  const std::scoped_lock lock(session->closed_channel_mutex);
+  task(get_monotonic_time());
+  return false;
+}
+
 /// Returns false if the session's thread has ended.
 bool read_statistics(vuora_session& session, SessionStatistics& statistics) {
   return session.thread.run_task([&](Timestamp /*now*/) {
@@ -155,8 +180,8 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
     are_invariant_checks_enabled = false;  // A library must not abort its application.
     auto owner = std::make_unique<vuora_session>();
     vuora_session* session = *require_pointer(handle, "session") = owner.get();
-    auto observer = std::make_unique<Observer>(*require_pointer(config, "config"),
-                                               [session] { read_statistics(*session, session->final_statistics); });
+    const auto save_statistics = [session] { read_statistics(*session, session->final_statistics); };
+    auto observer = std::make_unique<Observer>(*require_pointer(config, "config"), save_statistics);
     EndpointLoop& loop = session->thread.get_loop();
     ConnectionOptions options;
     // A desktop shares a network with the gateways, whatever proxy its host uses for the Internet.
@@ -171,7 +196,7 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
         options);
     session->channel_callback = &observer->get_channel_callback();
     session->observer = std::move(observer);
-    session->thread.start_thread([session](const std::string& message) {
+    session->thread.start_thread(save_statistics, [session](const std::string& message) {
       set_last_error(message);
       session->observer->handle_session_event({.state = SessionState::closed, .cause = "system_error"}, {});
     });
@@ -236,7 +261,7 @@ vuora_status vuora_destroy_session(vuora_session* session) {
 }
 
 vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame, uint64_t* index) {
-  return call_endpoint(session, [&](DesktopSession& desktop, Timestamp now) {
+  return call_sender(session, [&](DesktopSession& desktop, Timestamp now) {
     require_pointer(frame, "frame");
     const Timestamp capture_time = frame->capture_time_ns == 0 ? now : Timestamp{Duration{frame->capture_time_ns}};
     // A frame's deadline would be wrong with another clock's time.
@@ -254,23 +279,23 @@ vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame
 }
 
 vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index) {
-  return call_endpoint(session, [&](DesktopSession& desktop, Timestamp now) {
+  return call_sender(session, [&](DesktopSession& desktop, Timestamp now) {
     const FrameIndex frame_index = desktop.submit_frame({.capture_time = now, .is_dropped = true}, now);
     if (index != nullptr) *index = frame_index;
   });
 }
 
 vuora_status vuora_request_keyframe(vuora_session* session) {
-  return call_endpoint(session, [](ClientSession& client, Timestamp now) { client.request_keyframe(now); });
+  return call_sender(session, [](ClientSession& client, Timestamp now) { client.request_keyframe(now); });
 }
 
 vuora_status vuora_send_cursor(vuora_session* session, const void* data, size_t size) {
-  return call_endpoint(
-      session, [&](DesktopSession& desktop, Timestamp now) { desktop.send_cursor(view_data(data, size), now); });
+  return call_sender(session,
+                     [&](DesktopSession& desktop, Timestamp now) { desktop.send_cursor(view_data(data, size), now); });
 }
 
 vuora_status vuora_send_input(vuora_session* session, const void* data, size_t size, uint64_t* index) {
-  return call_endpoint(session, [&](ClientSession& client, Timestamp now) {
+  return call_sender(session, [&](ClientSession& client, Timestamp now) {
     const std::optional<std::uint64_t> event_index = client.send_input(view_data(data, size), now);
     if (!event_index) throw StatusError(VUORA_ERROR_QUEUE_FULL, "the queue of unacknowledged input events is full");
     if (index != nullptr) *index = *event_index;
@@ -278,14 +303,13 @@ vuora_status vuora_send_input(vuora_session* session, const void* data, size_t s
 }
 
 vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size) {
-  return call_endpoint(session,
-                       [&](auto& endpoint, Timestamp now) { endpoint.send_audio(view_data(data, size), now); });
+  return call_sender(session, [&](auto& endpoint, Timestamp now) { endpoint.send_audio(view_data(data, size), now); });
 }
 
 vuora_status vuora_write_channel(vuora_session* session, uint32_t channel, const void* data, size_t size,
                                  size_t* written_size) {
   if (written_size != nullptr) *written_size = 0;
-  return call_endpoint(session, [&](auto& endpoint, Timestamp now) {
+  return call_sender(session, [&](auto& endpoint, Timestamp now) {
     if (written_size == nullptr && size > kChannelBufferSize) {
       throw InputError("without written_size, size must be at most VUORA_CHANNEL_BUFFER_SIZE, got " +
                        std::to_string(size));
@@ -308,16 +332,18 @@ vuora_status vuora_read_channel(vuora_session* session, uint32_t channel, void* 
     const auto read_bytes = [&](Timestamp now) {
       *read_size = require_stream(session->channels->read_bytes(channel, output, now));
     };
-    if (require_pointer(session, "session")->thread.run_task(read_bytes)) return;
-    const std::scoped_lock lock(session->closed_channel_mutex);
-    read_bytes(get_monotonic_time());
-    if (*read_size == 0) throw StatusError(VUORA_ERROR_CLOSED, "the session is closed");
+    if (!access_channels(session, read_bytes) && *read_size == 0)
+      throw StatusError(VUORA_ERROR_CLOSED, "the session is closed");
   });
 }
 
 vuora_status vuora_get_channel_backlog(vuora_session* session, uint32_t channel, size_t* size) {
-  return call_endpoint(session, [&](auto& endpoint, Timestamp /*now*/) {
-    *require_pointer(size, "size") = require_stream(endpoint.get_channels()->get_unacknowledged_size(channel));
+  return convert_exceptions([&] {
+    const auto read_backlog = [&](Timestamp /*now*/) {
+      require_pointer(size, "size");
+      *size = require_stream(session->channels->poll_backlog(channel));
+    };
+    if (!access_channels(session, read_backlog)) throw StatusError(VUORA_ERROR_CLOSED, "the session is closed");
   });
 }
 
@@ -337,7 +363,10 @@ vuora_status vuora_renew_token(vuora_session* session, const char* token) {
 vuora_status vuora_get_statistics(vuora_session* session, vuora_statistics* statistics) {
   return convert_exceptions([&] {
     SessionStatistics source;
-    if (!read_statistics(*require_pointer(session, "session"), source)) source = session->final_statistics;
+    if (!read_statistics(*require_pointer(session, "session"), source)) {
+      source = session->final_statistics;
+      source.state = SessionState::closed;
+    }
     *require_pointer(statistics, "statistics") = {
         .state = convert_state(source.state),
         .gateway_id = source.gateway_id,

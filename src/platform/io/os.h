@@ -40,6 +40,8 @@ inline constexpr std::size_t kMaxBuffersPerSend = 64;
 
 /// Returns the sum of the corrections that a time daemon has made to the monotonic clock.
 [[nodiscard]] Duration read_clock_slew();
+/// Returns the total time in system suspend that the monotonic clock omits.
+[[nodiscard]] Duration read_suspended_duration();
 
 /// No child process inherits the socket. Throws std::system_error.
 [[nodiscard]] FileDescriptor open_nonblocking_socket(int family, int type);

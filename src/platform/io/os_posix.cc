@@ -37,18 +37,23 @@ ino_t get_inode(const std::filesystem::path& path) {
   return ::stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
-Timestamp get_raw_time() {
+Timestamp get_clock_time(clockid_t clock_id) {
   timespec time{};
-  check_system_call(::clock_gettime(CLOCK_MONOTONIC_RAW, &time), "clock_gettime");
+  check_system_call(::clock_gettime(clock_id, &time), "clock_gettime");
   return Timestamp{(time.tv_sec * 1s) + Duration{time.tv_nsec}};
+}
+
+/// Returns the monotonic clock minus the clock `clock_id`.
+Duration read_clock_difference(clockid_t clock_id) {
+  const ClockPair clocks = read_clock_pair(get_monotonic_time, [clock_id] { return get_clock_time(clock_id); });
+  return clocks.monotonic_time - clocks.other_time;
 }
 
 }  // namespace
 
-Duration read_clock_slew() {
-  const ClockPair clocks = read_clock_pair(get_monotonic_time, get_raw_time);
-  return clocks.monotonic_time - clocks.other_time;
-}
+Duration read_clock_slew() { return read_clock_difference(CLOCK_MONOTONIC_RAW); }
+
+Duration read_suspended_duration() { return -read_clock_difference(CLOCK_BOOTTIME); }
 
 std::error_code get_last_system_error() { return {errno, std::generic_category()}; }
 

@@ -60,6 +60,9 @@ void replace_with_copy(const std::filesystem::path& path, const std::string& ope
 // Windows never adjusts the performance counter.
 Duration read_clock_slew() { return {}; }
 
+// QueryPerformanceCounter counts standby and hibernation.
+Duration read_suspended_duration() { return {}; }
+
 std::error_code get_last_system_error() { return {static_cast<int>(::GetLastError()), std::system_category()}; }
 
 void close_descriptor(int descriptor) { ::closesocket(descriptor); }

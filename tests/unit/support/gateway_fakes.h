@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <map>
+#include <mutex>
 
 #include "core/ledger/ledger_sink.h"
 #include "core/session/gateway/access_policy.h"
@@ -39,30 +41,43 @@ class FakePolicy final : public AccessPolicy {
   std::optional<Duration> remaining_key_lifetime;  // Of kKey.
 };
 
-/// Counts the slots that a gateway opens, and stores nothing.
+/// Counts the slots that a gateway opens, and stores only the clients' records.
 struct FakeLedger final : LedgerSink {
   struct Slot final : LedgerSlot {
+    explicit Slot(FakeLedger& owner) : ledger(owner) {}
+
     void write_intent(Traffic /*traffic*/) override {}
     void write_gateway_record(const GatewayRecord& /*record*/) override {}
-    void write_client_record(const ClientRecord& /*record*/) override {}
+    void write_client_record(const ClientRecord& record) override { ledger.store_record(record); }
     void request_upload() override {}
     void list_hot_memory(PrefetchList& /*list*/) const override {}
+
+    FakeLedger& ledger;
   };
 
   std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& /*identity*/, std::string_view /*account*/) override {
     ++slot_count;
-    return std::make_unique<Slot>();
+    return std::make_unique<Slot>(*this);
   }
 
   std::optional<std::uint64_t> store_handover(std::span<const GatewayRecord> /*gateway_records*/,
-                                              std::span<const ClientRecord> /*client_records*/,
+                                              std::span<const ClientRecord> records,
                                               std::string_view /*account*/) override {
+    for (const ClientRecord& record : records) store_record(record);
     return 0;
   }
 
   [[nodiscard]] bool is_durable(std::uint64_t /*ticket*/) const override { return true; }
 
+  void store_record(const ClientRecord& record) {
+    const std::scoped_lock lock(mutex);
+    ClientRecord& stored = client_records[record.identity.connection_id];
+    if (record.version > stored.version) stored = record;
+  }
+
   std::atomic<std::size_t> slot_count = 0;
+  std::mutex mutex;
+  std::map<ConnectionId, ClientRecord> client_records;
 };
 
 }  // namespace vuora

@@ -3,6 +3,7 @@
 #include "core/session/endpoint/desktop_search.h"
 #include "core/session/endpoint/frame_sequencer.h"
 #include "core/session/endpoint/input_sender.h"
+#include "core/session/endpoint/interruption_log.h"
 #include "core/session/endpoint/picture_monitor.h"
 #include "core/session/endpoint/session_base.h"
 
@@ -127,8 +128,19 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       if (echo.network_queue) connection.add_network_queue(*echo.network_queue);
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
-    if (echo.epoch != 0 && connection.get_epoch() == 0 && connection.is_established())
+    if (echo.epoch != 0 && connection.get_epoch() == 0 && connection.is_established() &&
+        !refuse_replaced_desktop(connection)) {
       handle_activation(connection, echo, now);
+    }
+  }
+
+  /// Returns whether the desktop behind `connection` has had a successor, and if so tells it. No gateway can do that
+  /// once the successor has gone.
+  bool refuse_replaced_desktop(ClientSideConnection& connection) {
+    const std::optional<std::uint64_t> desktop_id = connection.get_desktop_id();
+    if (!desktop_id || !get_cipher().is_retired(*desktop_id)) return false;
+    connection.send_reliable_message(DesktopReplaced{*desktop_id});
+    return true;
   }
 
   void handle_activation(ClientSideConnection& connection, const ClientEcho& echo, Timestamp now) {
@@ -148,6 +160,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     epoch_ = echo.epoch;
     noticed_end_index_ = 0;
     sequencer_.start_epoch(echo.first_frame_index);
+    interruption_end_index_ = echo.first_frame_index;
+    poll_interruption_report();
     send_heartbeat(connection, now);
     input_.restart_transmission(connection.get_clock().get_min_round_trip());
     restart_channels(connection.get_clock().get_min_round_trip(), now);
@@ -156,13 +170,40 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (const auto sender = early_sender_ids_.extract(connection.get_parameters().id)) {
       handle_authentic_sender(connection, sender.mapped(), now);
     }
-    if (!has_secret_mismatch()) report_state(SessionState::active, "", now);
+    if (!refuse_mismatched_desktop(now)) report_state(SessionState::active, "", now);
+  }
+
+  /// Returns whether the primary's desktop has another broker secret, and if so reports that.
+  bool refuse_mismatched_desktop(Timestamp now) {
+    const std::optional<std::uint64_t> desktop_id = primary_ != nullptr ? primary_->get_desktop_id() : std::nullopt;
+    if (is_sender_confirmed_ || !desktop_id || !has_secret_mismatch(*desktop_id)) return false;
+    report_state(SessionState::refused, kSecretMismatchCause, now);
+    return true;
+  }
+
+  void send_interrupted_frames(ClientSideConnection& connection) const {
+    if (!interruptions_.get_frames().notices.empty()) connection.send_reliable_message(interruptions_.get_frames());
+  }
+
+  void poll_interruption_report() {
+    if (!interruption_end_index_ || primary_ == nullptr || get_next_frame_index() < interruption_end_index_) return;
+    interruption_end_index_.reset();
+    send_interrupted_frames(*primary_);
+  }
+
+  [[nodiscard]] std::optional<FrameIndex> get_next_frame_index() const {
+    return sequencer_.get_status().next_frame_index;
   }
 
   void handle_peer_message(ClientSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
     const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
     if (!message) return;
-    std::visit(Overloaded{[&](const KeyShare& share) { handle_key_share(share, now); },
+    if (const auto* share = std::get_if<KeyShare>(&*message)) connection.set_desktop_id(share->instance_id);
+    if (!std::holds_alternative<SealedMessage>(*message) && refuse_replaced_desktop(connection)) return;
+    std::visit(Overloaded{[&](const KeyShare& share) {
+                            handle_key_share(share, now);
+                            refuse_mismatched_desktop(now);
+                          },
                           [&](const SealedMessage& sealed) { handle_sealed_message(connection, sealed, now); },
                           [&](const DesktopState& state) { handle_desktop_state(connection, state, now); },
                           [&](const LossList& list) {
@@ -179,7 +220,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     input_.set_stream_id(state.input_stream_id, now);
     if (epoch_ > 0 && !has_working_primary())
       send_heartbeat(connection, now);  // A restarted desktop awaits the report.
-    if (state.is_fleet_full && primary_ == nullptr) report_state(SessionState::refused, kFleetFullCause, now);
+    const bool was_fleet_full = std::exchange(is_fleet_full_, state.is_fleet_full);
+    if (primary_ != nullptr) return;
+    if (is_fleet_full_) report_state(SessionState::refused, kFleetFullCause, now);
+    if (was_fleet_full && !is_fleet_full_) report_state(SessionState::connecting, "", now);
   }
 
   void handle_session_end(const SessionEnd& end, Timestamp now) {
@@ -241,7 +285,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
     outcome.gateway_id = last_gateway_id_;
     picture_.record_outcome(outcome, round_trip / 2, now);
+    interruptions_.record_outcome(outcome);
+    poll_interruption_report();
     observer_.handle_frame_outcome(outcome, now);
+    if (primary_ != nullptr && outcome.loss_reason != LossReason::encoder_skipped) save_record(*primary_);
   }
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const override {
@@ -257,15 +304,18 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   [[nodiscard]] bool has_working_primary() const { return primary_ != nullptr && primary_->reaches_peer(); }
 
+  /// Keeps the connection's current counts for this client's successor.
+  void save_record(ClientSideConnection& connection) {
+    if (connection.get_connection_id() == 0) return;
+    ClientRecord& record = connection.update_counters();
+    if (&connection == primary_) picture_.flush_frame_counts(record);
+    if (!record.is_closed) handovers_.save_open_record(record);
+  }
+
   void send_status(ClientSideConnection& connection, Timestamp now) {
     ClientStatus status = sequencer_.get_status();
     status.highest_epoch = epoch_;
-    // The gateway takes the feedback as proof that its count has a copy here.
-    if (connection.get_connection_id() != 0) {
-      ClientRecord& record = connection.update_counters();
-      if (&connection == primary_) picture_.flush_frame_counts(record);
-      handovers_.save_open_record(record);
-    }
+    save_record(connection);  // The gateway takes the feedback as proof that its count has a copy here.
     connection.send_status(status, now);
   }
 
@@ -311,10 +361,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void retire_connection(ClientSideConnection& connection, Timestamp now) override {
     early_sender_ids_.erase(connection.get_parameters().id);
     if (connection.get_connection_id() == 0 && &connection != primary_) return;
-    if (end_ && (&connection == primary_ || primary_ == nullptr)) {
-      sequencer_.settle_frames(end_->end_index, now);
-      announce_end();
-    }
+    if (is_closing() && (&connection == primary_ || primary_ == nullptr)) settle_frames(now);
     hand_over_records(connection, now);
     connection.send_stream_record();
     if (lost_connection_ids_.size() == kMaxLostConnectionCount) {
@@ -324,7 +371,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (&connection != primary_) return;
     primary_ = nullptr;
     sequencer_.end_epoch();
-    report_state(SessionState::connecting, get_enum_name(MoveCause::connection_closed), now);
+    report_state(SessionState::connecting, connection.explain_end(), now);
   }
 
   void update_connections(Timestamp now) override { search_.choose_gateways(has_working_primary(), now); }
@@ -342,29 +389,56 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void announce_end() {
-    if (std::exchange(is_end_announced_, true)) return;
-    const ClientEnd end{get_instance_id(), sequencer_.get_status().next_frame_index};
+    if (announced_end_ && announced_end_->next_frame_index == get_next_frame_index()) return;
+    announced_end_ = {get_instance_id(), get_next_frame_index()};
     for (ClientSideConnection& connection : connections_) {
-      if (connection.get_connection_id() != 0) connection.send_reliable_message(end);
+      if (connection.get_connection_id() == 0) continue;
+      send_interrupted_frames(connection);
+      connection.send_reliable_message(*announced_end_);
     }
   }
 
+  /// Gives the session's last frames their outcomes. A record must still be open to count them.
+  void settle_frames(Timestamp now) {
+    sequencer_.settle_frames(end_ ? end_->end_index : noticed_end_index_, now);
+    if (sequencer_.is_settled()) announce_end();
+  }
+
+  [[nodiscard]] bool has_open_record() const {
+    return connections_.find_connection([](const ClientSideConnection& connection) {
+      return connection.is_established() || connection.get_phase() == ConnectionPhase::closing;
+    }) != nullptr;
+  }
+
   bool settle_session(CloseReason reason, Timestamp now) override {
-    if (!end_ && poll_delivery(reason, input_.has_unacknowledged_events(), now)) return false;
-    if (!end_) announce_end();
+    if (!end_ && !announced_end_) announce_end();
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);
       if (primary_->is_established() && now >= end_deadline_) primary_->set_finished();
       return false;
     }
-    sequencer_.settle_frames(end_ ? end_->end_index : noticed_end_index_, now);
-    announce_end();
     input_.abandon_events(now);
-    return true;
+    if (!has_open_record()) return true;
+    settle_frames(now);
+    return sequencer_.is_settled();
+  }
+
+  [[nodiscard]] bool has_undelivered_data() const override {
+    return input_.has_unacknowledged_events() || get_channels()->has_unacknowledged_bytes();
+  }
+
+  void report_undelivered_data(Timestamp now) override {
+    input_.abandon_events(now);
+    close_channels(now);
+  }
+
+  /// A closing client reports no outcome that its ledger records would lack.
+  [[nodiscard]] Timestamp get_sequencer_timeout() const {
+    return is_closing() && !has_open_record() ? kNever : sequencer_.get_next_timeout();
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    Timestamp timeout = std::min({sequencer_.get_next_timeout(), input_.get_next_timeout(), get_channel_timeout()});
+    Timestamp timeout = std::min({get_sequencer_timeout(), input_.get_next_timeout(), get_channel_timeout()});
     for (const ClientSideConnection& connection : connections_)
       timeout = std::min(timeout, connection.get_feedback_time());
     return timeout;
@@ -372,7 +446,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void handle_role_timeout(Timestamp now) override {
     picture_.record_activity(now);
-    sequencer_.handle_timeout(now);
+    if (now >= get_sequencer_timeout()) sequencer_.handle_timeout(now);
     input_.handle_timeout(now);
     send_input_batches(now);
     handle_channel_timeout(now);
@@ -385,6 +459,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   BufferPool& pool_;
   FrameSequencer sequencer_;
   PictureMonitor picture_;
+  InterruptionLog interruptions_;
+  std::optional<FrameIndex> interruption_end_index_;  // The epoch's first index, until the desktop has had its report.
   InputSender input_;
   DesktopSearch search_;
   PathEstimate path_;
@@ -399,7 +475,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
   Timestamp end_deadline_ = kNever;
   bool is_udp_blocked_ = false;  // As the newest datagram shows. It saves a new connection the search for its route.
-  bool is_end_announced_ = false;
+  bool is_fleet_full_ = false;
+  std::optional<ClientEnd> announced_end_;
 };
 
 }  // namespace

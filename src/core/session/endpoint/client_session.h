@@ -41,6 +41,8 @@ class ClientSession : public Endpoint {
   virtual void renew_token(const Token& token, Duration token_age, Timestamp now) = 0;
   void renew_token(const Token& token, Timestamp now) { renew_token(token, Duration{}, now); }
   [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
+  /// Returns whether the session is closing or closed, and so sends nothing that the application gives it.
+  [[nodiscard]] virtual bool is_closing() const = 0;
 };
 
 /// The session dials on its first handle_timeout. `io`, `pool` and `observer` must outlive it.

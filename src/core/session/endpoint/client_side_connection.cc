@@ -110,8 +110,15 @@ bool ClientSideConnection::loses_only_echoes(Timestamp now) const {
   return get_echoes().is_silent() && !is_tunnelled() && datagram_time_ > now - kFrameDeadline;
 }
 
+std::string_view ClientSideConnection::explain_end() const {
+  if (const std::optional<CloseReason> reason = get_received_close_reason()) return get_enum_name(*reason);
+  return get_enum_name(has_stream() && get_echoes().is_silent() ? MoveCause::gateway_silent
+                                                                : MoveCause::connection_closed);
+}
+
 LossReason ClientSideConnection::explain_missing_frame(FrameIndex index, Timestamp now) const {
   if (get_phase() == ConnectionPhase::finished && !is_drained()) {
+    if (get_received_close_reason() == CloseReason::replaced) return LossReason::client_restarted;
     if (final_sent_) return LossReason::session_closed;
     // Silence alone may be an outage of the client's own link.
     return has_stream() && !has_failed(now) ? LossReason::connection_lost : LossReason::gateway_failed;

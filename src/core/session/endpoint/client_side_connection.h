@@ -48,6 +48,9 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   /// there.
   [[nodiscard]] Duration get_stall_duration(Timestamp now) const;
   [[nodiscard]] bool is_desktop_attached() const { return is_desktop_attached_; }
+  /// The instance id in the newest key share from this gateway.
+  void set_desktop_id(std::uint64_t instance_id) { desktop_id_ = instance_id; }
+  [[nodiscard]] std::optional<std::uint64_t> get_desktop_id() const { return desktop_id_; }
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed(Timestamp now) const;
@@ -58,6 +61,8 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   [[nodiscard]] bool is_lossy() const { return receiver_ && receiver_->is_lossy(); }
   [[nodiscard]] bool is_tunnelled() const { return receiver_ && receiver_->is_tunnelled(); }
 
+  /// Returns the SessionEvent's cause for the end of this connection.
+  [[nodiscard]] std::string_view explain_end() const;
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const;
   [[nodiscard]] Timestamp get_reordering_deadline(FrameIndex index) const {
     return receiver_->get_reordering_deadline(index) + read_delay_;
@@ -110,6 +115,7 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   ClientRecord record_;
   std::optional<Timestamp> record_time_;
   bool is_desktop_attached_ = false;
+  std::optional<std::uint64_t> desktop_id_;
   std::optional<Timestamp> cut_time_;  // The start of a silence after which no echo has shown a desktop.
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;

@@ -53,6 +53,14 @@ class ConnectionSet {
     return nullptr;
   }
 
+  /// Returns the error of the oldest dial that has had the time to complete, if there is one.
+  [[nodiscard]] std::optional<ConnectionError> find_dial_error(Timestamp now) const {
+    const Connection* slow = find_connection([&](const Connection& connection) {
+      return !connection.has_opened() && now - connection.get_parameters().dial_time >= kDialRepeatInterval;
+    });
+    return slow != nullptr ? io_.get_dial_error(slow->get_parameters().id) : std::nullopt;
+  }
+
   /// Marks the connection to `gateway_id` as needed, and dials it if there is none and its back-off has passed.
   void require_gateway(GatewayId gateway_id, Timestamp now) {
     for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {

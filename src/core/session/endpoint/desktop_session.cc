@@ -17,26 +17,6 @@ constexpr WireRate kSlowestResumeRate = WireRate::from_mbps(4);
 // Leaves the time to close the primary and to report the frames without an outcome.
 constexpr Duration kMaxClientSearchDuration = kMaxCloseDuration - 2800ms;
 
-/// Returns the loss reason of the frames that were in transit when the session moved for `cause`.
-LossReason get_interruption_reason(MoveCause cause) {
-  switch (cause) {
-    case MoveCause::session_start:
-      return LossReason::no_gateway;
-    case MoveCause::drain:
-    case MoveCause::overload:
-    case MoveCause::rebalance:
-      return LossReason::session_moved;
-    case MoveCause::client_disconnected:
-      return LossReason::connection_lost;
-    case MoveCause::client_changed:
-      return LossReason::client_restarted;
-    case MoveCause::desktop_restarted:
-      return LossReason::desktop_restarted;
-    default:
-      return LossReason::gateway_failed;
-  }
-}
-
 // Admits 3,000 messages a second, each charged as one byte. An application's flood then stays under the gateway's limit
 // of stream records, past which its frames and heartbeats would wait too.
 TokenBucket create_message_limit() { return {{3'000}, 200ms, Timestamp::min() + 1s}; }
@@ -49,15 +29,17 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       : SessionBase(config, io, observer, now),
         observer_(observer),
         encoder_(encoder),
-        frames_(config.next_frame_index.value_or(0), get_cipher(), observer),
+        losses_(observer),
+        frames_(config, get_cipher(), losses_),
         input_(static_cast<InputStreamId>(get_instance_id()), observer),
         epochs_(connections_, handovers_, *this, get_instance_id(),
-                frames_.get_next_index() > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now) {}
+                config.next_frame_index > 0 ? MoveCause::desktop_restarted : MoveCause::session_start, now) {}
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
     const FrameIndex index = frames_.submit_frame(frame, now);
     if (cursor_send_time_ != kNever && !frame.payload.empty() && !frames_.has_waiting_frames()) send_newest_cursor(now);
+    losses_.report_losses(now);
     return index;
   }
   [[nodiscard]] FrameIndex get_next_frame_index() const override { return frames_.get_next_index(); }
@@ -83,7 +65,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
  private:
   void handle_role_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now) override {
     std::visit(Overloaded{[&](const PeerMessage& peer_message) { handle_peer_message(connection, peer_message, now); },
-                          [&](const LossNotice& notice) { frames_.record_loss(notice, now); },
+                          [&](const LossNotice& notice) {
+                            frames_.handle_gateway_notice(notice, connection.has_active_client(), now);
+                          },
                           [&](const FrameRequest& request) {
                             if (&connection == primary_)
                               frames_.get_held_frames().handle_request(connection, request, now);
@@ -94,7 +78,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   void handle_state(SessionState state, std::string_view cause, Timestamp now) override {
-    const bool is_refused = state == SessionState::active && has_secret_mismatch() && !can_seal();
+    const bool is_refused =
+        state == SessionState::active && !can_seal() && has_secret_mismatch(epochs_.get_client().value().id);
     report_state(is_refused ? SessionState::refused : state, is_refused ? kSecretMismatchCause : cause, now);
   }
 
@@ -109,6 +94,13 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     send_sealed_message(PeerChannel::reliable, KeyConfirmation{}, now);
     restart_channels({}, now);
     send_newest_cursor(now);
+    release_deferred_grant(now);
+  }
+
+  [[nodiscard]] bool can_send_frames() const { return can_seal() && !frames_.is_awaiting_position(); }
+
+  void release_deferred_grant(Timestamp now) {
+    if (!can_send_frames()) return;
     if (const auto grant = std::exchange(deferred_grant_, std::nullopt)) handle_keyframe_grant(*primary_, *grant, now);
   }
 
@@ -120,15 +112,15 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     // A running session may not probe faster than its link, so without an estimate it resumes at the rate of promise 5.
     const bool is_running = epoch_ > 1 || activation.cause == MoveCause::desktop_restarted;
     if (is_running && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
-    frames_.start_epoch(connection, activation, connection.get_attachment().value().client.next_frame_index,
-                        get_interruption_reason(activation.cause));
+    frames_.start_epoch(connection, activation, epochs_.get_client().value().start_time,
+                        epochs_.get_interruption_reason());
     deferred_grant_.reset();
     start_sealed_traffic(now);
   }
 
   void handle_epoch_end() override {
     primary_ = nullptr;
-    frames_.end_epoch();
+    frames_.end_epoch(epochs_.get_interruption_reason());
   }
 
   bool request_move_keyframe(PayloadBytes max_budget, Timestamp now) override {
@@ -138,10 +130,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   void handle_client_change(Timestamp now) override {
     path_.handle_client_change();
-    frames_.reset_client_position();
+    frames_.handle_client_change(now);
     if (get_cipher().get_selected_id()) reset_peer_state(now);
     get_cipher().retire_peer();
-    frames_.end_epoch();
     input_.reset_stream(now);
   }
 
@@ -150,9 +141,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     if (path_.update_estimate(client.path, now)) {
       primary_->send_peer_message(PeerChannel::reliable, client.path);
     }
-    if (client.next_frame_index) frames_.acknowledge_outcomes(*client.next_frame_index);
+    frames_.handle_client_status(client);
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
     handle_flow_control(update.flow_control, now);
+    release_deferred_grant(now);
   }
 
   void handle_flow_control(const FlowControl& control, Timestamp now) {
@@ -180,7 +172,13 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                             if (epoch_ == 0) path_.restore_copy(report.path);
                             epochs_.handle_failure_report(report, now);
                           },
-                          [&](const ClientEnd& end) { handle_client_end(end); }},
+                          [&](const ClientEnd& end) { handle_client_end(end); },
+                          [&](const InterruptedFrames& frames) {
+                            for (const LossNotice& notice : frames.notices) losses_.record_loss(notice);
+                          },
+                          [&](const DesktopReplaced& replaced) {
+                            if (replaced.instance_id == get_instance_id()) request_close(CloseReason::replaced, now);
+                          }},
                *message);
   }
 
@@ -190,14 +188,20 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   void handle_client_end(const ClientEnd& end) {
     epochs_.handle_client_end(end.instance_id);
-    const bool is_current_client = epochs_.get_client() && epochs_.get_client()->id == end.instance_id;
-    if (is_current_client && end.next_frame_index) frames_.acknowledge_outcomes(*end.next_frame_index);
+    if (!end.next_frame_index) return;
+    if (epochs_.get_client() && epochs_.get_client()->id == end.instance_id) {
+      losses_.mark_interrupted();
+      frames_.acknowledge_outcomes(*end.next_frame_index);
+    } else {
+      losses_.confirm_retired_outcomes(end.instance_id, *end.next_frame_index);
+    }
   }
 
   void handle_keyframe_grant(const DesktopSideConnection& connection, const KeyframeGrant& grant, Timestamp now) {
-    if (&connection != primary_ || is_closing()) return;
-    if (!can_seal()) {
+    if (&connection != primary_ || is_close_requested()) return;
+    if (!can_send_frames()) {
       deferred_grant_ = grant;
+      if (frames_.is_awaiting_position()) primary_->send_probe(now);
       return;
     }
     frames_.handle_keyframe_grant();
@@ -238,11 +242,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   /// Returns whether a closing desktop may still find its client.
   [[nodiscard]] bool poll_client_search(Timestamp now) {
-    // Only a gateway that answers can tell that the client is absent.
+    // Only a gateway that answers can tell that the client is absent. One that is merely silent may return.
     const bool is_client_absent = connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
-                                  connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr;
+                                  connections_.find_connection(&DesktopSideConnection::has_client) == nullptr;
     if (!client_search_deadline_ || !is_client_absent) {
-      client_search_deadline_ = std::min(now + kClientSearchTimeout, close_time_ + kMaxClientSearchDuration);
+      client_search_deadline_ =
+          std::min(now + kClientSearchTimeout, get_close_request_time() + kMaxClientSearchDuration);
     }
     // A restarted desktop may have a client that it has not met yet.
     const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended
@@ -253,14 +258,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   /// The end is announced through every gateway, because the primary may have just failed. The search for the
   /// client continues until it has confirmed every outcome, or until kClientSearchTimeout.
   bool settle_session(CloseReason reason, Timestamp now) override {
-    close_time_ = std::min(close_time_, now);
     frames_.flush_frames(now);
-    if (poll_delivery(reason, false, now)) return false;
-    frames_.end_epoch();
+    frames_.end_epoch(LossReason::session_closed);
     if (reason == CloseReason::session_closed) {
-      const SessionEnd end{frames_.get_next_index(), primary_ != nullptr
-                                                         ? LossReason::connection_lost
-                                                         : get_interruption_reason(epochs_.get_move_cause())};
+      const SessionEnd end{frames_.get_next_index(),
+                           primary_ != nullptr ? LossReason::connection_lost : epochs_.get_interruption_reason()};
       for (DesktopSideConnection& connection : connections_) connection.announce_end(frames_.get_losses(), end);
       if (frames_.has_unacknowledged_frames() && poll_client_search(now)) {
         epochs_.continue_client_search(now);
@@ -268,13 +270,23 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       }
     }
     if (primary_ != nullptr) primary_->start_close(reason, now);
-    if (primary_ == nullptr) frames_.report_unconfirmed_frames(now);
     return primary_ == nullptr;
   }
 
+  [[nodiscard]] bool has_undelivered_data() const override {
+    return get_channels()->has_unacknowledged_bytes() && !(epochs_.get_client() && epochs_.get_client()->has_ended);
+  }
+
+  void report_outcomes(Timestamp now) override { losses_.report_losses(now); }
+
+  void report_undelivered_data(Timestamp now) override {
+    losses_.finish_reports(now);
+    close_channels(now);
+  }
+
   [[nodiscard]] Timestamp get_role_timeout() const override {
-    return std::min({frames_.get_next_timeout(), input_.get_next_timeout(), cursor_send_time_,
-                     stall_grants_.get_next_timeout(), get_channel_timeout()});
+    return std::min({frames_.get_next_timeout(), losses_.get_next_timeout(), input_.get_next_timeout(),
+                     cursor_send_time_, stall_grants_.get_next_timeout(), get_channel_timeout()});
   }
 
   void handle_role_timeout(Timestamp now) override {
@@ -291,13 +303,13 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   DesktopObserver& observer_;
   EncoderCapabilities encoder_;
+  LossReporter losses_;
   FrameSender frames_;
   StallGrantTimer stall_grants_;
   InputReceiver input_;
   EpochController epochs_;
   CarriedPath path_;
-  std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share.
-  Timestamp close_time_ = kNever;
+  std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share or position.
   std::optional<Timestamp> client_search_deadline_;
   PayloadRate rate_target_;
   ByteVector cursor_;

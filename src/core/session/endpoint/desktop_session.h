@@ -12,7 +12,7 @@ class DesktopObserver : public EndpointObserver {
   virtual void handle_rate_target(PayloadRate target, Timestamp now) = 0;
   /// The first grant also tells the application to start capturing.
   virtual void handle_keyframe_grant(const KeyframeGrant& grant, Timestamp now) = 0;
-  /// Frames that the desktop or a gateway discarded.
+  /// Frames that the desktop or a gateway discarded, or that an interruption lost. Each is reported once.
   virtual void handle_frames_lost(const LossNotice& notice, Timestamp now) = 0;
   /// Called exactly once for each event, in order.
   virtual void handle_input(ByteView payload, Timestamp now) = 0;
@@ -43,6 +43,8 @@ class DesktopSession : public Endpoint {
   virtual void renew_token(const Token& token, Duration token_age, Timestamp now) = 0;
   void renew_token(const Token& token, Timestamp now) { renew_token(token, Duration{}, now); }
   [[nodiscard]] virtual SessionStatistics get_statistics() const = 0;
+  /// Returns whether the session is closing or closed, and so sends nothing that the application gives it.
+  [[nodiscard]] virtual bool is_closing() const = 0;
 };
 
 /// The session dials on its first handle_timeout. `io` and `observer` must outlive it.

@@ -61,11 +61,6 @@ std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionU
   return last_checkpoint;
 }
 
-void DesktopSideConnection::handle_close(const Close& close, Timestamp /*now*/) {
-  has_gateway_stopped_ = close.reason == CloseReason::gateway_stopping;
-  set_finished();
-}
-
 void DesktopSideConnection::handle_failure_report(const FailureReport& report, Timestamp now) {
   if (attachment_ && std::ranges::count(report.connection_ids, attachment_->get_connection_id()) > 0) {
     attachment_->failure_report_time = now;
@@ -80,9 +75,7 @@ bool DesktopSideConnection::has_session_slot() const {
   return availability_ != Availability::draining && (availability_ != Availability::full || reservation_.is_open());
 }
 
-bool DesktopSideConnection::reaches_peer() const {
-  return is_responsive() && attachment_ && !attachment_->is_replaced && !attachment_->client.is_silent;
-}
+bool DesktopSideConnection::reaches_peer() const { return has_client() && !attachment_->client.is_silent; }
 
 bool DesktopSideConnection::is_reported_failed(Timestamp now) const {
   // A full queue in the access link can drop every echo of the busier connection for a while.

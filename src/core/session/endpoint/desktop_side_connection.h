@@ -32,9 +32,7 @@ class DesktopSideConnection final : public GatewayConnection {
 
   /// Stores the update. Returns the last checkpoint of a client connection that the gateway no longer has.
   std::optional<GatewayRecord> handle_update(const SessionUpdate& update, Timestamp now);
-  void handle_close(const Close& close, Timestamp now);
-  /// Returns whether the gateway closed the connection because it is stopping in order.
-  [[nodiscard]] bool has_gateway_stopped() const { return has_gateway_stopped_; }
+  void handle_close(const Close& /*close*/, Timestamp /*now*/) { set_finished(); }
   /// Returns for how long the stream has delivered no echo.
   [[nodiscard]] Duration get_stall_duration(Timestamp /*now*/) const { return get_echoes().get_unanswered_time(); }
   void handle_stream_failure(Timestamp /*now*/) { mark_stream_failed(); }
@@ -42,6 +40,12 @@ class DesktopSideConnection final : public GatewayConnection {
 
   [[nodiscard]] std::optional<Attachment>& get_attachment() { return attachment_; }
   [[nodiscard]] bool has_connection(ConnectionId connection_id) const;
+  /// Returns whether the gateway is responsive and has a connection of the current client, which may be silent.
+  [[nodiscard]] bool has_client() const { return is_responsive() && attachment_ && !attachment_->is_replaced; }
+  /// Returns whether the gateway last reported itself as the primary of a client connection.
+  [[nodiscard]] bool has_active_client() const {
+    return attachment_ && attachment_->client.checkpoint.identity.epoch != 0;
+  }
   [[nodiscard]] Availability get_availability() const { return availability_; }
   [[nodiscard]] bool is_degraded() const { return availability_ == Availability::degraded; }
   /// Returns whether the gateway would accept an activation. A degraded one does, because it may be the only one.
@@ -119,7 +123,6 @@ class DesktopSideConnection final : public GatewayConnection {
   Timestamp last_probe_time_ = Timestamp::min();
   Timestamp acknowledgment_time_ = kNever;
   bool has_standby_ = false;
-  bool has_gateway_stopped_ = false;
   Encoder peer_encoder_;
 };
 

@@ -10,6 +10,10 @@ namespace vuora {
 /// Names one connection attempt of one endpoint. The endpoint chooses it and never reuses it.
 using ConnectionHandle = std::uint64_t;
 
+VUORA_ENUM(ConnectionError, unreachable, authentication_failed, version_mismatch, connection_closed, name_not_resolved,
+           connect_timeout, handshake_timeout, proxy_invalid, proxy_unreachable, proxy_authentication_failed,
+           proxy_refused, proxy_timeout);
+
 /// The outputs of an Endpoint. The event loop implements them with sockets, and the simulator in memory.
 /// No method calls back into the endpoint.
 class EndpointIo {
@@ -22,6 +26,10 @@ class EndpointIo {
   /// Resolves the host names of `addresses` in the background and in order, so that a later open_connection to one of
   /// them does not wait for DNS. Replaces the previous list.
   virtual void prefetch_addresses(std::span<const std::string> /*addresses*/) {}
+  /// Returns the error that names the step for which a connection is waiting, unless it has opened.
+  [[nodiscard]] virtual std::optional<ConnectionError> get_dial_error(ConnectionHandle /*connection_handle*/) const {
+    return std::nullopt;
+  }
   /// Closes the connection after the messages sent so far. The endpoint gets no further event for it.
   virtual void close_connection(ConnectionHandle connection_handle) = 0;
   /// Sends one record whose plaintext is `message` followed by `payload`.
@@ -30,10 +38,6 @@ class EndpointIo {
   [[nodiscard]] virtual std::size_t get_unsent_size(ConnectionHandle connection_handle) const = 0;
   virtual void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) = 0;
 };
-
-VUORA_ENUM(ConnectionError, unreachable, authentication_failed, version_mismatch, connection_closed, name_not_resolved,
-           connect_timeout, handshake_timeout, proxy_invalid, proxy_unreachable, proxy_authentication_failed,
-           proxy_refused, proxy_timeout);
 
 /// Only a desktop whose client has yet to confirm its last frames takes more than about 2 s.
 inline constexpr Duration kMaxCloseDuration = 10s;

@@ -23,6 +23,8 @@ struct EndpointConfig {
   ByteVector broker_secret;
   /// Returns the sum of a time daemon's corrections to the clock that supplies `now`. See UnslewedClock.
   std::function<Duration()> read_clock_slew = [] { return Duration{}; };
+  /// Returns the total time for which the host was suspended, and which the clock that supplies `now` omits.
+  std::function<Duration()> read_suspended_duration = [] { return Duration{}; };
 };
 
 /// `connecting` covers the start and every failover. `refused` is retried; `closed` is final.
@@ -31,12 +33,16 @@ VUORA_ENUM(SessionState, connecting, active, refused, closed);
 inline constexpr std::string_view kFleetFullCause = "fleet_full";
 /// The other end has another broker secret, or a gateway has changed its key share.
 inline constexpr std::string_view kSecretMismatchCause = "secret_mismatch";
+/// The primary answers, but does not hear the other end.
+inline constexpr std::string_view kPeerSilentCause = "peer_silent";
 
 struct SessionEvent {
   SessionState state = SessionState::connecting;
   GatewayId gateway_id = 0;  // When active.
   Epoch epoch = 0;
   std::string_view cause;  // The static name of a MoveCause, ConnectionError or CloseReason, or a cause above.
+
+  bool operator==(const SessionEvent&) const = default;
 };
 
 /// Counters are cumulative since the session object was created.

@@ -14,8 +14,10 @@ constexpr Duration kMinExcessStallDuration = 2 * kMaxLoneStall + 100ms;
 // How long a restarted desktop waits for the client's copy of the path estimate before it activates a gateway without
 // it.
 constexpr Duration kPathWaitTimeout = 500ms;
-// A primary that closes later than this after losing its client did not cause that loss.
-constexpr Duration kMaxStopDelay = 20ms;
+// A gateway follows a FinalCheckpoint with a SessionUpdate or Close at once. This covers one retransmission.
+constexpr Duration kMaxStopDelay = 300ms;
+// A desktop whose link works has reached another gateway by then, if there is one.
+constexpr Duration kIsolationTimeout = 1s;
 
 }  // namespace
 
@@ -45,6 +47,29 @@ void EpochController::handle_client_end(std::uint64_t instance_id) {
   if (client_ && client_->id == instance_id) client_->has_ended = true;
 }
 
+LossReason EpochController::get_interruption_reason() const {
+  switch (move_cause_) {
+    case MoveCause::session_start:
+      return LossReason::no_gateway;
+    case MoveCause::drain:
+    case MoveCause::overload:
+    case MoveCause::rebalance:
+      return LossReason::session_moved;
+    case MoveCause::client_disconnected:
+      return LossReason::connection_lost;
+    case MoveCause::client_changed:
+      return LossReason::client_restarted;
+    case MoveCause::desktop_restarted:
+      return LossReason::desktop_restarted;
+    case MoveCause::connection_closed:
+    case MoveCause::gateway_silent:
+    case MoveCause::client_report:
+    case MoveCause::gateway_degraded:
+      break;
+  }
+  return is_gateway_fault_excluded_ ? LossReason::connection_lost : LossReason::gateway_failed;
+}
+
 void EpochController::continue_client_search(Timestamp now) {
   announce_state(placement_.choose_gateways(primary_, find_move_cause(now), now).is_fleet_full);
 }
@@ -57,6 +82,7 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
   }
   if (const auto last_checkpoint = connection.handle_update(update, now)) handovers_.add_record(*last_checkpoint);
   if (update.client) handovers_.save_open_record(update.client->checkpoint);
+  if (&connection == primary_ && disconnect_deadline_) end_epoch(MoveCause::client_disconnected, now);
   if (!update.client || !connection.is_established() || !connection.get_echoes().has_echoed()) return;
   // Until an echo is prompt, a delayed update looks current, and a dead client in it looks younger than its
   // successor.
@@ -92,10 +118,11 @@ void EpochController::identify_client(DesktopSideConnection& connection, const C
   if (!client_) client_ = instance;
   if (instance.id == client_->id) {
     client_->start_time = std::min(client_->start_time, instance.start_time);
-  } else if (instance.start_time < client_->start_time) {
+  } else if (instance.start_time < client_->start_time || std::ranges::count(replaced_client_ids_, instance.id) > 0) {
     connection.detach_client(instance.id);
   } else {
     for (DesktopSideConnection& other : connections_) other.detach_client(client_->id);
+    replaced_client_ids_.push_back(client_->id);
     client_ = instance;
     observer_.handle_client_change(now);
     if (epoch_ > 0) end_epoch(MoveCause::client_changed, now);
@@ -108,8 +135,7 @@ void EpochController::handle_final_checkpoint(DesktopSideConnection& connection,
   if (connection.has_connection(record.identity.connection_id)) connection.get_attachment().reset();
   if (&connection == primary_ && connection.is_established() &&
       record.identity.connection_id == active_connection_id_) {
-    end_epoch(MoveCause::client_disconnected, now);
-    disconnect_time_ = now;
+    disconnect_deadline_ = now + kMaxStopDelay;
   }
 }
 
@@ -131,14 +157,13 @@ void EpochController::handle_move_request(const DesktopSideConnection& connectio
 
 void EpochController::retire_connection(DesktopSideConnection& connection, Timestamp now) {
   hand_over_checkpoint(connection);
-  // A gateway that stops closes the client's connection just before the desktop's.
-  const bool was_primary = move_cause_ == MoveCause::client_disconnected && now < disconnect_time_ + kMaxStopDelay &&
-                           connection.get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
-  if (&connection != primary_ && !was_primary) {
+  if (&connection != primary_) {
     if (primary_ != nullptr && connection.get_echoes().has_echoed()) placement_.delay_standby(*primary_, now);
     return;
   }
-  end_epoch(connection.has_gateway_stopped() ? MoveCause::drain : MoveCause::connection_closed, now);
+  const std::optional<CloseReason> close_reason = connection.get_received_close_reason();
+  if (close_reason || connections_.has_replacement(connection)) is_gateway_fault_excluded_ = true;
+  end_epoch(close_reason == CloseReason::gateway_stopping ? MoveCause::drain : MoveCause::connection_closed, now);
   if (connections_.has_replacement(connection)) placement_.rejoin_gateway(connection.get_gateway_id(), now);
 }
 
@@ -155,6 +180,11 @@ void EpochController::hand_over_checkpoint(DesktopSideConnection& connection) {
 
 void EpochController::update_connections(Timestamp now) {
   if (primary_ != nullptr && primary_->is_closing()) end_epoch(MoveCause::connection_closed, now);
+  if (now < disconnect_deadline_) return;
+  if (disconnect_deadline_) end_epoch(MoveCause::client_disconnected, now);
+  if (primary_ != nullptr) {
+    is_gateway_fault_excluded_ = primary_->get_echoes().is_silent() && (is_gateway_fault_excluded_ || is_isolated());
+  }
   const auto is_failed_standby = [this](const DesktopSideConnection& connection) {
     return &connection != primary_ && connection.is_established() && connection.get_echoes().is_silent();
   };
@@ -176,8 +206,38 @@ void EpochController::update_connections(Timestamp now) {
   } else if (primary_ == nullptr || !is_planned_move(*cause) || prepare_move(*decision.destination, *cause, now)) {
     move_session(*decision.destination, *cause, false, now);
   }
-  if (decision.is_fleet_full) observer_.handle_state(SessionState::refused, kFleetFullCause, now);
-  announce_state(primary_ == nullptr && (decision.is_fleet_full || state_.is_fleet_full));
+  announce_state(primary_ == nullptr && update_refusal(decision.is_fleet_full, now));
+}
+
+bool EpochController::update_refusal(bool lacks_slot, Timestamp now) {
+  const auto has_answer = [this](const auto& predicate) {
+    return connections_.find_connection([&](const DesktopSideConnection& connection) {
+      return connection.is_responsive() && std::invoke(predicate, connection);
+    }) != nullptr;
+  };
+  const auto is_full = [](const DesktopSideConnection& connection) {
+    return connection.get_availability() == Availability::full;
+  };
+  if (lacks_slot && has_answer(is_full)) {
+    observer_.handle_state(SessionState::refused, kFleetFullCause, now);
+    return true;
+  }
+  if (!state_.is_fleet_full || !has_answer(&DesktopSideConnection::has_session_slot)) return state_.is_fleet_full;
+  observer_.handle_state(SessionState::connecting, get_enum_name(move_cause_), now);
+  return false;
+}
+
+bool EpochController::is_isolated() const {
+  const auto is_answering = [](const DesktopSideConnection& connection) {
+    return connection.is_responsive() && !connection.is_overdue();
+  };
+  const auto is_overdue_standby = [this](const DesktopSideConnection& connection) {
+    return &connection != primary_ && connection.is_established() &&
+           connection.get_echoes().get_unanswered_time() >= kMaxLoneStall;
+  };
+  return connections_.find_connection(is_answering) == nullptr &&
+         (connections_.find_connection(is_overdue_standby) != nullptr ||
+          primary_->get_echoes().get_unanswered_time() >= kIsolationTimeout);
 }
 
 bool EpochController::is_better_than_primary(const DesktopSideConnection& connection, Timestamp now) const {
@@ -292,6 +352,7 @@ void EpochController::end_epoch(MoveCause cause, Timestamp now) {
   primary_ = nullptr;
   move_cause_ = cause;
   pending_move_.reset();
+  disconnect_deadline_.reset();
   keyframe_deadline_.reset();
   observer_.handle_epoch_end();
   observer_.handle_state(SessionState::connecting, get_enum_name(cause), now);

@@ -53,6 +53,8 @@ class EpochController {
 
   /// Returns the cause of the current epoch, or of the next one while there is no primary.
   [[nodiscard]] MoveCause get_move_cause() const { return move_cause_; }
+  /// Returns the loss reason of the frames that were in transit when the last epoch ended.
+  [[nodiscard]] LossReason get_interruption_reason() const;
   [[nodiscard]] const std::optional<ClientInstance>& get_client() const { return client_; }
 
  private:
@@ -74,6 +76,10 @@ class EpochController {
   /// Returns whether the primary's stream stalls far more than any other. The reports from which the gateway judges
   /// itself may then wait behind that stream's backlog.
   [[nodiscard]] bool is_primary_stalling(Timestamp now) const;
+  /// Returns whether the primary's silence is shared by every gateway, as in an outage of the desktop's own link.
+  [[nodiscard]] bool is_isolated() const;
+  /// Reports whether the fleet refuses the session for lack of a slot, and returns that.
+  bool update_refusal(bool lacks_slot, Timestamp now);
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
   /// Takes the next step of a planned move, and returns whether it must now proceed without a keyframe.
@@ -91,11 +97,14 @@ class EpochController {
   DesktopSideConnection* primary_ = nullptr;
   Epoch epoch_ = 0;
   MoveCause move_cause_;
-  Timestamp disconnect_time_;  // When a primary last lost its client.
+  bool is_gateway_fault_excluded_ = false;  // The primary's silence or close does not show that it has failed.
+  /// Set from the primary's loss of its client until its next message, which shows whether it is stopping.
+  std::optional<Timestamp> disconnect_deadline_;
   std::optional<PendingMove> pending_move_;
   std::optional<Timestamp> keyframe_deadline_;  // Set while a planned move waits for its keyframe.
   ConnectionId active_connection_id_ = 0;
   std::optional<ClientInstance> client_;
+  std::vector<std::uint64_t> replaced_client_ids_;
   Epoch highest_client_epoch_ = 0;
   std::optional<Timestamp> path_wait_deadline_;
   DesktopState state_;

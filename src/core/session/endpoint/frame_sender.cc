@@ -15,11 +15,26 @@ bool has_expired(const FrameDescriptor& descriptor, Timestamp now) {
 
 }  // namespace
 
+FrameSender::FrameSender(const EndpointConfig& config, PeerCipher& cipher, LossReporter& reporter)
+    : cipher_(cipher),
+      reporter_(reporter),
+      store_(config.token.claims.session_id, config.record_region),
+      next_index_(config.next_frame_index.value_or(store_.get_next_index())),
+      is_position_certain_(config.next_frame_index.has_value()) {
+  const FrameIndex stored_index = store_.get_next_index();
+  for (FrameIndex index = stored_index - std::min(stored_index, FramePositionStore::kHistoryLength);
+       index < std::min(stored_index, next_index_); ++index) {
+    if (store_.is_skipped(index)) losses_.add_range(index, index + 1, LossReason::encoder_skipped);
+  }
+}
+
 FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   const FrameDescriptor descriptor{next_index_, compute_reference_distance(frame), std::min(frame.capture_time, now)};
   const std::optional<LossReason> loss_reason = find_loss_reason(frame, descriptor);
   const PayloadBytes size{std::ssize(frame.payload)};
   ++next_index_;
+  store_.save_frame(descriptor.index, loss_reason == LossReason::encoder_skipped);
+  submit_times_.push_back(now);
   ++statistics_.frame_count;
   statistics_.frame_bytes += size;
   if (!frame.payload.empty()) last_encoded_index_ = descriptor.index;
@@ -38,14 +53,24 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   return descriptor.index;
 }
 
-void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activation,
-                              std::optional<FrameIndex> client_next_index, LossReason interruption_reason) {
-  // Either report of the client's next index may be outdated, and an unset one compares lower.
-  const FrameIndex first_open_index = std::max(client_next_index, client_next_index_).value_or(next_index_);
-  if (first_open_index > next_index_) {
-    next_index_ = first_open_index;
-    last_encoded_index_.reset();
+void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activation, Timestamp client_start_time,
+                              LossReason interruption_reason) {
+  const AttachedClient& client = connection.get_attachment().value().client;
+  const bool has_predecessor = !is_position_certain_ && client.highest_epoch > 0 && client.next_frame_index;
+  // The client's position is final only once it has entered this epoch.
+  awaited_epoch_ = has_predecessor ? std::optional(activation.epoch) : std::nullopt;
+  const bool is_stored_position_foreign = has_predecessor && !undelivered_index_ &&
+                                          next_index_ > statistics_.frame_count &&
+                                          store_.get_client_id() != client.instance_id;
+  if (is_stored_position_foreign) {
+    next_index_ = 0;
+    losses_ = {};
   }
+  store_.save_client_id(client.instance_id);
+  has_client_reported_ = has_client_reported_ || client.next_frame_index;
+  // Either report of the client's next index may be outdated, and an unset one compares lower.
+  const FrameIndex first_open_index =
+      std::max(client.next_frame_index, client_next_index_).value_or(find_first_index(client_start_time));
   acknowledge_outcomes(first_open_index);
   losses_.add_range(first_open_index, next_index_, interruption_reason);
 
@@ -54,14 +79,26 @@ void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activa
   batch_delay_ = {};
   interrupted_index_ = last_sent_index_;
   interruption_reason_ = interruption_reason;
-  activation.first_frame_index = next_index_;
+  epoch_start_index_ = next_index_;
+  activation.first_frame_index = has_client_reported_ || activation.is_keyframe_next ? next_index_ : first_open_index;
   activation.last_keyframe_size = last_keyframe_size_;
   connection.send_message(activation);
   for (const LossNotice& notice : losses_.list_notices()) connection.send_message(notice);
 }
 
-void FrameSender::end_epoch() {
-  connection_ = nullptr;
+FrameIndex FrameSender::find_first_index(Timestamp client_start_time) const {
+  const auto frame_count =
+      static_cast<FrameIndex>(submit_times_.end() - std::ranges::lower_bound(submit_times_, client_start_time));
+  return std::max(undelivered_index_.value_or(next_index_), next_index_ - std::min(frame_count, next_index_));
+}
+
+void FrameSender::end_epoch(LossReason interruption_reason) {
+  if (std::exchange(connection_, nullptr) == nullptr) return;
+  undelivered_index_ = queue_.empty() ? next_index_ : queue_.front().descriptor.index;
+  reporter_.mark_interrupted();
+  for (const WaitingFrame& frame : queue_) {
+    discard_frame(frame.descriptor.index, frame.loss_reason.value_or(interruption_reason));
+  }
   queue_.clear();
   queued_size_ = 0;
 }
@@ -70,26 +107,46 @@ void FrameSender::flush_frames(Timestamp now) {
   while (!queue_.empty()) send_oldest_frame(now);
 }
 
-void FrameSender::record_loss(const LossNotice& notice, Timestamp now) {
+void FrameSender::handle_gateway_notice(const LossNotice& notice, bool has_flow, Timestamp now) {
+  if (!has_flow && connection_ == nullptr && undelivered_index_ && notice.first_index >= epoch_start_index_) {
+    undelivered_index_ = std::min(*undelivered_index_, notice.first_index);
+  }
+  if (losses_.find_reason(notice.first_index).value_or(notice.reason) != notice.reason) {
+    reporter_.record_disputed_loss(notice, now);
+    return;
+  }
   losses_.add_notice(notice);
-  reported_losses_.add_range(notice.first_index, notice.get_end_index(), LossReason::unknown);
-  if (notice.reason != LossReason::encoder_skipped) statistics_.lost_frame_counts[notice.reason] += notice.frame_count;
-  observer_.handle_frames_lost(notice, now);
+  reporter_.record_loss(notice);
+}
+
+void FrameSender::handle_client_status(const AttachedClient& client) {
+  if (!client.next_frame_index) return;
+  has_client_reported_ = true;
+  acknowledge_outcomes(*client.next_frame_index);
+  if (client.highest_epoch >= awaited_epoch_) awaited_epoch_.reset();
+}
+
+void FrameSender::handle_client_change(Timestamp now) {
+  end_epoch(LossReason::client_restarted);
+  client_next_index_.reset();
+  has_client_reported_ = false;
+  reporter_.retire_client(store_.get_client_id(), now);
 }
 
 void FrameSender::acknowledge_outcomes(FrameIndex index) {
+  if (index > next_index_ && index <= Decoder::kMaxMagnitude) {
+    next_index_ = index;
+    last_encoded_index_.reset();
+  }
   client_next_index_ = std::max(client_next_index_.value_or(0), std::min(index, next_index_));
   losses_.erase_before(*client_next_index_);
-  unconfirmed_index_ = std::max(unconfirmed_index_, *client_next_index_);
-  reported_losses_.erase_before(unconfirmed_index_);
+  reporter_.confirm_outcomes(*client_next_index_);
 }
 
-void FrameSender::report_unconfirmed_frames(Timestamp now) {
-  LossMap frames = reported_losses_;
-  frames.add_range(std::exchange(unconfirmed_index_, next_index_), next_index_, LossReason::session_closed);
-  for (const LossNotice& notice : frames.list_notices()) {
-    if (notice.reason == LossReason::session_closed) record_loss(notice, now);
-  }
+SessionStatistics FrameSender::get_statistics() const {
+  SessionStatistics statistics = statistics_;
+  statistics.lost_frame_counts = reporter_.get_counts();
+  return statistics;
 }
 
 void FrameSender::end_batch(Timestamp now) {
@@ -108,7 +165,7 @@ std::optional<LossReason> FrameSender::find_loss_reason(const EncodedFrame& fram
                                                         const FrameDescriptor& descriptor) const {
   if (frame.payload.empty()) return frame.is_dropped ? LossReason::encoder_dropped : LossReason::encoder_skipped;
   if (std::ssize(frame.payload) > kMaxFrameSize.count) return LossReason::frame_too_large;
-  if (connection_ == nullptr || !cipher_.get_selected_id()) return LossReason::no_gateway;
+  if (connection_ == nullptr || !cipher_.get_selected_id() || is_awaiting_position()) return LossReason::no_gateway;
   if (!frame.is_keyframe && descriptor.reference_distance == 0) return LossReason::reference_lost;
   if (!frame.is_keyframe && descriptor.get_reference_index() <= interrupted_index_) return interruption_reason_;
   if (queued_size_ + frame.payload.size() > kMaxQueuedSize) return LossReason::shed;
@@ -137,11 +194,18 @@ void FrameSender::send_frame(const FrameDescriptor& descriptor, std::optional<Lo
     held_frames_.send_frame(*connection_, descriptor,
                             cipher_.seal_payload(SealContext::from_frame(descriptor), payload), now);
     last_sent_index_ = descriptor.index;
-    return;
+    is_position_certain_ = true;
+    reporter_.record_sent_frame(descriptor.index);
+  } else {
+    discard_frame(descriptor.index, loss_reason.value_or(LossReason::deadline_expired));
   }
-  const LossNotice notice{descriptor.index, 1, loss_reason.value_or(LossReason::deadline_expired)};
+}
+
+void FrameSender::discard_frame(FrameIndex index, LossReason reason) {
+  const LossNotice notice{index, 1, reason};
   if (connection_ != nullptr) connection_->send_message(notice);
-  record_loss(notice, now);
+  losses_.add_notice(notice);
+  reporter_.queue_loss(index, reason);
 }
 
 }  // namespace vuora

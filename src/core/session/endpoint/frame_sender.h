@@ -1,11 +1,14 @@
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <deque>
 
 #include "core/session/endpoint/desktop_session.h"
 #include "core/session/endpoint/desktop_side_connection.h"
+#include "core/session/endpoint/frame_position_store.h"
 #include "core/session/endpoint/held_frames.h"
 #include "core/session/endpoint/loss_map.h"
+#include "core/session/endpoint/loss_reporter.h"
 #include "core/session/endpoint/peer_cipher.h"
 
 namespace vuora {
@@ -14,18 +17,20 @@ namespace vuora {
 /// It remembers every loss until the client has confirmed its outcome, so that the next gateway can report it.
 class FrameSender {
  public:
-  FrameSender(FrameIndex next_index, PeerCipher& cipher, DesktopObserver& observer)
-      : cipher_(cipher), observer_(observer), next_index_(next_index), unconfirmed_index_(next_index) {}
+  FrameSender(const EndpointConfig& config, PeerCipher& cipher, LossReporter& reporter);
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now);
   [[nodiscard]] FrameIndex get_next_index() const { return next_index_; }
 
-  /// Sends `activation` on `connection` with its frame fields set, and then a notice for each earlier index from
-  /// `client_next_index` on. Those without a known reason get `interruption_reason`. Later frames go to `connection`.
-  void start_epoch(DesktopSideConnection& connection, Activate activation, std::optional<FrameIndex> client_next_index,
+  /// Sends `activation` on `connection` with its frame fields set, and then a notice for each earlier index whose
+  /// outcome the attached client lacks. Those without a known reason get `interruption_reason`. Later frames go to
+  /// `connection`.
+  void start_epoch(DesktopSideConnection& connection, Activate activation, Timestamp client_start_time,
                    LossReason interruption_reason);
-  /// Waiting frames get their reason in start_epoch. Later frames are lost as `no_gateway`.
-  void end_epoch();
+  /// Waiting frames are lost as `interruption_reason`, and later frames as `no_gateway`.
+  void end_epoch(LossReason interruption_reason);
+  /// Returns whether no frame can be sent yet, because a predecessor's frames may have taken the next indexes.
+  [[nodiscard]] bool is_awaiting_position() const { return awaited_epoch_.has_value(); }
   /// Sends the waiting frames whatever the stream's backlog.
   void flush_frames(Timestamp now);
 
@@ -37,14 +42,14 @@ class FrameSender {
 
   [[nodiscard]] HeldFrames& get_held_frames() { return held_frames_; }
   void handle_keyframe_grant() { is_keyframe_granted_ = true; }
-  /// Records a loss and reports it to the application.
-  void record_loss(const LossNotice& notice, Timestamp now);
+  /// `has_flow` is whether the gateway was still the primary when the frames reached it.
+  void handle_gateway_notice(const LossNotice& notice, bool has_flow, Timestamp now);
+  /// `client` is from the primary.
+  void handle_client_status(const AttachedClient& client);
   /// The client has an outcome for every frame before `index`.
   void acknowledge_outcomes(FrameIndex index);
-  /// Reports each frame for which neither the client nor a notice has confirmed an outcome as `session_closed`.
-  void report_unconfirmed_frames(Timestamp now);
-  /// Discards the next frame index that the previous client reported.
-  void reset_client_position() { client_next_index_.reset(); }
+  /// Ends the epoch, and discards the next frame index that the previous client reported.
+  void handle_client_change(Timestamp now);
   [[nodiscard]] bool has_unacknowledged_frames() const { return client_next_index_.value_or(0) < next_index_; }
   [[nodiscard]] const LossMap& get_losses() const { return losses_; }
 
@@ -52,7 +57,7 @@ class FrameSender {
   void handle_timeout(Timestamp now);
 
   /// Only the frame counters are set.
-  [[nodiscard]] const SessionStatistics& get_statistics() const { return statistics_; }
+  [[nodiscard]] SessionStatistics get_statistics() const;
 
  private:
   struct WaitingFrame {
@@ -61,24 +66,33 @@ class FrameSender {
     ByteVector payload;
   };
 
+  /// Returns where the outcomes of a client that has had none begin: at its start, unless a predecessor got further.
+  [[nodiscard]] FrameIndex find_first_index(Timestamp client_start_time) const;
   [[nodiscard]] std::optional<LossReason> find_loss_reason(const EncodedFrame& frame,
                                                            const FrameDescriptor& descriptor) const;
   [[nodiscard]] std::uint32_t compute_reference_distance(const EncodedFrame& frame) const;
   void send_oldest_frame(Timestamp now);
   void send_frame(const FrameDescriptor& descriptor, std::optional<LossReason> loss_reason, ByteView payload,
                   Timestamp now);
+  void discard_frame(FrameIndex index, LossReason reason);
 
   PeerCipher& cipher_;
-  DesktopObserver& observer_;
+  LossReporter& reporter_;
+  FramePositionStore store_;
   DesktopSideConnection* connection_ = nullptr;
   FrameIndex next_index_;
-  FrameIndex unconfirmed_index_;  // The first frame of this process whose outcome no client has confirmed.
+  bool is_position_certain_;  // No other desktop instance has used `next_index_` with this client.
+  std::optional<Epoch> awaited_epoch_;
   std::optional<FrameIndex> last_encoded_index_;
   std::optional<FrameIndex> last_sent_index_;
   // The last frame sent before this epoch. The client may have decoded it, but it is no longer a valid reference.
   std::optional<FrameIndex> interrupted_index_;
   LossReason interruption_reason_ = LossReason::no_gateway;
   std::optional<FrameIndex> client_next_index_;
+  bool has_client_reported_ = false;  // `client_next_index_` is not merely where the client was told to begin.
+  FrameIndex epoch_start_index_ = 0;
+  std::optional<FrameIndex> undelivered_index_;  // No frame from here on can have reached the last epoch's client.
+  boost::circular_buffer<Timestamp> submit_times_{512};  // Of the newest frames.
   std::deque<WaitingFrame> queue_;
   std::size_t queued_size_ = 0;
   Timestamp poll_time_;
@@ -86,7 +100,6 @@ class FrameSender {
   Timestamp batch_end_time_;
   HeldFrames held_frames_;
   LossMap losses_;
-  LossMap reported_losses_;  // Those of `losses_` that the application knows.
   bool is_keyframe_granted_ = false;
   PayloadBytes last_keyframe_size_;
   SessionStatistics statistics_;

@@ -51,6 +51,8 @@ class FrameSequencer {
   void add_notice(const LossNotice& notice, Timestamp now);
   /// Gives every index before `end_index` its outcome without further waiting.
   void settle_frames(FrameIndex end_index, Timestamp now);
+  /// Returns false while settle_frames has left outcomes to handle_timeout.
+  [[nodiscard]] bool is_settled() const { return !has_position_ || next_index_ >= settled_end_index_; }
 
   [[nodiscard]] Timestamp get_next_timeout() const { return resume_time_; }
   void handle_timeout(Timestamp now);

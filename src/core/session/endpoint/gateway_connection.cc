@@ -91,6 +91,7 @@ void GatewayConnection::mark_stream_failed() {
 }
 
 void GatewayConnection::record_close_reason(CloseReason reason) {
+  received_close_reason_ = reason;
   if (phase_ == ConnectionPhase::dialling ? is_access_refusal(reason) : is_orderly_close(reason))
     close_reason_ = reason;
 }

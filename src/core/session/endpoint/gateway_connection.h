@@ -81,7 +81,10 @@ class GatewayConnection {
   void set_finished() { phase_ = ConnectionPhase::finished; }
   /// The driver has reported the stream's failure, so the connection must send nothing more.
   void mark_stream_failed();
+  [[nodiscard]] bool has_stream() const { return has_stream_; }
   void record_close_reason(CloseReason reason);
+  /// Returns the reason in the gateway's Close, if it has sent one.
+  [[nodiscard]] std::optional<CloseReason> get_received_close_reason() const { return received_close_reason_; }
   /// Returns whether the access policy ended the connection. Its stream then carries only handovers.
   [[nodiscard]] bool has_lost_access() const { return close_reason_ && is_access_refusal(*close_reason_); }
   /// Returns true on the first call.
@@ -110,7 +113,6 @@ class GatewayConnection {
   [[nodiscard]] Duration get_heartbeat_interval() const { return heartbeat_interval_; }
   [[nodiscard]] bool has_sent_hello() const { return has_sent_hello_; }
   [[nodiscard]] Timestamp get_hello_time() const { return hello_time_; }
-  [[nodiscard]] bool has_stream() const { return has_stream_; }
   [[nodiscard]] ConnectionId get_welcomed_connection_id() const { return connection_id_; }
 
  private:
@@ -124,6 +126,7 @@ class GatewayConnection {
   bool has_sent_hello_ = false;
   bool has_stream_ = true;
   std::optional<CloseReason> close_reason_;  // From the gateway, if it still accepts handovers.
+  std::optional<CloseReason> received_close_reason_;
   bool is_retired_ = false;
   bool is_overdue_polled_ = false;
   HandoverQueue::Cursor handover_cursor_;

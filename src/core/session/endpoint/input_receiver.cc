@@ -44,7 +44,9 @@ void InputReceiver::reset_stream(Timestamp now) {
 }
 
 void InputReceiver::expire_stream(Timestamp now) {
-  if (contact_time_ && now - *contact_time_ >= kInputTimeout) reset_stream(now);
+  // Before the first contact, events may have waited in a socket throughout a pause of this process.
+  const Timestamp previous_time = std::exchange(activity_time_, now).value_or(now);
+  if (now - contact_time_.value_or(previous_time) >= kInputTimeout) reset_stream(now);
 }
 
 Timestamp InputReceiver::get_next_timeout() const {

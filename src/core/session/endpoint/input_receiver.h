@@ -22,7 +22,7 @@ class InputReceiver {
   void reset_stream(Timestamp now);
 
   [[nodiscard]] Timestamp get_next_timeout() const;
-  /// Returns the acknowledgment to send, if one is due.
+  /// Returns the acknowledgment to send, if one is due. Call it at least once a second while the process runs.
   [[nodiscard]] std::optional<InputAcknowledgment> handle_timeout(Timestamp now);
 
  private:
@@ -35,6 +35,7 @@ class InputReceiver {
   std::optional<std::uint64_t> next_index_;
   std::map<std::uint64_t, ByteVector> reordered_events_;  // Received before `next_index_`.
   std::optional<Timestamp> contact_time_;
+  std::optional<Timestamp> activity_time_;  // Of the desktop's own process.
   Timestamp acknowledgment_time_ = kNever;
   Timestamp earliest_acknowledgment_time_ = Timestamp::min();
 };

@@ -69,6 +69,10 @@ std::optional<std::uint64_t> PeerCipher::get_selected_id() const {
   return selected_peer_ ? std::optional(selected_peer_->instance_id) : std::nullopt;
 }
 
+bool PeerCipher::is_retired(std::uint64_t instance_id) const {
+  return get_selected_id() != instance_id && std::ranges::count(used_ids_, instance_id) > 0;
+}
+
 ByteView PeerCipher::seal_payload(const SealContext& context, ByteView plaintext) {
   const SealHeader header{static_cast<std::uint32_t>(key_share_.instance_id), next_sequence_};
   const std::size_t size = plaintext.size() + kSealOverhead;

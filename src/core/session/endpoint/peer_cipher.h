@@ -43,6 +43,8 @@ class PeerCipher {
   /// Erases the keys of the selected peer, which cannot be selected again.
   void retire_peer();
   [[nodiscard]] std::optional<std::uint64_t> get_selected_id() const;
+  /// Returns whether `instance_id` was selected before, and is not any more.
+  [[nodiscard]] bool is_retired(std::uint64_t instance_id) const;
 
   /// Returns `plaintext.size() + kSealOverhead` bytes, valid until the next call. A peer must be selected.
   [[nodiscard]] ByteView seal_payload(const SealContext& context, ByteView plaintext);

@@ -19,6 +19,13 @@ struct SealedMessage {
   ByteView bytes;
 };
 
+/// Returns whether `reason` means that a frame was in transit when its epoch or session ended.
+[[nodiscard]] constexpr bool is_interruption(LossReason reason) {
+  return reason == LossReason::gateway_failed || reason == LossReason::connection_lost ||
+         reason == LossReason::session_moved || reason == LossReason::desktop_restarted ||
+         reason == LossReason::client_restarted || reason == LossReason::session_closed;
+}
+
 /// The losses that the client has not acknowledged when the desktop closes. SessionEnd follows the last list.
 struct LossList {
   static constexpr std::size_t kMaxNoticeCount = 64;
@@ -33,13 +40,30 @@ struct SessionEnd {
   LossReason interruption_reason = LossReason::connection_lost;
 };
 
-/// The client has closed the session, or has settled every frame before SessionEnd. It reports no more outcomes.
+/// The client has closed the session, or has settled every frame before SessionEnd. It is repeated if the frames
+/// in transit have had further outcomes.
 struct ClientEnd {
   std::uint64_t instance_id = 0;
   std::optional<FrameIndex> next_frame_index;  // As in ClientStatus.
 };
 
+/// The newest runs of frames that the client lost for a reason that satisfies is_interruption. Only the client knows
+/// which frames arrived before an interruption. A run may span ticks that the desktop did not send.
+/// Sent once in each epoch, when every earlier frame has an outcome, and before ClientEnd.
+struct InterruptedFrames {
+  static constexpr std::size_t kMaxNoticeCount = 32;
+
+  std::vector<LossNotice> notices;
+};
+
+/// The client has accepted a successor of this desktop instance, which must close as `replaced`.
+struct DesktopReplaced {
+  std::uint64_t instance_id = 0;
+};
+
+// An end ignores an alternative that it does not know.
 using DesktopToClient = std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate>;
-using ClientToDesktop = std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd>;
+using ClientToDesktop =
+    std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced>;
 
 }  // namespace vuora

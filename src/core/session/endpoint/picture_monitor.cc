@@ -10,8 +10,6 @@ namespace {
 
 // A shorter pause is CPU starvation, not a suspension, and the user sees it as a freeze.
 constexpr Duration kMinSuspensionDuration = 2s;
-// A laptop needs a few seconds to join its network again. A longer wait for a picture is counted.
-constexpr Duration kResumeTimeout = 10s;
 // Echoes that are further apart may hide an outage.
 constexpr Duration kMaxContactInterval = 1100ms;
 // The notices of an outage's frames arrive within this time of the first echo after it.
@@ -21,7 +19,7 @@ constexpr Duration kMaxNoticeDelay = 1s;
 
 void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_way_delay, Timestamp now) {
   record_activity(now);
-  if (outcome.loss_reason == LossReason::encoder_skipped || (outcome.loss_reason && now < resume_deadline_)) return;
+  if (outcome.loss_reason == LossReason::encoder_skipped) return;
   // A notice has no capture time, so the earliest one that is possible counts.
   const Timestamp capture_time = outcome.payload.empty() ? known_capture_time_ : now - outcome.age + one_way_delay;
   stale_time_ = std::min(stale_time_, capture_time + kSmoothPictureAge);
@@ -40,7 +38,6 @@ void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_wa
   ++statistics_.frame_count;
   statistics_.frame_bytes += PayloadBytes{std::ssize(outcome.payload)};
   stale_time_ = kNever;
-  resume_deadline_ = Timestamp::min();
 }
 
 void PictureMonitor::record_contact(Timestamp now) {
@@ -58,12 +55,11 @@ void PictureMonitor::record_activity(Timestamp now) {
   is_second_smooth_ = true;
   known_capture_time_ = now;
   stale_time_ = kNever;
-  resume_deadline_ = now + kResumeTimeout;
 }
 
 void PictureMonitor::flush_counts(ClientRecord& record, Timestamp now) {
   record_activity(now);
-  if (now >= resume_deadline_) count_seconds_until(stale_time_ == kNever ? known_capture_time_ : now);
+  count_seconds_until(stale_time_ == kNever ? known_capture_time_ : now);
   flush_frame_counts(record);
   record.observed_seconds += unflushed_.observed_seconds;
   record.smooth_seconds += unflushed_.smooth_seconds;
@@ -77,7 +73,6 @@ void PictureMonitor::flush_frame_counts(ClientRecord& record) {
 
 void PictureMonitor::count_seconds_until(Timestamp time) {
   for (; second_end_time_ <= time; second_end_time_ += 1s) {
-    if (second_end_time_ <= resume_deadline_) continue;
     ++unflushed_.observed_seconds;
     if (is_second_smooth_ && second_end_time_ <= stale_time_) ++unflushed_.smooth_seconds;
     is_second_smooth_ = true;

@@ -7,7 +7,7 @@ namespace vuora {
 /// Counts a client's frame outcomes and smooth seconds for its ledger records.
 /// A picture ages from the capture of a newer one, and a second is smooth if that age stays within kSmoothPictureAge
 /// beyond the one-way delay. A second is counted only once the client knows whether the screen changed in it.
-/// Nothing is counted from a suspension of the client's process until it shows a frame again.
+/// Time in which the client's process is suspended is not observed. Every outcome is counted.
 class PictureMonitor {
  public:
   void record_outcome(const FrameOutcome& outcome, Duration one_way_delay, Timestamp now);
@@ -36,7 +36,6 @@ class PictureMonitor {
   Timestamp contact_start_time_;                     // Of the current uninterrupted contact.
   Timestamp last_contact_time_ = Timestamp::min();
   std::optional<Timestamp> activity_time_;
-  Timestamp resume_deadline_ = Timestamp::min();  // Until then, losses are the result of a suspension.
 };
 
 }  // namespace vuora

@@ -52,7 +52,7 @@ struct RecordStore::Slot : DoubleBuffer<EncodedRecord> {};
 std::vector<EndpointRecord> RecordStore::load_records(SessionId session_id) {
   std::vector<EndpointRecord> records;
   if (!region_) return records;
-  for (Slot& slot : std::span(reinterpret_cast<Slot*>(region_.get()), kRegionSize / sizeof(Slot))) {
+  for (Slot& slot : std::span(reinterpret_cast<Slot*>(region_.get()), (kRegionSize - kReservedSize) / sizeof(Slot))) {
     const std::optional<EndpointRecord> record = slot.read_snapshot().value.decode_record();
     if (record && get_record_identity(*record).session_id == session_id) {
       used_slots_.push_back({get_record_key(*record), &slot});

@@ -15,6 +15,8 @@ class RecordStore {
  public:
   /// A session that is not moving uses the first 5 KB.
   static constexpr std::size_t kRegionSize = 32'768;
+  /// The end of the region belongs to FramePositionStore.
+  static constexpr std::size_t kReservedSize = 152;
 
   /// `region` has kRegionSize bytes, aligned to 8, with any content. If it is null, nothing is stored.
   explicit RecordStore(std::shared_ptr<std::uint8_t> region) : region_(std::move(region)) {}

@@ -32,6 +32,13 @@ std::optional<std::size_t> ReliableChannels::get_unacknowledged_size(ChannelNumb
   return reset_channels_[channel] ? std::nullopt : std::optional(sender_.get_unacknowledged_size(channel));
 }
 
+std::optional<std::size_t> ReliableChannels::poll_backlog(ChannelNumber channel) {
+  const std::optional<std::size_t> size = get_unacknowledged_size(channel);
+  if (size || polled_resets_[channel]) return size.value_or(0);
+  polled_resets_.set(channel);
+  return std::nullopt;
+}
+
 void ReliableChannels::handle_segment(const ChannelSegment& segment, Timestamp now) {
   change_time_ = now;
   changed_channels_ |= receiver_.handle_segment(segment, now);
@@ -52,10 +59,19 @@ void ReliableChannels::handle_acknowledgment(const ChannelAcknowledgment& acknow
 void ReliableChannels::reset_streams(Timestamp now) {
   change_time_ = now;
   for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
-    if (sender_.is_used(channel)) reset_channels_.set(channel);
+    if (!sender_.is_used(channel)) continue;
+    reset_channels_.set(channel);
+    polled_resets_.reset(channel);
   }
   sender_ = ChannelSender(profile_);
   changed_channels_ |= reset_channels_ | receiver_.reset_streams();
+}
+
+void ReliableChannels::close_streams() {
+  is_closed_ = true;
+  for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
+    if (sender_.get_unacknowledged_size(channel) > 0) changed_channels_.set(channel);
+  }
 }
 
 ChannelSet ReliableChannels::take_changed_channels() { return std::exchange(changed_channels_, {}); }

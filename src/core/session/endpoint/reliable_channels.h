@@ -17,6 +17,10 @@ class ReliableChannels {
   [[nodiscard]] std::optional<std::size_t> read_bytes(ChannelNumber channel, MutableByteView output, Timestamp now);
   /// Returns how many written bytes have not reached the other end, or nothing if write_bytes has a reset to report.
   [[nodiscard]] std::optional<std::size_t> get_unacknowledged_size(ChannelNumber channel) const;
+  /// The same, but it returns nothing only once for each reset. write_bytes still reports that reset.
+  [[nodiscard]] std::optional<std::size_t> poll_backlog(ChannelNumber channel);
+  /// Returns whether the unacknowledged sizes are final.
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
 
   // The session calls the methods below.
 
@@ -24,6 +28,8 @@ class ReliableChannels {
   void handle_acknowledgment(const ChannelAcknowledgment& acknowledgment, Timestamp now);
   /// Another instance has replaced the other end.
   void reset_streams(Timestamp now);
+  /// The session has ended. Each channel with unacknowledged bytes counts as changed.
+  void close_streams();
   /// Returns the channels on which bytes arrived or were acknowledged, or that were reset, since the last call.
   [[nodiscard]] ChannelSet take_changed_channels();
   /// Returns when a channel that take_changed_channels would return changed, or kNever.
@@ -42,6 +48,8 @@ class ReliableChannels {
   ChannelSet changed_channels_;
   Timestamp change_time_;
   ChannelSet reset_channels_;  // Those whose writer has yet to learn of a reset.
+  ChannelSet polled_resets_;   // Those of `reset_channels_` that poll_backlog has reported.
+  bool is_closed_ = false;
 };
 
 }  // namespace vuora

@@ -41,11 +41,15 @@ class SessionBase : public SessionConnections<Interface, Connection> {
 
   [[nodiscard]] PeerCipher& get_cipher() { return cipher_; }
   [[nodiscard]] bool can_seal() const { return this->primary_ != nullptr && cipher_.get_selected_id().has_value(); }
-  [[nodiscard]] bool has_secret_mismatch() const { return has_secret_mismatch_; }
+  [[nodiscard]] bool has_secret_mismatch(std::uint64_t instance_id) const { return mismatched_id_ == instance_id; }
 
   void handle_key_share(const KeyShare& share, Timestamp now) {
-    has_secret_mismatch_ = !cipher_.add_peer(share) && !can_seal();
-    if (has_secret_mismatch_) this->report_state(SessionState::refused, kSecretMismatchCause, now);
+    if (cipher_.add_peer(share)) {
+      if (has_secret_mismatch(share.instance_id)) mismatched_id_.reset();
+      return;
+    }
+    mismatched_id_ = share.instance_id;
+    if (!can_seal()) this->report_state(SessionState::refused, kSecretMismatchCause, now);
   }
 
   /// Discards what belongs to the previous instance of the other end.
@@ -95,10 +99,7 @@ class SessionBase : public SessionConnections<Interface, Connection> {
 
   void handle_channel_timeout(Timestamp now) {
     if (now < get_channel_timeout()) return;
-    const ChannelSet changed_channels = channels_->take_changed_channels();
-    for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
-      if (changed_channels[channel]) observer_.handle_channel_change(channel, now);
-    }
+    report_channel_changes(now);
     if (!can_seal()) return;
     if (auto acknowledgment = channels_->get_receiver().poll_acknowledgment(now)) {
       send_sealed_message(PeerChannel::control, std::move(*acknowledgment), now);
@@ -108,16 +109,19 @@ class SessionBase : public SessionConnections<Interface, Connection> {
     }
   }
 
-  /// Returns whether a closing session should still wait for the delivery of what its application has written.
-  [[nodiscard]] bool poll_delivery(CloseReason reason, bool has_role_data, Timestamp now) {
-    delivery_deadline_ = std::min(delivery_deadline_, now + kDeliveryTimeout);
-    const bool can_deliver = reason == CloseReason::session_closed && can_seal() && this->primary_->reaches_peer();
-    if (!can_deliver || !(has_role_data || channels_->has_unacknowledged_bytes())) delivery_deadline_ = now;
-    return now < delivery_deadline_;
+  /// Tells the application of each channel whose bytes were not all acknowledged.
+  void close_channels(Timestamp now) {
+    channels_->close_streams();
+    report_channel_changes(now);
   }
 
  private:
-  static constexpr Duration kDeliveryTimeout = 3s;
+  void report_channel_changes(Timestamp now) {
+    const ChannelSet changed_channels = channels_->take_changed_channels();
+    for (ChannelNumber channel = 0; channel < kChannelCount; ++channel) {
+      if (changed_channels[channel]) observer_.handle_channel_change(channel, now);
+    }
+  }
 
   EndpointObserver& observer_;
   PeerCipher cipher_;
@@ -125,8 +129,7 @@ class SessionBase : public SessionConnections<Interface, Connection> {
   std::shared_ptr<ReliableChannels> channels_ = std::make_shared<ReliableChannels>(Connection::kRole);
   Encoder content_encoder_;
   ByteVector opened_message_;
-  Timestamp delivery_deadline_ = kNever;
-  bool has_secret_mismatch_ = false;
+  std::optional<std::uint64_t> mismatched_id_;  // The last instance whose key share was invalid.
 };
 
 }  // namespace vuora

@@ -4,6 +4,7 @@
 #include "core/base/overloaded.h"
 #include "core/session/endpoint/connection_set.h"
 #include "core/session/endpoint/handover_queue.h"
+#include "core/session/endpoint/state_reporter.h"
 #include "core/session/endpoint/token_holder.h"
 
 namespace vuora {
@@ -29,19 +30,18 @@ class SessionConnections : public Interface {
     if (!connection->is_closing()) connections_.record_failure(*connection);
     const bool was_dialling = connection->get_phase() == ConnectionPhase::dialling;
     connection->handle_stream_failure(now);
-    if (was_dialling && connections_.find_connection(&Connection::is_established) == nullptr) {
+    if (was_dialling && !reaches_gateway()) {
       const bool is_refusal =
           error == ConnectionError::authentication_failed || error == ConnectionError::version_mismatch;
-      report_state(is_refusal ? SessionState::refused : SessionState::connecting, get_enum_name(error), now);
+      report_error(is_refusal ? SessionState::refused : SessionState::connecting, get_enum_name(error), now);
     }
     update_session(now);
   }
 
   void handle_connection_stalled(ConnectionHandle connection_handle, ConnectionError error, Timestamp now) final {
-    const bool is_unconnected = find_connection(connection_handle) != nullptr &&
-                                connections_.find_connection(&Connection::is_established) == nullptr;
-    if (is_unconnected && event_.state != SessionState::refused) {
-      report_state(SessionState::connecting, get_enum_name(error), now);
+    const bool is_refused = state_.get_error() && state_.get_error()->state == SessionState::refused;
+    if (find_connection(connection_handle) != nullptr && !reaches_gateway() && !is_refused) {
+      report_error(SessionState::connecting, get_enum_name(error), now);
     }
   }
 
@@ -90,8 +90,13 @@ class SessionConnections : public Interface {
     update_session(now);
   }
 
-  void close_session(Timestamp now) final { request_close(CloseReason::session_closed, now); }
-  [[nodiscard]] bool is_closed() const final { return event_.state == SessionState::closed; }
+  void close_session(Timestamp now) final {
+    close_request_time_ = std::min(close_request_time_, now);
+    poll_close_request(now);
+  }
+
+  [[nodiscard]] bool is_closing() const final { return close_reason_.has_value(); }
+  [[nodiscard]] bool is_closed() const final { return state_.get_reported_event().state == SessionState::closed; }
 
   using Interface::renew_token;
   void renew_token(const Token& token, Duration token_age, Timestamp now) final {
@@ -116,9 +121,11 @@ class SessionConnections : public Interface {
   SessionConnections(const EndpointConfig& config, EndpointIo& io, EndpointObserver& observer, Timestamp now)
       : observer_(observer),
         instance_id_(std::mt19937_64(config.seed)()),
-        start_time_(now),
+        read_suspended_duration_(config.read_suspended_duration),
+        start_time_(now + read_suspended_duration_()),
         update_time_(now),
         token_(config.token, now - config.token_age),
+        state_(observer),
         connections_(config, io, token_.get_token()),
         handovers_(config.token.claims.session_id, config.record_region) {
     if (config.gateways.empty() && config.seed_addresses.empty()) {
@@ -141,12 +148,20 @@ class SessionConnections : public Interface {
   virtual void update_connections(Timestamp now) = 0;
   /// Replaces update_connections once the session is closing. Returns whether the frame outcomes are settled.
   virtual bool settle_session(CloseReason reason, Timestamp now) = 0;
+  /// Returns whether the other end may still acknowledge input or channel bytes that it lacks.
+  [[nodiscard]] virtual bool has_undelivered_data() const = 0;
+  /// Called once, just before the session is closed.
+  virtual void report_undelivered_data(Timestamp now) = 0;
+  /// Called after each update, when the application may call the session again.
+  virtual void report_outcomes(Timestamp /*now*/) {}
   [[nodiscard]] virtual Timestamp get_role_timeout() const = 0;
   virtual void handle_role_timeout(Timestamp now) = 0;
 
   [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
   [[nodiscard]] const Token& get_token() const { return token_.get_token(); }
-  [[nodiscard]] bool is_closing() const { return close_reason_.has_value(); }
+  /// After close_session, the session works as usual until it has delivered its data, and only then is_closing.
+  [[nodiscard]] bool is_close_requested() const { return close_request_time_ != kNever; }
+  [[nodiscard]] Timestamp get_close_request_time() const { return close_request_time_; }
 
   [[nodiscard]] Connection* find_connection(ConnectionHandle connection_handle) const {
     return connections_.find_connection([&](const Connection& connection) {
@@ -159,23 +174,28 @@ class SessionConnections : public Interface {
   void request_close(CloseReason reason, Timestamp now) {
     if (is_closing()) return;
     close_reason_ = reason;
-    settle_deadline_ = now + kSettleTimeout;
-    close_deadline_ = now + kMaxCloseDuration - kUrgentUpdateInterval;
+    close_request_time_ = std::min(close_request_time_, now);
+    settle_deadline_ = close_request_time_ + kSettleTimeout;
+    close_deadline_ = close_request_time_ + kMaxCloseDuration - kUrgentUpdateInterval;
     request_update(now);
   }
 
   /// Notifies the observer, unless the event repeats the previous one.
   void report_state(SessionState state, std::string_view cause, Timestamp now) {
     if (is_closing() && state != SessionState::closed) return;
-    if (state == event_.state && cause == event_.cause && epoch_ == event_.epoch) return;
-    event_ = {state, primary_ != nullptr ? primary_->get_gateway_id() : 0, epoch_, cause};
-    observer_.handle_session_event(event_, now);
+    const bool has_gateway = state == SessionState::active && primary_ != nullptr;
+    state_.set_session_state({state, has_gateway ? primary_->get_gateway_id() : 0, epoch_, cause});
+    if (state == SessionState::closed || (state != SessionState::connecting && reaches_gateway())) {
+      state_.set_error(std::nullopt);
+    }
+    state_.set_outage_cause(poll_outage_cause(now));
+    state_.report_change(now);
   }
 
   /// Returns `statistics` with the fields that describe the connection set.
   [[nodiscard]] SessionStatistics add_connection_statistics(SessionStatistics statistics) const {
-    statistics.state = event_.state;
-    statistics.gateway_id = event_.gateway_id;
+    statistics.state = state_.get_reported_event().state;
+    statistics.gateway_id = state_.get_reported_event().gateway_id;
     statistics.epoch = epoch_;
     statistics.has_standby = connections_.find_connection([&](const Connection& connection) {
       return &connection != primary_ && connection.reaches_peer();
@@ -188,6 +208,7 @@ class SessionConnections : public Interface {
   // The resolution of dial, release and close timers, which need no timer of their own.
   static constexpr Duration kUpdateInterval = EchoMonitor::kMaxTimeStep;
   static constexpr Duration kUrgentUpdateInterval = 25ms;
+  static constexpr Duration kDeliveryTimeout = 3s;
   // The rest is for the connections' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
   // Covers a handshake, a handover and a disk sync on a long path.
@@ -195,8 +216,52 @@ class SessionConnections : public Interface {
   // Two gateways that work, if the ranking starts with the failed primary and standby.
   static constexpr std::size_t kLastHandoverDialCount = 4;
 
+  [[nodiscard]] static bool is_answering(const Connection& connection) {
+    return connection.get_echoes().get_unanswered_time() < StateReporter::kOutageTimeout;
+  }
+
+  [[nodiscard]] bool reaches_gateway() const {
+    return connections_.find_connection([](const Connection& connection) {
+      return connection.is_established() && is_answering(connection);
+    }) != nullptr;
+  }
+
+  void report_error(SessionState state, std::string_view cause, Timestamp now) {
+    if (is_closing()) return;
+    state_.set_error(SessionEvent{.state = state, .epoch = epoch_, .cause = cause});
+    state_.report_change(now);
+  }
+
+  [[nodiscard]] std::string_view poll_outage_cause(Timestamp now) {
+    const bool is_new_epoch = std::exchange(peer_contact_epoch_, epoch_) != epoch_;
+    if (is_new_epoch || primary_ == nullptr || primary_->reaches_peer()) peer_contact_time_ = now;
+    if (primary_ == nullptr || (is_answering(*primary_) && now - peer_contact_time_ < StateReporter::kOutageTimeout))
+      return {};
+    return primary_->get_echoes().is_silent() ? get_enum_name(MoveCause::gateway_silent) : kPeerSilentCause;
+  }
+
+  void update_state(Timestamp now) {
+    const bool had_gateway = std::exchange(has_gateway_, reaches_gateway());
+    if (has_gateway_ && !had_gateway) state_.set_error(std::nullopt);
+    state_.set_outage_cause(poll_outage_cause(now));
+    // The dials began only after the connections had been silent for a while, so their own timeouts come too late.
+    if (!has_gateway_ && !state_.get_error() && connections_.find_connection(&Connection::is_established) != nullptr) {
+      if (const auto error = connections_.find_dial_error(now)) {
+        report_error(SessionState::connecting, get_enum_name(*error), now);
+      }
+    }
+    state_.report_change(now);
+  }
+
+  void poll_close_request(Timestamp now) {
+    if (is_close_requested() && (now - close_request_time_ >= kDeliveryTimeout || !has_undelivered_data())) {
+      request_close(CloseReason::session_closed, now);
+    }
+  }
+
   void send_hello(Connection& connection, Timestamp now) {
-    connection.send_common_message(Hello{instance_id_, now - start_time_, membership_digest_});
+    const Duration instance_age = now + read_suspended_duration_() - start_time_;
+    connection.send_common_message(Hello{instance_id_, instance_age, membership_digest_});
   }
 
   void send_due_hellos(Timestamp now) {
@@ -229,6 +294,7 @@ class SessionConnections : public Interface {
     if (token_renewal_time_ >= connection.get_parameters().dial_time) {
       connection.send_common_message(TokenRenewal{format_token(get_token())});
     }
+    state_.set_error(std::nullopt);
     handle_connection_established(connection);
     send_heartbeat(connection, now);
   }
@@ -263,7 +329,7 @@ class SessionConnections : public Interface {
         token_.expedite_renewal(now);
         [[fallthrough]];
       case CloseReason::gateway_not_ready:
-        if (primary_ == nullptr) report_state(SessionState::refused, get_enum_name(close.reason), now);
+        if (primary_ == nullptr) report_error(SessionState::refused, get_enum_name(close.reason), now);
         break;
       case CloseReason::session_moved:
       case CloseReason::peer_detached:
@@ -285,16 +351,19 @@ class SessionConnections : public Interface {
     for (Connection& connection : connections_) connection.get_echoes().advance_time(now);
     send_due_hellos(now);
     remove_finished_connections(now);
+    poll_close_request(now);
     if (close_reason_) {
       continue_close(*close_reason_, now);
     } else {
       update_connections(now);
       connections_.release_standbys(primary_, now);
+      update_state(now);
     }
+    report_outcomes(now);
     send_handovers(now);
     if (close_reason_ && now >= settle_deadline_) finish_close(*close_reason_, now);
     const bool is_probing = connections_.update_heartbeat_intervals(primary_, is_closing(), now);
-    const bool is_urgent = is_probing || primary_ == nullptr || primary_->is_closing();
+    const bool is_urgent = is_probing || primary_ == nullptr || primary_->is_closing() || is_close_requested();
     update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
   }
 
@@ -346,6 +415,7 @@ class SessionConnections : public Interface {
     for (Connection& connection : connections_) connection.set_finished();
     remove_finished_connections(now);
     handovers_.erase_stored_records();
+    report_undelivered_data(now);
     report_state(SessionState::closed, get_enum_name(reason), now);
   }
 
@@ -364,12 +434,17 @@ class SessionConnections : public Interface {
 
   EndpointObserver& observer_;
   std::uint64_t instance_id_;
-  Timestamp start_time_;
+  std::function<Duration()> read_suspended_duration_;
+  Timestamp start_time_;  // On a clock that includes suspensions.
   Timestamp update_time_;
   TokenHolder token_;
   std::optional<Timestamp> token_renewal_time_;
   std::uint64_t membership_digest_ = 0;
-  SessionEvent event_;
+  StateReporter state_;
+  bool has_gateway_ = false;     // The last result of reaches_gateway.
+  Timestamp peer_contact_time_;  // When the primary of `peer_contact_epoch_` last reached the other end.
+  Epoch peer_contact_epoch_ = 0;
+  Timestamp close_request_time_ = kNever;
   std::optional<CloseReason> close_reason_;
   Timestamp settle_deadline_ = kNever;
   Timestamp close_deadline_ = kNever;

@@ -83,11 +83,11 @@ void ClientConnection::handle_client_record(const ClientRecord& record) {
   slot_->write_client_record(client_record_);
 }
 
-void ClientConnection::send_message(const GatewayDatagramMessage& message) {
+bool ClientConnection::send_message(const GatewayDatagramMessage& message) {
   const ByteView encoding = context_.encoder.encode_message(message);
-  if (!path_.queue_message(encoding)) {
-    record_discard(DiscardCause::message_rate_limit, path_.compute_message_traffic(encoding.size()));
-  }
+  if (path_.queue_message(encoding)) return true;
+  record_discard(DiscardCause::message_rate_limit, path_.compute_message_traffic(encoding.size()));
+  return false;
 }
 
 void ClientConnection::record_discard(DiscardCause cause, Traffic traffic) {

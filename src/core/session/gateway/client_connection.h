@@ -23,7 +23,8 @@ class ClientConnection final : private PathSender::Observer {
   void handle_client_record(const ClientRecord& record);
 
   /// Queues an urgent message, or records it as discarded if the path's queue is full.
-  void send_message(const GatewayDatagramMessage& message);
+  /// Returns false if the queue is full.
+  bool send_message(const GatewayDatagramMessage& message);
   void record_discard(DiscardCause cause, Traffic traffic);
   void record_upstream_channel(Traffic traffic) {
     record_.upstream_channels.value += traffic;
@@ -66,6 +67,8 @@ class ClientConnection final : private PathSender::Observer {
   [[nodiscard]] PathSender& get_path() { return path_; }
 
   void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
+  /// Returns whether the client's silence is longer than the loss of a few heartbeats explains.
+  [[nodiscard]] bool is_silent(Timestamp now) const;
 
  private:
   void handle_frame_sent(const FrameTransfer& transfer) override { frame_observer_->handle_frame_sent(transfer); }
@@ -75,8 +78,6 @@ class ClientConnection final : private PathSender::Observer {
   }
   void publish_record();
   void send_echo(Timestamp now);
-  /// See AttachedClient::is_silent.
-  [[nodiscard]] bool is_silent(Timestamp now) const;
 
   ShardContext& context_;
   std::unique_ptr<LedgerSlot> slot_;

@@ -42,6 +42,7 @@ void DesktopControl::reserve_slot(const ReservationRequest& request, Timestamp n
 void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
   ClientConnection* const connection = peers_.get_connection();
   answered_epoch_ = request.epoch;
+  flow_end_reason_.reset();
   const bool is_valid = !flow_ && connection != nullptr && connection->is_attached() &&
                         connection->get_gateway_record().identity.connection_id == request.connection_id &&
                         request.epoch > connection->get_client_status().highest_epoch;
@@ -54,6 +55,10 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
     context_.count_rejection(Rejection::gateway_full);
   }
   send_update(now);
+}
+
+void DesktopControl::refuse_frame(FrameIndex index) {
+  if (flow_end_reason_) peers_.get_desktop()->stream.send_common_message(LossNotice{index, 1, *flow_end_reason_});
 }
 
 void DesktopControl::request_move_if_needed(Timestamp now) {
@@ -79,13 +84,15 @@ void DesktopControl::poll_update(Timestamp now) {
 void DesktopControl::handle_desktop_detached() {
   heartbeat_.reset();
   answered_epoch_ = 0;
+  flow_end_reason_.reset();
   update_time_ = kNever;
 }
 
 void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) {
   request_update(now);
   if (!flow_) return;
-  for (const LossNotice& notice : flow_->close_flow(get_loss_reason(reason, closing_role), now)) {
+  flow_end_reason_ = get_loss_reason(reason, closing_role);
+  for (const LossNotice& notice : flow_->close_flow(*flow_end_reason_, now)) {
     peers_.get_client()->stream.send_common_message(notice);
   }
   flow_.reset();

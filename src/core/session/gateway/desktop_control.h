@@ -22,6 +22,8 @@ class DesktopControl final : public SessionPeers::Observer {
   void handle_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   void reserve_slot(const ReservationRequest& request, Timestamp now);
   void activate_flow(const Activate& request, Timestamp now);
+  /// Reports a frame that arrived after the end of the flow as lost.
+  void refuse_frame(FrameIndex index);
   /// Asks the desktop to move if the gateway is draining or its uplink limits the session. Call it once a second.
   void request_move_if_needed(Timestamp now);
 
@@ -49,6 +51,7 @@ class DesktopControl final : public SessionPeers::Observer {
   ShardContext& context_;
   SessionPeers& peers_;
   std::unique_ptr<VideoFlow> flow_;
+  std::optional<LossReason> flow_end_reason_;  // Of the attached desktop's last activation.
   Timestamp update_time_ = kNever;
   Timestamp last_update_time_;
   std::optional<DesktopHeartbeat> heartbeat_;

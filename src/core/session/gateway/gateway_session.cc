@@ -38,13 +38,14 @@ void GatewaySession::handle_stream_message(StreamId stream_id, PooledBuffer mess
 
 template <typename Variant>
 bool GatewaySession::handle_common_message(SessionPeer& peer, const Variant& message, std::size_t size, Timestamp now) {
+  const auto* peer_message = std::get_if<PeerMessage>(&message);
   if (peer.state == PeerState::closing &&
-      !(peer.accepts_handovers && std::holds_alternative<LedgerHandover>(message))) {
+      !(peer.accepts_handovers && std::holds_alternative<LedgerHandover>(message)) &&
+      !(peer_message != nullptr && peer_message->channel == PeerChannel::reliable && peers_.may_report_end(peer))) {
     return true;
   }
   if (std::holds_alternative<Hello>(message) != (peer.state == PeerState::awaiting_hello)) return false;
-  if (const auto* peer_message = std::get_if<PeerMessage>(&message))
-    return forwarder_.forward_message(peer, *peer_message, get_flow(), now);
+  if (peer_message != nullptr) return forwarder_.forward_message(peer, *peer_message, get_flow(), now);
   peers_.request_maintenance(now);
   const auto is_admitted = [&] { return peer.stream.admit_message(PeerChannel::control, size, now); };
   std::visit(Overloaded{[&](const Hello& hello) { peers_.attach_peer(peer, hello, now); },
@@ -71,14 +72,21 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
   VideoFlow* const flow = get_flow();
   ClientConnection* const connection = peers_.get_connection();
   bool is_valid = true;
-  // Without a flow, the desktop has not yet learned that its client left. It reports those frames itself.
+  // Without a flow, the desktop has not yet learned that its client left.
   std::visit(Overloaded{[&](const FrameHeader& header) {
                           if (connection != nullptr) connection->get_path().prefetch_next_frame();
                           control_.handle_heartbeat(header.heartbeat, now);
                           coalesce_timers(now);
-                          is_valid = flow == nullptr || flow->handle_frame(std::move(record), body, now);
+                          if (flow != nullptr) {
+                            is_valid = flow->handle_frame(std::move(record), body, now);
+                          } else if (const auto descriptor = Decoder(body).decode_value<FrameDescriptor>()) {
+                            control_.refuse_frame(descriptor->index);
+                          }
                         },
-                        [&](const FrameOffer& offer) { is_valid = flow == nullptr || flow->handle_offer(offer, now); },
+                        [&](const FrameOffer& offer) {
+                          if (flow == nullptr) control_.refuse_frame(offer.descriptor.index);
+                          is_valid = flow == nullptr || flow->handle_offer(offer, now);
+                        },
                         [&](const CursorUpdate& update) {
                           is_valid = update.payload.size() <= kMaxMessagePayloadSize;
                           if (is_valid && flow != nullptr) flow->handle_cursor(update, now);

@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kMaxNoticeCount = 1'024;
 /// Fits one datagram. The client reports outcomes in order, so it needs the oldest ones first.
 constexpr std::size_t kMaxNoticesPerSend = 48;
+/// The others take turns at this many for each send, so that a backlog does not cost a round trip for each datagram.
+constexpr std::ptrdiff_t kMaxBacklogNoticesPerSend = 256;
 
 /// A recovery frame waits at the client for the notices before it, so a lost one is repeated well within its deadline.
 constexpr Duration kMaxNoticeInterval = 40ms;
@@ -19,7 +21,13 @@ constexpr std::size_t kMaxDuplicatedCursorSize = 100;
 }  // namespace
 
 void LossNoticeSender::add_notice(const LossNotice& notice, Timestamp send_time) {
-  if (get_unacknowledged_notices().size() == kMaxNoticeCount) notices_.erase(notices_.begin());
+  if (get_unacknowledged_notices().size() == kMaxNoticeCount) {
+    // The client waits for a notice of every index, so the two oldest merge.
+    const FrameIndex first_index = notices_[0].first_index;
+    const FrameIndex end_index = std::max(notices_[0].get_end_index(), notices_[1].get_end_index());
+    *notices_.erase(notices_.begin()) = {first_index, static_cast<std::uint32_t>(end_index - first_index),
+                                         LossReason::unknown};
+  }
   const auto position = std::ranges::upper_bound(notices_, notice.first_index, {}, &LossNotice::first_index);
   LossNotice* const previous = position == notices_.begin() ? nullptr : &*std::prev(position);
   if (previous != nullptr && previous->reason == notice.reason && previous->get_end_index() == notice.first_index) {
@@ -37,8 +45,26 @@ void LossNoticeSender::send_notices(Timestamp now) {
   for (const LossNotice& notice : notices.first(std::min(notices.size(), max_count))) {
     connection_.send_message(notice);
   }
+  if (max_count > 0 && notices.size() > max_count && !connection_.is_silent(now))
+    send_backlog(notices.subspan(max_count), now);
   const Duration interval = std::min(connection_.get_path().get_status().retransmission_timeout, kMaxNoticeInterval);
   send_time_ = notices.empty() ? kNever : now + interval;
+}
+
+void LossNoticeSender::send_backlog(std::span<const LossNotice> notices, Timestamp now) {
+  if (now >= backlog_repeat_time_) {
+    backlog_index_ = 0;
+    backlog_repeat_time_ = kNever;
+  }
+  const auto first = std::ranges::lower_bound(notices, backlog_index_, {}, &LossNotice::first_index);
+  const auto end = std::ranges::next(first, kMaxBacklogNoticesPerSend, notices.end());
+  for (const LossNotice& notice : std::span(first, end)) {
+    if (!connection_.send_message(notice)) return;
+    backlog_index_ = notice.first_index + 1;
+  }
+  if (end != notices.end()) return;
+  backlog_repeat_time_ =
+      std::min(backlog_repeat_time_, now + connection_.get_path().get_status().retransmission_timeout);
 }
 
 std::span<const LossNotice> LossNoticeSender::get_unacknowledged_notices() {

@@ -18,8 +18,12 @@ class LossNoticeSender {
   [[nodiscard]] std::span<const LossNotice> get_unacknowledged_notices();
 
  private:
+  void send_backlog(std::span<const LossNotice> notices, Timestamp now);
+
   ClientConnection& connection_;
   Timestamp send_time_ = kNever;
+  FrameIndex backlog_index_ = 0;  // Where the next send continues among the notices beyond the oldest ones.
+  Timestamp backlog_repeat_time_ = kNever;
   std::vector<LossNotice> notices_;  // In index order.
 };
 

@@ -151,6 +151,7 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
     peer.accepts_handovers = context_.core.get_policy().check_claims(peer.stream.get_claims()).accepts_handovers;
   }
   if (&peer == client_) {
+    peer.has_left_session = reason == CloseReason::session_closed || reason == CloseReason::replaced;
     detach_client(reason, Role::client, now);
     return;
   }
@@ -158,6 +159,12 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
   peer.stream.send_common_message(Close{.reason = reason});
   peer.close_time = now + get_final_record_timeout(reason);
   if (!peer.accepts_handovers) peer.stream.close_stream();
+}
+
+bool SessionPeers::may_report_end(const SessionPeer& peer) const {
+  return peer.has_left_session && desktop_ != nullptr && peer.stream.may_join_peer(desktop_->stream) &&
+         desktop_->stream.may_join_peer(peer.stream) &&
+         !context_.core.get_policy().check_claims(peer.stream.get_claims()).refusal;
 }
 
 void SessionPeers::detach_desktop(CloseReason reason, Timestamp now) {

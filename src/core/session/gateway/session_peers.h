@@ -15,6 +15,7 @@ struct SessionPeer {
   ChannelSecrets secrets;
   PeerState state = PeerState::awaiting_hello;
   bool accepts_handovers = false;  // While closing, if an endpoint asked for the close.
+  bool has_left_session = false;   // It is a client that has closed or was replaced.
   Timestamp close_time = kNever;   // When a draining desktop, or a peer that owes its final records, is closed.
   std::unique_ptr<ClientConnection> connection;
 };
@@ -46,6 +47,8 @@ class SessionPeers {
   void handle_close_request(SessionPeer& peer, CloseReason reason, Timestamp now);
   void close_peer(SessionPeer& peer, CloseReason reason, Timestamp now);
   void close_peers(CloseReason reason, Timestamp now);
+  /// Returns whether the closing `peer` may still tell the desktop the outcomes of its last frames.
+  [[nodiscard]] bool may_report_end(const SessionPeer& peer) const;
   /// Closes the connections that the access policy refuses.
   void check_access(Timestamp now);
   /// Sends the fleet list to each attached peer whose copy is outdated.

@@ -237,6 +237,7 @@ std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp n
   report_losses(now);
   send_desktop_notices();
   set_backlogged_weight(0);
+  if (now >= resume_deadline_) ++context_.counters.slow_resume_count;
   return notices_.get_unacknowledged_notices();
 }
 

@@ -147,6 +147,46 @@ TEST_F(ApiTest, DescribesTheErrorThatEndsItsThread) {
   wait_for_callback();
 }
 
+TEST_F(ApiTest, KeepsStatisticsAfterSystemError) {
+  token_ = create_token(Role::desktop, 31min);
+  config_.session.token = token_.c_str();
+  config_.session.handle_token_expiring = [](void* test) {
+    vuora_drop_frame(static_cast<ApiTest*>(test)->session_, nullptr);
+    throw std::runtime_error("injected error");
+  };
+  config_.session.handle_event = [](void* test, const vuora_session_event* event) {
+    if (event->state == VUORA_STATE_CLOSED) report_callback(test);
+  };
+  ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
+  wait_for_callback();
+  vuora_statistics statistics{};
+  ASSERT_EQ(vuora_get_statistics(session_, &statistics), VUORA_OK);
+  EXPECT_EQ(statistics.state, VUORA_STATE_CLOSED);
+  EXPECT_EQ(statistics.lost_frame_count, 1);
+}
+
+TEST_F(ApiTest, ClosingSessionReportsUndeliveredDataAndAcceptsNoMore) {
+  token_ = create_token(Role::client);
+  vuora_client_config client_config{.session = config_.session};
+  client_config.session.token = token_.c_str();
+  ASSERT_EQ(vuora_open_client(&client_config, &session_), VUORA_OK);
+  ASSERT_EQ(vuora_write_channel(session_, 2, "abc", 3, nullptr), VUORA_OK);
+  vuora_set_channel_callback(session_, [](void* test, std::uint32_t channel) {
+    vuora_session* session = static_cast<ApiTest*>(test)->session_;
+    std::size_t size = 0;
+    EXPECT_EQ(vuora_get_channel_backlog(session, channel, &size), VUORA_ERROR_CLOSED);
+    EXPECT_EQ(size, 3);
+    EXPECT_EQ(vuora_send_input(session, "a", 1, nullptr), VUORA_ERROR_CLOSED);
+    EXPECT_EQ(vuora_write_channel(session, 0, "a", 1, nullptr), VUORA_ERROR_CLOSED);
+    char byte = 0;
+    EXPECT_EQ(vuora_read_channel(session, 0, &byte, 1, &size), VUORA_ERROR_CLOSED);
+    report_callback(test);
+  });
+  EXPECT_EQ(vuora_destroy_session(session_), VUORA_OK);
+  session_ = nullptr;
+  EXPECT_TRUE(has_reported_callback_);
+}
+
 TEST_F(ApiTest, CallbackRenewsTokenButCannotDestroySession) {
   token_ = create_token(Role::desktop, 31min);
   config_.session.token = token_.c_str();

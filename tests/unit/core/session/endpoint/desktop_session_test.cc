@@ -145,6 +145,24 @@ TEST_F(DesktopSessionTest, ReportsFullFleetUntilCongestedGatewayHasRoom) {
   EXPECT_EQ(describe_state(), "active session_start rank 6 epoch 1");
 }
 
+TEST_F(DesktopSessionTest, ReportsFullFleetOnlyWhileGatewaysAreFull) {
+  const auto set_availability = [this](Availability availability) {
+    for (GatewayId id = 0; id < kGatewayCount; ++id) {
+      fleet_.get_gateway(id).availability = availability;
+      fleet_.get_gateway(id).client.reset();
+    }
+    run_for(2s);
+  };
+  start_session(0s);
+  set_availability(Availability::draining);
+  EXPECT_EQ(observer_.last_event.state, SessionState::connecting);
+  set_availability(Availability::full);
+  EXPECT_EQ(describe_state(), "refused fleet_full");
+  set_availability(Availability::available);
+
+  EXPECT_EQ(observer_.last_event.state, SessionState::connecting);
+}
+
 TEST_F(DesktopSessionTest, ReportsAuthenticationFailureAndBacksOff) {
   for (std::size_t rank = 0; rank < kGatewayCount; ++rank) {
     get_ranked_gateway(rank).connection_error = ConnectionError::authentication_failed;

@@ -67,6 +67,13 @@ class InputTest : public testing::Test {
   std::multimap<Timestamp, std::function<void()>> deliveries_;
 };
 
+TEST_F(InputTest, DropsEventsThatWaitedThroughDesktopPauseBeforeFirstContact) {
+  EXPECT_FALSE(receiver_.handle_timeout(now_));
+  receiver_.handle_batch({.stream_id = 7, .events = {view_as_bytes("stale")}}, now_ + 11s);
+
+  EXPECT_THAT(desktop_.inputs, ElementsAre("reset"));
+}
+
 TEST_F(InputTest, AppliesEachEventOnceInOrderAtHighLoss) {
   loss_percent_ = 20;
   std::vector<std::string> expected_events;

@@ -75,15 +75,16 @@ TEST_F(PictureMonitorTest, CountsSessionWhoseFramesAreAllLate) {
   EXPECT_EQ(count_seconds(), std::pair(5, 0));
 }
 
-TEST_F(PictureMonitorTest, CountsNothingWhileSuspended) {
+TEST_F(PictureMonitorTest, CountsEveryLossButNoSecondOfSuspension) {
   run_frames(5500ms);
   now_ += 10min;
   run_without_frames(3s, false);
   run_frames(500ms, LossReason::no_gateway);
   run_frames(5s);
 
-  EXPECT_EQ(count_seconds(), std::pair(10, 10));
-  EXPECT_EQ(record_.lost_frame_counts, ClientRecord{}.lost_frame_counts);
+  EXPECT_EQ(count_seconds(), std::pair(5 + 8, 5 + 4));
+  EXPECT_EQ(record_.lost_frame_counts[LossReason::no_gateway], 50);
+  EXPECT_EQ(monitor_.get_statistics().lost_frame_counts, record_.lost_frame_counts);
 }
 
 TEST_F(PictureMonitorTest, CountsFailureToResumeAfterSuspension) {
@@ -91,7 +92,7 @@ TEST_F(PictureMonitorTest, CountsFailureToResumeAfterSuspension) {
   now_ += 10min;
   run_frames(30s, LossReason::network_loss);
 
-  EXPECT_EQ(count_seconds(), std::pair(25, 5));
+  EXPECT_EQ(count_seconds(), std::pair(5 + 30, 5));
 }
 
 }  // namespace

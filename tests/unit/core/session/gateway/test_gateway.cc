@@ -56,7 +56,7 @@ void TestPeer::open_connection(ConnectionHandle connection_handle, const std::st
 
 void TestPeer::close_connection(ConnectionHandle connection_handle) {
   gateway_.connections_[stream_ids_.at(connection_handle)].is_open_at_endpoint = false;
-  gateway_.reset_stream(stream_ids_.at(connection_handle));
+  gateway_.send_packet({.stream_id = stream_ids_.at(connection_handle), .is_stream_end = true});
 }
 
 void TestPeer::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
@@ -87,7 +87,7 @@ void TestSession::submit_frame(std::size_t size, Timestamp now) {
 }
 
 TestGateway::TestGateway(const GatewayCoreConfig& config)
-    : core_(config, policy_, ledger_, now_), shard_(core_, 0, *this, pool_, nullptr, 1, now_) {}
+    : core_(config, policy_, ledger_, now_), shard_(core_, 0, *this, pool_, nullptr, 1 + config.gateway_id, now_) {}
 
 TestSession& TestGateway::add_session() {
   const SessionId session_id = sessions_.size() + 1;
@@ -108,6 +108,14 @@ TestSession& TestGateway::add_endpoints(const std::vector<Token>& tokens) {
   session.desktop_peer.endpoint = session.desktop.get();
   session.client_peer.endpoint = session.client.get();
   return session;
+}
+
+void TestGateway::queue_packet(TestPacket packet) {
+  if (packet.is_stream_end) {
+    reset_stream(packet.stream_id);
+  } else {
+    packets_.push_back(std::move(packet));
+  }
 }
 
 void TestGateway::run_step(Duration duration) {
@@ -208,7 +216,7 @@ void TestGateway::send_stream_message(StreamId stream_id, ByteView message) {
 
 void TestGateway::close_stream(StreamId stream_id) {
   get_open_connection(stream_id).is_open_at_gateway = false;
-  reset_stream(stream_id);
+  send_packet({.stream_id = stream_id, .is_to_gateway = false, .is_stream_end = true});
 }
 
 }  // namespace vuora

@@ -17,7 +17,8 @@ struct TestPacket {
   StreamId stream_id = 0;
   bool is_to_gateway = true;
   bool is_datagram = false;
-  ByteVector bytes;  // A stream message, or a datagram's header and plaintext.
+  ByteVector bytes;            // A stream message, or a datagram's header and plaintext.
+  bool is_stream_end = false;  // It has no bytes, and closes the stream.
 };
 
 class TestGateway;
@@ -81,7 +82,9 @@ class TestGateway final : private GatewayIo {
   /// Advances the clock by `duration`, delivers the packets of the previous step, and fires the timers.
   void run_step(Duration duration);
 
-  void send_packet(TestPacket packet) { packets_.push_back(std::move(packet)); }
+  void send_packet(TestPacket packet) const { route_packet(std::move(packet)); }
+  /// Delivers `packet` in the next step.
+  void queue_packet(TestPacket packet);
 
   /// Resets a connection in the next step, after its packets are delivered.
   void reset_stream(StreamId stream_id) { closing_stream_ids_.push_back(stream_id); }
@@ -92,6 +95,8 @@ class TestGateway final : private GatewayIo {
   [[nodiscard]] const FakeLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] GatewayStatus get_status() const;
 
+  /// Takes each packet that is sent. A replacement may delay it.
+  std::function<void(TestPacket)> route_packet = [this](TestPacket packet) { queue_packet(std::move(packet)); };
   /// Sees each packet before its delivery, and returns false to drop it.
   std::function<bool(TestPacket&)> filter_packet = [](TestPacket&) { return true; };
   int pass_through_count = 0;  // Of the fragments that the shard has sent.

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+
+#include "core/protocol/types.h"
+
+namespace vuora {
+
+/// Keeps a desktop's next frame index in the last bytes of a RecordStore's region, which no record uses. A restarted
+/// desktop then repeats no index, even before it has heard from the client.
+class FramePositionStore {
+ public:
+  /// The number of newest indexes for which the store knows whether they were ticks without a change.
+  static constexpr FrameIndex kHistoryLength = 1'024;
+
+  /// Loads the position of `session_id`, if `region` is not null and has an intact one.
+  FramePositionStore(SessionId session_id, std::shared_ptr<std::uint8_t> region);
+
+  [[nodiscard]] FrameIndex get_next_index() const { return position_.next_index; }
+  /// Returns the instance id of the last client that was activated, or 0.
+  [[nodiscard]] std::uint64_t get_client_id() const { return position_.client_id; }
+  /// `index` must be one of the kHistoryLength before get_next_index.
+  [[nodiscard]] bool is_skipped(FrameIndex index) const;
+
+  void save_frame(FrameIndex index, bool is_skipped);
+  void save_client_id(std::uint64_t client_id);
+
+ private:
+  struct Position {
+    std::uint32_t checksum = 0;  // Of the session id and the other fields.
+    std::uint32_t format_version = 1;
+    std::uint64_t client_id = 0;
+    FrameIndex next_index = 0;
+    std::array<std::uint8_t, kHistoryLength / 8> skipped_bits{};  // By index modulo kHistoryLength.
+  };
+
+  [[nodiscard]] std::uint8_t* get_stored_bytes() const;
+  [[nodiscard]] std::uint32_t compute_checksum(Position position) const;
+  void write_position();
+
+  SessionId session_id_;
+  std::shared_ptr<std::uint8_t> region_;
+  Position position_;
+};
+
+}  // namespace vuora

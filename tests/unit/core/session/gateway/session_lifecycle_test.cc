@@ -1,0 +1,177 @@
+// What the applications see when their session closes, loses its network or changes an end.
+
+#include <gmock/gmock.h>
+
+#include "core/session/endpoint/reliable_channels.h"
+#include "core/session/gateway/test_fleet.h"
+
+namespace vuora {
+namespace {
+
+using testing::ElementsAre;
+
+class SessionLifecycleTest : public testing::Test {
+ protected:
+  void SetUp() override { fleet_.run_for(2s); }
+
+  static std::string describe_state(const SessionEvent& event) {
+    return std::string(get_enum_name(event.state)) + " " + std::string(event.cause);
+  }
+
+  void write_text(ReliableChannels& channels) {
+    ASSERT_EQ(channels.write_bytes(1, view_as_bytes("text"), fleet_.get_time()), 4);
+  }
+
+  std::string read_text(ReliableChannels& channels) {
+    ByteVector bytes(100);
+    return std::string(view_as_text(bytes).substr(0, channels.read_bytes(1, bytes, fleet_.get_time()).value()));
+  }
+
+  TestFleet fleet_{2};
+  FleetDesktop& desktop_ = fleet_.start_desktop();
+  FleetClient& client_ = fleet_.start_client();
+};
+
+TEST_F(SessionLifecycleTest, ClosingDesktopFailsOverToDeliverChannelBytes) {
+  fleet_.set_gateway_cut(desktop_.last_event.gateway_id, true);
+  write_text(*desktop_.session->get_channels());
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(4s);
+
+  EXPECT_EQ(read_text(*client_.session->get_channels()), "text");
+  EXPECT_EQ(describe_state(desktop_.last_event), "closed session_closed");
+}
+
+TEST_F(SessionLifecycleTest, ClosingClientWaitsForFailoverToDeliverInputAndChannelBytes) {
+  fleet_.set_gateway_cut(desktop_.last_event.gateway_id, true);
+  desktop_.is_paused = true;
+  fleet_.run_for(800ms);
+  write_text(*client_.session->get_channels());
+  client_.session->send_input(view_as_bytes("key"), fleet_.get_time());
+  client_.session->close_session(fleet_.get_time());
+  desktop_.is_paused = false;
+  fleet_.run_for(4s);
+
+  EXPECT_EQ(read_text(*desktop_.session->get_channels()), "text");
+  EXPECT_THAT(desktop_.inputs, ElementsAre("key"));
+  EXPECT_EQ(describe_state(client_.last_event), "closed session_closed");
+}
+
+TEST_F(SessionLifecycleTest, CloseReportsUndeliveredChannelBytes) {
+  client_.is_link_down = true;
+  write_text(*desktop_.session->get_channels());
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(kMaxCloseDuration);
+
+  EXPECT_TRUE(desktop_.session->is_closed());
+  EXPECT_THAT(desktop_.changed_channels, ElementsAre(1));
+  EXPECT_EQ(desktop_.session->get_channels()->poll_backlog(1), 4);
+}
+
+TEST_F(SessionLifecycleTest, BacklogAndWriteEachReportResetOnce) {
+  ReliableChannels& channels = *desktop_.session->get_channels();
+  for (int count = 0; count < 2; ++count) {
+    write_text(channels);
+    fleet_.start_client();
+    fleet_.run_for(1s);
+
+    EXPECT_EQ(channels.poll_backlog(1), std::nullopt);
+    EXPECT_EQ(channels.poll_backlog(1), 0);
+    EXPECT_EQ(channels.write_bytes(1, view_as_bytes("rest"), fleet_.get_time()), std::nullopt);
+  }
+}
+
+TEST_F(SessionLifecycleTest, LossCallbackMaySubmitFramesWithoutGateway) {
+  desktop_.frame_sizes.clear();
+  client_.kill_process();
+  fleet_.run_for(100ms);
+  const std::size_t submitted_count = desktop_.submitted_sizes.size();
+  desktop_.answers_losses = true;
+  desktop_.submit_frame(1'000, fleet_.get_time());
+  fleet_.run_for(1s);
+
+  EXPECT_THAT(desktop_.submitted_sizes.size() - submitted_count, testing::AllOf(testing::Gt(30), testing::Lt(100)));
+}
+
+TEST_F(SessionLifecycleTest, SuspensionCountsTowardsTheAgeOfAnInstance) {
+  // By their monotonic clocks, `suspended` is the younger client.
+  FleetClient& suspended = fleet_.start_client();
+  suspended.suspended_duration = 1h;
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(describe_state(suspended.last_event), "closed replaced");
+  EXPECT_EQ(describe_state(client_.last_event), "active ");
+}
+
+TEST_F(SessionLifecycleTest, DesktopThatReturnsAfterItsSuccessorDiedIsReplaced) {
+  desktop_.is_paused = true;
+  fleet_.run_for(12s);
+  FleetDesktop& successor = fleet_.start_desktop();
+  fleet_.run_for(2s);
+  successor.kill_process();
+  desktop_.is_paused = false;
+  fleet_.run_for(4s);
+  EXPECT_EQ(describe_state(desktop_.last_event), "closed replaced");
+  EXPECT_EQ(client_.last_event.state, SessionState::connecting);
+  const std::uint64_t shown_count = client_.session->get_statistics().frame_count;
+  fleet_.start_desktop();
+  fleet_.run_for(2s);
+
+  EXPECT_GT(client_.session->get_statistics().frame_count, shown_count);
+}
+
+TEST_F(SessionLifecycleTest, BothEndsLeaveActiveStateDuringOutage) {
+  client_.is_link_down = true;
+  fleet_.run_for(3s);
+  EXPECT_EQ(describe_state(client_.last_event), "connecting connect_timeout");
+  EXPECT_EQ(describe_state(desktop_.last_event), "connecting peer_silent");
+  client_.is_link_down = false;
+  fleet_.run_for(1s);
+  for (const SessionEvent& event : {client_.last_event, desktop_.last_event}) {
+    EXPECT_EQ(event.state, SessionState::active);
+    EXPECT_EQ(event.epoch, 1);
+  }
+  client_.is_link_down = true;
+  fleet_.run_for(13s);
+
+  EXPECT_EQ(describe_state(client_.last_event), "connecting connect_timeout");
+}
+
+TEST_F(SessionLifecycleTest, AdmissionClearsTheLastErrorWithoutDesktop) {
+  desktop_.kill_process();
+  FleetClient& client = fleet_.start_client();
+  client.is_link_down = true;
+  fleet_.run_for(1ms);
+  client.session->handle_connection_failed(1, ConnectionError::version_mismatch, fleet_.get_time());
+  EXPECT_EQ(describe_state(client.last_event), "refused version_mismatch");
+  client.is_link_down = false;
+  fleet_.run_for(1s);
+
+  EXPECT_EQ(describe_state(client.last_event), "connecting ");
+}
+
+TEST_F(SessionLifecycleTest, ClientReportsWhyItsPrimaryClosed) {
+  desktop_.kill_process();
+  fleet_.run_for(1s);
+
+  EXPECT_EQ(describe_state(client_.last_event), "connecting peer_detached");
+}
+
+TEST_F(SessionLifecycleTest, ClientRefusesSuccessorWithAnotherSecret) {
+  fleet_.broker_secret = {1};
+  fleet_.start_desktop();
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(describe_state(client_.last_event), "refused secret_mismatch");
+}
+
+TEST_F(SessionLifecycleTest, DesktopRefusesSuccessorWithAnotherSecret) {
+  fleet_.broker_secret = {1};
+  fleet_.start_client();
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(describe_state(desktop_.last_event), "refused secret_mismatch");
+}
+
+}  // namespace
+}  // namespace vuora
