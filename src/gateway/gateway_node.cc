@@ -129,7 +129,7 @@ GatewaySnapshot GatewayNode::take_snapshot() {
           .ledger_health = std::move(health),
           .member_count = fleet_.get_member_count(),
           .is_directory_connected = !directory_ || directory_->is_connected(),
-          .is_policy_synchronized = policy_.is_synchronized(),
+          .is_policy_synchronized = policy_.is_serving(),
           .awaited_gateway_ids = replicator_->list_awaited_peers(),
           .policy_entry_count = policy_.get_entry_count(),
           .policy_reconciliation_age = replicator_->get_reconciliation_age()};

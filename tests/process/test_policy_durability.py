@@ -12,6 +12,7 @@ from fleet import allocate_address
 from lab import run_etcdctl, run_program, run_vuora, wait_until
 from test_catch_up import assert_revoked, kill_gateways, request_renewal, revoke_session, wipe_host
 from test_clock_steps import SteppedGateway
+from test_session_control import wait_for_resumption_tokens
 
 
 def assert_starts_catching_up(gateway):
@@ -220,10 +221,29 @@ def test_emptied_policy_directory_is_reported_and_written_again(fleet):
     assert len(list(directory.glob("bucket-*"))) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="admission needs no quorum, so that sessions survive the loss of two gateways")
-def test_gateway_that_is_cut_off_from_a_revocation_refuses_its_token(fleet):
+def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(fleet, open_session):
     isolated, *others = fleet.start_hosts(3)
-    partition_fleet(fleet, [isolated], others)
+    tokens = isolated.call_api("POST", "/v1/tokens", session_id=2)
+    running = open_session([isolated], 1)
+    wait_for_resumption_tokens(running)
+    for gateway in others:
+        gateway.process.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not isolated.is_serving())
+    assert request_renewal(isolated, tokens[0]["token"])[0] == 503
+    new = open_session([isolated], tokens=tokens)
+    wait_until(lambda: new.desktop.refusal_cause == new.client.refusal_cause == "gateway_not_ready")
+    running.wait_for_frames()
+
+    assert isolated.call_api("POST", "/v1/policy/accept")["skipped_gateways"] == "1 2"
+    new.wait_for_frames()
+    for gateway in others:
+        gateway.process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.xfail(strict=True, reason="admission needs no quorum, so that sessions survive the loss of two gateways")
+def test_two_gateways_that_are_cut_off_from_a_revocation_refuse_its_token(fleet):
+    isolated, neighbor, *others = fleet.start_hosts(4)
+    partition_fleet(fleet, [isolated, neighbor], others)
     assert request_renewal(isolated, revoke_session(others[0]))[0] != 200
 
 

@@ -30,6 +30,8 @@ constexpr Duration kArchiveInterval = 1min;
 constexpr Duration kFleetArchiveInterval = 250ms;
 /// After this long without a peer's answer, a gateway polls the archive for the fleet's changes.
 constexpr Duration kIsolationTimeout = 2s;
+/// After this long without any copy of the table, a gateway stops admitting if two peers may be confirming changes.
+constexpr Duration kAdmissionTimeout = 4s;
 /// A larger push is a bulk repair, which must not become a burst of tasks for the workers.
 constexpr std::size_t kMaxEnforcedEntryCount = 64;
 /// How long a request waits for a copy that it needs, on the local disk or in the archive.
@@ -214,7 +216,8 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
 
 std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
   const std::scoped_lock lock(progress_mutex_);
-  return policy_.is_synchronized() ? std::set<GatewayId>{} : progress_.list_missing_peers();
+  if (policy_.is_serving()) return {};
+  return policy_.is_synchronized() ? fleet_.get_peer_ids() : progress_.list_missing_peers();
 }
 
 std::string PolicyReplicator::get_disk_error() { return disk_task_->get_error(kRequiredCopyTimeout); }
@@ -245,6 +248,8 @@ std::set<GatewayId> PolicyReplicator::end_catch_up() {
   {
     const std::scoped_lock lock(holders_mutex_);
     skipped_ids.merge(std::exchange(holders_.former_peer_ids, {}));
+    is_isolation_accepted_ = true;
+    policy_.set_isolated(false);
   }
   policy_.mark_synchronized();
   request_save();
@@ -260,18 +265,41 @@ Duration PolicyReplicator::run_iteration() {
   const Duration interval = now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
   if (now >= attempt_time_ + interval) {
     attempt_time_ = now;
-    std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
-    if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
-    const std::size_t answer_count =
-        call_members(peers, [this](const FleetMember& peer) { reconcile_with_peer(peer); });
-    has_attempt_failed_ = answer_count == 0;
-    if (answer_count < peers.size()) has_missed_peer_ = true;
-    if (!has_attempt_failed_ || fleet_.is_alone()) reconciliation_time_ = now;
+    reconcile_with_peers(now);
     contacts_.erase_former_members(fleet_.get_peer_ids(), now);
     policy_.expire_entries(contacts_.estimate_max_wall_time(get_monotonic_time()));
     request_save();
   }
   return kFastReconciliationInterval;
+}
+
+void PolicyReplicator::reconcile_with_peers(Timestamp now) {
+  std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
+  if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
+  // A peer that refuses the connection is not running, so it confirms no change.
+  std::size_t silent_count = 0;
+  const std::size_t answer_count = call_members(peers, [&](const FleetMember& peer) {
+    try {
+      reconcile_with_peer(peer);
+    } catch (const PeerTimeoutError&) {
+      const GatewayId id = peer.addresses.gateway_id;
+      const std::scoped_lock lock(holders_mutex_);
+      if (holders_.peer_ids.contains(id) && !holders_.same_host_ids.contains(id)) ++silent_count;
+      throw;
+    }
+  });
+  has_attempt_failed_ = answer_count == 0;
+  if (answer_count < peers.size()) has_missed_peer_ = true;
+  if (!has_attempt_failed_ || fleet_.is_alone()) reconciliation_time_ = now;
+
+  const std::scoped_lock lock(holders_mutex_);
+  if (now - std::max(reconciliation_time_.load(), shared_archive_time_.load()) < kAdmissionTimeout) {
+    is_isolation_accepted_ = false;
+    policy_.set_isolated(false);
+  } else if (silent_count >= 2 && !is_isolation_accepted_ && policy_.is_serving()) {
+    spdlog::warn("new sessions are refused until a peer or a shared archive answers, or you run `vuora policy accept`");
+    policy_.set_isolated(true);
+  }
 }
 
 void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
@@ -384,6 +412,7 @@ void PolicyReplicator::reconcile_with_archive() {
   };
   try {
     const ArchivedPolicy state = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
+    if (is_postgres_uri(archive_location_)) shared_archive_time_ = archive_attempt_time_;
     const std::scoped_lock lock(progress_mutex_);
     is_archive_incomplete_ = state == ArchivedPolicy::incomplete;
     progress_.has_archive_answered = !is_archive_incomplete_;

@@ -63,6 +63,8 @@ class PolicyReplicator {
 
  private:
   Duration run_iteration();
+  /// Reconciles the table with a sample of the peers, and decides whether this gateway is isolated.
+  void reconcile_with_peers(Timestamp now);
   /// Calls `peer`, and records the contact.
   PeerReply send_request(const FleetMember& peer, const PeerRequest& request);
   void reconcile_with_peer(const FleetMember& peer);
@@ -100,6 +102,8 @@ class PolicyReplicator {
   bool is_archive_incomplete_ = false;
   bool has_reported_loss_ = false;
   std::atomic<Timestamp> reconciliation_time_;
+  std::atomic<Timestamp> shared_archive_time_;  // Of the last reconciliation with PostgreSQL.
+  bool is_isolation_accepted_ = false;          // Guarded by `holders_mutex_`.
   std::atomic<Timestamp> fast_mode_end_time_;
   std::atomic<bool> has_missed_peer_ = false;  // Since the archive was last read.
   Timestamp attempt_time_;                     // Only the task uses this and the next two.

@@ -91,6 +91,7 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   std::shared_lock lock(mutex_);
   AccessDecision decision = decide_access(claims, key_states_, table_, now);
   decision.is_policy_current = is_synchronized;
+  decision.admits_new_connection = !is_isolated_ || claims.admission_time >= now - kMaxResumptionAge;
   const KeyState* key = find_key_state(key_states_, claims.key_id);
   if (key == nullptr || key->is_retired(now)) return decision;
   // A gateway that has lost the rotation would serve the session beyond its key's retirement.

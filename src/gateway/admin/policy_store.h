@@ -25,6 +25,9 @@ class PolicyStore final : public AccessPolicy {
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// The table now holds the fleet's decisions.
   void mark_synchronized() { is_synchronized_ = true; }
+  /// An isolated gateway keeps its connections, and opens new ones only for resumption tokens.
+  void set_isolated(bool is_isolated) { is_isolated_ = is_isolated; }
+  [[nodiscard]] bool is_serving() const { return is_synchronized_ && !is_isolated_; }
   /// Returns the ids that the previous run last passed to save_peer_ids, or nothing on an empty disk.
   [[nodiscard]] const std::optional<std::set<GatewayId>>& get_previous_peer_ids() const { return previous_peer_ids_; }
   /// Returns the `former_peer_ids` of that call.
@@ -101,6 +104,7 @@ class PolicyStore final : public AccessPolicy {
   std::set<GatewayId> previous_former_ids_;
   std::set<GatewayId> saved_former_ids_;
   std::atomic<bool> is_synchronized_ = false;
+  std::atomic<bool> is_isolated_ = false;
 };
 
 }  // namespace vuora

@@ -20,8 +20,9 @@ constexpr std::uint32_t kRotatedKeyIdBit = 1U << 30;
 
 /// A gateway that may lack a revocation or a key rotation must sign no token.
 void require_synchronized(const PolicyStore& policy) {
-  if (policy.is_synchronized()) return;
-  throw HttpError(kHttpUnavailable, "this gateway has not received the fleet's policy table yet; use another gateway");
+  if (policy.is_serving()) return;
+  throw HttpError(kHttpUnavailable,
+                  "this gateway has not received the fleet's current policy table yet; use another gateway");
 }
 
 std::int64_t read_lifetime(const RequestFields& fields) {

@@ -24,7 +24,7 @@ HttpRoutes StatusService::create_monitoring_routes(bool are_metrics_public) cons
     return create_text_response(kHttpOk, "ok\n");
   };
   const auto get_readiness = [this](const HttpRequest&) {
-    if (!policy_.is_synchronized()) return create_text_response(kHttpUnavailable, "waiting for the policy table\n");
+    if (!policy_.is_serving()) return create_text_response(kHttpUnavailable, "waiting for the policy table\n");
     return gateway_.is_draining() ? create_text_response(kHttpUnavailable, "draining\n")
                                   : create_text_response(kHttpOk, "ready\n");
   };

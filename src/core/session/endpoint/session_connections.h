@@ -30,6 +30,8 @@ class SessionConnections : public Interface {
     if (!connection->is_closing()) connections_.record_failure(*connection);
     const bool was_dialling = connection->get_phase() == ConnectionPhase::dialling;
     connection->handle_stream_failure(now);
+    if (error == ConnectionError::authentication_failed)
+      token_.switch_token(connection->get_parameters().dial_time, now);
     if (was_dialling && !reaches_gateway()) {
       const bool is_refusal =
           error == ConnectionError::authentication_failed || error == ConnectionError::version_mismatch;
@@ -291,8 +293,8 @@ class SessionConnections : public Interface {
       const GatewayId other_id = other.get_parameters().target.gateway_id.value_or(welcome.gateway_id);
       if (&other != &connection && other_id == welcome.gateway_id) other.set_finished();
     }
-    if (token_renewal_time_ >= connection.get_parameters().dial_time) {
-      connection.send_common_message(TokenRenewal{format_token(get_token())});
+    if (token_renewal_time_ >= connection.get_parameters().dial_time || token_.is_using_previous_token()) {
+      connection.send_common_message(TokenRenewal{format_token(token_.get_latest_token())});
     }
     state_.set_error(std::nullopt);
     handle_connection_established(connection);
@@ -327,6 +329,7 @@ class SessionConnections : public Interface {
       case CloseReason::token_expired:
       case CloseReason::key_retired:
         token_.expedite_renewal(now);
+        token_.switch_token(connection.get_parameters().dial_time, now);
         [[fallthrough]];
       case CloseReason::gateway_not_ready:
         if (primary_ == nullptr) report_error(SessionState::refused, get_enum_name(close.reason), now);

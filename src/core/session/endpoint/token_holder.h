@@ -12,7 +12,12 @@ class TokenHolder {
   /// `issue_time` is when the token was issued, on the endpoint's monotonic clock.
   TokenHolder(const Token& token, Timestamp issue_time) { set_token(token, issue_time); }
 
+  /// Returns the token for new connections.
   [[nodiscard]] const Token& get_token() const { return token_; }
+  [[nodiscard]] bool is_using_previous_token() const { return is_using_previous_token_; }
+  [[nodiscard]] const Token& get_latest_token() const {
+    return is_using_previous_token_ && other_token_ ? *other_token_ : token_;
+  }
 
   void set_token(const Token& token, Timestamp issue_time) {
     token_ = token;
@@ -21,6 +26,9 @@ class TokenHolder {
 
   /// `age` comes from the wall clock. A clock that is ahead must not make each renewal request the next at once.
   void renew_token(const Token& token, Duration age, Timestamp now) {
+    if (!other_token_ || is_using_previous_token_) other_token_ = token_;
+    is_using_previous_token_ = false;
+    change_time_ = now;
     set_token(token, now - age);
     renewal_time_ = std::max(renewal_time_, now + std::min(get_retry_interval(), get_lifetime() / 4));
   }
@@ -30,11 +38,25 @@ class TokenHolder {
   void apply_resumption_token(std::string_view text) {
     const std::optional<Token> token = parse_token(text);
     if (!token) return;
-    TokenClaims expected_claims = token_.claims;
+    TokenClaims expected_claims = get_latest_token().claims;
     expected_claims.admission_time = token->claims.admission_time;
-    if (token->claims == expected_claims) token_ = *token;
+    if (token->claims == expected_claims) {
+      token_ = *token;
+      other_token_.reset();
+      is_using_previous_token_ = false;
+    }
     expected_claims.expiry_time = expected_claims.issue_time;
     if (token->claims == expected_claims) renewal_time_ = Timestamp::min();
+  }
+
+  /// A connection from `dial_time` was refused. Until a gateway has accepted a renewed token, new connections alternate
+  /// between it and the previous one, and the application is asked for another.
+  void switch_token(Timestamp dial_time, Timestamp now) {
+    if (!other_token_ || dial_time < change_time_) return;
+    std::swap(token_, *other_token_);
+    is_using_previous_token_ = !is_using_previous_token_;
+    change_time_ = now;
+    renewal_time_ = std::min(renewal_time_, now + get_retry_interval());
   }
 
   /// A gateway has refused the token.
@@ -52,6 +74,9 @@ class TokenHolder {
   [[nodiscard]] Duration get_retry_interval() const { return std::clamp<Duration>(get_lifetime() / 16, 1s, 60s); }
 
   Token token_;
+  std::optional<Token> other_token_;
+  bool is_using_previous_token_ = false;
+  Timestamp change_time_;
   Timestamp renewal_time_;
 };
 

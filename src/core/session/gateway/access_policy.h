@@ -14,6 +14,8 @@ struct AccessDecision {
   bool is_policy_current = true;  // False while the gateway may lack some of the broker's decisions.
   /// The refusal began so recently that the endpoint may still hand over its ledger records on a new connection.
   bool accepts_handovers = false;
+  /// False if only an open connection may use the token, because the gateway is cut off from the fleet.
+  bool admits_new_connection = true;
   /// The time until the token's key retires, if that precedes the token's expiry.
   std::optional<Duration> remaining_key_lifetime;
 };

@@ -157,6 +157,8 @@ std::optional<CloseReason> PeerStream::check_access(Timestamp now) {
   const std::optional<ClusterKey> current_key = context_.core.get_policy().find_key(claims_.key_id);
   if (key_ && (!current_key || current_key->secret != key_->secret)) key_.reset();
   if (!key_ && !decision.refusal) decision = {.refusal = CloseReason::key_retired, .weight = decision.weight};
+  if (!has_hello_ && !decision.admits_new_connection && !decision.refusal)
+    decision.refusal = CloseReason::gateway_not_ready;
   if (decision.refusal) context_.count_rejection(Rejection::access_denied);
   weight_ = std::clamp(decision.weight, 1U, kMaxWeight);
   if (decision.admission_time && has_hello_ && now >= resumption_token_time_) {

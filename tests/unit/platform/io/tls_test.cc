@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <openssl/ssl.h>
 #include <poll.h>
 
@@ -104,6 +105,30 @@ TEST(TlsTest, RefusesServerWithCertificateInPlaceOfClusterKey) {
   ASSERT_EQ(client.advance_handshake(), HandshakeStatus::in_progress);
   ASSERT_EQ(SSL_get_error(server.get(), SSL_accept(server.get())), SSL_ERROR_WANT_READ);
   EXPECT_EQ(client.advance_handshake(), HandshakeStatus::authentication_failed);
+}
+
+// An expected failure: the token is the only secret of the handshake, for both sides.
+TEST(TlsTest, RefusesServerThatHasOnlyTheToken) {
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX_set_psk_server_callback(context.get(), [](SSL*, const char*, unsigned char* key, unsigned) -> unsigned {
+    std::ranges::copy(issue_test_token().pre_shared_key, key);
+    return sizeof(Secret);
+  });
+  const auto select_protocol = [](SSL*, const unsigned char** selected, unsigned char* selected_size,
+                                  const unsigned char* offered, unsigned, void*) {
+    *selected = offered + 1;
+    *selected_size = *offered;
+    return SSL_TLSEXT_ERR_OK;
+  };
+  SSL_CTX_set_alpn_select_cb(context.get(), select_protocol, nullptr);
+  const auto sockets = open_socket_pair();
+  TlsHandshake client(sockets[0].get(), issue_test_token());
+  const std::shared_ptr<SSL> server(SSL_new(context.get()), SSL_free);
+  SSL_set_fd(server.get(), sockets[1].get());
+  ASSERT_EQ(client.advance_handshake(), HandshakeStatus::in_progress);
+  ASSERT_EQ(SSL_get_error(server.get(), SSL_accept(server.get())), SSL_ERROR_WANT_READ);
+  const HandshakeStatus status = client.advance_handshake();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, HandshakeStatus::complete), "status");
 }
 
 TEST(TlsTest, ReportsClosedPeerWithoutSigpipe) {

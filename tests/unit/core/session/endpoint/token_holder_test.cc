@@ -31,5 +31,20 @@ TEST(TokenHolderTest, CountsTheAgeOfARenewedTokenWithoutRenewingInALoop) {
   }
 }
 
+TEST(TokenHolderTest, KeepsThePreviousTokenUntilAGatewayAcceptsTheRenewedOne) {
+  TokenHolder holder(issue_token({.key_id = 1}, {.expiry_time = WallTime{12h}}), Timestamp{});
+  TokenClaims claims{.expiry_time = WallTime{24h}};
+  holder.renew_token(issue_token({.key_id = 2}, claims), 0s, Timestamp{1s});
+  for (int dial_index = 0; dial_index < 2; ++dial_index) holder.switch_token(Timestamp{2s}, Timestamp{3s});
+  EXPECT_EQ(holder.get_token().claims.key_id, 1U);
+  EXPECT_EQ(holder.get_latest_token().claims.key_id, 2U);
+  EXPECT_TRUE(holder.poll_renewal(Timestamp{63s}));
+
+  claims.admission_time = WallTime{1min};
+  holder.apply_resumption_token(format_token(issue_token({.key_id = 2}, claims)));
+  holder.switch_token(Timestamp{70s}, Timestamp{71s});
+  EXPECT_EQ(holder.get_token().claims.key_id, 2U);
+}
+
 }  // namespace
 }  // namespace vuora
