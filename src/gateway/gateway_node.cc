@@ -117,9 +117,23 @@ void GatewayNode::reload_config(const GatewayConfig& config) {
 }
 
 GatewaySnapshot GatewayNode::take_snapshot() {
-  const std::scoped_lock lock(snapshot_mutex_);
-  std::this_thread::sleep_until(next_snapshot_time_);
-  next_snapshot_time_ = get_monotonic_time() + kMinSnapshotInterval;
+  // Concurrent requests share a snapshot that starts after all of them.
+  const Timestamp request_time = get_monotonic_time();
+  std::unique_lock lock(snapshot_mutex_);
+  if (const Timestamp previous_time = snapshot_start_time_; previous_time <= request_time) {
+    lock.unlock();
+    std::this_thread::sleep_until(previous_time + kMinSnapshotInterval);
+    lock.lock();
+  }
+  if (snapshot_start_time_ <= request_time) {
+    const Timestamp start_time = get_monotonic_time();
+    snapshot_ = create_snapshot();
+    snapshot_start_time_ = start_time;
+  }
+  return snapshot_;
+}
+
+GatewaySnapshot GatewayNode::create_snapshot() {
   auto health = ledger_.get_health();
   if (health.disk.current_error.empty()) health.disk.current_error = replicator_->get_disk_error();
   if (health.archive.current_error.empty()) health.archive.current_error = replicator_->get_archive_error();

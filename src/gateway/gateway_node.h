@@ -33,6 +33,7 @@ class GatewayNode final : public ManagedGateway {
 
  private:
   void set_members(const std::vector<FleetMember>& members);
+  [[nodiscard]] GatewaySnapshot create_snapshot();
   void publish_members();
   void save_members();
   void start_servers(const GatewayConfig& config);
@@ -43,7 +44,8 @@ class GatewayNode final : public ManagedGateway {
   std::mutex unsaved_members_mutex_;
   std::map<GatewayId, FleetMember> unsaved_members_;  // For `ledger_peers_`.
   std::mutex snapshot_mutex_;
-  Timestamp next_snapshot_time_;
+  Timestamp snapshot_start_time_;
+  GatewaySnapshot snapshot_;
 
   // Each component uses only those above it, and they stop in reverse order.
   AuditLog audit_log_;

@@ -95,3 +95,15 @@ def test_every_write_through_pgbouncer_commits_synchronously(postgres, pooler_ur
     gateway.stop_process()
     assert set(run_sql("SELECT * FROM commits")) == {"ledger_connections|local|15s", "policy_buckets|local|15s"}
     assert gateway.run_command("ledger")[-1]["sent_datagrams"] > 0
+
+
+def test_gateway_writes_to_a_server_that_pgbouncer_remembers_as_read_only(postgres, pooler_uri, fleet):
+    def run_sql(uri, sql):
+        run_program("psql", "--command", f"BEGIN READ WRITE; {sql}; COMMIT", uri)
+
+    run_sql(postgres.urls[0], "ALTER ROLE vuora SET default_transaction_read_only = on")
+    run_sql(pooler_uri, "ALTER ROLE vuora RESET default_transaction_read_only")
+    others = "FROM pg_stat_activity WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()"
+    run_sql(postgres.urls[0], f"SELECT pg_terminate_backend(pid) {others}")
+    (gateway,) = fleet.start_gateways(1, archive=pooler_uri)
+    wait_until(lambda: '"archived":true' in gateway.send_request("POST", "/v1/sessions/1/revoke")[1])

@@ -1,5 +1,6 @@
-"""A gateway whose log, archive, disk, peer or etcd stream is blocked, or that cannot start a thread."""
+"""A gateway whose log, archive, disk, peer, DNS server or etcd stream is blocked, or that cannot start a thread."""
 
+import concurrent.futures
 import contextlib
 import fcntl
 import json
@@ -12,11 +13,14 @@ import sqlite3
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
-from fleet import allocate_address
+from fleet import is_listening
+from isolated_network import IsolatedNetwork
 from lab import VUORA_BINARY, run_program, wait_until
+from live_session import LiveSession
 
 
 @pytest.mark.sanitizer
@@ -66,33 +70,46 @@ def test_gateway_survives_its_thread_limit(fleet):
 
 
 class StallingProxyHandler(socketserver.BaseRequestHandler):
-    """Forwards one connection. One that has carried a watch discards its responses once its event is set."""
+    """Forwards one connection until its event is set. `stalls` has the event of the last request to each path."""
 
     def handle(self):
         stall = threading.Event()
         with contextlib.suppress(OSError), socket.create_connection(self.server.target) as upstream:
             while data := (source := select.select([self.request, upstream], [], [])[0][0]).recv(65536):
-                if b"POST /v3/watch" in data:
-                    self.server.watch_stalls.append(stall)
+                if data.startswith(b"POST /"):
+                    self.server.stalls[data.split()[1].decode()] = stall
                 if not stall.is_set():
                     (upstream if source is self.request else self.request).sendall(data)
 
 
-def test_stalled_watch_of_etcd_is_restarted(etcd, fleet):
-    host, port = allocate_address().split(":")
-    with socketserver.ThreadingTCPServer((host, int(port)), StallingProxyHandler) as proxy:
-        proxy.daemon_threads, proxy.watch_stalls = True, []
+@pytest.fixture
+def etcd_proxy(etcd):
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), StallingProxyHandler) as proxy:
+        proxy.daemon_threads, proxy.stalls, proxy.url = True, {}, f"http://127.0.0.1:{proxy.server_address[1]}"
         proxy.target = tuple(etcd.urls[0].removeprefix("http://").split(":"))
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
-        try:
-            (gateway,) = fleet.start_gateways(1, etcd_endpoints=[f"http://{host}:{port}"])
-            (peer,) = fleet.start_gateways(1, etcd_endpoints=etcd.urls)
-            wait_until(lambda: gateway.get_member_ids() == [0, 1])
-            proxy.watch_stalls[-1].set()
-            peer.stop_process()
-            wait_until(lambda: gateway.get_member_ids() == [0])
-        finally:
-            proxy.shutdown()
+        yield proxy
+        proxy.shutdown()
+
+
+def test_stalled_watch_of_etcd_is_restarted(etcd, etcd_proxy, fleet):
+    (gateway,) = fleet.start_gateways(1, etcd_endpoints=[etcd_proxy.url])
+    (peer,) = fleet.start_gateways(1, etcd_endpoints=etcd.urls)
+    wait_until(lambda: gateway.get_member_ids() == [0, 1])
+    etcd_proxy.stalls["/v3/watch"].set()
+    peer.stop_process()
+    wait_until(lambda: gateway.get_member_ids() == [0])
+
+
+def test_lease_renewal_skips_silent_etcd_members(etcd_proxy, fleet):
+    path = "/v3/lease/keepalive"
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        silent_url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        (gateway,) = fleet.start_gateways(1, etcd_endpoints=[etcd_proxy.url, silent_url, silent_url] * 2)
+        stall = wait_until(lambda: etcd_proxy.stalls.get(path))
+        stall.set()
+        wait_until(lambda: etcd_proxy.stalls[path] is not stall)
+        assert silent_url + path not in gateway.log_file.read_text()
 
 
 def test_drain_waits_for_a_paused_peer(fleet, open_session):
@@ -108,3 +125,64 @@ def test_drain_waits_for_a_paused_peer(fleet, open_session):
     peer.process.send_signal(signal.SIGCONT)
     assert primary.process.wait(60) == 0
     assert "stopping with 0 active sessions" in primary.log_file.read_text()
+
+
+def test_changes_do_not_queue_behind_a_silent_gateway(fleet):
+    origin, other, silent = fleet.start_hosts(3)
+    silent.process.send_signal(signal.SIGSTOP)
+    with concurrent.futures.ThreadPoolExecutor(100) as executor:
+        requests = []
+        for session_id in range(80):
+            requests.append(executor.submit(origin.call_api, "POST", f"/v1/sessions/{session_id}/end"))
+            time.sleep(0.1)
+        # One broadcast at a time would have completed one request for each timeout of 1 s.
+        assert sum(request.done() for request in requests) > 20
+    assert [request.result()["session_id"] for request in requests] == list(range(80))
+    assert other.get_status()["policy_entries"] == origin.get_status()["policy_entries"]
+
+
+def test_frozen_disk_is_reported(fleet):
+    image, mount_point = fleet.directory / "disk.img", fleet.directory / "disk"
+    mount_point.mkdir()
+    run_program("/usr/sbin/mkfs.ext4", "-q", image, "32M")
+    mount = ["unshare", "--mount", "sh", "-c", 'mount -o loop "$0" "$1" && shift && exec "$@"', image, mount_point]
+    if run_program(*mount, "true", check=False).returncode != 0:
+        pytest.skip("this user cannot mount a loop device")
+    gateway = fleet.add_gateway(
+        data_directory="disk/data", archive="disk/archive.sqlite", admin_token_file="gateway-0/admin.token"
+    )
+    gateway.data_directory.mkdir()
+    (gateway.data_directory / "admin.token").write_text("0123456789abcdef")
+    gateway.command_prefix = mount
+    gateway.start_process()
+    path = Path(f"/proc/{gateway.process.pid}/root{mount_point}")
+    assert path.stat().st_dev != mount_point.stat().st_dev
+    wait_until(gateway.is_serving)
+    run_program("/usr/sbin/fsfreeze", "--freeze", path)
+    try:
+        tokens = gateway.call_api("POST", "/v1/tokens", session_id=1)
+        session = LiveSession(tokens, [gateway], 2_000)
+        wait_until(lambda: "ledger disk is failing: a write has been blocked" in gateway.log_file.read_text())
+        assert "blocked" in gateway.get_status()["disk_error"]
+        session.wait_for_frames()
+    finally:
+        run_program("/usr/sbin/fsfreeze", "--unfreeze", path)
+    session.close()
+
+
+def test_peer_calls_try_every_address_and_outlast_a_dns_outage(fleet):
+    with IsolatedNetwork(fleet) as network:
+        network.dns.addresses["gateway.test"] = ["::1", "127.0.0.1"]
+        gateways = [fleet.add_gateway() for _ in range(2)]
+        for gateway in gateways:
+            gateway.settings["peer_advertise"] = gateway.settings["peer_bind"].replace("127.0.0.1", "gateway.test")
+            gateway.write_config(gateways)
+            text = gateway.config_file.read_text()
+            gateway.config_file.write_text(text.replace('peer_address = "127.0.0.1', 'peer_address = "gateway.test'))
+            process = network.start_process(VUORA_BINARY, "gateway", "--config", gateway.config_file)
+            network.callback(process.wait)
+            network.callback(process.terminate)
+        wait_until(lambda: all(is_listening(gateway.settings["admin_bind"]) for gateway in gateways))
+        wait_until(lambda: gateways[0].call_api("GET", "/v1/fleet")["reachable_gateways"] == 2)
+        network.dns.should_drop = lambda _: True
+        assert gateways[0].call_api("GET", "/v1/fleet")["reachable_gateways"] == 2

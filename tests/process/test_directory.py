@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -186,3 +187,24 @@ def test_tls_client_certificate_and_password(fleet, tmp_path):
             wait_until(lambda text=expected_text, path=refused.log_file: text in path.read_text())
             refused.stop_process()
         wait_for_members(gateways, 30)
+
+
+def test_gateway_with_a_password_registers_in_an_emptied_etcd(fleet, tmp_path):
+    url = "http://" + allocate_address()
+    command = [
+        *("etcd", "--data-dir", tmp_path / "etcd", "--listen-peer-urls", "http://" + allocate_address()),
+        *("--listen-client-urls", url, "--advertise-client-urls", url, "--bcrypt-cost", "4"),
+    ]
+    (tmp_path / "password").write_text("test-password\n")
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(cleanup.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+        for arguments in ("user add root:test-password", "user grant-role root root", "auth enable"):
+            run_etcdctl(url, *arguments.split())
+        (gateway,) = fleet.start_gateways(1, etcd_endpoints=[url], etcd_user="root", etcd_password_file="password")
+        wait_until(lambda: run_etcdctl(url, "--user=root:test-password", "get", "/vuora/gateways/0"))
+        cleanup.close()
+        shutil.rmtree(tmp_path / "etcd")
+        cleanup.callback(cleanup.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL)).kill)
+        wait_until(lambda: run_etcdctl(url, "get", "/vuora/gateways/0"))
+        wait_until(lambda: gateway.get_status()["directory_connected"])
+        assert "etcd has authentication disabled" in gateway.log_file.read_text()

@@ -1,9 +1,12 @@
 """The gateway's start-up, signals, logs and HTTP guards."""
 
+import concurrent.futures
+import contextlib
 import json
 import os
 import signal
 import socket
+import time
 
 import pytest
 
@@ -158,3 +161,38 @@ def test_name_that_does_not_resolve_exits_with_a_code_that_systemd_restarts(flee
     gateway = fleet.add_gateway(client_bind="gateway.invalid:7401")
     result = run_program(*unshare, VUORA_BINARY, "gateway", "--config", gateway.config_file, check=False)
     assert result.returncode == 3 and "client_bind: " in result.stderr
+
+
+def test_certificate_name_may_differ_in_case(fleet, tmp_path):
+    certificate, private_key = create_certificate(tmp_path, "admin", host="DNS:LOCALHOST")
+    (gateway,) = fleet.start_gateways(1, admin_certificate_file=certificate, admin_private_key_file=private_key)
+    command = ["status", "--admin-ca-file", certificate, "--admin-token-file", gateway.data_directory / "admin.token"]
+    url = "https://" + gateway.settings["admin_bind"]
+    assert "reachable_gateways" in run_vuora(*command, "--admin-url", url.replace("127.0.0.1", "localhost")).stdout
+    assert "IP address mismatch" in run_vuora(*command, "--admin-url", url, check=False).stderr
+
+
+def test_endless_request_is_closed_and_delays_no_stop(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    address = tuple(gateway.settings["admin_bind"].split(":"))
+    with socket.create_connection(address) as connection, pytest.raises(ConnectionError):
+        connection.sendall(bytes(50_000_000))
+    with socket.create_connection(address) as connection, contextlib.suppress(ConnectionError):
+        connection.sendall(b"GET /metrics HTTP/1.1\r\nUser-Agent: ")
+        assert gateway.send_request("HEAD", "/healthz") == (200, "")
+        gateway.process.terminate()
+        wait_until(lambda: connection.sendall(b"a") or gateway.process.poll() is not None)
+    assert gateway.process.wait(30) == 0
+
+
+def test_concurrent_status_requests_share_snapshots(fleet):
+    (gateway,) = fleet.start_gateways(1)
+
+    def measure_duration(path):
+        start_time = time.monotonic()
+        with concurrent.futures.ThreadPoolExecutor(50) as executor:
+            assert set(executor.map(lambda _: gateway.send_request("GET", path)[0], range(1000))) == {200}
+        return time.monotonic() - start_time
+
+    # /readyz needs no snapshot. A snapshot for each request would take 10 s.
+    assert measure_duration("/healthz") < max(9, 3 * measure_duration("/readyz"))

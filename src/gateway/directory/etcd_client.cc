@@ -12,6 +12,7 @@
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
 #include "platform/io/random.h"
+#include "platform/io/thread_group.h"
 
 namespace vuora {
 namespace {
@@ -20,6 +21,8 @@ using nlohmann::json;
 
 /// Short enough that a lease outlives one unanswered renewal.
 constexpr Duration kCallTimeout = 1s;
+/// Leaves a lease time for an authentication and a renewal after the unanswered one.
+constexpr Duration kEndpointProbeTimeout = 300ms;
 /// For an authentication, which costs etcd a bcrypt hash, and for a listing. A whole fleet makes these calls after an
 /// outage, and etcd's work on one that has timed out is wasted.
 constexpr Duration kLongCallTimeout = 15s;
@@ -53,6 +56,16 @@ json create_key_range(const std::string& prefix) {
 }
 
 std::int64_t parse_revision(const json& text) { return std::stoll(text.get<std::string>()); }
+
+bool has_probe_succeeded(std::future<void>& probe, Timestamp deadline) {
+  if (probe.wait_for(deadline - get_monotonic_time()) != std::future_status::ready) return false;
+  try {
+    probe.get();
+  } catch (const std::exception&) {
+    return false;
+  }
+  return true;
+}
 
 json parse_watch_events(std::string_view line) {
   json response = json::parse(line);
@@ -121,7 +134,8 @@ class EtcdClient::Endpoint {
       : call_client(url, config.tls, kCallTimeout, kCallTimeout),
         watch_client(url, config.tls, kCallTimeout, kWatchTimeout),
         long_call_client(url, config.tls, kCallTimeout, kLongCallTimeout),
-        authentication_client(url, config.tls, kCallTimeout, kLongCallTimeout) {
+        authentication_client(url, config.tls, kCallTimeout, kLongCallTimeout),
+        probe_client_(url, config.tls, kEndpointProbeTimeout, kEndpointProbeTimeout) {
     if (config.user.empty()) return;
     credentials_ = json{{"name", config.user}, {"password", read_secret_file(config.password_file)}}.dump();
   }
@@ -148,6 +162,15 @@ class EtcdClient::Endpoint {
 
   /// Precedes a long call, so that a silent member fails within kCallTimeout.
   void require_response() { call_client.send_request({"GET", "/version"}); }
+
+  /// The result becomes ready when the member has answered, or holds an exception.
+  std::future<void> start_probe() {
+    const auto task =
+        std::make_shared<std::packaged_task<void()>>([this] { probe_client_.send_request({"GET", "/version"}); });
+    std::future<void> result = task->get_future();
+    std::ignore = probe_threads_.try_start_task([task] { (*task)(); });
+    return result;
+  }
 
   HttpClient call_client;
   HttpClient watch_client;
@@ -186,6 +209,8 @@ class EtcdClient::Endpoint {
   std::mutex token_mutex_;
   std::optional<std::string> token_;
   std::atomic<int> unanswered_call_count_ = 0;  // Consecutive ones.
+  HttpClient probe_client_;
+  ThreadGroup probe_threads_{2};
 };
 
 // A random first endpoint spreads a fleet over the members.
@@ -197,7 +222,15 @@ EtcdClient::EtcdClient(const EtcdConfig& config)
 EtcdClient::~EtcdClient() = default;
 
 void EtcdClient::select_next_endpoint() {
-  ++endpoint_index_;
+  // Trying two silent members in turn would take longer than the lease lasts.
+  std::vector<std::future<void>> probes;
+  for (std::size_t offset = 1; offset < endpoints_.size() && endpoints_.size() > 2; ++offset) {
+    probes.push_back(endpoints_[(endpoint_index_ + offset) % endpoints_.size()]->start_probe());
+  }
+  const Timestamp deadline = get_monotonic_time() + kEndpointProbeTimeout;
+  const auto answer =
+      std::ranges::find_if(probes, [&](std::future<void>& probe) { return has_probe_succeeded(probe, deadline); });
+  endpoint_index_ += 1 + (answer == probes.end() ? 0 : answer - probes.begin());
   cancel_long_calls();
 }
 

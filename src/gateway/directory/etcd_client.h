@@ -22,6 +22,7 @@ class EtcdClient {
   ~EtcdClient();
 
   [[nodiscard]] std::size_t get_endpoint_count() const { return endpoints_.size(); }
+  /// Skips the endpoints that do not answer a probe, if another does.
   /// Also cancels the watch, which could not tell a silent endpoint from an unchanged directory.
   void select_next_endpoint();
 

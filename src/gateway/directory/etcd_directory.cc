@@ -102,8 +102,9 @@ void EtcdDirectory::start_registration() {
       renew_registration();
       write_policy_holders();
     });
+    const Timestamp next_renewal_time = get_monotonic_time() + kRenewalInterval;
     check_watch();
-    return kRenewalInterval;
+    return next_renewal_time - get_monotonic_time();
   };
   registration_task_.emplace("vuora-lease", run_renewal, [this] { client_.cancel_long_calls(); });
 }

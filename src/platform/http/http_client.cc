@@ -10,7 +10,20 @@
 namespace vuora {
 namespace {
 
+/// Of the calling thread's current request.
+thread_local int certificate_error = X509_V_OK;
+
+int record_certificate_error(int is_valid, X509_STORE_CTX* context) {
+  if (is_valid == 0) certificate_error = X509_STORE_CTX_get_error(context);
+  return is_valid;
+}
+
 std::string describe_error(httplib::Error error) {
+  if (certificate_error != X509_V_OK) {
+    return fmt::format(
+        "the TLS handshake failed: the server's certificate is not trusted, or does not name this host ({})",
+        X509_verify_cert_error_string(certificate_error));
+  }
   switch (error) {
     case httplib::Error::Connection:
     case httplib::Error::ConnectionTimeout:
@@ -19,8 +32,6 @@ std::string describe_error(httplib::Error error) {
       return "the connection closed or timed out";
     case httplib::Error::SSLConnection:
       return "the TLS handshake failed; check that the server uses HTTPS, and the certificates of both sides";
-    case httplib::Error::SSLServerVerification:
-      return "the server's certificate is not trusted, or does not name this host";
     default:
       return httplib::to_string(error) + " error";
   }
@@ -47,7 +58,17 @@ void pin_server_certificate(SSL_CTX* context, const std::filesystem::path& path)
   if (!certificate || X509_STORE_add_cert(SSL_CTX_get_cert_store(context), certificate.get()) != 1) {
     throw InputError("cannot load the PEM certificate " + path.string());
   }
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME);
+}
+
+void require_host_name(SSL_CTX* context, const std::string& host) {
+  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(context);
+  X509_VERIFY_PARAM_set_hostflags(parameters, X509_CHECK_FLAG_ALWAYS_CHECK_SUBJECT);
+  if (X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) == 1) return;
+  const std::string name = host.ends_with('.') ? host.substr(0, host.size() - 1) : host;
+  if (name.empty() || X509_VERIFY_PARAM_set1_host(parameters, name.data(), name.size()) != 1) {
+    throw InputError(host + " is not a valid host name");
+  }
 }
 
 std::unique_ptr<httplib::ClientImpl> create_tls_client(const HostAndPort& address, const TlsClientFiles& files) {
@@ -63,16 +84,19 @@ std::unique_ptr<httplib::ClientImpl> create_tls_client(const HostAndPort& addres
     throw InputError(fmt::format("cannot load the PEM client certificate {} with the private key {}",
                                  files.certificate_file.string(), files.private_key_file.string()));
   }
-  if (!files.ca_file.empty()) {
-    // httplib would report an invalid file only at the first request.
-    if (SSL_CTX_load_verify_file(context, files.ca_file.c_str()) != 1) {
-      throw InputError("cannot load a PEM certificate authority from " + files.ca_file.string());
-    }
-    client->set_ca_cert_path(files.ca_file);
-  } else if (!files.pinned_certificate_file.empty()) {
-    client->enable_server_certificate_verification(false);  // Leaves the verification to OpenSSL's handshake.
+  // Leaves the verification to OpenSSL's handshake, because httplib compares names case-sensitively.
+  client->enable_server_certificate_verification(false);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER, record_certificate_error);
+  if (files.ca_file.empty() && !files.pinned_certificate_file.empty()) {
     pin_server_certificate(context, files.pinned_certificate_file);
+    return client;
   }
+  if (files.ca_file.empty()) {
+    SSL_CTX_set_default_verify_paths(context);
+  } else if (SSL_CTX_load_verify_file(context, files.ca_file.c_str()) != 1) {
+    throw InputError("cannot load a PEM certificate authority from " + files.ca_file.string());
+  }
+  require_host_name(context, address.host);
   return client;
 }
 
@@ -134,6 +158,7 @@ HttpResponse HttpClient::send_request(const HttpCall& call) {
     }
     return is_receiving && !receiver_error;
   };
+  certificate_error = X509_V_OK;
   const httplib::Result result = client_->send(request);
   if (receiver_error) std::rethrow_exception(receiver_error);
   // httplib fails on the trailer fields that end etcd's error responses, after it has read the whole body.

@@ -19,7 +19,7 @@ struct TlsClientFiles {
   std::filesystem::path ca_file;  // Replaces the system's certificate authorities.
   std::filesystem::path certificate_file;
   std::filesystem::path private_key_file;
-  /// Without `ca_file`, the server must present this file's first certificate, whatever names it has.
+  /// Without `ca_file`, the server must present this file's first certificate, whatever its names and dates.
   std::filesystem::path pinned_certificate_file;
 };
 

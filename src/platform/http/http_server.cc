@@ -56,7 +56,7 @@ std::string read_authorization(const std::filesystem::path& token_file) {
 
 /// Returns the key of the request's route, and the value of {id}.
 std::pair<std::string, std::string> split_route(const httplib::Request& request) {
-  std::string key = request.method + " " + request.path;
+  std::string key = (request.method == "HEAD" ? "GET" : request.method) + " " + request.path;
   for (std::size_t start = key.find('/') + 1; start != 0; start = key.find('/', start) + 1) {
     if (std::isdigit(static_cast<unsigned char>(key[start])) == 0) continue;
     const std::string parameter = key.substr(start, key.find('/', start) - start);

@@ -8,6 +8,7 @@
 #include "core/ledger/archive.h"
 #include "gateway/archive/test_postgres.h"
 #include "platform/io/address.h"
+#include "platform/io/file.h"
 #include "platform/io/tcp_socket.h"
 #include "support/wait_until.h"
 
@@ -43,6 +44,19 @@ TEST(PostgresConnectionTest, TriesASilentFirstHostOnlyOnce) {
   int attempt_count = 0;
   while (FileDescriptor(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC)).get() >= 0) ++attempt_count;
   EXPECT_EQ(attempt_count, 1);
+}
+
+TEST(PostgresConnectionTest, ReaderAcceptsAStandbyOnlyAsItsOnlyHost) {
+  const TestPostgres postgres;
+  postgres.server->stop_service();
+  write_file_atomically(postgres.directory.get_path() / "postgres/data/standby.signal", "");
+  postgres.server->start_service();
+  std::string uri = postgres.get_uri();
+  EXPECT_EQ(query_integer(*open_sql_connection(uri, {}), "SELECT 1::BIGINT WHERE pg_is_in_recovery()"), 1);
+  const std::size_t host_offset = uri.find('@') + 1;
+  uri.insert(host_offset, uri.substr(host_offset, uri.find('/', host_offset) - host_offset) + ",");
+  EXPECT_THAT([&] { return open_sql_connection(uri, {}); },
+              testing::ThrowsMessage<ArchiveError>(testing::HasSubstr("session is read-only")));
 }
 
 TEST(SqliteConnectionTest, WriterThatWaitsForAReaderLetsOtherReadersPass) {
