@@ -74,7 +74,7 @@ typedef struct vuora_session_config {
   /**
    * A 32 KiB file that keeps the ledger's counts if this process crashes together with a gateway's host. It holds no
    * secret. NULL selects one in $XDG_STATE_HOME/vuora or ~/.local/state/vuora (%LOCALAPPDATA%/vuora on Windows), which
-   * a restart with the same session, account and gateway_addresses finds again.
+   * a restart with the same session and account finds again, given the same token or any address of the same fleet.
    */
   const char* state_file;
 } vuora_session_config;

@@ -34,12 +34,15 @@ class EndpointLoop::State {
   void run_until_closed() {
     on_schedule_time_ = read_clock();
     while (has_work()) {
-      if (!fire_due_timers()) {
+      const bool has_fired_all_timers = fire_due_timers();
+      handle_iteration_();
+      if (!has_fired_all_timers) {
         read_input(std::exchange(has_paused_, false) ? kMaxCatchUpDuration : kTimeSlice);
       } else if (has_work()) {
         wait_for_work();
       }
     }
+    handle_iteration_();
   }
 
  private:
@@ -138,6 +141,7 @@ class EndpointLoop::State {
   Timestamp on_schedule_time_;  // No lateness before this time is left to report.
   Duration lateness_threshold_ = Duration::max();
   LatenessHandler handle_lateness_;
+  std::function<void()> handle_iteration_ = [] {};
 };
 
 EndpointLoop::EndpointLoop() : state_(std::make_unique<State>()) {}
@@ -153,6 +157,10 @@ void EndpointLoop::add_endpoint(const EndpointFactory& create_endpoint, Connecti
 void EndpointLoop::set_lateness_handler(Duration threshold, LatenessHandler handle_lateness) {
   state_->lateness_threshold_ = threshold;
   state_->handle_lateness_ = std::move(handle_lateness);
+}
+
+void EndpointLoop::set_iteration_handler(std::function<void()> handle_iteration) {
+  state_->handle_iteration_ = std::move(handle_iteration);
 }
 
 void EndpointLoop::set_wake_interval(Duration interval) { state_->moderator_ = WakeModerator(interval); }

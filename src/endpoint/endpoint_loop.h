@@ -43,6 +43,8 @@ class EndpointLoop {
   /// Reports each timer that fires over `threshold` late, and once per `threshold` a datagram that is read so late.
   /// The reported intervals end at `now`.
   void set_lateness_handler(Duration threshold, LatenessHandler handle_lateness);
+  /// `handle_iteration` runs after each time slice of input and timers, and so before each wait.
+  void set_iteration_handler(std::function<void()> handle_iteration);
   /// Makes a loop with several events in each `interval` wake only once in it.
   void set_wake_interval(Duration interval);
   /// Makes SIGINT and SIGTERM call close_endpoints.

@@ -18,6 +18,16 @@ void remove_abandoned_state_files(const std::filesystem::path& directory);
 /// Returns a name that a restart of the endpoint repeats. The account and the seed addresses distinguish fleets.
 [[nodiscard]] std::string format_state_file_name(const EndpointConfig& config);
 
+/// Returns the default state file in `directory`. A token does not name its fleet, so a file with another name is
+/// chosen only if it is of the same role, session and account, and its endpoint knew this token or one of the seed
+/// addresses. Gives a damaged file its size again.
+[[nodiscard]] std::filesystem::path prepare_default_state_file(const std::filesystem::path& directory,
+                                                               const EndpointConfig& config);
+
+/// Keeps checksums of the token and of the fleet's addresses in `config.record_region`, for prepare_default_state_file.
+/// Clears a region that belongs to another account.
+void record_fleet_checksums(EndpointConfig& config);
+
 /// Maps the records of `session_id` at `path`, and creates the file if it is missing. An earlier instance that still
 /// runs can no longer change it. The file is removed with the mapping if it then holds no record.
 /// Throws as take_over_file.

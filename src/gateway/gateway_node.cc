@@ -19,13 +19,14 @@ namespace {
 constexpr Duration kMinSnapshotInterval = 10ms;
 constexpr Duration kMemberSaveInterval = 200ms;
 
-LedgerServiceConfig create_ledger_config(const GatewayConfig& config) {
+LedgerServiceConfig create_ledger_config(const GatewayConfig& config, LedgerPusher& pusher) {
   LedgerServiceConfig ledger{.gateway_id = config.core.gateway_id,
                              .slot_count = config.core.get_max_connections(),
                              .data_directory = config.data_directory,
                              .archive = config.archive,
                              .log_retention = std::chrono::days{config.log_retention_days},
-                             .client_address = config.client.get_advertised_address()};
+                             .client_address = config.client.get_advertised_address(),
+                             .copy_urgent_entries = std::bind_front(&LedgerPusher::queue_entries, &pusher)};
   if (config.archive_retention_days > 0) ledger.archive_retention = std::chrono::days{config.archive_retention_days};
   return ledger;
 }
@@ -58,8 +59,8 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
     : core_config_(config.core),
       audit_log_(config.core.gateway_id, audit_output),
       policy_(config.key_file, config.data_directory / "policy"),
-      ledger_(create_ledger_config(config)),
       fleet_(config.get_local_member()),
+      ledger_(create_ledger_config(config, ledger_pusher_)),
       status_service_(*this, fleet_, policy_, ledger_) {
   if (config.etcd.endpoints.empty()) {
     set_members(config.gateways);
@@ -181,6 +182,9 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
       [this](const PolicyPush& push) { return replicator_->handle_push(push); },
       [this](const PolicyPull& pull) { return replicator_->handle_pull(pull); },
       [sources](const LedgerRequest& request) { return answer_ledger_request(sources, request); },
+      [this](const LedgerPush& push) {
+        return PeerReply{.error = ledger_.store_peer_entries(push.entries) ? "" : "its ledger's backlog is full"};
+      },
       [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};
   peer_server_.emplace(config.peer.bind_address, config.core.gateway_id, policy_,
                        [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });

@@ -7,6 +7,7 @@
 #include "gateway/data_plane.h"
 #include "gateway/directory/etcd_directory.h"
 #include "gateway/fleet_ledger.h"
+#include "gateway/ledger_pusher.h"
 
 namespace vuora {
 
@@ -50,8 +51,9 @@ class GatewayNode final : public ManagedGateway {
   // Each component uses only those above it, and they stop in reverse order.
   AuditLog audit_log_;
   PolicyStore policy_;
-  LedgerService ledger_;
   Fleet fleet_;
+  LedgerPusher ledger_pusher_{fleet_, policy_};
+  LedgerService ledger_;
   std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd and SQLite.
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;

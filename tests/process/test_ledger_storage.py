@@ -1,11 +1,16 @@
 """The ledger's history through changes of the clock, the disk and the archive."""
 
+import multiprocessing
+import os
 import shutil
 import signal
+import types
+from pathlib import Path
 
 import pytest
 
 from lab import query_ledger, run_program, run_vuora, wait_until
+from live_session import LiveSession
 from test_clock_steps import SteppedGateway
 
 
@@ -56,3 +61,40 @@ def test_start_on_a_read_only_disk_keeps_the_slots_through_a_crash(fleet, open_s
     gateway.start_process()
     query = ("--archive", fleet.directory / "archive.sqlite")
     wait_until(lambda: sum(other["sent_datagrams"] for other in query_ledger(*query)) >= row["sent_datagrams"] > 0)
+
+
+def run_endpoints_until_killed(tokens, gateways, truncates_state_files):
+    session = LiveSession(tokens, gateways, 2_000)
+    session.wait_for_frames(15)
+    paths = list(Path(os.environ["XDG_STATE_HOME"]).glob("vuora/*.state"))
+    for path in paths if truncates_state_files else ():
+        os.truncate(path, 0)
+    session.wait_for_frames(15)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def stream_and_kill_endpoints(gateways, truncates_state_files=False):
+    """Both endpoints crash after at least 30 frames of 2,000 bytes."""
+    tokens = gateways[0].call_api("POST", "/v1/tokens", session_id=1)
+    addresses = [types.SimpleNamespace(settings=gateway.settings) for gateway in gateways]
+    process = multiprocessing.get_context("spawn").Process(
+        target=run_endpoints_until_killed, args=(tokens, addresses, truncates_state_files), daemon=True
+    )
+    process.start()
+    process.join(120)
+    assert process.exitcode == -signal.SIGKILL
+
+
+def test_truncated_state_files_do_not_kill_the_application(fleet):
+    stream_and_kill_endpoints(fleet.start_gateways(1), truncates_state_files=True)
+    assert [path.stat().st_size for path in Path(os.environ["XDG_STATE_HOME"]).glob("vuora/*")] == [32_768] * 2
+
+
+def test_records_of_crashed_endpoints_reach_another_host(fleet):
+    gateways = fleet.start_hosts(2)
+    stream_and_kill_endpoints(gateways)
+
+    def read_video_bytes(gateway):
+        return sum(row["sent_video_bytes"] for row in query_ledger("--data-directory", gateway.data_directory))
+
+    wait_until(lambda: read_video_bytes(gateways[0]) == read_video_bytes(gateways[1]) >= 60_000)

@@ -22,11 +22,11 @@ constexpr Duration kBypassPollInterval = 200ms;
 struct Ledger::Components {
   Components(const LedgerConfig& config, MutableByteView slot_region, LogStorage& storage,
              ArchiveConnector connect_archive, LedgerTime now)
-      : collector(slot_region, backlog, config.wake_urgent_task, now),
+      : collector(slot_region, backlog, config, now),
         history(storage, config.seed),
         writer(storage, history, backlog),
         bypass(config.gateway_id, backlog, history, connect_archive),
-        urgent_uploader(config.gateway_id, collector, connect_archive),
+        urgent_uploader(config, collector, connect_archive),
         replicator(config, storage, history, std::move(connect_archive), now.monotonic) {}
 
   EntryBacklog backlog;
@@ -51,6 +51,12 @@ LedgerSink& Ledger::get_sink() { return components_->collector; }
 
 void Ledger::import_entries(std::vector<LedgerEntry> entries, Timestamp now) {
   components_->backlog.append_batch(BatchKind::closed, std::move(entries), now);
+}
+
+bool Ledger::store_peer_entries(std::vector<LedgerEntry> entries, Timestamp now) {
+  std::erase_if(entries,
+                [](const LedgerEntry& entry) { return !entry.gateway || entry.account.size() > kMaxAccountSize; });
+  return components_->backlog.append_batch(BatchKind::handover, std::move(entries), now).has_value();
 }
 
 Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {

@@ -31,6 +31,8 @@ class Ledger {
   [[nodiscard]] LedgerSink& get_sink();
   /// Queues the final entries of a predecessor whose slots are not in `slot_region`.
   void import_entries(std::vector<LedgerEntry> entries, Timestamp now);
+  /// Queues what another gateway's `copy_urgent_entries` has sent. Returns false if the backlog is full.
+  [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries, Timestamp now);
 
   /// Returns when to run `task` again. An early call is harmless. Failures are reported by get_health, and retried.
   Timestamp run_task(LedgerTask task, LedgerTime now);

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "core/ledger/ledger_entry.h"
 #include "core/ledger/retention_clock.h"
 #include "core/protocol/types.h"
 
@@ -21,6 +22,8 @@ struct LedgerConfig {
   Duration archive_retention{};
   /// When the archive last held the whole log, if a predecessor stopped with a backlog.
   std::optional<Timestamp> backlog_start_time;
+  /// Gets the records that neither endpoint holds, to copy them to another host. It must not block.
+  std::function<void(const std::vector<LedgerEntry>&)> copy_urgent_entries = [](const auto&) {};
 };
 
 /// Simultaneous readings of both clocks.

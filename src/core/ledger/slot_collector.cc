@@ -58,13 +58,13 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
   RecordRank client_rank_{};
 };
 
-SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, std::function<void()> handle_upload_request,
-                             LedgerTime now)
+SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, const LedgerConfig& config, LedgerTime now)
     : table_(region),
       backlog_(backlog),
       states_(table_.get_slots().size()),
       is_upload_requested_(states_.size()),
-      handle_upload_request_(std::move(handle_upload_request)),
+      handle_upload_request_(config.wake_urgent_task),
+      copy_entries_(config.copy_urgent_entries),
       collect_time_(now.monotonic),
       is_announced_(states_.size()),
       next_snapshot_time_(now.monotonic) {
@@ -107,6 +107,10 @@ std::optional<std::uint64_t> SlotCollector::store_handover(std::span<const Gatew
   const auto ticket =
       is_within_limit ? backlog_.append_batch(BatchKind::handover, std::move(entries), collect_time_) : std::nullopt;
   if (!ticket) ++refused_handover_count_;
+  const std::scoped_lock lock(sink_mutex_);
+  for (const ClientRecord& record : client_records) {
+    if (ticket) handed_over_ids_.insert(record.identity.connection_id);
+  }
   return ticket;
 }
 
@@ -125,6 +129,7 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
     table_.set_minute(floor_to_minute(now.wall));
     const std::scoped_lock sink_lock(sink_mutex_);
     handover_record_counts_.clear();
+    handed_over_ids_.clear();
   }
   if (forces_snapshot || now.monotonic >= next_snapshot_time_) {
     announce_opened_slots(now.monotonic);
@@ -143,11 +148,19 @@ LedgerTotals SlotCollector::retire_closed_slots(Timestamp now) {
     retired.indexes.push_back(index);
     entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::final).value());
     totals += derive_totals(entries.back());
+    copy_abandoned_entry(entries.back());
   }
   if (entries.empty()) return totals;
   retired.batch_sequence = backlog_.append_batch(BatchKind::closed, std::move(entries), now).value();
   retired_slots_.push_back(std::move(retired));
   return totals;
+}
+
+void SlotCollector::copy_abandoned_entry(const LedgerEntry& entry) {
+  std::unique_lock lock(sink_mutex_);
+  if (entry.get_identity().epoch == 0 || handed_over_ids_.contains(entry.get_identity().connection_id)) return;
+  lock.unlock();
+  copy_entries_({entry});
 }
 
 void SlotCollector::free_saved_slots() {

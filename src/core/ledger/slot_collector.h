@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/ledger/entry_backlog.h"
 #include "core/ledger/ledger_config.h"
@@ -18,8 +19,7 @@ class SlotCollector final : public LedgerSink {
   static constexpr std::size_t kMaxHandoverRecordsPerMinute = 512;
 
   /// Queues the records that a crashed predecessor left in `region`.
-  SlotCollector(MutableByteView region, EntryBacklog& backlog, std::function<void()> handle_upload_request,
-                LedgerTime now);
+  SlotCollector(MutableByteView region, EntryBacklog& backlog, const LedgerConfig& config, LedgerTime now);
 
   [[nodiscard]] std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& identity,
                                                       std::string_view account) override;
@@ -48,6 +48,8 @@ class SlotCollector final : public LedgerSink {
 
   /// Returns the totals of the slots that it retired.
   LedgerTotals retire_closed_slots(Timestamp now);
+  /// Copies `entry` to another host unless its client has survived to hand the connection over.
+  void copy_abandoned_entry(const LedgerEntry& entry);
   void free_saved_slots();
   /// Queues a first entry of each new connection, without which the archive would call its account's total complete.
   void announce_opened_slots(Timestamp now);
@@ -62,11 +64,13 @@ class SlotCollector final : public LedgerSink {
   std::vector<std::atomic<bool>> is_upload_requested_;
   std::atomic<bool> has_upload_request_ = false;
   std::function<void()> handle_upload_request_;
+  decltype(LedgerConfig::copy_urgent_entries) copy_entries_;
   std::atomic<Timestamp> collect_time_;
 
   mutable std::mutex sink_mutex_;  // Sending threads take this lock, but never `collect_mutex_`.
   std::vector<std::size_t> free_indexes_;
   std::map<SessionId, std::size_t> handover_record_counts_;  // In this minute.
+  std::set<ConnectionId> handed_over_ids_;                   // By their clients, in this minute.
   std::atomic<std::uint64_t> refused_handover_count_ = 0;
 
   mutable std::mutex collect_mutex_;

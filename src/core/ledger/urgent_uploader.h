@@ -9,14 +9,18 @@ namespace vuora {
 /// The same records reach the archive through the log later, so a failed upload is neither repeated nor reported.
 class UrgentUploader {
  public:
-  UrgentUploader(GatewayId gateway_id, SlotCollector& collector, ArchiveConnector connect_archive)
-      : gateway_id_(gateway_id), collector_(collector), connect_archive_(std::move(connect_archive)) {}
+  UrgentUploader(const LedgerConfig& config, SlotCollector& collector, ArchiveConnector connect_archive)
+      : gateway_id_(config.gateway_id),
+        copy_entries_(config.copy_urgent_entries),
+        collector_(collector),
+        connect_archive_(std::move(connect_archive)) {}
 
   /// Returns when to call it again, unless a slot requests an upload sooner.
   Timestamp upload_entries(Timestamp now);
 
  private:
   GatewayId gateway_id_;
+  decltype(LedgerConfig::copy_urgent_entries) copy_entries_;
   SlotCollector& collector_;
   ArchiveConnector connect_archive_;
   Timestamp next_upload_time_ = Timestamp::min();

@@ -7,6 +7,7 @@
 #include "endpoint/api/callback_observer.h"
 #include "endpoint/api/session_thread.h"
 #include "endpoint/state_file.h"
+#include "endpoint/state_file_writer.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/os.h"
@@ -18,6 +19,7 @@ static_assert(VUORA_MAX_FRAME_SIZE == kMaxFrameSize.count && VUORA_MAX_MESSAGE_S
 static_assert(VUORA_CHANNEL_COUNT == kChannelCount && VUORA_CHANNEL_BUFFER_SIZE == kChannelBufferSize);
 
 struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
+  std::optional<StateFileWriter> state_file;
   std::unique_ptr<EndpointObserver> observer;
   std::variant<DesktopSession*, ClientSession*> endpoint;  // The loop owns it, so only a task may use it.
   SessionStatistics final_statistics;
@@ -75,7 +77,7 @@ std::filesystem::path choose_state_path(const EndpointConfig& config) {
   const std::filesystem::path directory = create_state_directory();
   static std::once_flag cleanup_flag;
   std::call_once(cleanup_flag, remove_abandoned_state_files, directory);
-  return directory / format_state_file_name(config);
+  return prepare_default_state_file(directory, config);
 }
 
 /// The arguments of a function that takes a broker secret, not yet validated.
@@ -99,7 +101,8 @@ std::size_t require_stream(std::optional<std::size_t> size) {
   return *size;
 }
 
-EndpointConfig convert_config(const vuora_session_config& config, Role role,
+/// Also opens the state file of `session`.
+EndpointConfig convert_config(vuora_session& session, const vuora_session_config& config, Role role,
                               const std::optional<SecretArgument>& secret) {
   EndpointConfig result{.token = convert_token(config.token),
                         .seed = generate_random<std::uint64_t>(),
@@ -116,8 +119,11 @@ EndpointConfig convert_config(const vuora_session_config& config, Role role,
     std::ignore = split_address(require_pointer(address, "a gateway address"));
     result.seed_addresses.emplace_back(address);
   }
-  result.record_region = open_state_file(config.state_file != nullptr ? config.state_file : choose_state_path(result),
-                                         result.token.claims.session_id);
+  StateFileWriter& file = session.state_file.emplace(
+      config.state_file != nullptr ? config.state_file : choose_state_path(result), result.token.claims.session_id);
+  result.record_region = file.get_region();
+  record_fleet_checksums(result);
+  session.thread.get_loop().set_iteration_handler([&file] { file.save_changes(); });
   return result;
 }
 
@@ -212,8 +218,8 @@ vuora_status open_desktop(const vuora_desktop_config* config, const std::optiona
       config, session, [&](EndpointIo& io, BufferPool& /*pool*/, DesktopObserver& observer, Timestamp now) {
         const EncoderCapabilities encoder{.obeys_targets = !config->ignores_targets,
                                           .supports_reference_recovery = config->supports_reference_recovery};
-        return create_desktop_session(convert_config(config->session, Role::desktop, secret), encoder, io, observer,
-                                      now);
+        return create_desktop_session(convert_config(**session, config->session, Role::desktop, secret), encoder, io,
+                                      observer, now);
       });
 }
 
@@ -221,7 +227,8 @@ vuora_status open_client(const vuora_client_config* config, const std::optional<
                          vuora_session** session) {
   return open_session<ClientCallbackObserver>(
       config, session, [&](EndpointIo& io, BufferPool& pool, ClientObserver& observer, Timestamp now) {
-        return create_client_session(convert_config(config->session, Role::client, secret), io, pool, observer, now);
+        return create_client_session(convert_config(**session, config->session, Role::client, secret), io, pool,
+                                     observer, now);
       });
 }
 

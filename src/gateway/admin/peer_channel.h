@@ -48,7 +48,12 @@ struct LedgerRequest {
   bool needs_every_minute = false;
 };
 
-using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest>;
+/// The peer adds the entries to its ledger. Release 0.2.0 closes the connection.
+struct LedgerPush {
+  std::vector<LedgerEntry> entries;
+};
+
+using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest, LedgerPush>;
 
 struct PeerReply {
   std::string error;  // Empty on success.

@@ -73,7 +73,7 @@ struct LedgerService::Components {
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
-             config.archive_retention.value_or(0s), backlog_time_file.get_start_time()},
+             config.archive_retention.value_or(0s), backlog_time_file.get_start_time(), config.copy_urgent_entries},
             memory.get_region(), storage, [this] { return connect_archive(); }, clock.read_time()) {}
 
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
@@ -201,6 +201,10 @@ LedgerService::~LedgerService() {
 }
 
 LedgerSink& LedgerService::get_sink() { return components_->ledger.get_sink(); }
+
+bool LedgerService::store_peer_entries(std::vector<LedgerEntry> entries) {
+  return components_->ledger.store_peer_entries(std::move(entries), get_monotonic_time());
+}
 
 LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }
 

@@ -20,6 +20,7 @@ struct LedgerServiceConfig {
   /// deleted history cannot settle a dispute. Set it when policy limits retention. See journal/ledger-storage.md.
   std::optional<Duration> archive_retention;
   std::string client_address;  // As advertised. It distinguishes gateways of different fleets on one host.
+  decltype(LedgerConfig::copy_urgent_entries) copy_urgent_entries = LedgerConfig{}.copy_urgent_entries;
 };
 
 struct SessionHistory {
@@ -37,6 +38,8 @@ class LedgerService {
   ~LedgerService();
 
   [[nodiscard]] LedgerSink& get_sink();
+  /// As Ledger::store_peer_entries.
+  [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries);
   /// Returns the current sum over the connections that this process opened. Performs no I/O, nor does get_health.
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health() const;

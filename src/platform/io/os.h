@@ -72,4 +72,15 @@ using MappedRegion = std::shared_ptr<std::uint8_t>;
 [[nodiscard]] MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
                                           std::function<bool(const MappedRegion&)> is_disposable);
 
+/// Unlike the mapping itself, these raise no signal if the file is truncated.
+struct MappedFileAccess {
+  /// Reads from offset 0. Throws std::system_error on failure.
+  std::function<void(MutableByteView bytes)> read_bytes;
+  /// Ignores a failure.
+  std::function<void(std::size_t offset, ByteView bytes)> write_bytes;
+};
+
+/// `region` is what take_over_file has just returned for `path`. The result holds it. Throws std::system_error.
+[[nodiscard]] MappedFileAccess access_mapped_file(const std::filesystem::path& path, MappedRegion region);
+
 }  // namespace vuora

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <pwd.h>
 #include <sys/stat.h>
 
@@ -103,6 +104,17 @@ MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
   return {region.get(), [region, is_disposable = std::move(is_disposable), own_path = absolute(path),
                          inode = get_inode(path)](void* /*start*/) {
             if (is_disposable(region) && get_inode(own_path) == inode) ::unlink(own_path.c_str());
+          }};
+}
+
+MappedFileAccess access_mapped_file(const std::filesystem::path& path, MappedRegion region) {
+  const std::string operation = "cannot read " + path.string();
+  const auto file = std::make_shared<FileDescriptor>(open_file(path, O_RDWR | O_NOFOLLOW, operation));
+  return {[file, operation](MutableByteView bytes) {
+            check_system_call(::pread(file->get(), bytes.data(), bytes.size(), 0), operation);
+          },
+          [file, region = std::move(region)](std::size_t offset, ByteView bytes) {
+            std::ignore = ::pwrite(file->get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
           }};
 }
 

@@ -3,6 +3,7 @@
 // Needs winsock2.h, which os.h includes, to come first.
 #include <mmsystem.h>
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <thread>
 
@@ -150,6 +151,12 @@ MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
             FILE_DISPOSITION_INFO disposition{TRUE};
             ::SetFileInformationByHandle(file.get(), FileDispositionInfo, &disposition, sizeof(disposition));
           }};
+}
+
+// Windows does not truncate a mapped file.
+MappedFileAccess access_mapped_file(const std::filesystem::path& /*path*/, MappedRegion region) {
+  return {[region](MutableByteView bytes) { std::copy_n(region.get(), bytes.size(), bytes.begin()); },
+          [region](std::size_t offset, ByteView bytes) { std::ranges::copy(bytes, region.get() + offset); }};
 }
 
 }  // namespace vuora

@@ -27,7 +27,9 @@ WallTime parse_wall_time(const std::string& text, std::string_view option_name) 
     if (::strptime(text.c_str(), format, &fields) != text.c_str() + text.size()) continue;
     const std::chrono::year_month_day date =
         std::chrono::year{fields.tm_year + 1900} / (fields.tm_mon + 1) / fields.tm_mday;
-    if (!date.ok() || date.year() < kMinYear || date.year() > kMaxYear) break;
+    if (!date.ok() || date.year() < kMinYear || date.year() > kMaxYear ||
+        std::chrono::abs(fields.tm_gmtoff * 1s) >= 24h)
+      break;
     return std::chrono::sys_days{date} + (fields.tm_hour * 1h) + (fields.tm_min * 1min) +
            ((fields.tm_sec - fields.tm_gmtoff) * 1s);
   }

@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "core/session/endpoint/record_store.h"
+#include "endpoint/state_file_writer.h"
 #include "platform/io/file.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace vuora {
 namespace {
@@ -66,6 +68,58 @@ TEST_F(StateFileTest, NameIdentifiesEndpointAndFleetButNotToken) {
   EXPECT_NE(name, format_name({}, {"c:1"}));
   EXPECT_NE(name, format_name({.session_id = 1}, {"a:1", "b:1"}));
   EXPECT_NE(name, format_name({.role = Role::desktop}, {"a:1", "b:1"}));
+}
+
+TEST_F(StateFileTest, WriterRestoresAFileThatIsTruncatedWhileItRuns) {
+  Instance(path_).store.save_record(create_record(1));
+  std::optional<StateFileWriter> writer(std::in_place, path_, kOwnSessionId);
+  RecordStore store(writer->get_region());
+  EXPECT_THAT(store.load_records(kOwnSessionId), testing::ElementsAre(create_record(1)));
+  resize_file(path_, 0);
+  store.save_record(create_record(2));
+  writer->save_changes();
+  EXPECT_TRUE(wait_until(
+      [&] { return read_file(path_) == view_as_text({writer->get_region().get(), RecordStore::kRegionSize}); }));
+  store.erase_record(create_record(2));
+  writer.reset();
+  EXPECT_TRUE(wait_until([&] { return !exists(path_); }));
+}
+
+TEST_F(StateFileTest, RestartFindsItByTheTokenOrAnyAddressOfItsFleet) {
+  const TokenClaims claims{.session_id = kOwnSessionId, .account = "acme"};
+  EndpointConfig config{.token = {.claims = claims}, .seed_addresses = {"a:1"}};
+  const std::filesystem::path path = prepare_default_state_file(directory_.get_path(), config);
+  config.record_region = open_state_file(path, kOwnSessionId);
+  record_fleet_checksums(config);
+  config.handle_gateways({{.desktop_address = "b:0", .client_address = "b:1"}});
+  const auto find_file = [&](const TokenClaims& other_claims, const std::string& address) {
+    return prepare_default_state_file(directory_.get_path(),
+                                      {.token = {.claims = other_claims}, .seed_addresses = {address}});
+  };
+  const TokenClaims renewed_claims{.session_id = kOwnSessionId, .account = "acme", .issue_time = WallTime{1h}};
+  EXPECT_EQ(find_file(renewed_claims, "b:1"), path);
+  EXPECT_EQ(find_file(claims, "c:1"), path);
+  EXPECT_NE(find_file(renewed_claims, "c:1"), path);
+  EXPECT_NE(find_file({.session_id = kOwnSessionId, .account = "other"}, "b:1"), path);
+  EXPECT_NE(find_file({.session_id = 70, .account = "acme"}, "b:1"), path);
+}
+
+TEST_F(StateFileTest, DefaultFileThatIsPartlyTruncatedKeepsItsFirstRecords) {
+  path_ = prepare_default_state_file(directory_.get_path(), {});
+  Instance(path_).store.save_record(create_record(1));
+  resize_file(path_, 2'000);
+  EXPECT_THAT(Instance(prepare_default_state_file(directory_.get_path(), {})).inherited_records,
+              testing::ElementsAre(create_record(1)));
+}
+
+TEST_F(StateFileTest, AnotherAccountInheritsNoRecords) {
+  Instance(path_).store.save_record(create_record(1));
+  for (const auto& [account, record_count] : {std::pair{"acme", 1}, {"acme", 1}, {"other", 0}}) {
+    EndpointConfig config{.token = {.claims = {.account = account}},
+                          .record_region = open_state_file(path_, kOwnSessionId)};
+    record_fleet_checksums(config);
+    EXPECT_EQ(RecordStore(config.record_region).load_records(kOwnSessionId).size(), record_count);
+  }
 }
 
 }  // namespace

@@ -91,4 +91,10 @@ void RecordStore::erase_record(const EndpointRecord& record) {
   used_slots_.erase(used);
 }
 
+MutableByteView RecordStore::get_spare_bytes(std::uint8_t* region) {
+  const MutableByteView slot(region + (((kRegionSize / sizeof(Slot)) - 1) * sizeof(Slot)), sizeof(Slot));
+  const ByteView control_word = slot.first(sizeof(std::uint64_t));
+  return std::ranges::all_of(control_word, std::logical_not{}) ? slot.subspan(control_word.size()) : MutableByteView{};
+}
+
 }  // namespace vuora

@@ -28,6 +28,9 @@ class RecordStore {
   /// Does nothing if a newer record has replaced `record`.
   void erase_record(const EndpointRecord& record);
 
+  /// Returns bytes of the last slot for another use, or none once a record has needed that slot.
+  [[nodiscard]] static MutableByteView get_spare_bytes(std::uint8_t* region);
+
  private:
   struct Slot;
   struct UsedSlot {

@@ -129,6 +129,7 @@ class SessionConnections : public Interface {
         token_(config.token, now - config.token_age),
         state_(observer),
         connections_(config, io, token_.get_token()),
+        handle_gateways_(config.handle_gateways),
         handovers_(config.token.claims.session_id, config.record_region) {
     if (config.gateways.empty() && config.seed_addresses.empty()) {
       throw InputError("a session needs at least one gateway address");
@@ -304,6 +305,7 @@ class SessionConnections : public Interface {
   void handle_membership(const Membership& membership) {
     if (std::exchange(membership_digest_, membership.digest) == membership.digest) return;
     connections_.set_gateways(membership.gateways);
+    handle_gateways_(membership.gateways);
   }
 
   /// Returns whether to hand over records on `connection`, whose token the gateway has refused.
@@ -457,6 +459,7 @@ class SessionConnections : public Interface {
   ConnectionSet<Connection> connections_;
   Connection* primary_ = nullptr;
   Epoch epoch_ = 0;
+  decltype(EndpointConfig::handle_gateways) handle_gateways_;
   HandoverQueue handovers_;
 };
 

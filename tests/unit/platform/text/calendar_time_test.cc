@@ -15,8 +15,8 @@ TEST(CalendarTimeTest, ConvertsEachAcceptedFormToUtc) {
 }
 
 TEST(CalendarTimeTest, RefusesInvalidAndAmbiguousTimes) {
-  for (const char* text :
-       {"", "2027-02-29", "27-01-08", "01/08/2027", "2027-01-08T24:30", "9999-01-01", "2027-01-08 3pm"}) {
+  for (const char* text : {"2027-01-09T06:00+25:00", "", "2027-02-29", "27-01-08", "01/08/2027", "2027-01-08T24:30",
+                           "9999-01-01", "2027-01-08 3pm"}) {
     EXPECT_THROW(std::ignore = parse_wall_time(text, "--from"), InputError) << text;
   }
 }

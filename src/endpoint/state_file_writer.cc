@@ -1,0 +1,84 @@
+#include "endpoint/state_file_writer.h"
+
+#include <condition_variable>
+#include <mutex>
+
+#include "core/session/endpoint/record_store.h"
+#include "platform/io/os.h"
+#include "platform/io/process_settings.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kLastWriteTimeout = 1s;
+/// A kill can end a write only between two pages.
+constexpr std::size_t kStatePageSize = 4'096;
+
+}  // namespace
+
+struct StateFileWriter::State {
+  void write_changes(const MappedFileAccess& file) {
+    ByteVector bytes(RecordStore::kRegionSize);
+    for (std::unique_lock lock(mutex);; lock.lock()) {
+      condition.wait(lock, [this] { return has_changes || is_closing; });
+      if (!std::exchange(has_changes, false)) return;
+      bytes = snapshot;
+      lock.unlock();
+      // Backward, so that each DoubleBuffer's value is written before the control word that selects it.
+      for (std::size_t end = bytes.size(); end > 0; end -= kStatePageSize) {
+        file.write_bytes(end - kStatePageSize, ByteView(bytes).first(end).last(kStatePageSize));
+      }
+    }
+  }
+
+  ByteVector region = ByteVector(RecordStore::kRegionSize);
+
+  std::mutex mutex;
+  std::condition_variable condition;
+  ByteVector snapshot;  // Of `region`, at the last save_changes.
+  bool has_changes = false;
+  bool is_closing = false;
+  bool is_closed = false;
+};
+
+StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId session_id)
+    : state_(std::make_shared<State>()) {
+  // Until the file has been read, `snapshot` is empty, and a failure must leave the file in place.
+  MappedRegion mapping =
+      take_over_file(path, RecordStore::kRegionSize, [state = state_, session_id](const MappedRegion&) {
+        return !state->snapshot.empty() &&
+               RecordStore({state, state->snapshot.data()}).load_records(session_id).empty();
+      });
+  MappedFileAccess file = access_mapped_file(path, std::move(mapping));
+  file.read_bytes(state_->region);
+  state_->snapshot = state_->region;
+  start_detached_thread([state = state_, file = std::move(file)]() mutable {
+    set_thread_name("vuora-state");
+    state->write_changes(file);
+    file = {};
+    const std::scoped_lock lock(state->mutex);
+    state->is_closed = true;
+    state->condition.notify_all();
+  });
+}
+
+StateFileWriter::~StateFileWriter() {
+  save_changes();
+  std::unique_lock lock(state_->mutex);
+  state_->is_closing = true;
+  state_->condition.notify_all();
+  state_->condition.wait_for(lock, kLastWriteTimeout, [this] { return state_->is_closed; });
+}
+
+std::shared_ptr<std::uint8_t> StateFileWriter::get_region() const { return {state_, state_->region.data()}; }
+
+void StateFileWriter::save_changes() {
+  // Only this function changes `snapshot`, so the comparison needs no lock.
+  if (state_->snapshot == state_->region) return;
+  const std::scoped_lock lock(state_->mutex);
+  state_->snapshot = state_->region;
+  state_->has_changes = true;
+  state_->condition.notify_all();
+}
+
+}  // namespace vuora

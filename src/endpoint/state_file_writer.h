@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/protocol/types.h"
+
+namespace vuora {
+
+/// Keeps an endpoint's state in private memory, which a thread of its own copies to the state file. A blocked disk then
+/// cannot stall the session, and a truncated or failing file cannot raise SIGBUS.
+class StateFileWriter {
+ public:
+  /// Takes over the file at `path`, and throws, as open_state_file does.
+  StateFileWriter(const std::filesystem::path& path, SessionId session_id);
+  StateFileWriter(const StateFileWriter&) = delete;
+  StateFileWriter& operator=(const StateFileWriter&) = delete;
+  /// Waits up to a second for the last write, and for the removal of a file without records.
+  ~StateFileWriter();
+
+  /// Returns the memory for EndpointConfig::record_region.
+  [[nodiscard]] std::shared_ptr<std::uint8_t> get_region() const;
+  /// Starts a write if the region has changed. Call it from the thread that changes the region. It never blocks.
+  void save_changes();
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace vuora
