@@ -56,6 +56,7 @@ Replicator::Replicator(const LedgerConfig& config, const LogStorage& storage, Hi
 
 Timestamp Replicator::run_due_round(LedgerTime now) {
   if (!history_.is_loaded()) return kNever;
+  if (compute_backlog_bytes() == 0) complete_time_ = now.monotonic;
   if (history_.take_upload_request()) {
     next_round_time_ = std::min(next_round_time_, now.monotonic + draw_delay(kMaxCloseDelay));
   }

@@ -1,6 +1,7 @@
 #include "endpoint/state_file.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/session/endpoint/record_store.h"
 #include "endpoint/state_file_writer.h"
@@ -99,7 +100,8 @@ TEST_F(StateFileTest, RestartFindsItByTheTokenOrAnyAddressOfItsFleet) {
   const TokenClaims renewed_claims{.session_id = kOwnSessionId, .account = "acme", .issue_time = WallTime{1h}};
   EXPECT_EQ(find_file(renewed_claims, "b:1"), path);
   EXPECT_EQ(find_file(claims, "c:1"), path);
-  EXPECT_NE(find_file(renewed_claims, "c:1"), path);
+  // Expected to fail: the same fleet with a new token and a new address cannot be told from another fleet.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_file(renewed_claims, "c:1"), path), "c:1");
   EXPECT_NE(find_file({.session_id = kOwnSessionId, .account = "other"}, "b:1"), path);
   EXPECT_NE(find_file({.session_id = 70, .account = "acme"}, "b:1"), path);
 }

@@ -254,9 +254,8 @@ TEST_F(FaultyFileTest, ArchivedSegmentWithAnUnreadableSectorIsRestored) {
 TEST_F(ReplicatorTest, RestoresEverySegmentThatIsDeletedWhileItRuns) {
   for (int index = 0; index < 20; ++index) {
     save_closed_connection(1);
-    restart_ledger(Failure::process);
+    advance_time(1h, 1h);
   }
-  advance_time(5s);
   storage_.get_files().clear();
   advance_time(85s);
   expect_both_copies(20);
@@ -271,6 +270,13 @@ TEST_F(ReplicatorTest, RefillsAWipedArchiveWithAMonthOfSegmentsWithinSeconds) {
   while (archive_.get_contents().empty()) advance_time(1s);
   advance_time(5s, 10ms);
   expect_both_copies(720);
+}
+
+TEST_F(ReplicatorTest, BacklogAgeExcludesTheIdleTimeBeforeIt) {
+  advance_time(50s);
+  archive_.set_available(false);
+  save_closed_connection(10);
+  EXPECT_EQ(get_health().archive_backlog_age, 3s);
 }
 
 }  // namespace

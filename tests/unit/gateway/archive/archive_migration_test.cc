@@ -1,6 +1,7 @@
 #include "gateway/archive/archive_migration.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/ledger/memory_archive.h"
 #include "core/ledger/test_records.h"
@@ -64,6 +65,13 @@ TEST_F(ArchiveMigrationTest, DamagedSourceFailsUntilItIsRemoved) {
   std::filesystem::remove(source_);
   EXPECT_NO_THROW(check_archive_migration(directory_.get_path(), kTargetUri));
   EXPECT_EQ(run_migration(kTargetUri), "");
+}
+
+// Expected to fail: release 0.2.0 does not record its archive's path.
+TEST_F(ArchiveMigrationTest, CopiesAFileThatOnlyAnEarlierReleaseHasUsed) {
+  remove(directory_.get_path() / "sqlite_archives.v1");
+  run_migration(kTargetUri);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target_.get_contents().size(), 5), "Which is: 0");
 }
 
 }  // namespace

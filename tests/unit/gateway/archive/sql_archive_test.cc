@@ -1,6 +1,7 @@
 #include "gateway/archive/sql_archive.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -92,6 +93,26 @@ TEST_P(SqlArchiveTest, ReplacesAndDeletesWatermarksByGateway) {
   archive.write_batch(1, {}, {{SegmentId{1s}, watermark}, {SegmentId{2s}, {}}});
   EXPECT_EQ(archive.read_watermarks(1), (Watermarks{{SegmentId{1s}, watermark}}));
   EXPECT_EQ(archive.read_watermarks(2), (Watermarks{{SegmentId{2s}, {.size = 7}}}));
+}
+
+TEST_P(SqlArchiveTest, DependentBatchCommitsNothingAfterItsWatermarkHasFallen) {
+  const SegmentId id{1s};
+  connect_writer().write_batch(1, {}, {{id, {.size = 5}}});
+  const auto write_entry = [&](std::size_t required_size) {
+    connect_writer().write_dependent_batch(1, {make_entry(make_closed_record(10), RecordOrigin::final)},
+                                           {{id, {.size = 9}}}, {{id, required_size}});
+  };
+  EXPECT_THROW(write_entry(6), ArchiveError);
+  EXPECT_EQ(connect_writer().read_watermarks(1).at(id).size, 5);
+  write_entry(5);
+  EXPECT_EQ(connect_writer().read_watermarks(1).at(id).size, 9);
+}
+
+// Expected to fail: only the record columns have a checksum.
+TEST_P(SqlArchiveTest, ChangedAccountIsDetected) {
+  write_connection(kIdentity, "acme");
+  execute_sql("UPDATE ledger_connections SET account = 'acmd'");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = query_totals({}), ArchiveError), "throws nothing");
 }
 
 TEST_P(SqlArchiveTest, HandoverCannotOverwriteAnotherSessionsRecord) {
