@@ -47,12 +47,15 @@ struct FakeLedger final : LedgerSink {
     explicit Slot(FakeLedger& owner) : ledger(owner) {}
 
     void write_intent(Traffic /*traffic*/) override {}
-    void write_gateway_record(const GatewayRecord& /*record*/) override {}
+    void write_gateway_record(const GatewayRecord& record) override {
+      if (std::exchange(epoch, record.identity.epoch) != record.identity.epoch) ledger.store_record({record.identity});
+    }
     void write_client_record(const ClientRecord& record) override { ledger.store_record(record); }
     void request_upload() override {}
     void list_hot_memory(PrefetchList& /*list*/) const override {}
 
     FakeLedger& ledger;
+    Epoch epoch = 0;
   };
 
   std::unique_ptr<LedgerSlot> open_slot(const ConnectionIdentity& /*identity*/, std::string_view /*account*/) override {
@@ -72,7 +75,9 @@ struct FakeLedger final : LedgerSink {
   void store_record(const ClientRecord& record) {
     const std::scoped_lock lock(mutex);
     ClientRecord& stored = client_records[record.identity.connection_id];
-    if (record.version > stored.version) stored = record;
+    const Epoch epoch = std::max(stored.identity.epoch, record.identity.epoch);
+    if (record.version >= stored.version) stored = record;
+    stored.identity.epoch = epoch;
   }
 
   std::atomic<std::size_t> slot_count = 0;

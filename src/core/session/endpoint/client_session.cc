@@ -67,7 +67,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void request_keyframe(Timestamp now) override {
-    sequencer_.reset_decoder();
+    // The request takes at least this long to reach the encoder, even on an asymmetric path.
+    sequencer_.request_keyframe(now + (connections_.get_round_trip() / 4));
     if (primary_ != nullptr) send_status(*primary_, now);
   }
 
@@ -115,8 +116,18 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void handle_role_content(const SealedContent& content, Timestamp now) override {
     if (const auto* acknowledgment = std::get_if<InputAcknowledgment>(&content)) {
+      if (input_desktop_id_ == get_cipher().get_selected_id()) {
+        adopt_input_stream(input_desktop_id_.value(), acknowledgment->stream_id, now);
+      }
       input_.handle_acknowledgment(*acknowledgment, now);
     }
+  }
+
+  /// A desktop's stream ids increase, and a datagram may overtake an earlier announcement.
+  void adopt_input_stream(std::uint64_t desktop_id, InputStreamId stream_id, Timestamp now) {
+    const bool is_same_desktop = std::exchange(input_desktop_id_, desktop_id) == desktop_id;
+    if (is_same_desktop && static_cast<std::int32_t>(stream_id - input_.get_stream_id().value()) < 0) return;
+    input_.set_stream_id(stream_id, now);
   }
 
   void handle_client_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time,
@@ -217,7 +228,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   void handle_desktop_state(ClientSideConnection& connection, const DesktopState& state, Timestamp now) {
     if (!search_.handle_desktop_state(state, now)) return;
-    input_.set_stream_id(state.input_stream_id, now);
+    adopt_input_stream(state.instance_id, state.input_stream_id, now);
     if (epoch_ > 0 && !has_working_primary())
       send_heartbeat(connection, now);  // A restarted desktop awaits the report.
     const bool was_fleet_full = std::exchange(is_fleet_full_, state.is_fleet_full);
@@ -411,7 +422,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   bool settle_session(CloseReason reason, Timestamp now) override {
-    if (!end_ && !announced_end_) announce_end();
+    if (!announced_end_ && (!end_ || get_next_frame_index() >= end_->end_index)) announce_end();
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);
       if (primary_->is_established() && now >= end_deadline_) primary_->set_finished();
@@ -462,6 +473,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   InterruptionLog interruptions_;
   std::optional<FrameIndex> interruption_end_index_;  // The epoch's first index, until the desktop has had its report.
   InputSender input_;
+  std::optional<std::uint64_t> input_desktop_id_;  // The instance whose stream `input_` uses.
   DesktopSearch search_;
   PathEstimate path_;
   GatewayId last_gateway_id_ = 0;

@@ -252,11 +252,11 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     // A restarted desktop may have a client that it has not met yet.
     const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended
                                                  : epochs_.get_move_cause() == MoveCause::desktop_restarted;
-    return has_client && now < *client_search_deadline_;
+    return has_client && now < *client_search_deadline_ && (!is_client_absent || frames_.has_unacknowledged_frames());
   }
 
   /// The end is announced through every gateway, because the primary may have just failed. The search for the
-  /// client continues until it has confirmed every outcome, or until kClientSearchTimeout.
+  /// client continues until it has confirmed the end, or until kClientSearchTimeout.
   bool settle_session(CloseReason reason, Timestamp now) override {
     frames_.flush_frames(now);
     frames_.end_epoch(LossReason::session_closed);
@@ -264,7 +264,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       const SessionEnd end{frames_.get_next_index(),
                            primary_ != nullptr ? LossReason::connection_lost : epochs_.get_interruption_reason()};
       for (DesktopSideConnection& connection : connections_) connection.announce_end(frames_.get_losses(), end);
-      if (frames_.has_unacknowledged_frames() && poll_client_search(now)) {
+      if (poll_client_search(now)) {
         epochs_.continue_client_search(now);
         return false;
       }

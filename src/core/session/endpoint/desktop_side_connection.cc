@@ -20,6 +20,8 @@ constexpr Duration kStaticReportInterval = 1s;
 constexpr PayloadBytes kLossyStreamKeyframeBudget{8'000};
 // While one gateway is silent, another one's echoes must be this frequent to show that the desktop's network works.
 constexpr Duration kMaxTestProbeInterval = 100ms;
+// This much of a round trip may be time in the hosts, which need not be symmetric.
+constexpr Duration kMaxLocalRoundTrip = 5ms;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -43,6 +45,10 @@ std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionU
   } else if (update.echoed_desktop_time) {
     const Duration max_delay = get_clock().get_min_round_trip() + (health_.get_test_interval() * 4 / 5);
     stream_tester_.record_echo(*update.echoed_desktop_time, max_delay, now);
+  }
+  if (update.echoed_desktop_time) {
+    first_echo_time_ = std::min(first_echo_time_, now);
+    has_independent_echo_ = *update.echoed_desktop_time > first_echo_time_ + kMaxLoneStall;
   }
   availability_ = update.availability;
   std::optional<GatewayRecord> last_checkpoint;
@@ -69,6 +75,10 @@ void DesktopSideConnection::handle_failure_report(const FailureReport& report, T
 
 bool DesktopSideConnection::has_connection(ConnectionId connection_id) const {
   return attachment_ && attachment_->get_connection_id() == connection_id;
+}
+
+bool DesktopSideConnection::is_route_measured() const {
+  return get_clock().get_min_round_trip() <= kFrameDeadline || has_independent_echo_;
 }
 
 bool DesktopSideConnection::has_session_slot() const {
@@ -158,9 +168,14 @@ void DesktopSideConnection::send_probe(Timestamp now) {
   send_record(DesktopToGateway{create_heartbeat({}, now)});
 }
 
+Timestamp DesktopSideConnection::convert_capture_time(Timestamp time, Timestamp now) const {
+  const Duration route_round_trip = std::max(get_clock().get_min_round_trip() - kMaxLocalRoundTrip, Duration{});
+  return get_earliest_gateway_time(time, now) + (route_round_trip / 2);
+}
+
 void DesktopSideConnection::send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now) {
   flush_static_ticks();
-  descriptor.capture_time = get_earliest_gateway_time(descriptor.capture_time, now);
+  descriptor.capture_time = convert_capture_time(descriptor.capture_time, now);
   send_record(FramePrefix{FrameHeader{create_heartbeat(kCheckpointInterval, now)}, descriptor}, payload);
 }
 

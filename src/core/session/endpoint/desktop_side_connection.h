@@ -46,6 +46,8 @@ class DesktopSideConnection final : public GatewayConnection {
   [[nodiscard]] bool has_active_client() const {
     return attachment_ && attachment_->client.checkpoint.identity.epoch != 0;
   }
+  /// Returns whether the minimum round trip is the route's, and not the result of one stall.
+  [[nodiscard]] bool is_route_measured() const;
   [[nodiscard]] Availability get_availability() const { return availability_; }
   [[nodiscard]] bool is_degraded() const { return availability_ == Availability::degraded; }
   /// Returns whether the gateway would accept an activation. A degraded one does, because it may be the only one.
@@ -94,6 +96,8 @@ class DesktopSideConnection final : public GatewayConnection {
   void send_heartbeat(Timestamp now);
   /// Sends a heartbeat that the gateway echoes at once.
   void send_probe(Timestamp now);
+  /// Converts to the gateway's clock. It assumes that a long route is symmetric, and is a lower bound otherwise.
+  [[nodiscard]] Timestamp convert_capture_time(Timestamp time, Timestamp now) const;
   /// `descriptor.capture_time` is on the desktop's clock. The frame also carries a heartbeat.
   void send_frame(FrameDescriptor descriptor, ByteView payload, Timestamp now);
   /// Closes the attached client's connection as `replaced` if it belongs to `instance_id`.
@@ -116,6 +120,8 @@ class DesktopSideConnection final : public GatewayConnection {
   std::optional<Timestamp> usable_time_;
   std::optional<LossNotice> static_ticks_;  // Those that the gateway has not been told of.
   Timestamp static_report_time_ = Timestamp::min();
+  Timestamp first_echo_time_ = kNever;
+  bool has_independent_echo_ = false;  // Of a heartbeat that was sent well after `first_echo_time_`.
   StreamTester stream_tester_;
   GatewayHealth health_;
   Reservation reservation_;

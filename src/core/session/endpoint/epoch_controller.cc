@@ -87,7 +87,7 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
   // Until an echo is prompt, a delayed update looks current, and a dead client in it looks younger than its
   // successor.
   const bool is_known_client = client_ && client_->id == update.client->instance_id;
-  if (!is_known_client && connection.get_clock().get_min_round_trip() > kFrameDeadline) {
+  if (!is_known_client && !connection.is_route_measured()) {
     hand_over_checkpoint(connection);
     connection.get_attachment().reset();
     return;

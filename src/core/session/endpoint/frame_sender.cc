@@ -67,7 +67,7 @@ void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activa
     losses_ = {};
   }
   store_.save_client_id(client.instance_id);
-  has_client_reported_ = has_client_reported_ || client.next_frame_index;
+  if (client.next_frame_index && !std::exchange(has_client_reported_, true)) client_next_index_.reset();
   // Either report of the client's next index may be outdated, and an unset one compares lower.
   const FrameIndex first_open_index =
       std::max(client.next_frame_index, client_next_index_).value_or(find_first_index(client_start_time));
@@ -83,7 +83,13 @@ void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activa
   activation.first_frame_index = has_client_reported_ || activation.is_keyframe_next ? next_index_ : first_open_index;
   activation.last_keyframe_size = last_keyframe_size_;
   connection.send_message(activation);
-  for (const LossNotice& notice : losses_.list_notices()) connection.send_message(notice);
+  send_losses(first_open_index);
+}
+
+void FrameSender::send_losses(FrameIndex first_index) {
+  LossMap losses = losses_;
+  losses.erase_before(first_index);
+  for (const LossNotice& notice : losses.list_notices()) connection_->send_message(notice);
 }
 
 FrameIndex FrameSender::find_first_index(Timestamp client_start_time) const {
@@ -121,7 +127,12 @@ void FrameSender::handle_gateway_notice(const LossNotice& notice, bool has_flow,
 
 void FrameSender::handle_client_status(const AttachedClient& client) {
   if (!client.next_frame_index) return;
-  has_client_reported_ = true;
+  if (!std::exchange(has_client_reported_, true) && client.next_frame_index < client_next_index_) {
+    // A predecessor had activated the client after the report on which this epoch began.
+    losses_.add_range(*client.next_frame_index, std::exchange(client_next_index_, std::nullopt).value(),
+                      LossReason::desktop_restarted);
+    if (connection_ != nullptr) send_losses(*client.next_frame_index);
+  }
   acknowledge_outcomes(*client.next_frame_index);
   if (client.highest_epoch >= awaited_epoch_) awaited_epoch_.reset();
 }
@@ -139,7 +150,7 @@ void FrameSender::acknowledge_outcomes(FrameIndex index) {
     last_encoded_index_.reset();
   }
   client_next_index_ = std::max(client_next_index_.value_or(0), std::min(index, next_index_));
-  losses_.erase_before(*client_next_index_);
+  if (has_client_reported_) losses_.erase_before(*client_next_index_);
   reporter_.confirm_outcomes(*client_next_index_);
 }
 

@@ -71,6 +71,7 @@ class FrameSender {
   [[nodiscard]] std::optional<LossReason> find_loss_reason(const EncodedFrame& frame,
                                                            const FrameDescriptor& descriptor) const;
   [[nodiscard]] std::uint32_t compute_reference_distance(const EncodedFrame& frame) const;
+  void send_losses(FrameIndex first_index);
   void send_oldest_frame(Timestamp now);
   void send_frame(const FrameDescriptor& descriptor, std::optional<LossReason> loss_reason, ByteView payload,
                   Timestamp now);

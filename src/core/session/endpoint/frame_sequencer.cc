@@ -31,6 +31,11 @@ void FrameSequencer::reset_decoder() {
   newest_late_index_.reset();
 }
 
+void FrameSequencer::request_keyframe(Timestamp min_capture_time) {
+  reset_decoder();
+  if (!min_keyframe_capture_time_) min_keyframe_capture_time_ = min_capture_time;
+}
+
 void FrameSequencer::end_epoch() {
   frames_.clear();
   notices_ = {};
@@ -114,7 +119,10 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
     newest_late_index_ = outcome.loss_reason ? std::optional(next_index_) : std::nullopt;
     VUORA_CHECK_INVARIANT(last_decoded_index_ < next_index_);
     last_decoded_index_ = next_index_;
-    has_shown_keyframe_ = has_shown_keyframe_ || (outcome.is_keyframe && !outcome.loss_reason);
+    if (outcome.is_keyframe && !outcome.loss_reason && now - age.total >= min_keyframe_capture_time_) {
+      has_shown_keyframe_ = true;
+      min_keyframe_capture_time_.reset();
+    }
   } else {
     outcome.loss_reason = LossReason::reference_lost;
     last_undecodable_index_ = next_index_;

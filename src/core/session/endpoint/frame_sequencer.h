@@ -46,6 +46,8 @@ class FrameSequencer {
   void end_epoch();
   /// No earlier frame is a reference any more, and the status asks for a keyframe.
   void reset_decoder();
+  /// The same, and the status keeps asking after a keyframe from before `min_capture_time`, such as another monitor's.
+  void request_keyframe(Timestamp min_capture_time);
 
   void add_frame(ReceivedFrame frame, Timestamp now);
   void add_notice(const LossNotice& notice, Timestamp now);
@@ -77,7 +79,8 @@ class FrameSequencer {
   std::optional<Timestamp> reordering_deadline_;    // Of `next_index_`. Later gaps do not extend it.
   std::bitset<2 * kMaxReferenceDistance> decoded_;  // Indexed modulo its size.
   std::optional<FrameIndex> last_decoded_index_;
-  bool has_shown_keyframe_ = false;  // In this epoch. Until then the status names no decoded frame.
+  bool has_shown_keyframe_ = false;                     // In this epoch. Until then the status names no decoded frame.
+  std::optional<Timestamp> min_keyframe_capture_time_;  // Of the oldest unanswered request.
   std::optional<FrameIndex> last_undecodable_index_;
   std::optional<FrameIndex> newest_late_index_;
 };

@@ -19,7 +19,7 @@ void HeldFrames::send_frame(DesktopSideConnection& connection, const FrameDescri
   frames_.push_back({descriptor, ByteVector(payload.begin(), payload.end())});
   held_size_ += payload.size();
   FrameOffer offer{descriptor, size};
-  offer.descriptor.capture_time = connection.get_earliest_gateway_time(descriptor.capture_time, now);
+  offer.descriptor.capture_time = connection.convert_capture_time(descriptor.capture_time, now);
   connection.send_message(offer);
 }
 

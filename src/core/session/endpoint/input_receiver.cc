@@ -6,6 +6,7 @@ namespace vuora {
 
 void InputReceiver::handle_batch(const InputBatch& batch, Timestamp now) {
   record_contact(now, now);
+  acknowledgment_time_ = std::max(now, earliest_acknowledgment_time_);
   if (batch.stream_id != stream_id_) return;
   // The events that the client abandoned may include a key release.
   if (next_index_ && *next_index_ < batch.base_index) observer_.handle_input_reset(now);
@@ -26,12 +27,13 @@ void InputReceiver::handle_batch(const InputBatch& batch, Timestamp now) {
     observer_.handle_input(event.mapped(), now);
   }
   next_index_ = next_index;
-  acknowledgment_time_ = std::max(now, earliest_acknowledgment_time_);
 }
 
 void InputReceiver::record_contact(Timestamp time, Timestamp now) {
   expire_stream(now);
-  if (now - time < kInputTimeout) contact_time_ = std::max(contact_time_.value_or(time), time);
+  if (now - time >= kInputTimeout) return;
+  contact_time_ = std::max(contact_time_.value_or(time), time);
+  if (std::exchange(has_expired_, false)) acknowledgment_time_ = now;
 }
 
 void InputReceiver::reset_stream(Timestamp now) {
@@ -46,7 +48,9 @@ void InputReceiver::reset_stream(Timestamp now) {
 void InputReceiver::expire_stream(Timestamp now) {
   // Before the first contact, events may have waited in a socket throughout a pause of this process.
   const Timestamp previous_time = std::exchange(activity_time_, now).value_or(now);
-  if (now - contact_time_.value_or(previous_time) >= kInputTimeout) reset_stream(now);
+  if (now - contact_time_.value_or(previous_time) < kInputTimeout) return;
+  reset_stream(now);
+  has_expired_ = true;
 }
 
 Timestamp InputReceiver::get_next_timeout() const {
@@ -55,10 +59,10 @@ Timestamp InputReceiver::get_next_timeout() const {
 
 std::optional<InputAcknowledgment> InputReceiver::handle_timeout(Timestamp now) {
   expire_stream(now);
-  if (now < acknowledgment_time_ || !next_index_) return std::nullopt;
+  if (now < acknowledgment_time_) return std::nullopt;
   acknowledgment_time_ = kNever;
   earliest_acknowledgment_time_ = now + kInputAcknowledgmentInterval;
-  return InputAcknowledgment{stream_id_, *next_index_};
+  return InputAcknowledgment{stream_id_, next_index_.value_or(0)};
 }
 
 }  // namespace vuora

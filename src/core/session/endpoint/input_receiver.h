@@ -36,6 +36,7 @@ class InputReceiver {
   std::map<std::uint64_t, ByteVector> reordered_events_;  // Received before `next_index_`.
   std::optional<Timestamp> contact_time_;
   std::optional<Timestamp> activity_time_;  // Of the desktop's own process.
+  bool has_expired_ = false;                // The next contact is answered with the new stream's id.
   Timestamp acknowledgment_time_ = kNever;
   Timestamp earliest_acknowledgment_time_ = Timestamp::min();
 };

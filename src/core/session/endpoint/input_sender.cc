@@ -11,8 +11,8 @@ constexpr std::size_t kLengthPrefixSize = 2;
 constexpr std::size_t kMaxBatchSize = kMaxApplicationMessageSize + kLengthPrefixSize;
 // A batch repeats unacknowledged events up to this size, so the next event repairs a loss before the timer does.
 constexpr std::size_t kMaxRedundantBatchSize = 300;
-// Bounds the burst of a retransmission.
-constexpr std::size_t kWindowSize = 8'000;
+// The window is this large, or what kMaxInputRate sends before an acknowledgment is due.
+constexpr WireBytes kMinWindowSize{8'000};
 constexpr Duration kRetransmissionMargin = kInputAcknowledgmentInterval + 10ms;
 constexpr int kMaxRetransmissionExponent = 2;
 // With headers, this stays under the gateway's limit of 1 Mbit/s, beyond which it drops batches.
@@ -61,8 +61,9 @@ void InputSender::restart_transmission(Duration round_trip) {
 }
 
 std::optional<InputBatch> InputSender::poll_batch(bool is_path_lossy, Timestamp now) {
-  const bool can_send_event =
-      next_send_index_ < get_end_index() && compute_encoded_size(base_index_, next_send_index_) < kWindowSize;
+  const WireBytes window_size = std::max(kMinWindowSize, kMaxInputRate * (round_trip_ + kRetransmissionMargin));
+  const bool can_send_event = next_send_index_ < get_end_index() &&
+                              std::cmp_less(compute_encoded_size(base_index_, next_send_index_), window_size.count);
   if (!stream_id_ || now >= get_expiry_time() || (!can_send_event && !is_batch_due_)) return std::nullopt;
   if (now < rate_limit_.get_ready_time()) {
     batch_time_ = rate_limit_.get_ready_time();

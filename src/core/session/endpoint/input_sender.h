@@ -20,6 +20,7 @@ class InputSender {
   std::optional<std::uint64_t> queue_event(ByteView payload, Timestamp now);
   /// Adopts the desktop's stream. Unacknowledged events that were sent on another stream are abandoned.
   void set_stream_id(InputStreamId stream_id, Timestamp now);
+  [[nodiscard]] std::optional<InputStreamId> get_stream_id() const { return stream_id_; }
   void handle_acknowledgment(const InputAcknowledgment& acknowledgment, Timestamp now);
   /// Starts again from the oldest unacknowledged event, on a path whose minimum round trip is `round_trip`.
   void restart_transmission(Duration round_trip);

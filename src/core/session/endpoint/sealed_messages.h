@@ -19,6 +19,7 @@ struct InputBatch {
   std::vector<ByteView> events;
 };
 
+/// Also announces a new stream, because after an outage DesktopState may wait in TCP's back-off.
 struct InputAcknowledgment {
   InputStreamId stream_id = 0;
   std::uint64_t next_index = 0;

@@ -331,6 +331,16 @@ TEST_F(DesktopSessionTest, LearnsEpochFrameIndexAndPathFromClientAfterRestart) {
   EXPECT_EQ(session_->get_next_frame_index(), 900);
 }
 
+TEST_F(DesktopSessionTest, ReportsEarlierFramesIfAPredecessorHadJustActivatedTheClient) {
+  start_session(0s);
+  session_->submit_frame({.capture_time = fleet_.get_time(), .is_dropped = true}, fleet_.get_time());
+  run_for(1s);
+  get_ranked_gateway(0).client->next_frame_index = 0;
+  run_for(1s);
+
+  EXPECT_THAT(get_ranked_gateway(0).notices, ElementsAre(LossNotice{0, 1, LossReason::encoder_dropped}));
+}
+
 TEST_F(DesktopSessionTest, ExpiresFramesBehindBlockedStreamOfOnlyGateway) {
   for (std::size_t rank = 1; rank < kGatewayCount; ++rank)
     get_ranked_gateway(rank).connection_error = ConnectionError::unreachable;

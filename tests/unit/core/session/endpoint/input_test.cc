@@ -143,7 +143,7 @@ TEST_F(InputTest, DeliversEveryAcceptedEventOfLargePasteAndTheNextKeystroke) {
     if (sender_.queue_event(view_as_bytes(event), now_)) expected_events.push_back(event);
   }
   send_event(expected_events.emplace_back("key"));
-  run_for(8s);
+  run_for(4s);
 
   EXPECT_LT(expected_events.size(), 100);
   EXPECT_EQ(desktop_.inputs, expected_events);

@@ -102,7 +102,8 @@ class FrameOutcomesTest : public testing::Test {
       const bool is_unconfirmed = desktop_reason == LossReason::session_closed && !reported_indexes_.contains(index);
       EXPECT_TRUE(!desktop_reason || is_unconfirmed) << "shown, but " << get_enum_name(*desktop_reason);
     } else if (is_interruption(*outcome->second) && !is_desktop_killed && reported_indexes_.contains(index)) {
-      EXPECT_EQ(get_enum_name(desktop_reason.value_or(LossReason::unknown)), get_enum_name(*outcome->second));
+      ASSERT_TRUE(desktop_reason) << "only the client has " << get_enum_name(*outcome->second);
+      EXPECT_TRUE(desktop_reason == outcome->second || has_overlapping_faults_) << get_enum_name(*desktop_reason);
     }
   }
 
@@ -138,6 +139,7 @@ class FrameOutcomesTest : public testing::Test {
   std::set<FrameIndex> reported_indexes_;                     // Those of a client that was not killed.
   std::set<FrameIndex> submitted_indexes_;
   ClientRecord totals_;
+  bool has_overlapping_faults_ = false;  // A second fault may keep the client's reason from the desktop.
 };
 
 TEST_F(FrameOutcomesTest, BothEndsLoseTheSameFramesAndNoIdleTickInSilentFailover) {
@@ -378,12 +380,14 @@ class FrameOutcomesPropertyTest : public FrameOutcomesTest, public testing::With
 TEST_P(FrameOutcomesPropertyTest, EndsAndLedgerAgreeThroughRandomFaults) {
   fleet_.desktop_delay = draw_duration(10ms);
   fleet_.client_delay = draw_duration(50ms);
+  has_overlapping_faults_ = GetParam() % 2 == 1;
   frame_sizes_.resize(1 + (random_() % 3));
   start_session();
   for (int count = 0; count < 6; ++count) {
     apply_random_fault();
-    fleet_.run_for(1500ms + draw_duration(1s));
+    fleet_.run_for(has_overlapping_faults_ ? draw_duration(500ms) : 1500ms + draw_duration(1s));
   }
+  fleet_.run_for(2s);
   const std::uint64_t shown_count = get_client().session->get_statistics().frame_count;
   fleet_.run_for(1s);
   EXPECT_GT(get_client().session->get_statistics().frame_count, shown_count);
@@ -392,7 +396,7 @@ TEST_P(FrameOutcomesPropertyTest, EndsAndLedgerAgreeThroughRandomFaults) {
   finish_session();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FrameOutcomesPropertyTest, testing::Range(0, 24));
+INSTANTIATE_TEST_SUITE_P(Seeds, FrameOutcomesPropertyTest, testing::Range(0, 32));
 
 }  // namespace
 }  // namespace vuora

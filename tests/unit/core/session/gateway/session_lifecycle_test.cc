@@ -18,6 +18,12 @@ class SessionLifecycleTest : public testing::Test {
     return std::string(get_enum_name(event.state)) + " " + std::string(event.cause);
   }
 
+  /// A new end then dials the standby first.
+  void leave_best_ranked_gateway() {
+    fleet_.reset_streams(desktop_.last_event.gateway_id);
+    fleet_.run_for(3s);
+  }
+
   void write_text(ReliableChannels& channels) {
     ASSERT_EQ(channels.write_bytes(1, view_as_bytes("text"), fleet_.get_time()), 4);
   }
@@ -49,6 +55,7 @@ TEST_F(SessionLifecycleTest, ClosingClientWaitsForFailoverToDeliverInputAndChann
   write_text(*client_.session->get_channels());
   client_.session->send_input(view_as_bytes("key"), fleet_.get_time());
   client_.session->close_session(fleet_.get_time());
+  fleet_.run_for(1s);
   desktop_.is_paused = false;
   fleet_.run_for(4s);
 
@@ -158,6 +165,7 @@ TEST_F(SessionLifecycleTest, ClientReportsWhyItsPrimaryClosed) {
 }
 
 TEST_F(SessionLifecycleTest, ClientRefusesSuccessorWithAnotherSecret) {
+  leave_best_ranked_gateway();
   fleet_.broker_secret = {1};
   fleet_.start_desktop();
   fleet_.run_for(3s);
@@ -166,11 +174,86 @@ TEST_F(SessionLifecycleTest, ClientRefusesSuccessorWithAnotherSecret) {
 }
 
 TEST_F(SessionLifecycleTest, DesktopRefusesSuccessorWithAnotherSecret) {
+  leave_best_ranked_gateway();
   fleet_.broker_secret = {1};
   fleet_.start_client();
   fleet_.run_for(3s);
 
   EXPECT_EQ(describe_state(desktop_.last_event), "refused secret_mismatch");
+}
+
+TEST_F(SessionLifecycleTest, AppliesInputAfterLongOutageWhileTheStreamIsStillStalled) {
+  client_.is_link_down = client_.are_streams_stalled = true;
+  fleet_.run_for(6s);
+  client_.is_link_down = false;
+  fleet_.run_for(300ms);
+  client_.session->send_input(view_as_bytes("first"), fleet_.get_time());
+  fleet_.run_for(100ms);
+  client_.are_streams_stalled = false;
+  fleet_.run_for(100ms);
+  client_.session->send_input(view_as_bytes("second"), fleet_.get_time());
+  fleet_.run_for(100ms);
+
+  EXPECT_THAT(desktop_.inputs, ElementsAre("reset", "first", "second"));
+}
+
+TEST_F(SessionLifecycleTest, KeyframeInTransitDoesNotAnswerRequest) {
+  fleet_.client_delay = 10ms;
+  const FleetClient& client = fleet_.start_client();
+  fleet_.run_for(2s);
+  desktop_.frame_sizes.clear();
+  const std::size_t grant_count = desktop_.grants.size();
+  desktop_.session->submit_frame({view_as_bytes("other monitor"), fleet_.get_time(), true}, fleet_.get_time());
+  fleet_.run_for(5ms);
+  client.session->request_keyframe(fleet_.get_time());
+  for (int step = 0; step < 200; ++step) {
+    fleet_.run_for(10ms);
+    if (desktop_.answered_grant_count < desktop_.grants.size()) desktop_.submit_frame(1'000, fleet_.get_time());
+  }
+
+  EXPECT_EQ(desktop_.grants.size(), grant_count + 1);
+}
+
+TEST_F(SessionLifecycleTest, DesktopWithStaticScreenWaitsUntilItsClientKnowsOfTheClose) {
+  desktop_.frame_sizes.clear();
+  fleet_.run_for(1s);
+  client_.is_link_down = true;
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(3s);
+  EXPECT_FALSE(desktop_.session->is_closed());
+  client_.is_link_down = false;
+  fleet_.run_for(500ms);
+
+  EXPECT_TRUE(desktop_.session->is_closed());
+  EXPECT_EQ(describe_state(client_.last_event), "closed session_closed");
+}
+
+TEST(DistantEndTest, DistantDesktopStreamsWithTrueAges) {
+  for (const Duration delay : {40ms, 130ms}) {
+    TestFleet fleet(1);
+    fleet.desktop_delay = delay;
+    fleet.start_desktop();
+    const FleetClient& client = fleet.start_client();
+    fleet.run_for(5s);
+
+    EXPECT_GT(client.session->get_statistics().frame_count, 150);
+    EXPECT_NEAR(to_milliseconds(client.last_age), to_milliseconds(delay), 10);
+  }
+}
+
+TEST(DistantEndTest, FastMouseOfDistantClientBuildsNoBacklog) {
+  TestFleet fleet(1);
+  fleet.client_delay = 300ms;
+  const FleetDesktop& desktop = fleet.start_desktop();
+  const FleetClient& client = fleet.start_client();
+  fleet.run_for(5s);
+  for (int index = 0; index < 3'000; ++index) {
+    client.session->send_input(ByteVector(24), fleet.get_time());
+    fleet.run_for(1ms);
+  }
+  fleet.run_for(400ms);
+
+  EXPECT_EQ(desktop.inputs.size(), 3'000);
 }
 
 }  // namespace

@@ -138,9 +138,14 @@ void TestFleet::run_end(FleetEnd& end) {
 
 void TestFleet::run_host(Host& host) const {
   for (Link& link : host.links) {
-    while (!is_blocked(host, link.end) && !link.packets.empty() && link.packets.front().first <= get_time()) {
-      host.gateway.queue_packet(std::move(link.packets.front().second));
-      link.packets.pop_front();
+    if (is_blocked(host, link.end)) continue;
+    for (auto entry = link.packets.begin(); entry != link.packets.end() && entry->first <= get_time();) {
+      if (link.end.are_streams_stalled && !entry->second.is_datagram) {
+        ++entry;
+      } else {
+        host.gateway.queue_packet(std::move(entry->second));
+        entry = link.packets.erase(entry);
+      }
     }
   }
   host.gateway.run_step(1ms);

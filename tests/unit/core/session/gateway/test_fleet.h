@@ -22,6 +22,7 @@ class FleetEnd : public EndpointIo {
 
   bool is_paused = false;
   bool is_link_down = false;
+  bool are_streams_stalled = false;  // As in TCP's back-off. Datagrams still pass.
   Duration suspended_duration{};
 
  private:
@@ -73,10 +74,12 @@ struct FleetClient final : FleetEnd, RecordingClient {
 
   void handle_frame_outcome(const FrameOutcome& outcome, Timestamp /*now*/) override {
     loss_reasons.emplace(outcome.index, outcome.loss_reason);
+    if (!outcome.loss_reason) last_age = outcome.age;
   }
 
   std::unique_ptr<ClientSession> session;
   std::multimap<FrameIndex, std::optional<LossReason>> loss_reasons;  // Unset for a shown frame.
+  Duration last_age{};
 };
 
 class TestFleet {
