@@ -81,7 +81,9 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
   data_plane_.emplace(create_data_plane_config(config, create_tracer, audit_log_), policy_, ledger_.get_sink());
   if (fleet_.get_member_count() > 1) publish_members();
   start_servers(config);
-  if (directory_) directory_->start_registration();
+  if (!directory_) return;
+  directory_->start_registration();
+  peer_monitor_.emplace(fleet_, policy_);
 }
 
 GatewayNode::~GatewayNode() { is_stopping_ = true; }
@@ -113,7 +115,12 @@ void GatewayNode::reload_config(const GatewayConfig& config) {
   if (directory_) {
     directory_->set_static_members(config.gateways);
   } else {
-    set_members(config.gateways);
+    // The local gateway's own addresses change only at its next start.
+    std::vector<FleetMember> members = config.gateways;
+    for (FleetMember& member : members) {
+      if (member.addresses.gateway_id == fleet_.get_local_id()) member = fleet_.get_local_member();
+    }
+    set_members(members);
   }
 }
 
@@ -157,7 +164,7 @@ void GatewayNode::start_drain() {
 
 void GatewayNode::set_members(const std::vector<FleetMember>& members) {
   const bool had_peers = fleet_.get_member_count() > 1;
-  fleet_.set_members(members);
+  fleet_.set_members(members, directory_.has_value());
   if (replicator_) replicator_->update_holders();
   if (ledger_peers_) {
     const std::scoped_lock lock(unsaved_members_mutex_);

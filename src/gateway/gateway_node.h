@@ -3,6 +3,7 @@
 #include "gateway/admin/drain_destinations.h"
 #include "gateway/admin/session_control.h"
 #include "gateway/admin/status_service.h"
+#include "gateway/admin/unregistered_peer_monitor.h"
 #include "gateway/archive/ledger_service.h"
 #include "gateway/data_plane.h"
 #include "gateway/directory/etcd_directory.h"
@@ -59,6 +60,7 @@ class GatewayNode final : public ManagedGateway {
   std::optional<DataPlane> data_plane_;
   std::optional<EtcdDirectory> directory_;
   std::optional<PeriodicTask> member_save_task_;
+  std::optional<UnregisteredPeerMonitor> peer_monitor_;
   DrainDestinations drain_destinations_{fleet_, policy_};
   StatusService status_service_;
   std::optional<SessionControl> session_control_;

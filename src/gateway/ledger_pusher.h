@@ -7,7 +7,8 @@
 namespace vuora {
 
 /// Copies the records that no endpoint holds to two other gateways, because the archive may be on this host, or down.
-/// The same records reach the log, so a failed copy is not repeated. Thread-safe.
+/// The same records reach the log, so a failed copy is not repeated.
+/// An entry with only a client record goes to the gateway that had its connection instead. Thread-safe.
 class LedgerPusher {
  public:
   LedgerPusher(const Fleet& fleet, const PolicyStore& policy);
@@ -17,11 +18,13 @@ class LedgerPusher {
 
  private:
   void push_entries();
+  void return_client_records(const std::map<GatewayId, LedgerPush>& pushes) const;
 
   const Fleet& fleet_;
   const PolicyStore& policy_;
   std::mutex mutex_;
   std::vector<LedgerEntry> entries_;
+  ThreadGroup return_threads_{32};  // Their gateways have often failed, and must not delay a copy.
   PeriodicTask thread_;
 };
 

@@ -50,6 +50,20 @@ def test_sighup_reloads_the_list_and_keeps_it_when_the_file_is_invalid(fleet):
     assert gateway.get_member_ids() == [0, 1]
 
 
+def test_sighup_does_not_advertise_an_address_that_is_not_bound(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    bound_address, gateway.settings["client_bind"] = gateway.settings["client_bind"], allocate_address()
+    gateway.write_config([gateway, fleet.add_gateway()])
+    gateway.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: gateway.get_member_ids() == [0, 1])
+    assert gateway.call_api("GET", "/v1/members")["members"][0]["client_address"] == bound_address
+
+
+def test_range_header_is_ignored(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    assert gateway.send_request("GET", "/healthz", headers={"Range": "bytes=0-0"}) == (200, "ok\n")
+
+
 def test_second_gateway_cannot_share_the_admin_port(fleet):
     (gateway,) = fleet.start_gateways(1)
     other = fleet.add_gateway(admin_bind=gateway.settings["admin_bind"])
@@ -70,7 +84,11 @@ def test_invalid_requests_name_their_cause(fleet):
         ("/v1/tokens", '{"session_id": 1, "role": "admin"}', {}, 400, "role must be"),
         ("/v1/tokens", '{"account":' + "[" * 8000 + "]" * 8000 + ',"role":1}', {}, 400, "an array or an object"),
         ("/v1/tokens", json.dumps({"session_id": 1, "account": "a" * 65}), {}, 400, "at most 64 bytes"),
-        ("/v1/tokens", " " * 20_000, {}, 413, ""),
+        ("/v1/tokens", " " * 20_000, {}, 413, "body exceeds 16384 bytes"),
+        ("/v1/gateways/local/drain", '{"gateway_id": 1}', {}, 400, "unknown field"),
+        ("/v1/keys/rotate?overlap_s=0", None, {}, 400, "unknown query parameter"),
+        ("/v1/tokens", "{}", {"Content-Type": "application/x-www-form-urlencoded"}, 400, "session_id is required"),
+        ("/v1/tokens", "{}", {"Content-Type": "multipart/form-data"}, 400, "must be a JSON object"),
         ("/v1/tokens", None, {"Content-Encoding": "gzip"}, 400, "Content-Encoding"),
         ("/v1/tokens/renew", '{"token": "x"}', {}, 400, "not a session token"),
         ("/v1/sessions/1/weight", '{"weight": 101}', {}, 400, "from 1 to 100"),

@@ -109,7 +109,7 @@ def test_each_alert_fires_on_its_fault_and_no_other(fleet, tmp_path):
         "VuoraQueueDeadlineExceeded": {"vuora_queue_delay_seconds_count": increasing},
         "VuoraFramesExpiring": {'vuora_discarded_frames_total{reason="deadline_expired"}': increasing},
         "VuoraDebtForgiven": {"vuora_forgiven_debt_bytes_total": increasing},
-        "VuoraFairShareLow": {'vuora_availability{state="congested"}': "1+0x30"},
+        "VuoraFairShareLow": {"vuora_fair_share_bytes_per_second": "499000+0x30"},
         "VuoraLedgerDiskFailing": {"vuora_ledger_disk_errors_total": increasing},
         "VuoraLedgerLogCorrupt": {"vuora_ledger_corrupt_segments_total": "1+0x30"},
         "VuoraResumeSlow": {"vuora_slow_resumes_total": increasing},

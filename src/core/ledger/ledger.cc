@@ -54,6 +54,9 @@ void Ledger::import_entries(std::vector<LedgerEntry> entries, Timestamp now) {
 }
 
 bool Ledger::store_peer_entries(std::vector<LedgerEntry> entries, Timestamp now) {
+  for (const LedgerEntry& entry : entries) {
+    if (!entry.gateway && entry.client) components_->collector.add_returned_record(*entry.client);
+  }
   std::erase_if(entries,
                 [](const LedgerEntry& entry) { return !entry.gateway || entry.account.size() > kMaxAccountSize; });
   return components_->backlog.append_batch(BatchKind::handover, std::move(entries), now).has_value();

@@ -23,6 +23,7 @@ struct LedgerConfig {
   /// When the archive last held the whole log, if a predecessor stopped with a backlog.
   std::optional<Timestamp> backlog_start_time;
   /// Gets the records that neither endpoint holds, to copy them to another host. It must not block.
+  /// An entry with only a client record is for the metrics of the gateway that had its connection.
   std::function<void(const std::vector<LedgerEntry>&)> copy_urgent_entries = [](const auto&) {};
 };
 

@@ -9,6 +9,7 @@ namespace {
 /// The desktops' checkpoints bound what a power loss can lose to 100 ms. These snapshots bound it for a session whose
 /// desktop fails with the gateway.
 constexpr Duration kOpenSnapshotInterval = 1s;
+constexpr std::size_t kCorrectableEntriesPerSlot = 2;
 
 }  // namespace
 
@@ -59,7 +60,8 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
 };
 
 SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, const LedgerConfig& config, LedgerTime now)
-    : table_(region),
+    : gateway_id_(config.gateway_id),
+      table_(region),
       backlog_(backlog),
       states_(table_.get_slots().size()),
       is_upload_requested_(states_.size()),
@@ -77,6 +79,7 @@ SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, cons
     }
   }
   retire_closed_slots(now.monotonic);
+  totals_ = ProcessTotals(kCorrectableEntriesPerSlot * states_.size());  // Without the predecessor's records.
   table_.set_minute(floor_to_minute(now.wall));
 }
 
@@ -110,6 +113,7 @@ std::optional<std::uint64_t> SlotCollector::store_handover(std::span<const Gatew
   const std::scoped_lock lock(sink_mutex_);
   for (const ClientRecord& record : client_records) {
     if (ticket) handed_over_ids_.insert(record.identity.connection_id);
+    if (ticket) handed_over_records_.push_back(record);
   }
   return ticket;
 }
@@ -123,7 +127,8 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
   const std::scoped_lock lock(collect_mutex_);
   collect_time_ = now.monotonic;
   free_saved_slots();
-  closed_totals_ += retire_closed_slots(now.monotonic);
+  retire_closed_slots(now.monotonic);
+  distribute_client_records();
   if (floor_to_minute(now.wall) != table_.get_minute()) {
     backlog_.append_batch(BatchKind::minute, read_unretired_entries(), now.monotonic);
     table_.set_minute(floor_to_minute(now.wall));
@@ -138,8 +143,7 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
   }
 }
 
-LedgerTotals SlotCollector::retire_closed_slots(Timestamp now) {
-  LedgerTotals totals;
+void SlotCollector::retire_closed_slots(Timestamp now) {
   RetiredSlots retired;
   std::vector<LedgerEntry> entries;
   for (std::size_t index = 0; index < states_.size(); ++index) {
@@ -147,13 +151,12 @@ LedgerTotals SlotCollector::retire_closed_slots(Timestamp now) {
     states_[index] = SlotState::retired;
     retired.indexes.push_back(index);
     entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::final).value());
-    totals += derive_totals(entries.back());
+    totals_.add_closed_entry(entries.back());
     copy_abandoned_entry(entries.back());
   }
-  if (entries.empty()) return totals;
+  if (entries.empty()) return;
   retired.batch_sequence = backlog_.append_batch(BatchKind::closed, std::move(entries), now).value();
   retired_slots_.push_back(std::move(retired));
-  return totals;
 }
 
 void SlotCollector::copy_abandoned_entry(const LedgerEntry& entry) {
@@ -219,9 +222,27 @@ std::size_t SlotCollector::count_used_slots() const {
 
 LedgerTotals SlotCollector::get_totals() const {
   const std::scoped_lock lock(collect_mutex_);
-  LedgerTotals totals = closed_totals_;
-  for (const LedgerEntry& entry : read_unretired_entries()) totals += derive_totals(entry);
-  return totals;
+  return totals_.compute_totals(read_unretired_entries());
+}
+
+void SlotCollector::add_returned_record(const ClientRecord& record) {
+  const std::scoped_lock lock(collect_mutex_);
+  totals_.add_client_record(record);
+}
+
+void SlotCollector::distribute_client_records() {
+  std::unique_lock lock(sink_mutex_);
+  const std::vector<ClientRecord> records = std::exchange(handed_over_records_, {});
+  lock.unlock();
+  std::vector<LedgerEntry> foreign_entries;
+  for (const ClientRecord& record : records) {
+    if (record.identity.gateway_id == gateway_id_) {
+      totals_.add_client_record(record);
+    } else {
+      foreign_entries.push_back({.client = record});
+    }
+  }
+  if (!foreign_entries.empty()) copy_entries_(foreign_entries);
 }
 
 void SlotCollector::collect_health(LedgerHealth& health) const {

@@ -6,7 +6,7 @@
 #include "core/ledger/entry_backlog.h"
 #include "core/ledger/ledger_config.h"
 #include "core/ledger/ledger_sink.h"
-#include "core/ledger/ledger_totals.h"
+#include "core/ledger/process_totals.h"
 #include "core/ledger/slot_table.h"
 
 namespace vuora {
@@ -35,6 +35,8 @@ class SlotCollector final : public LedgerSink {
   [[nodiscard]] std::vector<LedgerEntry> take_urgent_entries();
 
   [[nodiscard]] LedgerTotals get_totals() const;
+  /// Corrects get_totals with a record that was handed over to another gateway.
+  void add_returned_record(const ClientRecord& record);
   void collect_health(LedgerHealth& health) const;
 
  private:
@@ -46,8 +48,9 @@ class SlotCollector final : public LedgerSink {
     std::vector<std::size_t> indexes;
   };
 
-  /// Returns the totals of the slots that it retired.
-  LedgerTotals retire_closed_slots(Timestamp now);
+  void retire_closed_slots(Timestamp now);
+  /// Adds each handed-over client record to the totals of the gateway that had its connection.
+  void distribute_client_records();
   /// Copies `entry` to another host unless its client has survived to hand the connection over.
   void copy_abandoned_entry(const LedgerEntry& entry);
   void free_saved_slots();
@@ -58,6 +61,7 @@ class SlotCollector final : public LedgerSink {
   [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
   [[nodiscard]] std::size_t count_used_slots() const;
 
+  GatewayId gateway_id_;
   SlotTable table_;
   EntryBacklog& backlog_;
   std::vector<std::atomic<SlotState>> states_;
@@ -71,12 +75,13 @@ class SlotCollector final : public LedgerSink {
   std::vector<std::size_t> free_indexes_;
   std::map<SessionId, std::size_t> handover_record_counts_;  // In this minute.
   std::set<ConnectionId> handed_over_ids_;                   // By their clients, in this minute.
+  std::vector<ClientRecord> handed_over_records_;            // Since the last collect_records.
   std::atomic<std::uint64_t> refused_handover_count_ = 0;
 
   mutable std::mutex collect_mutex_;
   std::deque<RetiredSlots> retired_slots_;
   std::vector<bool> is_announced_;
-  LedgerTotals closed_totals_;
+  ProcessTotals totals_{0};
   Timestamp next_snapshot_time_;
 };
 

@@ -7,7 +7,8 @@
 namespace vuora {
 
 bool DrainDestinations::probe_peers() {
-  for (const FleetMember& peer : fleet_.sample_peers()) peers_[peer.addresses.gateway_id] = peer;
+  for (const FleetMember& peer : fleet_.get_serving_members()) peers_[peer.addresses.gateway_id] = peer;
+  peers_.erase(fleet_.get_local_id());
   std::vector<FleetMember> peers;
   peers.reserve(peers_.size());
   for (const auto& [gateway_id, peer] : peers_) peers.push_back(peer);

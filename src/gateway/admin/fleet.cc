@@ -48,10 +48,14 @@ std::size_t call_members(std::span<const FleetMember> members, const MemberCall&
 
 Fleet::Fleet(FleetMember local_member) : local_member_(std::move(local_member)) { set_members({}); }
 
-void Fleet::set_members(std::vector<FleetMember> members) {
+void Fleet::set_members(std::vector<FleetMember> members, bool is_from_directory) {
   if (std::ranges::count(members, get_local_id(), get_member_id) == 0) members.push_back(local_member_);
   std::ranges::sort(members, {}, get_member_id);
   const std::scoped_lock lock(mutex_);
+  if (is_from_directory) {
+    for (const FleetMember& member : members_) unregistered_peers_[get_member_id(member)] = member;
+  }
+  for (const FleetMember& member : members) unregistered_peers_.erase(get_member_id(member));
   former_members_.insert(former_members_.begin(), std::move_iterator(members_.begin()),
                          std::move_iterator(members_.end()));
   members_ = std::move(members);
@@ -60,6 +64,33 @@ void Fleet::set_members(std::vector<FleetMember> members) {
   });
   former_members_.resize(std::min(former_members_.size(), kMaxFormerMemberCount));
   change_time_ = get_wall_time();
+}
+
+void Fleet::add_unregistered_peer(const FleetMember& peer) {
+  const std::scoped_lock lock(mutex_);
+  if (!std::ranges::binary_search(members_, get_member_id(peer), {}, get_member_id))
+    unregistered_peers_[get_member_id(peer)] = peer;
+}
+
+void Fleet::remove_unregistered_peer(GatewayId gateway_id) {
+  const std::scoped_lock lock(mutex_);
+  unregistered_peers_.erase(gateway_id);
+}
+
+std::vector<FleetMember> Fleet::get_unregistered_peers() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<FleetMember> peers;
+  peers.reserve(unregistered_peers_.size());
+  for (const auto& [gateway_id, peer] : unregistered_peers_) peers.push_back(peer);
+  return peers;
+}
+
+std::vector<FleetMember> Fleet::get_serving_members() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<FleetMember> members = members_;
+  for (const auto& [gateway_id, peer] : unregistered_peers_) members.push_back(peer);
+  std::ranges::sort(members, {}, get_member_id);
+  return members;
 }
 
 void Fleet::set_current(bool is_current) {

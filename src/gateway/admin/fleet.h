@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
 #include <set>
@@ -24,9 +25,18 @@ class Fleet {
  public:
   explicit Fleet(FleetMember local_member);
 
-  void set_members(std::vector<FleetMember> members);
+  /// A member that is missing from the directory's list may still serve sessions, and becomes an unregistered peer.
+  void set_members(std::vector<FleetMember> members, bool is_from_directory = false);
+  /// Ignores a member.
+  void add_unregistered_peer(const FleetMember& peer);
+  void remove_unregistered_peer(GatewayId gateway_id);
+  [[nodiscard]] std::vector<FleetMember> get_unregistered_peers() const;
+  /// Returns the members and the unregistered peers, in id order.
+  [[nodiscard]] std::vector<FleetMember> get_serving_members() const;
+
   /// Records whether the list is the configuration's, or follows the directory at present.
   void set_current(bool is_current);
+  [[nodiscard]] bool is_current() const { return is_current_; }
   /// Returns whether the list has ever been current.
   [[nodiscard]] bool is_complete() const { return is_complete_; }
   [[nodiscard]] bool is_alone() const { return is_complete() && get_member_count() == 1; }
@@ -36,6 +46,7 @@ class Fleet {
   [[nodiscard]] std::set<GatewayId> get_policy_holders() const;
 
   [[nodiscard]] GatewayId get_local_id() const { return local_member_.addresses.gateway_id; }
+  [[nodiscard]] const FleetMember& get_local_member() const { return local_member_; }
   /// Returns the members in id order.
   [[nodiscard]] std::vector<FleetMember> get_members() const;
   [[nodiscard]] std::size_t get_member_count() const;
@@ -54,6 +65,7 @@ class Fleet {
   mutable std::mutex mutex_;
   std::vector<FleetMember> members_;
   std::vector<FleetMember> former_members_;  // The latest departure first.
+  std::map<GatewayId, FleetMember> unregistered_peers_;
   std::set<GatewayId> policy_holder_ids_;
   WallTime change_time_;
   std::atomic<bool> is_current_ = false;

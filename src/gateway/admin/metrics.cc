@@ -4,6 +4,7 @@
 
 #include "core/ledger/traffic_states.h"
 #include "core/scheduler/uplink_pacer.h"
+#include "gateway/admin/status_report.h"
 
 namespace vuora {
 namespace {
@@ -44,9 +45,12 @@ class MetricList {
 
 void add_session_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
   const GatewayStatus& status = snapshot.status;
-  EnumArray<Availability, int> availability;
-  availability[status.availability] = 1;
-  metrics.add_values("availability", "1 for the gateway's current state.", "state", availability);
+  metrics.add_family("availability", "1 for the gateway's current state.");
+  const auto add_state = [&](std::string_view state) {
+    metrics.add_series({{"state", std::string(state)}}, state == get_gateway_state(snapshot));
+  };
+  for (const Availability availability : kEnumValues<Availability>) add_state(get_enum_name(availability));
+  add_state(kCatchingUpState);
   metrics.add_value("max_sessions", "Limit on active sessions.", snapshot.config.max_sessions);
   metrics.add_value("active_sessions", "Sessions whose primary is this gateway.", status.active_session_count);
   metrics.add_value("standby_sessions", "Sessions whose standby is this gateway.", status.standby_session_count);

@@ -22,7 +22,6 @@ constexpr Duration kPeerTimeout = 1s;
 constexpr std::size_t kMaxMessageSize = 64'000'000;
 constexpr Duration kLedgerReplyTimeout = 2min;
 constexpr std::size_t kMaxConcurrentLedgerQueries = 4;
-constexpr std::size_t kMaxConcurrentSessionQueries = 64;
 /// Further calls run on the acceptor's thread.
 constexpr std::size_t kMaxCallThreadCount = 512;
 /// Zero bytes after a received message, which stand for the fields that its sender's release lacks.
@@ -210,19 +209,12 @@ PeerReply PeerServer::dispatch_request(const PeerRequest& request, bool has_own_
       return {.error = error.what()};
     }
   };
-  const auto run_query = [&](std::atomic<std::size_t>& query_count, std::size_t max_count) {
-    PeerReply reply = ++query_count <= max_count && has_own_thread
-                          ? create_reply()
-                          : PeerReply{.error = "it is answering too many ledger queries"};
-    --query_count;
-    return reply;
-  };
-  if (std::holds_alternative<LedgerRequest>(request))
-    return run_query(ledger_query_count_, kMaxConcurrentLedgerQueries);
-  if (has_operation(request, GatewayOperation::get_session)) {
-    return run_query(session_query_count_, kMaxConcurrentSessionQueries);
-  }
-  return create_reply();
+  if (!std::holds_alternative<LedgerRequest>(request)) return create_reply();
+  PeerReply reply = ++ledger_query_count_ <= kMaxConcurrentLedgerQueries && has_own_thread
+                        ? create_reply()
+                        : PeerReply{.error = "it is answering too many ledger queries"};
+  --ledger_query_count_;
+  return reply;
 }
 
 }  // namespace vuora

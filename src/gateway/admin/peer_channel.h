@@ -36,6 +36,7 @@ struct GatewayRequest {
   GatewayOperation operation = GatewayOperation::get_summary;
   SessionId session_id = 0;
   std::optional<std::string> account;  // For list_sessions.
+  std::optional<FleetMember> caller;   // Set by a gateway that the peer may not find in the directory.
 };
 
 /// The peer replies with the matching entries of its log and its archive.
@@ -65,6 +66,9 @@ struct PeerReply {
   std::optional<std::vector<GatewayId>> previous_peer_ids;  // Set while it catches up, unless its disk was empty.
   std::optional<GatewayId> gateway_id;                      // PeerServer sets it. Unset in release 0.2.0.
   std::int64_t wall_time_ns = 0;                            // For PolicyPush and PolicyPull. 0 in release 0.2.0.
+  std::vector<SessionId> active_session_ids;                // For GatewayRequest, as are the next two.
+  std::vector<SessionId> standby_session_ids;               // Those with both ends attached.
+  std::string log_error;                                    // Why the reply to get_session lacks `ledger_entries`.
 };
 
 /// The peer did not answer in time, so it may still be running.
@@ -78,7 +82,7 @@ PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const Pe
 /// The same, with the keys of the key file, of which the peer must have one.
 PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request);
 
-/// Answers each call on a thread of its own. Calls that read the ledger have their own limits, so that blocked storage
+/// Answers each call on a thread of its own. Ledger queries have their own limit, so that blocked storage
 /// leaves threads for the others.
 class PeerServer {
  public:
@@ -98,7 +102,6 @@ class PeerServer {
   GatewayId gateway_id_;
   RequestHandler handle_request_;
   std::atomic<std::size_t> ledger_query_count_ = 0;
-  std::atomic<std::size_t> session_query_count_ = 0;
   ThreadGroup calls_;
   TlsAcceptor acceptor_;
 };

@@ -71,7 +71,9 @@ void PolicyBroadcaster::broadcast_entries(const std::vector<PolicyEntry>& entrie
   std::mutex reply_mutex;
   std::vector<FleetMember> answering_peers;
   std::vector<PolicyEntry> raised_entries;
-  call_members(fleet_.sample_peers(), [&](const FleetMember& peer) {
+  std::vector<FleetMember> peers = fleet_.get_serving_members();
+  std::erase_if(peers, [this](const FleetMember& peer) { return peer.addresses.gateway_id == fleet_.get_local_id(); });
+  call_members(peers, [&](const FleetMember& peer) {
     const std::vector<PolicyEntry> reply = push_entries_(peer, entries);
     const std::scoped_lock lock(reply_mutex);
     answering_peers.push_back(peer);

@@ -53,10 +53,18 @@ std::uint64_t parse_parameter(std::string_view name, std::string_view text, std:
   throw InputError(fmt::format("{} must be an integer from {} to {}, got {:.24}", name, minimum, maximum, text));
 }
 
-HttpRoute create_json_route(std::function<Json(const HttpRequest&)> handle_request) {
-  return {[handle_request = std::move(handle_request)](const HttpRequest& request) {
-    return HttpResponse{kHttpOk, format_json(handle_request(request)) + "\n"};
-  }};
+HttpRoute create_json_route(std::function<Json(const HttpRequest&)> handle_request,
+                            std::optional<std::string> parameter_name) {
+  return {
+      [handle_request = std::move(handle_request), valid_name = std::move(parameter_name)](const HttpRequest& request) {
+        for (const auto& [name, value] : request.query) {
+          if (name == valid_name) continue;
+          throw InputError(
+              fmt::format("unknown query parameter {:?}; {}", name,
+                          valid_name ? "the only valid query parameter is " + *valid_name : "this route has none"));
+        }
+        return HttpResponse{kHttpOk, format_json(handle_request(request)) + "\n"};
+      }};
 }
 
 }  // namespace vuora

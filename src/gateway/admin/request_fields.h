@@ -29,6 +29,8 @@ class RequestFields {
 [[nodiscard]] std::uint64_t parse_parameter(std::string_view name, std::string_view text, std::uint64_t minimum = 0,
                                             std::uint64_t maximum = UINT64_MAX);
 
-[[nodiscard]] HttpRoute create_json_route(std::function<Json(const HttpRequest&)> handle_request);
+/// The route refuses every query parameter but `parameter_name`.
+[[nodiscard]] HttpRoute create_json_route(std::function<Json(const HttpRequest&)> handle_request,
+                                          std::optional<std::string> parameter_name = {});
 
 }  // namespace vuora

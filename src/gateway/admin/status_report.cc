@@ -40,6 +40,17 @@ std::string_view explain_bottleneck(Bottleneck bottleneck) {
   return "The desktop sent no frame in the last second.";
 }
 
+/// `report` has the fields of the primary's describe_connection.
+std::string_view explain_session(const Json& report) {
+  if (!report.at("client_attached")) return "No client is attached.";
+  if (report.value("client_silent", false))
+    return "The client sends no reports: its link is down, or its device is suspended.";
+  const std::optional<Bottleneck> bottleneck = parse_enum<Bottleneck>(report.value("bottleneck", ""));
+  return bottleneck
+             ? explain_bottleneck(*bottleneck)
+             : "The stream from the desktop stalls: check the network to the gateway, and that the desktop is running.";
+}
+
 Json describe_session_status(const SessionStatus& session) {
   const LedgerTotals totals =
       derive_totals({.gateway = GatewayCopy{session.gateway_record}, .client = session.client_record});
@@ -48,7 +59,7 @@ Json describe_session_status(const SessionStatus& session) {
           {"role", session.epoch != 0 ? "primary" : "standby"},
           {"epoch", session.epoch},
           {"weight", session.weight},
-          {"bottleneck", get_enum_name(session.bottleneck)},
+          {"bottleneck", session.bottleneck ? get_enum_name(*session.bottleneck) : "desktop_link"},
           {"offered_mbps", session.offered_rate.to_mbps()},
           {"target_mbps", session.rate_target.to_mbps()},
           {"share_mbps", session.fair_share.to_mbps()},
@@ -90,11 +101,16 @@ std::size_t count_spare_capacities(std::vector<double> capacities, double demand
 
 }  // namespace
 
+std::string_view get_gateway_state(const GatewaySnapshot& snapshot) {
+  const Availability availability = snapshot.status.availability;
+  return snapshot.is_policy_synchronized || availability == Availability::draining ? get_enum_name(availability)
+                                                                                   : kCatchingUpState;
+}
+
 Json summarize_gateway(const GatewaySnapshot& snapshot) {
   const GatewayStatus& status = snapshot.status;
-  const bool is_catching_up = !snapshot.is_policy_synchronized && status.availability != Availability::draining;
   return {{"gateway_id", snapshot.config.gateway_id},
-          {"state", is_catching_up ? kCatchingUpState : get_enum_name(status.availability)},
+          {"state", get_gateway_state(snapshot)},
           {"active_sessions", status.active_session_count},
           {"max_sessions", snapshot.config.max_sessions},
           {"standby_sessions", status.standby_session_count},
@@ -150,6 +166,7 @@ Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id) 
   row.update(describe_session_status(*session));
   row.update({{"desktop_attached", session->is_desktop_attached},
               {"client_attached", session->is_client_attached},
+              {"client_silent", session->is_client_silent},
               {"has_standby", session->has_standby},
               {"transport", path.route.is_tunnelled ? "tcp" : "udp"},
               {"round_trip_ms", to_milliseconds(path.smoothed_round_trip)},
@@ -187,14 +204,14 @@ Json merge_session_lists(const std::vector<Json>& lists) {
     for (const Json& row : list) {
       // A gateway that was cut off may still hold an older epoch.
       Json& newest = sessions[row.at("session_id")];
-      if (newest.is_null() || newest.at("epoch") < row.at("epoch")) newest = row;
+      if (newest.is_null() || newest.at("epoch") <= row.at("epoch")) newest = row;
     }
   }
   for (auto& [session_id, row] : sessions) report["sessions"].push_back(std::move(row));
   return report;
 }
 
-Json describe_fleet(const std::vector<Json>& summaries) {
+Json describe_fleet(const std::vector<Json>& summaries, std::size_t duplicate_session_count) {
   std::vector<GatewayLoad> loads;
   std::size_t session_count = 0;
   std::size_t missing_standby_count = 0;
@@ -202,6 +219,10 @@ Json describe_fleet(const std::vector<Json>& summaries) {
   for (const Json& summary : summaries) {
     if (summary.contains("error")) continue;
     GatewayLoad& load = loads.emplace_back(GatewayLoad{summary.at("active_sessions"), 0, summary.at("offered_mbps")});
+    // Only the sum over the gateways is used.
+    const std::size_t removed_count = std::min(duplicate_session_count, load.active_session_count);
+    load.active_session_count -= removed_count;
+    duplicate_session_count -= removed_count;
     const std::string state = summary.at("state");
     if (accepts_moves(state)) {
       load.max_sessions = summary.at("max_sessions");
@@ -236,9 +257,9 @@ Json describe_session(SessionId session_id, const std::vector<Json>& connections
   report.erase("role");
   Json minutes = Json::array();
   std::ranges::transform(history, std::back_inserter(minutes), describe_minute);
-  if (const auto bottleneck = parse_enum<Bottleneck>(report.value("bottleneck", ""))) {
-    report["explanation"] = report["client_attached"] ? explain_bottleneck(*bottleneck) : "No client is attached.";
-    minutes.push_back({{"time", "now"}, {"bottleneck", get_enum_name(*bottleneck)}});
+  if (report.contains("bottleneck")) {
+    report["explanation"] = explain_session(report);
+    minutes.push_back({{"time", "now"}, {"bottleneck", report["bottleneck"]}});
   }
   report.update({{"history", minutes}, {"gateways", gateways}});
   return report;

@@ -12,6 +12,7 @@ namespace vuora {
 /// Replaces the Availability as the `state` of a gateway that refuses every token.
 inline constexpr std::string_view kCatchingUpState = "catching_up";
 
+[[nodiscard]] std::string_view get_gateway_state(const GatewaySnapshot& snapshot);
 /// Returns the gateway's row in the fleet's table.
 [[nodiscard]] Json summarize_gateway(const GatewaySnapshot& snapshot);
 [[nodiscard]] Json describe_gateway(const GatewaySnapshot& snapshot);
@@ -19,7 +20,8 @@ inline constexpr std::string_view kCatchingUpState = "catching_up";
 [[nodiscard]] Json describe_connection(const GatewaySnapshot& snapshot, SessionId session_id);
 
 /// `summaries` holds each gateway's summary, or only its `gateway_id` and an `error`.
-[[nodiscard]] Json describe_fleet(const std::vector<Json>& summaries);
+/// `duplicate_session_count` of their active sessions are older epochs on gateways that were cut off.
+[[nodiscard]] Json describe_fleet(const std::vector<Json>& summaries, std::size_t duplicate_session_count = 0);
 /// `connections` holds each gateway's result of describe_connection, or only its `gateway_id` and an `error`.
 [[nodiscard]] Json describe_session(SessionId session_id, const std::vector<Json>& connections,
                                     const std::vector<MinuteTotals>& history);

@@ -1,6 +1,6 @@
 #include "gateway/admin/status_service.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "gateway/admin/metrics.h"
 #include "gateway/admin/request_fields.h"
@@ -13,6 +13,10 @@ namespace {
 /// could exceed the timeout of a peer's call.
 constexpr std::chrono::minutes kDefaultHistory = 1h;
 constexpr std::chrono::minutes kMaxHistory = std::chrono::days{31};
+/// Leaves a peer's call the time to return the session's current state.
+constexpr Duration kLogReadTimeout = 800ms;
+/// A session that has a standby and no primary is starting or moving. A report waits this long for its primary.
+constexpr Duration kActivationTimeout = 500ms;
 
 HttpResponse create_text_response(int status_code, const char* text) { return {status_code, text, "text/plain"}; }
 
@@ -45,15 +49,13 @@ HttpRoutes StatusService::create_status_routes() const {
     return Json{{"change_time_ns", fleet_.get_change_time().time_since_epoch().count()}, {"members", members}};
   };
   const auto get_fleet = [this](const HttpRequest&) {
-    return describe_fleet(call_all_members({GatewayOperation::get_summary}).documents);
+    const FleetReplies replies = call_all_members({GatewayOperation::get_summary});
+    return describe_fleet(replies.documents, replies.duplicate_session_count);
   };
   const auto list_sessions = [this](const HttpRequest& request) {
     GatewayRequest peer_request{GatewayOperation::list_sessions};
-    for (const auto& [name, value] : request.query) {
-      if (name != "account") throw HttpError(kHttpBadRequest, "the only valid query parameter is account");
-      peer_request.account = value;
-    }
-    return merge_session_lists(call_all_members(peer_request).documents);
+    if (request.query.contains("account")) peer_request.account = request.query.at("account");
+    return list_fleet_sessions(peer_request);
   };
   return {{"GET /v1/members", create_json_route(get_members)},
           {"GET /v1/fleet", create_json_route(get_fleet)},
@@ -61,26 +63,73 @@ HttpRoutes StatusService::create_status_routes() const {
           {"GET /v1/gateways/{id}", create_gateway_route(GatewayOperation::get_details)},
           {"POST /v1/gateways/local/drain", create_gateway_route(GatewayOperation::start_drain)},
           {"POST /v1/gateways/{id}/drain", create_gateway_route(GatewayOperation::start_drain)},
-          {"GET /v1/sessions", create_json_route(list_sessions)},
-          {"GET /v1/sessions/{id}", create_json_route(std::bind_front(&StatusService::get_session_report, this))}};
+          {"GET /v1/sessions", create_json_route(list_sessions, "account")},
+          {"GET /v1/sessions/{id}",
+           create_json_route(std::bind_front(&StatusService::get_session_report, this), "minutes")}};
 }
 
 PeerReply StatusService::handle_request(const GatewayRequest& request) const {
+  if (request.caller) fleet_.add_unregistered_peer(*request.caller);
+  if (request.operation == GatewayOperation::start_drain) gateway_.start_drain();
+  const GatewaySnapshot snapshot = gateway_.take_snapshot();
+  PeerReply reply;
   switch (request.operation) {
     case GatewayOperation::get_summary:
-      break;
     case GatewayOperation::start_drain:
-      gateway_.start_drain();
+      reply.json = format_json(summarize_gateway(snapshot));
       break;
     case GatewayOperation::get_details:
-      return {.json = format_json(describe_gateway(gateway_.take_snapshot()))};
+      reply.json = format_json(describe_gateway(snapshot));
+      break;
     case GatewayOperation::list_sessions:
-      return {.json = format_json(list_active_sessions(gateway_.take_snapshot(), request.account))};
+      reply.json = format_json(list_active_sessions(snapshot, request.account));
+      break;
     case GatewayOperation::get_session:
-      return {.json = format_json(describe_connection(gateway_.take_snapshot(), request.session_id)),
-              .ledger_entries = ledger_.read_session_entries(request.session_id, get_wall_time() - kDefaultHistory)};
+      reply.json = format_json(describe_connection(snapshot, request.session_id));
+      add_log_entries(request.session_id, reply);
+      break;
   }
-  return {.json = format_json(summarize_gateway(gateway_.take_snapshot()))};
+  for (const SessionStatus& session : snapshot.status.sessions) {
+    if (request.account && request.account != session.account) continue;
+    if (session.epoch != 0) {
+      reply.active_session_ids.push_back(session.session_id);
+    } else if (session.is_desktop_attached && session.is_client_attached) {
+      reply.standby_session_ids.push_back(session.session_id);
+    }
+  }
+  return reply;
+}
+
+void StatusService::add_log_entries(SessionId session_id, PeerReply& reply) const {
+  const auto task = std::make_shared<std::packaged_task<std::vector<LedgerEntry>()>>(
+      [this, session_id] { return ledger_.read_session_entries(session_id, get_wall_time() - kDefaultHistory); });
+  std::future<std::vector<LedgerEntry>> entries = task->get_future();
+  try {
+    std::unique_lock lock(log_reader_mutex_);
+    if (!log_readers_.try_start_task([task] { (*task)(); })) throw std::runtime_error("too many reads are waiting");
+    lock.unlock();
+    if (entries.wait_for(kLogReadTimeout) != std::future_status::ready) throw std::runtime_error("the read timed out");
+    reply.ledger_entries = entries.get();
+  } catch (const std::exception& error) {
+    reply.log_error = error.what();
+  }
+}
+
+Json StatusService::list_fleet_sessions(const GatewayRequest& request) const {
+  // The snapshots of one round are not simultaneous, so a session that moves can be missing from all of them.
+  FleetReplies replies = call_all_members(request);
+  std::vector<Json> lists = replies.documents;
+  std::set<SessionId> active_ids = replies.active_session_ids;
+  std::set<SessionId> standby_ids = replies.standby_session_ids;
+  const Timestamp deadline = get_monotonic_time() + kActivationTimeout;
+  for (int round = 1; replies.documents.size() > 1 && !replies.has_unreachable_member; ++round) {
+    replies = call_all_members(request);
+    std::ranges::copy(replies.documents, std::back_inserter(lists));
+    active_ids.merge(replies.active_session_ids);
+    if (round == 1) standby_ids.merge(replies.standby_session_ids);
+    if (std::ranges::includes(active_ids, standby_ids) || get_monotonic_time() >= deadline) break;
+  }
+  return merge_session_lists(lists);
 }
 
 PeerReply StatusService::call_member(const FleetMember& member, const GatewayRequest& request) const {
@@ -89,9 +138,10 @@ PeerReply StatusService::call_member(const FleetMember& member, const GatewayReq
 }
 
 Json StatusService::call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const {
+  std::ignore = RequestFields(request, {});
   if (request.path_parameter.empty()) return Json::parse(handle_request({operation}).json);
   const std::uint64_t gateway_id = parse_parameter("the gateway id", request.path_parameter);
-  for (const FleetMember& member : fleet_.get_members()) {
+  for (const FleetMember& member : fleet_.get_serving_members()) {
     if (member.addresses.gateway_id != gateway_id) continue;
     try {
       return Json::parse(call_member(member, {operation}).json);
@@ -103,7 +153,8 @@ Json StatusService::call_selected_gateway(GatewayOperation operation, const Http
 }
 
 StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest& request) const {
-  const std::vector<FleetMember> members = fleet_.get_members();
+  const std::vector<FleetMember> members = fleet_.get_serving_members();
+  const std::vector<FleetMember> unregistered_peers = fleet_.get_unregistered_peers();
   FleetReplies replies{.documents = std::vector<Json>(members.size())};
   std::mutex entry_mutex;
   call_members(members, [&](const FleetMember& member) {
@@ -113,10 +164,24 @@ StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest
       document = Json::parse(reply.json);
       const std::scoped_lock lock(entry_mutex);
       std::ranges::copy(reply.ledger_entries, std::back_inserter(replies.ledger_entries));
+      for (const SessionId session_id : reply.active_session_ids) {
+        if (!replies.active_session_ids.insert(session_id).second) ++replies.duplicate_session_count;
+      }
+      replies.standby_session_ids.insert(reply.standby_session_ids.begin(), reply.standby_session_ids.end());
+      if (!reply.log_error.empty()) replies.log_errors[member.addresses.gateway_id] = reply.log_error;
     } catch (const std::exception& error) {
+      const bool has_stopped = dynamic_cast<const PeerTimeoutError*>(&error) == nullptr &&
+                               std::ranges::count(unregistered_peers, member) > 0;
+      if (has_stopped) {
+        document = Json(Json::value_t::discarded);
+        return;
+      }
+      const std::scoped_lock lock(entry_mutex);
+      replies.has_unreachable_member = true;
       document = {{"gateway_id", member.addresses.gateway_id}, {"state", "unreachable"}, {"error", error.what()}};
     }
   });
+  std::erase_if(replies.documents, std::mem_fn(&Json::is_discarded));
   return replies;
 }
 
@@ -126,12 +191,25 @@ Json StatusService::get_session_report(const HttpRequest& request) const {
   if (request.query.contains("minutes")) {
     duration = std::chrono::minutes(parse_parameter("minutes", request.query.at("minutes"), 0, kMaxHistory.count()));
   }
-  const FleetReplies replies = call_all_members({GatewayOperation::get_session, session_id});
-  const SessionHistory history =
-      ledger_.read_session_history(session_id, get_wall_time() - duration, replies.ledger_entries);
+  const Timestamp deadline = get_monotonic_time() + kActivationTimeout;
+  FleetReplies replies = call_all_members({GatewayOperation::get_session, session_id});
+  while (replies.standby_session_ids.contains(session_id) && !replies.active_session_ids.contains(session_id) &&
+         !replies.has_unreachable_member && get_monotonic_time() < deadline) {
+    replies = call_all_members({GatewayOperation::get_session, session_id});
+  }
+  SessionHistory history;
+  std::vector<std::string> warnings;
+  try {
+    history = ledger_.read_session_history(session_id, get_wall_time() - duration, replies.ledger_entries);
+  } catch (const std::runtime_error& error) {
+    replies.log_errors[fleet_.get_local_id()] = error.what();
+  }
   Json report = describe_session(session_id, replies.documents, history.minutes);
-  if (!history.archive_error.empty())
-    report["history_warning"] = "only the last hour is complete; " + history.archive_error;
+  if (!history.archive_error.empty()) warnings.push_back("only the last hour is complete; " + history.archive_error);
+  for (const auto& [gateway_id, error] : replies.log_errors) {
+    warnings.push_back(fmt::format("the log of gateway {} is unreadable ({})", gateway_id, error));
+  }
+  if (!warnings.empty()) report["history_warning"] = fmt::format("{}", fmt::join(warnings, "; "));
   return report;
 }
 

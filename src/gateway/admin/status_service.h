@@ -22,7 +22,7 @@ class ManagedGateway {
 /// over the peer port, so one admin address serves the whole fleet. Thread-safe.
 class StatusService {
  public:
-  StatusService(ManagedGateway& gateway, const Fleet& fleet, const PolicyStore& policy, const LedgerService& ledger)
+  StatusService(ManagedGateway& gateway, Fleet& fleet, const PolicyStore& policy, const LedgerService& ledger)
       : gateway_(gateway), fleet_(fleet), policy_(policy), ledger_(ledger) {}
 
   // The routes refer to this object.
@@ -35,17 +35,27 @@ class StatusService {
   struct FleetReplies {
     std::vector<Json> documents;  // Each member's reply, or its `gateway_id` and an `error`.
     std::vector<LedgerEntry> ledger_entries;
+    std::map<GatewayId, std::string> log_errors;
+    std::set<SessionId> active_session_ids;
+    std::set<SessionId> standby_session_ids;
+    std::size_t duplicate_session_count = 0;  // The primaries beyond the first of each session.
+    bool has_unreachable_member = false;
   };
 
+  /// Sets the `ledger_entries` or the `log_error` of `reply`.
+  void add_log_entries(SessionId session_id, PeerReply& reply) const;
+  [[nodiscard]] Json list_fleet_sessions(const GatewayRequest& request) const;
   [[nodiscard]] PeerReply call_member(const FleetMember& member, const GatewayRequest& request) const;
   [[nodiscard]] Json call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const;
   [[nodiscard]] FleetReplies call_all_members(const GatewayRequest& request) const;
   [[nodiscard]] Json get_session_report(const HttpRequest& request) const;
 
   ManagedGateway& gateway_;
-  const Fleet& fleet_;
+  Fleet& fleet_;
   const PolicyStore& policy_;
   const LedgerService& ledger_;
+  mutable std::mutex log_reader_mutex_;
+  mutable ThreadGroup log_readers_{64};
 };
 
 }  // namespace vuora

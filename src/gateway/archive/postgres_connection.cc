@@ -38,8 +38,9 @@ std::optional<PostgresSettings> parse_settings(const std::string& text) {
 
 /// Returns an empty string to keep libpq's choice. libpq ignores sslmode on a Unix socket.
 const char* choose_default_ssl_mode(PostgresSettings settings) {
-  const std::string& host = settings[settings.contains("hostaddr") ? "hostaddr" : "host"];
-  const bool is_loopback = host == "localhost" || host == "127.0.0.1" || host == "::1";
+  const std::vector<std::string> hosts = split_host_list(settings[settings.contains("hostaddr") ? "hostaddr" : "host"]);
+  const bool is_loopback = std::ranges::all_of(
+      hosts, [](const std::string& host) { return host == "localhost" || host == "127.0.0.1" || host == "::1"; });
   return is_loopback || std::getenv("PGSSLMODE") != nullptr ? "" : "verify-full";
 }
 

@@ -11,12 +11,6 @@ namespace {
 
 constexpr Duration kPrimaryLookupTimeout = 100ms;
 
-std::vector<std::string> split_host_list(const std::string& list) {
-  std::vector<std::string> items;
-  boost::split(items, list, [](char character) { return character == ','; });
-  return items;
-}
-
 std::string apply_default_port(const std::string& port) { return port.empty() ? "5432" : port; }
 
 /// Returns a host for each known address of `host`, or else `host` itself.
@@ -29,6 +23,12 @@ std::vector<PostgresHost> expand_host(const PostgresHost& host) {
 }
 
 }  // namespace
+
+std::vector<std::string> split_host_list(const std::string& list) {
+  std::vector<std::string> items;
+  boost::split(items, list, [](char character) { return character == ','; });
+  return items;
+}
 
 PostgresSettings convert_postgres_options(PQconninfoOption* options) {
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> owner(options, PQconninfoFree);

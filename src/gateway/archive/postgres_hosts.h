@@ -11,6 +11,8 @@ namespace vuora {
 
 using PostgresSettings = std::map<std::string, std::string>;
 
+/// Splits one of libpq's comma-separated lists.
+[[nodiscard]] std::vector<std::string> split_host_list(const std::string& list);
 /// Returns the values by keyword, and frees `options`.
 [[nodiscard]] PostgresSettings convert_postgres_options(PQconninfoOption* options);
 

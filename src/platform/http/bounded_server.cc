@@ -104,7 +104,8 @@ bool BoundedServer::process_and_close_socket(socket_t socket) {
   BoundedStream stream(FileDescriptor(socket), tls_context_owner_ ? tls_context_owner_->ssl_context() : nullptr,
                        [this] { return svr_sock_ == INVALID_SOCKET; });
   bool is_closed = false;
-  return process_request(stream, true, is_closed, nullptr);
+  // httplib would truncate or repeat a body for a Range header, and still send the status 200.
+  return process_request(stream, true, is_closed, [](httplib::Request& request) { request.ranges.clear(); });
 }
 
 }  // namespace vuora

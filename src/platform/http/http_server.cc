@@ -24,6 +24,7 @@ constexpr std::size_t kMaxConnectionCount = 1'024;
 /// The largest valid request is a token renewal of a few hundred bytes.
 constexpr std::size_t kMaxBodySize = 16'384;
 constexpr std::size_t kMinTokenSize = 16;
+constexpr int kHttpContentTooLarge = 413;
 
 /// Runs each connection on a new thread, or on the accepting thread while the system refuses one.
 class ConnectionThreads final : public httplib::TaskQueue {
@@ -50,6 +51,9 @@ std::string read_authorization(const std::filesystem::path& token_file) {
   if (token.size() < kMinTokenSize) {
     throw InputError(
         fmt::format("the token in {} must have at least {} characters", token_file.string(), kMinTokenSize));
+  }
+  if (std::ranges::any_of(token, [](unsigned char character) { return character < ' ' && character != '\t'; })) {
+    throw InputError(fmt::format("the token in {} has a control character; save it as UTF-8", token_file.string()));
   }
   return "Bearer " + token;
 }
@@ -128,6 +132,15 @@ class HttpServer::Listener {
     const auto handle_request = [this](const httplib::Request& request, httplib::Response& response) {
       write_response(response, [&] { return dispatch_request(request); });
     };
+    server_->set_error_handler([](const httplib::Request&, httplib::Response& response) {
+      if (!response.body.empty()) return;
+      const std::string message =
+          response.status == kHttpContentTooLarge
+              ? fmt::format("the request body exceeds {} bytes, or {} without the Content-Type application/json",
+                            kMaxBodySize, CPPHTTPLIB_REQUEST_URI_MAX_LENGTH)
+              : "the request is malformed, incomplete or too long";
+      write_response(response, [&] { return create_error_response(response.status, message.c_str()); });
+    });
     server_->Get(".*", handle_request).Post(".*", handle_request);
   }
 
@@ -148,6 +161,7 @@ class HttpServer::Listener {
       throw HttpError(kHttpNotFound, "no route matches this method and path");
     }
     if (!route->second.is_public) authorize_request(request);
+    if (request.is_multipart_form_data()) throw InputError("the request body must be a JSON object");
     // httplib does not apply kMaxBodySize to chunked or compressed bodies.
     if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding")) {
       throw InputError("the body must have a Content-Length, and no Transfer-Encoding or Content-Encoding");
@@ -156,16 +170,27 @@ class HttpServer::Listener {
 
   void authorize_request(const httplib::Request& request) const {
     const std::string header = request.get_header_value("Authorization");
-    if (authorization_.empty() || header.size() != authorization_.size() ||
-        CRYPTO_memcmp(header.data(), authorization_.data(), header.size()) != 0) {
+    const auto matches_header = [&](const std::string& text) {
+      return header.size() == text.size() && CRYPTO_memcmp(header.data(), text.data(), header.size()) == 0;
+    };
+    // httplib percent-decodes every header.
+    if (authorization_.empty() ||
+        (!matches_header(authorization_) && !matches_header(httplib::detail::decode_url(authorization_, false)))) {
       throw HttpError(kHttpUnauthorized, "the bearer token is missing or wrong");
     }
   }
 
   [[nodiscard]] HttpResponse dispatch_request(const httplib::Request& request) const {
     const auto [key, path_parameter] = split_route(request);
-    return routes_.at(key).handle_request(
-        {path_parameter, {request.params.begin(), request.params.end()}, request.body});
+    // `request.params` also holds a body with curl's default Content-Type.
+    httplib::Params query;
+    if (const std::size_t offset = request.target.find('?'); offset != std::string::npos) {
+      httplib::detail::parse_query_text(request.target.substr(offset + 1), query);
+    }
+    const HttpRequest input{path_parameter, {query.begin(), query.end()}, request.body};
+    if (input.query.size() < query.size() && !routes_.at(key).is_public)
+      throw InputError("a query parameter is repeated");
+    return routes_.at(key).handle_request(input);
   }
 
   HttpRoutes routes_;

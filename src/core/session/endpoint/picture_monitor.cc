@@ -20,15 +20,16 @@ constexpr Duration kMaxNoticeDelay = 1s;
 void PictureMonitor::record_outcome(const FrameOutcome& outcome, Duration one_way_delay, Timestamp now) {
   record_activity(now);
   if (outcome.loss_reason == LossReason::encoder_skipped) return;
+  // The user waits for a picture from the first outcome on, even if that is a loss.
+  if (second_end_time_ == kNever) {
+    second_end_time_ = now + 1s;
+    known_capture_time_ = now;
+  }
   // A notice has no capture time, so the earliest one that is possible counts.
   const Timestamp capture_time = outcome.payload.empty() ? known_capture_time_ : now - outcome.age + one_way_delay;
   stale_time_ = std::min(stale_time_, capture_time + kSmoothPictureAge);
   known_capture_time_ = capture_time;
-  if (second_end_time_ != kNever) {
-    count_seconds_until(now);
-  } else if (!outcome.payload.empty()) {
-    second_end_time_ = now + 1s;
-  }
+  count_seconds_until(now);
   if (outcome.loss_reason) {
     ++unflushed_.lost_frame_counts[*outcome.loss_reason];
     ++statistics_.lost_frame_counts[*outcome.loss_reason];

@@ -28,7 +28,7 @@ class PictureMonitor {
 
   SessionStatistics statistics_;
   ClientRecord unflushed_;
-  Timestamp second_end_time_ = kNever;  // Seconds count from the first frame that is shown or late.
+  Timestamp second_end_time_ = kNever;  // Seconds count from the first frame that is shown or lost.
   bool is_second_smooth_ = true;
   // Capture times include the one-way delay.
   Timestamp known_capture_time_ = Timestamp::min();  // Every frame captured before this has an outcome.

@@ -25,6 +25,10 @@ Bottleneck get_share_bottleneck(PacingConstraint constraint) {
 Bottleneck find_bottleneck(const BottleneckSignals& signals, const UplinkStatus& uplink) {
   if (signals.is_client_slow) return Bottleneck::client;
   if (signals.has_frames && uplink.health.stall_fraction >= kLimitingStallFraction) return Bottleneck::gateway_cpu;
+  if (signals.is_client_silent) {
+    return uplink.health.uplink_loss_fraction >= kLimitingUplinkLoss ? Bottleneck::gateway_uplink
+                                                                     : Bottleneck::access_link;
+  }
   if (!signals.is_rate_limited && !signals.has_late_frames && !signals.has_network_loss) {
     if (!signals.has_frames) return Bottleneck::none;
     return signals.has_cross_traffic ? Bottleneck::cross_traffic : Bottleneck::encoder;

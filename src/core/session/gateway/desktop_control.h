@@ -37,6 +37,7 @@ class DesktopControl final : public SessionPeers::Observer {
 
   /// Returns null on a standby.
   [[nodiscard]] VideoFlow* get_flow() const { return flow_.get(); }
+  [[nodiscard]] bool has_stalled_stream(Timestamp now) const { return health_.has_stalled_stream(now); }
   [[nodiscard]] bool has_standby() const { return heartbeat_ && heartbeat_->has_standby; }
 
  private:

@@ -7,6 +7,8 @@ namespace {
 
 /// Probes end this long after the last request for them. It exceeds every ComparisonPlan::request_interval.
 constexpr Duration kProbeRequestLifetime = 300ms;
+/// A running client sends its primary a request more often than this, also during an outage.
+constexpr Duration kMaxPrimaryRequestInterval = 500ms;
 
 }  // namespace
 
@@ -16,6 +18,9 @@ void EchoResponder::handle_status(const ClientStatus& status, Timestamp arrival_
   const EchoRequest& request = *status.echo_request;
   ++echo_.requests.received_count;
   if (request.request_count <= echo_.requests.sent_count) return;
+  const std::uint32_t request_count = request.request_count - echo_.requests.sent_count;
+  if ((status.client_time - echo_.echoed_client_time) / request_count > kMaxPrimaryRequestInterval)
+    pause_end_time_ = arrival_time;
   echo_.requests.sent_count = request.request_count;
   echo_.echoed_client_time = status.client_time;
   echo_.receive_time = arrival_time;

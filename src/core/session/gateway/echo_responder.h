@@ -59,6 +59,8 @@ class EchoResponder {
   [[nodiscard]] DeliveryCounts get_status_counts() const { return statuses_; }
   [[nodiscard]] ShortDuration get_round_trip() const { return round_trip_; }
   [[nodiscard]] const LossComparison& get_comparison() const { return comparison_; }
+  /// Returns when the client last reported after a pause of its process. Valid only on a primary.
+  [[nodiscard]] Timestamp get_pause_end_time() const { return pause_end_time_; }
 
  private:
   /// Counts an echo or a probe, and schedules the next probe.
@@ -78,6 +80,7 @@ class EchoResponder {
   ClientEcho echo_;
   LossComparison comparison_;
   std::minstd_rand jitter_generator_;
+  Timestamp pause_end_time_;
 };
 
 }  // namespace vuora

@@ -50,6 +50,12 @@ Availability GatewayCore::get_availability(Timestamp now) const {
   return uplink_.get_fair_share(1) < kCongestedShare ? Availability::congested : Availability::available;
 }
 
+UplinkStatus GatewayCore::get_uplink_status(Timestamp now) const {
+  UplinkStatus status = uplink_.get_status();
+  status.health.uplink_loss_fraction = health_.estimate_uplink_loss(status.health.uplink_loss_fraction, now);
+  return status;
+}
+
 UplinkLoad GatewayCore::get_load() const {
   return {uplink_.get_pacing_rate(), uplink_.get_status().offered_rate, uplink_.get_fair_share(1),
           active_session_count_};

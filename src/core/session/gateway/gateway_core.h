@@ -36,6 +36,8 @@ class GatewayCore {
   void release_session_slot() { --active_session_count_; }
   [[nodiscard]] bool has_session_slot() const { return !is_draining_ && active_session_count_ < config_.max_sessions; }
   [[nodiscard]] Availability get_availability(Timestamp now) const;
+  /// Unlike that of SharedUplink::get_status, its loss excludes what the clients also lose with other gateways.
+  [[nodiscard]] UplinkStatus get_uplink_status(Timestamp now) const;
   [[nodiscard]] UplinkLoad get_load() const;
   [[nodiscard]] HealthMonitor& get_health() { return health_; }
   [[nodiscard]] LoadBalancer& get_balancer() { return balancer_; }

@@ -29,6 +29,11 @@ void add_counters(const GatewayCounters& part, GatewayCounters& total) {
   total.queue_delay_sum += part.queue_delay_sum;
 }
 
+bool is_impaired(const UplinkStatus& uplink) {
+  return uplink.constraint != PacingConstraint::configuration || uplink.debt.count > 0 ||
+         uplink.health.stall_fraction > 0 || uplink.health.uplink_loss_fraction > 0;
+}
+
 }  // namespace
 
 GatewayShard::GatewayShard(GatewayCore& core, std::size_t shard_index, GatewayIo& io, BufferPool& pool,
@@ -141,7 +146,8 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
   const Timestamp turn_time = scheduler_.get_next_turn_time(now);
   has_ready_turn_ = has_ready_turn_ && turn_time == now;
 
-  if (is_empty() ? has_published_load_ : now >= load_time_ + kLoadInterval) publish_load(now);
+  const bool is_load_due = now >= load_time_ + kLoadInterval;
+  if (is_empty() ? has_published_load_ || (is_uplink_recovering_ && is_load_due) : is_load_due) publish_load(now);
   if (now >= trace_time_) {
     context_.tracer->record_uplink(context_.core.get_uplink().get_status(), now);
     trace_time_ = now + kTraceInterval;
@@ -150,7 +156,7 @@ Timestamp GatewayShard::run_cycle(Timestamp now) {
   const Duration tick_interval = worker_meter_.get_tick_interval();
   const Timestamp tick_time{(now.time_since_epoch() / tick_interval + 1) * tick_interval};
   scheduled_time_ = is_empty() ? kNever : std::min({turn_time, timers_.find_earliest_time(), trace_time_, tick_time});
-  return scheduled_time_;
+  return is_empty() && is_uplink_recovering_ ? load_time_ + kLoadInterval : scheduled_time_;
 }
 
 void GatewayShard::refresh_changed_sessions(Timestamp now) {
@@ -222,6 +228,9 @@ void GatewayShard::publish_load(Timestamp now) {
   has_published_load_ = !is_empty();
   if (has_published_load_) load_.worker = worker_meter_.take_load(interval, now);
   context_.core.get_uplink().set_load(shard_index_, load_);
+  // Only loads update the uplink's limits and health, so those of a gateway without sessions would never recover.
+  is_uplink_recovering_ = is_empty() && context_.core.get_health().get_session_count() == 0 &&
+                          is_impaired(context_.core.get_uplink().get_status());
 }
 
 void GatewayShard::check_access(std::optional<SessionId> session_id, Timestamp now) {
@@ -241,7 +250,7 @@ bool GatewayShard::is_empty() const { return session_flow_ids_.empty(); }
 void GatewayShard::collect_status(GatewayStatus& status, Timestamp now) const {
   status.availability = context_.core.get_availability(now);
   status.degradation_cause = context_.core.get_health().find_degradation(now);
-  status.uplink = context_.core.get_uplink().get_status();
+  status.uplink = context_.core.get_uplink_status(now);
   add_counters(context_.counters, status.counters);
   for (const SessionSlot& slot : slots_) {
     if (!slot.session || slot.session->is_empty()) continue;

@@ -95,6 +95,7 @@ class GatewayShard {
   Timestamp scheduled_time_;
   bool has_ready_turn_ = false;
   bool has_published_load_ = false;
+  bool is_uplink_recovering_ = false;
 };
 
 }  // namespace vuora

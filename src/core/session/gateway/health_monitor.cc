@@ -58,6 +58,7 @@ void HealthMonitor::add_sample(const HealthSample& sample, double process_stall_
   }
   if (uplink_loss_.add_sample(sample.path, active_count_, now)) record_evidence(DegradationCause::uplink_loss, now);
   comparison_state_ = uplink_loss_.get_state();
+  uplink_loss_meter_.add_counts(sample.path.comparison, now);
 }
 
 double HealthMonitor::update_segment_losses(const SegmentLosses& sample, Timestamp now) {

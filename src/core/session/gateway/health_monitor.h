@@ -6,6 +6,7 @@
 
 #include "core/protocol/messages.h"
 #include "core/session/gateway/uplink_loss_detector.h"
+#include "core/session/gateway/uplink_loss_meter.h"
 
 namespace vuora {
 
@@ -48,6 +49,11 @@ class HealthMonitor {
   [[nodiscard]] bool is_degraded(Timestamp now) const { return find_degradation(now).has_value(); }
   [[nodiscard]] bool has_stalling_streams() const { return has_stalling_streams_; }
   [[nodiscard]] ComparisonState get_comparison_state() const { return comparison_state_; }
+  /// See UplinkLossMeter::estimate_loss.
+  [[nodiscard]] double estimate_uplink_loss(double common_loss, Timestamp now) const {
+    const std::scoped_lock lock(mutex_);
+    return uplink_loss_meter_.estimate_loss(common_loss, comparison_state_.load().lossy_direction, now);
+  }
 
  private:
   /// Returns the higher mean of the two directions.
@@ -61,9 +67,10 @@ class HealthMonitor {
   std::atomic<int> active_count_ = 0;
   std::atomic<int> standby_count_ = 0;
 
-  std::mutex mutex_;  // Guards the members below.
+  mutable std::mutex mutex_;  // Guards the members below.
   std::optional<Timestamp> sample_time_;
   UplinkLossDetector uplink_loss_;
+  UplinkLossMeter uplink_loss_meter_;
   PooledMean stall_ratio_;  // As a fraction of kMaxStallRatio.
   PooledMean stalled_stream_fraction_;
   std::array<PooledMean, 2> segment_losses_;

@@ -93,6 +93,13 @@ GatewayHealth HealthSampler::describe_health(Timestamp now) const {
   return health;
 }
 
+bool HealthSampler::has_stalled_stream(Timestamp now) const {
+  if (!heartbeat_) return false;
+  const Duration silence = now - heartbeat_arrival_time_ - kMaxIdleHeartbeatInterval;
+  const Duration own_stall = from_seconds(to_seconds(kHealthWindow) * core_.get_uplink().get_health().stall_fraction);
+  return std::max(silence, heartbeat_->stall_duration.to_duration()) - own_stall > kFrameDeadline;
+}
+
 bool HealthSampler::needs_extra_samples() const {
   return is_active_ && core_.get_health().get_active_count() <= kMaxSparseSessionCount;
 }

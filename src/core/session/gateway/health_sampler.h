@@ -17,6 +17,8 @@ class HealthSampler {
 
   void record_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   [[nodiscard]] GatewayHealth describe_health(Timestamp now) const;
+  /// Returns whether the desktop's stream is silent, or has recently stalled for long enough to lose frames.
+  [[nodiscard]] bool has_stalled_stream(Timestamp now) const;
   /// Submits a sample if one is due. It needs no timer, because heartbeats call it.
   void poll_sample(const SessionPeers& peers, Timestamp now) {
     if (now >= sample_time_) submit_sample(peers, now);

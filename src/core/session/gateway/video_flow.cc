@@ -446,7 +446,7 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   }
 }
 
-void VideoFlow::update_bottleneck(Timestamp now) {
+void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
   const SharedUplink& uplink = context_.core.get_uplink();
   const PathStatus& path = connection_.get_path().get_status();
   const Traffic overflowed = connection_.get_gateway_record().transport.confirmed.overflowed;
@@ -456,13 +456,23 @@ void VideoFlow::update_bottleneck(Timestamp now) {
   signals.is_rate_limited |=
       encoder_.is_target_limited() || encoder_.get_offered_rate() > max_rate_ * kNearOverloadFraction;
   signals.has_late_frames |= std::exchange(late_index_, late_index) != late_index;
-  signals.is_client_slow = std::exchange(overflowed_traffic_, overflowed) != overflowed ||
-                           connection_.get_silence(now) > kLimitingClientSilence;
+  signals.is_client_slow = std::exchange(overflowed_traffic_, overflowed) != overflowed;
+  signals.is_client_silent = connection_.get_silence(now) > kLimitingClientSilence;
   signals.is_uplink_limited = get_forecast(now).is_uplink_limited;
   signals.is_token_limited = max_rate_ < std::min(share, path.drain_rate);
   signals.has_cross_traffic = path.has_standing_queue;
-  bottleneck_ = find_bottleneck(signals, uplink.get_status());
-  connection_.record_bottleneck(bottleneck_);
+  bottleneck_ = find_bottleneck(signals, context_.core.get_uplink_status(now));
+  if (signals.is_client_silent) {
+    silent_seconds_.push_back(*bottleneck_);
+    last_silent_time_ = now;
+  } else {
+    const bool was_paused = connection_.get_echoes().get_pause_end_time() >= last_silent_time_;
+    for (const Bottleneck bottleneck : std::exchange(silent_seconds_, {})) {
+      connection_.record_bottleneck(was_paused ? Bottleneck::client : bottleneck);
+    }
+    if (has_stalled_ingest && bottleneck_ != Bottleneck::gateway_cpu) bottleneck_.reset();
+    if (bottleneck_) connection_.record_bottleneck(*bottleneck_);
+  }
   if (now >= resume_deadline_) {
     ++context_.counters.slow_resume_count;
     resume_deadline_ = kNever;
@@ -472,6 +482,7 @@ void VideoFlow::update_bottleneck(Timestamp now) {
 void VideoFlow::collect_status(SessionStatus& status) const {
   const SharedUplink& uplink = context_.core.get_uplink();
   status.bottleneck = bottleneck_;
+  status.is_client_silent = !silent_seconds_.empty();
   status.fair_share = std::min(uplink.get_fair_share(desktop_.get_weight()), get_rate_limit());
   status.offered_rate = encoder_.get_offered_rate();
   status.rate_target = encoder_.get_rate_target();

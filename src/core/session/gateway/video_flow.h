@@ -39,7 +39,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   /// Adds the demand and the client's reports of the last `interval` to `load`.
   void collect_load(ShardLoad& load, Duration interval);
   /// Records what limited the picture. Call it once a second.
-  void update_bottleneck(Timestamp now);
+  void update_bottleneck(bool has_stalled_ingest, Timestamp now);
   void collect_status(SessionStatus& status) const;
 
   /// Applies the `max_rate` of the session's tokens to the forecasts and targets.
@@ -114,7 +114,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   PathLossMeter loss_meter_;
   WireBytes message_size_;                // Cumulative, as of the last collect_load.
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
-  Bottleneck bottleneck_ = Bottleneck::none;
+  std::optional<Bottleneck> bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.
   std::vector<LossNotice> desktop_notices_;
   LossNoticeSender notices_;
@@ -123,6 +123,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   StartDelay start_delay_;
   FrameIndex first_frame_index_;
   Timestamp resume_deadline_;
+  std::vector<Bottleneck> silent_seconds_;  // Recorded once the client's next report shows whether it was paused.
+  Timestamp last_silent_time_;
   Traffic overflowed_traffic_;  // Both as of the last update_bottleneck.
   std::optional<FrameIndex> late_index_;
   std::optional<Frame> requested_frame_;  // It has left the queue, and its body has not arrived.

@@ -17,6 +17,31 @@ TEST_F(LedgerTest, ClosedRecordReachesTheLogAndTheArchiveAndFreesItsSlot) {
   EXPECT_EQ(get_health().archive_backlog_bytes, 0);
 }
 
+TEST_F(LedgerTest, TotalsIncludeAClientRecordThatWasHandedOverToEitherGateway) {
+  for (const GatewayId receiver_id : {0U, 1U}) {
+    std::array<EntryBacklog, 2> backlogs;
+    std::array<std::optional<SlotCollector>, 2> collectors;
+    std::array regions{region_, region_};
+    const auto return_records = [&](const std::vector<LedgerEntry>& entries) {
+      if (!entries.front().gateway) collectors[kIdentity.gateway_id]->add_returned_record(*entries.front().client);
+    };
+    for (const GatewayId id : {0U, 1U}) {
+      collectors[id].emplace(regions[id], backlogs[id],
+                             LedgerConfig{.gateway_id = id, .copy_urgent_entries = return_records}, LedgerTime{});
+    }
+    SlotCollector& sender = *collectors[kIdentity.gateway_id];
+    sender.open_slot(kIdentity, "acme")->write_gateway_record(make_gateway_record(100, make_counters(40, 40)));
+    sender.collect_records({}, false);
+    const ClientRecord record = make_client_record(100, 100);
+    for (int repetition = 0; repetition < 2; ++repetition) {
+      ASSERT_TRUE(collectors[receiver_id]->store_handover({}, {&record, 1}, "acme"));
+      collectors[receiver_id]->collect_records({}, false);
+    }
+    EXPECT_EQ(sender.get_totals().delivered, make_traffic(100));
+    EXPECT_EQ(collectors[0]->get_totals(), LedgerTotals{});
+  }
+}
+
 TEST_F(LedgerTest, ArchivesEachMinuteOfAnOpenConnection) {
   open_connection(100);
   advance_time(3min + 30s);

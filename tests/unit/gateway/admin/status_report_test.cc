@@ -60,6 +60,12 @@ TEST(MetricsTest, HasCumulativeBucketsAndExactLargeCounts) {
   EXPECT_THAT(text, HasSubstr("vuora_ledger_wire_bytes{state=\"sent\",cause=\"\"} 1234567890123457\n"));
 }
 
+TEST(MetricsTest, AvailabilityIsTheStateOfTheStatus) {
+  const std::string text = format_metrics({.is_policy_synchronized = false});
+  EXPECT_THAT(text, HasSubstr("vuora_availability{state=\"catching_up\"} 1\n"));
+  EXPECT_THAT(text, HasSubstr("vuora_availability{state=\"available\"} 0\n"));
+}
+
 TEST(FleetReportTest, ShowsBothRatesOfADegradedGatewayAndCountsNoCapacityForIt) {
   GatewaySnapshot healthy;
   healthy.status.uplink.pacing_rate = WireRate::from_mbps(9'600);

@@ -75,6 +75,12 @@ TEST_F(PictureMonitorTest, CountsSessionWhoseFramesAreAllLate) {
   EXPECT_EQ(count_seconds(), std::pair(5, 0));
 }
 
+TEST_F(PictureMonitorTest, CountsSessionThatNeverGetsAPicture) {
+  run_frames(5s, LossReason::keyframe_too_large);
+
+  EXPECT_EQ(count_seconds(), std::pair(5, 0));
+}
+
 TEST_F(PictureMonitorTest, CountsEveryLossButNoSecondOfSuspension) {
   run_frames(5500ms);
   now_ += 10min;

@@ -1,0 +1,15 @@
+# Leads about drains, reloads, HTTP, etcd and the databases
+
+These came from reading the code or from single runs.
+
+| Lead | Result | Test |
+| --- | --- | --- |
+| `vuora drain` takes a restarted gateway's 0 sessions for a finished drain | Fixed: it fails once the state is not `draining` | `OperatorCommandsTest` |
+| A drain ignores the directory and SIGHUP | Fixed | `test_drain_waits_for_a_paused_peer` |
+| A reload advertises the gateway's new address before it is bound | Fixed | `test_sighup_does_not_advertise_an_address_that_is_not_bound` |
+| A `Range` header truncates or repeats a response | Fixed: it is ignored | `test_range_header_is_ignored` |
+| `HEAD /healthz` gets 404 | Fixed | `test_endless_request_is_closed_and_delays_no_stop` |
+| A URI with two loopback hosts needs TLS | Fixed | None |
+| The signal thread writes the member caches and reads the configuration | Fixed: both have other threads | None |
+| On a frozen disk, the process outlives SIGTERM | It calls `_Exit` after 28 s, but Linux ends no thread that waits for a frozen file system | None |
+| Local commands fail between the renewal of the admin certificate and the restart | Unchanged: they pin the file's certificate. `--admin-ca-file` selects an authority instead | None |
