@@ -41,7 +41,8 @@ class LogQueue::Writer {
   bool queue_line(std::string line) {
     const std::scoped_lock lock(mutex_);
     const Timestamp now = get_monotonic_time();
-    if (new_lines_.size() >= limits_.file_line_count && now >= next_save_time_) {
+    const bool has_older_lines = !current_lines_.empty() || !file_sizes_.empty();
+    if (has_older_lines && new_lines_.size() >= limits_.file_line_count && now >= next_save_time_) {
       std::ignore = save_thread_.try_start_task([this] { save_new_lines(); });
     }
     if (new_lines_.size() >= limits_.max_memory_line_count) return false;
