@@ -24,8 +24,6 @@ constexpr std::size_t kMaxUnsentSize = 32'000'000;
 constexpr std::size_t kMaxUnsentSizeForDatagram = 64'000;
 /// Bounds the turn of a connection that is flooded on both routes.
 constexpr int kMaxStreamReadsPerTurn = 4;
-/// How long a closed connection waits for the gateway to read its last messages.
-constexpr Duration kLingerTimeout = 1s;
 
 /// Registers a socket of any protocol with the event loop, without owning it.
 struct SocketWatcher : Descriptor {
@@ -86,7 +84,7 @@ class AsioConnection final : public SocketConnection,
       return;
     }
     ++environment_.closing_connection_count;
-    linger_timer_.expires_after(kLingerTimeout);
+    linger_timer_.expires_after(kSocketLingerTimeout);
     linger_timer_.async_wait([self = shared_from_this()](error_code /*error*/) {
       self->stream_watcher_.reset();
       --self->environment_.closing_connection_count;

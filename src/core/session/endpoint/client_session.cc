@@ -351,6 +351,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   /// A peer message may fill a datagram, so a due record goes in a datagram of its own.
   void send_to_peer(PeerChannel channel, const SealedMessage& message, Timestamp now) override {
+    if (channel == PeerChannel::reliable) {
+      primary_->send_reliable_message(message);
+      return;
+    }
     primary_->queue_peer_message(channel, message);
     send_status(*primary_, now);
     if (primary_->is_record_due(now)) send_heartbeat(*primary_, now);
@@ -422,6 +426,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   bool settle_session(CloseReason reason, Timestamp now) override {
+    flush_channel_acknowledgment(now);
     if (!announced_end_ && (!end_ || get_next_frame_index() >= end_->end_index)) announce_end();
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);

@@ -124,7 +124,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   }
 
   bool request_move_keyframe(PayloadBytes max_budget, Timestamp now) override {
-    handle_keyframe_grant(*primary_, {.byte_budget = std::min(max_budget, rate_target_ * kMoveKeyframeDuration)}, now);
+    const PayloadBytes budget = std::min(max_budget, rate_target_ * kMoveKeyframeDuration);
+    handle_keyframe_grant(*primary_, {.byte_budget = std::max(budget, kMinKeyframeBudget)}, now);
     return true;
   }
 
@@ -258,6 +259,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   /// The end is announced through every gateway, because the primary may have just failed. The search for the
   /// client continues until it has confirmed the end, or until kClientSearchTimeout.
   bool settle_session(CloseReason reason, Timestamp now) override {
+    flush_channel_acknowledgment(now);
     frames_.flush_frames(now);
     frames_.end_epoch(LossReason::session_closed);
     if (reason == CloseReason::session_closed) {

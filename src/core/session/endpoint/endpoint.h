@@ -41,6 +41,8 @@ class EndpointIo {
 
 /// Only a desktop whose client has yet to confirm its last frames takes more than about 2 s.
 inline constexpr Duration kMaxCloseDuration = 10s;
+/// The last part of kMaxCloseDuration, in which the sockets of a closed session send their last messages.
+inline constexpr Duration kSocketLingerTimeout = 1s;
 
 /// A desktop or a client, as its driver sees it. Sans-I/O and not thread-safe.
 /// The driver reads get_next_timeout again after every call. An early handle_timeout is harmless.

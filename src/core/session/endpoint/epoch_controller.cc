@@ -218,11 +218,14 @@ bool EpochController::update_refusal(bool lacks_slot, Timestamp now) {
   const auto is_full = [](const DesktopSideConnection& connection) {
     return connection.get_availability() == Availability::full;
   };
-  if (lacks_slot && has_answer(is_full)) {
-    observer_.handle_state(SessionState::refused, kFleetFullCause, now);
-    return true;
+  if (lacks_slot) {
+    is_awaiting_slot_ = true;
+    const bool is_fleet_full = has_answer(is_full);
+    observer_.handle_state(is_fleet_full ? SessionState::refused : SessionState::connecting, is_fleet_full ? kFleetFullCause : get_enum_name(MoveCause::drain), now);
+    return is_fleet_full;
   }
-  if (!state_.is_fleet_full || !has_answer(&DesktopSideConnection::has_session_slot)) return state_.is_fleet_full;
+  if (!is_awaiting_slot_ || !has_answer(&DesktopSideConnection::has_session_slot)) return state_.is_fleet_full;
+  is_awaiting_slot_ = false;
   observer_.handle_state(SessionState::connecting, get_enum_name(move_cause_), now);
   return false;
 }
@@ -315,7 +318,7 @@ void EpochController::handle_keyframe(Timestamp now) {
 void EpochController::move_session(DesktopSideConnection& destination, MoveCause cause, bool is_keyframe_next,
                                    Timestamp now) {
   const auto& attachment = destination.get_attachment();
-  if (!attachment || now < path_wait_deadline_) return;
+  if (!attachment || now < path_wait_deadline_ || client_.value().has_ended) return;
   if (primary_ != nullptr) {
     // Silence starts the search at once, but counts only after another gateway has kept echoing.
     if (cause == MoveCause::gateway_silent && !primary_->get_echoes().has_failed()) return;

@@ -78,7 +78,7 @@ class EpochController {
   [[nodiscard]] bool is_primary_stalling(Timestamp now) const;
   /// Returns whether the primary's silence is shared by every gateway, as in an outage of the desktop's own link.
   [[nodiscard]] bool is_isolated() const;
-  /// Reports whether the fleet refuses the session for lack of a slot, and returns that.
+  /// Reports whether the gateways that answer are all full or draining, and returns whether any of those is full.
   bool update_refusal(bool lacks_slot, Timestamp now);
   /// Returns why the session needs another primary, if it does.
   [[nodiscard]] std::optional<MoveCause> find_move_cause(Timestamp now) const;
@@ -107,6 +107,7 @@ class EpochController {
   std::vector<std::uint64_t> replaced_client_ids_;
   Epoch highest_client_epoch_ = 0;
   std::optional<Timestamp> path_wait_deadline_;
+  bool is_awaiting_slot_ = false;
   DesktopState state_;
 };
 

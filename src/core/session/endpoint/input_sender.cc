@@ -19,6 +19,11 @@ constexpr int kMaxRetransmissionExponent = 2;
 constexpr WireRate kMaxInputRate = WireRate::from_mbps(0.8);
 // A batch is charged for at least this time, so a 1 kHz mouse costs the upstream 125 datagrams a second.
 constexpr Duration kMinBatchInterval = 8ms;
+// Headers and repeated events are most of a batch, so a path with a queue gets a third as many.
+constexpr Duration kQueuedBatchInterval = 3 * kMinBatchInterval;
+// Above kInputAcknowledgmentInterval and the usual jitter.
+constexpr Duration kMinInputQueueDelay = 80ms;
+constexpr Duration kInputQueueHoldTime = 10s;
 // An event over kMaxKeystrokeSize is refused once the queue holds this much, which takes 0.6 s to send.
 constexpr std::size_t kMaxQueuedInputSize = 64'000;
 constexpr std::size_t kMaxKeystrokeSize = 64;
@@ -46,6 +51,9 @@ void InputSender::handle_acknowledgment(const InputAcknowledgment& acknowledgmen
   const std::uint64_t next_index = acknowledgment.next_index;
   const bool is_progress = next_index > base_index_ || (next_index == base_index_ && has_unreported_gap_);
   if (acknowledgment.stream_id != stream_id_ || next_index > sent_end_index_ || !is_progress) return;
+  if (next_index > std::max(base_index_, repeated_end_index_)) {
+    record_acknowledgment_delay(events_[next_index - 1 - base_index_], now);
+  }
   erase_events_before(next_index);
   progress_time_ = now;
   has_unreported_gap_ = false;
@@ -54,7 +62,14 @@ void InputSender::handle_acknowledgment(const InputAcknowledgment& acknowledgmen
   if (next_send_index_ > base_index_) start_retransmission_timer(now);
 }
 
+void InputSender::record_acknowledgment_delay(const Event& event, Timestamp now) {
+  const Duration delay = now - event.send_time;
+  min_acknowledgment_delay_ = std::min(min_acknowledgment_delay_, delay);
+  if (delay - min_acknowledgment_delay_ >= kMinInputQueueDelay) queue_end_time_ = now + kInputQueueHoldTime;
+}
+
 void InputSender::restart_transmission(Duration round_trip) {
+  min_acknowledgment_delay_ = Duration::max();
   round_trip_ = round_trip;
   retransmission_count_ = 0;
   rewind_to_base();
@@ -82,13 +97,14 @@ std::optional<InputBatch> InputSender::poll_batch(bool is_path_lossy, Timestamp 
   }
 
   const WireBytes size{static_cast<std::int64_t>(compute_encoded_size(first_index, end_index))};
-  rate_limit_.charge_bytes(std::max(size, kMaxInputRate * kMinBatchInterval), now);
+  rate_limit_.charge_bytes(
+      std::max(size, kMaxInputRate * (now < queue_end_time_ ? kQueuedBatchInterval : kMinBatchInterval)), now);
   // A duplicate must not delay the next event.
   const bool can_duplicate = rate_limit_.get_ready_time() <= now - kMinBatchInterval;
   duplicate_time_ =
       is_path_lossy && can_duplicate && end_index > sent_end_index_ ? now + kMessageDuplicateDelay : kNever;
   next_send_index_ = end_index;
-  sent_end_index_ = std::max(sent_end_index_, end_index);
+  for (; sent_end_index_ < end_index; ++sent_end_index_) events_[sent_end_index_ - base_index_].send_time = now;
   is_batch_due_ = false;
   if (retransmission_time_ == kNever) start_retransmission_timer(now);
   return batch;
@@ -129,6 +145,7 @@ void InputSender::start_retransmission_timer(Timestamp now) {
 
 void InputSender::rewind_to_base() {
   next_send_index_ = base_index_;
+  repeated_end_index_ = sent_end_index_;
   is_batch_due_ = has_unreported_gap_;
   retransmission_time_ = kNever;
 }

@@ -40,12 +40,14 @@ class InputSender {
     ByteVector payload;
     Timestamp queue_time;
     std::size_t start_offset = 0;  // The encoded size of all earlier events.
+    Timestamp send_time;           // Of its first transmission.
   };
 
   [[nodiscard]] std::uint64_t get_end_index() const { return base_index_ + events_.size(); }
   [[nodiscard]] std::size_t compute_encoded_size(std::uint64_t first_index, std::uint64_t end_index) const;
   [[nodiscard]] Timestamp get_expiry_time() const;
   void start_retransmission_timer(Timestamp now);
+  void record_acknowledgment_delay(const Event& event, Timestamp now);
   void rewind_to_base();
   void erase_events_before(std::uint64_t index);
   void abandon_events_before(std::uint64_t index, Timestamp now);
@@ -54,15 +56,18 @@ class InputSender {
   std::optional<InputStreamId> stream_id_;
   std::deque<Event> events_;
   std::size_t end_offset_ = 0;
-  std::uint64_t base_index_ = 0;       // Of events_.front().
-  std::uint64_t next_send_index_ = 0;  // Moves back to base_index_ for a retransmission.
-  std::uint64_t sent_end_index_ = 0;   // One past the newest event ever sent.
-  bool has_unreported_gap_ = false;    // The desktop has not yet acknowledged past the abandoned events.
+  std::uint64_t base_index_ = 0;          // Of events_.front().
+  std::uint64_t next_send_index_ = 0;     // Moves back to base_index_ for a retransmission.
+  std::uint64_t sent_end_index_ = 0;      // One past the newest event ever sent.
+  std::uint64_t repeated_end_index_ = 0;  // An acknowledgment of an earlier event may answer a retransmission.
+  bool has_unreported_gap_ = false;       // The desktop has not yet acknowledged past the abandoned events.
   bool is_batch_due_ = false;
   TokenBucket rate_limit_;
   Timestamp batch_time_ = kNever;               // When `rate_limit_` admits the batch that it is delaying.
   Timestamp progress_time_ = Timestamp::min();  // Of the last acknowledgment of new events.
   Duration round_trip_{};
+  Duration min_acknowledgment_delay_ = Duration::max();
+  Timestamp queue_end_time_ = Timestamp::min();  // Until then, the path counts as having a queue.
   int retransmission_count_ = 0;
   Timestamp retransmission_time_ = kNever;
   Timestamp duplicate_time_ = kNever;

@@ -109,6 +109,13 @@ class SessionBase : public SessionConnections<Interface, Connection> {
     }
   }
 
+  /// Sends a delayed acknowledgment on the stream, where the Close cannot overtake it.
+  void flush_channel_acknowledgment(Timestamp now) {
+    ChannelReceiver& receiver = channels_->get_receiver();
+    if (receiver.get_next_timeout() == kNever) return;
+    send_sealed_message(PeerChannel::reliable, receiver.poll_acknowledgment(receiver.get_next_timeout()).value(), now);
+  }
+
   /// Tells the application of each channel whose bytes were not all acknowledged.
   void close_channels(Timestamp now) {
     channels_->close_streams();

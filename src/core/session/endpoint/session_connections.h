@@ -179,7 +179,7 @@ class SessionConnections : public Interface {
     close_reason_ = reason;
     close_request_time_ = std::min(close_request_time_, now);
     settle_deadline_ = close_request_time_ + kSettleTimeout;
-    close_deadline_ = close_request_time_ + kMaxCloseDuration - kUrgentUpdateInterval;
+    close_deadline_ = close_request_time_ + kMaxCloseDuration - kSocketLingerTimeout - kUpdateInterval;
     request_update(now);
   }
 
@@ -405,10 +405,10 @@ class SessionConnections : public Interface {
              !handovers_.is_confirmed(connection.get_handover_cursor());
     };
     if (!handover_deadline_) {
-      if (std::any_of(connections_.begin(), connections_.end(), is_pending)) return;
+      if (now < close_deadline_ && std::any_of(connections_.begin(), connections_.end(), is_pending)) return;
       handover_deadline_ = std::min(now + kLastHandoverTimeout, close_deadline_);
       // The connected gateways have failed or were too few. A replaced endpoint must not compete with its successor.
-      if (!handovers_.is_empty() && reason != CloseReason::replaced) {
+      if (now < close_deadline_ && !handovers_.is_empty() && reason != CloseReason::replaced) {
         connections_.get_ranking().cancel_backoff();
         connections_.require_ranked_connections(
             kLastHandoverDialCount, nullptr, [](const Connection& /*connection*/) { return true; }, now);

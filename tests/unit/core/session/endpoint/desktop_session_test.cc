@@ -155,7 +155,7 @@ TEST_F(DesktopSessionTest, ReportsFullFleetOnlyWhileGatewaysAreFull) {
   };
   start_session(0s);
   set_availability(Availability::draining);
-  EXPECT_EQ(observer_.last_event.state, SessionState::connecting);
+  EXPECT_EQ(describe_state(), "connecting drain");
   set_availability(Availability::full);
   EXPECT_EQ(describe_state(), "refused fleet_full");
   set_availability(Availability::available);
@@ -260,6 +260,15 @@ TEST_F(DesktopSessionTest, MovesToCongestedGatewayForDrainButNotForOverload) {
 
   EXPECT_EQ(describe_state(), "active drain rank 1 epoch 2");
   EXPECT_TRUE(get_ranked_gateway(1).stored_records.back().is_closed);
+}
+
+TEST_F(DesktopSessionTest, GrantsAtLeastTheMinimumBudgetForDrain) {
+  start_session();
+  get_ranked_gateway(0).outbox.emplace_back(MoveRequest{MoveCause::drain});
+  run_for(10ms);
+
+  ASSERT_THAT(observer_.grants, SizeIs(1));
+  EXPECT_EQ(observer_.grants[0].byte_budget, kMinKeyframeBudget);
 }
 
 TEST_F(DesktopSessionTest, LeavesDegradedGatewayForOneThatHasJustRefusedBalancing) {

@@ -133,6 +133,19 @@ TEST_F(InputTest, ReportsEventsInTransitToRestartedDesktop) {
   EXPECT_THAT(client_.unconfirmed_indexes, ElementsAre(0));
 }
 
+TEST_F(InputTest, SendsFewerBatchesBehindGrowingQueue) {
+  for (int index = 0; index < 1'000; ++index) {
+    if (index == 500) batch_count_ = 0;
+    delay_ += 200us;
+    send_event("motion");
+    run_for(2ms);
+  }
+
+  EXPECT_LT(batch_count_, 50);
+  run_for(300ms);
+  EXPECT_EQ(desktop_.inputs.size(), 1'000);
+}
+
 TEST_F(InputTest, DeliversEveryAcceptedEventOfLargePasteAndTheNextKeystroke) {
   delay_ = 400ms;
   sender_.restart_transmission(2 * delay_);

@@ -228,6 +228,45 @@ TEST_F(SessionLifecycleTest, DesktopWithStaticScreenWaitsUntilItsClientKnowsOfTh
   EXPECT_EQ(describe_state(client_.last_event), "closed session_closed");
 }
 
+TEST_F(SessionLifecycleTest, CloseLeavesTimeForTheSocketsToLinger) {
+  desktop_.is_link_down = true;
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(7s);
+  desktop_.is_paused = true;
+  fleet_.run_for(1s);
+  desktop_.is_paused = false;
+  fleet_.run_for(1s);
+
+  EXPECT_TRUE(desktop_.session->is_closed());
+}
+
+TEST_F(SessionLifecycleTest, ClosingReaderAcknowledgesTheLastBytes) {
+  ByteVector bytes(20'000);
+  std::size_t unread_size = desktop_.session->get_channels()->write_bytes(1, bytes, fleet_.get_time()).value();
+  while (unread_size > 0) {
+    fleet_.run_for(1ms);
+    unread_size -= client_.session->get_channels()->read_bytes(1, bytes, fleet_.get_time()).value();
+  }
+  client_.session->close_session(fleet_.get_time());
+  fleet_.run_for(1s);
+
+  EXPECT_EQ(desktop_.session->get_channels()->poll_backlog(1), 0);
+}
+
+TEST(DistantEndTest, ClosingClientCausesNoMove) {
+  TestFleet fleet(3);
+  fleet.client_delay = 300ms;
+  const FleetDesktop& desktop = fleet.start_desktop();
+  const FleetClient& client = fleet.start_client();
+  fleet.run_for(20s);
+  const Epoch epoch = desktop.session->get_statistics().epoch;
+  ASSERT_TRUE(desktop.session->get_statistics().has_standby);
+  client.session->close_session(fleet.get_time());
+  fleet.run_for(3s);
+
+  EXPECT_EQ(desktop.session->get_statistics().epoch, epoch);
+}
+
 TEST(DistantEndTest, DistantDesktopStreamsWithTrueAges) {
   for (const Duration delay : {40ms, 130ms}) {
     TestFleet fleet(1);
