@@ -8,4 +8,5 @@
 - **Fix:** Each send adds up to 256 of the later ranges, in turns, unless the client is silent. The two oldest ranges
   merge as `unknown`.
 - **Cost:** Up to 2 KB more for each send while there is such a backlog.
-- **Test:** `FrameOutcomesTest.ResumesAtOnceAfterOutageWithManyLossRanges`.
+- **Test:** `FrameOutcomesTest.ResumesAtOnceAfterOutageWithManyLossRanges` and
+  `GatewayKeepsNoticeOfEveryIndexBeyondItsRangeLimit`.

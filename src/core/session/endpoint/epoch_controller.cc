@@ -221,7 +221,8 @@ bool EpochController::update_refusal(bool lacks_slot, Timestamp now) {
   if (lacks_slot) {
     is_awaiting_slot_ = true;
     const bool is_fleet_full = has_answer(is_full);
-    observer_.handle_state(is_fleet_full ? SessionState::refused : SessionState::connecting, is_fleet_full ? kFleetFullCause : get_enum_name(MoveCause::drain), now);
+    observer_.handle_state(is_fleet_full ? SessionState::refused : SessionState::connecting,
+                           is_fleet_full ? kFleetFullCause : get_enum_name(MoveCause::drain), now);
     return is_fleet_full;
   }
   if (!is_awaiting_slot_ || !has_answer(&DesktopSideConnection::has_session_slot)) return state_.is_fleet_full;

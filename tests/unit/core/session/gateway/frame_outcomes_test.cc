@@ -268,6 +268,34 @@ TEST_F(FrameOutcomesTest, ResumesAtOnceAfterOutageWithManyLossRanges) {
   EXPECT_THAT(list_reasons(), Not(Contains("network_loss")));
 }
 
+TEST_F(FrameOutcomesTest, GatewayKeepsNoticeOfEveryIndexBeyondItsRangeLimit) {
+  start_session();
+  get_desktop().frame_sizes.clear();
+  get_client().is_link_down = true;
+  for (int count = 0; count < 1'500; ++count) {
+    get_desktop().session->submit_frame({.capture_time = fleet_.get_time(), .is_dropped = count % 2 == 1},
+                                        fleet_.get_time());
+    fleet_.run_for(1ms);
+  }
+  get_client().is_link_down = false;
+  fleet_.run_for(1s);
+
+  EXPECT_EQ(get_client().loss_reasons.size(), get_desktop().session->get_next_frame_index());
+}
+
+TEST_F(FrameOutcomesTest, CountsSlowResumeOfFlowThatCloses) {
+  frame_sizes_.clear();
+  start_desktop();
+  fleet_.start_client();
+  while (get_desktop().last_event.state != SessionState::active) fleet_.run_for(1ms);
+  const TestGateway& gateway = fleet_.get_gateway(get_primary());
+  fleet_.run_for(1400ms);
+  get_client().kill_process();
+  fleet_.run_for(10ms);
+
+  EXPECT_EQ(gateway.get_status().counters.slow_resume_count, 1);
+}
+
 TEST_F(FrameOutcomesTest, BlamesNoGatewayForOutageOfTheDesktopsLink) {
   start_session();
   const GatewayId primary = get_primary();
