@@ -80,6 +80,11 @@ class SampledRun(Run):
         first, last = self.samples[len(self.samples) // 2], self.samples[-1]
         return (last.cpu_s - first.cpu_s) / (last.time_s - first.time_s)
 
+    def compute_light_p999_ms(self) -> float:
+        """Return the highest of the light groups that have frames. JSON writes an infinite quantile as null."""
+        quantiles_ms = [row["p999_ms"] for row in self.summary["frame_delay"] if row["light"] and row["frames"]]
+        return max((math.inf if value is None else float(value) for value in quantiles_ms), default=math.nan)
+
     def compute_admission_ms(self) -> float:
         """Return when the last session captured its first frame, which follows its first keyframe grant."""
         times_ns = [int(row["capture_ns"]) for row in self.export_table("captured") if row["frame_index"] == "0"]
@@ -97,10 +102,7 @@ class SampledRun(Run):
 
 DERIVED_FIGURES: dict[str, Callable[[SampledRun], float]] = {
     "exit_code": lambda run: run.summary["exit_code"],
-    "light_p999_ms": lambda run: max(
-        (float(row["p999_ms"]) for row in run.summary["frame_delay"] if row["light"] and row["p999_ms"] is not None),
-        default=math.nan,
-    ),
+    "light_p999_ms": SampledRun.compute_light_p999_ms,
     "steady_cores": SampledRun.compute_steady_cores,
     "middle_rss_mb": lambda run: run.samples[len(run.samples) // 2].rss_mb,
     "final_rss_mb": lambda run: run.samples[-1].rss_mb,

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <utility>
 
 #include "lab/check/distribution.h"
 
@@ -59,6 +60,11 @@ void check_channels(const CheckContext& context, const SessionRecords& session, 
                 row.is_corrupt ? "delivered other bytes than were written"
                                : "delivered bytes again, or more than were written");
       read_count = row.byte_count;
+    }
+    for (const ChannelRow& row : stream[ChannelStage::acknowledged]) {
+      // The reader records a stream only once it has the id, which is the stream's first bytes.
+      judge_row(row, row.byte_count <= read_count || std::cmp_less(row.byte_count, sizeof(row.stream_id)),
+                "acknowledged bytes that never arrived");
     }
     for (const ChannelRow& row : stream[ChannelStage::reset]) {
       const std::vector<Fault>& faults = context.run.get_group(session).faults;

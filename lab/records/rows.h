@@ -98,7 +98,8 @@ struct MessageRow {
 /// `down` is from the desktop to the client.
 VUORA_ENUM(ChannelDirection, down, up);
 /// `reset`: the session told this end's application that the stream is broken, so its unread bytes may be lost.
-VUORA_ENUM(ChannelStage, written, read, reset);
+/// `acknowledged`: the session told the writer that the other end has `byte_count` bytes.
+VUORA_ENUM(ChannelStage, written, read, reset, acknowledged);
 
 /// One end's progress in one direction of a reliable channel.
 struct ChannelRow {

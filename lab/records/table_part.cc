@@ -23,6 +23,8 @@ constexpr std::uint64_t kRingRowCount = 65'536;
 constexpr Duration kFlushInterval = 100ms;
 /// The ring file starts with the part's committed row count, on a cache line of its own.
 constexpr std::size_t kRingHeaderSize = 64;
+/// Most parts stay small, so a ring gets its disk blocks in steps that double from this size.
+constexpr std::size_t kMinRingAllocationSize = 65'536;
 /// A batch fits the L2 cache.
 constexpr std::uint64_t kReadBatchRowCount = 4'096;
 
@@ -141,6 +143,7 @@ PartWriter::PartWriter(const fs::path& run_directory, TableLayout layout, std::s
   const std::size_t ring_size = kRingHeaderSize + (kRingRowCount * row_size_);
   const FileDescriptor ring_file = open_table_file(get_ring_path(part_path_), O_RDWR | O_CREAT);
   check_system_call(::ftruncate(ring_file.get(), static_cast<off_t>(ring_size)), "ftruncate a table's ring");
+  allocate_ring(kRingHeaderSize);
   ring_ = map_memory(ring_size, PROT_READ | PROT_WRITE, MAP_SHARED, ring_file.get(), "mmap a table's ring");
   ::madvise(ring_.get(), ring_size, MADV_RANDOM);  // Otherwise the first fault reads ahead, and zeroes megabytes.
   // The ring of a killed writer is ahead of its part file. A new ring starts where the part file ends.
@@ -158,10 +161,21 @@ std::atomic_ref<std::uint64_t> PartWriter::get_committed_count() const {
   return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(ring_.get()));
 }
 
+void PartWriter::allocate_ring(std::size_t required_size) {
+  const std::size_t size =
+      std::min(std::max(2 * required_size, kMinRingAllocationSize), kRingHeaderSize + (kRingRowCount * row_size_));
+  const fs::path path = get_ring_path(part_path_);
+  const int error = ::posix_fallocate(open_table_file(path, O_RDWR).get(), 0, static_cast<off_t>(size));
+  if (error != 0) throw std::system_error(error, std::generic_category(), "allocate " + path.string());
+  allocated_ring_size_ = size;
+}
+
 void* PartWriter::reserve_row() {
   const std::uint64_t row_index = get_committed_count().load(std::memory_order_relaxed);
   if (row_index - flushed_count_.load(std::memory_order_acquire) == kRingRowCount) flush_ring();
-  return ring_.get() + get_ring_offset(row_index, row_size_);
+  const std::size_t offset = get_ring_offset(row_index, row_size_);
+  if (offset + row_size_ > allocated_ring_size_) allocate_ring(offset + row_size_);
+  return ring_.get() + offset;
 }
 
 void PartWriter::commit_row() {

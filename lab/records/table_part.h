@@ -25,9 +25,9 @@ struct TableLayout {
   std::size_t row_size = 0;
 };
 
-/// Appends rows to a memory-mapped ring, with no system call. A background thread copies them to the part file and
-/// pre-faults the ring's next pages. The caller only wakes it after an idle interval, and writes to the file if the
-/// ring is full.
+/// Appends rows to a memory-mapped ring. A background thread copies them to the part file and
+/// pre-faults the ring's next pages. The caller only wakes it after an idle interval, allocates the ring's disk
+/// blocks, and writes to the file if the ring is full.
 class PartWriter {
  public:
   PartWriter(const std::filesystem::path& run_directory, TableLayout layout, std::string_view part_name);
@@ -43,6 +43,8 @@ class PartWriter {
   [[nodiscard]] std::atomic_ref<std::uint64_t> get_committed_count() const;
   /// Copies the committed rows to the part file, and returns their count. Throws std::system_error.
   std::uint64_t flush_ring();
+  /// A store to a page without a disk block raises SIGBUS if the disk is full. This throws std::system_error instead.
+  void allocate_ring(std::size_t required_size);
   void prefault_ring(std::uint64_t row_count) const;
   void run_flush_loop(const std::stop_token& stop_token);
 
@@ -50,6 +52,7 @@ class PartWriter {
   std::filesystem::path part_path_;
   FileDescriptor part_file_;
   std::shared_ptr<std::uint8_t> ring_;
+  std::size_t allocated_ring_size_ = 0;
   std::mutex flush_mutex_;
   std::atomic<std::uint64_t> flushed_count_ = 0;
   std::atomic<bool> is_flush_thread_idle_ = false;

@@ -9,7 +9,8 @@
 namespace vuora {
 
 /// Appends rows to one part of a table in a run directory. A table is the concatenation of its parts.
-/// An appended row survives SIGKILL, and appending makes no system call unless the disk is 65,536 rows behind.
+/// An appended row survives SIGKILL. Appending makes system calls only a few times in the first 65,536 rows, and if the
+/// disk is that many rows behind. It throws std::system_error if the disk is full.
 /// Movable and not thread-safe. Each writer has a background thread, so use one per thread, not one per session.
 template <typename Row>
 class TableWriter {

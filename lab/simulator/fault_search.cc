@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <cstring>
 #include <sstream>
 
@@ -26,6 +27,42 @@ namespace fs = std::filesystem;
 constexpr rlim_t kMaxSeedCpuSeconds = 120;
 /// Differs from the exit codes of the sanitizers.
 constexpr int kExitFailuresWritten = 10;
+
+/// Defers the signals that end the process until its destruction. Child processes inherit the signal mask.
+class DeferredTermination {
+ public:
+  DeferredTermination() {
+    ::pthread_sigmask(SIG_BLOCK, nullptr, &previous_mask_);
+    sigemptyset(&signals_);
+    for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+      struct sigaction action{};
+      ::sigaction(signal_number, nullptr, &action);
+      if (action.sa_handler == SIG_DFL && sigismember(&previous_mask_, signal_number) == 0) {
+        sigaddset(&signals_, signal_number);
+      }
+    }
+    ::pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
+  }
+
+  DeferredTermination(const DeferredTermination&) = delete;
+  DeferredTermination& operator=(const DeferredTermination&) = delete;
+
+  ~DeferredTermination() {
+    std::ignore = std::fflush(stdout);
+    ::pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr);
+  }
+
+  [[nodiscard]] bool is_pending() const {
+    sigset_t pending;
+    ::sigpending(&pending);
+    ::sigandset(&pending, &pending, &signals_);
+    return ::sigisemptyset(&pending) == 0;
+  }
+
+ private:
+  sigset_t signals_{};
+  sigset_t previous_mask_{};
+};
 
 fs::path get_run_directory(const FaultSearchConfig& config, std::uint64_t seed) {
   return config.output_directory / fmt::format("seed-{}", seed);
@@ -97,12 +134,14 @@ std::vector<std::string> run_fault_case(std::uint64_t seed, const fs::path& run_
 FaultSearchResult search_faults(const FaultSearchConfig& config) {
   FaultSearchResult result;
   std::map<pid_t, std::uint64_t> running_seeds;
-  for (std::uint64_t started_count = 0; started_count < config.seed_count || !running_seeds.empty();) {
-    if (started_count < config.seed_count && running_seeds.size() < config.job_count) {
+  const DeferredTermination termination;  // The running seeds finish, so that only failed ones leave a directory.
+  for (std::uint64_t started_count = 0;;) {
+    if (started_count < config.seed_count && running_seeds.size() < config.job_count && !termination.is_pending()) {
       const std::uint64_t seed = config.first_seed + started_count++;
       running_seeds[start_seed_process(config, seed)] = seed;
       continue;
     }
+    if (running_seeds.empty()) break;
     int status = 0;
     const auto entry = running_seeds.extract(check_system_call(::wait(&status), "wait"));
     if (entry.empty() || status == 0) continue;

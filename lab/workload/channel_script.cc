@@ -24,7 +24,7 @@ void ChannelScript::start_writing(Duration time) {
 void ChannelScript::start_written_stream() {
   const std::uint64_t seed = derive_seed(get_enum_name(script_.config.role),
                                          {script_.plan.session_id, script_.config.restart_count, written_.id});
-  written_ = {.id = seed | 1};
+  acknowledged_ = written_ = {.id = seed | 1};
 }
 
 void ChannelScript::write_due_bytes(ReliableChannels& channels, Duration time, Timestamp protocol_time) {
@@ -47,7 +47,15 @@ void ChannelScript::write_due_bytes(ReliableChannels& channels, Duration time, T
   }
 }
 
+void ChannelScript::record_acknowledged_size(const ReliableChannels& channels, Duration time) {
+  const std::optional<std::size_t> backlog_size = channels.get_unacknowledged_size(kScriptedChannel);
+  if (!backlog_size || written_.size - *backlog_size == acknowledged_.size) return;
+  acknowledged_.size = written_.size - *backlog_size;
+  record_stage(acknowledged_, ChannelStage::acknowledged, time);
+}
+
 void ChannelScript::read_bytes(ReliableChannels& channels, Duration time, Timestamp protocol_time) {
+  record_acknowledged_size(channels, time);
   std::array<std::uint8_t, 8'192> buffer{};
   while (true) {
     const std::optional<std::size_t> size = channels.read_bytes(kScriptedChannel, buffer, protocol_time);
@@ -67,7 +75,7 @@ void ChannelScript::read_bytes(ReliableChannels& channels, Duration time, Timest
 }
 
 void ChannelScript::record_stage(const Stream& stream, ChannelStage stage, Duration time, bool is_corrupt) {
-  const bool is_written = &stream == &written_;
+  const bool is_written = &stream != &read_;
   if (!is_written && stream.size < kStreamWordSize) return;
   const bool is_downstream = is_written == (script_.config.role == Role::desktop);
   script_.channel_writer->append_row({.session_id = static_cast<std::uint32_t>(script_.plan.session_id),

@@ -27,6 +27,7 @@ class ChannelScript {
   };
 
   void start_written_stream();
+  void record_acknowledged_size(const ReliableChannels& channels, Duration time);
   void record_stage(const Stream& stream, ChannelStage stage, Duration time, bool is_corrupt = false);
 
   const SessionScript& script_;
@@ -34,6 +35,7 @@ class ChannelScript {
   Duration next_tick_ = kNoTick;
   double offered_size_ = 0;  // The fraction of a byte that earlier ticks left.
   Stream written_;
+  Stream acknowledged_;  // The prefix of `written_` in the last `acknowledged` row.
   Stream read_;
 };
 

@@ -1,6 +1,7 @@
 #include "core/transport/send_reporter.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 
@@ -42,6 +43,12 @@ TEST_F(SendReporterTest, PreviousFrameHasProbeRateUntilNextFrameCoversIt) {
 TEST_F(SendReporterTest, PreviousFrameKeepsProbeRateAfterPause) {
   report_next_frame(kPacingRateWindow);
   EXPECT_THAT(mbps_by_frame_, ElementsAre(Pair(0, 24), Pair(1, 32)));
+}
+
+// Expected to fail: journal/bug-probe-raises-recorded-pacing-rate.md.
+TEST_F(SendReporterTest, FrameBeforePauseHasItsOwnRate) {
+  report_next_frame(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mbps_by_frame_[0], 8), "mbps_by_frame_");
 }
 
 }  // namespace

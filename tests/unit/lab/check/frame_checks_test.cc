@@ -132,6 +132,18 @@ TEST_F(FrameChecksTest, FailsChannelBytesThatAreWrongRepeatedOrInvented) {
   }
 }
 
+TEST_F(FrameChecksTest, FailsAcknowledgedChannelBytesThatNeverArrive) {
+  std::vector<ChannelRow>& rows = run_.get_rows<ChannelRow>();
+  rows = {{.time = 1s, .byte_count = 1'000},
+          {.stage = ChannelStage::acknowledged, .time = 2s, .byte_count = 600},
+          {.stage = ChannelStage::read, .time = 2s, .byte_count = 600}};
+  EXPECT_EQ(run_.find_broken_clauses(), "");
+  rows.back().byte_count = 599;
+  EXPECT_EQ(run_.find_broken_clauses(), "channel_order");
+  rows.pop_back();
+  EXPECT_EQ(run_.find_broken_clauses(), "channel_order");
+}
+
 TEST(LateFrameTest, CountsLongerRouteOnlyUntilItsLastDatagramHasArrived) {
   for (const Duration age : {370ms, 371ms}) {
     SyntheticRun run(SyntheticRun::format_group("a", 1, "link.delay_ms = 300") +
