@@ -2,6 +2,7 @@
 
 #include <isa-l/erasure_code.h>
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 
 namespace vuora {
@@ -87,8 +88,14 @@ void restore_block(const FragmentSet& received, std::size_t block_index, std::sp
     rows.push_back((fragment.fragment_index - layout.get_data_count()) / block_count);
     inputs.push_back(fragment.buffer.get_bytes().data());
   }
-  multiply_matrix(build_decoding_matrix(rows, present.indexes, missing.indexes), inputs, missing.pointers,
-                  layout.get_fragment_size());
+  // The last data fragment overlaps its predecessor, and ISA-L does not define the result for overlapping buffers.
+  const std::size_t size = layout.get_fragment_size();
+  ByteVector restored(missing.pointers.size() * size);
+  PointerList outputs;
+  for (std::size_t offset = 0; offset < restored.size(); offset += size) outputs.push_back(&restored[offset]);
+  multiply_matrix(build_decoding_matrix(rows, present.indexes, missing.indexes), inputs, outputs, size);
+  for (std::size_t index = 0; index < outputs.size(); ++index)
+    std::copy_n(outputs[index], size, missing.pointers[index]);
 }
 
 }  // namespace

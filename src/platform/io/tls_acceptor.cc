@@ -5,10 +5,12 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <cstring>
 #include <map>
 #include <thread>
 
 #include "platform/io/address.h"
+#include "platform/io/handshake_eviction_order.h"
 #include "platform/io/process_settings.h"
 #include "platform/io/tcp_socket.h"
 #include "platform/io/tls_handshake.h"
@@ -21,6 +23,13 @@ using Descriptor = asio::posix::stream_descriptor;
 
 /// The pause after accept fails for lack of descriptors or memory. New connections wait in the backlog meanwhile.
 constexpr Duration kAcceptRetryInterval = 10ms;
+
+/// Returns the source for an IPv4 address, or for the /64 of an IPv6 address.
+HandshakeSource get_unverified_source(const SocketAddress& address) {
+  HandshakeSource source;
+  std::memcpy(&source.id, address.ip.data(), sizeof(source.id));
+  return source;
+}
 
 struct PendingHandshake {
   PendingHandshake(asio::io_context& context, Duration timeout) : socket(context), timer(context, timeout) {}
@@ -70,7 +79,7 @@ class TlsAcceptor::Listener {
     } else if (errno == EAGAIN) {
       socket_.async_wait(Descriptor::wait_read, accept_next);
     } else if (errno == EMFILE && pending_.size() > 1) {
-      evict_oldest_handshake();
+      evict_handshake();
       asio::post(context_, accept_next);
     } else {
       retry_timer_.expires_after(kAcceptRetryInterval);
@@ -78,18 +87,25 @@ class TlsAcceptor::Listener {
     }
   }
 
-  void evict_oldest_handshake() {
+  void evict_handshake() {
     ++evicted_count_;
-    pending_.erase(pending_.begin());
+    erase_handshake(eviction_order_.select_handshake());
+  }
+
+  /// Returns the number of handshakes erased.
+  std::size_t erase_handshake(std::uint64_t id) {
+    eviction_order_.erase_handshake(id);
+    return pending_.erase(id);
   }
 
   void start_handshake(FileDescriptor socket, const SocketAddress& peer_address) {
-    if (pending_.size() >= limits_.max_pending_count) evict_oldest_handshake();
+    if (pending_.size() >= limits_.max_pending_count) evict_handshake();
     const std::uint64_t id = next_id_++;
     PendingHandshake& handshake = pending_.try_emplace(id, context_, limits_.timeout).first->second;
     handshake.peer_address = peer_address;
+    eviction_order_.set_source(id, get_unverified_source(peer_address));
     handshake.socket.assign(socket.release());
-    handshake.timer.async_wait([this, id](auto /*error*/) { timeout_count_ += pending_.erase(id); });
+    handshake.timer.async_wait([this, id](auto /*error*/) { timeout_count_ += erase_handshake(id); });
     wait_for_input(id, handshake);
   }
 
@@ -109,6 +125,9 @@ class TlsAcceptor::Listener {
     }
     const HandshakeStatus status = handshake.tls->advance_handshake();
     if (status == HandshakeStatus::in_progress) {
+      if (handshake.tls->has_verified_hello()) {
+        eviction_order_.set_source(id, {.is_verified = true, .id = handshake.tls->get_claims().session_id});
+      }
       wait_for_input(id, handshake);
       return;
     }
@@ -122,7 +141,7 @@ class TlsAcceptor::Listener {
     } else {
       ++failed_count_;
     }
-    pending_.erase(id);
+    erase_handshake(id);
   }
 
   TlsHandshake::KeySelector select_key_;
@@ -132,7 +151,8 @@ class TlsAcceptor::Listener {
   Descriptor socket_;
   SocketAddress address_;
   asio::steady_timer retry_timer_{context_};
-  std::map<std::uint64_t, PendingHandshake> pending_;  // Ids increase, so the first is the oldest.
+  std::map<std::uint64_t, PendingHandshake> pending_;
+  HandshakeEvictionOrder eviction_order_;
   std::uint64_t next_id_ = 0;
   std::atomic<std::uint64_t> failed_count_ = 0;
   std::atomic<std::uint64_t> timeout_count_ = 0;

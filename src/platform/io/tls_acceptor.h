@@ -19,7 +19,7 @@ struct AcceptedConnection {
 struct HandshakeCounters {
   std::uint64_t failed_count = 0;
   std::uint64_t timeout_count = 0;
-  std::uint64_t evicted_count = 0;  // Closed, oldest first, to keep the pending handshakes within their limit.
+  std::uint64_t evicted_count = 0;  // Closed to keep the pending handshakes within their limit.
 };
 
 struct HandshakeLimits {

@@ -131,6 +131,8 @@ HandshakeStatus TlsHandshake::advance_handshake() {
   return send_output() || has_failed ? status : HandshakeStatus::connection_closed;
 }
 
+bool TlsHandshake::has_verified_hello() const { return SSL_session_reused(ssl_.get()) == 1; }
+
 HandshakeStatus TlsHandshake::classify_result(int result) const {
   if (result == 1) {
     if (SSL_session_reused(ssl_.get()) != 1) return HandshakeStatus::authentication_failed;

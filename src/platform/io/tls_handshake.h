@@ -38,8 +38,11 @@ class TlsHandshake {
   /// Reads no byte beyond the handshake, and never raises SIGPIPE.
   [[nodiscard]] HandshakeStatus advance_handshake();
 
-  /// These two are valid once the handshake is complete.
+  /// Returns whether the accepting side has read a ClientHello that was made with a valid token. It may be a replay.
+  [[nodiscard]] bool has_verified_hello() const;
+  /// Valid once the handshake is complete.
   [[nodiscard]] ConnectionSecrets export_secrets() const;
+  /// On the accepting side, valid once has_verified_hello is true.
   [[nodiscard]] const TokenClaims& get_claims() const { return token_.claims; }
 
  private:

@@ -13,11 +13,16 @@ constexpr Duration kTimerSlack = 20ms;
 /// Excludes a frame's body. It holds the largest LedgerHandover, whose decoded lists are ten times their encoding.
 constexpr std::size_t kMaxDecodedSize = 16'384;
 
+/// A client sends a few thousand a second at most. The burst covers the backlog of a stall.
+constexpr double kMaxClientDatagramsPerSecond = 20'000;
+constexpr Duration kClientDatagramBurstDuration = 1s;
+
 }  // namespace
 
 GatewaySession::GatewaySession(ShardContext& context, SessionId session_id, FlowId flow_id, Timestamp now)
     : context_(context),
       periodic_check_time_(now + Duration{context.random() % kPeriodicCheckInterval.count()}),
+      datagram_bucket_(WireRate{kMaxClientDatagramsPerSecond}, kClientDatagramBurstDuration, now),
       control_(context, &peers_, now),
       peers_(context, control_, session_id, flow_id, now),
       sender_(context, peers_, now),
@@ -129,11 +134,13 @@ void GatewaySession::handle_datagram(const DatagramArrival& arrival, Timestamp n
     return;
   }
   const bool was_attached = connection->is_attached();
-  const std::optional<ByteView> messages = connection->get_path().handle_datagram(arrival, now);
+  const std::optional<ByteView> messages =
+      now >= datagram_bucket_.get_ready_time() ? connection->get_path().handle_datagram(arrival, now) : std::nullopt;
   if (!messages) {
     context_.count_rejection(Rejection::invalid_datagram);
     return;
   }
+  datagram_bucket_.charge_bytes(WireBytes{1}, now);  // A forged datagram must not use up the client's limit.
   peers_.get_client()->stream.record_activity(now);
   bool is_valid = true;
   for (Decoder decoder(*messages); is_valid && !decoder.get_remaining_bytes().empty();) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/token_bucket.h"
 #include "core/session/gateway/desktop_control.h"
 #include "core/session/gateway/message_forwarder.h"
 #include "core/session/gateway/session_sender.h"
@@ -48,6 +49,7 @@ class GatewaySession {
 
   ShardContext& context_;
   Timestamp periodic_check_time_;
+  TokenBucket datagram_bucket_;  // Each authentic datagram from the client costs one unit.
   DesktopControl control_;
   SessionPeers peers_;
   SessionSender sender_;

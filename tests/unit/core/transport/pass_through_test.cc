@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/transport/test_path.h"
 
@@ -71,6 +71,18 @@ TEST(PassThroughTest, EndsWhenReceiverRequiresFullSeal) {
   path.drain_path();
   EXPECT_TRUE(path.frame_delays.contains(index));
   EXPECT_TRUE(std::ranges::none_of(path.sent_datagrams, is_pass_through));
+}
+
+// Expected to fail: journal/bug-changed-fragment-counts-as-delivered.md.
+TEST(PassThroughTest, DropsFragmentWithChangedPayload) {
+  TestPath path;
+  path.connect_path();
+  path.send_frame(50'000);
+  path.advance_time(5ms);
+  ByteVector datagram = path.sent_datagrams.back().bytes;
+  datagram[datagram.size() / 2] ^= 1;
+  const bool is_accepted{path.receiver.handle_datagram({.bytes = datagram, .arrival_time = path.now}, path.now)};
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "core/protocol/client_hello.h"
 #include "platform/io/clock.h"
+#include "platform/io/handshake_eviction_order.h"
 #include "platform/io/process_settings.h"
 #include "platform/io/socket_pair.h"
 #include "platform/io/tcp_socket.h"
@@ -170,6 +171,97 @@ TEST(TlsTest, ObserverReadsClaimsOnlyFromCompleteClientHello) {
   for (std::size_t size = 0; size < hello.size(); ++size) {
     EXPECT_FALSE(read_client_hello_claims(std::span(hello).first(size)));
   }
+}
+
+ByteVector create_client_hello(const Token& token) {
+  const auto sockets = open_socket_pair();
+  EXPECT_EQ(TlsHandshake(sockets[0].get(), token).advance_handshake(), HandshakeStatus::in_progress);
+  ByteVector hello(2'000);
+  hello.resize(check_system_call(::recv(sockets[1].get(), hello.data(), hello.size(), 0), "recv"));
+  return hello;
+}
+
+TEST(TlsTest, StalledHandshakesWithinOneRoundTripDoNotEvictVerifiedHandshake) {
+  constexpr HandshakeLimits kLimits{.timeout = 10 * kTestTimeout, .max_pending_count = 8};
+  constexpr std::size_t kStalledCount = 32;
+  const ByteVector other_hello =
+      create_client_hello(issue_token(kTestKey, {.session_id = 43, .account = "other", .role = Role::client}));
+  for (const std::size_t sent_size : {std::size_t{0}, other_hello.size() - 1, other_hello.size()}) {
+    TestAcceptor acceptor("127.0.0.1:0", kLimits);
+    // The test relays the client's flights, so that it decides when the round trip ends.
+    const auto relay = open_socket_pair();
+    const FileDescriptor socket = connect_and_send(acceptor.get_address(), "");
+    const auto relay_flight = [](const FileDescriptor& source, const FileDescriptor& destination) {
+      ASSERT_TRUE(wait_for_socket(source.get(), POLLIN, get_monotonic_time() + kTestTimeout));
+      ByteVector bytes(2'000);
+      const std::size_t size = check_system_call(::recv(source.get(), bytes.data(), bytes.size(), 0), "recv");
+      ::send(destination.get(), bytes.data(), size, MSG_NOSIGNAL);
+    };
+    TlsHandshake client(relay[0].get(), issue_test_token());
+    ASSERT_EQ(client.advance_handshake(), HandshakeStatus::in_progress);
+    relay_flight(relay[1], socket);
+    relay_flight(socket, relay[1]);
+
+    std::vector<FileDescriptor> stalled_sockets;
+    while (stalled_sockets.size() < kStalledCount) {
+      stalled_sockets.push_back(
+          connect_and_send(acceptor.get_address(), view_as_text(other_hello).substr(0, sent_size)));
+    }
+    ASSERT_TRUE(wait_until(
+        [&] { return acceptor.get_counters().evicted_count == kStalledCount + 1 - kLimits.max_pending_count; }));
+    ASSERT_EQ(client.advance_handshake(), HandshakeStatus::complete);
+    relay_flight(relay[1], socket);
+    EXPECT_EQ(acceptor.wait_for_connection().claims, issue_test_token().claims) << "sent_size " << sent_size;
+  }
+}
+
+TEST(HandshakeEvictionOrderTest, SelectsOldestOfLargestSourceAndPrefersUnverified) {
+  HandshakeEvictionOrder order;
+  for (const std::uint64_t handshake_id : {0, 1}) order.set_source(handshake_id, {.id = 1});
+  for (const std::uint64_t handshake_id : {2, 3, 4}) order.set_source(handshake_id, {.id = 2});
+  order.set_source(0, {.is_verified = true, .id = 2});
+  for (const std::uint64_t expected_id : {2, 3, 1, 4, 0}) {
+    EXPECT_EQ(order.select_handshake(), expected_id);
+    order.erase_handshake(expected_id);
+  }
+}
+
+// Expected to fail: journal/bug-token-holder-poses-as-gateway.md.
+TEST(TlsTest, ClientRefusesServerThatHasOnlyItsToken) {
+  const auto sockets = open_socket_pair();
+  const std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
+  SSL_CTX_set_psk_find_session_callback(
+      context.get(), [](SSL* ssl, const std::uint8_t* /*identity*/, std::size_t /*size*/, SSL_SESSION** session) {
+        const Secret psk = issue_test_token().pre_shared_key;
+        *session = SSL_SESSION_new();
+        SSL_SESSION_set1_master_key(*session, psk.data(), psk.size());
+        SSL_SESSION_set_cipher(*session, SSL_get_pending_cipher(ssl));
+        return SSL_SESSION_set_protocol_version(*session, TLS1_3_VERSION);
+      });
+  SSL_CTX_set_alpn_select_cb(
+      context.get(),
+      [](SSL* /*ssl*/, const std::uint8_t** name, std::uint8_t* name_size, const std::uint8_t* offer,
+         unsigned /*offer_size*/, void* /*user_data*/) {
+        *name = offer + 1;
+        *name_size = offer[0];
+        return SSL_TLSEXT_ERR_OK;
+      },
+      nullptr);
+  const std::shared_ptr<SSL> server(SSL_new(context.get()), SSL_free);
+  SSL_set_fd(server.get(), sockets[1].get());
+  TlsHandshake client(sockets[0].get(), issue_test_token());
+  ASSERT_EQ(client.advance_handshake(), HandshakeStatus::in_progress);
+  SSL_accept(server.get());
+  const bool is_server_accepted = client.advance_handshake() == HandshakeStatus::complete;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_server_accepted), "is_server_accepted");
+}
+
+// Expected to fail: journal/bug-cleartext-identifiers.md.
+TEST(TlsTest, ClientHelloHidesSessionId) {
+  const bool is_session_id_readable =
+      read_client_hello_claims(create_client_hello(issue_test_token())).value_or(TokenClaims{}).session_id ==
+      issue_test_token().claims.session_id;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_session_id_readable), "is_session_id_readable");
 }
 
 }  // namespace

@@ -169,7 +169,7 @@ void FakeFleet::handle_peer_message(FakeGateway& gateway, const PeerMessage& mes
 
 PeerCipher& FakeFleet::get_client_cipher(std::uint64_t instance_id) {
   PeerCipher& cipher =
-      client_ciphers_.try_emplace(instance_id, session_id_, Role::client, instance_id, ByteView{}).first->second;
+      client_ciphers_.try_emplace(instance_id, session_id_, Role::client, instance_id, broker_secret).first->second;
   if (!cipher.add_peer(desktop_key_share_)) throw std::logic_error("the desktop's key share is invalid");
   cipher.select_peer(desktop_key_share_.instance_id);
   return cipher;

@@ -59,6 +59,8 @@ class FakeFleet : public EndpointIo {
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
+  ByteVector broker_secret;  // Of the fake clients.
+
  private:
   [[nodiscard]] GatewayId find_gateway_id(ConnectionHandle connection_handle) const;
   void run_gateway(GatewayId gateway_id, DesktopSession& session);

@@ -142,6 +142,27 @@ TEST_F(BadPeerTest, BoundsKeyframeRequestsOnEveryFrame) {
   EXPECT_GT(get_count(Rejection::keyframe_request_coalesced), 0);
 }
 
+TEST_F(BadPeerTest, RejectsValidDatagramsBeyondTheRateLimit) {
+  constexpr std::size_t kDatagramsPerStep = 12;  // 48,000 a second.
+  expect_isolation([&] {
+    for (std::size_t count = 0; count < kDatagramsPerStep; ++count) {
+      send_datagram<ClientDatagramMessage>(DatagramType::client_messages, ClientStatus{.highest_epoch = 1});
+    }
+  });
+  const double accepted_count = 20'000 * to_seconds(kPhaseDuration + 1s);
+  EXPECT_NEAR(get_count(Rejection::invalid_datagram), (kDatagramsPerStep * kStepCount) - accepted_count, 1'000);
+}
+
+TEST_F(BadPeerTest, ForgedDatagramsDoNotUseUpTheRateLimit) {
+  constexpr std::size_t kForgedCount = 30'000;
+  for (std::size_t count = 0; count < kForgedCount; ++count) {
+    send_datagram<ClientDatagramMessage>(DatagramType::client_messages, ClientStatus{}, kGoodSessionId);
+  }
+  good_.client->send_audio(payload_, gateway_.get_time());
+  expect_isolation([] {});
+  EXPECT_EQ(get_count(Rejection::invalid_datagram), kForgedCount);
+}
+
 TEST_F(BadPeerTest, BoundsCursorFlood) {
   std::uint64_t index = 0;
   const auto flood = [&] { send_message<DesktopToGateway>(bad_.desktop_peer, CursorUpdate{++index, payload_}); };
