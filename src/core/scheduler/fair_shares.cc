@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/invariant.h"
+#include "core/base/overhead.h"
 
 namespace vuora {
 namespace {
@@ -20,7 +21,7 @@ void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pac
   WireRate overloaded_rate;
   std::int64_t other_count = 0;
   for (const FlowDemand& demand : demands) {
-    const WireRate share = share_per_weight * demand.weight;
+    const WireRate share = subtract_overhead(share_per_weight * demand.weight, demand.message_rate);
     if (demand.offered_rate > share) {
       overloaded_rate = overloaded_rate + share;
     } else {

@@ -18,9 +18,10 @@ constexpr std::size_t kMaxFrameCount = 256;
 
 void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast) {
   const FrameDescriptor descriptor = frame.descriptor;
-  Entry entry{std::move(frame), size};
+  Entry entry{std::move(frame), size, !is_granted && chains_.continues_answer(descriptor)};
   expire_frames(forecast.now);  // After a stall, frames arrive before any timer fires.
   references_.add_frame(descriptor);
+  chains_.add_frame(descriptor, is_granted);
   std::optional<LossReason> refusal;
   if (!references_.is_decodable(descriptor.index)) {
     refusal = LossReason::reference_lost;
@@ -36,6 +37,7 @@ void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const 
     return;
   }
   size_ += size;
+  if (entry.continues_answer) answer_size_ += size;
   entries_.push_back(std::move(entry));
 }
 
@@ -62,7 +64,7 @@ std::optional<LossReason> FrameQueue::admit_delta(const Entry& entry, const Serv
   if (forecast.queue_delay_limit && !is_empty()) {
     latest_finish_time = std::min(latest_finish_time, forecast.now + *forecast.queue_delay_limit);
   }
-  const bool has_standing_queue = forecast.is_overloaded || size_ / forecast.rate > kSmoothPictureAge;
+  const bool has_standing_queue = forecast.is_overloaded || (size_ - answer_size_) / forecast.rate > kSmoothPictureAge;
   if (!has_standing_queue || finish_time <= latest_finish_time) {
     first_excess_index_.reset();
   } else if (!first_excess_index_) {
@@ -82,8 +84,16 @@ bool FrameQueue::replaces_started_frame(const Entry& keyframe, const ServiceFore
          forecast.started_size / required_rate > started_time_left + kReplacementMargin;
 }
 
+bool FrameQueue::follows_other_chains(const Entry& keyframe, const ServiceForecast& forecast) const {
+  if (entries_.size() >= kMaxFrameCount) return false;
+  if (keyframe.continues_answer) return true;
+  return chains_.has_several_chains() && !forecast.is_overloaded &&
+         predict_start_time(forecast) + (size_ + keyframe.size) / forecast.rate <= keyframe.frame.send_deadline;
+}
+
 std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, bool is_granted,
                                                            const ServiceForecast& forecast) {
+  if (!is_granted && follows_other_chains(entry, forecast)) return std::nullopt;
   const Frame& frame = entry.frame;
   const Duration transmission_time = entry.size / forecast.rate;
   if (frame.descriptor.is_keyframe() && replaces_started_frame(entry, forecast)) {
@@ -155,6 +165,7 @@ void FrameQueue::discard_frames(LossReason reason, Timestamp now, FrameIndex fir
 Frame FrameQueue::remove_entry(std::vector<Entry>::iterator position) {
   Frame frame = std::move(position->frame);
   size_ -= position->size;
+  if (position->continues_answer) answer_size_ -= position->size;
   entries_.erase(position);
   return frame;
 }

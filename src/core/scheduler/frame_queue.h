@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/base/prefetch.h"
+#include "core/scheduler/chain_detector.h"
 #include "core/scheduler/reference_tracker.h"
 
 namespace vuora {
@@ -51,6 +52,10 @@ class FrameQueue {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] WireBytes get_size() const { return size_; }
   [[nodiscard]] bool is_decodable(FrameIndex index) const { return references_.is_decodable(index); }
+  /// See ChainDetector::continues_answer.
+  [[nodiscard]] bool continues_answer(const FrameDescriptor& frame) const { return chains_.continues_answer(frame); }
+  /// Returns whether such a keyframe is queued. The answer to another grant would discard it.
+  [[nodiscard]] bool has_unfinished_answer() const { return answer_size_ > WireBytes{}; }
   /// Returns whether every started and queued frame will have finished or expired by `forecast.answer_time`.
   [[nodiscard]] bool drains_before_answer(const ServiceForecast& forecast) const;
   /// Returns whether the newest frame is undecodable or excess, so that the encoder must stop predicting from it.
@@ -67,11 +72,14 @@ class FrameQueue {
   struct Entry {
     Frame frame;
     WireBytes size;
+    bool continues_answer = false;
   };
 
   /// Returns when the started frames will have finished or expired.
   [[nodiscard]] Timestamp predict_start_time(const ServiceForecast& forecast) const;
   [[nodiscard]] bool replaces_started_frame(const Entry& keyframe, const ServiceForecast& forecast) const;
+  /// Returns whether `keyframe`, which is not the first answer to a grant, waits behind the frames of other chains.
+  [[nodiscard]] bool follows_other_chains(const Entry& keyframe, const ServiceForecast& forecast) const;
   [[nodiscard]] std::optional<LossReason> admit_delta(const Entry& entry, const ServiceForecast& forecast);
   [[nodiscard]] std::optional<LossReason> admit_recovery_frame(const Entry& entry, bool is_granted,
                                                                const ServiceForecast& forecast);
@@ -81,9 +89,11 @@ class FrameQueue {
   Observer& observer_;
   std::vector<Entry> entries_;
   WireBytes size_;
+  WireBytes answer_size_;  // Of the entries with `continues_answer`.
   std::optional<FrameIndex> first_excess_index_;
   FrameIndex started_index_ = 0;
   Timestamp started_deadline_ = kNever;
+  ChainDetector chains_;
   ReferenceTracker references_;
 };
 

@@ -19,7 +19,8 @@ struct ShardLoad {
   std::vector<FlowDemand> demands;
   std::vector<PathSample> paths;  // Of the clients that have reported.
   WireRate offered_rate;
-  WireRate covered_rate;  // The bytes that clients have reported as received or lost.
+  WireRate deliverable_rate;  // The part of it that the flows' links and tokens permit.
+  WireRate covered_rate;      // The bytes that clients have reported as received or lost.
   WireRate delivered_rate;
   std::size_t delayed_flow_count = 0;       // Flows whose frames wait outside the gateway's queue.
   std::size_t unresponsive_flow_count = 0;  // Flows whose encoder ignores its target.

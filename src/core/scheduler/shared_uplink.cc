@@ -87,10 +87,12 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
   loads_[shard_index] = load;
   demands_.clear();
   WireRate offered_rate;
+  WireRate deliverable_rate;
   std::size_t delayed_flow_count = 0;
   for (const ShardLoad& shard : loads_) {
     demands_.insert(demands_.end(), shard.demands.begin(), shard.demands.end());
     offered_rate = offered_rate + shard.offered_rate;
+    deliverable_rate = deliverable_rate + shard.deliverable_rate;
     delayed_flow_count += shard.delayed_flow_count;
   }
   std::unique_lock pacer_lock(pacer_mutex_);
@@ -103,6 +105,7 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
   shares_.update_shares(demands_, pacing_rate, level);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
+  deliverable_rate_ = deliverable_rate;
   session_start_time_ = rate_controller_.get_cpu_limiter().get_session_start_time();
   batch_policy_ = rate_controller_.get_cpu_limiter().get_batch_policy();
   grant_pacer_.adapt_grant_rate(
@@ -141,6 +144,7 @@ UplinkStatus SharedUplink::get_status() const {
   return {.pacing_rate = get_pacing_rate(),
           .share_per_weight = get_fair_share(1),
           .offered_rate = offered_rate_,
+          .deliverable_rate = deliverable_rate_,
           .debt = pacer_.get_debt(report_time_),
           .forgiven_debt = pacer_.get_forgiven_debt(),
           .sent = sent_,

@@ -76,6 +76,7 @@ class SharedUplink {
   FairShares shares_;
   GrantPacer grant_pacer_;
   std::atomic<WireRate> offered_rate_;
+  std::atomic<WireRate> deliverable_rate_;
   std::atomic<Duration> recent_debt_;
   std::atomic<Timestamp> session_start_time_ = Timestamp::min();
   std::atomic<BatchPolicy> batch_policy_;

@@ -18,6 +18,7 @@ struct UplinkStatus {
   WireRate pacing_rate;       // The rate in use.
   WireRate share_per_weight;  // The weighted max-min level for the current demands.
   WireRate offered_rate;
+  WireRate deliverable_rate;  // The part of it that the flows' links and tokens permit.
   WireBytes debt;
   WireBytes forgiven_debt;  // Cumulative.
   WireBytes sent;           // Cumulative.

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/base/overhead.h"
 #include "core/base/prefetch.h"
 #include "core/protocol/codec.h"
 
@@ -20,8 +21,6 @@ constexpr FrameIndex kBaseDelayFrameCount = 64;
 /// Only a cut or a fall of the peak rate lowers the budget by this factor at once.
 constexpr double kCancellingBudgetRatio = 0.92;
 constexpr Duration kOverheadWindow = 500ms;
-/// Frames keep this fraction of the content rate, whatever the messages take.
-constexpr double kMinVideoFraction = 0.25;
 
 }  // namespace
 
@@ -188,8 +187,8 @@ void PathSender::update_status() {
   status_.drain_rate = decision.budget;
   status_.peak_rate = decision.peak_rate;
   status_.max_peak_rate = decision.max_peak_rate;
-  status_.sustainable_rate =
-      std::max(decision.content_rate - overhead_rate_.get_rate(), decision.content_rate * kMinVideoFraction);
+  status_.overhead_rate = overhead_rate_.get_rate();
+  status_.sustainable_rate = subtract_overhead(decision.content_rate, status_.overhead_rate);
   status_.payload_fraction = static_cast<double>(datagram_size - kFragmentOverhead) /
                              (static_cast<double>(wire_size.count) * (1 + repair.get_repair_ratio()));
   status_.queue_delay = decision.queue_delay;

@@ -21,6 +21,7 @@ struct PathStatus {
   WireRate peak_rate;           // At which the link delivers one frame.
   WireRate max_peak_rate;       // An upper bound of it, or kMaxCapacity if the latest train gave none.
   WireRate sustainable_rate;    // What the budget leaves for frames and their repair, after any cut to drain a queue.
+  WireRate overhead_rate;       // Of messages and partly filled datagrams, which no encoder can reduce.
   double payload_fraction = 1;  // Frame bytes per wire byte, after headers, parity and retransmissions.
   Duration min_round_trip{};
   Duration smoothed_round_trip{};

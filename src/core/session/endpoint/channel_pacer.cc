@@ -65,11 +65,15 @@ void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std:
     const Duration interval = next_round.receive_time - std::exchange(last_receive_time_, next_round.receive_time);
     const double delivery_rate =
         static_cast<double>(acknowledged_count) / to_seconds(std::clamp<Duration>(interval, 1ms, 1s));
-    if (static_cast<double>(2 * in_flight_count) >= *slow_start_window_ || *slow_start_window_ < 2 * kInitialWindow) {
+    const bool is_window_used = static_cast<double>(2 * in_flight_count) >= *slow_start_window_ ||
+                                *slow_start_window_ < 2 * profile_.initial_window;
+    const Duration max_delay =
+        std::max(2 * profile_.target_delay, from_seconds(profile_.slow_start_segment_count / delivery_rate));
+    if (is_window_used && queue_delay_ <= max_delay) {
       *slow_start_window_ += static_cast<double>(acknowledged_count);
     }
     // One delayed sample may be jitter, or a wait behind a frame.
-    if (std::min(queue_delay_, previous_delay) > 2 * compute_target_delay(delivery_rate) ||
+    if (std::min(queue_delay_, previous_delay) > max_delay ||
         (is_round_complete && compute_loss_decrease() > kMaxSegmentRateGrowth)) {
       slow_start_window_.reset();
       const double mean_rate = static_cast<double>(in_flight_count) / to_seconds(round_trip_);

@@ -13,16 +13,26 @@ class ChannelPacer {
   struct Profile {
     Duration target_delay{};
     double target_segment_count = 0;
-    double loss_gain = 0;  // A round trip lowers the rate by this multiple of its fraction of lost segments.
+    double loss_gain = 0;       // A round trip lowers the rate by this multiple of its fraction of lost segments.
+    double initial_window = 0;  // In segments.
+    double slow_start_segment_count = 0;  // Slow start ends behind this queue, or twice `target_delay`.
   };
 
   /// Segments wait in the gateway, which sends them when video leaves capacity and handles the access link's loss.
-  static constexpr Profile kDownstreamProfile{.target_delay = 0ms, .target_segment_count = 40, .loss_gain = 0.5};
+  static constexpr Profile kDownstreamProfile{.target_delay = 0ms,
+                                              .target_segment_count = 40,
+                                              .loss_gain = 0.5,
+                                              .initial_window = 16,
+                                              .slow_start_segment_count = 80};
   /// Segments share the access link's queue with input, audio and feedback.
-  static constexpr Profile kUpstreamProfile{.target_delay = 3ms, .target_segment_count = 1, .loss_gain = 2};
+  static constexpr Profile kUpstreamProfile{.target_delay = 3ms,
+                                            .target_segment_count = 1,
+                                            .loss_gain = 2,
+                                            .initial_window = 2,
+                                            .slow_start_segment_count = 0.75};
 
   explicit ChannelPacer(const Profile& profile, Duration round_trip = {})
-      : profile_(profile), round_trip_(round_trip) {}
+      : profile_(profile), slow_start_window_(profile.initial_window), round_trip_(round_trip) {}
 
   /// `in_flight_count` segments, including the sampled one, were unacknowledged when it was sent.
   void record_acknowledgment(const ClockOffset::Sample& sample, std::size_t in_flight_count,
@@ -35,8 +45,6 @@ class ChannelPacer {
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
 
  private:
-  static constexpr double kInitialWindow = 16;
-
   struct Round {
     Timestamp start_time = Timestamp::min();
     Timestamp send_time;     // Of the last segment before the round.
@@ -51,10 +59,10 @@ class ChannelPacer {
   [[nodiscard]] Duration compute_target_delay(double segment_rate) const;
 
   Profile profile_;
-  std::optional<double> slow_start_window_ = kInitialWindow;  // In segments. It replaces the rate until a queue forms.
-  double segment_rate_ = 0;                                   // Per second.
-  double previous_rate_ = 0;    // At which the segments that this round acknowledges were sent.
-  double growth_fraction_ = 0;  // Of the rate, in the next round trip without a queue.
+  std::optional<double> slow_start_window_;  // In segments. It replaces the rate until a queue forms.
+  double segment_rate_ = 0;                  // Per second.
+  double previous_rate_ = 0;                 // At which the segments that this round acknowledges were sent.
+  double growth_fraction_ = 0;               // Of the rate, in the next round trip without a queue.
   ClockOffset path_delay_;
   Timestamp path_measurement_time_ = Timestamp::min();  // When `path_delay_` was last measured with an empty queue.
   bool is_draining_ = false;

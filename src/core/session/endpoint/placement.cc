@@ -17,9 +17,11 @@ constexpr Duration kStandbyDelaySpread = 500ms;
 // After a gateway's failure, the survivors' sessions replace their standbys at random times, this far apart on average.
 constexpr Duration kStandbyDialInterval = 3ms;
 constexpr Duration kMaxStandbyDialSpread = 3s;
+// The keyframes after a failover congest a gateway for less time.
+constexpr Duration kMinCongestionDuration = 1s;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
-// A session that has met this many degraded or refusing gateways assumes that the whole fleet is alike.
+// A session that has met this many degraded, congested or refusing gateways assumes that the whole fleet is alike.
 constexpr std::size_t kMaxImpairedGatewayCount = 3;
 
 Duration get_wait_timeout(MoveCause cause) {
@@ -59,7 +61,20 @@ void Placement::record_impairments(Timestamp now) {
   for (const DesktopSideConnection& connection : connections_) {
     if (connection.get_echoes().has_failed() || (connection.is_established() && connection.is_impaired(now)))
       impairment_times_[connection.get_gateway_id()] = now;
+    if (!connection.is_responsive()) continue;
+    if (connection.get_availability() == Availability::congested) {
+      congestion_start_times_.try_emplace(connection.get_gateway_id(), now);
+    } else {
+      congestion_start_times_.erase(connection.get_gateway_id());
+    }
   }
+}
+
+bool Placement::has_lasting_congestion(const DesktopSideConnection& connection, Timestamp now) const {
+  if (!connection.is_responsive()) return false;
+  const auto entry = congestion_start_times_.find(connection.get_gateway_id());
+  return entry != congestion_start_times_.end() &&
+         now - entry->second >= kMinCongestionDuration + from_seconds(to_seconds(kMaxStandbyDialSpread) * dial_order_);
 }
 
 void Placement::delay_standby(const DesktopSideConnection& primary, Timestamp now) {
@@ -89,6 +104,11 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
     const bool is_refused = is_excluded(connection, move_cause, now);
     if (is_balancing && is_refused && !connection.is_degraded()) return now >= search_deadline_;
     if (connection.is_responsive() && (connection.is_degraded() || (is_refused && move_cause != MoveCause::drain))) {
+      return ++impaired_count >= kMaxImpairedGatewayCount;
+    }
+    // A congested primary starts searches itself, at a rate that an overloaded fleet can bear.
+    if (!move_cause && primary != nullptr && primary->get_availability() != Availability::congested &&
+        has_lasting_congestion(connection, now)) {
       return ++impaired_count >= kMaxImpairedGatewayCount;
     }
     if (!is_viable(connection, move_cause, now)) return false;

@@ -25,6 +25,8 @@ class ClientConnection final : private PathSender::Observer {
   /// Queues an urgent message, or records it as discarded if the path's queue is full.
   /// Returns false if the queue is full.
   bool send_message(const GatewayDatagramMessage& message);
+  /// Returns the wire size of the desktop's messages that were queued since the last call, each as one datagram.
+  [[nodiscard]] WireBytes take_forwarded_size() { return std::exchange(forwarded_size_, {}); }
   void record_discard(DiscardCause cause, Traffic traffic);
   void record_upstream_channel(Traffic traffic) {
     record_.upstream_channels.value += traffic;
@@ -93,6 +95,7 @@ class ClientConnection final : private PathSender::Observer {
   std::int64_t client_checkpoint_count_ = 0;         // The datagrams that the client's last checkpoint counts.
   std::optional<Timestamp> desktop_heartbeat_time_;  // When the next one is due. Unset without a desktop.
   ClientStatus status_;
+  WireBytes forwarded_size_;
   GatewayRecord record_;
   ReplicationWindow replication_window_;
   PathSender path_;

@@ -49,6 +49,14 @@ constexpr Duration kBacklogDrainDuration = 4s;
 constexpr double kUrgentTargetFraction = 0.85;
 /// The mean offered rate reaches this fraction of the share within one update of an overload's start.
 constexpr double kStarvingShareFraction = 0.25;
+/// Leaves room for probes and the variation of frame sizes under a token's `max_rate`.
+constexpr double kMaxRateTargetFraction = 0.9;
+/// Fewer messages are about 1% of a usable share, and count as overhead, like the gateway's own.
+constexpr WireRate kMinChargedMessageRate = WireRate::from_mbps(0.05);
+
+WireBytes get_message_size(const ClientConnection& connection) {
+  return connection.get_gateway_record().transport.messages.value.wire_bytes;
+}
 
 }  // namespace
 
@@ -58,6 +66,7 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
       connection_(connection),
       capabilities_(request.encoder),
       has_moved_(request.epoch > 1),
+      message_size_(get_message_size(connection)),
       measurement_deadline_(now + (request.epoch == 1 ? kMeasurementTimeout : kResumeMeasurementTimeout)),
       first_grant_time_(request.is_keyframe_next ? now + kAnnouncedKeyframeTimeout : now),
       grant_time_(now),
@@ -65,12 +74,12 @@ EncoderControl::EncoderControl(ShardContext& context, ClientConnection& connecti
                  request.last_keyframe_size),
       freeze_monitor_(now) {}
 
-bool EncoderControl::record_frame(Frame& frame, WireBytes wire_size) {
+bool EncoderControl::record_frame(Frame& frame, WireBytes wire_size, bool continues_answer) {
   const FrameDescriptor& descriptor = frame.descriptor;
   const PayloadBytes size{static_cast<std::int64_t>(frame.get_body_size())};
   const bool is_granted = (descriptor.is_keyframe() || descriptor.get_reference_index() == granted_reference_index_) &&
                           admission_.record_recovery_frame(size, descriptor.is_keyframe(), frame.enqueue_time);
-  (is_granted ? granted_size_ : unsolicited_size_) += wire_size;
+  (is_granted || continues_answer ? granted_size_ : unsolicited_size_) += wire_size;
   freeze_monitor_.record_frame(descriptor);
   if (is_granted || descriptor.is_keyframe()) newest_recovery_index_ = descriptor.index;
   if (is_granted) {
@@ -131,6 +140,13 @@ void EncoderControl::update_offered_rates(Duration interval) {
   update_mean(mean_target_rate_, announced_target_rate_);
   const WireBytes probe_size = connection_.get_gateway_record().transport.probes.wire_bytes;
   update_mean(probe_rate_, (probe_size - std::exchange(probe_size_, probe_size)) / interval);
+  const WireBytes message_size = get_message_size(connection_);
+  const WireBytes new_message_size = message_size - std::exchange(message_size_, message_size);
+  const WireBytes forwarded_size = std::min(connection_.take_forwarded_size(), new_message_size);
+  forwarded_rate_ = (forwarded_rate_ * kRateTimeConstant + forwarded_size) / (kRateTimeConstant + interval);
+  const bool is_charged = forwarded_rate_ >= kMinChargedMessageRate;
+  message_rate_ = is_charged ? forwarded_rate_ : WireRate{};
+  protocol_rate_ = (is_charged ? new_message_size - forwarded_size : new_message_size) / interval;
   if (has_started) measured_duration_ += interval;
 }
 
@@ -157,12 +173,16 @@ FlowDemand EncoderControl::compute_demand(std::uint32_t weight, WireBytes backlo
   // A stall cuts the adaptive encoders' targets at once, which raises the other flows' shares before any mean shows it.
   return {.rate = is_target_limited() ? path_rate : add_other_traffic(get_offered_rate()),
           .weight = weight,
-          .offered_rate = add_other_traffic(capabilities_.obeys_targets ? latest_rate_ : get_offered_rate())};
+          .offered_rate = add_other_traffic(capabilities_.obeys_targets ? latest_rate_ : get_offered_rate()),
+          .message_rate = message_rate_,
+          .protocol_rate = protocol_rate_};
 }
 
-void EncoderControl::update_rate_target(std::uint32_t weight, Duration queue_delay) {
-  target_rate_ = compute_rate_target(context_.core.get_uplink().get_fair_share(weight),
-                                     connection_.get_path().get_status().sustainable_rate, queue_delay);
+void EncoderControl::update_rate_target(std::uint32_t weight, WireRate max_rate, Duration queue_delay) {
+  const PathStatus& path = connection_.get_path().get_status();
+  const WireRate token_rate = subtract_overhead(max_rate * kMaxRateTargetFraction, path.overhead_rate);
+  target_rate_ = compute_rate_target(subtract_messages(context_.core.get_uplink().get_fair_share(weight)),
+                                     std::min(path.sustainable_rate, token_rate), queue_delay);
   if (const Duration overdue_time = compute_overdue_time(); overdue_time > 0ns && target_rate_ > kMinFrozenTargetRate) {
     const double factor = std::exp2(-to_seconds(overdue_time) / to_seconds(kFrozenTargetHalfLife));
     target_rate_ = std::max(target_rate_ * factor, kMinFrozenTargetRate);

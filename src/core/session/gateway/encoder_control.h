@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/overhead.h"
 #include "core/scheduler/frame_queue.h"
 #include "core/scheduler/keyframe_admission.h"
 #include "core/session/gateway/client_connection.h"
@@ -13,7 +14,8 @@ class EncoderControl {
   EncoderControl(ShardContext& context, ClientConnection& connection, const Activate& request, Timestamp now);
 
   /// Records an arriving frame, sets its `recovery_attempt`, and returns whether it answers a grant.
-  bool record_frame(Frame& frame, WireBytes wire_size);
+  /// See ChainDetector for `continues_answer`.
+  bool record_frame(Frame& frame, WireBytes wire_size, bool continues_answer);
   /// Reads the connection's newest ClientStatus.
   void handle_client_status(Timestamp now);
   /// Folds the frames of the last `interval` into the offered rates.
@@ -21,7 +23,11 @@ class EncoderControl {
   /// Returns the rate that the flow would use if the uplink did not limit it.
   [[nodiscard]] FlowDemand compute_demand(std::uint32_t weight, WireBytes backlog) const;
 
-  void update_rate_target(std::uint32_t weight, Duration queue_delay);
+  /// Returns what the session's messages leave of `share`.
+  [[nodiscard]] WireRate subtract_messages(WireRate share) const { return subtract_overhead(share, message_rate_); }
+
+  /// `max_rate` is the limit of the session's tokens.
+  void update_rate_target(std::uint32_t weight, WireRate max_rate, Duration queue_delay);
   /// Returns whether the target has fallen too far since take_rate_target to wait for the next regular update.
   [[nodiscard]] bool has_urgent_rate_target() const;
   [[nodiscard]] PayloadRate take_rate_target();
@@ -68,6 +74,10 @@ class EncoderControl {
   WireRate target_rate_;
   WireBytes probe_size_;  // Cumulative.
   WireRate probe_rate_;
+  WireBytes message_size_;  // Cumulative.
+  WireRate forwarded_rate_;
+  WireRate message_rate_;  // See FlowDemand for both.
+  WireRate protocol_rate_;
   WireRate mean_target_rate_;
   WireRate announced_target_rate_;
   Timestamp measurement_deadline_;

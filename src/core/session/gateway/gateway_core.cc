@@ -57,7 +57,7 @@ UplinkStatus GatewayCore::get_uplink_status(Timestamp now) const {
 }
 
 UplinkLoad GatewayCore::get_load() const {
-  return {uplink_.get_pacing_rate(), uplink_.get_status().offered_rate, uplink_.get_fair_share(1),
+  return {uplink_.get_pacing_rate(), uplink_.get_status().deliverable_rate, uplink_.get_fair_share(1),
           active_session_count_};
 }
 

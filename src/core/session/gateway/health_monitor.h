@@ -27,6 +27,7 @@ struct HealthSample {
   PathLossSample path;
   StreamSample stream;
   SegmentLosses segments{};
+  SampleSourceId source_id = 0;
 };
 
 /// Decides from all sessions' samples whether the gateway is degraded. Thread-safe.
@@ -36,6 +37,7 @@ class HealthMonitor {
   void add_sample(const HealthSample& sample, double process_stall_fraction, Timestamp now);
   /// Changes the number of active sessions, or of standbys, that share the probes of a comparison.
   void add_session_count(bool is_active, int count) { (is_active ? active_count_ : standby_count_) += count; }
+  [[nodiscard]] SampleSourceId create_source_id() { return ++source_count_; }
   [[nodiscard]] int get_active_count() const { return active_count_; }
   [[nodiscard]] int get_session_count() const { return active_count_ + standby_count_; }
 
@@ -47,7 +49,12 @@ class HealthMonitor {
   /// Returns whether the evidence is so recent that the fault probably continues.
   [[nodiscard]] bool is_fault_current(Timestamp now) const;
   [[nodiscard]] bool is_degraded(Timestamp now) const { return find_degradation(now).has_value(); }
+  /// Returns whether any streams stall, even if only one does.
   [[nodiscard]] bool has_stalling_streams() const { return has_stalling_streams_; }
+  /// The same, unless the only such stream belongs to a session other than `source_id`.
+  [[nodiscard]] bool has_stalling_streams(SampleSourceId source_id) const;
+  /// Returns whether the stream of `source_id` loses segments, whatever the others do.
+  [[nodiscard]] bool is_stream_lossy(SampleSourceId source_id) const;
   [[nodiscard]] ComparisonState get_comparison_state() const { return comparison_state_; }
   /// See UplinkLossMeter::estimate_loss.
   [[nodiscard]] double estimate_uplink_loss(double common_loss, Timestamp now) const {
@@ -57,7 +64,9 @@ class HealthMonitor {
 
  private:
   /// Returns the higher mean of the two directions.
-  double update_segment_losses(const SegmentLosses& sample, Timestamp now);
+  double update_segment_losses(SampleSourceId source_id, const SegmentLosses& sample, Timestamp now);
+  /// Returns whether only one of several streams stalls or loses segments.
+  [[nodiscard]] bool is_ingest_fault_isolated(Timestamp now) const;
   void record_evidence(DegradationCause cause, Timestamp now);
 
   std::atomic<DegradationCause> cause_{};
@@ -66,14 +75,15 @@ class HealthMonitor {
   std::atomic<bool> has_stalling_streams_ = false;
   std::atomic<int> active_count_ = 0;
   std::atomic<int> standby_count_ = 0;
+  std::atomic<SampleSourceId> source_count_ = 0;
 
   mutable std::mutex mutex_;  // Guards the members below.
   std::optional<Timestamp> sample_time_;
   UplinkLossDetector uplink_loss_;
   UplinkLossMeter uplink_loss_meter_;
-  PooledMean stall_ratio_;  // As a fraction of kMaxStallRatio.
+  TrimmedMean stall_ratio_;  // As a fraction of kMaxStallRatio.
   PooledMean stalled_stream_fraction_;
-  std::array<PooledMean, 2> segment_losses_;
+  std::array<TrimmedMean, 2> segment_losses_;
   // Of the last separate losses, newest first.
   std::array<Timestamp, 3> segment_loss_times_{Timestamp::min(), Timestamp::min(), Timestamp::min()};
   std::array<Timestamp, 2> stall_times_{Timestamp::min(),

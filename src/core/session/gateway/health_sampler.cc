@@ -20,6 +20,8 @@ constexpr Duration kTotalUrgentProbeInterval = 500us;
 constexpr Duration kOverflowReportDelay = 600ms;
 constexpr Duration kMinUplinkQueueDelay = 4ms;
 constexpr double kLimitedPacingFraction = 0.9;
+/// A flow exceeds its peak rate by this factor only after a fall of the capacity.
+constexpr double kOverloadRatio = 1.15;
 /// The probes of two gateways.
 constexpr WireBytes kProbePairSize{210};
 /// The probes of both gateways use this fraction of the access link, or more while the comparison is urgent.
@@ -56,7 +58,7 @@ constexpr Duration kToleratedStallPerHeartbeat = 1200us;
 }  // namespace
 
 HealthSampler::HealthSampler(GatewayCore& core, GatewayIo& io, Timestamp now)
-    : sample_time_(now), core_(core), io_(io), busy_time_(now) {
+    : sample_time_(now), core_(core), io_(io), source_id_(core.get_health().create_source_id()), busy_time_(now) {
   core_.get_health().add_session_count(is_active_, 1);
 }
 
@@ -81,15 +83,20 @@ void HealthSampler::record_heartbeat(const DesktopHeartbeat& heartbeat, Timestam
 GatewayHealth HealthSampler::describe_health(Timestamp now) const {
   const HealthMonitor& monitor = core_.get_health();
   GatewayHealth health{.session_count = static_cast<std::uint32_t>(monitor.get_session_count()),
-                       .has_stalling_streams = monitor.has_stalling_streams(),
+                       .has_stalling_streams = is_standby_lossy_ || monitor.has_stalling_streams(source_id_),
                        .is_comparing_loss = monitor.get_comparison_state().is_running,
                        .heartbeat_interval = ShortDuration::from_duration(idle_plan_.heartbeat_interval)};
   // A gateway that its sessions have left keeps testing itself through its standbys.
   const bool is_tested = is_active_ ? now < stream_test_end_time_ && !monitor.is_degraded(now)
                                     : monitor.find_degradation(now) == DegradationCause::ingest_stalls;
-  if (is_tested || needs_extra_samples())
+  if (is_tested || needs_extra_samples()) {
     health.probe_interval =
         ShortDuration::from_duration(is_tested ? health.get_test_interval() : kIdleDesktopProbeInterval);
+  } else if (monitor.has_stalling_streams() && monitor.get_active_count() <= 1) {
+    // Only the standbys' streams can show whether the fault is the gateway's.
+    health.probe_interval =
+        ShortDuration::from_duration(std::max(health.get_test_interval(), kIdleDesktopProbeInterval));
+  }
   return health;
 }
 
@@ -127,11 +134,12 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
   sample_time_ = now + std::clamp(kTotalSampleInterval * health.get_session_count(), kMinHealthSampleInterval,
                                   kMaxHealthSampleInterval);
   const double own_stall_fraction = core_.get_uplink().get_health().stall_fraction;
-  HealthSample sample{.stream = sample_stream(own_stall_fraction)};
+  HealthSample sample{.stream = sample_stream(own_stall_fraction), .source_id = source_id_};
   if (const SessionPeer* desktop = peers.get_desktop(); desktop != nullptr && desktop->stream.is_open())
     sample.segments = sample_segments(desktop->stream.get_id(), now);
   if (is_attached) sample.path = sample_path(*connection, now);
   health.add_sample(sample, own_stall_fraction, now);
+  is_standby_lossy_ = !is_active_ && health.is_stream_lossy(source_id_);
   if (!is_attached) return;
   EchoResponder& echoes = connection->get_echoes();
   echoes.set_comparison_plan(plan_comparison(connection->get_path().get_status()), now);
@@ -197,10 +205,12 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
   PathLossSample sample;
   if (previous.connection_id != counts.connection_id) return sample;
   if (counts.other_datagram_count != previous.other_datagram_count) busy_time_ = now;
+  sample.is_tunnelled = connection.get_path().get_status().route.is_tunnelled;
   sample.may_be_congested =
       connection.get_path().get_status().queue_delay >= kMinUplinkQueueDelay ||
       core_.get_uplink().get_pacing_rate() < core_.get_config().scheduler.uplink_rate * kLimitedPacingFraction;
   send_rate_.add_bytes(counts.sent_size - previous.sent_size, now);
+  sample.overloads_link = send_rate_.get_rate() > connection.get_path().get_status().peak_rate * kOverloadRatio;
   // A paused client's socket drops the probes of its primary alone.
   if (std::exchange(overflow_count_, confirmed.overflowed.datagram_count) != confirmed.overflowed.datagram_count)
     overflow_time_ = now;

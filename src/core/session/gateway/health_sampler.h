@@ -55,7 +55,9 @@ class HealthSampler {
   std::optional<SegmentCounts> segment_counts_;
   GatewayCore& core_;
   GatewayIo& io_;
+  SampleSourceId source_id_;
   bool is_active_ = false;
+  bool is_standby_lossy_ = false;  // Its desktop cannot tell the loss from jitter.
   Counts counts_;
   Timestamp busy_time_;  // When the connection last sent more than its echoes and probes.
   IdlePlan idle_plan_;

@@ -11,11 +11,18 @@ constexpr WireRate kMinUpstreamBulkRate = WireRate::from_mbps(0.25);
 constexpr Duration kUpstreamBulkDepth = 50ms;
 /// Half of the backlog at which the gateway closes a stream.
 constexpr std::size_t kMaxUnconfirmedBulkSize = 128'000;
+/// Audio leaves the rest of a token's `max_rate` to the cursor and the frames.
+constexpr double kMaxAudioRateFraction = 0.4;
+/// Admits the messages that a stall delays.
+constexpr Duration kAudioLimitDepth = 150ms;
 
 }  // namespace
 
 MessageForwarder::MessageForwarder(ShardContext& context, SessionPeers& peers, Timestamp now)
-    : context_(context), peers_(peers), upstream_bulk_limit_(kMinUpstreamBulkRate, kUpstreamBulkDepth, now) {}
+    : context_(context),
+      peers_(peers),
+      upstream_bulk_limit_(kMinUpstreamBulkRate, kUpstreamBulkDepth, now),
+      audio_limit_(kUnlimitedRate, kAudioLimitDepth, now) {}
 
 bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& message, VideoFlow* flow,
                                        Timestamp now) {
@@ -35,7 +42,8 @@ bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& m
   }
   const bool is_admitted = sender.stream.admit_message(message.channel, message.payload.size(), now);
   if (is_downstream && message.channel != PeerChannel::reliable) {
-    send_datagram_message(message, is_admitted, now);
+    const WireRate max_rate = flow != nullptr ? flow->get_max_rate() : kUnlimitedRate;
+    send_datagram_message(message, is_admitted && admit_audio(message, max_rate, now), now);
   } else if (is_admitted) {
     receiver->stream.send_common_message(message);
   }
@@ -51,6 +59,18 @@ void MessageForwarder::exchange_key_shares(SessionPeer& sender, SessionPeer* rec
   if (share.stream_id == receiver->stream.get_id()) {
     sender.stream.send_common_message(PeerMessage{PeerChannel::key_share, share.payload});
   }
+}
+
+bool MessageForwarder::admit_audio(const PeerMessage& message, WireRate max_rate, Timestamp now) {
+  if (message.channel != PeerChannel::audio || max_rate == kUnlimitedRate) return true;
+  audio_limit_.set_rate(max_rate * kMaxAudioRateFraction);
+  if (audio_limit_.get_ready_time() > now) {
+    context_.count_rejection(Rejection::message_rate_limit);
+    return false;
+  }
+  const PathSender& path = peers_.get_connection()->get_path();
+  audio_limit_.charge_bytes(path.compute_message_traffic(message.payload.size()).wire_bytes, now);
+  return true;
 }
 
 void MessageForwarder::send_datagram_message(const PeerMessage& message, bool is_admitted, Timestamp now) {

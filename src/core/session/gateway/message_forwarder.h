@@ -22,6 +22,8 @@ class MessageForwarder {
   };
 
   void exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message);
+  /// Returns false for audio beyond its part of `max_rate`, the limit of the session's tokens.
+  [[nodiscard]] bool admit_audio(const PeerMessage& message, WireRate max_rate, Timestamp now);
   void send_datagram_message(const PeerMessage& message, bool is_admitted, Timestamp now);
   void send_bulk_to_client(const PeerMessage& message);
   void send_bulk_to_desktop(const PeerMessage& message, VideoFlow& flow, Timestamp now);
@@ -29,6 +31,7 @@ class MessageForwarder {
   ShardContext& context_;
   SessionPeers& peers_;
   TokenBucket upstream_bulk_limit_;
+  TokenBucket audio_limit_;
   std::size_t unconfirmed_bulk_size_ = 0;  // Written to the desktop since its stream was last seen writable.
   EnumArray<Role, StoredKeyShare> key_shares_;
 };

@@ -18,15 +18,21 @@ class PooledMean {
  public:
   /// A negative `sample.sum` corrects an earlier sample. `now` must not decrease.
   void add_sample(WeightedFraction sample, Timestamp now) {
-    const double decay = total_.weight > 0 ? std::exp(-to_seconds(now - time_) / to_seconds(kTimeConstant)) : 0;
+    total_ = compute_total(now);
     const double scale = kMaxSampleWeight / std::max(sample.weight, kMaxSampleWeight);
-    total_.sum = (total_.sum * decay) + (std::clamp(sample.sum, -sample.weight, sample.weight) * scale);
-    total_.weight = (total_.weight * decay) + (sample.weight * scale);
+    total_.sum += std::clamp(sample.sum, -sample.weight, sample.weight) * scale;
+    total_.weight += sample.weight * scale;
     time_ = now;
   }
 
   /// Returns the mean, with a further `prior_weight` of samples that are 0. `prior_weight` must be positive.
   [[nodiscard]] double compute_mean(double prior_weight) const { return total_.sum / (total_.weight + prior_weight); }
+
+  /// Returns the sum of the samples, as it has decayed until `now`.
+  [[nodiscard]] WeightedFraction compute_total(Timestamp now) const {
+    const double decay = total_.weight > 0 ? std::exp(-to_seconds(now - time_) / to_seconds(kTimeConstant)) : 0;
+    return {total_.sum * decay, total_.weight * decay};
+  }
 
  private:
   static constexpr Duration kTimeConstant = 500ms;

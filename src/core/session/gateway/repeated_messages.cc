@@ -14,6 +14,11 @@ constexpr std::ptrdiff_t kMaxBacklogNoticesPerSend = 256;
 constexpr Duration kMaxNoticeInterval = 40ms;
 /// Admits a 1,000 Hz pointer.
 constexpr WireRate kCursorRateLimit = WireRate::from_mbps(1.2);
+/// A slow session's pointer gets this fraction of what the smallest frames leave, but at least about 60 updates a
+/// second.
+constexpr double kMaxCursorRateFraction = 0.25;
+constexpr WireRate kMinCursorRateLimit = WireRate::from_mbps(0.075);
+constexpr WireRate kSmallestFramesRate = WireRate::from_mbps(0.2);
 constexpr Duration kCursorLimitDepth = 20ms;
 /// Duplicates of larger updates, such as cursor images, could exhaust the rate limit.
 constexpr std::size_t kMaxDuplicatedCursorSize = 100;
@@ -76,6 +81,11 @@ std::span<const LossNotice> LossNoticeSender::get_unacknowledged_notices() {
 CursorSender::CursorSender(ClientConnection& connection, Timestamp now)
     : connection_(connection), rate_limit_(kCursorRateLimit, kCursorLimitDepth, now) {}
 
+void CursorSender::set_session_rate(WireRate rate) {
+  rate_limit_.set_rate(
+      std::clamp((rate - kSmallestFramesRate) * kMaxCursorRateFraction, kMinCursorRateLimit, kCursorRateLimit));
+}
+
 bool CursorSender::set_cursor(const CursorUpdate& update, Timestamp now) {
   const bool is_limited = !is_sent_ && rate_limit_.get_ready_time() > now;
   if (!is_sent_) {
@@ -97,6 +107,7 @@ void CursorSender::send_cursor(Timestamp now) {
     send_time_ = now + kMessageDuplicateDelay;
   is_sent_ = true;
   rate_limit_.charge_bytes(path.compute_message_traffic(payload_.size()).wire_bytes, now);
+  send_time_ = std::max(send_time_, rate_limit_.get_ready_time());
   connection_.send_message(CursorUpdate{.index = index_, .payload = payload_});
 }
 

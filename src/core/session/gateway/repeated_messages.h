@@ -32,6 +32,8 @@ class CursorSender {
  public:
   CursorSender(ClientConnection& connection, Timestamp now);
 
+  /// Limits the updates to a part of `rate`, which is the most that the session may send.
+  void set_session_rate(WireRate rate);
   /// Returns false if the update replaced one that the rate limit was holding.
   bool set_cursor(const CursorUpdate& update, Timestamp now);
   void send_cursor(Timestamp now);

@@ -10,6 +10,8 @@ constexpr WireRate kUrgentPeakRate = WireRate::from_mbps(4);
 constexpr Duration kUrgentLimitDepth = 4ms;
 /// A frame of the mean size at a token's `max_rate` leaves at the rate of the path.
 constexpr Duration kTokenLimitDepth = 20ms;
+/// Control messages always leave, so without a limit on their debt they could stop the video long after they end.
+constexpr Duration kMaxTokenLimitDebt = 250ms;
 
 }  // namespace
 
@@ -75,7 +77,8 @@ OutgoingBurst SessionSender::write_burst(const VideoFlow* flow, bool is_urgent, 
                                                          get_turn_size(flow), output, now);
   if (!burst.bytes.empty()) connection->write_intent(burst.traffic);
   if (is_urgent) urgent_limit_.charge_bytes(burst.traffic.wire_bytes, now);
-  if (token_limit_.get_rate() < kUnlimitedRate) token_limit_.charge_bytes(burst.traffic.wire_bytes, now);
+  if (token_limit_.get_rate() < kUnlimitedRate && token_limit_.get_ready_time() < now + kMaxTokenLimitDebt)
+    token_limit_.charge_bytes(burst.traffic.wire_bytes, now);
   return {.burst = burst, .stream_id = peers_.get_client()->stream.get_id()};
 }
 

@@ -36,6 +36,8 @@ constexpr double kLossyConclusiveEvidence = 15;
 /// A comparison continues for kEvidenceLifetime after each loss that leaves the evidence above this.
 constexpr double kInconclusiveEvidence = 2.5;
 constexpr Duration kEvidenceLifetime = 700ms;
+/// A client that has reported no probes for this long may be cut off, or have left, and so refutes nothing.
+constexpr Duration kMaxComparisonSampleAge = 500ms;
 /// No comparison ends before this many probes, of which 10% loss takes 20.
 constexpr double kMinComparedProbeCount = 200;
 constexpr double kUrgentProbeCount = 60;
@@ -55,6 +57,13 @@ WeightedFraction to_loss_fraction(DeliveryCounts counts) {
   return {static_cast<double>(counts.count_losses()), static_cast<double>(counts.sent_count)};
 }
 
+WeightedFraction compute_excess_loss(const ComparedCounts& counts) {
+  const WeightedFraction tested = to_loss_fraction(counts.tested);
+  const WeightedFraction reference = to_loss_fraction(counts.reference);
+  if (reference.weight == 0) return {};
+  return {tested.sum - (reference.sum / reference.weight * tested.weight), tested.weight};
+}
+
 /// Returns the log-likelihood ratio of kAlternativeLossRatio against equal loss, given the number of lost probes. It
 /// does not depend on the loss of the client's own link.
 double compute_log_likelihood_ratio(const ComparedCounts& counts) {
@@ -69,7 +78,14 @@ double compute_log_likelihood_ratio(const ComparedCounts& counts) {
 
 }  // namespace
 
-bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_count, Timestamp now) {
+bool UplinkLossDetector::add_sample(SampleSourceId source_id, const PathLossSample& sample, int session_count,
+                                    Timestamp now) {
+  LossComparison counts = sample.comparison;
+  if (sample.overloads_link) counts[PathDirection::downstream] = {};
+  for (const PathDirection direction : kEnumValues<PathDirection>) {
+    const WeightedFraction loss = sample.is_tunnelled ? WeightedFraction{} : compute_excess_loss(counts[direction]);
+    directions_[direction].excess_probe_loss.add_sample(source_id, loss, now);
+  }
   const double rise = update_losses(sample, now);
   if (!comparison_) {
     const bool is_lossy = now < probation_end_time_ || directions_[lossy_direction_].past_losses[0] >= kHarmfulLoss;
@@ -78,9 +94,9 @@ bool UplinkLossDetector::add_sample(const PathLossSample& sample, int session_co
     return false;
   }
   if (now < comparison_->confirmation_time) return false;
-  const double lost_count = sample.comparison[PathDirection::downstream].tested.count_losses();
+  const double lost_count = counts[PathDirection::downstream].tested.count_losses();
   comparison_->congestion_balance += sample.may_be_congested ? lost_count : -lost_count;
-  const bool is_conclusive = update_evidence(*comparison_, sample.comparison, session_count, now);
+  const bool is_conclusive = update_evidence(*comparison_, counts, session_count, now);
   if (comparison_->evidence[PathDirection::downstream] == 0) comparison_->congestion_balance = 0;
   const bool is_confirmation = now < probation_end_time_ || comparison_->confirmation_time > now - kHealthWindow;
   if (is_conclusive && !is_confirmation && comparison_->congestion_balance > 0 &&
@@ -157,6 +173,10 @@ bool UplinkLossDetector::update_evidence(Comparison& comparison, const LossCompa
     if (evidence >= kInconclusiveEvidence)
       comparison.min_end_time = std::max(comparison.min_end_time, now + kEvidenceLifetime);
     if (mean_loss < kMinProbeLoss) continue;
+    const TrimmedMean& excess_loss = directions_[direction].excess_probe_loss;
+    if (excess_loss.has_samples_since(now - kMaxComparisonSampleAge) &&
+        excess_loss.compute_mean(kLossPriorWeight, now) < kElevatedLoss)
+      continue;
     const bool is_reference_lossy = reference.count_losses() > kSuspiciousLoss * reference.sent_count;
     is_conclusive = is_conclusive || evidence >= (is_reference_lossy ? kLossyConclusiveEvidence : kConclusiveEvidence);
   }

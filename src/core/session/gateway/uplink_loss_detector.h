@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "core/protocol/heartbeat.h"
-#include "core/session/gateway/pooled_mean.h"
+#include "core/session/gateway/trimmed_mean.h"
 
 namespace vuora {
 
@@ -16,6 +16,10 @@ struct PathLossSample {
   EnumArray<PathDirection, DeliveryCounts> datagrams;  // Of an active session only.
   LossComparison comparison;
   bool may_be_congested = false;  // The path has a queue, or the gateway paces below its configured rate.
+  bool is_tunnelled = false;      // TCP hides its losses.
+  /// The session has lately sent more than its link delivers. A queue for each flow then drops only this gateway's
+  /// probes.
+  bool overloads_link = false;
 };
 
 /// What the sessions need to know to plan their probes. The alignment makes its atomic lock-free.
@@ -29,10 +33,12 @@ struct alignas(4) ComparisonState {
 ///
 /// Loss alone proves nothing, because the clients' links may cause it. A rise starts a comparison, in which each client
 /// exchanges probes with this gateway and with another one. A sequential test then judges whose probes are lost.
+/// If several clients take part, more than one must lose them, because a link may queue each flow separately.
 class UplinkLossDetector {
  public:
   /// Returns whether `sample` completes the proof of excess loss. `session_count` sessions share the probes.
-  [[nodiscard]] bool add_sample(const PathLossSample& sample, int session_count, Timestamp now);
+  [[nodiscard]] bool add_sample(SampleSourceId source_id, const PathLossSample& sample, int session_count,
+                                Timestamp now);
 
   [[nodiscard]] ComparisonState get_state() const;
 
@@ -40,6 +46,7 @@ class UplinkLossDetector {
   struct DirectionState {
     PooledMean datagram_loss;
     PooledMean probe_loss;
+    TrimmedMean excess_probe_loss;        // Beyond that of the other gateway's probes.
     std::array<double, 3> past_losses{};  // Of `datagram_loss`, one second apart, newest first.
   };
 

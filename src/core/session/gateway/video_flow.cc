@@ -20,8 +20,10 @@ constexpr double kNearOverloadFraction = 0.7;
 constexpr Duration kMaxJitterOfUntestedEstimate = 400us;
 /// A path under this multiple of the share cannot make up for time in which the flow did not send.
 constexpr double kMaxSlowPathRatio = 1.6;
-/// Leaves room for messages and the variation of frame sizes under a token's `max_rate`.
-constexpr double kMaxRateTargetFraction = 0.9;
+/// A dropped tick breaks no reference, so it needs a grant only if no other tick follows it within this time.
+constexpr Duration kRefreshDelay = 100ms;
+/// The same while the encoder repays a keyframe, when another one would cause the next drops.
+constexpr Duration kKeyframeRefreshDelay = 600ms;
 /// An overloaded flow's desktop holds the frames that take longer than this at its share; see journal/frame-credit.md.
 constexpr Duration kFrameCreditDuration = 50ms;
 /// Reading a smaller frame costs less CPU time than an offer and a request.
@@ -50,10 +52,6 @@ DiscardCause get_discard_cause(LossReason reason) {
   }
 }
 
-WireBytes get_message_size(const ClientConnection& connection) {
-  return connection.get_gateway_record().transport.messages.value.wire_bytes;
-}
-
 }  // namespace
 
 VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
@@ -65,7 +63,6 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       current_frame_index_(request.first_frame_index),
       current_enqueue_time_(now),
       uplink_drain_count_(context.core.get_uplink().get_drain_count()),
-      message_size_(get_message_size(connection)),
       notices_(connection),
       cursor_(connection, now),
       encoder_(context, connection, request, now),
@@ -75,7 +72,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       queue_(request.first_frame_index, *this) {
   connection_.activate_connection(request, *this, now);
   if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
-  encoder_.update_rate_target(desktop_.get_weight(), 0ms);
+  encoder_.update_rate_target(desktop_.get_weight(), max_rate_, 0ms);
 }
 
 bool VideoFlow::handle_frame(PooledBuffer storage, ByteView body, Timestamp now) {
@@ -106,6 +103,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
   if (descriptor.index < next_frame_index_ || descriptor.index > Decoder::kMaxMagnitude) return false;
   next_frame_index_ = descriptor.index + 1;
   is_newest_frame_missing_ = false;
+  refresh_time_ = kNever;
   const bool repeats_resume = descriptor.is_keyframe() &&
                               connection_.get_client_status().next_frame_index > newest_keyframe_index_ &&
                               !connection_.get_client_status().last_decoded_index;
@@ -124,7 +122,7 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
     return true;
   }
   const WireBytes size = connection_.get_path().estimate_frame_size(frame.get_body_size());
-  const bool is_granted = encoder_.record_frame(frame, size);
+  const bool is_granted = encoder_.record_frame(frame, size, queue_.continues_answer(descriptor));
   if (is_granted) keyframe_monitor_.record_granted_frame(descriptor.index);
   if (is_granted && repeats_resume) {
     // The epoch has shown no keyframe yet, and behind the previous one's deltas this one could be late too.
@@ -139,7 +137,10 @@ bool VideoFlow::admit_frame(Frame frame, PayloadBytes payload_size, Timestamp no
 
 void VideoFlow::handle_desktop_loss(const LossNotice& notice, Timestamp now) {
   notices_.add_notice(notice, now);
-  if (notice.reason != LossReason::encoder_skipped && notice.get_end_index() > next_frame_index_) {
+  if (notice.reason == LossReason::encoder_skipped || notice.get_end_index() <= next_frame_index_) return;
+  if (notice.reason == LossReason::encoder_dropped) {
+    refresh_time_ = now + (newest_keyframe_index_ + 1 == next_frame_index_ ? kKeyframeRefreshDelay : kRefreshDelay);
+  } else {
     is_newest_frame_missing_ = true;
   }
 }
@@ -184,8 +185,8 @@ void VideoFlow::advance_flow(Timestamp now) {
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
   // A lower target would not shorten a deliberate delay.
   const Duration deliberate_delay = batching_.get_batch_queue_delay(now) + get_debt_delay();
-  encoder_.update_rate_target(desktop_.get_weight(), queue_delay - deliberate_delay);
-  if (needs_grant() && now >= get_grant_time()) {
+  encoder_.update_rate_target(desktop_.get_weight(), max_rate_, queue_delay - deliberate_delay);
+  if (now >= get_grant_time()) {
     start_delay_.record_grant();
     if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
   }
@@ -218,7 +219,7 @@ void VideoFlow::start_frame(Frame frame, Timestamp now) {
   keyframe_monitor_.record_start(frame, path, now);
   current_enqueue_time_ = frame.enqueue_time;
   current_capture_time_ = frame.descriptor.capture_time;
-  path.start_frame(std::move(frame), context_.core.get_uplink().get_fair_share(desktop_.get_weight()), now);
+  path.start_frame(std::move(frame), std::min(get_frame_share(), max_rate_), now);
 }
 
 void VideoFlow::discard_requested_frame(LossReason reason, Timestamp now) {
@@ -227,7 +228,7 @@ void VideoFlow::discard_requested_frame(LossReason reason, Timestamp now) {
 
 Timestamp VideoFlow::get_next_timeout() const {
   return std::min({queue_.get_next_deadline(), requested_frame_ ? requested_frame_->send_deadline : kNever,
-                   notices_.get_send_time(), cursor_.get_send_time(), needs_grant() ? get_grant_time() : kNever});
+                   notices_.get_send_time(), cursor_.get_send_time(), get_grant_time()});
 }
 
 std::span<const LossNotice> VideoFlow::close_flow(LossReason reason, Timestamp now) {
@@ -321,6 +322,13 @@ bool VideoFlow::needs_grant() const {
          (!client.last_decoded_index && client.next_frame_index > newest_keyframe_index_);
 }
 
+Timestamp VideoFlow::get_grant_time() const {
+  Timestamp request_time = is_settled() ? refresh_time_ : kNever;
+  if (needs_grant()) request_time = Timestamp::min();
+  if (request_time == kNever || queue_.has_unfinished_answer()) return kNever;
+  return std::max({request_time, encoder_.get_grant_time(), start_delay_.get_end_time(context_.core.get_uplink())});
+}
+
 WireBytes VideoFlow::get_started_size() const {
   const PathSender& path = connection_.get_path();
   const PathDemand demand = path.get_demand(context_.core.get_uplink().get_max_turn_size());
@@ -330,7 +338,7 @@ WireBytes VideoFlow::get_started_size() const {
 
 ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
   const WireRate path_rate = get_rate_limit();
-  const WireRate rate = std::min(context_.core.get_uplink().get_service_rate(desktop_.get_weight()), path_rate);
+  const WireRate rate = std::min(get_frame_service_rate(), path_rate);
   return {.now = now,
           .started_size = get_started_size(),
           .rate = rate,
@@ -341,17 +349,13 @@ ServiceForecast VideoFlow::get_forecast(Timestamp now) const {
 }
 
 bool VideoFlow::is_waiting_for_desktop() const {
-  return requested_frame_ ||
-         encoder_.get_offered_rate() > context_.core.get_uplink().get_service_rate(desktop_.get_weight());
+  return requested_frame_ || encoder_.get_offered_rate() > get_frame_service_rate();
 }
 
 FlowControl VideoFlow::take_flow_control(Timestamp now) {
-  const PathStatus& path = connection_.get_path().get_status();
-  const PayloadRate max_target{max_rate_.bytes_per_second * path.payload_fraction * kMaxRateTargetFraction};
-  FlowControl control{.rate_target = std::min(encoder_.take_rate_target(), max_target),
-                      .stall_budget = get_stall_budget(now)};
+  FlowControl control{.rate_target = encoder_.take_rate_target(), .stall_budget = get_stall_budget(now)};
   // The flow sends nothing during a request's round trip, which only a path faster than its share makes up for.
-  const WireRate share = context_.core.get_uplink().get_fair_share(desktop_.get_weight());
+  const WireRate share = get_frame_share();
   if (encoder_.get_offered_rate() > share && get_rate_limit() > share * kMaxSlowPathRatio &&
       min_ingest_delay_ < kMaxRequestDelay) {
     control.frame_credit = {std::max(share * kFrameCreditDuration, kMinFrameCredit).count};
@@ -389,10 +393,11 @@ void VideoFlow::describe_flow(FlowState& state, WireBytes started_size, Timestam
   if (path.drain_rate < std::min(uplink.get_service_rate(state.weight), storm_share * 2) * kMaxSlowPathRatio) {
     state.flow_class = FlowClass::path_limited;
     state.is_path_under_share = path.pacing_rate < share;
-  } else if (encoder_.get_offered_rate() > share) {
+  } else if (const WireRate frame_share = encoder_.subtract_messages(share);
+             encoder_.get_offered_rate() > frame_share) {
     state.flow_class = FlowClass::overloaded;
     state.is_speculative = !connection_.get_path().can_start_frame() &&
-                           now + started_size / share - kForecastError > queue_.get_started_deadline();
+                           now + started_size / frame_share - kForecastError > queue_.get_started_deadline();
   } else if (uplink.is_overloaded() && encoder_.is_light(storm_share)) {
     state.flow_class = FlowClass::light;
   }
@@ -430,10 +435,11 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
   demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
-  const WireBytes message_size = get_message_size(connection_);
-  demand.message_rate = (message_size - std::exchange(message_size_, message_size)) / interval;
+  cursor_.set_session_rate(
+      std::min(context_.core.get_uplink().get_fair_share(desktop_.get_weight()), get_rate_limit()));
   if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
+  load.deliverable_rate = load.deliverable_rate + std::min(encoder_.get_offered_rate(), get_rate_limit());
   const PathStatus& path = connection_.get_path().get_status();
   if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + batching_.get_frame_delay())
     ++load.delayed_flow_count;

@@ -44,6 +44,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
 
   /// Applies the `max_rate` of the session's tokens to the forecasts and targets.
   void set_max_rate(WireRate rate) { max_rate_ = rate; }
+  [[nodiscard]] WireRate get_max_rate() const { return max_rate_; }
   /// Returns whether the flow is owed its share although its path has nothing to send: it waits for a frame that the
   /// desktop holds, or for its overloaded encoder to replace the frames that were shed.
   [[nodiscard]] bool is_waiting_for_desktop() const;
@@ -84,8 +85,15 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   [[nodiscard]] Duration get_debt_delay() const;
   [[nodiscard]] bool needs_grant() const;
-  [[nodiscard]] Timestamp get_grant_time() const {
-    return std::max(encoder_.get_grant_time(), start_delay_.get_end_time(context_.core.get_uplink()));
+  /// Returns when to poll for a grant, or kNever if the flow needs none.
+  [[nodiscard]] Timestamp get_grant_time() const;
+  /// Returns the part of the fair share that is left for frames.
+  [[nodiscard]] WireRate get_frame_share() const {
+    return encoder_.subtract_messages(context_.core.get_uplink().get_fair_share(desktop_.get_weight()));
+  }
+  /// The same for the service rate.
+  [[nodiscard]] WireRate get_frame_service_rate() const {
+    return encoder_.subtract_messages(context_.core.get_uplink().get_service_rate(desktop_.get_weight()));
   }
   [[nodiscard]] WireBytes get_started_size() const;
   [[nodiscard]] Duration get_send_budget() const;
@@ -101,6 +109,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FrameIndex current_frame_index_;
   FrameIndex newest_keyframe_index_ = 0;
   bool is_newest_frame_missing_ = false;  // The desktop lost it.
+  Timestamp refresh_time_ = kNever;       // When a change that the encoder has dropped needs a grant.
   KeyframeSizeMonitor keyframe_monitor_;
   std::optional<FrameIndex> oversized_index_;
   Timestamp current_enqueue_time_;
@@ -112,7 +121,6 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   WireRate max_rate_ = kUnlimitedRate;
   FlowBatching batching_;
   PathLossMeter loss_meter_;
-  WireBytes message_size_;                // Cumulative, as of the last collect_load.
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
   std::optional<Bottleneck> bottleneck_ = Bottleneck::none;
   std::vector<LossNotice> unreported_losses_;  // Collected in the path's callbacks, which must not change the path.

@@ -155,5 +155,28 @@ TEST_F(FrameQueueTest, KeepsReferenceAcrossLongRunOfSkippedTicks) {
   EXPECT_THAT(pop_frames(), ElementsAre(0, 100'000));
 }
 
+TEST_F(FrameQueueTest, KeepsEveryMonitorsAnswerToOneGrant) {
+  for (int monitor = 0; monitor < 4; ++monitor) push_frame(55'000, 0, monitor == 0);
+  push_frame(1'000, 4);
+  EXPECT_FALSE(queue_.needs_recovery());
+  EXPECT_TRUE(queue_.has_unfinished_answer());
+  EXPECT_THAT(pop_frames(), ElementsAre(0, 1, 2, 3, 4));
+  EXPECT_FALSE(queue_.has_unfinished_answer());
+}
+
+TEST_F(FrameQueueTest, NextTicksKeyframeSupersedesTheAnswerOfOneMonitor) {
+  push_frame(100'000, 0, true);
+  forecast_.now += 16ms;
+  push_frame(100'000, 0);
+  EXPECT_THAT(pop_frames(), ElementsAre(1));
+}
+
+TEST_F(FrameQueueTest, KeyframeKeepsTheFramesOfOtherMonitorsIfItIsOnTime) {
+  for (const std::uint32_t distance : {0, 0, 2, 2}) push_frame(40'000, distance);
+  forecast_.now += 16ms;
+  push_frame(50'000, 0);
+  EXPECT_THAT(discards_, IsEmpty());
+}
+
 }  // namespace
 }  // namespace vuora

@@ -36,4 +36,13 @@ TEST(MaxMinTest, StormShareEqualsLevelAfterHalfOfEqualFlowsBecomeBacklogged) {
   EXPECT_EQ(estimate_storm_share_per_weight({}, capacity), capacity);
 }
 
+TEST(MaxMinTest, ReservesOnlyTheMessagesBeyondTheirFlowsShare) {
+  const WireRate capacity = WireRate::from_mbps(4);
+  std::vector<FlowDemand> demands(4, {.rate = capacity});
+  demands[0].message_rate = WireRate::from_mbps(0.5);
+  EXPECT_NEAR(compute_share_per_weight(demands, capacity).to_mbps(), 1, 1e-6);
+  demands[0].message_rate = WireRate::from_mbps(1.4);
+  EXPECT_NEAR(compute_share_per_weight(demands, capacity).to_mbps(), (4 - 1.4) / 3.25, 0.01);
+}
+
 }  // namespace vuora

@@ -48,5 +48,22 @@ INSTANTIATE_TEST_SUITE_P(
                     LinkTarget{"RandomLoss", "video", 1, "capacity_mbps = 20, loss_percent = 7", 9, 1.45}),
     [](const testing::TestParamInfo<LinkTarget>& info) { return std::string(info.param.name); });
 
+TEST(RateControlTest, EvenFramesRegainTheLinkAfterADipThroughJitter) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path trace_path = directory.get_path() / "even.csv";
+  write_text_file(trace_path, "timestamp_us,size_bytes,keyframe\n0,25000,0\n16667,25000,0\n33333,25000,0\n");
+  for (const int dip_mbps : {2, 4}) {
+    const SimulatedRun run(
+        fmt::format("duration_s = 18\nwarmup_s = 16\n[[groups]]\nname = 'users'\nsession_count = 3\ntrace = '{}'\n"
+                    "link = {{ capacity_mbps = 50, delay_ms = 5, jitter_ms = 1, queue_ms = 20 }}\n"
+                    "[[events]]\nat_s = 3\naction = 'set_link'\ngroup = 'users'\ncapacity_mbps = {}\n"
+                    "[[events]]\nat_s = 6\naction = 'set_link'\ngroup = 'users'\ncapacity_mbps = 50\n",
+                    trace_path.string(), dip_mbps));
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+    const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+    EXPECT_GE(summary["picture"][0]["shown_mbps"].get<double>(), 11) << dip_mbps;
+  }
+}
+
 }  // namespace
 }  // namespace vuora

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <map>
 #include <set>
@@ -47,6 +48,28 @@ TEST_P(StaticTrafficTest, StaysWithin20KbpsInBothDirectionsWithStandby) {
 
 INSTANTIATE_TEST_SUITE_P(Sessions, StaticTrafficTest,
                          testing::Combine(testing::Values(1, 16), testing::Values(10, 150)));
+
+/// Known failure: the noise of the other sessions' loss starts comparisons, in which every client takes part.
+TEST(StaticProbeTest, StaysWithin20KbpsBesideLossyLinks) {
+  WireBytes size;
+  SimulationOptions options;
+  options.report_progress = [&](Duration time, Duration /*duration*/) {
+    if (time < 5s) size = {};
+  };
+  options.report_delivery = [&](const PacketHeader& header, std::size_t packet_size) {
+    if (header.session_id == 0 && header.kind == PacketKind::datagrams)
+      size += compute_wire_size(packet_size, IpVersion::v4);
+  };
+  const SimulatedRun run(
+      "duration_s = 25\ncluster.gateway_count = 2\n"
+      "[[groups]]\nname = 'static'\nsession_count = 1\ngateway = 0\ntrace = 'traces/static.csv'\n"
+      "[[groups]]\nname = 'lossy'\nsession_count = 2\ngateway = 0\ntrace = 'traces/idle.csv'\nlink.loss_percent = 3",
+      options);
+
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  const double mean_kbps = (size / 20s).to_mbps() * 1'000;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mean_kbps, 20), "mean_kbps");
+}
 
 }  // namespace
 }  // namespace vuora

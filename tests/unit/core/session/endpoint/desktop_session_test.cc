@@ -432,5 +432,13 @@ TEST_F(DesktopSessionTest, RequestsTokenAtHalfLifeAndRenewsItOnEveryConnection) 
   EXPECT_THROW(session_->renew_token(config_.token, fleet_.get_time()), InputError);
 }
 
+TEST_F(DesktopSessionTest, ReplacesCongestedStandbyBeforeAFailure) {
+  get_ranked_gateway(1).availability = Availability::congested;
+  start_session(7s);
+  get_ranked_gateway(0).is_paused = true;
+  run_for(1500ms);
+  EXPECT_EQ(describe_state(), "active gateway_silent rank 2 epoch 2");
+}
+
 }  // namespace
 }  // namespace vuora

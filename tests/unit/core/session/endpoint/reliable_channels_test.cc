@@ -120,6 +120,18 @@ TEST_F(ReliableChannelsTest, FillsLinkWithShortQueueAlsoAfterRouteChange) {
   EXPECT_LT(max_queue_delay_, 15ms);
 }
 
+TEST_F(ReliableChannelsTest, StartsEachUploadWithShortQueueOnSlowLink) {
+  capacity_ = WireRate::from_mbps(1);
+  for (const Duration delay : {1ms, 1ms, 10ms, 20ms}) {
+    delay_ = delay;
+    max_queue_delay_ = {};
+    write_bytes(0, 100'000);
+    run_for(3s);
+    EXPECT_LT(max_queue_delay_ / 1ms, 60) << delay / 1ms;
+  }
+  EXPECT_TRUE(read_ == written_);
+}
+
 TEST_F(ReliableChannelsTest, UnreadChannelStopsItsWriterAndNoOtherChannel) {
   for (int step = 0; step < 5; ++step) {
     write_bytes(2, kChannelBufferSize);

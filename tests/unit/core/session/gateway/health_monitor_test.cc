@@ -1,5 +1,6 @@
 #include "core/session/gateway/health_monitor.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -104,6 +105,70 @@ TEST(HealthMonitorTest, IgnoresFalseReportsOfOneSessionInHundred) {
     monitor.add_sample({path, stream}, 0, now);
     ASSERT_FALSE(monitor.is_degraded(now));
   }
+}
+
+/// Returns the verdict after 5 s, in which the first `bad_count` of four sessions report `bad_sample`.
+std::optional<DegradationCause> judge_four_sessions(const HealthSample& good_sample, const HealthSample& bad_sample,
+                                                    SampleSourceId bad_count) {
+  HealthMonitor monitor;
+  monitor.add_session_count(true, 4);
+  for (int index = 0; index < 500; ++index) {
+    const auto source_id = static_cast<SampleSourceId>(index % 4);
+    HealthSample sample = source_id < bad_count ? bad_sample : good_sample;
+    sample.source_id = source_id;
+    monitor.add_sample(sample, 0, Timestamp{index * 10ms});
+  }
+  return monitor.find_degradation(Timestamp{5s});
+}
+
+TEST(HealthMonitorTest, AttributesOneStreamsLossToItsDesktop) {
+  const HealthSample good_sample{.stream = {2, 0, false, 40ms}, .segments = {{{0, 2}, {0, 2}}}};
+  const HealthSample bad_sample{.stream = {2, 8, true, 40ms}, .segments = {{{2, 20}, {1, 20}}}};
+  EXPECT_EQ(judge_four_sessions(good_sample, bad_sample, 1), std::nullopt);
+  EXPECT_EQ(judge_four_sessions(good_sample, bad_sample, 4), DegradationCause::ingest_stalls);
+}
+
+TEST(HealthMonitorTest, AttributesOneClientsExcessLossToItsLink) {
+  const auto create_sample = [](std::uint32_t received_count) {
+    HealthSample sample;
+    sample.path.datagrams[PathDirection::downstream] = {10, received_count};
+    sample.path.comparison[PathDirection::downstream] = {{10, received_count}, {10, 10}};
+    return sample;
+  };
+  EXPECT_EQ(judge_four_sessions(create_sample(10), create_sample(5), 1), std::nullopt);
+  EXPECT_EQ(judge_four_sessions(create_sample(10), create_sample(9), 4), DegradationCause::uplink_loss);
+}
+
+TEST(HealthMonitorTest, IgnoresShortOverflowOfItsOnlyClientsQueue) {
+  HealthMonitor monitor;
+  monitor.add_session_count(true, 1);
+  for (Timestamp now; now < Timestamp{4s}; now += 40ms) {
+    const DeliveryCounts counts{10, now < Timestamp{800ms} ? 4U : 10U};
+    HealthSample sample{.path = {.may_be_congested = true, .overloads_link = now < Timestamp{1s}}};
+    sample.path.datagrams[PathDirection::downstream] = counts;
+    sample.path.comparison[PathDirection::downstream] = {counts, {10, 10}};
+    monitor.add_sample(sample, 0, now);
+    ASSERT_FALSE(monitor.is_degraded(now));
+  }
+}
+
+TEST(HealthMonitorTest, ReportsOneLossyStreamOnlyToItsOwnDesktop) {
+  HealthMonitor monitor;
+  for (int index = 0; index < 200; ++index) {
+    const auto source_id = static_cast<SampleSourceId>(index % 2);
+    monitor.add_sample(
+        {.stream = {2, 0, false, 40ms}, .segments = {{{source_id == 0 ? 1.0 : 0.0, 10}}}, .source_id = source_id}, 0,
+        Timestamp{index * 20ms});
+  }
+  EXPECT_TRUE(monitor.has_stalling_streams(0) && monitor.is_stream_lossy(0));
+  EXPECT_FALSE(monitor.has_stalling_streams(1) || monitor.is_stream_lossy(1));
+}
+
+/// Known failure: without a second stream, the desktop's loss and the gateway's give the same samples.
+TEST(HealthMonitorTest, DoesNotBlameItselfForTheLossOfItsOnlyDesktop) {
+  HealthMonitor monitor;
+  for (Timestamp now; now < Timestamp{3s}; now += 40ms) monitor.add_sample({.segments = {{{1, 10}}}}, 0, now);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(monitor.is_degraded(Timestamp{3s})), "is_degraded");
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# The link estimate stayed low after a dip
+
+- **Found by:** An independent check of recorded traffic.
+- **Symptom:** With 1 ms of jitter, a 100 Mbps link was estimated at 5 Mbps 30 s after a dip to 2 Mbps.
+- **Cause:** A fast link cannot be told from one with a bucket of two packets, which the lower bound subtracts from each
+  train. So frames of a few datagrams proved no rise. They still counted as measurements, which stopped the unproven
+  growth.
+- **Fix:** `PeakRateFilter` compares the delay at the end of each train with the predicted one. While it is under a
+  quarter and the flow fills its rate, the rate grows by 10 to 60% a second, within the existing bound of 1.2 times the
+  delivered rate.
+- **Cost:** Behind a small bucket, the rate is tried until a queue forms. One of 22 simulated links still stays low: the
+  video trace on an 8 Mbps shaper with a 3 KB bucket, a 10 ms queue and jitter.
+- **Test:** `RateControlTest.EvenFramesRegainTheLinkAfterADipThroughJitter`.
+- **Failed attempts:** Subtracting the whole transmission time of the base delay's sample left no predicted delay at
+  about 4 Mbps, and one real session in six stayed there. Growth during congestion loss broke `link_rate` behind a
+  policer.

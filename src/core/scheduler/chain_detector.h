@@ -1,0 +1,41 @@
+#pragma once
+
+#include "core/protocol/frame.h"
+
+namespace vuora {
+
+/// Infers from a flow's descriptors that it has several reference chains, such as one for each monitor. A keyframe
+/// replaces only the frames of its own chain, and does not name that chain.
+class ChainDetector {
+ public:
+  /// `is_granted` marks the answer to a grant.
+  void add_frame(const FrameDescriptor& frame, bool is_granted) {
+    if (frame.is_keyframe() && is_granted) answer_time_ = frame.capture_time;
+    // A recovery frame or a temporal layer also skips its predecessor, but not twice in a row.
+    const bool skips_frame = !frame.is_keyframe() && !is_granted && frame.get_reference_index() < newest_index_;
+    if (skips_frame && has_skipped_frame_) interleaving_end_index_ = frame.index + kMaxReferenceDistance;
+    has_skipped_frame_ = skips_frame;
+    newest_index_ = frame.index;
+  }
+
+  [[nodiscard]] bool has_several_chains() const { return newest_index_ < interleaving_end_index_; }
+
+  /// Returns whether `frame` is another chain's keyframe for the grant that an earlier keyframe has answered.
+  [[nodiscard]] bool continues_answer(const FrameDescriptor& frame) const {
+    return frame.is_keyframe() &&
+           frame.capture_time < answer_time_ + (has_several_chains() ? kMaxAnswerSpread : kMinTickInterval);
+  }
+
+ private:
+  /// One chain's frames are further apart, up to 240 Hz.
+  static constexpr Duration kMinTickInterval = 4ms;
+  /// Encoders with separate clocks of 30 Hz or more answer one grant within this time.
+  static constexpr Duration kMaxAnswerSpread = 50ms;
+
+  Timestamp answer_time_ = Timestamp::min();  // The capture time of the newest answer's first keyframe.
+  FrameIndex newest_index_ = 0;
+  FrameIndex interleaving_end_index_ = 0;
+  bool has_skipped_frame_ = false;
+};
+
+}  // namespace vuora

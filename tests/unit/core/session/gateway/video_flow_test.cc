@@ -1,0 +1,134 @@
+#include <gtest/gtest.h>
+
+#include "core/session/gateway/test_gateway.h"
+
+namespace vuora {
+namespace {
+
+class VideoFlowTest : public testing::Test {
+ protected:
+  struct Workload {
+    std::size_t frame_size = 100'000;
+    bool obeys_target = true;
+    bool sends_cursor = false;   // At 1,000 Hz.
+    std::size_t audio_size = 0;  // At 100 Hz.
+    bool drops_frames = false;   // Unless it has a grant.
+  };
+
+  TestSession& add_session(const Workload& workload, std::optional<WireRate> max_rate = {}) {
+    std::vector<Token> tokens;
+    for (const Role role : {Role::desktop, Role::client}) {
+      tokens.push_back(FakePolicy::create_token(sessions_.size() + 1, role));
+      tokens.back().claims.max_rate = max_rate;
+    }
+    workloads_.push_back(workload);
+    return *sessions_.emplace_back(&gateway_.add_endpoints(tokens));
+  }
+
+  [[nodiscard]] SessionStatus get_status(std::size_t index) const {
+    const GatewayStatus status = gateway_.get_status();
+    const auto session = std::ranges::find(status.sessions, index + 1, &SessionStatus::session_id);
+    return session != status.sessions.end() ? *session : SessionStatus{};
+  }
+
+  void run_desktop(std::size_t index, Timestamp now) {
+    TestSession& session = *sessions_[index];
+    const Workload& workload = workloads_[index];
+    if (workload.sends_cursor) session.desktop->send_cursor(ByteVector(16), now);
+    if (workload.audio_size > 0 && now.time_since_epoch() % 10ms == 0ms)
+      session.desktop->send_audio(ByteVector(workload.audio_size), now);
+    const bool has_grant = session.desktop_peer.has_keyframe_grant;
+    if (now.time_since_epoch() % 16ms != 0ms || (session.client_peer.capture_times.empty() && !has_grant)) return;
+    if (has_grant) {
+      session.submit_frame(1'000, now);
+    } else if (workload.drops_frames) {
+      session.client_peer.capture_times.push_back(now);
+      session.desktop->submit_frame({.capture_time = now, .is_dropped = true}, now);
+    } else {
+      const auto target_size = static_cast<std::size_t>((get_status(index).rate_target * 16ms).count);
+      session.submit_frame(workload.obeys_target ? std::min(workload.frame_size, target_size) : workload.frame_size,
+                           now);
+    }
+  }
+
+  /// Returns each session's wire rate in Mbps.
+  std::vector<double> run_for(Duration duration) {
+    std::vector<double> rates(sessions_.size());
+    const auto subtract_from_totals = [&] {
+      for (std::size_t index = 0; index < rates.size(); ++index) {
+        rates[index] = (get_status(index).gateway_record.transport.sent.wire_bytes / duration).to_mbps() - rates[index];
+      }
+    };
+    subtract_from_totals();
+    for (const Timestamp end_time = gateway_.get_time() + duration; gateway_.get_time() < end_time;) {
+      for (int step = 0; step < 4; ++step) gateway_.run_step(250us);  // A flow has one turn in each step.
+      for (std::size_t index = 0; index < sessions_.size(); ++index) run_desktop(index, gateway_.get_time());
+    }
+    subtract_from_totals();
+    return rates;
+  }
+
+  [[nodiscard]] std::uint64_t count_grants() const { return gateway_.get_status().counters.keyframe_grant_count; }
+
+  TestGateway gateway_{{.scheduler = {.uplink_rate = WireRate::from_mbps(20)}}};
+  std::vector<TestSession*> sessions_;
+  std::vector<Workload> workloads_;
+};
+
+TEST_F(VideoFlowTest, TargetUnderTokenLimitLeavesRoomForMessages) {
+  auto& latencies =
+      add_session({.sends_cursor = true, .audio_size = 160}, WireRate::from_mbps(4)).client_peer.frame_latencies;
+  run_for(3s);
+  latencies.clear();
+  EXPECT_NEAR(run_for(2s)[0], 3.6, 0.4);
+  ASSERT_GE(latencies.size(), 123);
+  EXPECT_LT(std::ranges::max(latencies), 60ms);
+}
+
+TEST_F(VideoFlowTest, CursorAndAudioStayWithinTokenLimitAndLeaveAPicture) {
+  auto& latencies = add_session({.frame_size = 300, .sends_cursor = true, .audio_size = 800}, WireRate::from_mbps(0.5))
+                        .client_peer.frame_latencies;
+  run_for(3s);
+  for (int second = 0; second < 3; ++second) {
+    latencies.clear();
+    EXPECT_LT(run_for(1s)[0], 0.53);
+    EXPECT_GT(latencies.size(), 10);
+  }
+}
+
+TEST_F(VideoFlowTest, SessionPaysForItsOwnMessages) {
+  add_session({.sends_cursor = true, .audio_size = 800});
+  for (int count = 0; count < 3; ++count) add_session({});
+  run_for(4s);
+  for (const double rate : run_for(2s)) EXPECT_NEAR(rate, 4.8, 0.48);
+}
+
+TEST_F(VideoFlowTest, DroppedTicksNeedAGrantOnlyIfNoFrameFollows) {
+  add_session({.frame_size = 1'000, .drops_frames = true});
+  run_for(1500ms);
+  for (int tick = 0; tick < 20; ++tick) {
+    workloads_[0].drops_frames = tick % 2 == 1;
+    run_for(16ms);
+  }
+  EXPECT_EQ(count_grants(), 1);
+  workloads_[0] = {.frame_size = 0};
+  run_for(200ms);
+  EXPECT_EQ(count_grants(), 2);
+
+  // The last change follows a keyframe.
+  workloads_[0].drops_frames = true;
+  run_for(16ms);
+  workloads_[0].drops_frames = false;
+  run_for(900ms);
+  EXPECT_EQ(count_grants(), 3);
+}
+
+TEST_F(VideoFlowTest, ShedFramesAreNoLoadForBalancing) {
+  add_session({.frame_size = 36'000, .obeys_target = false}, WireRate::from_mbps(2));
+  run_for(3s);
+  EXPECT_GT(gateway_.get_status().uplink.offered_rate.to_mbps(), 10);
+  EXPECT_NEAR(gateway_.get_core().get_load().offered_rate.to_mbps(), 2, 0.1);
+}
+
+}  // namespace
+}  // namespace vuora
