@@ -1,0 +1,33 @@
+# Seeds that the fixes of rates, shares and health changed
+
+`vuora search` ran on commit 3a1dba9 with and without the twelve fixes of "Keep targets, shares and health verdicts true
+for each session". The checker was the same.
+
+| Seeds | Failed before | Failed after | Now pass | Now fail |
+| --- | --- | --- | --- | --- |
+| 10,000 from 97000000 | 29 | 30 | 2 | 3 |
+| 20,000 from 2000097000000 | 122 | 134 | 18 | 30 |
+
+The search draws no token limit, no second monitor and no desktop link of its own, so it shows little of what the fixes
+gain. They stay because their bugs appear in plain use. Any change of timing moves marginal seeds in both directions,
+and these counts do not settle whether the rise is more than that.
+
+| First broken clause | Seeds that now fail |
+| --- | --- |
+| `fair_share` | 97005253 |
+| `pacing_rate` | 97006106, 97008411 |
+| `fair_share` | 2000097000498, 2000097006495, 2000097006818, 2000097013977 |
+| `gateway_rate` | 2000097000757, 2000097005267 |
+| `link_rate` | 2000097002981, 2000097003694, 2000097007662, 2000097013861 |
+| `pacing_rate` | 2000097000537, 2000097003281, 2000097007107, 2000097008892, 2000097008956, 2000097009780, 2000097012744, 2000097012973, 2000097014994, 2000097017542, 2000097019451 |
+| `picture_age` | 2000097001979, 2000097010402, 2000097011512, 2000097015341, 2000097016950, 2000097017412 |
+| `show_deadline` | 2000097016941 |
+| `true_reason` | 2000097002281, 2000097014871 |
+
+Three freezes were compared with their earlier runs: 2000097010402, 2000097015341 and 2000097017412. Each session starts
+behind a download and has a reliable channel. Two of them also repeated keyframes before the fixes, but came out of it.
+In 2000097010402, the peak rate falls to 0.35 Mbps on a link of 7.7. A keyframe of 3 KB then takes 90 ms, arrives 225 ms
+after its capture and is judged late, and the next is granted 200 ms later. This is open. An untried fix is to let
+`handle_failed_recovery` raise the peak rate of an adaptive flow too. The other seeds were not traced.
+
+Seed 4020810, a known failure, passes since these fixes. Its cause was not addressed.
