@@ -16,9 +16,10 @@ constexpr Duration kClientSilenceMargin = 5 * kProbeHeartbeatInterval;
 
 }  // namespace
 
-ClientConnection::ClientConnection(ShardContext& context, const ConnectionIdentity& identity,
+ClientConnection::ClientConnection(ShardContext& context, const ConnectionIdentity& identity, std::string account,
                                    std::unique_ptr<LedgerSlot> slot, const ChannelSecrets& secrets, Timestamp now)
     : context_(context),
+      account_(std::move(account)),
       slot_(std::move(slot)),
       echoes_(identity.connection_id),
       status_arrival_time_(now),
@@ -174,7 +175,7 @@ void ClientConnection::send_echo(Timestamp now) {
   if (const Route& route = path_.get_status().route; status_.echo_request && !route.is_tunnelled) {
     const std::uint64_t network_id = compute_network_id(route.address);
     echo.network_queue =
-        context_.core.get_network_queues().exchange_report(network_id, status_.echo_request->queue, now);
+        context_.core.get_network_queues().exchange_report(network_id, account_, status_.echo_request->queue, now);
   }
   send_message(echo);
 }

@@ -9,8 +9,8 @@ namespace vuora {
 /// One client connection's datagram path, heartbeat echo and ledger records.
 class ClientConnection final : private PathSender::Observer {
  public:
-  ClientConnection(ShardContext& context, const ConnectionIdentity& identity, std::unique_ptr<LedgerSlot> slot,
-                   const ChannelSecrets& secrets, Timestamp now);
+  ClientConnection(ShardContext& context, const ConnectionIdentity& identity, std::string account,
+                   std::unique_ptr<LedgerSlot> slot, const ChannelSecrets& secrets, Timestamp now);
 
   /// `frame_observer` gets the path's released frames, and must live for as long as the path holds any.
   void activate_connection(const Activate& request, PathSender::Observer& frame_observer, Timestamp now);
@@ -82,6 +82,7 @@ class ClientConnection final : private PathSender::Observer {
   void send_echo(Timestamp now);
 
   ShardContext& context_;
+  std::string account_;
   std::unique_ptr<LedgerSlot> slot_;
   PathSender::Observer* frame_observer_ = nullptr;
   EchoResponder echoes_;

@@ -122,7 +122,8 @@ bool SessionPeers::open_connection(SessionPeer& peer, Timestamp now) {
     peer.stream.close_stream();
     return false;
   }
-  peer.connection = std::make_unique<ClientConnection>(context_, identity, std::move(slot), peer.secrets, now);
+  peer.connection = std::make_unique<ClientConnection>(context_, identity, peer.stream.get_claims().account,
+                                                       std::move(slot), peer.secrets, now);
   connection_ = peer.connection.get();
   return true;
 }
