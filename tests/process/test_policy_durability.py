@@ -1,10 +1,12 @@
 """A confirmed change is on two hosts, follows every earlier one, and outlasts restores and key changes."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -158,6 +160,52 @@ def test_change_from_a_slow_clock_follows_one_that_its_gateway_missed(fleet, is_
         wait_until(lambda gateway=gateway: len(gateway.call_api("GET", "/v1/keys")) == 3)
         assert gateway.call_api("GET", "/v1/keys")[0]["key_id"] not in signing_key_ids
         wait_until(lambda gateway=gateway: gateway.call_api("POST", "/v1/tokens", session_id=7)[0]["weight"] == 9)
+
+
+def issue_token(gateway):
+    return gateway.call_api("POST", "/v1/tokens", session_id=7)[0]
+
+
+@contextlib.contextmanager
+def pause_gateways(gateways):
+    for gateway in gateways:
+        gateway.process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for gateway in gateways:
+            gateway.process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("silent_count", [1, 2])
+def test_pending_change_does_not_pass_the_changes_and_tokens_that_follow_its_effect(fleet, silent_count):
+    origin, peer, *silent_gateways = fleet.start_hosts(2 + silent_count)
+    with pause_gateways(silent_gateways), ThreadPoolExecutor() as executor:
+        first_token = issue_token(origin)
+        request = executor.submit(origin.call_api, "POST", "/v1/sessions/7/end")
+        wait_until(lambda: request_renewal(origin, first_token["token"])[0] == 403)
+        token = issue_token(origin)["token"]
+        request.result()
+        assert request_renewal(origin, token)[0] == 200
+
+        request = executor.submit(origin.call_api, "POST", "/v1/sessions/7/weight", weight=7)
+        wait_until(lambda: issue_token(peer)["weight"] == 7)
+        later_request = executor.submit(peer.call_api, "POST", "/v1/sessions/7/weight", weight=3)
+        wait_until(lambda: issue_token(origin)["weight"] == 3)
+        request.result()
+        assert issue_token(origin)["weight"] == 3
+        later_request.result()
+        assert [issue_token(gateway)["weight"] for gateway in (origin, peer)] == [3, 3]
+
+        request = executor.submit(origin.call_api, "POST", "/v1/keys/rotate")
+        wait_until(lambda: issue_token(origin)["key_id"] != first_token["key_id"])
+        token = issue_token(origin)["token"]
+        later_request = executor.submit(origin.call_api, "POST", "/v1/keys/rotate", overlap_s=0)
+        wait_until(lambda: request_renewal(origin, token)[0] == 403)
+        request.result()
+        assert request_renewal(origin, token)[0] == 403
+        later_request.result()
+        assert request_renewal(peer, token)[0] == 403
 
 
 def issue_token_on_fast_clock(fleet, host):

@@ -17,10 +17,11 @@
 
 namespace vuora {
 
-/// The peer merges the entries, and replies once they are on its disk. The reply has the result of its
-/// PolicyStore::raise_entries.
+/// The peer merges `entries`, and replies once they are on its disk. The reply has those whose time must rise.
 struct PolicyPush {
   std::vector<PolicyEntry> entries;
+  /// Sent instead of `entries`, for the result of PolicyStore::raise_entries without a merge. Release 0.2.0 ignores it.
+  std::vector<PolicyEntry> proposed_entries;
 };
 
 /// The peer replies with its digests, and with the entries of each bucket whose digest differs.

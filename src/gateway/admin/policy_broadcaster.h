@@ -15,13 +15,23 @@ class PolicyBroadcaster {
   using EntryPusher =
       std::function<std::vector<PolicyEntry>(const FleetMember&, const std::vector<PolicyEntry>& entries)>;
   using EntryMerger = std::function<void(std::span<const PolicyEntry>)>;
-  /// Returns the entries whose time the local gateway raises, once each member has answered or failed.
-  using EntryRaiser = std::function<std::vector<PolicyEntry>(std::span<const PolicyEntry> entries,
-                                                             std::span<const FleetMember> answering_peers)>;
+  /// Gives each entry its time before it takes effect, so that it cannot pass a change or a token that follows it.
+  struct EntryOrdering {
+    /// Like `push_entries`, but the member does not apply the entries.
+    EntryPusher propose_entries;
+    /// Returns whether the local gateway and these peers have every confirmed change.
+    std::function<bool(std::span<const FleetMember> answering_peers)> has_quorum;
+    /// Without a quorum, returns a time after the changes that only the other peers may have. It may block.
+    std::function<WallTime()> estimate_min_time;
+    /// Applies the entries locally, and returns them with their times.
+    std::function<std::vector<PolicyEntry>(std::vector<PolicyEntry> entries, WallTime min_time)> apply_entries;
+  };
 
-  /// Raised entries go to `merge_entries`, and then to the members that answered. The callbacks run concurrently.
+  /// Entries that a push raises go to `merge_entries`, and then to the members that answered. Without `ordering`, the
+  /// caller applies each entry before it queues it. The callbacks run concurrently, except for `apply_entries`, which
+  /// gets the entries in the queue's order.
   PolicyBroadcaster(const Fleet& fleet, EntryPusher push_entries, EntryMerger merge_entries,
-                    EntryRaiser raise_entries = {});
+                    std::optional<EntryOrdering> ordering = std::nullopt);
   /// Sends the queued entries.
   ~PolicyBroadcaster();
 
@@ -33,18 +43,22 @@ class PolicyBroadcaster {
   /// Returns the delay until its next call.
   Duration start_round();
   void run_round();
-  void broadcast_entries(const std::vector<PolicyEntry>& entries) const;
+  void order_and_broadcast_entries(std::vector<PolicyEntry> entries, std::vector<FleetMember> peers,
+                                   std::uint64_t round_index);
+  void broadcast_entries(const std::vector<PolicyEntry>& entries, std::span<const FleetMember> peers) const;
 
   const Fleet& fleet_;
   EntryPusher push_entries_;
   EntryMerger merge_entries_;
-  EntryRaiser raise_entries_;
+  std::optional<EntryOrdering> ordering_;
   std::mutex mutex_;
   std::condition_variable round_end_condition_;
   std::vector<PolicyEntry> queued_entries_;
   std::multiset<PolicyEntry> unfinished_entries_;  // Queued, or in a running round.
   bool is_round_waiting_ = false;                  // Whether a started round has yet to take the queued entries.
   Timestamp round_start_time_;
+  std::uint64_t round_count_ = 0;
+  std::set<std::uint64_t> unapplied_round_indexes_;
   ThreadGroup rounds_;
   std::optional<PeriodicTask> task_;
 };

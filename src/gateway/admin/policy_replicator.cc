@@ -66,13 +66,18 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
           fleet.get_local_id(), policy),
       reconciliation_time_(get_monotonic_time()),
       archive_backoff_(generate_random<std::uint64_t>()),
-      broadcaster_(
-          fleet,
-          [this](const FleetMember& peer, const std::vector<PolicyEntry>& entries) {
-            return send_request(peer, PolicyPush{entries}).entries;
-          },
-          std::bind_front(&PolicyReplicator::merge_entries, this),
-          std::bind_front(&PolicyReplicator::raise_entries, this)) {
+      broadcaster_(fleet, std::bind_front(&PolicyReplicator::push_entries, this),
+                   std::bind_front(&PolicyReplicator::merge_entries, this),
+                   PolicyBroadcaster::EntryOrdering{
+                       .propose_entries =
+                           [this](const FleetMember& peer, const std::vector<PolicyEntry>& entries) {
+                             return send_request(peer, PolicyPush{.proposed_entries = entries}).entries;
+                           },
+                       .has_quorum = std::bind_front(&PolicyReplicator::has_quorum, this),
+                       .estimate_min_time = std::bind_front(&PolicyReplicator::estimate_min_time, this),
+                       .apply_entries = std::bind_front(&PolicyReplicator::apply_entries, this)}),
+      revocation_broadcaster_(fleet, std::bind_front(&PolicyReplicator::push_entries, this),
+                              std::bind_front(&PolicyReplicator::merge_entries, this)) {
   record_disk(fleet_.get_local_id(), list_previous_peers(policy_));
   holders_.former_peer_ids = progress_.previous_member_ids;
   holders_.former_peer_ids.merge(fleet_.get_policy_holders());
@@ -102,18 +107,24 @@ PolicyReplicator::~PolicyReplicator() {
 }
 
 CommitResult PolicyReplicator::commit_entry(PolicyEntry entry) {
-  entry.time_ns = -1;
-  entry = policy_.raise_entries({&entry, 1}, get_wall_time()).front();
-  merge_entries({&entry, 1});
-  enforce_entries({&entry, 1});
-  broadcaster_.queue_entry(entry);
+  if (entry.kind == PolicyKind::session_revocation) {
+    // A revocation applies whatever its time, so it waits for no proposal.
+    entry = apply_entries({entry}, {}).front();
+    revocation_broadcaster_.queue_entry(entry);
+  } else {
+    // Every gateway must have the change before the caller's next token.
+    entry.time_ns = get_wall_time().time_since_epoch().count();
+    broadcaster_.queue_entry(entry);
+    broadcaster_.wait_for_entry(entry);
+    if (!policy_.has_applied_entries({&entry, 1}))
+      throw std::runtime_error("the change was not applied, because its broadcast failed; repeat the request");
+    entry = policy_.find_entry(entry.kind, entry.subject_id).value_or(entry);
+    enforce_entries({&entry, 1});  // A push may have raised it.
+  }
   task_->request_iteration();
   std::uint64_t disk_ticket = disk_task_->request_run();
   std::uint64_t archive_ticket = archive_task_->request_run();
   const PolicyEntry first_entry = entry;
-  // A revocation applies whatever its time. For the others, every gateway must have it before the caller's next token.
-  if (entry.kind != PolicyKind::session_revocation) broadcaster_.wait_for_entry(entry);
-  entry = policy_.find_entry(entry.kind, entry.subject_id).value_or(entry);
 
   const PolicyHolders holders = update_holders();
   std::set<GatewayId> other_host_ids;
@@ -174,16 +185,41 @@ bool PolicyReplicator::store_on_peer(PolicyEntry& entry, const std::set<GatewayI
          call_any_member({peers.begin() + 1, peers.end()}, push_entry);
 }
 
-std::vector<PolicyEntry> PolicyReplicator::raise_entries(std::span<const PolicyEntry> entries,
-                                                         std::span<const FleetMember> answering_peers) {
+std::vector<PolicyEntry> PolicyReplicator::push_entries(const FleetMember& peer,
+                                                        const std::vector<PolicyEntry>& entries) {
+  std::vector<PolicyEntry> raised_entries = send_request(peer, PolicyPush{entries}).entries;
+  // An entry that a later change has replaced must not pass that change.
+  std::erase_if(raised_entries, [&](const PolicyEntry& entry) {
+    const std::optional<PolicyEntry> current = policy_.find_entry(entry.kind, entry.subject_id);
+    return current && (current->weight != entry.weight || std::ranges::find(entries, *current) == entries.end());
+  });
+  return raised_entries;
+}
+
+bool PolicyReplicator::has_quorum(std::span<const FleetMember> answering_peers) const {
   std::set<GatewayId> unknown_ids = contacts_.list_peers();
   unknown_ids.merge(fleet_.get_peer_ids());
   for (const FleetMember& peer : answering_peers) unknown_ids.erase(peer.addresses.gateway_id);
   if (!policy_.is_synchronized()) unknown_ids.insert(fleet_.get_local_id());
-  if (unknown_ids.size() < 2) return policy_.raise_entries(entries);
-  // Two of them may have confirmed a change. It is in a shared archive, and its time is from one of their clocks.
+  return unknown_ids.size() < 2;
+}
+
+WallTime PolicyReplicator::estimate_min_time() {
+  // Two silent peers may have confirmed a change. It is in a shared archive, and its time is from one of their clocks.
   std::ignore = archive_task_->wait_for_run(archive_task_->request_run(), kOptionalCopyTimeout);
-  return policy_.raise_entries(entries, contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(WallTime{}));
+  return contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(WallTime{});
+}
+
+std::vector<PolicyEntry> PolicyReplicator::apply_entries(std::vector<PolicyEntry> entries, WallTime min_time) {
+  for (PolicyEntry& entry : entries) {
+    const WallTime time = std::max({entry.get_time(), min_time, get_wall_time()});
+    entry.time_ns = -1;
+    entry = policy_.raise_entries({&entry, 1}, time).front();
+    merge_entries({&entry, 1});
+    enforce_entries({&entry, 1});
+  }
+  request_save();
+  return entries;
 }
 
 PeerReply PolicyReplicator::send_request(const FleetMember& peer, const PeerRequest& request) {
@@ -196,11 +232,16 @@ PeerReply PolicyReplicator::send_request(const FleetMember& peer, const PeerRequ
 }
 
 PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
+  if (!push.proposed_entries.empty()) {
+    return {.entries = policy_.raise_entries(push.proposed_entries),
+            .wall_time_ns = get_wall_time().time_since_epoch().count()};
+  }
   merge_entries(push.entries);
   enforce_entries(push.entries);
   if (const auto error = disk_task_->wait_for_run(disk_task_->request_run(), kOptionalCopyTimeout))
     throw std::runtime_error(*error);
-  return {.entries = policy_.raise_entries(push.entries), .wall_time_ns = get_wall_time().time_since_epoch().count()};
+  return {.entries = policy_.raise_applied_entries(push.entries),
+          .wall_time_ns = get_wall_time().time_since_epoch().count()};
 }
 
 PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {

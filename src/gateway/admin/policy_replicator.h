@@ -68,9 +68,11 @@ class PolicyReplicator {
   /// Calls `peer`, and records the contact.
   PeerReply send_request(const FleetMember& peer, const PeerRequest& request);
   void reconcile_with_peer(const FleetMember& peer);
-  /// Orders `entries` after the changes that only the peers that did not answer may have.
-  [[nodiscard]] std::vector<PolicyEntry> raise_entries(std::span<const PolicyEntry> entries,
-                                                       std::span<const FleetMember> answering_peers);
+  /// These four are the broadcasters' callbacks.
+  std::vector<PolicyEntry> push_entries(const FleetMember& peer, const std::vector<PolicyEntry>& entries);
+  [[nodiscard]] bool has_quorum(std::span<const FleetMember> answering_peers) const;
+  WallTime estimate_min_time();
+  std::vector<PolicyEntry> apply_entries(std::vector<PolicyEntry> entries, WallTime min_time);
   /// Returns whether a peer with one of `peer_ids` has saved `entry`, whose time it may raise.
   bool store_on_peer(PolicyEntry& entry, const std::set<GatewayId>& peer_ids);
   /// Records that the table has merged the disk of `gateway_id`, which was empty if `previous_peer_ids` is unset.
@@ -116,6 +118,7 @@ class PolicyReplicator {
   std::optional<CoalescedTask> disk_task_;
   std::optional<CoalescedTask> archive_task_;
   PolicyBroadcaster broadcaster_;
+  PolicyBroadcaster revocation_broadcaster_;
   std::optional<PeriodicTask> task_;
 };
 

@@ -50,6 +50,12 @@ std::uint64_t read_parent_device(const std::filesystem::path& path) {
   return status.st_dev;
 }
 
+void store_max_time(std::atomic<WallTime>& max_time, WallTime new_time) {
+  for (WallTime time = max_time; time < new_time;) {
+    if (max_time.compare_exchange_weak(time, new_time)) break;
+  }
+}
+
 }  // namespace
 
 PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory)
@@ -83,10 +89,9 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   }
   // Release 0.2.0 renews a token without a version by deriving one from its first issue time.
   const PolicyVersion version = get_policy_version(claims);
+  const WallTime version_time{Duration{std::min(version.end_time_ns, INT64_MAX - 1) + 1}};
   const WallTime issue_time =
-      is_derived_from_issue_time(version)
-          ? std::max(claims.issue_time, WallTime{Duration{std::min(version.end_time_ns, INT64_MAX - 1) + 1}})
-          : claims.issue_time;
+      is_derived_from_issue_time(version) ? std::max(claims.issue_time, version_time) : claims.issue_time;
   const WallTime now = get_wall_time();
   std::shared_lock lock(mutex_);
   AccessDecision decision = decide_access(claims, key_states_, table_, now);
@@ -97,10 +102,9 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   // A gateway that has lost the rotation would serve the session beyond its key's retirement.
   if (is_synchronized && !decision.refusal && key->retirement_time == WallTime::max()) decision.admission_time = now;
   lock.unlock();
-  std::atomic<WallTime>& max_time = max_issue_times_[claims.session_id % kIssueTimeSlotCount];
-  for (WallTime time = max_time; time < issue_time;) {
-    if (max_time.compare_exchange_weak(time, issue_time)) break;
-  }
+  const std::size_t slot_index = claims.session_id % kIssueTimeSlotCount;
+  store_max_time(max_issue_times_[slot_index], issue_time);
+  if (is_derived_from_issue_time(version)) store_max_time(max_offline_issue_times_[slot_index], version_time);
   if (issue_time > now + 1s) issue_times_.record_time(claims.session_id, issue_time);
   return decision;
 }
@@ -113,6 +117,22 @@ std::vector<PolicyEntry> PolicyStore::raise_entries(std::span<const PolicyEntry>
   std::vector<PolicyEntry> raised_entries;
   for (const PolicyEntry& entry : entries) {
     const WallTime time = std::max(min_time, compute_min_time(entry));
+    if (time > entry.get_time()) raised_entries.emplace_back(entry).time_ns = time.time_since_epoch().count();
+  }
+  return raised_entries;
+}
+
+std::vector<PolicyEntry> PolicyStore::raise_applied_entries(std::span<const PolicyEntry> entries) const {
+  std::shared_lock lock(mutex_);
+  const WallTime horizon = table_.get_expiry_horizon();
+  lock.unlock();
+  std::vector<PolicyEntry> raised_entries;
+  for (const PolicyEntry& entry : entries) {
+    if (!entry.is_session_entry()) continue;
+    const WallTime time =
+        entry.kind == PolicyKind::session_revocation
+            ? compute_min_time(entry)
+            : std::max(horizon, max_offline_issue_times_[entry.subject_id % kIssueTimeSlotCount].load());
     if (time > entry.get_time()) raised_entries.emplace_back(entry).time_ns = time.time_since_epoch().count();
   }
   return raised_entries;

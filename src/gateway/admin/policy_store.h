@@ -63,6 +63,9 @@ class PolicyStore final : public AccessPolicy {
   /// the other rotations, or the expiry horizon and the session's other changes and tokens.
   [[nodiscard]] std::vector<PolicyEntry> raise_entries(std::span<const PolicyEntry> entries,
                                                        WallTime min_time = {}) const;
+  /// The same for entries that are in force, which other changes and tokens may follow. A rotation keeps its time, and
+  /// an end or a weight change rises only above the expiry horizon and tokens whose version is an issue time.
+  [[nodiscard]] std::vector<PolicyEntry> raise_applied_entries(std::span<const PolicyEntry> entries) const;
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] std::size_t get_entry_count() const;
   [[nodiscard]] std::optional<PolicyEntry> find_entry(PolicyKind kind, std::uint64_t subject_id) const;
@@ -89,6 +92,8 @@ class PolicyStore final : public AccessPolicy {
   PolicyClock clock_;
   Timestamp next_expiry_time_;
   mutable std::vector<std::atomic<WallTime>> max_issue_times_{kIssueTimeSlotCount};  // Of every token, without a lock.
+  /// Of the tokens whose version is derived from an issue time.
+  mutable std::vector<std::atomic<WallTime>> max_offline_issue_times_{kIssueTimeSlotCount};
   mutable IssueTimeLog issue_times_;  // Of the tokens that were signed here, or came from the future.
   mutable std::shared_mutex mutex_;   // Never held during I/O.
   PolicyTable table_;
