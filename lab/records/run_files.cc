@@ -33,12 +33,14 @@ bool is_run_path(const std::string& path) {
                              [&](const char* pattern) { return ::fnmatch(pattern, path.c_str(), FNM_EXTMATCH) == 0; });
 }
 
-void collect_run_paths(const fs::path& run_directory, const std::string& path, std::vector<std::string>& paths) {
-  const fs::file_status status = fs::symlink_status(run_directory / path);
+void collect_run_paths(const fs::path& run_directory, const std::string& path, bool follows_links,
+                       std::vector<std::string>& paths) {
+  const fs::file_status status =
+      follows_links ? fs::status(run_directory / path) : fs::symlink_status(run_directory / path);
   if (!fs::exists(status) || !is_run_path(path)) return;
   if (fs::is_directory(status)) {
     for (const fs::directory_entry& entry : fs::directory_iterator(run_directory / path)) {
-      collect_run_paths(run_directory, path / entry.path().filename(), paths);
+      collect_run_paths(run_directory, path / entry.path().filename(), follows_links, paths);
     }
   }
   paths.push_back(path);
@@ -61,13 +63,15 @@ std::string compute_file_checksum(const fs::path& path) {
 
 std::vector<std::string> list_run_paths(const fs::path& run_directory, std::string_view entry_name) {
   std::vector<std::string> paths;
-  collect_run_paths(run_directory, std::string(entry_name), paths);
+  collect_run_paths(run_directory, std::string(entry_name), /*follows_links=*/false, paths);
   return paths;
 }
 
 RunManifest compute_manifest(const fs::path& run_directory, std::string_view entry_name) {
+  std::vector<std::string> paths;
+  collect_run_paths(run_directory, std::string(entry_name), /*follows_links=*/true, paths);
   RunManifest manifest;
-  for (const std::string& path : list_run_paths(run_directory, entry_name)) {
+  for (const std::string& path : paths) {
     if (fs::is_regular_file(run_directory / path)) manifest[path] = compute_file_checksum(run_directory / path);
   }
   return manifest;

@@ -6,8 +6,8 @@
 
 namespace vuora {
 
-/// Returns the XKB name of a key's position, such as "AC01". It is empty for an unknown key, and for Escape and the
-/// modifiers other than AltGr: XKB options exchange those, and SDL then reports the function and not the position.
+/// Returns the XKB name of a key's position, such as "AC01". It is empty for an unknown key, and for one that has the
+/// same keysym in every layout.
 [[nodiscard]] std::string find_key_name(SDL_Scancode scancode);
 
 }  // namespace vuora

@@ -1,11 +1,13 @@
 #include "media/viewer_window.h"
 
+#include <SDL_syswm.h>
 #include <X11/keysym.h>
 
 #include <map>
 
 #include "core/base/error.h"
 #include "media/key_names.h"
+#include "media/x_display.h"
 
 namespace vuora {
 namespace {
@@ -73,11 +75,7 @@ void turn_wheel(std::uint8_t button, int step_count, const ViewerWindow::InputHa
 }
 
 void convert_input(const SDL_Event& event, const ViewerWindow::InputHandler& handle_input) {
-  if (event.type == SDL_KEYDOWN || event.type == SDL_KEYUP) {
-    if (event.key.repeat != 0) return;  // The desktop's X server repeats a held key by itself.
-    handle_input(KeyEvent{convert_to_keysym(event.key.keysym.sym), event.type == SDL_KEYDOWN,
-                          find_key_name(event.key.keysym.scancode)});
-  } else if (event.type == SDL_MOUSEBUTTONDOWN || event.type == SDL_MOUSEBUTTONUP) {
+  if (event.type == SDL_MOUSEBUTTONDOWN || event.type == SDL_MOUSEBUTTONUP) {
     const std::uint8_t button = event.button.button + (event.button.button >= SDL_BUTTON_X1 ? kSideButtonOffset : 0);
     handle_input(PointerEvent{event.button.x, event.button.y});
     handle_input(ButtonEvent{button, event.type == SDL_MOUSEBUTTONDOWN});
@@ -100,6 +98,7 @@ ViewerWindow::ViewerWindow() {
           SDL_CreateWindowAndRenderer(kInitialSize.x, kInitialSize.y, SDL_WINDOW_RESIZABLE, &window_, &renderer_) == 0,
       "open a window");
   SDL_SetWindowTitle(window_, "Vuora Desk");
+  SDL_EventState(SDL_SYSWMEVENT, SDL_ENABLE);
   SDL_StopTextInput();  // An input method would consume dead keys.
 }
 
@@ -130,12 +129,36 @@ void ViewerWindow::show_picture(const AVFrame& picture) {
 
 bool ViewerWindow::poll_events(const InputHandler& handle_input) {
   SDL_Event event;
+  // On X11, SDL reports a remapped modifier by its function. The X event just before that has its position.
+  std::string x_key_name;
   while (SDL_PollEvent(&event) == 1) {
     if (event.type == SDL_QUIT) return false;
     if (event.type == SDL_WINDOWEVENT) draw_texture();
+    if (event.type == SDL_KEYDOWN || event.type == SDL_KEYUP) convert_key(event.key, x_key_name, handle_input);
     convert_input(event, handle_input);
+    x_key_name = find_x_key_name(event);
   }
   return true;
+}
+
+std::string ViewerWindow::find_x_key_name(const SDL_Event& event) {
+  if (event.type != SDL_SYSWMEVENT || event.syswm.msg->subsystem != SDL_SYSWM_X11) return "";
+  const XEvent& x_event = event.syswm.msg->msg.x11.event;
+  if (x_event.type != KeyPress) return "";
+  if (x_key_names_.empty()) x_key_names_ = read_x_key_names(DisplayString(x_event.xkey.display));
+  return x_key_names_[x_event.xkey.keycode];
+}
+
+void ViewerWindow::convert_key(const SDL_KeyboardEvent& event, const std::string& x_key_name,
+                               const InputHandler& handle_input) {
+  if (event.repeat != 0) return;                         // The desktop's X server repeats a held key by itself.
+  KeyEvent& key = pressed_keys_[event.keysym.scancode];  // The layout can change before the release.
+  key.is_pressed = event.type == SDL_KEYDOWN;
+  if (key.is_pressed) {
+    key.keysym = convert_to_keysym(event.keysym.sym);
+    key.key_name = x_key_name.empty() ? find_key_name(event.keysym.scancode) : x_key_name;
+  }
+  if (key.keysym != 0 || !key.key_name.empty()) handle_input(key);
 }
 
 void ViewerWindow::draw_texture() {

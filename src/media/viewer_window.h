@@ -3,6 +3,7 @@
 #include <SDL.h>
 
 #include <functional>
+#include <map>
 
 #include "media/input_event.h"
 #include "media/libav.h"
@@ -26,11 +27,16 @@ class ViewerWindow {
 
  private:
   void draw_texture();
+  /// Returns the XKB name of the key in an X key press, and an empty one for any other event.
+  [[nodiscard]] std::string find_x_key_name(const SDL_Event& event);
+  void convert_key(const SDL_KeyboardEvent& event, const std::string& x_key_name, const InputHandler& handle_input);
 
   SDL_Window* window_ = nullptr;
   SDL_Renderer* renderer_ = nullptr;
   SDL_Texture* texture_ = nullptr;  // The renderer owns it.
   SDL_Point texture_size_{};
+  std::map<unsigned, std::string> x_key_names_;
+  std::map<SDL_Scancode, KeyEvent> pressed_keys_;
 };
 
 }  // namespace vuora

@@ -100,8 +100,8 @@ class XCapture final : public ScreenCapture {
   std::unique_ptr<SharedImage> image_;
 };
 
-/// Returns the key code of each XKB key name and alias.
-std::map<std::string, KeyCode> read_keycodes(Display* display) {
+/// Returns the key code of each XKB key name.
+std::map<std::string, KeyCode> read_keycodes(Display* display, bool includes_aliases) {
   const std::unique_ptr<XkbDescRec, void (*)(XkbDescPtr)> keyboard(
       XkbGetMap(display, 0, XkbUseCoreKbd), [](XkbDescPtr description) { XkbFreeKeyboard(description, 0, True); });
   if (!keyboard || XkbGetNames(display, XkbKeyNamesMask | XkbKeyAliasesMask, keyboard.get()) != Success) {
@@ -113,7 +113,7 @@ std::map<std::string, KeyCode> read_keycodes(Display* display) {
     keycodes[convert_name(keyboard->names->keys[keycode].name)] = keycode;
   }
   for (const XkbKeyAliasRec& alias : std::span(keyboard->names->key_aliases, keyboard->names->num_key_aliases)) {
-    keycodes.emplace(convert_name(alias.alias), keycodes[convert_name(alias.real)]);
+    if (includes_aliases) keycodes.emplace(convert_name(alias.alias), keycodes[convert_name(alias.real)]);
   }
   keycodes.erase("");
   return keycodes;
@@ -122,7 +122,8 @@ std::map<std::string, KeyCode> read_keycodes(Display* display) {
 class XInput final : public InputSink {
  public:
   explicit XInput(const std::string& display_name)
-      : display_(open_display(display_name, "XTEST")), keycodes_(read_keycodes(display_.get())) {
+      : display_(open_display(display_name, "XTEST")),
+        keycodes_(read_keycodes(display_.get(), /*includes_aliases=*/true)) {
     // The X server keeps what a killed sender held, and ignores the release of anything else.
     for (const auto& [name, keycode] : keycodes_) held_keycodes_.insert(keycode);
     for (std::uint32_t button = 1; button <= kMaxButton; ++button) held_buttons_.insert(button);
@@ -153,6 +154,7 @@ class XInput final : public InputSink {
 
   void inject_event(const KeyEvent& event) {
     const auto entry = keycodes_.find(event.key_name);
+    if (entry == keycodes_.end() && event.keysym == NoSymbol) return;
     const KeyCode keycode = entry != keycodes_.end() ? entry->second : XKeysymToKeycode(display_.get(), event.keysym);
     if (keycode == 0) return;
     XTestFakeKeyEvent(display_.get(), keycode, event.is_pressed, CurrentTime);
@@ -179,6 +181,13 @@ class XInput final : public InputSink {
 
 std::unique_ptr<ScreenCapture> open_x_capture(const std::string& display_name) {
   return std::make_unique<XCapture>(display_name);
+}
+
+std::map<unsigned, std::string> read_x_key_names(const std::string& display_name) {
+  const DisplayPointer display = open_display(display_name, "XKEYBOARD");
+  std::map<unsigned, std::string> names;
+  for (const auto& [name, keycode] : read_keycodes(display.get(), /*includes_aliases=*/false)) names[keycode] = name;
+  return names;
 }
 
 std::unique_ptr<InputSink> open_x_input(const std::string& display_name) {

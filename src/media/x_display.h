@@ -2,6 +2,7 @@
 
 // Capture of an X display, and input to it. Each object has its own connection, for use by one thread.
 
+#include <map>
 #include <memory>
 #include <string>
 
@@ -27,5 +28,8 @@ class ScreenCapture {
 [[nodiscard]] std::unique_ptr<ScreenCapture> open_x_capture(const std::string& display_name);
 /// The sink releases held keys and buttons when it is destroyed.
 [[nodiscard]] std::unique_ptr<InputSink> open_x_input(const std::string& display_name);
+
+/// Returns the XKB name of each key code.
+[[nodiscard]] std::map<unsigned, std::string> read_x_key_names(const std::string& display_name);
 
 }  // namespace vuora

@@ -350,7 +350,7 @@ class LiveDesktop:
         self.desktop, self.client = VirtualDisplay(session.start_process), VirtualDisplay(session.start_process)
         for display in (self.desktop, self.client):
             display.run_xdotool("key", "Shift_L")  # setxkbmap applies to the keyboard that was used last.
-            subprocess.run(["setxkbmap", layout], env=display.environment, check=True)
+            subprocess.run(["setxkbmap", *layout.split()], env=display.environment, check=True)
         self.sender = self.start_sender()
         self.viewer = session.start_end("client", "view", env=self.client.environment)
         wait_until(session.list_activations)
@@ -365,10 +365,10 @@ class LiveDesktop:
         wait_until(lambda: self.desktop.list_held_keys() == [keycode] * is_pressed, timeout_s=10)
 
 
-@pytest.mark.parametrize("layout", ["de", "ru"])
+@pytest.mark.parametrize("layout", ["de", "ru", "us,ru -option grp:caps_toggle,altwin:swap_alt_win"])
 def test_every_key_of_a_keyboard_reaches_the_same_key_of_the_desktop(session, layout):
     pair = LiveDesktop(session, layout)
-    for keycode in [*range(9, 92), 94, 95, 96, *range(104, 109), *range(110, 120), 127, 133, 134, 135]:
+    for keycode in [*range(9, 92), 94, 95, 96, *range(104, 109), *range(110, 120), 121, 123, 127, 133, 134, 135]:
         print("keycode", keycode)
         pair.set_key(keycode, True)
         pair.set_key(keycode, False)

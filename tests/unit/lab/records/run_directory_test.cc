@@ -89,6 +89,15 @@ TEST_F(RunDirectoryTest, RefusesDirectoryThatAnotherRunUses) {
   EXPECT_THAT([&] { std::ignore = lock_run_directory(output_); }, throws_input_error("is in use by another run"));
 }
 
+TEST_F(RunDirectoryTest, AcceptsTablesBehindSymbolicLink) {
+  create_run();
+  TableWriter<WireRow>(output_, "a").append_row({});
+  finish_run_directory(output_);
+  fs::rename(output_ / "tables", input_ / "tables");
+  fs::create_directory_symlink(input_ / "tables", output_ / "tables");
+  EXPECT_TRUE(read_run_status(output_).is_finished);
+}
+
 TEST_F(RunDirectoryTest, DetectsChangedMissingAndAddedTables) {
   create_run();
   TableWriter<WireRow>(output_, "a").append_row({});
