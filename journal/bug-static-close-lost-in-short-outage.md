@@ -5,7 +5,7 @@
 - **Cause:** The desktop waited only while frames were unconfirmed, and took a silent client for an absent one.
 - **Fix:** It waits for `ClientEnd` for up to 7.2 s while a gateway has the client's connection. The client sends that
   as soon as it has every outcome.
-- **Cost:** A close with a silent client takes about 8 s. With a 0.2.0 client, every close takes 0.8 s longer.
+- **Cost:** A close with a silent client takes about 8 s.
 - **Test:** `SessionLifecycleTest.DesktopWithStaticScreenWaitsUntilItsClientKnowsOfTheClose`,
   `FrameOutcomesTest.ClientThatReturnsDuringTheDesktopsCloseGetsEveryOutcome`.
 - **Rejected:** A fix for longer outages or queues. A close is limited to 10 s, after which no process knows the last

@@ -13,6 +13,8 @@ namespace {
 
 // How long a closing desktop searches for an unreachable client. It finds a running one within promise 5's 2 s.
 constexpr Duration kClientSearchTimeout = 3s;
+// A client whose link works sends a heartbeat within this time, and its stream is then not in TCP's back-off.
+constexpr Duration kMaxEndContactDelay = 600ms;
 constexpr WireRate kSlowestResumeRate = WireRate::from_mbps(4);
 // Leaves the time to close the primary and to report the frames without an outcome.
 constexpr Duration kMaxClientSearchDuration = kMaxCloseDuration - 2800ms;
@@ -144,6 +146,10 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     }
     frames_.handle_client_status(client);
     if (primary_->reaches_peer()) input_.record_contact(update_time - client.silence, now);
+    if (end_time_) {
+      const Duration contact_delay = update_time - client.silence - client.round_trip.to_duration() - *end_time_;
+      is_end_delivered_ = is_end_delivered_ || (contact_delay > 0ns && contact_delay < kMaxEndContactDelay);
+    }
     handle_flow_control(update.flow_control, now);
     release_deferred_grant(now);
   }
@@ -253,7 +259,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     // A restarted desktop may have a client that it has not met yet.
     const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended
                                                  : epochs_.get_move_cause() == MoveCause::desktop_restarted;
-    return has_client && now < *client_search_deadline_ && (!is_client_absent || frames_.has_unacknowledged_frames());
+    return has_client && now < *client_search_deadline_ &&
+           (!(is_client_absent || is_end_delivered_) || frames_.has_unacknowledged_frames());
   }
 
   /// The end is announced through every gateway, because the primary may have just failed. The search for the
@@ -263,6 +270,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     frames_.flush_frames(now);
     frames_.end_epoch(LossReason::session_closed);
     if (reason == CloseReason::session_closed) {
+      if (!end_time_) end_time_ = now;
       const SessionEnd end{frames_.get_next_index(),
                            primary_ != nullptr ? LossReason::connection_lost : epochs_.get_interruption_reason()};
       for (DesktopSideConnection& connection : connections_) connection.announce_end(frames_.get_losses(), end);
@@ -312,6 +320,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   EpochController epochs_;
   CarriedPath path_;
   std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share or position.
+  std::optional<Timestamp> end_time_;            // Of the first SessionEnd.
+  bool is_end_delivered_ = false;                // A client of release 0.2.0 answers only once its primary has closed.
   std::optional<Timestamp> client_search_deadline_;
   PayloadRate rate_target_;
   ByteVector cursor_;

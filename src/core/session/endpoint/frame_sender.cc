@@ -80,6 +80,7 @@ void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activa
   interrupted_index_ = last_sent_index_;
   interruption_reason_ = interruption_reason;
   epoch_start_index_ = next_index_;
+  undelivered_index_ = std::numeric_limits<FrameIndex>::max();
   activation.first_frame_index = has_client_reported_ || activation.is_keyframe_next ? next_index_ : first_open_index;
   activation.last_keyframe_size = last_keyframe_size_;
   connection.send_message(activation);
@@ -100,7 +101,8 @@ FrameIndex FrameSender::find_first_index(Timestamp client_start_time) const {
 
 void FrameSender::end_epoch(LossReason interruption_reason) {
   if (std::exchange(connection_, nullptr) == nullptr) return;
-  undelivered_index_ = queue_.empty() ? next_index_ : queue_.front().descriptor.index;
+  undelivered_index_ =
+      std::min(undelivered_index_.value(), queue_.empty() ? next_index_ : queue_.front().descriptor.index);
   reporter_.mark_interrupted();
   for (const WaitingFrame& frame : queue_) {
     discard_frame(frame.descriptor.index, frame.loss_reason.value_or(interruption_reason));
@@ -114,7 +116,7 @@ void FrameSender::flush_frames(Timestamp now) {
 }
 
 void FrameSender::handle_gateway_notice(const LossNotice& notice, bool has_flow, Timestamp now) {
-  if (!has_flow && connection_ == nullptr && undelivered_index_ && notice.first_index >= epoch_start_index_) {
+  if (!has_flow && undelivered_index_ && notice.first_index >= epoch_start_index_) {
     undelivered_index_ = std::min(*undelivered_index_, notice.first_index);
   }
   if (losses_.find_reason(notice.first_index).value_or(notice.reason) != notice.reason) {

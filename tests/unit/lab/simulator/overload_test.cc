@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/simulated_run.h"
 
@@ -91,6 +92,22 @@ TEST(OverloadTest, KeepsShareOfFlowWhoseKeyframeExceedsItOnJitteryLink) {
       { name = "b", session_count = 4, trace = "traces/video.csv", adaptive = false, keyframe_bytes = 30000, start_s = 1 },
     ])");
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+}
+
+// Downloads in a 10 ms queue lower the estimate without a visible queue of their own.
+TEST(OverloadTest, KnownBugKeyframeIsCalledTooLargeBesideDownloadsInShortQueue) {
+  const SimulatedRun run(R"(
+    seed = 302
+    duration_s = 8
+    [[groups]]
+    name = "a"
+    session_count = 1
+    trace = "traces/video.csv"
+    adaptive = false
+    keyframe_bytes = 300000
+    link = { capacity_mbps = 80, delay_ms = 10, queue_ms = 10, cross_traffic_flows = 3 })");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_report(), testing::Not(testing::HasSubstr("had the capacity"))),
+                          "capacity");
 }
 
 TEST(OverloadTest, KeepsShareAndNamesCauseWhenKeyframeExceedsLinkToo) {

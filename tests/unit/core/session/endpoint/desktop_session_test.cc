@@ -310,6 +310,18 @@ TEST_F(DesktopSessionTest, GivesSessionToNewestClientOnly) {
   EXPECT_THAT(observer_.inputs, ElementsAre("reset"));
 }
 
+TEST_F(DesktopSessionTest, NewClientBeginsAtFrameThatTheGatewayRefused) {
+  start_session();
+  submit_frames(2);
+  FakeGateway& gateway = get_ranked_gateway(0);
+  gateway.outbox.emplace_back(FinalCheckpoint{gateway.client->checkpoint});
+  gateway.outbox.emplace_back(LossNotice{1, 1, LossReason::client_restarted});
+  gateway.client = {.instance_id = 2, .instance_age = -500ms, .checkpoint = {.identity = {.connection_id = 77}}};
+  run_for(1s);
+
+  EXPECT_EQ(gateway.activations.back().first_frame_index, 1);
+}
+
 TEST_F(DesktopSessionTest, NewClientInheritsCapacityUpToInitialEstimate) {
   start_session();
   FakeGateway& gateway = get_ranked_gateway(0);

@@ -1,7 +1,9 @@
 // What the applications see when their session closes, loses its network or changes an end.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "core/session/endpoint/peer_messages.h"
 #include "core/session/endpoint/reliable_channels.h"
 #include "core/session/gateway/test_fleet.h"
 
@@ -251,6 +253,46 @@ TEST_F(SessionLifecycleTest, ClosingReaderAcknowledgesTheLastBytes) {
   fleet_.run_for(1s);
 
   EXPECT_EQ(desktop_.session->get_channels()->poll_backlog(1), 0);
+}
+
+TEST_F(SessionLifecycleTest, DesktopClosesPromptlyIfItsReachableClientSendsNoEarlyAnswer) {
+  // A client of release 0.2.0 sends ClientEnd only after its primary has closed.
+  for (const GatewayId gateway_id : {0, 1}) {
+    fleet_.get_gateway(gateway_id).filter_packet = [](const TestPacket& packet) {
+      if (packet.is_datagram || !packet.is_to_gateway) return true;
+      const auto message = Decoder(packet.bytes).decode_value<ClientToGateway>();
+      const auto* forwarded = message ? std::get_if<PeerMessage>(&*message) : nullptr;
+      const auto content =
+          Decoder(forwarded != nullptr ? forwarded->payload : ByteView{}).decode_value<ClientToDesktop>();
+      return !content || !std::holds_alternative<ClientEnd>(*content);
+    };
+  }
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(500ms);
+
+  EXPECT_TRUE(desktop_.session->is_closed());
+}
+
+// The client retires the younger desktop, which then replaces the older one at a gateway.
+TEST(DesktopOrderTest, KnownBugOlderDesktopTakesOverDuringOutageOfItsSuccessor) {
+  TestFleet fleet(2);
+  FleetDesktop& older = fleet.start_desktop();
+  older.is_link_down = true;
+  fleet.run_for(1s);
+  FleetDesktop& younger = fleet.start_desktop();
+  const FleetClient& client = fleet.start_client();
+  fleet.run_for(1s);
+  younger.is_link_down = true;
+  fleet.run_for(12s);
+  older.is_link_down = false;
+  fleet.run_for(2s);
+  younger.is_link_down = false;
+  fleet.run_for(3s);
+  const std::uint64_t shown_count = client.session->get_statistics().frame_count;
+  fleet.run_for(1s);
+
+  EXPECT_EQ(older.last_event.cause, "replaced");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(client.session->get_statistics().frame_count, shown_count), "shown_count");
 }
 
 TEST(DistantEndTest, ClosingClientCausesNoMove) {
