@@ -6,3 +6,5 @@
 - **Fix:** A refusal at any time in the epoch moves the successor's first index.
 - **Cost:** None.
 - **Test:** `DesktopSessionTest.NewClientBeginsAtFrameThatTheGatewayRefused`.
+- **Open:** Frames that were sent to an offline predecessor have an outcome only at the desktop, as `session_closed`.
+  One of 15 takeovers at 100 ms also skipped 12 `no_gateway` frames, which is not traced. Neither has a test.
