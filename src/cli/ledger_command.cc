@@ -1,10 +1,14 @@
+#include <fmt/core.h>
+
 #include <iostream>
 
 #include "cli/common_options.h"
 #include "gateway/archive/archive_migration.h"
 #include "gateway/archive/ledger_table.h"
 #include "gateway/fleet_ledger.h"
+#include "gateway/ledger_peer_list.h"
 #include "platform/io/clock.h"
+#include "platform/io/key_file.h"
 #include "platform/text/calendar_time.h"
 
 namespace vuora {
@@ -23,9 +27,6 @@ void define_source_options(CLI::App& command, LedgerSources& sources) {
       "--data-directory",
       [&sources](const auto& paths) { sources.data_directories.assign(paths.begin(), paths.end()); },
       "Gateways' data directories; with neither this nor --archive, both come from the configuration");
-  sources.report_damaged_file = [](const std::filesystem::path& path) {
-    std::cerr << "vuora: warning: " << path << " is damaged; only its intact entries are included\n";
-  };
 }
 
 void define_filter_options(CLI::App& command, LedgerFilter& filter) {
@@ -42,6 +43,33 @@ void define_filter_options(CLI::App& command, LedgerFilter& filter) {
         filter.minutes.end = std::chrono::ceil<std::chrono::minutes>(parse_wall_time(text, "--to"));
       },
       "Exclusive end time, rounded up to a minute");
+}
+
+StoreReader create_fleet_reader(const GatewayConfig& config, const LedgerSources& sources) {
+  std::vector<FleetMember> peers = list_ledger_peers(config);
+  if (peers.empty()) return {};
+  // The key file is not needed if the archive covers every peer.
+  return create_peer_reader(sources, std::move(peers),
+                            [key_file = config.key_file](const FleetMember& peer, const LedgerRequest& request) {
+                              return call_peer(peer, read_key_file(key_file), request);
+                            });
+}
+
+void print_ledger(const LedgerOptions& options, const std::optional<GatewayConfig>& config) {
+  LedgerQuery query = options.query;
+  std::vector<std::string> gaps;
+  query.sources.report_gap = [&](const std::string& gap) { gaps.push_back(gap); };
+  if (config && !config->archive.empty()) query.sources.read_peers = create_fleet_reader(*config, query.sources);
+  query.now = get_wall_time();
+  const LedgerGroups groups = run_ledger_query(query);
+  // The intact entries of a damaged log stay readable with --data-directory.
+  if (gaps.empty() || !config) print_ledger_groups(std::cout, options.format, query.group_by, groups);
+  if (gaps.empty()) return;
+  if (!config) throw std::runtime_error(describe_gaps(gaps));
+  throw std::runtime_error(fmt::format(
+      "{}; if a gateway will not return, remove it from {}, or pass --archive or --data-directory to read only those",
+      describe_gaps(gaps),
+      config->etcd.endpoints.empty() ? "the gateways list" : (config->data_directory / kLedgerPeerFileName).string()));
 }
 
 CommandAction define_options(CLI::App& command) {
@@ -70,13 +98,8 @@ CommandAction define_options(CLI::App& command) {
       if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};
     }
     if (options->shows_history) query.group_by.insert(GroupColumn::minute);
-    query.filter.needs_every_minute = query.group_by.contains(GroupColumn::minute);
     validate_ledger_query(query);
-    const std::vector<LedgerEntry> peer_entries =
-        config ? fetch_peer_entries(*config, query.filter) : std::vector<LedgerEntry>{};
-    query.sources.peer_entries = peer_entries;
-    query.now = get_wall_time();
-    print_ledger_groups(std::cout, options->format, query.group_by, run_ledger_query(query));
+    print_ledger(*options, config);
     return 0;
   };
 }

@@ -1,123 +1,213 @@
 #include "gateway/fleet_ledger.h"
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
+#include <thread>
 
-#include "core/base/error.h"
 #include "gateway/admin/fleet.h"
-#include "gateway/admin/host_change_record.h"
-#include "gateway/admin/policy_archive.h"
-#include "gateway/archive/sql_connection.h"
-#include "platform/io/file.h"
-#include "platform/io/key_file.h"
+#include "gateway/archive/archive_migration.h"
+#include "gateway/archive/archive_reader.h"
+#include "gateway/archive/log_store.h"
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
 
 namespace vuora {
 namespace {
 
-/// An entry's encoding takes about 300 bytes, and a reply holds 64 MB.
-constexpr std::size_t kMaxReplyEntryCount = 150'000;
-/// A fleet of any size that starts together then writes at most 100 lists a second.
-constexpr Duration kSaveIntervalPerMember = 10ms;
+/// A key's encoding takes up to 20 bytes.
+constexpr std::size_t kMaxRequestKeyCount = 500'000;
+constexpr Duration kMaxBusyPeerWait = 30s;
+constexpr Duration kMaxBusyPeerRetryDelay = 200ms;
 
-}  // namespace
+std::vector<EncodedConnectionKey> encode_keys(std::span<const ConnectionKey> keys) {
+  std::vector<EncodedConnectionKey> encoded_keys;
+  encoded_keys.reserve(keys.size());
+  for (const auto& [session_id, connection_id] : keys) encoded_keys.push_back({session_id, connection_id});
+  return encoded_keys;
+}
 
-LedgerPeerList::LedgerPeerList(const std::filesystem::path& data_directory)
-    : path_(data_directory / "ledger_peers.json") {
-  if (!exists(path_)) return;
-  try {
-    for (const auto& description : nlohmann::ordered_json::parse(read_file(path_))) {
-      const FleetMember member = parse_member(description);
-      members_[member.addresses.gateway_id] = member;
-    }
-  } catch (const std::exception& error) {
-    throw InputError(
-        fmt::format("{} is not a list of gateways; correct or delete it: {}", path_.string(), error.what()));
+std::vector<ConnectionKey> decode_keys(const std::vector<EncodedConnectionKey>& encoded_keys) {
+  std::vector<ConnectionKey> keys;
+  keys.reserve(encoded_keys.size());
+  for (const auto& [session_id, connection_id] : encoded_keys) keys.emplace_back(session_id, connection_id);
+  return keys;
+}
+
+LedgerFilter decode_filter(const LedgerRequest& request, std::int64_t start_minute, std::int64_t end_minute) {
+  return {request.account,
+          request.session_id,
+          request.gateway_id,
+          {Minute{std::chrono::minutes{start_minute}}, Minute{std::chrono::minutes{end_minute}}},
+          request.needs_every_minute};
+}
+
+PeerReply answer_legacy_request(const LedgerSources& sources, const LedgerRequest& request,
+                                std::size_t max_entry_count) {
+  const StoreRequest store_request{
+      decode_filter(request, request.start_minute, request.end_minute), StoreRound::minutes, {}, max_entry_count};
+  StoreReply reply;
+  visit_ledger(sources, store_request.filter,
+               [&](const ConnectionHistory& history) { reply.add_history(history, store_request); });
+  return {.ledger_entries = std::move(reply.entries)};
+}
+
+StoreReply read_gateway_store(const LedgerSources& sources, const std::string& known_archive_identity,
+                              const LedgerRoundRequest& round, const StoreRequest& request) {
+  std::optional<ArchiveReader> archive;
+  if (round.archive_identity != known_archive_identity) {
+    archive.emplace(sources.archive, sources.get_sql_options());
+    if (archive->read_identity() == round.archive_identity) archive.reset();
   }
-}
-
-void LedgerPeerList::add_members(const std::vector<FleetMember>& members) {
-  for (const FleetMember& member : members) {
-    if (std::exchange(members_[member.addresses.gateway_id], member) != member) has_unsaved_changes_ = true;
+  WatermarkSizes archived_sizes;
+  if (!archive) {
+    for (const auto& [id_ns, size] : round.archived_segments) archived_sizes[SegmentId{Duration{id_ns}}] = size;
+    return read_log_store(sources, archived_sizes, request);
   }
-}
-
-void LedgerPeerList::save_changes(Timestamp now) {
-  if (!has_unsaved_changes_ || now < next_save_time_) return;
-  next_save_time_ = now + (kSaveIntervalPerMember * members_.size());
-  has_unsaved_changes_ =
-      !disk_health_.run_operation([this] { write_file_atomically(path_, describe_members(get_members()).dump(1)); });
-}
-
-std::vector<FleetMember> LedgerPeerList::get_members() const {
-  std::vector<FleetMember> members;
-  members.reserve(members_.size());
-  for (const auto& [id, member] : members_) members.push_back(member);
-  return members;
-}
-
-PeerReply answer_ledger_request(const LedgerSources& sources, const LedgerRequest& request) {
-  const LedgerFilter filter{
-      request.account,
-      request.session_id,
-      request.gateway_id,
-      {Minute{std::chrono::minutes{request.start_minute}}, Minute{std::chrono::minutes{request.end_minute}}},
-      request.needs_every_minute};
-  PeerReply reply;
-  visit_ledger(sources, filter, [&](const ConnectionHistory& history) {
-    for (const auto& [minute, entry] : history.get_entries()) reply.ledger_entries.push_back(entry);
-    if (reply.ledger_entries.size() <= kMaxReplyEntryCount) return;
-    throw std::runtime_error(fmt::format("more than {} of its entries match; add a filter", kMaxReplyEntryCount));
-  });
+  for (auto& [uploader_id, sizes] : archive->read_watermark_sizes()) archived_sizes.merge(sizes);
+  StoreReply reply = read_log_store(sources, archived_sizes, request);
+  reply.merge_reply(archive->read_store(request), request);
   return reply;
 }
 
-std::vector<LedgerEntry> fetch_peer_entries(const GatewayConfig& config, const LedgerFilter& filter) {
-  if (is_postgres_uri(config.archive) || config.archive.empty()) return {};
-  std::vector<FleetMember> peers = config.gateways;
-  std::string list_name = "the gateways list";
-  if (!config.etcd.endpoints.empty()) {
-    LedgerPeerList list(config.data_directory);
-    list_name = list.get_path();
-    if (!exists(list.get_path())) {
-      throw std::runtime_error("the fleet's other SQLite archives are unknown until this gateway has reached etcd");
-    }
-    list.add_members(peers);
-    peers = list.get_members();
-  }
-  std::set<GatewayId> local_ids = list_sqlite_archive_writers(config.archive);
-  local_ids.merge(list_archive_users(config.archive));
-  local_ids.insert(config.core.gateway_id);
-  std::erase_if(peers, [&](const FleetMember& peer) { return local_ids.contains(peer.addresses.gateway_id); });
-  if (peers.empty()) return {};
+class PeerReader {
+ public:
+  PeerReader(const LedgerSources& sources, std::vector<FleetMember> peers, LedgerPeerCall call_ledger_peer)
+      : archive_(sources.archive),
+        options_(sources.get_sql_options()),
+        peers_(std::move(peers)),
+        call_ledger_peer_(std::move(call_ledger_peer)) {}
 
-  const std::vector<ClusterKey> keys = read_key_file(config.key_file);
-  const LedgerRequest request{filter.account,
-                              filter.session_id,
-                              filter.gateway_id,
-                              filter.minutes.start.time_since_epoch().count(),
-                              filter.minutes.end.time_since_epoch().count(),
-                              filter.needs_every_minute};
-  std::vector<PeerReply> replies(peers.size());
-  call_members(peers, [&](const FleetMember& peer) {
-    PeerReply& reply = replies[&peer - peers.data()];
-    try {
-      reply = call_peer(peer, keys, request);
-    } catch (const std::exception& error) {
-      reply.error = fmt::format("gateway {} ({})", peer.addresses.gateway_id, error.what());
+  StoreReply operator()(const StoreRequest& request) {
+    if (request.round == StoreRound::keys && !peers_.empty()) {
+      ArchiveReader archive(archive_, options_);
+      archive_identity_ = archive.read_identity();
+      archived_sizes_ = archive.read_watermark_sizes();
+      pending_peers_ = peers_;
     }
-  });
-  std::vector<LedgerEntry> entries;
-  std::vector<std::string> errors;
-  for (PeerReply& reply : replies) {
-    std::ranges::move(std::exchange(reply.ledger_entries, {}), std::back_inserter(entries));
-    if (!reply.error.empty()) errors.push_back(reply.error);
+    const std::vector<FleetMember> peers = std::exchange(pending_peers_, {});
+    std::vector<StoreReply> replies(peers.size());
+    std::vector<std::optional<std::string>> errors(peers.size());
+    std::atomic<std::size_t> entry_count = 0;
+    call_members(peers, [&](const FleetMember& peer) {
+      try {
+        replies[&peer - peers.data()] = read_peer(peer, request, entry_count);
+      } catch (const std::exception& error) {
+        errors[&peer - peers.data()] = error.what();
+      }
+    });
+    if (entry_count > request.max_entry_count) throw EntryLimitError(request.max_entry_count);
+
+    StoreReply result{.has_all_entries = true};
+    std::optional<ArchiveReader> archive;
+    for (std::size_t index = 0; index < peers.size(); ++index) {
+      const GatewayId id = peers[index].addresses.gateway_id;
+      if (const std::optional<std::string>& error = errors[index]) {
+        if (!archive) archive.emplace(archive_, options_);
+        if (archive->covers_gateway(id, request.filter.minutes)) continue;
+        result.gaps.push_back(fmt::format("the records of gateway {} ({})", id, *error));
+        continue;
+      }
+      for (std::string& gap : replies[index].gaps) gap = fmt::format("{}, on gateway {}", gap, id);
+      if (!replies[index].has_all_entries) pending_peers_.push_back(peers[index]);
+      result.merge_reply(std::move(replies[index]), request);
+    }
+    return result;
   }
-  if (errors.empty()) return entries;
-  throw std::runtime_error(
-      fmt::format("the result would lack the records of {}; if a gateway will not return, remove it from {}, or pass "
-                  "--archive to read only one file",
-                  fmt::join(errors, ", "), list_name));
+
+ private:
+  [[nodiscard]] LedgerRequest encode_request(GatewayId peer_id, const StoreRequest& request) const {
+    const LedgerFilter& filter = request.filter;
+    const auto encode_minute = [](Minute minute) { return minute.time_since_epoch().count(); };
+    LedgerRoundRequest round{.round = request.round,
+                             .start_minute = encode_minute(filter.minutes.start),
+                             .end_minute = encode_minute(filter.minutes.end),
+                             .keys = encode_keys(request.keys),
+                             .archive_identity = archive_identity_,
+                             .archive_timeout = options_.timeout};
+    if (archived_sizes_.contains(peer_id)) {
+      for (const auto& [id, size] : archived_sizes_.at(peer_id)) {
+        round.archived_segments.push_back({id.time_since_epoch().count(), size});
+      }
+    }
+    // With a time range, release 0.2.0 would omit the baselines of other stores' entries.
+    return {filter.account,
+            filter.session_id,
+            filter.gateway_id,
+            encode_minute(Minute::min()),
+            encode_minute(Minute::max()),
+            filter.needs_every_minute || filter.minutes != MinuteRange{},
+            std::move(round)};
+  }
+
+  [[nodiscard]] PeerReply call_when_idle(const FleetMember& peer, const LedgerRequest& request) const {
+    const Timestamp deadline = get_monotonic_time() + std::min(options_.timeout, kMaxBusyPeerWait);
+    while (true) {
+      try {
+        return call_ledger_peer_(peer, request);
+      } catch (const std::runtime_error& error) {
+        if (error.what() != kTooManyLedgerQueries || get_monotonic_time() >= deadline) throw;
+      }
+      std::this_thread::sleep_for(generate_random_delay(kMaxBusyPeerRetryDelay));
+    }
+  }
+
+  /// Halves the list of keys until each request and each reply fits one message.
+  StoreReply read_peer(const FleetMember& peer, StoreRequest request, std::atomic<std::size_t>& entry_count) const {
+    StoreReply result{.has_all_entries = true};
+    for (std::vector key_lists{request.keys}; !key_lists.empty() && entry_count <= request.max_entry_count;) {
+      request.keys = key_lists.back();
+      key_lists.pop_back();
+      PeerReply reply = request.keys.size() <= kMaxRequestKeyCount
+                            ? call_when_idle(peer, encode_request(peer.addresses.gateway_id, request))
+                            : PeerReply{.ledger_round = LedgerRoundReply{.exceeds_entry_limit = true}};
+      LedgerRoundReply round = std::move(reply.ledger_round).value_or(LedgerRoundReply{.has_all_entries = true});
+      if (round.exceeds_entry_limit) {
+        if (request.keys.size() < 2) throw EntryLimitError(kMaxReplyEntryCount);
+        key_lists.push_back(request.keys.first(request.keys.size() / 2));
+        key_lists.push_back(request.keys.subspan(request.keys.size() / 2));
+        continue;
+      }
+      entry_count += reply.ledger_entries.size();
+      result.merge_reply({decode_keys(round.keys), std::move(reply.ledger_entries), round.has_all_entries,
+                          decode_keys(round.expired_keys), std::move(round.gaps)},
+                         request);
+    }
+    return result;
+  }
+
+  std::string archive_;
+  SqlOptions options_;
+  std::vector<FleetMember> peers_;
+  LedgerPeerCall call_ledger_peer_;
+  // The first round of a query sets the rest.
+  std::vector<FleetMember> pending_peers_;
+  std::string archive_identity_;
+  std::map<GatewayId, WatermarkSizes> archived_sizes_;
+};
+
+}  // namespace
+
+PeerReply answer_ledger_request(const LedgerSources& sources, const std::string& known_archive_identity,
+                                const LedgerRequest& request, std::size_t max_entry_count) {
+  check_archive_migration(sources.data_directories.front(), sources.archive);
+  if (!request.round) return answer_legacy_request(sources, request, max_entry_count);
+  const LedgerRoundRequest& round = *request.round;
+  const std::vector<ConnectionKey> keys = decode_keys(round.keys);
+  try {
+    StoreReply reply = read_gateway_store(
+        sources, known_archive_identity, round,
+        {decode_filter(request, round.start_minute, round.end_minute), round.round, keys, max_entry_count});
+    return {.ledger_entries = std::move(reply.entries),
+            .ledger_round = LedgerRoundReply{false, encode_keys(reply.keys), reply.has_all_entries,
+                                             encode_keys(reply.expired_keys), std::move(reply.gaps)}};
+  } catch (const EntryLimitError&) {
+    return {.ledger_round = LedgerRoundReply{.exceeds_entry_limit = true}};
+  }
+}
+
+StoreReader create_peer_reader(const LedgerSources& sources, std::vector<FleetMember> peers,
+                               LedgerPeerCall call_ledger_peer) {
+  return PeerReader(sources, std::move(peers), std::move(call_ledger_peer));
 }
 
 }  // namespace vuora

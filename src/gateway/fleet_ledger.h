@@ -1,41 +1,28 @@
 #pragma once
 
-// Ledger queries in a fleet whose hosts each have an SQLite archive. Endpoints hand a failed gateway's records to other
-// gateways, so even one gateway's total needs every archive.
+// Ledger queries across a fleet. Any gateway may hold a part of the answer: in an archive of its own, in a log that the
+// shared archive lacks, or as records that endpoints handed over for another gateway.
 
 #include "gateway/admin/peer_channel.h"
 #include "gateway/archive/ledger_sources.h"
-#include "gateway/directory/operation_health.h"
-#include "gateway/gateway_config.h"
 
 namespace vuora {
 
-/// Every gateway that has been in the directory, in a file. One that has left still holds a part of the ledger.
-class LedgerPeerList {
- public:
-  /// Throws InputError if the file is invalid.
-  explicit LedgerPeerList(const std::filesystem::path& data_directory);
+/// An entry's encoding takes about 300 bytes, and a reply holds 64 MB.
+inline constexpr std::size_t kMaxReplyEntryCount = 150'000;
 
-  void add_members(const std::vector<FleetMember>& members);
-  /// Writes the changes, at a limited rate. It logs a failure, and the next call tries again.
-  void save_changes(Timestamp now);
+/// `sources` are one gateway's. `known_archive_identity` may be empty; if it is the caller's, no connection to the
+/// archive is needed. Throws std::exception if the archive is unreadable.
+[[nodiscard]] PeerReply answer_ledger_request(const LedgerSources& sources, const std::string& known_archive_identity,
+                                              const LedgerRequest& request,
+                                              std::size_t max_entry_count = kMaxReplyEntryCount);
 
-  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
-  [[nodiscard]] std::vector<FleetMember> get_members() const;
+/// Throws std::exception if the call fails.
+using LedgerPeerCall = std::function<PeerReply(const FleetMember&, const LedgerRequest&)>;
 
- private:
-  std::filesystem::path path_;
-  std::map<GatewayId, FleetMember> members_;
-  bool has_unsaved_changes_ = false;
-  Timestamp next_save_time_;
-  OperationHealth disk_health_{"saving the list of ledger peers"};
-};
-
-/// Throws std::runtime_error if the entries would not fit one reply.
-[[nodiscard]] PeerReply answer_ledger_request(const LedgerSources& sources, const LedgerRequest& request);
-
-/// Returns the matching entries of each gateway that does not write to `config.archive`.
-/// Throws std::runtime_error, naming the gateways, unless all of them answer.
-[[nodiscard]] std::vector<LedgerEntry> fetch_peer_entries(const GatewayConfig& config, const LedgerFilter& filter);
+/// Returns LedgerSources::read_peers for `sources`, which must have an archive. A peer that does not answer is a gap,
+/// unless that archive shows that it has the peer's records.
+[[nodiscard]] StoreReader create_peer_reader(const LedgerSources& sources, std::vector<FleetMember> peers,
+                                             LedgerPeerCall call_ledger_peer);
 
 }  // namespace vuora

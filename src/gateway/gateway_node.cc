@@ -6,7 +6,7 @@
 
 #include "core/base/overloaded.h"
 #include "core/protocol/hex.h"
-#include "gateway/archive/sql_connection.h"
+#include "gateway/fleet_ledger.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"
@@ -66,12 +66,15 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
     set_members(config.gateways);
     fleet_.set_current(true);
   } else {
-    if (!is_postgres_uri(config.archive)) ledger_peers_.emplace(config.data_directory);
     directory_.emplace(config.etcd, config.get_local_member(), config.gateways, config.data_directory / "members.json");
+    ledger_peers_.emplace(config, [this] {
+      const LedgerHealth health = ledger_.get_health();
+      return health.used_slot_count > 0 || health.log_bytes > 0;
+    });
     poll_directory();
-    save_members();
+    directory_->update_cache();
     member_save_task_.emplace("vuora-members", [this] {
-      save_members();
+      directory_->update_cache();
       return kMemberSaveInterval;
     });
   }
@@ -98,15 +101,11 @@ void GatewayNode::poll_directory() {
     directory_->set_policy_holders(replicator_->list_holders());
   }
   fleet_.set_current(is_connected);
+  ledger_peers_->set_directory_connected(is_connected);
 }
 
-void GatewayNode::save_members() {
-  directory_->update_cache();
-  if (!ledger_peers_) return;
-  std::unique_lock lock(unsaved_members_mutex_);
-  for (const auto& [gateway_id, member] : std::exchange(unsaved_members_, {})) ledger_peers_->add_members({member});
-  lock.unlock();
-  if (fleet_.is_complete()) ledger_peers_->save_changes(get_monotonic_time());
+std::vector<FleetMember> GatewayNode::list_ledger_peers() const {
+  return ledger_peers_ ? ledger_peers_->list_peers() : fleet_.sample_peers();
 }
 
 void GatewayNode::reload_config(const GatewayConfig& config) {
@@ -166,10 +165,7 @@ void GatewayNode::set_members(const std::vector<FleetMember>& members) {
   const bool had_peers = fleet_.get_member_count() > 1;
   fleet_.set_members(members, directory_.has_value());
   if (replicator_) replicator_->update_holders();
-  if (ledger_peers_) {
-    const std::scoped_lock lock(unsaved_members_mutex_);
-    for (const FleetMember& member : fleet_.get_members()) unsaved_members_[member.addresses.gateway_id] = member;
-  }
+  if (ledger_peers_) ledger_peers_->add_members(fleet_.get_members());
   if (member_save_task_) member_save_task_->request_iteration();
   if (data_plane_ && (had_peers || !members.empty())) publish_members();
 }
@@ -188,7 +184,9 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
   const Overloaded peer_handlers{
       [this](const PolicyPush& push) { return replicator_->handle_push(push); },
       [this](const PolicyPull& pull) { return replicator_->handle_pull(pull); },
-      [sources](const LedgerRequest& request) { return answer_ledger_request(sources, request); },
+      [this, sources](const LedgerRequest& request) {
+        return answer_ledger_request(sources, ledger_.get_archive_identity(), request);
+      },
       [this](const LedgerPush& push) {
         return PeerReply{.error = ledger_.store_peer_entries(push.entries) ? "" : "its ledger's backlog is full"};
       },

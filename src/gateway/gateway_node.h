@@ -7,7 +7,7 @@
 #include "gateway/archive/ledger_service.h"
 #include "gateway/data_plane.h"
 #include "gateway/directory/etcd_directory.h"
-#include "gateway/fleet_ledger.h"
+#include "gateway/ledger_peer_list.h"
 #include "gateway/ledger_pusher.h"
 
 namespace vuora {
@@ -32,19 +32,17 @@ class GatewayNode final : public ManagedGateway {
   [[nodiscard]] GatewaySnapshot take_snapshot() override;
   void start_drain() override;
   [[nodiscard]] bool is_draining() const override { return is_draining_; }
+  [[nodiscard]] std::vector<FleetMember> list_ledger_peers() const override;
 
  private:
   void set_members(const std::vector<FleetMember>& members);
   [[nodiscard]] GatewaySnapshot create_snapshot();
   void publish_members();
-  void save_members();
   void start_servers(const GatewayConfig& config);
 
   GatewayCoreConfig core_config_;
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> is_stopping_ = false;
-  std::mutex unsaved_members_mutex_;
-  std::map<GatewayId, FleetMember> unsaved_members_;  // For `ledger_peers_`.
   std::mutex snapshot_mutex_;
   Timestamp snapshot_start_time_;
   GatewaySnapshot snapshot_;
@@ -55,7 +53,7 @@ class GatewayNode final : public ManagedGateway {
   Fleet fleet_;
   LedgerPusher ledger_pusher_{fleet_, policy_};
   LedgerService ledger_;
-  std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd and SQLite.
+  std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd.
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;
   std::optional<EtcdDirectory> directory_;

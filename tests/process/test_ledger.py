@@ -145,7 +145,10 @@ def test_damaged_log_is_reported(lossy_run, tmp_path):
     shutil.copytree(list_data_directories(lossy_run)[0] / "ledger", tmp_path / "ledger")
     segment = next(tmp_path.glob("ledger/history-*"))
     segment.write_bytes(segment.read_bytes()[:-1])
-    assert segment.name in run_vuora("ledger", "--data-directory", tmp_path).stderr
+    result = run_vuora("ledger", "--data-directory", tmp_path, "--format", "json", check=False)
+    assert result.returncode == 3
+    assert segment.name in result.stderr
+    assert json.loads(result.stdout)
 
 
 @pytest.mark.parametrize(("version", "expected_records"), [(1, {"may_lack_tail"}), (2, {"complete", "may_lack_tail"})])

@@ -14,6 +14,10 @@ void ConnectionHistory::add_entry(const LedgerEntry& entry) {
   if (!is_new) merge_entry(position->second, entry);
 }
 
+void ConnectionHistory::add_history(const ConnectionHistory& other) {
+  for (const auto& [minute, entry] : other.entries_) add_entry(entry);
+}
+
 void ConnectionHistory::merge_inner_entries(MinuteRange minutes) {
   const auto end = entries_.lower_bound(minutes.end);
   auto position = entries_.lower_bound(minutes.start);

@@ -25,12 +25,16 @@ struct MinuteTotals {
 class ConnectionHistory {
  public:
   void add_entry(const LedgerEntry& entry);
+  void add_history(const ConnectionHistory& other);
   /// Keeps only the first and the last entry within `minutes`. The others merge into the last.
   void merge_inner_entries(MinuteRange minutes);
 
   /// The getters require at least one entry.
   [[nodiscard]] ConnectionKey get_key() const { return entries_.begin()->second.get_key(); }
   [[nodiscard]] const std::map<Minute, LedgerEntry>& get_entries() const { return entries_; }
+  [[nodiscard]] bool is_within(MinuteRange minutes) const {
+    return minutes.contains(entries_.begin()->first) && minutes.contains(entries_.rbegin()->first);
+  }
 
   /// Returns the best copy of each record. A `live` record that was not refreshed shortly before `now` counts as
   /// interrupted. The default is for reading after every gateway has stopped.

@@ -112,6 +112,8 @@ void Ledger::flush_tasks(LedgerTime now) {
   for (const LedgerTask task : kEnumValues<LedgerTask>) flush_task(task, now);
 }
 
+Minute Ledger::get_current_minute() const { return components_->collector.get_minute(); }
+
 LedgerTotals Ledger::get_totals() const { return components_->collector.get_totals(); }
 
 LedgerHealth Ledger::get_health(Timestamp now) const {

@@ -29,7 +29,7 @@ class Ledger {
   ~Ledger();
 
   [[nodiscard]] LedgerSink& get_sink();
-  /// Queues the final entries of a predecessor whose slots are not in `slot_region`.
+  /// Queues the entries of a predecessor that are not in `slot_region`.
   void import_entries(std::vector<LedgerEntry> entries, Timestamp now);
   /// Queues what another gateway's `copy_urgent_entries` has sent. Returns false if the backlog is full.
   [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries, Timestamp now);
@@ -43,6 +43,8 @@ class Ledger {
   Timestamp run_tasks(LedgerTime now);
   void flush_tasks(LedgerTime now);
 
+  /// Every entry of the earlier minutes has been queued.
+  [[nodiscard]] Minute get_current_minute() const;
   /// Returns the current sum over the connections that this instance opened.
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health(Timestamp now) const;

@@ -6,9 +6,10 @@
 
 #include "core/ledger/ledger_entry.h"
 #include "core/ledger/retention_clock.h"
-#include "core/protocol/types.h"
 
 namespace vuora {
+
+using BacklogPreserver = std::function<void(std::vector<LedgerEntry>)>;
 
 struct LedgerConfig {
   GatewayId gateway_id = 0;
@@ -25,6 +26,8 @@ struct LedgerConfig {
   /// Gets the records that neither endpoint holds, to copy them to another host. It must not block.
   /// An entry with only a client record is for the metrics of the gateway that had its connection.
   std::function<void(const std::vector<LedgerEntry>&)> copy_urgent_entries = [](const auto&) {};
+  /// Gets the entries that are only in memory, before the slots move on to another minute. It must not block.
+  BacklogPreserver preserve_backlog = [](const std::vector<LedgerEntry>&) {};
 };
 
 /// Simultaneous readings of both clocks.

@@ -41,6 +41,8 @@ struct LedgerEntry {
   [[nodiscard]] const ConnectionIdentity& get_identity() const;
   [[nodiscard]] ConnectionKey get_key() const;
   [[nodiscard]] Minute get_minute() const;
+  /// Returns whether endpoints supplied all of its records.
+  [[nodiscard]] bool is_handover() const { return !gateway || gateway->origin == RecordOrigin::handover; }
   bool operator==(const LedgerEntry&) const = default;
 };
 

@@ -67,6 +67,7 @@ SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, cons
       is_upload_requested_(states_.size()),
       handle_upload_request_(config.wake_urgent_task),
       copy_entries_(config.copy_urgent_entries),
+      preserve_backlog_(config.preserve_backlog),
       collect_time_(now.monotonic),
       is_announced_(states_.size()),
       next_snapshot_time_(now.monotonic) {
@@ -80,7 +81,7 @@ SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, cons
   }
   retire_closed_slots(now.monotonic);
   totals_ = ProcessTotals(kCorrectableEntriesPerSlot * states_.size());  // Without the predecessor's records.
-  table_.set_minute(floor_to_minute(now.wall));
+  start_minute(floor_to_minute(now.wall));
 }
 
 std::unique_ptr<LedgerSlot> SlotCollector::open_slot(const ConnectionIdentity& identity, std::string_view account) {
@@ -131,7 +132,7 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
   distribute_client_records();
   if (floor_to_minute(now.wall) != table_.get_minute()) {
     backlog_.append_batch(BatchKind::minute, read_unretired_entries(), now.monotonic);
-    table_.set_minute(floor_to_minute(now.wall));
+    start_minute(floor_to_minute(now.wall));
     const std::scoped_lock sink_lock(sink_mutex_);
     handover_record_counts_.clear();
     handed_over_ids_.clear();
@@ -164,6 +165,15 @@ void SlotCollector::copy_abandoned_entry(const LedgerEntry& entry) {
   if (entry.get_identity().epoch == 0 || handed_over_ids_.contains(entry.get_identity().connection_id)) return;
   lock.unlock();
   copy_entries_({entry});
+}
+
+void SlotCollector::start_minute(Minute minute) {
+  std::vector<LedgerEntry> entries;
+  for (const EntryBatch& batch : backlog_.get_unsaved_batches()) {
+    entries.insert(entries.end(), batch.entries->begin(), batch.entries->end());
+  }
+  preserve_backlog_(std::move(entries));
+  table_.set_minute(minute);
 }
 
 void SlotCollector::free_saved_slots() {

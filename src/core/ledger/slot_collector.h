@@ -34,6 +34,7 @@ class SlotCollector final : public LedgerSink {
   /// Returns the entries of the slots that have requested an upload since the last call.
   [[nodiscard]] std::vector<LedgerEntry> take_urgent_entries();
 
+  [[nodiscard]] Minute get_minute() const { return table_.get_minute(); }
   [[nodiscard]] LedgerTotals get_totals() const;
   /// Corrects get_totals with a record that was handed over to another gateway.
   void add_returned_record(const ClientRecord& record);
@@ -54,6 +55,7 @@ class SlotCollector final : public LedgerSink {
   /// Copies `entry` to another host unless its client has survived to hand the connection over.
   void copy_abandoned_entry(const LedgerEntry& entry);
   void free_saved_slots();
+  void start_minute(Minute minute);
   /// Queues a first entry of each new connection, without which the archive would call its account's total complete.
   void announce_opened_slots(Timestamp now);
   /// Returns false if the session has exceeded its limit.
@@ -69,6 +71,7 @@ class SlotCollector final : public LedgerSink {
   std::atomic<bool> has_upload_request_ = false;
   std::function<void()> handle_upload_request_;
   decltype(LedgerConfig::copy_urgent_entries) copy_entries_;
+  BacklogPreserver preserve_backlog_;
   std::atomic<Timestamp> collect_time_;
 
   mutable std::mutex sink_mutex_;  // Sending threads take this lock, but never `collect_mutex_`.

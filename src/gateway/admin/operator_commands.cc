@@ -89,7 +89,9 @@ void print_status(AdminClient& client, const StatusQuery& query, TableFormat for
   if (query.gateway_id) path = fmt::format("/v1/gateways/{}", *query.gateway_id);
   if (query.session_id) path = fmt::format("/v1/sessions/{}", *query.session_id);
   if (query.minute_count) path += fmt::format("?minutes={}", *query.minute_count);
-  print_json_report(std::cout, format, client.send_get(path), query.table_name);
+  const Json report = client.send_get(path);
+  print_json_report(std::cout, format, report, query.table_name);
+  if (report.contains("history_warning")) throw std::runtime_error(report.at("history_warning").get<std::string>());
 }
 
 void drain_gateway(AdminClient& client, std::optional<GatewayId> gateway_id, Duration timeout, TableFormat format) {

@@ -132,13 +132,20 @@ TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKe
   std::rethrow_exception(error);
 }
 
+Duration choose_reply_timeout(const PeerRequest& request) {
+  const auto* ledger_request = std::get_if<LedgerRequest>(&request);
+  if (ledger_request == nullptr) return kPeerTimeout;
+  if (!ledger_request->round) return kLedgerReplyTimeout;
+  return std::min(ledger_request->round->archive_timeout + kPeerTimeout, kLedgerReplyTimeout);
+}
+
 PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey> file_keys,
                             const PeerRequest& request) {
   const Duration timeout = std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout : kPeerTimeout;
   TlsConnection connection = connect_to_peer(peer, file_keys, timeout);
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
   stream.send_message(request);
-  auto reply = stream.receive_message<PeerReply>(timeout);
+  auto reply = stream.receive_message<PeerReply>(choose_reply_timeout(request));
   if (!reply.error.empty()) throw std::runtime_error(reply.error);
   return reply;
 }
@@ -212,7 +219,7 @@ PeerReply PeerServer::dispatch_request(const PeerRequest& request, bool has_own_
   if (!std::holds_alternative<LedgerRequest>(request)) return create_reply();
   PeerReply reply = ++ledger_query_count_ <= kMaxConcurrentLedgerQueries && has_own_thread
                         ? create_reply()
-                        : PeerReply{.error = "it is answering too many ledger queries"};
+                        : PeerReply{.error = std::string(kTooManyLedgerQueries)};
   --ledger_query_count_;
   return reply;
 }

@@ -9,7 +9,7 @@
 #include <atomic>
 #include <variant>
 
-#include "core/ledger/ledger_entry.h"
+#include "gateway/admin/ledger_messages.h"
 #include "gateway/admin/policy_store.h"
 #include "gateway/directory/fleet_member.h"
 #include "platform/io/thread_group.h"
@@ -40,16 +40,6 @@ struct GatewayRequest {
   std::optional<FleetMember> caller;   // Set by a gateway that the peer may not find in the directory.
 };
 
-/// The peer replies with the matching entries of its log and its archive.
-struct LedgerRequest {
-  std::optional<std::string> account;
-  std::optional<SessionId> session_id;
-  std::optional<GatewayId> gateway_id;
-  std::int64_t start_minute = 0;  // Since 1970, as is the next.
-  std::int64_t end_minute = 0;
-  bool needs_every_minute = false;
-};
-
 /// The peer adds the entries to its ledger. Release 0.2.0 closes the connection.
 struct LedgerPush {
   std::vector<LedgerEntry> entries;
@@ -70,6 +60,7 @@ struct PeerReply {
   std::vector<SessionId> active_session_ids;                // For GatewayRequest, as are the next two.
   std::vector<SessionId> standby_session_ids;               // Those with both ends attached.
   std::string log_error;                                    // Why the reply to get_session lacks `ledger_entries`.
+  std::optional<LedgerRoundReply> ledger_round;             // For a LedgerRequest with a round.
 };
 
 /// The peer did not answer in time, so it may still be running.

@@ -189,9 +189,9 @@ class ArchivedTable {
 
 bool has_table(SqlConnection& connection, std::string_view table) {
   bool is_found = false;
-  connection.execute_statement(
-      boost::replace_first_copy(std::string(connection.get_dialect().find_schema), "ledger_schema", table), {},
-      [&](const SqlRow&) { is_found = true; });
+  connection.execute_statement(std::string(connection.get_dialect().list_tables), {}, [&](const SqlRow& row) {
+    is_found = is_found || view_as_text(row.get_bytes(0)) == table;
+  });
   return is_found;
 }
 

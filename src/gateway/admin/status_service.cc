@@ -4,12 +4,13 @@
 
 #include "gateway/admin/metrics.h"
 #include "gateway/admin/request_fields.h"
+#include "gateway/fleet_ledger.h"
 #include "platform/io/clock.h"
 
 namespace vuora {
 namespace {
 
-/// Every gateway adds this much of its own log, because the archive may lag, be down or not be shared. A longer scan
+/// Every gateway adds this much of its own log, because the archive may be down. A longer scan
 /// could exceed the timeout of a peer's call.
 constexpr std::chrono::minutes kDefaultHistory = 1h;
 constexpr std::chrono::minutes kMaxHistory = std::chrono::days{31};
@@ -185,6 +186,42 @@ StatusService::FleetReplies StatusService::call_all_members(const GatewayRequest
   return replies;
 }
 
+SessionHistory StatusService::read_session_history(SessionId session_id, WallTime start_time,
+                                                   const FleetReplies& replies) const {
+  const auto call_ledger_peer = [&](const FleetMember& peer, const LedgerRequest& request) {
+    for (const Json& document : replies.documents) {
+      // A second timeout would only delay the report.
+      if (document.contains("error") && document.at("gateway_id") == peer.addresses.gateway_id) {
+        throw std::runtime_error(document.at("error").get<std::string>());
+      }
+    }
+    if (const auto error = replies.log_errors.find(peer.addresses.gateway_id); error != replies.log_errors.end()) {
+      throw std::runtime_error(fmt::format("the log of gateway {} is unreadable: {}", error->first, error->second));
+    }
+    return call_peer(peer, policy_, request);
+  };
+  const auto create_reader = [&](const LedgerSources& sources) -> StoreReader {
+    try {
+      return create_peer_reader(sources, gateway_.list_ledger_peers(), call_ledger_peer);
+    } catch (const std::exception& error) {
+      return [gap = fmt::format("the records of other gateways ({})", error.what())](const StoreRequest&) {
+        return StoreReply{.has_all_entries = true, .gaps = {gap}};
+      };
+    }
+  };
+  SessionHistory history;
+  try {
+    history = ledger_.read_session_history(session_id, start_time, replies.ledger_entries, create_reader);
+  } catch (const std::runtime_error& error) {
+    history.gaps.push_back(fmt::format("every entry ({})", error.what()));
+  }
+  if (!history.archive_error.empty()) {
+    history.gaps.push_back(
+        fmt::format("archived entries, since only the last hour of the logs was read ({})", history.archive_error));
+  }
+  return history;
+}
+
 Json StatusService::get_session_report(const HttpRequest& request) const {
   const SessionId session_id = parse_parameter("the session id", request.path_parameter);
   std::chrono::minutes duration = kDefaultHistory;
@@ -197,19 +234,9 @@ Json StatusService::get_session_report(const HttpRequest& request) const {
          !replies.has_unreachable_member && get_monotonic_time() < deadline) {
     replies = call_all_members({GatewayOperation::get_session, session_id});
   }
-  SessionHistory history;
-  std::vector<std::string> warnings;
-  try {
-    history = ledger_.read_session_history(session_id, get_wall_time() - duration, replies.ledger_entries);
-  } catch (const std::runtime_error& error) {
-    replies.log_errors[fleet_.get_local_id()] = error.what();
-  }
+  const SessionHistory history = read_session_history(session_id, get_wall_time() - duration, replies);
   Json report = describe_session(session_id, replies.documents, history.minutes);
-  if (!history.archive_error.empty()) warnings.push_back("only the last hour is complete; " + history.archive_error);
-  for (const auto& [gateway_id, error] : replies.log_errors) {
-    warnings.push_back(fmt::format("the log of gateway {} is unreadable ({})", gateway_id, error));
-  }
-  if (!warnings.empty()) report["history_warning"] = fmt::format("{}", fmt::join(warnings, "; "));
+  if (!history.gaps.empty()) report["history_warning"] = describe_gaps(history.gaps);
   return report;
 }
 

@@ -16,6 +16,8 @@ class ManagedGateway {
   [[nodiscard]] virtual GatewaySnapshot take_snapshot() = 0;
   virtual void start_drain() = 0;
   [[nodiscard]] virtual bool is_draining() const = 0;
+  /// Returns the other gateways that may hold a part of the ledger. Throws std::exception if they are unknown.
+  [[nodiscard]] virtual std::vector<FleetMember> list_ledger_peers() const = 0;
 };
 
 /// The operator's part of the admin API: health, metrics, status and drain. It forwards a request for another gateway
@@ -48,6 +50,8 @@ class StatusService {
   [[nodiscard]] PeerReply call_member(const FleetMember& member, const GatewayRequest& request) const;
   [[nodiscard]] Json call_selected_gateway(GatewayOperation operation, const HttpRequest& request) const;
   [[nodiscard]] FleetReplies call_all_members(const GatewayRequest& request) const;
+  [[nodiscard]] SessionHistory read_session_history(SessionId session_id, WallTime start_time,
+                                                    const FleetReplies& replies) const;
   [[nodiscard]] Json get_session_report(const HttpRequest& request) const;
 
   ManagedGateway& gateway_;

@@ -1,10 +1,11 @@
 #include "gateway/archive/archive_schema.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include <bit>
 #include <boost/endian/conversion.hpp>
+#include <set>
 
 #include "core/ledger/archive.h"
 #include "core/protocol/codec.h"
@@ -41,6 +42,16 @@ constexpr std::array kIndexes{
     "ledger_connections_by_gateway ON ledger_connections (gateway_id, last_minute, first_minute)",
     "ledger_connections_by_time ON ledger_connections (last_minute, first_minute)",
 };
+
+/// `ledger_expired` has the keys of deleted connections, with the retention's limit at that time.
+constexpr std::array kAddedTables{
+    "ledger_progress (uploader_id BIGINT PRIMARY KEY, end_minute BIGINT NOT NULL, is_stopped BIGINT NOT NULL)",
+    R"(ledger_expired (
+         session_id BIGINT, connection_id BIGINT, expiry_minute BIGINT NOT NULL,
+         PRIMARY KEY (session_id, connection_id)))",
+};
+
+constexpr std::array kAddedIndexes{"ledger_expired_by_time ON ledger_expired (expiry_minute)"};
 
 /// Each number is its byte count, then its significant bytes in big-endian order. That preserves the order of ranks.
 void append_rank(const RecordRank& rank, ByteVector& output) {
@@ -101,18 +112,21 @@ std::optional<Record> decode_record(ByteView bytes) {
 
 }  // namespace
 
-bool has_archive_schema(SqlConnection& connection) {
-  bool has_schema = false;
-  connection.execute_statement(std::string(connection.get_dialect().find_schema), {},
-                               [&](const SqlRow&) { has_schema = true; });
-  if (!has_schema) return false;
+ArchiveSchema read_archive_schema(SqlConnection& connection) {
+  std::set<std::string> tables;
+  connection.execute_statement(std::string(connection.get_dialect().list_tables), {},
+                               [&](const SqlRow& row) { tables.emplace(view_as_text(row.get_bytes(0))); });
+  if (!tables.contains("ledger_schema")) return ArchiveSchema::absent;
   connection.execute_statement("SELECT version FROM ledger_schema", {}, [](const SqlRow& row) {
     if (row.get_integer(0) == kSchemaVersion) return;
     throw ArchiveError(fmt::format("archive: the schema has version {}, and this release supports version {}",
                                    row.get_integer(0), kSchemaVersion));
   });
-  return true;
+  return tables.contains("ledger_progress") && tables.contains("ledger_expired") ? ArchiveSchema::current
+                                                                                 : ArchiveSchema::initial;
 }
+
+bool has_archive_schema(SqlConnection& connection) { return read_archive_schema(connection) != ArchiveSchema::absent; }
 
 void create_archive_schema(SqlConnection& connection) {
   const SqlDialect& dialect = connection.get_dialect();
@@ -124,7 +138,16 @@ void create_archive_schema(SqlConnection& connection) {
     for (const char* index : kIndexes) execute_sql(fmt::format("CREATE INDEX {}", index));
     execute_sql(fmt::format("INSERT INTO ledger_schema VALUES ({})", kSchemaVersion));
   }
+  // The restore of an earlier release's dump leaves these in place.
+  for (const char* table : kAddedTables) {
+    execute_sql(fmt::format("CREATE TABLE IF NOT EXISTS {} {}", table, dialect.table_options));
+  }
+  for (const char* index : kAddedIndexes) execute_sql(fmt::format("CREATE INDEX IF NOT EXISTS {}", index));
   execute_sql("COMMIT");
+}
+
+std::string repeat_list_item(std::string_view item, std::size_t count) {
+  return fmt::to_string(fmt::join(std::vector(count, item), ","));
 }
 
 SqlValue encode_column(const std::optional<GatewayCopy>& copy) { return encode_record(copy); }

@@ -7,9 +7,23 @@
 
 namespace vuora {
 
-/// Returns whether the tables exist. Throws ArchiveError if a later release created them.
+/// Well within both databases' limits on parameters, which are 32,766 and 65,535.
+inline constexpr std::size_t kMaxRowsPerStatement = 128;
+
+/// An `initial` schema, of releases up to 0.2.0, lacks `ledger_progress` and `ledger_expired`. They ignore both tables.
+enum class ArchiveSchema : std::uint8_t { absent, initial, current };
+
+/// A row of `ledger_progress`. The archive has all of the gateway's entries before `end_minute`, and the rest too if
+/// the gateway `is_stopped`.
+struct UploadProgress {
+  Minute end_minute;
+  bool is_stopped = false;
+};
+
+/// Both throw ArchiveError if a later release created the tables.
+[[nodiscard]] ArchiveSchema read_archive_schema(SqlConnection& connection);
 [[nodiscard]] bool has_archive_schema(SqlConnection& connection);
-/// Several gateways may call this at once.
+/// Creates the missing tables. Several gateways may call this at once.
 void create_archive_schema(SqlConnection& connection);
 
 /// Ids of 2^63 and above are stored as negative numbers.
@@ -20,6 +34,17 @@ void create_archive_schema(SqlConnection& connection);
 /// A record's column starts with its rank, so that SQL merges two copies by keeping the greater byte string.
 [[nodiscard]] SqlValue encode_column(const std::optional<GatewayCopy>& copy);
 [[nodiscard]] SqlValue encode_column(const std::optional<ClientRecord>& record);
+
+template <typename... Value>
+[[nodiscard]] SqlValues encode_row(const Value&... values) {
+  SqlValues row;
+  row.reserve(sizeof...(values));
+  (row.push_back(encode_column(values)), ...);
+  return row;
+}
+
+/// Returns `count` copies of `item`, separated by commas.
+[[nodiscard]] std::string repeat_list_item(std::string_view item, std::size_t count);
 
 [[nodiscard]] Minute decode_minute(const SqlRow& row, int column);
 /// Decodes a row that starts with a minute, a gateway record and a client record.

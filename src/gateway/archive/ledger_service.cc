@@ -12,6 +12,7 @@
 #include "gateway/archive/shared_memory.h"
 #include "gateway/archive/sql_archive.h"
 #include "gateway/archive/stall_monitor.h"
+#include "gateway/archive/upload_progress_writer.h"
 #include "platform/io/clock.h"
 #include "platform/io/periodic_task.h"
 #include "platform/io/random.h"
@@ -50,6 +51,15 @@ void report_stall(const StallMonitor& monitor, ErrorStatus& status) {
     status.current_error = fmt::format("a write has been blocked for {} s", duration / 1s);
 }
 
+std::vector<LedgerEntry> recover_backlog(const SharedMemory& memory) {
+  try {
+    return memory.read_backlog();
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("the traffic of unsaved ledger entries will count in a later minute: {}", error.what());
+    return {};
+  }
+}
+
 LedgerQuery create_session_query(const std::filesystem::path& data_directory, SessionId session_id,
                                  WallTime start_time) {
   return {.sources = {"", {data_directory}, kStatusQueryTimeout, start_time - 2min},
@@ -70,10 +80,13 @@ struct LedgerService::Components {
         backlog_time_file(config.data_directory / "archive_backlog_time.v1", clock.read_time()),
         migration(config.gateway_id, config.data_directory, config.archive),
         storage(get_ledger_directory(config.data_directory)),
+        recovered_backlog(recover_backlog(memory)),
+        progress_writer(config.gateway_id, storage, [this] { return connect_archive(); }),
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
-             config.archive_retention.value_or(0s), backlog_time_file.get_start_time(), config.copy_urgent_entries},
+             config.archive_retention.value_or(0s), backlog_time_file.get_start_time(), config.copy_urgent_entries,
+             std::bind_front(&Components::preserve_backlog, this)},
             memory.get_region(), storage, [this] { return connect_archive(); }, clock.read_time()) {}
 
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
@@ -90,6 +103,20 @@ struct LedgerService::Components {
       spdlog::warn("cannot apply the archive's retention: {}", error.what());
     }
     return now.monotonic + ArchiveRetention::kMaxInterval;
+  }
+
+  void preserve_backlog(std::vector<LedgerEntry> entries) const {
+    entries.insert(entries.end(), recovered_backlog.begin(), recovered_backlog.end());
+    try {
+      memory.write_backlog(entries);
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot keep the unsaved ledger entries in shared memory: {}", error.what());
+    }
+  }
+
+  Duration write_progress(bool is_stopping) {
+    const Minute current_minute = ledger.get_current_minute();
+    return progress_writer.write_progress(current_minute, get_health(get_monotonic_time()), is_stopping);
   }
 
   /// Saves what the next start needs besides the records.
@@ -147,6 +174,8 @@ struct LedgerService::Components {
   std::atomic<Timestamp> stop_deadline = kNever;
   StallMonitor disk_monitor;
   mutable StallMonitor archive_monitor;
+  std::vector<LedgerEntry> recovered_backlog;  // Until `ledger` has queued it.
+  UploadProgressWriter progress_writer;
   Ledger ledger;
   LedgerHealth logged_health;
   std::map<LedgerTask, std::unique_ptr<PeriodicTask>> task_threads;
@@ -154,11 +183,13 @@ struct LedgerService::Components {
   std::unique_ptr<PeriodicTask> expiry_thread;
   std::unique_ptr<PeriodicTask> clock_thread;
   std::unique_ptr<PeriodicTask> migration_thread;
+  std::unique_ptr<PeriodicTask> progress_thread;
 };
 
 LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(std::make_unique<Components>(config)) {
   SharedMemory::remove_stale_files();
   Components& components = *components_;
+  components.ledger.import_entries(std::exchange(components.recovered_backlog, {}), get_monotonic_time());
   components.ledger.import_entries(components.memory.read_orphaned_entries(), get_monotonic_time());
   for (const LedgerTask task : kEnumValues<LedgerTask>) {
     components.task_threads[task] =
@@ -175,6 +206,8 @@ LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(st
   });
   components.migration_thread =
       std::make_unique<PeriodicTask>("ledger-migrate", [&components] { return components.run_migration_step(); });
+  components.progress_thread =
+      std::make_unique<PeriodicTask>("ledger-progress", [&components] { return components.write_progress(false); });
   if (!config.archive_retention) return;
   components.expiry_thread = start_periodic_thread(
       "expiry", components.clock, [&components, retention = ArchiveRetention(config)](LedgerTime now) mutable {
@@ -193,6 +226,8 @@ LedgerService::~LedgerService() {
   components_->migration_thread = {};
   while (components_->run_migration_step() == 0s) {
   }
+  components_->progress_thread = {};
+  components_->write_progress(true);
   components_->clock_thread = {};
   components_->save_state(components_->clock.read_time());
   components_->log_health_changes(get_monotonic_time());
@@ -210,8 +245,12 @@ LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_
 
 LedgerHealth LedgerService::get_health() const { return components_->get_health(get_monotonic_time()); }
 
+std::string LedgerService::get_archive_identity() const { return components_->progress_writer.get_archive_identity(); }
+
 std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_id, WallTime start_time) const {
-  const LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
+  LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
+  // The caller's LedgerRequest finds the gaps that the archive does not fill.
+  query.sources.report_gap = [](const std::string&) {};
   std::vector<LedgerEntry> entries;
   visit_ledger(query.sources, query.filter, [&](const ConnectionHistory& history) {
     for (const auto& [minute, entry] : history.get_entries()) entries.push_back(entry);
@@ -219,19 +258,23 @@ std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_i
   return entries;
 }
 
-SessionHistory LedgerService::read_session_history(SessionId session_id, WallTime start_time,
-                                                   std::span<const LedgerEntry> peer_entries) const {
-  LedgerQuery query = create_session_query(components_->config.data_directory, session_id, start_time);
-  query.sources.archive = components_->config.archive;
-  query.sources.peer_entries = peer_entries;
+SessionHistory LedgerService::read_session_history(
+    SessionId session_id, WallTime start_time, std::span<const LedgerEntry> peer_entries,
+    const std::function<StoreReader(const LedgerSources&)>& create_peer_reader) const {
   SessionHistory history;
+  LedgerQuery log_query = create_session_query(components_->config.data_directory, session_id, start_time);
+  log_query.sources.peer_entries = peer_entries;
+  log_query.sources.report_gap = [&](const std::string& gap) { history.gaps.push_back(gap); };
+  LedgerQuery query = log_query;
+  query.sources.archive = components_->config.archive;
+  query.sources.log_start_time.reset();  // The baseline of a handover can be of any age.
+  if (create_peer_reader) query.sources.read_peers = create_peer_reader(query.sources);
   LedgerGroups groups;
   try {
     groups = run_ledger_query(query);
   } catch (const ArchiveError& error) {
     history.archive_error = error.what();
-    query.sources.archive.clear();
-    groups = run_ledger_query(query);
+    groups = run_ledger_query(log_query);
   }
   for (const auto& [key, totals] : groups) history.minutes.push_back({key.minute, totals});
   return history;
@@ -245,6 +288,7 @@ void release_shared_memory(const std::filesystem::path& data_directory) {
   FileStorage storage(directory);
   const LedgerTime now{get_monotonic_time(), get_wall_time()};
   Ledger ledger({.seed = generate_random<std::uint64_t>()}, memory.get_region(), storage, {}, now);
+  ledger.import_entries(recover_backlog(memory), now.monotonic);
   ledger.flush_task(LedgerTask::write_log, now);
   const LedgerHealth health = ledger.get_health(now.monotonic);
   if (health.unsaved_entry_count > 0) throw StorageError(health.disk.current_error);

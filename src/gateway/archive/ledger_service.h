@@ -6,6 +6,7 @@
 #include "core/ledger/ledger_config.h"
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/ledger_sink.h"
+#include "gateway/archive/ledger_sources.h"
 
 namespace vuora {
 
@@ -25,7 +26,8 @@ struct LedgerServiceConfig {
 
 struct SessionHistory {
   std::vector<MinuteTotals> minutes;
-  std::string archive_error;  // If not empty, `minutes` lacks what only the archive holds.
+  std::string archive_error;      // If not empty, `minutes` lacks what only the archive holds.
+  std::vector<std::string> gaps;  // What else it may lack. See StoreReply.
 };
 
 /// A gateway's ledger on shared memory, log files and an SQL archive, with its background threads. Thread-safe.
@@ -44,12 +46,16 @@ class LedgerService {
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health() const;
 
-  /// Returns the entries in this gateway's log that the session's minutes from `start_time` on need.
+  /// See UploadProgressWriter.
+  [[nodiscard]] std::string get_archive_identity() const;
+
+  /// Returns the session's readable entries in the log files since `start_time`, for a caller whose archive is down.
   [[nodiscard]] std::vector<LedgerEntry> read_session_entries(SessionId session_id, WallTime start_time) const;
-  /// Returns those minutes, merged from this gateway's log, `peer_entries` and the archive if it is available.
-  /// Both methods block on I/O.
-  [[nodiscard]] SessionHistory read_session_history(SessionId session_id, WallTime start_time,
-                                                    std::span<const LedgerEntry> peer_entries = {}) const;
+  /// Returns the session's minutes since `start_time`, merged from this gateway's log, `peer_entries`, and, if the
+  /// archive is available, from it and the result of `create_peer_reader`. Both methods block on I/O.
+  [[nodiscard]] SessionHistory read_session_history(
+      SessionId session_id, WallTime start_time, std::span<const LedgerEntry> peer_entries = {},
+      const std::function<StoreReader(const LedgerSources&)>& create_peer_reader = {}) const;
 
  private:
   struct Components;

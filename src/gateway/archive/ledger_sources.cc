@@ -1,23 +1,17 @@
 #include "gateway/archive/ledger_sources.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <atomic>
 #include <future>
 
-#include "core/base/error.h"
-#include "core/ledger/ledger_reader.h"
-#include "gateway/archive/archive_schema.h"
+#include "gateway/archive/archive_reader.h"
 #include "gateway/archive/file_storage.h"
-#include "gateway/archive/shared_memory.h"
-#include "gateway/archive/sql_archive.h"
+#include "gateway/archive/log_store.h"
 
 namespace vuora {
 namespace {
-
-/// Log entries are merged in memory, at about 750 bytes each.
-constexpr std::ptrdiff_t kMaxLogEntryCount = 2'000'000;
 
 bool is_missing_archive(const std::string& location) {
   if (location.empty()) return false;
@@ -25,121 +19,91 @@ bool is_missing_archive(const std::string& location) {
   return !is_postgres_uri(location) && !std::filesystem::is_regular_file(location);
 }
 
-std::set<SegmentId> find_skipped_segments(const LedgerSources& sources, std::optional<SqlArchive>& archive) {
-  std::set<SegmentId> skipped_ids;
-  std::map<SegmentId, std::size_t> sizes;
-  for (const std::filesystem::path& data_directory : sources.data_directories) {
-    for (const SegmentFile& segment : list_segments(FileStorage(get_ledger_directory(data_directory)))) {
-      if (segment.kind != SegmentKind::history) continue;
-      if (segment.id + kMaxSegmentAge < sources.log_start_time) {
-        skipped_ids.insert(segment.id);
-      } else {
-        sizes[segment.id] = segment.size;
-      }
-    }
-  }
-  if (!archive || sizes.empty()) return skipped_ids;
-  archive->visit_watermarks(sizes.begin()->first, [&](SegmentId id, std::size_t archived_size) {
-    if (sizes.contains(id) && sizes.at(id) <= archived_size) skipped_ids.insert(id);
-  });
-  return skipped_ids;
-}
-
-/// Collects the matching log entries, and merges those that the filter does not need separately.
-class LogCollector {
- public:
-  /// `entry_count` is shared by all collectors of a query.
-  LogCollector(const LedgerFilter& filter, std::atomic<std::ptrdiff_t>& entry_count)
-      : filter_(filter), entry_count_(entry_count) {}
-
-  [[nodiscard]] LedgerContents& get_contents() { return contents_; }
-
-  void add_entry(const LedgerEntry& entry) {
-    if (!filter_.matches_connection(entry)) return;
-    ConnectionHistory& history = contents_[entry.get_key()];
-    const std::ptrdiff_t previous_count = std::ssize(history.get_entries());
-    history.add_entry(entry);
-    history.merge_inner_entries({.end = filter_.minutes.start});
-    if (!filter_.needs_every_minute) history.merge_inner_entries(filter_.minutes);
-    history.merge_inner_entries({.start = filter_.minutes.end});
-    const std::ptrdiff_t added_count = std::ssize(history.get_entries()) - previous_count;
-    if (added_count != 0 && (entry_count_ += added_count) > kMaxLogEntryCount) {
-      throw InputError(
-          fmt::format("more than {} log entries match: add a filter, or read the archive", kMaxLogEntryCount));
-    }
-  }
-
- private:
-  const LedgerFilter& filter_;
-  LedgerContents contents_;
-  std::atomic<std::ptrdiff_t>& entry_count_;
-};
-
-/// Returns the segments that each of up to `thread_count` threads skips. Each reads a run of consecutive ones.
-std::vector<std::set<SegmentId>> divide_segments(const LogStorage& storage, const std::set<SegmentId>& skipped_ids,
-                                                 std::size_t thread_count) {
-  std::vector<SegmentFile> segments = list_segments(storage);
-  std::erase_if(segments, [&](const SegmentFile& segment) {
-    return segment.kind != SegmentKind::history || skipped_ids.contains(segment.id);
-  });
-  std::set<SegmentId> all_ids = skipped_ids;
-  for (const SegmentFile& segment : segments) all_ids.insert(segment.id);
-  std::vector ids_by_thread(std::clamp<std::size_t>(segments.size(), 1, thread_count), all_ids);
-  for (std::size_t index = 0; index < segments.size(); ++index) {
-    ids_by_thread[index * ids_by_thread.size() / segments.size()].erase(segments[index].id);
-  }
-  return ids_by_thread;
-}
-
-/// May visit an entry several times, because each thread reads the open connections.
-void visit_data_directories(const LedgerSources& sources, const LedgerFilter& filter,
-                            const std::set<SegmentId>& skipped_ids, std::size_t thread_count,
-                            const EntryVisitor& visit_entry) {
-  std::atomic<std::ptrdiff_t> entry_count = 0;
-  for (const std::filesystem::path& data_directory : sources.data_directories) {
-    const std::filesystem::path directory = get_ledger_directory(data_directory);
-    const std::optional<SharedMemory> memory = SharedMemory::open_for_reading(directory);
-    const FileStorage storage(directory);
-    const GatewayLedgerView view{storage, memory ? memory->get_region() : ByteView{},
-                                 memory && memory->has_running_writer()};
-    const auto read_segments = [&](const std::set<SegmentId>& thread_skipped_ids) {
-      LogCollector collector(filter, entry_count);
-      const auto add_entry = [&](const LedgerEntry& entry) { collector.add_entry(entry); };
-      std::vector<std::string> names = visit_gateway_entries(view, thread_skipped_ids, add_entry, filter.session_id);
-      return std::pair(std::move(collector.get_contents()), std::move(names));
-    };
-    std::vector<std::future<std::pair<LedgerContents, std::vector<std::string>>>> results;
-    for (const std::set<SegmentId>& ids : divide_segments(storage, skipped_ids, thread_count)) {
-      results.push_back(std::async(results.empty() ? std::launch::deferred : std::launch::async, read_segments, ids));
-    }
-    std::set<std::string> damaged_names;
-    for (auto& result : results) {
-      auto [contents, names] = result.get();
-      damaged_names.insert(names.begin(), names.end());
-      for (auto position = contents.begin(); position != contents.end(); position = contents.erase(position)) {
-        for (const auto& [minute, entry] : position->second.get_entries()) visit_entry(entry);
-      }
-    }
-    for (const std::string& name : damaged_names) sources.report_damaged_file(directory / name);
-  }
-}
-
-std::optional<SqlArchive> open_archive(const LedgerSources& sources) {
+std::optional<ArchiveReader> open_archive(const LedgerSources& sources) {
   if (sources.archive.empty()) return std::nullopt;
-  return SqlArchive(sources.archive, {.timeout = sources.archive_timeout, .is_cancelled = sources.is_cancelled});
+  return ArchiveReader(sources.archive, sources.get_sql_options());
 }
 
-/// `log_contents` holds the same partition.
-void visit_partition(std::optional<SqlArchive> archive, LedgerContents& log_contents, const LedgerFilter& filter,
-                     ConnectionPartition partition, const HistoryVisitor& visit_history) {
-  const auto visit_with_log_entries = [&](ConnectionHistory& history) {
-    if (const auto log_history = log_contents.extract(history.get_key())) {
-      for (const auto& [minute, entry] : log_history.mapped().get_entries()) history.add_entry(entry);
-    }
-    visit_history(history);
+void sort_unique_keys(std::vector<ConnectionKey>& keys) {
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+}
+
+/// Returns what the logs and the other gateways hold of each connection that may match `filter`.
+StoreReply read_other_stores(const LedgerSources& sources, const LedgerFilter& filter,
+                             std::optional<ArchiveReader>& archive, std::size_t thread_count) {
+  WatermarkSizes archived_sizes;
+  if (archive && !sources.data_directories.empty()) {
+    for (auto& [uploader_id, sizes] : archive->read_watermark_sizes()) archived_sizes.merge(sizes);
+  }
+  std::vector<StoreReader> stores;
+  if (sources.read_peers) stores.push_back(sources.read_peers);
+  stores.emplace_back(
+      [&](const StoreRequest& request) { return read_log_store(sources, archived_sizes, request, thread_count); });
+
+  StoreReply result;
+  const auto run_round = [&](StoreRound round, std::vector<ConnectionKey> keys) {
+    sort_unique_keys(keys);
+    const StoreRequest request{filter, round, keys};
+    if (round != StoreRound::keys && keys.empty()) return;
+    std::erase_if(stores, [&](const StoreReader& read_store) {
+      StoreReply reply = read_store(request);
+      const bool has_all_entries = reply.has_all_entries;
+      result.merge_reply(std::move(reply), request);
+      return has_all_entries;
+    });
   };
-  if (archive) archive->visit_histories(filter, visit_with_log_entries, partition);
-  for (auto& [key, history] : log_contents) visit_history(history);
+  const auto add_archived_keys = [&](const StoreRequest& request) {
+    if (archive && !stores.empty())
+      std::ranges::move(archive->read_store(request).keys, std::back_inserter(result.keys));
+  };
+  result.entries.assign(sources.peer_entries.begin(), sources.peer_entries.end());
+  run_round(StoreRound::keys, {});
+  add_archived_keys({filter});
+  for (const LedgerEntry& entry : result.entries) {
+    if (filter.matches_connection(entry) && filter.minutes.contains(entry.get_minute())) {
+      result.keys.push_back(entry.get_key());
+    }
+  }
+  if (!filter.needs_every_minute) {
+    // The totals suffice for a connection that is within the time range in every store.
+    run_round(StoreRound::totals, std::exchange(result.keys, {}));
+    std::vector<ConnectionKey> held_keys;
+    for (const LedgerEntry& entry : result.entries) {
+      (filter.minutes.contains(entry.get_minute()) ? held_keys : result.keys).push_back(entry.get_key());
+    }
+    sort_unique_keys(held_keys);
+    if (filter.minutes != MinuteRange{}) add_archived_keys({filter, StoreRound::totals, held_keys});
+  }
+  run_round(StoreRound::minutes, std::exchange(result.keys, {}));
+  sort_unique_keys(result.expired_keys);
+  return result;
+}
+
+/// `other_contents` holds the same partition.
+void visit_partition(std::optional<ArchiveReader> archive, LedgerContents other_contents,
+                     std::vector<ConnectionKey> expired_keys, const LedgerFilter& filter, ConnectionPartition partition,
+                     const HistoryVisitor& visit_history) {
+  // After the retention has deleted a connection, a late handover would book all of its traffic again.
+  LedgerContents handovers;
+  std::vector<ConnectionKey> handover_keys;
+  const auto visit_matching_history = [&](ConnectionHistory& history) {
+    const LedgerEntry latest = history.get_latest_entry();
+    if (!filter.matches_connection(latest)) return;
+    if (latest.is_handover()) {
+      handovers[handover_keys.emplace_back(latest.get_key())] = std::move(history);
+    } else {
+      visit_history(history);
+    }
+  };
+  if (archive) {
+    archive->visit_histories(filter, partition, std::move(other_contents), visit_matching_history);
+    std::ranges::move(archive->find_expired_keys(handover_keys), std::back_inserter(expired_keys));
+  } else {
+    for (auto& [key, history] : other_contents) visit_matching_history(history);
+  }
+  for (const ConnectionKey& key : expired_keys) handovers.erase(key);
+  for (auto& [key, history] : handovers) visit_history(history);
 }
 
 }  // namespace
@@ -163,33 +127,42 @@ void validate_ledger_sources(const LedgerSources& sources) {
   }
 }
 
+std::string describe_gaps(const std::vector<std::string>& gaps) {
+  return fmt::format("the result may lack {}", fmt::join(gaps, ", and "));
+}
+
 void visit_ledger(const LedgerSources& sources, const LedgerFilter& filter, const HistoryVisitor& visit_history) {
   visit_ledger_in_parallel(sources, filter, {&visit_history, 1});
 }
 
 void visit_ledger_in_parallel(const LedgerSources& sources, const LedgerFilter& filter,
                               std::span<const HistoryVisitor> visitors) {
-  std::optional<SqlArchive> archive = open_archive(sources);
+  std::optional<ArchiveReader> archive = open_archive(sources);
   const std::size_t count = visitors.size();
-  std::vector<LedgerContents> log_partitions(count);
-  const auto add_log_entry = [&](const LedgerEntry& entry) {
-    log_partitions[entry.get_key().second % count][entry.get_key()].add_entry(entry);
+  StoreReply others = read_other_stores(sources, filter, archive, count);
+  const std::set gaps(others.gaps.begin(), others.gaps.end());
+  if (!gaps.empty() && !sources.report_gap) throw StorageError(describe_gaps({gaps.begin(), gaps.end()}));
+  std::ranges::for_each(gaps, sources.report_gap);
+  std::vector<LedgerContents> partitions(count);
+  for (const LedgerEntry& entry : std::exchange(others.entries, {})) {
+    partitions[entry.get_key().second % count][entry.get_key()].add_entry(entry);
+  }
+  const auto read_partition = [&](std::size_t index) {
+    visit_partition(index == 0 ? std::move(archive) : open_archive(sources), std::move(partitions[index]),
+                    others.expired_keys, filter, {index, count}, visitors[index]);
   };
-  visit_data_directories(sources, filter, find_skipped_segments(sources, archive), count, add_log_entry);
-  std::ranges::for_each(sources.peer_entries, add_log_entry);
   std::vector<std::future<void>> results;
   for (std::size_t index = 1; index < count; ++index) {
-    results.push_back(std::async(std::launch::async, [&, index] {
-      visit_partition(open_archive(sources), log_partitions[index], filter, {index, count}, visitors[index]);
-    }));
+    results.push_back(std::async(std::launch::async, read_partition, index));
   }
-  visit_partition(std::move(archive), log_partitions[0], filter, {0, count}, visitors[0]);
+  read_partition(0);
   for (std::future<void>& result : results) result.get();
 }
 
 LedgerContents read_stopped_ledgers(LedgerSources sources) {
   if (is_missing_archive(sources.archive)) sources.archive.clear();
   std::erase_if(sources.data_directories, std::not_fn(has_ledger_directory));
+  sources.report_gap = [](const std::string& gap) { spdlog::warn(describe_gaps({gap})); };
   LedgerContents contents;
   visit_ledger(sources, {}, [&](const ConnectionHistory& history) { contents[history.get_key()] = history; });
   return contents;

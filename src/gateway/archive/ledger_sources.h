@@ -3,7 +3,8 @@
 #include <filesystem>
 #include <span>
 
-#include "gateway/archive/ledger_filter.h"
+#include "gateway/archive/ledger_store.h"
+#include "gateway/archive/sql_connection.h"
 
 namespace vuora {
 
@@ -13,15 +14,27 @@ struct LedgerSources {
   Duration archive_timeout = 5min;
   /// If set, log files that ended before this time are skipped, like those that the archive holds.
   std::optional<WallTime> log_start_time;
-  std::function<void(const std::filesystem::path&)> report_damaged_file = [](const std::filesystem::path&) {};
   std::span<const LedgerEntry> peer_entries;                  // From the logs of gateways on other hosts.
   std::function<bool()> is_cancelled = [] { return false; };  // As in SqlOptions.
+  /// Optional. Reads the other gateways as one store.
+  StoreReader read_peers;
+  /// Gets each of StoreReply::gaps. Without it, a gap throws StorageError.
+  std::function<void(const std::string&)> report_gap;
+  /// A log with fewer unarchived bytes is read once and whole, and a larger one in rounds.
+  std::size_t small_log_size = 4'000'000;
+
+  [[nodiscard]] SqlOptions get_sql_options() const {
+    return {.timeout = archive_timeout, .is_cancelled = is_cancelled};
+  }
 };
 
 [[nodiscard]] bool has_ledger_directory(const std::filesystem::path& data_directory);
 
 /// Throws InputError if there is no source, if one does not exist, or if the only one is a database without a ledger.
 void validate_ledger_sources(const LedgerSources& sources);
+
+/// Returns a sentence that names each of `gaps`.
+[[nodiscard]] std::string describe_gaps(const std::vector<std::string>& gaps);
 
 /// Visits each matching connection once, merged over all sources. Gateways may be running.
 /// Throws ArchiveError or StorageError if a source is unreadable.
@@ -31,7 +44,8 @@ void visit_ledger(const LedgerSources& sources, const LedgerFilter& filter, cons
 void visit_ledger_in_parallel(const LedgerSources& sources, const LedgerFilter& filter,
                               std::span<const HistoryVisitor> visitors);
 
-/// Reads every connection after the gateways have stopped. Skips an SQLite file or a directory that no gateway created.
+/// Reads every connection after the gateways have stopped. Skips an SQLite file or a directory that no gateway created,
+/// and damaged entries. The caller compares the result with an independent count.
 [[nodiscard]] LedgerContents read_stopped_ledgers(LedgerSources sources);
 
 }  // namespace vuora

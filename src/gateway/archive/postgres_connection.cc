@@ -137,8 +137,7 @@ class PostgresConnection final : public SqlConnection {
             CASE current_setting('synchronous_commit')
               WHEN 'off' THEN set_config('synchronous_commit', 'local', true) END)",
         .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('ledger_schema'))",
-        .find_schema =
-            "SELECT 1 FROM pg_tables WHERE tablename = 'ledger_schema' AND schemaname = ANY (current_schemas(false))",
+        .list_tables = "SELECT tablename::TEXT FROM pg_tables WHERE schemaname = ANY (current_schemas(false))",
         .match_connections = "{}",
         .table_options = "",
         .least = "LEAST",
@@ -148,6 +147,14 @@ class PostgresConnection final : public SqlConnection {
         .expected_stamp = R"(((extract(epoch FROM pg_postmaster_start_time()) * 1e6)::bigint + xmin::text::bigint)
             # (SELECT oid::bigint << 31 FROM pg_database WHERE datname = current_database()))"};
     return kDialect;
+  }
+
+  [[nodiscard]] std::string read_identity() override {
+    std::string identity;
+    execute_statement(R"(SELECT concat_ws(' ', extract(epoch FROM pg_postmaster_start_time()), current_database(),
+                                          to_regclass('ledger_connections')::OID))",
+                      {}, [&](const SqlRow& row) { identity = view_as_text(row.get_bytes(0)); });
+    return identity;
   }
 
   void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,

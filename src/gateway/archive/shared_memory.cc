@@ -12,6 +12,7 @@
 #include "core/base/error.h"
 #include "core/ledger/log_storage.h"
 #include "core/ledger/slot_table.h"
+#include "gateway/archive/backlog_file.h"
 #include "platform/io/file.h"
 
 namespace vuora {
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kDirectory = "/dev/shm";
 constexpr std::string_view kFilePrefix = "vuora-ledger-";
+constexpr std::string_view kBacklogFilePrefix = "vuora-backlog-";
 constexpr std::string_view kLinkName = "slots";
 constexpr std::size_t kHeaderSize = 4'096;
 constexpr mode_t kFileMode = 0640;
@@ -63,6 +65,11 @@ SlotFileHeader read_slot_file_header(const FileDescriptor& file) {
 
 bool is_slot_file_path(const fs::path& path) {
   return path.parent_path() == kDirectory && path.filename().string().starts_with(kFilePrefix);
+}
+
+fs::path get_backlog_path(const fs::path& slot_path) {
+  return fmt::format("{}/{}{}", kDirectory, kBacklogFilePrefix,
+                     slot_path.filename().string().substr(kFilePrefix.size()));
 }
 
 std::optional<uid_t> read_owner(const fs::path& path) {
@@ -263,7 +270,9 @@ std::optional<SharedMemory> SharedMemory::open_for_reading(const fs::path& ledge
 
 void SharedMemory::remove_stale_files() {
   visit_orphaned_files([](const fs::path& path, const SlotFileHeader&, const std::vector<LedgerEntry>& entries) {
-    if (entries.empty()) fs::remove(path);
+    if (!entries.empty()) return;
+    fs::remove(get_backlog_path(path));
+    fs::remove(path);
   });
 }
 
@@ -276,6 +285,7 @@ std::vector<LedgerEntry> SharedMemory::read_orphaned_entries() const {
             "{} has {} ledger records of an earlier {}; mount that disk and restart, or delete the file if the disk is "
             "lost",
             path.string(), entries.size(), link_path_.parent_path().string());
+        std::ranges::move(read_backlog_file(get_backlog_path(path), ::geteuid()), std::back_inserter(closed_entries));
         // The endpoints of an open connection hand over their copies, as after the loss of a host.
         std::ranges::copy_if(entries, std::back_inserter(closed_entries),
                              [](const LedgerEntry& entry) { return entry.gateway && entry.gateway->record.is_closed; });
@@ -289,7 +299,20 @@ MutableByteView SharedMemory::get_region() const {
 
 bool SharedMemory::has_running_writer() const { return is_locked(file_); }
 
+bool SharedMemory::has_link(const fs::path& ledger_directory) { return fs::is_symlink(ledger_directory / kLinkName); }
+
+void SharedMemory::write_backlog(const std::vector<LedgerEntry>& entries) const {
+  write_backlog_file(get_backlog_path(file_path_), entries);
+}
+
+std::vector<LedgerEntry> SharedMemory::read_backlog() const {
+  struct stat status{};
+  check_system_call(::fstat(file_.get(), &status), file_path_.native());
+  return read_backlog_file(get_backlog_path(file_path_), status.st_uid);
+}
+
 void SharedMemory::remove_file() const {
+  ::unlink(get_backlog_path(file_path_).c_str());
   std::error_code ignored_error;  // The next start replaces a link that remains.
   const bool owns_link = resolve_link(link_path_) == file_path_;
   fs::remove(file_path_, ignored_error);

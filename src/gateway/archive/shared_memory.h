@@ -34,6 +34,8 @@ class SharedMemory {
                                                      std::string_view writer_name = {});
   /// Returns nothing if the directory has no file.
   [[nodiscard]] static std::optional<SharedMemory> open_for_reading(const std::filesystem::path& ledger_directory);
+  /// Returns false after an orderly stop that saved every record.
+  [[nodiscard]] static bool has_link(const std::filesystem::path& ledger_directory);
 
   /// Deletes this user's files that hold no record, and that no visible ledger directory refers to.
   static void remove_stale_files();
@@ -45,7 +47,10 @@ class SharedMemory {
 
   [[nodiscard]] MutableByteView get_region() const;
   [[nodiscard]] bool has_running_writer() const;
-  /// Deletes the file and its link. The mapping stays valid.
+  /// See backlog_file.h.
+  void write_backlog(const std::vector<LedgerEntry>& entries) const;
+  [[nodiscard]] std::vector<LedgerEntry> read_backlog() const;
+  /// Deletes the file, its backlog and its link. The mapping stays valid.
   void remove_file() const;
 
  private:

@@ -4,27 +4,11 @@
 
 #include <algorithm>
 
-#include "gateway/archive/archive_schema.h"
-
 namespace vuora {
 namespace {
 
-/// Well within both databases' limits on parameters, which are 32,766 and 65,535.
-constexpr std::size_t kMaxRowsPerStatement = 128;
-/// A history with every minute of a shift takes about 400 KB.
-constexpr std::size_t kMaxFullHistoriesPerStatement = 16;
-
-template <typename... Value>
-SqlValues encode_row(const Value&... values) {
-  SqlValues row;
-  row.reserve(sizeof...(values));
-  (row.push_back(encode_column(values)), ...);
-  return row;
-}
-
-std::string repeat_list_item(std::string_view item, std::size_t count) {
-  return fmt::to_string(fmt::join(std::vector(count, item), ","));
-}
+/// An endpoint hands over its state file whenever it next starts. A default one expires after 30 days.
+constexpr std::chrono::days kExpiredKeyRetention{400};
 
 Minute floor_to_day(Minute minute) { return std::chrono::floor<std::chrono::days>(minute); }
 
@@ -37,10 +21,10 @@ std::string format_record_merge(const SqlDialect& dialect) {
 }  // namespace
 
 SqlArchive::SqlArchive(const std::string& location, const SqlOptions& options)
-    : connection_(open_sql_connection(location, options)), has_schema_(has_archive_schema(*connection_)) {
-  if (has_schema_ || !options.is_writer) return;
-  create_archive_schema(*connection_);
-  has_schema_ = true;
+    : connection_(open_sql_connection(location, options)) {
+  if (read_archive_schema(*connection_) != ArchiveSchema::current && options.is_writer) {
+    create_archive_schema(*connection_);
+  }
 }
 
 void SqlArchive::execute_sql(std::string_view sql, const SqlValues& parameters, const SqlRowVisitor& visit_row) {
@@ -69,13 +53,13 @@ Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
   return watermarks;
 }
 
-void SqlArchive::visit_watermarks(SegmentId first_id,
-                                  const std::function<void(SegmentId id, std::size_t size)>& visit_watermark) {
-  if (!has_schema_) return;
-  execute_sql("SELECT segment_id, size FROM ledger_watermarks WHERE segment_id >= ?",
-              SqlValues{first_id.time_since_epoch().count()}, [&](const SqlRow& row) {
-                visit_watermark(SegmentId{Duration{row.get_integer(0)}}, static_cast<std::size_t>(row.get_integer(1)));
-              });
+void SqlArchive::write_progress(GatewayId uploader_id, std::optional<UploadProgress> progress) {
+  connection_->begin_write_transaction();
+  const UploadProgress row = progress.value_or(UploadProgress{});
+  insert_rows("ledger_progress", {encode_row(uploader_id, row.end_minute, row.is_stopped ? 1U : 0U)},
+              fmt::format("(uploader_id) DO UPDATE SET end_minute = {}.end_minute, is_stopped = excluded.is_stopped",
+                          progress ? "excluded" : "existing"));
+  execute_sql("COMMIT");
 }
 
 std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
@@ -169,82 +153,6 @@ std::vector<LedgerEntry> SqlArchive::read_uploaded_entries(GatewayId uploader_id
   return entries;
 }
 
-void SqlArchive::visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
-                                 ConnectionPartition partition) {
-  if (!has_schema_) return;
-  std::string conditions = "TRUE";
-  SqlValues parameters;
-  const auto add_condition = [&](std::string_view condition, const auto& value) {
-    conditions.append(" AND ").append(condition);
-    parameters.push_back(encode_column(value));
-  };
-  if (partition.count > 1) add_condition(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
-  if (filter.session_id) add_condition("session_id = ?", *filter.session_id);
-  if (filter.account) add_condition("account = ?", *filter.account);
-  if (filter.gateway_id) add_condition("gateway_id = ?", *filter.gateway_id);
-  if (filter.minutes.start != Minute::min()) add_condition("last_minute >= ?", filter.minutes.start);
-  if (filter.minutes.end != Minute::max()) add_condition("first_minute < ?", filter.minutes.end);
-  const std::string sql =
-      "SELECT last_minute, gateway_record, client_record, account, first_minute FROM ledger_connections WHERE " +
-      fmt::format(fmt::runtime(connection_->get_dialect().match_connections), conditions);
-
-  std::vector<ConnectionHistory> partial_histories;
-  execute_sql(sql, parameters, [&](const SqlRow& row) {
-    ConnectionHistory history;
-    history.add_entry(decode_entry(row, view_as_text(row.get_bytes(3))));
-    if (filter.needs_every_minute || !filter.minutes.contains(decode_minute(row, 0)) ||
-        !filter.minutes.contains(decode_minute(row, 4))) {
-      partial_histories.push_back(std::move(history));
-    } else {
-      visit_history(history);
-    }
-  });
-  visit_partial_histories(std::move(partial_histories), filter, visit_history);
-}
-
-void SqlArchive::visit_partial_histories(std::vector<ConnectionHistory> partial_histories, const LedgerFilter& filter,
-                                         const HistoryVisitor& visit_history) {
-  const auto [start, end] = filter.minutes;
-  const std::size_t chunk_size = filter.needs_every_minute ? kMaxFullHistoriesPerStatement : kMaxRowsPerStatement;
-  while (!partial_histories.empty()) {
-    const auto chunk = std::span(partial_histories).last(std::min(chunk_size, partial_histories.size()));
-    if (filter.needs_every_minute) {
-      read_minutes(start, end, chunk);
-    } else {
-      // The counters are cumulative, so the entries on both sides of each boundary determine the sum.
-      read_minutes(start, start, chunk);
-      read_minutes(end, end, chunk);
-    }
-    std::ranges::for_each(chunk, visit_history);
-    partial_histories.resize(partial_histories.size() - chunk.size());
-  }
-}
-
-void SqlArchive::read_minutes(Minute first, Minute last, std::span<ConnectionHistory> histories) {
-  SqlValues parameters;
-  for (std::size_t index = 0; index < histories.size(); ++index) {
-    const auto [session_id, connection_id] = histories[index].get_key();
-    std::ranges::move(encode_row(index, session_id, connection_id), std::back_inserter(parameters));
-  }
-  std::ranges::move(encode_row(first, first, last), std::back_inserter(parameters));
-  const std::string sql = fmt::format(
-      R"(WITH requested (history_index, session_id, connection_id) AS (VALUES {}),
-         bounds AS MATERIALIZED (
-           SELECT r.*, COALESCE((SELECT minute FROM ledger_minutes
-                                 WHERE session_id = r.session_id AND connection_id = r.connection_id AND minute < ?
-                                 ORDER BY minute DESC LIMIT 1), ?) AS first_minute
-           FROM requested AS r)
-         SELECT m.minute, m.gateway_record, m.client_record, b.history_index
-         FROM bounds AS b CROSS JOIN ledger_minutes AS m
-         WHERE m.session_id = b.session_id AND m.connection_id = b.connection_id
-           AND m.minute BETWEEN b.first_minute AND ?)",
-      repeat_list_item("(?,?,?)", histories.size()));
-  execute_sql(sql, parameters, [&](const SqlRow& row) {
-    ConnectionHistory& history = histories[row.get_integer(3)];
-    history.add_entry(decode_entry(row, history.get_entries().rbegin()->second.account));
-  });
-}
-
 std::vector<ConnectionKey> SqlArchive::find_ended_connections(Minute end) {
   std::vector<ConnectionKey> keys;
   std::size_t row_count = 0;
@@ -271,7 +179,9 @@ bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end) {
       execute_sql(fmt::format("DELETE FROM {} WHERE session_id = ? AND connection_id = ?", table),
                   encode_row(session_id, connection_id));
     }
+    insert_rows("ledger_expired", {encode_row(session_id, connection_id, end)}, "DO NOTHING");
   }
+  execute_sql("DELETE FROM ledger_expired WHERE expiry_minute < ?", encode_row(end - kExpiredKeyRetention));
   execute_sql(R"(DELETE FROM ledger_uploads AS u WHERE uploader_id = ? AND day_start_minute < ? AND NOT EXISTS (
                    SELECT 1 FROM ledger_connections WHERE session_id = u.session_id AND connection_id = u.connection_id))",
               encode_row(uploader_id, end));

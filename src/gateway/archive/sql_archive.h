@@ -1,8 +1,7 @@
 #pragma once
 
 #include "core/ledger/archive.h"
-#include "gateway/archive/ledger_filter.h"
-#include "gateway/archive/sql_connection.h"
+#include "gateway/archive/archive_schema.h"
 
 namespace vuora {
 
@@ -21,13 +20,12 @@ class SqlArchive final : public Archive {
                              const Watermarks& watermarks, const WatermarkSizes& required_sizes) override;
   [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
 
-  /// Visits every gateway's watermarks.
-  void visit_watermarks(SegmentId first_id, const std::function<void(SegmentId id, std::size_t size)>& visit_watermark);
   /// Returns the range of each uploader's watermarks.
   [[nodiscard]] std::map<GatewayId, SegmentRange> read_segment_ranges();
-  /// Visits each connection of `partition` that matches `filter` once.
-  void visit_histories(const LedgerFilter& filter, const HistoryVisitor& visit_history,
-                       ConnectionPartition partition = {});
+  /// See SqlConnection::read_identity.
+  [[nodiscard]] std::string read_identity() { return connection_->read_identity(); }
+  /// Without `progress`, it keeps the previous `end_minute` and clears `is_stopped`.
+  void write_progress(GatewayId uploader_id, std::optional<UploadProgress> progress);
 
   /// Deletes a bounded number of the ended connections whose last entry is before `end`. Returns false if there were
   /// none.
@@ -41,14 +39,8 @@ class SqlArchive final : public Archive {
   [[nodiscard]] std::vector<ConnectionKey> find_ended_connections(Minute end);
   void write_connections(const LedgerContents& contents);
   void write_minutes(GatewayId uploader_id, const LedgerContents& contents);
-  /// Adds the entries that `filter` needs to histories that have only their last one, and visits them.
-  void visit_partial_histories(std::vector<ConnectionHistory> partial_histories, const LedgerFilter& filter,
-                               const HistoryVisitor& visit_history);
-  /// Adds the entries from the last one before `first` through `last`.
-  void read_minutes(Minute first, Minute last, std::span<ConnectionHistory> histories);
 
   std::unique_ptr<SqlConnection> connection_;
-  bool has_schema_;
 };
 
 }  // namespace vuora

@@ -30,7 +30,7 @@ struct SqlDialect {
   /// PgBouncer runs each transaction on any of its connections.
   std::string_view write_settings;
   std::string_view lock_schema;        // Serializes schema creation within a write transaction.
-  std::string_view find_schema;        // Returns a row if the table ledger_schema exists.
+  std::string_view list_tables;        // Returns the name of each table.
   std::string_view match_connections;  // A condition on ledger_connections that is equivalent to the one in `{}`.
   std::string_view table_options;
   std::string_view least;
@@ -50,6 +50,9 @@ class SqlConnection {
   /// Throws ArchiveError, after which the connection must be closed.
   virtual void execute_statement(const std::string& sql, std::span<const SqlValue> parameters,
                                  const SqlRowVisitor& visit_row) = 0;
+  /// Returns a text that two connections, on any hosts, share only if they use the same database and not a copy of it.
+  /// It may change when a host or server restarts. Throws ArchiveError.
+  [[nodiscard]] virtual std::string read_identity() = 0;
 
   virtual void begin_write_transaction() {
     execute_statement(std::string(get_dialect().begin_write), {}, {});

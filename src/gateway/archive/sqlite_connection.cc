@@ -1,7 +1,9 @@
 #include "gateway/archive/sqlite_connection.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <sqlite3.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <thread>
@@ -60,7 +62,7 @@ class SqliteConnection final : public SqlConnection {
         .begin_write = "BEGIN IMMEDIATE",
         .write_settings = "1",
         .lock_schema = "SELECT 1",
-        .find_schema = "SELECT 1 FROM sqlite_schema WHERE name = 'ledger_schema'",
+        .list_tables = "SELECT name FROM sqlite_schema WHERE type = 'table'",
         // Reads the rows in key order. In an index's order, a month takes five times as long.
         .match_connections =
             "(session_id, connection_id) IN (SELECT session_id, connection_id FROM ledger_connections WHERE {})",
@@ -82,6 +84,15 @@ class SqliteConnection final : public SqlConnection {
     }
     check_result(result);
     sqlite3_reset(statement);
+  }
+
+  [[nodiscard]] std::string read_identity() override {
+    struct statx status{};
+    if (::statx(AT_FDCWD, path_.c_str(), 0, STATX_INO | STATX_BTIME, &status) < 0) {
+      throw ArchiveError(fmt::format("archive {}: {}", path_, std::generic_category().message(errno)));
+    }
+    return fmt::format("{} {} {} {}.{} {}", status.stx_dev_major, status.stx_dev_minor, status.stx_ino,
+                       status.stx_btime.tv_sec, status.stx_btime.tv_nsec, read_file("/proc/sys/kernel/random/boot_id"));
   }
 
   void begin_write_transaction() override {

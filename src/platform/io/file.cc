@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
@@ -62,11 +63,12 @@ std::string read_secret_file(const std::filesystem::path& path) {
   return secret;
 }
 
-void write_file_atomically(const std::filesystem::path& path, std::string_view content) {
+void write_file_atomically(const std::filesystem::path& path, std::string_view content, std::filesystem::perms mode) {
   const std::string operation = "cannot write " + path.string();
   std::string temporary_path = path.string() + ".XXXXXX";
   const FileDescriptor file(check_system_call(::mkostemp(temporary_path.data(), O_CLOEXEC), operation));
   try {
+    check_system_call(::fchmod(file.get(), static_cast<mode_t>(mode)), operation);
     write_and_sync(file, content, operation);
     std::filesystem::rename(temporary_path, path);
   } catch (const std::system_error&) {

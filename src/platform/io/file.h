@@ -23,8 +23,9 @@ namespace vuora {
 /// Throws InputError unless the file holds exactly one line.
 [[nodiscard]] std::string read_secret_file(const std::filesystem::path& path);
 
-/// Replaces the file, with mode 0600. After a crash or power loss it has either the old or the new content.
-void write_file_atomically(const std::filesystem::path& path, std::string_view content);
+/// Replaces the file. After a crash or power loss it has either the old or the new content.
+void write_file_atomically(const std::filesystem::path& path, std::string_view content,
+                           std::filesystem::perms mode = std::filesystem::perms{0600});
 
 /// Appends to the file, which keeps its owner and mode, and returns once `content` is on the disk. A new file gets
 /// `mode`. If the write fails, it truncates the file to its previous size and throws std::system_error.

@@ -1,5 +1,6 @@
 #include "core/ledger/connection_history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -78,6 +79,22 @@ TEST(ConnectionHistoryTest, LateAcknowledgmentCorrectsThePreviousMinute) {
   LedgerTotals expected{.sent = make_traffic(108), .delivered = make_traffic(108), .incomplete_frame_record_count = 1};
   expected.sent_by_kind[TrafficKind::unclassified] = make_traffic(100);
   EXPECT_EQ(minutes[1].totals, expected);
+}
+
+// Known issue: 100 datagrams were sent in each minute, and the first minute's last entry was lost with its host.
+TEST(ConnectionHistoryTest, TrafficOfALostEntryKeepsItsMinute) {
+  const std::vector<MinuteTotals> minutes =
+      make_history({make_entry(make_gateway_record(1, make_counters(1, 1)), RecordOrigin::live),
+                    make_entry(make_closed_record(200), RecordOrigin::handover, kFirstMinute + 1min)})
+          .compute_minute_totals();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(minutes.front().totals.sent, make_traffic(100)), "sent");
+}
+
+// Known issue: the network lost the last two datagrams, or the client's last record reached no gateway.
+TEST(ConnectionHistoryTest, LossAtTheEndOfAConnectionHasACause) {
+  const LedgerTotals totals =
+      derive_totals(make_entry(make_gateway_record(100, make_counters(98, 98)), RecordOrigin::final));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.dropped[DropCause::unknown], Traffic{}), "unknown");
 }
 
 }  // namespace

@@ -210,5 +210,21 @@ TEST_F(UrgentUploadTest, UploadsAnOpenRecordAtOnceAndLimitsItsRate) {
   EXPECT_EQ(read_archive_totals().sent.datagram_count, 6);
 }
 
+TEST_F(LedgerTest, ReaderFindsARecordThatLeftItsSlotAfterTheWatermarksWereRead) {
+  ASSERT_TRUE(open_connection(1));
+  advance_time(5s);
+  WatermarkSizes archived_sizes;
+  for (const auto& [id, watermark] : archive_.read_watermarks(1)) archived_sizes[id] = watermark.size;
+  ASSERT_EQ(archived_sizes.size(), 1);
+  slots_.back()->write_gateway_record(make_closed_record(100));
+  slots_.clear();
+  advance_time(1s);
+
+  std::vector<LedgerEntry> entries;
+  visit_gateway_entries({storage_, region_, true}, archived_sizes,
+                        [&](const LedgerEntry& entry) { entries.push_back(entry); });
+  EXPECT_EQ(entries, std::vector{make_entry(make_closed_record(100), RecordOrigin::final)});
+}
+
 }  // namespace
 }  // namespace vuora

@@ -167,6 +167,32 @@ TEST_P(SqlArchiveTest, TimeRangeEqualsTheSumOfItsMinutes) {
   }
 }
 
+TEST_P(SqlArchiveTest, RangesOfArbitraryEntriesAgreeWithTheHistory) {
+  std::mt19937_64 random(1);
+  std::vector<LedgerEntry> entries(600);
+  for (LedgerEntry& entry : entries) entry = draw_entry(random, {.connection_id = ~(random() % 150), .session_id = 1});
+  connect_writer().write_batch(1, entries, {});
+  LedgerTotals earlier_totals;
+  const LedgerTotals all_totals = query_totals({});
+  for (const auto& [key, totals] : run_ledger_query({.sources = {location_}, .group_by = {GroupColumn::minute}})) {
+    ASSERT_EQ(query_totals({.minutes = {.end = key.minute}}), earlier_totals);
+    ASSERT_EQ(query_totals({.minutes = {.start = key.minute}}), all_totals - earlier_totals);
+    earlier_totals += totals;
+  }
+}
+
+TEST_P(SqlArchiveTest, ConnectionsToOneArchiveHaveOneIdentity) {
+  const std::string identity = connect_writer().read_identity();
+  write_connection(kIdentity, "acme");
+  EXPECT_EQ(open_sql_connection(location_, {})->read_identity(), identity);
+  if (GetParam() == "sqlite") {
+    std::filesystem::rename(location_, location_ + ".old");
+  } else {
+    SetUp();
+  }
+  EXPECT_NE(connect_writer().read_identity(), identity);
+}
+
 TEST_P(SqlArchiveTest, RetentionDeletesOnlyConnectionsThatEndedBeforeTheLimit) {
   write_connection(kIdentity, "acme");
   EXPECT_FALSE(connect_writer().delete_connections(1, kFirstMinute + 9min));

@@ -1,0 +1,189 @@
+#include "gateway/archive/archive_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace vuora {
+namespace {
+
+/// A history with every minute of a shift takes about 400 KB.
+constexpr std::size_t kMaxFullHistoriesPerStatement = 16;
+constexpr std::string_view kConnectionColumns = "last_minute, gateway_record, client_record, account, first_minute";
+
+ConnectionKey decode_connection_key(const SqlRow& row, int column) {
+  return {row.get_integer(column), row.get_integer(column + 1)};
+}
+
+LedgerEntry decode_connection(const SqlRow& row) { return decode_entry(row, view_as_text(row.get_bytes(3))); }
+
+std::vector<ConnectionKey> list_first_keys(const LedgerContents& contents, std::size_t max_count = SIZE_MAX) {
+  std::vector<ConnectionKey> keys;
+  for (auto position = contents.begin(); position != contents.end() && keys.size() < max_count; ++position) {
+    keys.push_back(position->first);
+  }
+  return keys;
+}
+
+}  // namespace
+
+ArchiveReader::ArchiveReader(const std::string& location, const SqlOptions& options)
+    : connection_(open_sql_connection(location, options)), schema_(read_archive_schema(*connection_)) {}
+
+std::map<GatewayId, WatermarkSizes> ArchiveReader::read_watermark_sizes() {
+  std::map<GatewayId, WatermarkSizes> sizes;
+  if (schema_ == ArchiveSchema::absent) return sizes;
+  connection_->execute_statement(
+      "SELECT uploader_id, segment_id, size FROM ledger_watermarks", {}, [&](const SqlRow& row) {
+        sizes[static_cast<GatewayId>(row.get_integer(0))][SegmentId{Duration{row.get_integer(1)}}] =
+            static_cast<std::size_t>(row.get_integer(2));
+      });
+  return sizes;
+}
+
+bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes) {
+  std::optional<UploadProgress> progress;
+  if (schema_ == ArchiveSchema::current) {
+    connection_->execute_statement(
+        "SELECT end_minute, is_stopped FROM ledger_progress WHERE uploader_id = ?", encode_row(gateway_id),
+        [&](const SqlRow& row) { progress = {decode_minute(row, 0), row.get_integer(1) != 0}; });
+  }
+  if (!progress) {
+    // Releases up to 0.2.0 upload without recording their progress.
+    return read_watermark_sizes().contains(gateway_id) && !has_unfinished_connection(gateway_id, minutes);
+  }
+  if (minutes.end <= progress->end_minute) return true;
+  // A gateway may have run again without this archive.
+  return progress->is_stopped &&
+         !has_unfinished_connection(gateway_id, {std::max(minutes.start, progress->end_minute), minutes.end});
+}
+
+bool ArchiveReader::has_unfinished_connection(GatewayId gateway_id, MinuteRange minutes) {
+  bool is_open = false;
+  std::set<ConnectionKey> handover_keys;
+  select_matching_rows(kConnectionColumns, {.gateway_id = gateway_id, .minutes = minutes}, {}, [&](const SqlRow& row) {
+    const LedgerEntry entry = decode_connection(row);
+    is_open = is_open || (entry.gateway && entry.gateway->origin == RecordOrigin::live);
+    if (entry.is_handover()) handover_keys.insert(entry.get_key());
+  });
+  if (is_open || handover_keys.empty()) return is_open;
+  connection_->execute_statement("SELECT session_id, connection_id FROM ledger_uploads WHERE uploader_id = ?",
+                                 encode_row(gateway_id),
+                                 [&](const SqlRow& row) { handover_keys.erase(decode_connection_key(row, 0)); });
+  return !handover_keys.empty();
+}
+
+void ArchiveReader::select_matching_rows(std::string_view columns, const LedgerFilter& filter,
+                                         ConnectionPartition partition, const SqlRowVisitor& visit_row) {
+  if (schema_ == ArchiveSchema::absent) return;
+  std::string conditions = "TRUE";
+  SqlValues parameters;
+  const auto add_condition = [&](std::string_view condition, const auto& value) {
+    conditions.append(" AND ").append(condition);
+    parameters.push_back(encode_column(value));
+  };
+  if (partition.count > 1) add_condition(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
+  if (filter.session_id) add_condition("session_id = ?", *filter.session_id);
+  if (filter.account) add_condition("account = ?", *filter.account);
+  if (filter.gateway_id) add_condition("gateway_id = ?", *filter.gateway_id);
+  if (filter.minutes.start != Minute::min()) add_condition("last_minute >= ?", filter.minutes.start);
+  if (filter.minutes.end != Minute::max()) add_condition("first_minute < ?", filter.minutes.end);
+  connection_->execute_statement(
+      fmt::format("SELECT {} FROM ledger_connections WHERE {}", columns,
+                  fmt::format(fmt::runtime(connection_->get_dialect().match_connections), conditions)),
+      parameters, visit_row);
+}
+
+void ArchiveReader::select_rows_by_key(std::string_view columns, std::string_view table,
+                                       std::span<const ConnectionKey> keys, const SqlRowVisitor& visit_row) {
+  while (!keys.empty() && schema_ != ArchiveSchema::absent) {
+    const auto chunk = keys.first(std::min(kMaxRowsPerStatement, keys.size()));
+    keys = keys.subspan(chunk.size());
+    SqlValues parameters;
+    for (const auto& [session_id, connection_id] : chunk) {
+      std::ranges::move(encode_row(session_id, connection_id), std::back_inserter(parameters));
+    }
+    const std::string sql = fmt::format(
+        R"(WITH requested (requested_session_id, requested_connection_id) AS (VALUES {})
+           SELECT {} FROM requested CROSS JOIN {}
+           WHERE session_id = requested_session_id AND connection_id = requested_connection_id)",
+        repeat_list_item("(?,?)", chunk.size()), columns, table);
+    connection_->execute_statement(sql, parameters, visit_row);
+  }
+}
+
+void ArchiveReader::visit_connections(std::span<const ConnectionKey> keys, const ConnectionVisitor& visit_connection) {
+  select_rows_by_key(kConnectionColumns, "ledger_connections", keys,
+                     [&](const SqlRow& row) { visit_connection(decode_connection(row), decode_minute(row, 4)); });
+}
+
+// Any later entry can correct a minute, and a handover's row may lack a record, so no subset of the rows is enough.
+void ArchiveReader::visit_all_minutes(LedgerContents contents, Minute start, const HistoryVisitor& visit_history) {
+  while (!contents.empty()) {
+    const std::vector<ConnectionKey> keys = list_first_keys(contents, kMaxFullHistoriesPerStatement);
+    std::map<ConnectionKey, std::string> accounts;
+    for (const ConnectionKey& key : keys) accounts[key] = contents.at(key).get_latest_entry().account;
+    select_rows_by_key("minute, gateway_record, client_record, session_id, connection_id", "ledger_minutes", keys,
+                       [&](const SqlRow& row) {
+                         const ConnectionKey key = decode_connection_key(row, 3);
+                         ConnectionHistory& history = contents.at(key);
+                         history.add_entry(decode_entry(row, accounts.at(key)));
+                         history.merge_inner_entries({.end = start});
+                       });
+    for (const ConnectionKey& key : keys) visit_history(contents.extract(key).mapped());
+  }
+}
+
+std::vector<ConnectionKey> ArchiveReader::find_expired_keys(std::span<const ConnectionKey> keys) {
+  std::vector<ConnectionKey> expired_keys;
+  if (schema_ != ArchiveSchema::current) return expired_keys;
+  select_rows_by_key("session_id, connection_id", "ledger_expired", keys,
+                     [&](const SqlRow& row) { expired_keys.push_back(decode_connection_key(row, 0)); });
+  return expired_keys;
+}
+
+StoreReply ArchiveReader::read_store(const StoreRequest& request) {
+  StoreReply reply;
+  if (request.round == StoreRound::keys) {
+    select_matching_rows("session_id, connection_id", request.filter, {},
+                         [&](const SqlRow& row) { reply.keys.push_back(decode_connection_key(row, 0)); });
+    return reply;
+  }
+  LedgerContents contents;
+  visit_connections(request.keys, [&](const LedgerEntry& entry, Minute first_minute) {
+    contents[entry.get_key()].add_entry(entry);
+    if (contents.size() > request.max_entry_count) throw EntryLimitError(request.max_entry_count);
+    if (!request.filter.minutes.contains(first_minute)) reply.keys.push_back(entry.get_key());
+  });
+  const auto add_history = [&](const ConnectionHistory& history) { reply.add_history(history, request); };
+  if (request.round == StoreRound::minutes) {
+    visit_all_minutes(std::move(contents), request.filter.minutes.start, add_history);
+  } else {
+    while (!contents.empty()) add_history(contents.extract(contents.begin()).mapped());
+  }
+  reply.expired_keys = find_expired_keys(request.keys);
+  return reply;
+}
+
+void ArchiveReader::visit_histories(const LedgerFilter& filter, ConnectionPartition partition,
+                                    LedgerContents other_contents, const HistoryVisitor& visit_history) {
+  LedgerContents partial_contents;
+  const auto visit_connection = [&](const LedgerEntry& entry, Minute first_minute) {
+    const auto other = other_contents.extract(entry.get_key());
+    ConnectionHistory history = other ? std::move(other.mapped()) : ConnectionHistory();
+    history.add_entry(entry);
+    if (!filter.needs_every_minute && filter.minutes.contains(first_minute) && history.is_within(filter.minutes)) {
+      visit_history(history);
+    } else {
+      partial_contents[entry.get_key()] = std::move(history);
+    }
+  };
+  select_matching_rows(kConnectionColumns, filter, partition,
+                       [&](const SqlRow& row) { visit_connection(decode_connection(row), decode_minute(row, 4)); });
+  // These rows do not match by themselves, but may be the baseline of another store's entry that does.
+  visit_connections(list_first_keys(other_contents), visit_connection);
+  visit_all_minutes(std::move(partial_contents), filter.minutes.start, visit_history);
+  for (auto& [key, history] : other_contents) visit_history(history);
+}
+
+}  // namespace vuora
