@@ -1,7 +1,7 @@
 # Known failures of the fault search
 
 Forty tests of 350dc1b passed only while their seed broke a promise. Those seeds are now ordinary regression seeds. One
-that still fails is listed with its clauses in `tests/fixtures/fault-seeds/known_failures.txt`, and is reported as skipped.
+that still fails is listed with its clauses in `tests/fixtures/fault-seeds/known_failures.txt`, and is expected to fail.
 It fails the test if it breaks another clause, or none.
 
 With the changed promises and the same product, 26 of the 40 still failed, and one other regression seed began to. Four of

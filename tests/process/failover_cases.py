@@ -21,14 +21,15 @@ GRAY_FAILURES = {
 
 
 def simulate_text(directory, text, tolerated_clause=None):
-    """Simulates a scenario, requires every clause but `tolerated_clause`, and returns the summary."""
+    """Simulates a scenario, and returns the summary. `tolerated_clause` must be broken, and no other clause."""
     (directory / "data").symlink_to(PROJECT_ROOT / "data")
     path = directory / "scenarios/scenario.toml"
     path.parent.mkdir()
     path.write_text(text)
     result = run_vuora("simulate", path, "--output", directory / "output", check=tolerated_clause is None)
     summary = json.loads((directory / "output/summary.json").read_text())
-    assert {row["clause"] for row in summary["clauses"] if row["violations"]} <= {tolerated_clause}, result.stdout
+    broken_clauses = {row["clause"] for row in summary["clauses"] if row["violations"]}
+    assert broken_clauses == {tolerated_clause} - {None}, result.stdout
     return summary
 
 

@@ -4,6 +4,7 @@
 #include "core/session/endpoint/frame_sequencer.h"
 #include "core/session/endpoint/input_sender.h"
 #include "core/session/endpoint/interruption_log.h"
+#include "core/session/endpoint/link_state_store.h"
 #include "core/session/endpoint/picture_monitor.h"
 #include "core/session/endpoint/session_base.h"
 
@@ -26,7 +27,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
         pool_(pool),
         sequencer_(config.next_frame_index, *this),
         input_(observer),
-        search_(connections_, config.next_frame_index > 0) {}
+        search_(connections_, config.next_frame_index > 0),
+        link_store_(config.token.claims.session_id, config.record_region) {
+    connections_.set_link_state(link_store_.load_state(now));
+  }
 
   void handle_connection_opened(ConnectionHandle connection_handle, const ChannelSecrets& datagram_secrets,
                                 Timestamp now) override {
@@ -136,6 +140,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     connection.set_delivery_counts({static_cast<std::uint32_t>(counters.covered.datagram_count),
                                     static_cast<std::uint32_t>(counters.received.datagram_count)});
     if (search_.handle_echo(connection, echo, arrival_time, now)) {
+      link_store_.save_state(connections_.get_link_state(), now);
       if (echo.network_queue) connection.add_network_queue(*echo.network_queue);
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
     }
@@ -480,6 +485,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   InputSender input_;
   std::optional<std::uint64_t> input_desktop_id_;  // The instance whose stream `input_` uses.
   DesktopSearch search_;
+  LinkStateStore link_store_;
   PathEstimate path_;
   GatewayId last_gateway_id_ = 0;
   std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.

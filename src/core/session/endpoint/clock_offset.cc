@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <utility>
 
+#include "core/protocol/types.h"
+
 namespace vuora {
 namespace {
 
@@ -43,6 +45,12 @@ void ClockOffset::set_prior(Duration handshake_round_trip, const LinkState& link
   handshake_round_trip_ = handshake_round_trip;
   round_trip_bounds_ = link.round_trip_bounds;
   queue_delay_ = link.queue_delay;
+  is_prior_outdated_ = link.is_outdated;
+}
+
+ClockOffset::LinkState ClockOffset::get_link_state() const {
+  const Duration proven_delay = last_sample_time_ ? get_proven_delay() : Duration{};
+  return {round_trip_bounds_, {queue_delay_.upstream, queue_delay_.downstream + proven_delay}};
 }
 
 void ClockOffset::add_sample(const Sample& sample) {
@@ -94,7 +102,8 @@ void ClockOffset::initialize_base(const DurationPair& transit, Timestamp now) {
   auto& [lower, upper] = round_trip_bounds_;
   const Duration uncertainty = upper - lower;
   upper = std::min({std::max(upper, round_trip - max_excess), handshake_round_trip_, round_trip});
-  lower = std::max(upper - uncertainty, Duration{});
+  // A queue may have grown by any amount since an outdated measurement, so a higher `upper` is not proven distance.
+  lower = std::clamp(upper - uncertainty, Duration{}, is_prior_outdated_ ? lower : Duration::max());
   // An upstream queue that clearly exceeded the downstream one may have grown since.
   const Duration excess = round_trip - upper;
   const bool is_upstream_queued = queue_delay_.upstream > queue_delay_.downstream + kMinSignificantDelay;
@@ -206,14 +215,18 @@ void ClockOffset::update_round_trip_bounds(Timestamp now) {
   if (upper < lower) lower = std::max(upper - (kStandingDelayPerVariation * (lower - upper)), Duration{});
   if (!max_standing_delay_) return;
 
-  if (round_trip >= kMaxAccessQueueDelay) {
+  if (upper >= kMaxAccessQueueDelay) {
     // No access queue explains this round trip, so it need only be constant briefly, and agree with the handshake's.
     const Duration increase = round_trip - std::min(handshake_round_trip_, round_trip);
     lower = std::clamp(round_trip - *max_standing_delay_ - (kStandingDelayPerVariation * increase), lower, upper);
   }
   period_standing_delay_ = std::max(period_standing_delay_, *max_standing_delay_);
   if (now - period_start_time_ >= kObservationPeriod) {
-    lower = std::max(lower, round_trip - std::exchange(period_standing_delay_, {}));
+    const Duration standing_delay = std::exchange(period_standing_delay_, {});
+    // A standby's first few samples may agree by chance. Neither they nor a delay that varies enough to hide a whole
+    // deadline disprove a measured lower round trip.
+    const bool can_raise_upper = buckets_.size() == kMaxBucketCount && standing_delay < kFrameDeadline;
+    if (can_raise_upper || round_trip - standing_delay <= upper) lower = std::max(lower, round_trip - standing_delay);
     period_start_time_ = now;
   }
   upper = std::max(upper, lower);

@@ -46,7 +46,8 @@ class ClockOffset {
   /// What one connection knows of the access link, which the endpoint's other connections share.
   struct LinkState {
     RoundTripBounds round_trip_bounds;
-    DurationPair queue_delay;
+    DurationPair queue_delay;  // Includes the queue that the base transit is known to contain.
+    bool is_outdated = false;  // It is from an earlier process.
   };
 
   /// For a sender that keeps constant queues of a few milliseconds in both directions, which are not a longer route.
@@ -70,7 +71,7 @@ class ClockOffset {
   [[nodiscard]] Timestamp get_unqueued_send_time(Timestamp local_time) const { return local_time - base_.downstream; }
   /// Returns the minimum on the current route.
   [[nodiscard]] Duration get_min_round_trip() const { return base_.upstream + base_.downstream; }
-  [[nodiscard]] LinkState get_link_state() const { return {round_trip_bounds_, queue_delay_}; }
+  [[nodiscard]] LinkState get_link_state() const;
   /// Returns how long the newest sample's request waited in queues.
   [[nodiscard]] Duration get_outbound_queue_delay() const { return queue_delay_.upstream; }
   /// Returns how much downstream queue delay the base transit may include: a queue that no sample has seen empty, or
@@ -118,6 +119,7 @@ class ClockOffset {
   boost::container::static_vector<Bucket, kMaxBucketCount> buckets_;
   Duration handshake_round_trip_ = Duration::max();
   RoundTripBounds round_trip_bounds_;
+  bool is_prior_outdated_ = false;
   DeliveryCounts delivery_counts_;
   // The upstream minus the downstream transit with empty queues, which a route change leaves as it is.
   std::optional<Duration> transit_difference_;

@@ -161,6 +161,10 @@ class ConnectionSet {
     return true;
   }
 
+  [[nodiscard]] const ClockOffset::LinkState& get_link_state() const { return link_state_; }
+  /// Call before the first echo, with the state that an earlier process has measured.
+  void set_link_state(const ClockOffset::LinkState& state) { link_state_ = state; }
+
   /// Cancels the other connections to the gateway of `opened`, where a second Hello would replace the first connection.
   void cancel_parallel_dials(const Connection& opened) {
     for (Connection& connection : *this) {

@@ -34,10 +34,6 @@ class FramePositionStore {
     std::array<std::uint8_t, kHistoryLength / 8> skipped_bits{};  // By index modulo kHistoryLength.
   };
 
-  [[nodiscard]] std::uint8_t* get_stored_bytes() const;
-  [[nodiscard]] std::uint32_t compute_checksum(Position position) const;
-  void write_position();
-
   SessionId session_id_;
   std::shared_ptr<std::uint8_t> region_;
   Position position_;

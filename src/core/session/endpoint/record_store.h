@@ -15,7 +15,7 @@ class RecordStore {
  public:
   /// A session that is not moving uses the first 5 KB.
   static constexpr std::size_t kRegionSize = 32'768;
-  /// The end of the region belongs to FramePositionStore.
+  /// The end of the region belongs to FramePositionStore in a desktop, and to LinkStateStore in a client.
   static constexpr std::size_t kReservedSize = 152;
 
   /// `region` has kRegionSize bytes, aligned to 8, with any content. If it is null, nothing is stored.

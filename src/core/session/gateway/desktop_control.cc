@@ -6,9 +6,11 @@ namespace {
 /// Bounds the echoes that a desktop can cause.
 constexpr Duration kMinUpdateInterval = 5ms;
 
-LossReason get_loss_reason(CloseReason reason, Role closing_role) {
+LossReason get_loss_reason(CloseReason reason, Role closing_role, bool is_move_expected) {
   switch (reason) {
     case CloseReason::session_moved:
+      // The ends also close with this reason after a failure, whose location this gateway does not know.
+      return is_move_expected ? LossReason::session_moved : LossReason::connection_lost;
     case CloseReason::gateway_stopping:
       return LossReason::session_moved;
     case CloseReason::replaced:
@@ -91,7 +93,7 @@ void DesktopControl::handle_desktop_detached() {
 void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_role, Timestamp now) {
   request_update(now);
   if (!flow_) return;
-  flow_end_reason_ = get_loss_reason(reason, closing_role);
+  flow_end_reason_ = get_loss_reason(reason, closing_role, moves_.is_move_expected(now));
   for (const LossNotice& notice : flow_->close_flow(*flow_end_reason_, now)) {
     peers_.get_client()->stream.send_common_message(notice);
   }

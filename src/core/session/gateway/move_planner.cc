@@ -42,6 +42,7 @@ bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {
   earliest_balancing_time_ =
       is_balancing_move(cause) || cause == MoveCause::gateway_degraded ? now + kBalancingInterval : now;
   limited_second_count_ = 0;
+  request_expiry_time_ = Timestamp::min();
   return std::exchange(reservation_expiry_time_, std::nullopt) || core_.acquire_session_slot();
 }
 
@@ -56,10 +57,15 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, T
   if (!core_.is_draining() && (limited_second_count_ < kMinLimitedSecondCount || now < earliest_balancing_time_))
     return std::nullopt;
   if (core_.is_draining()) return MoveRequest{.cause = MoveCause::drain};
+  request_expiry_time_ = now + kDestinationSearchTimeout + kReservationLifetime;
   return MoveRequest{.cause = share_per_weight < kCongestedShare ? MoveCause::overload : MoveCause::rebalance,
                      .share = std::min(share_per_weight * status.weight, load.pacing_rate),
                      .offered_rate = status.offered_rate,
                      .permits_search = core_.get_balancer().acquire_search(now)};
+}
+
+bool MovePlanner::is_move_expected(Timestamp now) const {
+  return now < request_expiry_time_ || core_.is_draining() || core_.get_health().is_degraded(now);
 }
 
 }  // namespace vuora

@@ -21,10 +21,13 @@ class MovePlanner {
 
   /// Returns the request for the desktop of the active session with `status`, if it should move. Call it once a second.
   [[nodiscard]] std::optional<MoveRequest> plan_move(const SessionStatus& status, Timestamp now);
+  /// Returns whether this gateway has asked the active session to leave, by a request or by its availability.
+  [[nodiscard]] bool is_move_expected(Timestamp now) const;
 
  private:
   GatewayCore& core_;
   std::optional<Timestamp> reservation_expiry_time_;
+  Timestamp request_expiry_time_ = Timestamp::min();
   Timestamp earliest_balancing_time_;
   int limited_second_count_ = 0;  // Rises in each second in which the uplink limits the session, and otherwise falls.
 };

@@ -1,6 +1,7 @@
 #include "lab/simulator/fault_search.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <iterator>
 #include <set>
@@ -50,8 +51,8 @@ std::vector<std::string> read_known_clauses(std::uint64_t seed) {
 
 class FaultSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
-/// A known failure is reported as skipped. It must break its listed clauses and no other, so a fix must remove its
-/// line.
+/// A seed in known_failures.txt is expected to fail. It must break its listed clauses and no other, so a fix must
+/// remove its line.
 TEST_P(FaultSeedTest, KeepsEveryPromise) {
   if (kIsSanitized && GetParam() == kSlowestSeed) GTEST_SKIP() << "only the release build runs this seed";
   const TemporaryDirectory directory;
@@ -60,7 +61,10 @@ TEST_P(FaultSeedTest, KeepsEveryPromise) {
   for (const std::string& clause : read_known_clauses(GetParam()))
     expected_failures.push_back(testing::HasSubstr(clause + ": broken"));
   ASSERT_THAT(failures, testing::ElementsAreArray(expected_failures)) << "as listed in known_failures.txt";
-  if (!failures.empty()) GTEST_SKIP() << "known failure: " << testing::PrintToString(failures);
+  if (!failures.empty()) {
+    RecordProperty("expected_failure", testing::PrintToString(failures));
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(failures, testing::IsEmpty()), ": broken");
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, FaultSeedTest, testing::Range<std::uint64_t>(1, kFixedSeedCount + 1),

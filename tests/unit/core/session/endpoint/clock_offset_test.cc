@@ -1,5 +1,6 @@
 #include "core/session/endpoint/clock_offset.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -77,6 +78,42 @@ TEST(ClockOffsetTest, SuspectsQueueOnNewConnectionButLeavesTimeForDistantGateway
   EXPECT_GE(create_clock(90ms, near_clock).estimate_hidden_delay(), 70ms);
   EXPECT_LT(create_clock(600ms, near_clock).estimate_hidden_delay(), 130ms);
   EXPECT_GE(create_clock(1s, near_clock).estimate_hidden_delay(), 980ms);
+}
+
+TEST(ClockOffsetTest, PassesProvenQueueThroughSuccessiveConnections) {
+  ClockOffset clock = create_clock(10ms);
+  clock.add_sample(create_sample(Timestamp{100ms}, 5ms, 305ms, kOffset));
+  for (int index = 0; index < 3; ++index) {
+    clock = create_clock(310ms, clock);
+    EXPECT_GE(clock.estimate_hidden_delay(), 300ms) << "connection " << index;
+  }
+}
+
+TEST(ClockOffsetTest, KeepsProvenQueueIfFewSamplesOfStandbyAgree) {
+  ClockOffset clock;
+  clock.set_prior(10ms, {});
+  for (Timestamp now; now < Timestamp{4s}; now += 1s) clock.add_sample(create_sample(now, 5ms, 305ms, kOffset));
+  EXPECT_EQ(clock.estimate_hidden_delay(), 310ms);
+}
+
+TEST(ClockOffsetTest, KnownBugFirstConnectionCannotDistinguishStandingQueueFromDistance) {
+  // Both paths have the same round trips, and the clocks' offset hides the direction of the delay.
+  const auto measure_hidden_delay = [](Duration one_way_delay) {
+    ClockOffset clock;
+    clock.set_prior(240ms, {});
+    for (int index = 0; index < 100; ++index) {
+      const Duration round_trip = 240ms + (index % 10 * 5ms);
+      clock.add_sample(
+          create_sample(Timestamp{index * 100ms}, one_way_delay, round_trip - one_way_delay, kOffset - one_way_delay));
+    }
+    return clock.estimate_hidden_delay();
+  };
+  const Duration queued_estimate = measure_hidden_delay(4ms);
+  const Duration distant_estimate = measure_hidden_delay(120ms);
+  ASSERT_EQ(queued_estimate, distant_estimate);
+  // The first failure shows frames after their deadline, and the second reports `late` before it.
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(queued_estimate, 232ms), "queued_estimate");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(distant_estimate, 35ms), "distant_estimate");
 }
 
 TEST(ClockOffsetTest, TakesUpstreamQueueOfNewConnectionFromAnotherOne) {
