@@ -26,17 +26,25 @@ class AddressPrefetch : public std::enable_shared_from_this<AddressPrefetch> {
 
   void resolve_hosts() {
     while (index_ < unresolved_hosts_.size()) {
-      const ResolvedHost host = resolver_->poll_addresses(unresolved_hosts_[index_], get_monotonic_time());
-      if (host.is_pending) {
-        resume_after(kPollInterval);
-        return;
+      const Timestamp now = get_monotonic_time();
+      const ResolvedHost host = resolver_->poll_addresses(unresolved_hosts_[index_], now);
+      if (host.is_pending && host.addresses.empty()) {
+        host_deadline_ = std::min(host_deadline_, now + host_timeout_);
+        if (now < host_deadline_) {
+          resume_after(kPollInterval);
+          return;
+        }
+        has_pending_host_ = true;
       }
+      host_deadline_ = kNever;
       if (!host.addresses.empty()) unresolved_hosts_[index_].clear();
       ++index_;
     }
     index_ = 0;
     std::erase(unresolved_hosts_, "");
-    if (!unresolved_hosts_.empty()) resume_after(kRetryInterval);
+    host_timeout_ = kRetryHostTimeout;
+    if (!unresolved_hosts_.empty())
+      resume_after(std::exchange(has_pending_host_, false) ? kPollInterval : kRetryInterval);
   }
 
  private:
@@ -44,6 +52,8 @@ class AddressPrefetch : public std::enable_shared_from_this<AddressPrefetch> {
   static constexpr std::size_t kMaxHostCount = 64;
   static constexpr Duration kPollInterval = 20ms;
   static constexpr Duration kRetryInterval = 30s;
+  /// How long each pass after the first waits for one name. It bounds the threads that a silent name server blocks.
+  static constexpr Duration kRetryHostTimeout = 2s;
 
   void resume_after(Duration delay) {
     timer_.expires_after(delay);
@@ -54,6 +64,9 @@ class AddressPrefetch : public std::enable_shared_from_this<AddressPrefetch> {
   boost::asio::steady_timer timer_;
   std::vector<std::string> unresolved_hosts_;
   std::size_t index_ = 0;
+  Duration host_timeout_ = kPollInterval;
+  Timestamp host_deadline_ = kNever;
+  bool has_pending_host_ = false;  // In the current pass.
 };
 
 std::shared_ptr<AddressPrefetch> start_address_prefetch(boost::asio::io_context& context,

@@ -24,6 +24,12 @@ constexpr Duration kDialPollInterval = 5ms;
 constexpr Duration kExhaustedDialPollInterval = 100ms;
 /// Longer than a handshake at a round trip of 600 ms, and leaves an application its answer within 3 s.
 constexpr Duration kDialStallTimeout = 1800ms;
+/// Allows for two retransmissions of the ClientHello.
+constexpr Duration kHandshakeStallTimeout = 1s;
+/// One address's refusal waits this long for the TCP handshake of the last address, which covers one lost SYN.
+constexpr Duration kRefusalReportDelay = 1300ms;
+/// Longer than any outage that a connection survives.
+constexpr Duration kKeepaliveTimeout = 13s;
 
 ConnectionError convert_proxy_status(int status_code) {
   // Some proxies answer wrong credentials with 401. A 5xx code says that the proxy cannot reach the gateway.
@@ -38,18 +44,24 @@ struct ConnectionAttempt {
   enum class Step : std::uint8_t { tcp_connect, proxy_request, tls_handshake };
 
   stream_protocol::socket socket;
+  int descriptor = -1;  // Of `socket`.
   SocketAddress address;
   Step step = Step::tcp_connect;
   std::string proxy_response;
   std::unique_ptr<TlsHandshake> handshake;
-
-  [[nodiscard]] int get_descriptor() { return static_cast<int>(socket.native_handle()); }
+  Timestamp start_time = get_monotonic_time();
+  Timestamp handshake_stall_time = kNever;
 };
 
 class Dial : public std::enable_shared_from_this<Dial> {
  public:
-  Dial(asio::io_context& context, const ConnectionOptions& options, Token token, DialObserver& observer)
-      : options_(options), token_(std::move(token)), observer_(observer), timer_(context) {}
+  Dial(asio::io_context& context, const ConnectionOptions& options, Token token, bool uses_min_segment_size,
+       DialObserver& observer)
+      : options_(options),
+        token_(std::move(token)),
+        uses_min_segment_size_(uses_min_segment_size),
+        observer_(observer),
+        timer_(context) {}
 
   void select_route(const std::string& address) {
     try {
@@ -70,6 +82,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
 
  private:
   friend ConnectionError get_pending_error(const Dial& dial);
+  friend bool is_handshake_stalled(const Dial& dial);
 
   using Step = ConnectionAttempt::Step;
 
@@ -80,9 +93,13 @@ class Dial : public std::enable_shared_from_this<Dial> {
     while (std::optional<SocketAddress> address = race_.poll_address(host, now)) {
       address->port = next_hop.port;
       start_attempt(*address);
+      refusal_report_time_ = now + kRefusalReportDelay;
     }
-    if (attempts_.empty() && race_.is_exhausted(host)) {
-      observer_.handle_dial_failure(get_current_error());
+    const bool has_connected = std::ranges::any_of(
+        attempts_, [](const ConnectionAttempt& attempt) { return attempt.step != Step::tcp_connect; });
+    if (race_.is_exhausted(host) &&
+        (attempts_.empty() || (refusal_ && now >= refusal_report_time_ && !has_connected))) {
+      observer_.handle_dial_failure(refusal_.value_or(get_current_error()));
       return;
     }
     timer_.expires_after(race_.is_exhausted(host) ? kExhaustedDialPollInterval : kDialPollInterval);
@@ -97,6 +114,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
   /// Names the step that the most advanced attempt has reached.
   [[nodiscard]] ConnectionError get_current_error() const {
     if (attempts_.empty()) {
+      if (refusal_) return *refusal_;
       if (proxy_) return ConnectionError::proxy_unreachable;
       return race_.get_attempt_count() == 0 ? ConnectionError::name_not_resolved : ConnectionError::unreachable;
     }
@@ -111,9 +129,14 @@ class Dial : public std::enable_shared_from_this<Dial> {
     const socklen_t length = encode_sockaddr(address, storage);
     const stream_protocol::endpoint endpoint(&storage, length);
     try {
-      const int socket = open_outgoing_tcp_socket(storage.ss_family).release();
+      FileDescriptor descriptor = open_outgoing_tcp_socket(storage.ss_family);
+      if (uses_min_segment_size_) select_min_segment_size(descriptor.get());
+      // A client's heartbeats use UDP, so only this keeps the stream's NAT mapping, or detects its loss.
+      if (token_.claims.role == Role::client) enable_tcp_keepalive(descriptor.get(), kKeepaliveTimeout);
+      const int socket = descriptor.release();
       attempts_.push_back(
           {.socket = {timer_.get_executor(), endpoint.protocol(), stream_protocol::socket::native_handle_type(socket)},
+           .descriptor = socket,
            .address = address});
     } catch (const std::system_error&) {
       race_.record_failure();
@@ -130,7 +153,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
     } else if (proxy_) {
       attempt.step = Step::proxy_request;
       // An empty socket buffer holds the request. If the send fails, so does the read.
-      std::ignore = send_to_socket(attempt.get_descriptor(), view_as_bytes(format_connect_request(*proxy_, target_)));
+      std::ignore = send_to_socket(attempt.descriptor, view_as_bytes(format_connect_request(*proxy_, target_)));
       wait_for_input(attempt, &Dial::read_proxy_response);
     } else {
       start_handshake(attempt);
@@ -143,6 +166,12 @@ class Dial : public std::enable_shared_from_this<Dial> {
     advance_race();
   }
 
+  /// Another address may still work. authentication_failed takes precedence, because it makes a session switch tokens.
+  void handle_refusal(const ConnectionAttempt& attempt, ConnectionError error) {
+    if (!refusal_ || error == ConnectionError::authentication_failed) refusal_ = error;
+    abandon_attempt(attempt);
+  }
+
   void wait_for_input(ConnectionAttempt& attempt, void (Dial::*handler)(ConnectionAttempt&)) {
     attempt.socket.async_wait(asio::socket_base::wait_read, bind_weakly(*this, [this, &attempt, handler](error_code) {
                                 std::invoke(handler, this, attempt);
@@ -152,7 +181,7 @@ class Dial : public std::enable_shared_from_this<Dial> {
   /// The gateway sends nothing before the ClientHello, so the read cannot take bytes of the handshake.
   void read_proxy_response(ConnectionAttempt& attempt) {
     std::array<std::uint8_t, 4'096> buffer;
-    const TransferResult result = receive_from_socket(attempt.get_descriptor(), buffer);
+    const TransferResult result = receive_from_socket(attempt.descriptor, buffer);
     attempt.proxy_response += view_as_text(ByteView(buffer).first(result.size));
     const std::optional<int> status_code = parse_connect_response(attempt.proxy_response);
     if (!status_code && (result.size > 0 || result.status == TransferStatus::would_block)) {
@@ -160,13 +189,15 @@ class Dial : public std::enable_shared_from_this<Dial> {
     } else if (status_code.value_or(0) / 100 == 2) {
       start_handshake(attempt);
     } else {
-      observer_.handle_dial_failure(convert_proxy_status(status_code.value_or(0)));
+      handle_refusal(attempt, convert_proxy_status(status_code.value_or(0)));
     }
   }
 
   void start_handshake(ConnectionAttempt& attempt) {
     attempt.step = Step::tls_handshake;
-    attempt.handshake = std::make_unique<TlsHandshake>(attempt.get_descriptor(), token_);
+    const Timestamp now = get_monotonic_time();
+    attempt.handshake_stall_time = now + (now - attempt.start_time) + kHandshakeStallTimeout;
+    attempt.handshake = std::make_unique<TlsHandshake>(attempt.descriptor, token_);
     if (!parse_numeric_address(target_)) attempt.handshake->set_server_name(target_.host);
     advance_handshake(attempt);
   }
@@ -181,16 +212,16 @@ class Dial : public std::enable_shared_from_this<Dial> {
         break;
       case HandshakeStatus::connection_closed:
         if (proxy_) {
-          observer_.handle_dial_failure(ConnectionError::unreachable);  // The proxy itself was reached.
+          handle_refusal(attempt, ConnectionError::unreachable);  // The proxy itself was reached.
         } else {
           abandon_attempt(attempt);
         }
         break;
       case HandshakeStatus::authentication_failed:
-        observer_.handle_dial_failure(ConnectionError::authentication_failed);
+        handle_refusal(attempt, ConnectionError::authentication_failed);
         break;
       case HandshakeStatus::version_mismatch:
-        observer_.handle_dial_failure(ConnectionError::version_mismatch);
+        handle_refusal(attempt, ConnectionError::version_mismatch);
         break;
     }
   }
@@ -205,22 +236,32 @@ class Dial : public std::enable_shared_from_this<Dial> {
 
   const ConnectionOptions& options_;
   Token token_;
+  bool uses_min_segment_size_;
   DialObserver& observer_;
   asio::steady_timer timer_;
   Timestamp stall_time_ = get_monotonic_time() + kDialStallTimeout;
   HostAndPort target_;
   std::optional<HttpProxy> proxy_;
   AddressRace race_;
+  std::optional<ConnectionError> refusal_;  // From an address that has answered.
+  Timestamp refusal_report_time_ = kNever;
   std::list<ConnectionAttempt> attempts_;
 };
 
 std::shared_ptr<Dial> start_dial(asio::io_context& context, const ConnectionOptions& options,
-                                 const std::string& address, const Token& token, DialObserver& observer) {
-  auto dial = std::make_shared<Dial>(context, options, token, observer);
+                                 const std::string& address, const Token& token, bool uses_min_segment_size,
+                                 DialObserver& observer) {
+  auto dial = std::make_shared<Dial>(context, options, token, uses_min_segment_size, observer);
   asio::post(context, bind_weakly(*dial, [&dial = *dial, address] { dial.select_route(address); }));
   return dial;
 }
 
 ConnectionError get_pending_error(const Dial& dial) { return dial.get_current_error(); }
+
+bool is_handshake_stalled(const Dial& dial) {
+  return std::ranges::any_of(dial.attempts_, [now = get_monotonic_time()](const ConnectionAttempt& attempt) {
+    return now >= attempt.handshake_stall_time && has_unacknowledged_segments(attempt.descriptor);
+  });
+}
 
 }  // namespace vuora

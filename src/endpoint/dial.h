@@ -32,8 +32,11 @@ class Dial;
 /// Resolves `address` or its proxy, and races the IP addresses until one has completed the TLS handshake. It makes no
 /// call before it returns. Releasing the result cancels the dial; `options` and `observer` must last until then.
 [[nodiscard]] std::shared_ptr<Dial> start_dial(boost::asio::io_context& context, const ConnectionOptions& options,
-                                               const std::string& address, const Token& token, DialObserver& observer);
+                                               const std::string& address, const Token& token,
+                                               bool uses_min_segment_size, DialObserver& observer);
 /// Returns the error that names the step for which `dial` is waiting.
 [[nodiscard]] ConnectionError get_pending_error(const Dial& dial);
+/// Returns whether a ClientHello of `dial` has been unacknowledged for much longer than the TCP handshake took.
+[[nodiscard]] bool is_handshake_stalled(const Dial& dial);
 
 }  // namespace vuora

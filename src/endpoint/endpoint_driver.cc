@@ -39,8 +39,16 @@ void EndpointDriver::prefetch_addresses(std::span<const std::string> addresses) 
   prefetch_ = start_address_prefetch(environment_.context, options_, addresses);
 }
 
+bool EndpointDriver::needs_min_segment_size() const {
+  return has_met_mtu_black_hole_ ||
+         std::ranges::any_of(connections_, [](const auto& entry) { return entry.second->suspects_mtu_black_hole(); });
+}
+
 void EndpointDriver::close_connection(ConnectionHandle connection_handle) {
-  if (SocketConnection* connection = find_connection(connection_handle)) connection->close_connection();
+  if (SocketConnection* connection = find_connection(connection_handle)) {
+    if (connection->suspects_mtu_black_hole()) has_met_mtu_black_hole_ = true;
+    connection->close_connection();
+  }
   connections_.erase(connection_handle);
 }
 

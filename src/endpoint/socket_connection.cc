@@ -8,6 +8,7 @@
 #include "platform/io/clock.h"
 #include "platform/io/os.h"
 #include "platform/io/record_stream.h"
+#include "platform/io/tcp_socket.h"
 
 namespace vuora {
 namespace {
@@ -44,7 +45,8 @@ class AsioConnection final : public SocketConnection,
 
   void open_connection(const std::string& address, const Token& token) {
     role_ = token.claims.role;
-    dial_ = start_dial(environment_.context, owner_->get_options(), address, token, *this);
+    dial_ = start_dial(environment_.context, owner_->get_options(), address, token, owner_->needs_min_segment_size(),
+                       *this);
   }
 
   void send_stream_message(ByteView message, ByteView payload) override {
@@ -62,6 +64,7 @@ class AsioConnection final : public SocketConnection,
       datagram_socket_->send_datagram(datagram);
     } else if (stream_ && stream_->get_unsent_size() < kMaxUnsentSizeForDatagram) {
       has_used_tunnel_ = true;
+      request_time_ = std::min(request_time_, get_monotonic_time());
       stream_->queue_datagram(datagram);
       if (!is_output_blocked_) write_stream();
     }
@@ -71,6 +74,13 @@ class AsioConnection final : public SocketConnection,
 
   [[nodiscard]] std::optional<ConnectionError> get_dial_error() const override {
     return dial_ ? std::optional(get_pending_error(*dial_)) : std::nullopt;
+  }
+
+  [[nodiscard]] bool suspects_mtu_black_hole() const override {
+    if (role_ != Role::client) return false;
+    if (dial_) return is_handshake_stalled(*dial_);
+    return request_time_ != kNever &&
+           is_tcp_answer_overdue(stream_->get_socket(), get_monotonic_time() - request_time_);
   }
 
   /// Closing a socket with unread input resets the connection and discards its output, so an open connection
@@ -124,14 +134,16 @@ class AsioConnection final : public SocketConnection,
       try {
         datagram_socket_ = std::make_unique<DatagramSocket>(peer_address_, owner_->get_options());
       } catch (const std::system_error&) {
-        handle_dial_failure(ConnectionError::unreachable);
-        return;
+        datagram_socket_.reset();  // The host forbids UDP, so every datagram is tunnelled.
       }
+    }
+    if (datagram_socket_) {
       datagram_watcher_ = std::make_unique<SocketWatcher>(environment_.context, datagram_socket_->get_socket());
     }
     const ConnectionSecrets& secrets = result.connection.secrets;
     stream_ = std::make_unique<RecordStream>(std::move(result.connection.socket), secrets.stream,
                                              kMaxIncomingMessageSize, environment_.pool);
+    request_time_ = get_monotonic_time();
     stream_watcher_ = std::make_unique<SocketWatcher>(environment_.context, stream_->get_socket());
     wait_until_ready(stream_watcher_, Descriptor::wait_read, &AsioConnection::read_stream);
     wait_until_ready(datagram_watcher_, Descriptor::wait_read, &AsioConnection::read_datagrams);
@@ -168,6 +180,7 @@ class AsioConnection final : public SocketConnection,
     for (int count = 0; std::exchange(has_udp_arrival, false) && count < kMaxStreamReadsPerTurn; ++count) {
       bool is_first_record = true;
       stream_->receive_records(environment_.stream_scratch, [&](const StreamRecord& record) {
+        request_time_ = kNever;
         if (std::exchange(is_first_record, false) && datagram_watcher_) {
           has_udp_arrival = deliver_datagrams();
           socket_drop_count_ = datagram_socket_->get_drop_count();
@@ -217,9 +230,10 @@ class AsioConnection final : public SocketConnection,
   asio::steady_timer linger_timer_{environment_.context};
   SocketAddress peer_address_;
   std::unique_ptr<RecordStream> stream_;
-  std::unique_ptr<DatagramSocket> datagram_socket_;  // Null behind a proxy, where every datagram is tunnelled.
+  std::unique_ptr<DatagramSocket> datagram_socket_;  // If null, as behind a proxy, all datagrams are tunnelled.
   std::unique_ptr<SocketWatcher> stream_watcher_;    // The watchers are destroyed before their sockets.
   std::unique_ptr<SocketWatcher> datagram_watcher_;
+  Timestamp request_time_ = kNever;  // Of the Hello, or of the first tunnelled datagram since the last record arrived.
   std::uint32_t socket_drop_count_ = 0;
   bool is_output_blocked_ = false;
   bool has_used_tunnel_ = false;  // Until then, the gateway tunnels nothing either.

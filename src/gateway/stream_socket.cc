@@ -38,6 +38,7 @@ StreamSocket::StreamSocket(AcceptedConnection connection, BufferPool& pool)
       input_limit_(kInputRateLimit, kInputLimitDepth, {}),
       peer_address_(connection.peer_address) {
   set_socket_option(get_descriptor(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentLowWatermark);
+  if (connection.claims.role == Role::client) records_.limit_segment_size();
 }
 
 MutableByteView StreamSocket::limit_read_buffer(MutableByteView buffer, Timestamp now) const {
@@ -70,7 +71,7 @@ std::size_t StreamSocket::write_burst(const Burst& burst) {
   for (std::size_t index = 0; index < datagram_count; ++index) {
     records_.queue_datagram(get_segment(burst.bytes, burst.segment_size, index));
   }
-  records_.flush_output();
+  records_.flush_full_segments();
   return datagram_count - records_.discard_unsent_datagrams();
 }
 

@@ -119,9 +119,9 @@ class IsolatedNetwork(contextlib.ExitStack):
         self.callback(process.kill)
         return process
 
-    def start_gateways(self, count):
+    def start_gateways(self, count, domain="test"):
         for index in range(count):
-            name, ip_address = f"gateway{index}.test", f"192.0.2.{10 + index}"
+            name, ip_address = f"gateway{index}.{domain}", f"192.0.2.{10 + index}"
             run_ip(f"address add {ip_address} dev lo")
             self.dns.addresses[name] = [ip_address]
             self.fleet.add_gateway(client_bind=f"{ip_address}:443", client_advertise=f"{name}:443", thread_count=1)

@@ -118,6 +118,8 @@ std::optional<std::int64_t> PathReceiver::record_datagram(const GatewayHeader& h
   if (!history_.record_datagram(datagram)) return std::nullopt;
   if (arrival.route.is_tunnelled) {
     tunnel_selector_.record_tunnel_arrival(arrival.arrival_time);
+  } else if (header.get_type() == DatagramType::challenge) {
+    tunnel_selector_.record_udp_answer();
   } else {
     tunnel_selector_.record_udp_arrival();
   }
@@ -160,13 +162,14 @@ void PathReceiver::send_feedback(ByteView encoded_messages, Timestamp now,
 
   feedback_payload_.clear();
   encode_value(feedback, feedback_payload_);
-  if (!has_base_size_ || kClientOverhead + feedback_payload_.size() + encoded_messages.size() <= kBaseDatagramSize) {
+  const bool uses_base_size = has_base_size_ && !is_size_limited_;
+  if (!uses_base_size || kClientOverhead + feedback_payload_.size() + encoded_messages.size() <= kBaseDatagramSize) {
     feedback_payload_.insert(feedback_payload_.end(), encoded_messages.begin(), encoded_messages.end());
   } else {
     send_sealed(DatagramType::client_messages, encoded_messages, is_tunnelled());
   }
   constexpr std::size_t kMaxPartSize = kMinDatagramSize - kClientOverhead;
-  if (has_base_size_ || feedback_payload_.size() <= kMaxPartSize) {
+  if (uses_base_size || feedback_payload_.size() <= kMaxPartSize) {
     send_sealed(DatagramType::feedback, feedback_payload_, is_tunnelled());
     return;
   }

@@ -53,6 +53,10 @@ class PathReceiver {
   /// Asks the gateway to send no more pass-through fragments. A modified fragment is then repaired like a lost one.
   void require_full_seal() { is_full_seal_required_ = true; }
   void select_tunnel() { tunnel_selector_.select_tunnel(); }
+  void require_udp_answer() { tunnel_selector_.require_udp_answer(); }
+  void record_udp_answer() { tunnel_selector_.record_udp_answer(); }
+  /// While `is_limited`, no datagram exceeds kMinDatagramSize, whatever the gateway has measured.
+  void set_size_limited(bool is_limited) { is_size_limited_ = is_limited; }
   [[nodiscard]] bool is_lossy() const;
   [[nodiscard]] bool is_tunnelled() const { return tunnel_selector_.is_tunnelled(); }
 
@@ -76,6 +80,7 @@ class PathReceiver {
   Timestamp pause_feedback_time_ = kNever;
   bool should_repeat_report_ = false;
   bool is_full_seal_required_ = false;
+  bool is_size_limited_ = false;
   bool has_base_size_ = false;  // See GatewayHeader::kBaseSizeFlag.
   std::optional<PathChallenge> challenge_;
   int remaining_response_count_ = 0;

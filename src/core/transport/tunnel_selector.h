@@ -19,21 +19,34 @@ class TunnelSelector {
     fallback_time_ = Timestamp::min();
   }
 
+  /// The gateway's datagrams arrive but answer nothing, so UDP may be blocked only towards it. Suspends
+  /// record_udp_arrival until the next record_udp_answer.
+  void require_udp_answer() { is_answer_required_ = true; }
+
   void record_udp_arrival() {
+    if (!is_answer_required_) record_udp_answer();
+  }
+
+  /// For a datagram which shows that UDP passes in both directions.
+  void record_udp_answer() {
     *this = {};
     has_udp_answered_ = true;
   }
 
   void record_tunnel_arrival(Timestamp now) {
+    // Only a driver without a UDP socket uses the tunnel before the first trial.
+    if (!has_udp_answered_ && !has_started_trial_) select_tunnel();
     if (unanswered_count_ > kMinUnansweredCount) fallback_time_ = std::min(fallback_time_, now + kFallbackDelay);
   }
 
   /// Call before each report. Returns whether to also try the route that is not selected.
   [[nodiscard]] bool record_report(Timestamp now) {
-    if (unanswered_count_++ == 0) trial_time_ = now + (has_udp_answered_ ? kTrialInterval : kFirstTrialDelay);
+    if (unanswered_count_++ == 0)
+      trial_time_ = now + (has_udp_answered_ && !is_answer_required_ ? kTrialInterval : kFirstTrialDelay);
     is_tunnelled_ = now >= fallback_time_;
     if (unanswered_count_ <= kMinUnansweredCount || now < trial_time_) return false;
     trial_time_ = now + kTrialInterval;
+    has_started_trial_ = true;
     return true;
   }
 
@@ -47,6 +60,8 @@ class TunnelSelector {
 
   bool is_tunnelled_ = false;
   bool has_udp_answered_ = false;
+  bool has_started_trial_ = false;
+  bool is_answer_required_ = false;
   std::int64_t unanswered_count_ = 0;  // Reports since the last UDP arrival.
   Timestamp trial_time_;
   Timestamp fallback_time_ = kNever;

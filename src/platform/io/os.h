@@ -50,6 +50,11 @@ inline constexpr std::size_t kMaxBuffersPerSend = 64;
 [[nodiscard]] inline TransferResult send_to_socket(int socket, ByteView bytes) {
   return send_to_socket(socket, std::span<const ByteView>(&bytes, 1));
 }
+/// The same, but Linux adds no later bytes to the last TCP segment. Windows detects an MTU black hole by itself.
+[[nodiscard]] TransferResult send_tcp_segment(int socket, std::span<const ByteView> buffers);
+/// Probes an idle connection about every second, and fails it after `timeout` without an acknowledgment.
+/// Throws std::system_error.
+void enable_tcp_keepalive(int socket, Duration timeout);
 [[nodiscard]] TransferResult receive_from_socket(int socket, MutableByteView buffer);
 void shut_down_socket(int socket, ShutdownMode mode);
 /// Returns whether `socket` reports one of the poll `events` or an error within `timeout_ms`.

@@ -12,6 +12,7 @@
 #include "platform/io/clock_pair.h"
 #include "platform/io/file.h"
 #include "platform/io/os.h"
+#include "platform/io/socket_option.h"
 
 namespace vuora {
 namespace {
@@ -50,6 +51,15 @@ Duration read_clock_difference(clockid_t clock_id) {
   return clocks.monotonic_time - clocks.other_time;
 }
 
+TransferResult send_buffers(int socket, std::span<const ByteView> buffers, int extra_flags) {
+  const int flags = MSG_NOSIGNAL | MSG_DONTWAIT | extra_flags;
+  if (buffers.size() == 1) return convert_transfer_result(::send(socket, buffers[0].data(), buffers[0].size(), flags));
+  boost::container::static_vector<iovec, kMaxBuffersPerSend> vectors;
+  for (const ByteView bytes : buffers) vectors.push_back({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
+  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return convert_transfer_result(::sendmsg(socket, &header, flags));
+}
+
 }  // namespace
 
 Duration read_clock_slew() { return read_clock_difference(CLOCK_MONOTONIC_RAW); }
@@ -65,12 +75,18 @@ FileDescriptor open_nonblocking_socket(int family, int type) {
 }
 
 TransferResult send_to_socket(int socket, std::span<const ByteView> buffers) {
-  constexpr int kFlags = MSG_NOSIGNAL | MSG_DONTWAIT;
-  if (buffers.size() == 1) return convert_transfer_result(::send(socket, buffers[0].data(), buffers[0].size(), kFlags));
-  boost::container::static_vector<iovec, kMaxBuffersPerSend> vectors;
-  for (const ByteView bytes : buffers) vectors.push_back({const_cast<std::uint8_t*>(bytes.data()), bytes.size()});
-  const msghdr header{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-  return convert_transfer_result(::sendmsg(socket, &header, kFlags));
+  return send_buffers(socket, buffers, 0);
+}
+
+TransferResult send_tcp_segment(int socket, std::span<const ByteView> buffers) {
+  return send_buffers(socket, buffers, MSG_EOR);
+}
+
+void enable_tcp_keepalive(int socket, Duration timeout) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
 }
 
 TransferResult receive_from_socket(int socket, MutableByteView buffer) {

@@ -10,6 +10,9 @@
 #include "core/base/error.h"
 #include "platform/io/process_settings.h"
 
+// Needs winsock2.h, which os.h includes.
+#include <mstcpip.h>
+
 namespace vuora {
 namespace {
 
@@ -87,6 +90,20 @@ TransferResult send_to_socket(int socket, std::span<const ByteView> buffers) {
     return convert_transfer_error();
   }
   return {.size = size};
+}
+
+TransferResult send_tcp_segment(int socket, std::span<const ByteView> buffers) {
+  return send_to_socket(socket, buffers);
+}
+
+void enable_tcp_keepalive(int socket, Duration timeout) {
+  constexpr int kProbeCount = 10;  // Fixed by Windows.
+  tcp_keepalive settings{
+      .onoff = 1, .keepalivetime = 1'000, .keepaliveinterval = static_cast<ULONG>((timeout - 1s) / kProbeCount / 1ms)};
+  DWORD result_size = 0;
+  check_system_call(
+      ::WSAIoctl(socket, SIO_KEEPALIVE_VALS, &settings, sizeof(settings), nullptr, 0, &result_size, nullptr, nullptr),
+      "enable TCP keepalive");
 }
 
 TransferResult receive_from_socket(int socket, MutableByteView buffer) {

@@ -1,6 +1,7 @@
 #include "platform/io/record_stream.h"
 
 #include "platform/io/os.h"
+#include "platform/io/tcp_socket.h"
 
 namespace vuora {
 
@@ -17,16 +18,21 @@ void RecordStream::queue_datagram(ByteView datagram) {
   RecordWriter::write_datagram(datagram, append_buffer(kRecordHeaderSize + datagram.size()));
 }
 
-void RecordStream::flush_output() {
+void RecordStream::send_output(bool uses_small_segments) {
+  constexpr std::size_t kMaxTcpOptionsSize = 40;
+  const std::size_t max_size = uses_small_segments ? kMinTcpSegmentSize - kMaxTcpOptionsSize : SIZE_MAX;
   while (unsent_size_ > 0) {
     boost::container::static_vector<ByteView, kMaxBuffersPerSend> buffers;
     std::size_t offered_size = 0;
     for (std::size_t index = 0; index < std::min(output_queue_.size(), kMaxBuffersPerSend); ++index) {
       const MutableByteView bytes = output_queue_[index].get_bytes().subspan(index == 0 ? output_offset_ : 0);
-      buffers.push_back(bytes);
-      offered_size += bytes.size();
+      buffers.push_back(bytes.first(std::min(bytes.size(), max_size - offered_size)));
+      offered_size += buffers.back().size();
+      if (offered_size == max_size) break;
     }
-    const TransferResult result = send_to_socket(socket_.get(), {buffers.data(), buffers.size()});
+    const std::span<const ByteView> offered(buffers.data(), buffers.size());
+    const TransferResult result =
+        uses_small_segments ? send_tcp_segment(socket_.get(), offered) : send_to_socket(socket_.get(), offered);
     if (result.status == TransferStatus::success) {
       remove_sent_bytes(result.size);
     } else if (result.status != TransferStatus::would_block) {

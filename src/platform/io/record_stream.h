@@ -13,12 +13,17 @@ class RecordStream {
 
   [[nodiscard]] int get_socket() const { return socket_.get(); }
 
+  /// Sends in TCP segments that fit any MTU, because Linux retransmits a larger one for ever if ICMP is filtered.
+  /// Only flush_full_segments is exempt.
+  void limit_segment_size() { is_segment_size_limited_ = true; }
+
   /// Seals `message` followed by `payload` straight into the output queue.
   void queue_message(ByteView message, ByteView payload = {});
   void queue_datagram(ByteView datagram);
   /// Sends until the queue is empty or the socket is full. If the connection is broken, it discards the queue, and
   /// receive_records reports the failure after the peer's last records.
-  void flush_output();
+  void flush_output() { send_output(is_segment_size_limited_); }
+  void flush_full_segments() { send_output(false); }
   [[nodiscard]] std::size_t get_unsent_size() const { return unsent_size_; }
   /// Removes the queued records of which no byte is sent, and returns their number. All must be datagrams.
   std::size_t discard_unsent_datagrams();
@@ -43,6 +48,7 @@ class RecordStream {
   void list_hot_memory(PrefetchList& list) const { reader_.list_hot_memory(list); }
 
  private:
+  void send_output(bool uses_small_segments);
   [[nodiscard]] MutableByteView append_buffer(std::size_t size);
   void remove_sent_bytes(std::size_t size);
   [[nodiscard]] ByteView receive_bytes(MutableByteView scratch);
@@ -56,6 +62,7 @@ class RecordStream {
   std::size_t unsent_size_ = 0;
   std::size_t last_read_size_ = 0;
   bool has_ended_ = false;
+  bool is_segment_size_limited_ = false;
 };
 
 }  // namespace vuora

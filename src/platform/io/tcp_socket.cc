@@ -16,6 +16,7 @@ FileDescriptor open_tcp_socket(int family) {
 }
 
 /// Where BBR is the system's default, it paces each frame and so delays it (journal/endpoint-loop.md).
+/// It also stops a tunnel for 200 ms every 10 s, to measure the round trip.
 /// An unprivileged process may select CUBIC only if the system allows it, but Reno always.
 void select_unpaced_congestion_control([[maybe_unused]] int socket) {
 #ifdef __linux__
@@ -32,6 +33,7 @@ FileDescriptor open_tcp_listener(const SocketAddress& address) {
   const socklen_t length = encode_sockaddr(address, storage);
   FileDescriptor socket = open_tcp_socket(storage.ss_family);
   set_socket_option(socket.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+  select_unpaced_congestion_control(socket.get());  // Accepted sockets inherit it.
   const std::string operation = "listen on TCP address " + format_address(address);
   check_system_call(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&storage), length), operation);
   check_system_call(::listen(socket.get(), SOMAXCONN), operation);
@@ -42,6 +44,30 @@ FileDescriptor open_outgoing_tcp_socket(int family) {
   FileDescriptor socket = open_tcp_socket(family);
   select_unpaced_congestion_control(socket.get());
   return socket;
+}
+
+void select_min_segment_size([[maybe_unused]] int socket) {
+#ifdef __linux__
+  set_socket_option(socket, IPPROTO_TCP, TCP_MAXSEG, kMinTcpSegmentSize);
+#endif
+}
+
+bool is_tcp_answer_overdue([[maybe_unused]] int socket, [[maybe_unused]] Duration unanswered_time) {
+#ifdef __linux__
+  constexpr Duration kAnswerTimeout = 400ms;
+  const auto info = get_socket_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
+  return unanswered_time - (info.tcpi_last_ack_recv * 1ms) >= kAnswerTimeout + (info.tcpi_rtt * 1us);
+#else
+  return false;
+#endif
+}
+
+bool has_unacknowledged_segments([[maybe_unused]] int socket) {
+#ifdef __linux__
+  return get_socket_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO).tcpi_unacked > 0;
+#else
+  return false;
+#endif
 }
 
 FileDescriptor start_tcp_connect(const SocketAddress& address) {

@@ -7,10 +7,21 @@
 
 namespace vuora {
 
+/// The MSS for an MTU of 576. TCP options take up to 40 of these bytes.
+inline constexpr int kMinTcpSegmentSize = 536;
+
 [[nodiscard]] FileDescriptor open_tcp_listener(const SocketAddress& address);
 
 /// Returns a socket that is not connected yet.
 [[nodiscard]] FileDescriptor open_outgoing_tcp_socket(int family);
+
+/// On Linux, limits both directions to kMinTcpSegmentSize. Call it before connecting.
+void select_min_segment_size(int socket);
+/// Returns whether the peer's kernel went on acknowledging long after a request that has had no answer for
+/// `unanswered_time`, as when the path drops only large segments. Always false on Windows.
+[[nodiscard]] bool is_tcp_answer_overdue(int socket, Duration unanswered_time);
+/// Always false on Windows.
+[[nodiscard]] bool has_unacknowledged_segments(int socket);
 
 /// The socket becomes writable when the attempt ends. If it failed, the first send fails.
 [[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address);

@@ -42,6 +42,8 @@ ClientSideConnection::Delivery& ClientSideConnection::receive_datagram(const Dat
   if (receiver_->handle_datagram(arrival, now)) {
     datagram_time_ = now;
     if (arrival.route.is_tunnelled && !is_tunnelled()) tunnel_answer_time_ = now;
+    is_last_arrival_tunnelled_ = arrival.route.is_tunnelled;
+    if (!arrival.route.is_tunnelled && is_overdue()) receiver_->require_udp_answer();
   }
   if (is_overflow_unrepaired_ || receiver_->get_counters().overflowed.datagram_count > overflow_count) {
     overflow_time_ = now;
@@ -79,6 +81,12 @@ void ClientSideConnection::record_gateway_health(const ClientEcho& echo) {
   is_degraded_ = echo.is_degraded;
   requested_plan_ = echo.comparison_plan;
   losses_.record_echo(echo, probe_schedule_.has_value());
+}
+
+void ClientSideConnection::confirm_upstream_delivery(const ClientEcho& echo, Timestamp now) {
+  upstream_mtu_.record_echo(echo.requests.sent_count, now);
+  // Until it has validated the tunnel, the gateway echoes tunnelled requests over UDP.
+  if (!is_last_arrival_tunnelled_ && !is_tunnelled()) receiver_->record_udp_answer();
 }
 
 void ClientSideConnection::set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now) {
@@ -151,7 +159,17 @@ void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
   status.next_cursor_index = next_cursor_index_;
   ++status_count_;
   const Duration slack = probe_schedule_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
-  if (now + slack >= get_heartbeat_time()) status.echo_request = create_echo_request(now);
+  const bool is_mtu_probe = !is_tunnelled() && get_echoes().has_echoed() &&
+                            upstream_mtu_.poll_probe(outgoing_messages_.size(), request_count_ + 1, now);
+  receiver_->set_size_limited(upstream_mtu_.is_size_limited(now));
+  if (now + slack >= get_heartbeat_time()) {
+    request_time_ = now;
+    status.echo_request = create_echo_request(now);
+  } else if (is_mtu_probe) {
+    // A large datagram has a longer upstream delay than the heartbeats, which would look like a change of route.
+    if (request_time_ != now) exclude_clock_sample(now);
+    status.echo_request = create_echo_request(now);
+  }
   queue_message(status);
   UnslewedClock& clock = get_parameters().local_clock;
   clock.record_slew(now);
@@ -160,7 +178,6 @@ void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
 }
 
 EchoRequest ClientSideConnection::create_echo_request(Timestamp now) {
-  request_time_ = now;
   get_parameters().local_clock.record_slew(now);
   get_echoes().record_heartbeat(get_echoes().get_round_trip(), now);
   return {.request_count = ++request_count_,

@@ -3,6 +3,7 @@
 #include "core/session/endpoint/echo_loss_counter.h"
 #include "core/session/endpoint/gateway_connection.h"
 #include "core/session/endpoint/peer_messages.h"
+#include "core/session/endpoint/upstream_mtu_monitor.h"
 #include "core/transport/path_receiver.h"
 
 namespace vuora {
@@ -41,6 +42,8 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   [[nodiscard]] const std::optional<ComparisonPlan>& get_requested_plan() const { return requested_plan_; }
   void set_probe_schedule(const std::optional<ProbeSchedule>& schedule) { probe_schedule_ = schedule; }
   [[nodiscard]] EchoLossCounter& get_losses() { return losses_; }
+  /// Call for each new echo, directly after the receive_datagram that delivered it.
+  void confirm_upstream_delivery(const ClientEcho& echo, Timestamp now);
   /// Call for each new echo. `unanswered_time` is the silence that it ended.
   void set_desktop_attached(bool is_attached, Duration unanswered_time, Timestamp now);
   /// Returns for how long the stream may have delivered nothing. Echoes resume as soon as a cut ends, but the stream
@@ -107,6 +110,8 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   std::uint32_t request_count_ = 0;
   std::uint32_t status_count_ = 0;
   EchoLossCounter losses_;
+  UpstreamMtuMonitor upstream_mtu_;
+  bool is_last_arrival_tunnelled_ = false;
   std::optional<ComparisonPlan> requested_plan_;
   std::optional<ProbeSchedule> probe_schedule_;
   bool is_degraded_ = false;

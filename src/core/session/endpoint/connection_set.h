@@ -204,7 +204,9 @@ class ConnectionSet {
         connection.start_close(CloseReason::standby_released, now);
       } else if (!connection.is_closing() &&
                  now - find_gateway(connection.get_parameters().target)->get_needed_time() >= kReleaseDelay) {
-        ranking_.clear_failures(connection.get_parameters().target, now + kReleasedBackoff);
+        // The first is usually the seed's, which a slow start releases just before it would become the standby.
+        const Duration backoff = std::exchange(has_released_standby_, true) ? kReleasedBackoff : Duration{};
+        ranking_.clear_failures(connection.get_parameters().target, now + backoff);
         connection.start_close(CloseReason::standby_released, now);
       }
     }
@@ -302,6 +304,7 @@ class ConnectionSet {
   std::vector<std::unique_ptr<Connection>> connections_;
   ConnectionHandle last_connection_handle_ = 0;
   Duration round_trip_{};
+  bool has_released_standby_ = false;
   ClockOffset::LinkState link_state_;  // Of the connection that echoed last.
 };
 

@@ -52,6 +52,7 @@ bool DesktopSearch::handle_echo(ClientSideConnection& connection, const ClientEc
   const bool is_new =
       connections_.handle_echo(connection, {echo.echoed_client_time, echo.receive_time, send_time, arrival_time}, now);
   if (is_new) {
+    connection.confirm_upstream_delivery(echo, now);
     if (echo.is_desktop_attached && !connection.is_desktop_attached()) connections_.cancel_parallel_dials(connection);
     connection.set_desktop_attached(echo.is_desktop_attached, unanswered_time, now);
   }

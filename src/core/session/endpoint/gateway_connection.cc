@@ -64,8 +64,10 @@ bool GatewayConnection::handle_echo(const ClockOffset::Sample& sample, Timestamp
   if (!sample.is_plausible() || !echoes_.record_echo(sample.local_send_time, now)) return false;
   UnslewedClock& local_clock = parameters_.local_clock;
   local_clock.record_slew(now);
-  clock_.add_sample({local_clock.remove_slew(sample.local_send_time), sample.gateway_receive_time,
-                     sample.gateway_send_time, local_clock.remove_slew(sample.local_receive_time)});
+  if (sample.local_send_time != excluded_send_time_) {
+    clock_.add_sample({local_clock.remove_slew(sample.local_send_time), sample.gateway_receive_time,
+                       sample.gateway_send_time, local_clock.remove_slew(sample.local_receive_time)});
+  }
   const Duration hold_time = sample.gateway_send_time - sample.gateway_receive_time;
   echoes_.record_round_trip(sample.local_receive_time - sample.local_send_time - std::max(hold_time, Duration{}));
   is_overdue_polled_ = false;

@@ -111,6 +111,8 @@ class GatewayConnection {
   }
 
   [[nodiscard]] Duration get_heartbeat_interval() const { return heartbeat_interval_; }
+  /// The echo of the heartbeat sent at `send_time` does not measure the clock offset.
+  void exclude_clock_sample(Timestamp send_time) { excluded_send_time_ = send_time; }
   [[nodiscard]] bool has_sent_hello() const { return has_sent_hello_; }
   [[nodiscard]] Timestamp get_hello_time() const { return hello_time_; }
   [[nodiscard]] ConnectionId get_welcomed_connection_id() const { return connection_id_; }
@@ -133,6 +135,7 @@ class GatewayConnection {
   ConnectionId connection_id_ = 0;
   Timestamp deadline_;
   Timestamp needed_time_;
+  Timestamp excluded_send_time_ = kNever;
   Duration heartbeat_interval_ = kProbeHeartbeatInterval;
   EchoMonitor echoes_;
   ClockOffset clock_;

@@ -30,6 +30,7 @@ std::size_t FleetEnd::get_unsent_size(ConnectionHandle connection_handle) const 
 }
 
 void FleetEnd::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) {
+  if (datagram.size() > max_sent_datagram_size) return;
   get_sockets(connection_handle).send_datagram(connection_handle, datagram, is_tunnelled);
 }
 

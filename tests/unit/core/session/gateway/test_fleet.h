@@ -24,6 +24,7 @@ class FleetEnd : public EndpointIo {
   bool is_link_down = false;
   bool are_streams_stalled = false;  // As in TCP's back-off. Datagrams still pass.
   Duration suspended_duration{};
+  std::size_t max_sent_datagram_size = SIZE_MAX;  // A larger one is dropped.
 
  private:
   friend class TestFleet;

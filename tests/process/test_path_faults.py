@@ -1,0 +1,137 @@
+"""Paths that fail in part: MTU black holes, NAT resets, UDP blocked in one direction, and wrong DNS records."""
+
+import os
+import socketserver
+import threading
+import time
+
+import pytest
+
+from isolated_network import IsolatedNetwork
+from kernel_network import run_ip
+from lab import run_program, wait_until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="creating a network namespace needs root")
+
+
+@pytest.fixture
+def network(fleet):
+    with IsolatedNetwork(fleet) as isolated_network:
+        # Firewall rules then see the packets of an Ethernet link.
+        run_ip("link set lo mtu 1500 gso_max_segs 1")
+        yield isolated_network
+
+
+def list_sockets(*arguments):
+    return run_program("ss", "-HOtn", "state", "established", *arguments).stdout.splitlines()
+
+
+def list_client_ports():
+    return [line.split()[2].rpartition(":")[2] for line in list_sockets("dport = :443")]
+
+
+def start_session(network):
+    desktop, client = network.start_desktop(), network.start_client()
+    client.wait_for_frames()
+    return desktop, client
+
+
+@pytest.mark.parametrize("is_udp_blocked", [False, True], ids=["udp", "tunnel"])
+def test_session_starts_and_closes_behind_mtu_black_hole(network, is_udp_blocked):
+    # With this domain, the fleet list exceeds the MTU.
+    domain = ".".join(["a" * 60] * 3)
+    network.start_gateways(3, domain)
+    for direction in ("sport", "dport"):
+        network.add_firewall_rule(f"th {direction} 443 meta length > 576 drop", hook="input")
+    if is_udp_blocked:
+        network.add_firewall_rule("udp dport 443 drop")
+    desktop, client = network.start_desktop(), network.start_client("192.0.2.10:443")
+    client.wait_for_frames()
+    desktop.close_session()
+    client.wait_for_event("closed session_closed")
+
+
+def test_client_learns_of_close_after_nat_reset(network):
+    network.start_gateways(1)
+    desktop, client = start_session(network)
+    (port,) = list_client_ports()
+    network.add_firewall_rule(f"tcp dport {port} tcp flags & rst == 0 drop", hook="input")
+    network.add_firewall_rule(f"tcp sport {port} reject with tcp reset", hook="input")
+    wait_until(lambda: len(client.list_activations()) > 1)
+    desktop.close_session()
+    client.wait_for_event("closed session_closed")
+
+
+def test_connection_survives_when_only_outgoing_udp_is_blocked(network):
+    network.start_gateways(1)
+    _, client = start_session(network)
+    (port,) = list_client_ports()
+    network.add_firewall_rule("udp dport 443 drop")
+    network.add_firewall_rule("tcp sport 443 counter", hook="input")
+    wait_until(lambda: int(run_program("nft", "list ruleset").stdout.partition("packets")[2].split()[0]) > 100)
+    client.wait_for_frames()
+    assert port in list_client_ports()
+
+
+def test_client_tunnels_if_its_udp_socket_cannot_connect(network):
+    network.start_gateways(1)
+    run_ip("rule add priority 2 lookup local")
+    run_ip("rule add priority 1 ipproto udp dport 443 prohibit")
+    run_ip("rule delete priority 0")
+    start_session(network)
+
+
+def test_gateway_streams_use_unpaced_congestion_control(network):
+    network.start_gateways(1)
+    start_session(network)
+    (description,) = list_sockets("-i", "sport = :443")
+    assert {"cubic", "reno"} & set(description.split())
+
+
+def test_name_connects_although_another_server_answers_first(network):
+    class HttpErrorHandler(socketserver.StreamRequestHandler):
+        def handle(self):
+            self.request.recv(4096)
+            self.wfile.write(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+
+    network.start_gateways(1)
+    # getaddrinfo sorts a loopback address first.
+    network.dns.addresses["gateway0.test"].insert(0, "127.0.0.1")
+    server = network.enter_context(socketserver.TCPServer(("127.0.0.1", 443), HttpErrorHandler))
+    threading.Thread(target=server.serve_forever, args=(0.02,)).start()
+    network.callback(server.shutdown)
+    start_session(network)
+
+
+def test_unanswered_name_does_not_delay_prefetch_of_others(network):
+    network.start_gateways(3)
+    network.start_desktop()
+    network.dns.should_drop = lambda _: True
+    network.start_client("192.0.2.10:443")
+    wait_until(lambda: {name for name, _ in list(network.dns.query_counts)} >= set(network.dns.addresses))
+    # A name is queried over 10 times before the system's resolver gives up.
+    assert max(network.dns.query_counts.copy().values()) < 10
+
+
+@pytest.mark.xfail(strict=True, reason="SessionEnd travels only on the stream, whose keepalives time out after 13 s")
+def test_client_learns_of_close_just_after_its_stream_is_silently_cut(network):
+    network.start_gateways(1)
+    desktop, client = start_session(network)
+    (port,) = list_client_ports()
+    network.add_firewall_rule(f"tcp dport {port} drop; tcp sport {port} drop", hook="input")
+    desktop.close_session()
+    assert client.list_times("closed session_closed")
+
+
+@pytest.mark.xfail(strict=True, reason="another gateway answers while the primary's stream is in TCP's back-off")
+def test_outage_of_tunnelled_clients_link_moves_no_session(network):
+    network.start_gateways(3)
+    network.add_firewall_rule("udp dport 443 drop")
+    _, client = start_session(network)
+    for duration_s in [1.6, 1.8, 2.0, 2.4] * 4:
+        gateway_id = client.list_activations()[-1]
+        network.add_firewall_rule("tcp sport 443 drop; tcp dport 443 drop", hook="input")
+        time.sleep(duration_s)
+        run_program("nft", "flush chain inet firewall on_input")
+        client.wait_for_frames(90)
+        assert client.list_activations()[-1] == gateway_id
