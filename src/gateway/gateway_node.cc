@@ -196,7 +196,12 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
 
   HttpRoutes routes = status_service_.create_monitoring_routes(is_loopback_address(config.admin.bind_address));
   routes.merge(status_service_.create_status_routes());
-  routes.merge(session_control_.emplace(policy_, *replicator_, audit_log_).create_routes());
+  const auto has_session = [this](SessionId session_id) {
+    return std::ranges::any_of(take_snapshot().status.sessions, [&](const SessionStatus& session) {
+      return session.session_id == session_id && (session.is_desktop_attached || session.is_client_attached);
+    });
+  };
+  routes.merge(session_control_.emplace(policy_, *replicator_, audit_log_, has_session).create_routes());
   admin_server_.emplace(prepare_admin_config(config), std::move(routes));
   if (!config.metrics_bind_address.empty()) {
     metrics_server_.emplace(HttpServerConfig{config.metrics_bind_address},

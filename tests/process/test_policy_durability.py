@@ -120,6 +120,32 @@ def test_archive_follows_the_key_file_and_outdates_the_old_key(postgres, fleet):
     assert_starts_catching_up(gateway)
 
 
+@pytest.mark.parametrize("is_disk_restored", [False, True])
+def test_only_gateway_with_a_new_key_serves_if_its_disk_matches_the_archive(fleet, is_disk_restored):
+    (gateway,) = fleet.start_gateways(1)
+    directory = gateway.data_directory / "policy"
+    gateway.call_api("POST", "/v1/sessions/1/end")
+    fingerprints_file = directory / "archive_fingerprints.v1"
+    wait_until(fingerprints_file.exists)
+    gateway.stop_process()
+    snapshot = shutil.copytree(directory, fleet.directory / "snapshot")
+    gateway.start_process()
+    revoke_session(gateway)
+    wait_until(lambda: fingerprints_file.read_text() != (snapshot / fingerprints_file.name).read_text())
+    gateway.stop_process()
+    if is_disk_restored:
+        shutil.rmtree(directory)
+        snapshot.rename(directory)
+    replace_key_file(fleet)
+    # /dev/shm has no record for the archive's new path, as after a reboot.
+    for path in list(fleet.directory.glob("archive.sqlite*")):
+        path.rename(path.with_name(f"moved-{path.name}"))
+    gateway.settings["archive"] = "moved-archive.sqlite"
+    gateway.write_config(fleet.gateways)
+    gateway.start_process()
+    assert gateway.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == (503 if is_disk_restored else 403)
+
+
 def test_copy_of_a_database_has_no_vote(postgres, fleet):
     run_sql(postgres.urls[0], "CREATE DATABASE vuora")
     gateways = fleet.start_gateways(2, archive=postgres.urls[0].replace("/postgres?", "/vuora?"))
@@ -208,6 +234,20 @@ def test_pending_change_does_not_pass_the_changes_and_tokens_that_follow_its_eff
         assert request_renewal(peer, token)[0] == 403
 
 
+def test_renewal_on_a_gateway_that_missed_an_end_keeps_the_order_of_offline_tokens(fleet):
+    outdated, *others = fleet.start_hosts(3)
+    partition_fleet(fleet, [outdated], others)
+
+    def renew_offline_token():
+        arguments = "--key-file", fleet.directory / "cluster.key", "--session", 7, "--format", "json"
+        token = json.loads(run_vuora("token", *arguments).stdout)[0]["token"]
+        return outdated.call_api("POST", "/v1/tokens/renew", token=token)["token"]
+
+    earlier_token = renew_offline_token()
+    others[0].call_api("POST", "/v1/sessions/7/end")
+    assert [request_renewal(others[0], token)[0] for token in (earlier_token, renew_offline_token())] == [403, 200]
+
+
 def issue_token_on_fast_clock(fleet, host):
     environment = os.environ | {"LD_PRELOAD": host.gateway.environment["LD_PRELOAD"], "FAKETIME": "+1h"}
     arguments = "--key-file", fleet.directory / "cluster.key", "--session", 7, "--format", "json"
@@ -280,6 +320,8 @@ def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(fleet, open_se
     assert request_renewal(isolated, tokens[0]["token"])[0] == 503
     new = open_session([isolated], tokens=tokens)
     wait_until(lambda: new.desktop.refusal_cause == new.client.refusal_cause == "gateway_not_ready")
+    running.desktop.renew_token(isolated)
+    running.client.renew_token(isolated)
     running.wait_for_frames()
 
     assert isolated.call_api("POST", "/v1/policy/accept")["skipped_gateways"] == "1 2"

@@ -20,7 +20,8 @@ namespace vuora {
 /// The peer merges `entries`, and replies once they are on its disk. The reply has those whose time must rise.
 struct PolicyPush {
   std::vector<PolicyEntry> entries;
-  /// Sent instead of `entries`, for the result of PolicyStore::raise_entries without a merge. Release 0.2.0 ignores it.
+  /// Sent instead of `entries`, for `is_synchronized` and the result of PolicyStore::raise_entries, without a merge.
+  /// Release 0.2.0 ignores it.
   std::vector<PolicyEntry> proposed_entries;
 };
 

@@ -1,6 +1,7 @@
 #include "gateway/admin/policy_archive.h"
 
 #include <fmt/core.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
@@ -213,9 +214,27 @@ ForeignRows read_foreign_rows(SqlConnection& connection, const std::set<std::int
   return rows;
 }
 
+/// Returns, for each key in the archive, a hash of its buckets' tags and of `digests`. It needs no key.
+std::set<std::uint64_t> read_archive_fingerprints(SqlConnection& connection, const PolicyTable::Digests& digests,
+                                                  const std::set<std::int64_t>& skipped_key_tags) {
+  std::map<std::int64_t, ByteVector> tags_by_key;
+  connection.execute_statement(
+      "SELECT key_tag, digest_tag FROM policy_buckets WHERE bucket_index < ? ORDER BY bucket_index",
+      SqlValues{kFirstWriterRowIndex},
+      [&](const SqlRow& row) { encode_value(row.get_integer(1), tags_by_key[row.get_integer(0)]); });
+  std::set<std::uint64_t> fingerprints;
+  for (auto& [key_tag, bytes] : tags_by_key) {
+    if (skipped_key_tags.contains(key_tag)) continue;
+    encode_value(digests, bytes);
+    fingerprints.insert(XXH3_64bits(bytes.data(), bytes.size()));
+  }
+  return fingerprints;
+}
+
 }  // namespace
 
-ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id) {
+ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id,
+                                        bool is_only_writer) {
   const auto connection = open_sql_connection(location, {.is_writer = true, .timeout = kPolicyArchiveTimeout});
   // PostgreSQL checks the privilege to create a table even if the table exists.
   if (!has_table(*connection, "policy_buckets")) {
@@ -235,8 +254,13 @@ ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore
     key_tags.insert(table.get_key_tag());
   }
   const ForeignRows foreign_rows = read_foreign_rows(*connection, key_tags);
-  if (foreign_rows.has_entries) result = std::max(result, ArchivedPolicy::incomplete);
+  if (foreign_rows.has_entries && result == ArchivedPolicy::unused &&
+      !policy.has_archive_fingerprints(read_archive_fingerprints(*connection, policy.get_digests(), key_tags))) {
+    result = ArchivedPolicy::incomplete;
+  }
   if (was_synchronized) {
+    if (is_only_writer)
+      policy.set_archive_fingerprints(read_archive_fingerprints(*connection, policy.get_digests(), {}));
     for (const std::int64_t key_tag : foreign_rows.stamped_key_tags) {
       connection->execute_statement(
           fmt::format("UPDATE policy_buckets SET digest_tag = ? WHERE key_tag = ? AND bucket_index >= ? RETURNING {}",

@@ -14,8 +14,11 @@ enum class ArchivedPolicy : std::uint8_t {
 /// Merges the archive's copy of the policy table into `policy`, and writes back the buckets that differ. The copy holds
 /// rotated keys, so it is encrypted, once for each key of the key file.
 /// A synchronized `policy` marks the copies of other keys as outdated. Returns the state in which it found that copy.
+/// With `is_only_writer`, it records the archive's fingerprints in `policy`. Rows under other keys that still match
+/// them do not make the archive incomplete.
 /// Throws ArchiveError. Several gateways and threads may call it at once.
-ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id);
+ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id,
+                                        bool is_only_writer = false);
 
 /// Returns the gateways that have stored a policy table or a part of their ledger in the SQLite archive.
 [[nodiscard]] std::set<GatewayId> list_sqlite_archive_writers(const std::string& location);

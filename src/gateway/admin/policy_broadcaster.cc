@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/admin/peer_channel.h"
 #include "platform/io/clock.h"
 
 namespace vuora {
@@ -91,10 +90,10 @@ void PolicyBroadcaster::order_and_broadcast_entries(std::vector<PolicyEntry> ent
   const auto propose_entries = [&, entries, peers] {
     call_members(peers, [&](const FleetMember& peer) {
       try {
-        const std::vector<PolicyEntry> reply = ordering_->propose_entries(peer, entries);
+        const PeerReply reply = ordering_->propose_entries(peer, entries);
         const std::scoped_lock lock(reply_mutex);
-        answering_peers.push_back(peer);
-        for (const PolicyEntry& entry : reply) {
+        if (reply.is_synchronized) answering_peers.push_back(peer);
+        for (const PolicyEntry& entry : reply.entries) {
           std::int64_t& time_ns = min_times_ns[{entry.kind, entry.subject_id}];
           time_ns = std::max(time_ns, entry.time_ns);
         }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/admin/fleet.h"
+#include "gateway/admin/peer_channel.h"
 #include "gateway/admin/policy_table.h"
 #include "platform/io/periodic_task.h"
 #include "platform/io/thread_group.h"
@@ -17,8 +18,8 @@ class PolicyBroadcaster {
   using EntryMerger = std::function<void(std::span<const PolicyEntry>)>;
   /// Gives each entry its time before it takes effect, so that it cannot pass a change or a token that follows it.
   struct EntryOrdering {
-    /// Like `push_entries`, but the member does not apply the entries.
-    EntryPusher propose_entries;
+    /// Like `push_entries`, but the member does not apply the entries. Only a synchronized one counts as answering.
+    std::function<PeerReply(const FleetMember&, const std::vector<PolicyEntry>& entries)> propose_entries;
     /// Returns whether the local gateway and these peers have every confirmed change.
     std::function<bool(std::span<const FleetMember> answering_peers)> has_quorum;
     /// Without a quorum, returns a time after the changes that only the other peers may have. It may block.

@@ -71,7 +71,7 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
                    PolicyBroadcaster::EntryOrdering{
                        .propose_entries =
                            [this](const FleetMember& peer, const std::vector<PolicyEntry>& entries) {
-                             return send_request(peer, PolicyPush{.proposed_entries = entries}).entries;
+                             return send_request(peer, PolicyPush{.proposed_entries = entries});
                            },
                        .has_quorum = std::bind_front(&PolicyReplicator::has_quorum, this),
                        .estimate_min_time = std::bind_front(&PolicyReplicator::estimate_min_time, this),
@@ -233,7 +233,9 @@ PeerReply PolicyReplicator::send_request(const FleetMember& peer, const PeerRequ
 
 PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
   if (!push.proposed_entries.empty()) {
+    const bool is_synchronized = policy_.is_synchronized();  // Read before the entries that it vouches for.
     return {.entries = policy_.raise_entries(push.proposed_entries),
+            .is_synchronized = is_synchronized,
             .wall_time_ns = get_wall_time().time_since_epoch().count()};
   }
   merge_entries(push.entries);
@@ -428,6 +430,7 @@ void PolicyReplicator::save_table() {
   const PolicyHolders holders = holders_;
   lock.unlock();
   policy_.save_peer_ids(holders.peer_ids, holders.former_peer_ids);
+  policy_.save_archive_fingerprints();
 }
 
 bool PolicyReplicator::is_archive_due() const {
@@ -452,7 +455,8 @@ void PolicyReplicator::reconcile_with_archive() {
         get_monotonic_time() + archive_backoff_.choose_retry_delay(fleet_.get_member_count(), archive_attempt_time_);
   };
   try {
-    const ArchivedPolicy state = reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id());
+    const ArchivedPolicy state =
+        reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id(), fleet_.is_alone());
     if (is_postgres_uri(archive_location_)) shared_archive_time_ = archive_attempt_time_;
     const std::scoped_lock lock(progress_mutex_);
     is_archive_incomplete_ = state == ArchivedPolicy::incomplete;

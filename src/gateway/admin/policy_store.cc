@@ -19,6 +19,8 @@ namespace {
 /// Exists once the directory has held a synchronized table, which may be empty. It lists the peers' ids.
 constexpr std::string_view kMarkerFileName = "synchronized";
 constexpr std::string_view kFormerPeersFileName = "former_peers.v1";
+/// A missing or damaged file matches no archive.
+constexpr std::string_view kFingerprintsFileName = "archive_fingerprints.v1";
 /// How long before this gateway's start a resumption token may have been issued. It covers the reboot of a host.
 constexpr Duration kMaxResumptionAge = 5min;
 /// Each step of the expiry horizon rewrites every bucket in the fleet.
@@ -69,6 +71,11 @@ PolicyStore::PolicyStore(const std::filesystem::path& key_file, std::filesystem:
   for (std::size_t index = 0; index < PolicyTable::kBucketCount; ++index) load_bucket(index);
   if (exists(directory_ / kFormerPeersFileName))
     saved_former_ids_ = previous_former_ids_ = read_peer_ids(directory_ / kFormerPeersFileName);
+  if (exists(directory_ / kFingerprintsFileName)) {
+    std::istringstream words(read_file(directory_ / kFingerprintsFileName));
+    for (std::uint64_t fingerprint = 0; words >> fingerprint;) archive_fingerprints_.insert(fingerprint);
+    saved_fingerprints_ = archive_fingerprints_;
+  }
   if (!exists(directory_ / kMarkerFileName)) return;
   saved_peer_ids_ = previous_peer_ids_ = read_peer_ids(directory_ / kMarkerFileName);
 }
@@ -254,12 +261,33 @@ void PolicyStore::recreate_directory() {
   saved_digests_ = {};
   saved_peer_ids_.reset();
   saved_former_ids_.clear();
+  saved_fingerprints_.clear();
 }
 
 void PolicyStore::save_times() {
   const std::scoped_lock lock(save_mutex_);
   issue_times_.save_times(clock_.limit_wall_time(get_wall_time(), get_monotonic_time()));
   clock_.save_state(get_monotonic_time());
+}
+
+void PolicyStore::set_archive_fingerprints(std::set<std::uint64_t> fingerprints) {
+  const std::scoped_lock lock(mutex_);
+  archive_fingerprints_ = std::move(fingerprints);
+}
+
+bool PolicyStore::has_archive_fingerprints(const std::set<std::uint64_t>& fingerprints) const {
+  const std::shared_lock lock(mutex_);
+  return std::ranges::includes(archive_fingerprints_, fingerprints);
+}
+
+void PolicyStore::save_archive_fingerprints() {
+  const std::scoped_lock save_lock(save_mutex_);
+  std::shared_lock lock(mutex_);
+  std::set<std::uint64_t> fingerprints = archive_fingerprints_;
+  lock.unlock();
+  if (fingerprints == saved_fingerprints_) return;
+  write_file_atomically(directory_ / kFingerprintsFileName, fmt::format("{}\n", fmt::join(fingerprints, " ")));
+  saved_fingerprints_ = std::move(fingerprints);
 }
 
 PolicyTable::Digests PolicyStore::get_digests() const {

@@ -54,6 +54,11 @@ class PolicyStore final : public AccessPolicy {
   /// Writes the PolicyClock and the IssueTimeLog. Call it before save_table.
   void save_times();
 
+  /// A fingerprint identifies one key's rows in the archive, together with a synchronized table.
+  void set_archive_fingerprints(std::set<std::uint64_t> fingerprints);
+  [[nodiscard]] bool has_archive_fingerprints(const std::set<std::uint64_t>& fingerprints) const;
+  void save_archive_fingerprints();
+
   [[nodiscard]] PolicyTable::Digests get_digests() const;
   /// Returns the wall time, or the expiry horizon if the clock is behind that. New entries and tokens get this time.
   [[nodiscard]] WallTime get_entry_time() const;
@@ -101,6 +106,7 @@ class PolicyStore final : public AccessPolicy {
   std::vector<ClusterKey> file_keys_;
   std::set<Secret> removed_secrets_;
   std::vector<KeyState> key_states_;
+  std::set<std::uint64_t> archive_fingerprints_;
 
   std::mutex save_mutex_;
   PolicyTable::Digests saved_digests_{};
@@ -108,6 +114,7 @@ class PolicyStore final : public AccessPolicy {
   std::optional<std::set<GatewayId>> saved_peer_ids_;
   std::set<GatewayId> previous_former_ids_;
   std::set<GatewayId> saved_former_ids_;
+  std::set<std::uint64_t> saved_fingerprints_;
   std::atomic<bool> is_synchronized_ = false;
   std::atomic<bool> is_isolated_ = false;
 };

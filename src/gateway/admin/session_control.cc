@@ -78,11 +78,13 @@ Json SessionControl::issue_tokens(const HttpRequest& request) const {
 }
 
 Json SessionControl::renew_token(const HttpRequest& request) const {
-  require_synchronized(policy_);
+  if (!policy_.is_synchronized()) require_synchronized(policy_);
   const RequestFields fields(request, {"token", "lifetime_s"});
   fields.require_field("token");
   const std::optional<Token> token = parse_token(*fields.read_string("token"));
   if (!token) throw InputError("token is not a session token");
+  // An isolated gateway keeps its sessions. The changes that it misses apply to their renewed tokens too.
+  if (!policy_.is_serving() && !has_session_(token->claims.session_id)) require_synchronized(policy_);
   const std::optional<ClusterKey> key = policy_.find_key(token->claims.key_id);
   if (!key || !verify_token(*key, *token)) throw HttpError(kHttpForbidden, "token was not issued by this fleet");
   // Read first, so that a concurrent change applies to the old token or to the new one.
@@ -97,8 +99,13 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   claims.admission_time.reset();
   claims.expiry_time = compute_expiry_time(now, read_lifetime(fields));
   // A change that has not yet reached this gateway applies to the new token too. A version that is derived from an
-  // issue time is as wrong as its signer's clock, so it is not kept.
-  if (is_derived_from_issue_time(get_policy_version(claims))) claims.policy_version = current_version;
+  // issue time is as wrong as its signer's clock, so it is limited to the present or to the last known change.
+  if (const PolicyVersion version = get_policy_version(claims); is_derived_from_issue_time(version)) {
+    const std::int64_t max_time_ns = std::max<std::int64_t>(
+        {now.time_since_epoch().count() - 1, current_version.end_time_ns, current_version.weight_time_ns});
+    const std::int64_t time_ns = std::min(version.end_time_ns, max_time_ns);
+    claims.policy_version = PolicyVersion{time_ns, time_ns};
+  }
   // Backdated, because the other end resumes only if it was admitted after `issue_time`. Endpoints derive the half-life
   // from `issue_time`, so it moves back by at most a quarter of the lifetime.
   claims.issue_time = std::clamp(claims.issue_time, now - ((claims.expiry_time - now) / 4), now);

@@ -10,8 +10,10 @@ namespace vuora {
 /// The broker's part of the admin API: tokens, weights, ending and revoking sessions, and key rotation. Thread-safe.
 class SessionControl {
  public:
-  SessionControl(const PolicyStore& policy, PolicyReplicator& replicator, const AuditLog& audit_log)
-      : policy_(policy), replicator_(replicator), audit_log_(audit_log) {}
+  /// `has_session` returns whether an end of a session is attached to this gateway.
+  SessionControl(const PolicyStore& policy, PolicyReplicator& replicator, const AuditLog& audit_log,
+                 std::function<bool(SessionId)> has_session)
+      : policy_(policy), replicator_(replicator), audit_log_(audit_log), has_session_(std::move(has_session)) {}
 
   /// The routes refer to this object.
   [[nodiscard]] HttpRoutes create_routes();
@@ -31,6 +33,7 @@ class SessionControl {
   const PolicyStore& policy_;
   PolicyReplicator& replicator_;
   const AuditLog& audit_log_;
+  std::function<bool(SessionId)> has_session_;
 };
 
 }  // namespace vuora

@@ -54,5 +54,37 @@ TEST_F(PolicyBroadcasterTest, SendsRaisedEntriesToTheMembersThatAnswered) {
               testing::ElementsAre(Entries{raised}, Entries{entry, raised}, Entries{entry, raised}, Entries{entry}));
 }
 
+TEST_F(PolicyBroadcasterTest, AppliesAnEntryWithTheTimeFromAQuorumOfSynchronizedMembers) {
+  const PolicyEntry entry{.subject_id = 1, .time_ns = 1};
+  const PolicyEntry raised{.subject_id = 1, .time_ns = 2};
+  std::atomic<bool> has_checked_quorum = false;
+  std::atomic<bool> is_applied = false;
+  std::atomic<int> push_count = 0;
+  // Member 1 is catching up, member 2 is slow, and member 3 answers only after the entry has taken effect.
+  const auto propose_entries = [&](const FleetMember& peer, const Entries&) -> PeerReply {
+    const GatewayId id = peer.addresses.gateway_id;
+    if (id == 1) return {};
+    EXPECT_TRUE(wait_until([&] { return id == 2 ? has_checked_quorum.load() : is_applied.load(); }));
+    return {.entries = {{.subject_id = 1, .time_ns = id}}, .is_synchronized = true};
+  };
+  const auto has_quorum = [&](std::span<const FleetMember> peers) {
+    has_checked_quorum = true;
+    return !peers.empty();
+  };
+  const auto apply_entries = [&](Entries entries, WallTime) {
+    is_applied = true;
+    return entries;
+  };
+  const auto push_entries = [&](const FleetMember&, const Entries& entries) {
+    if (is_applied && entries == Entries{raised}) ++push_count;
+    return Entries{};
+  };
+  PolicyBroadcaster broadcaster(fleet, push_entries, {},
+                                PolicyBroadcaster::EntryOrdering{propose_entries, has_quorum, {}, apply_entries});
+  broadcaster.queue_entry(entry);
+  broadcaster.wait_for_entry(entry);
+  EXPECT_EQ(push_count, 3);
+}
+
 }  // namespace
 }  // namespace vuora
