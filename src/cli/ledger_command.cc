@@ -3,9 +3,9 @@
 #include <iostream>
 
 #include "cli/common_options.h"
+#include "gateway/admin/fleet_ledger.h"
 #include "gateway/archive/archive_migration.h"
 #include "gateway/archive/ledger_table.h"
-#include "gateway/fleet_ledger.h"
 #include "gateway/ledger_peer_list.h"
 #include "platform/io/clock.h"
 #include "platform/io/key_file.h"

@@ -6,7 +6,7 @@
 
 #include "core/base/overloaded.h"
 #include "core/protocol/hex.h"
-#include "gateway/fleet_ledger.h"
+#include "gateway/admin/fleet_ledger.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
 #include "platform/io/file.h"

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "gateway/admin/fleet_ledger.h"
 #include "gateway/admin/metrics.h"
 #include "gateway/admin/request_fields.h"
-#include "gateway/fleet_ledger.h"
 #include "platform/io/clock.h"
 
 namespace vuora {

@@ -1,4 +1,4 @@
-#include "gateway/fleet_ledger.h"
+#include "gateway/admin/fleet_ledger.h"
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
