@@ -124,12 +124,22 @@ class XInput final : public InputSink {
   explicit XInput(const std::string& display_name)
       : display_(open_display(display_name, "XTEST")),
         keycodes_(read_keycodes(display_.get(), /*includes_aliases=*/true)) {
+    XSetIOErrorExitHandler(
+        display_.get(),
+        [](Display* /*display*/, void* self) { static_cast<XInput*>(self)->is_connection_lost_ = true; }, this);
     // The X server keeps what a killed sender held, and ignores the release of anything else.
     for (const auto& [name, keycode] : keycodes_) held_keycodes_.insert(keycode);
     for (std::uint32_t button = 1; button <= kMaxButton; ++button) held_buttons_.insert(button);
     release_held_input();
   }
-  ~XInput() override { release_held_input(); }
+  ~XInput() override {
+    // After an I/O error, the display stays locked by the thread that saw it, so any call from here would block.
+    if (is_connection_lost_) {
+      std::ignore = display_.release();
+    } else {
+      release_held_input();
+    }
+  }
 
   void apply_event(const InputEvent& event) override {
     std::visit([&](const auto& alternative) { inject_event(alternative); }, event);
@@ -171,6 +181,7 @@ class XInput final : public InputSink {
     XTestFakeMotionEvent(display_.get(), DefaultScreen(display_.get()), event.x, event.y, CurrentTime);
   }
 
+  bool is_connection_lost_ = false;
   DisplayPointer display_;
   std::map<std::string, KeyCode> keycodes_;
   std::set<std::uint32_t> held_keycodes_;

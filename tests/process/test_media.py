@@ -392,6 +392,7 @@ def test_viewer_follows_a_smaller_display_and_closes_when_the_display_ends(sessi
     )
     command = ["xdotool", "search", "--name", "Vuora Desk", "getwindowgeometry"]
     wait_until(lambda: b"320x200" in subprocess.check_output(command, env=pair.client.environment), timeout_s=10)
+    pair.set_key(38, True)  # Its release fails on the session's thread.
     pair.desktop.server.terminate()
     assert (pair.sender.wait(15), pair.viewer.wait(15)) == (3, 0)
     assert "the connection to the X display was lost" in (tmp_path / "desktop.log").read_text()

@@ -91,6 +91,10 @@ class PeerReader {
     call_members(peers, [&](const FleetMember& peer) {
       try {
         replies[&peer - peers.data()] = read_peer(peer, request, entry_count);
+      } catch (const PeerReplyError& error) {
+        // The archive's record of this gateway's progress may be from an earlier process, or omit a pending copy.
+        replies[&peer - peers.data()] = {.has_all_entries = true,
+                                         .gaps = {fmt::format("the records ({})", error.what())}};
       } catch (const std::exception& error) {
         errors[&peer - peers.data()] = error.what();
       }

@@ -146,7 +146,7 @@ PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey>
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
   stream.send_message(request);
   auto reply = stream.receive_message<PeerReply>(choose_reply_timeout(request));
-  if (!reply.error.empty()) throw std::runtime_error(reply.error);
+  if (!reply.error.empty()) throw PeerReplyError(reply.error);
   return reply;
 }
 

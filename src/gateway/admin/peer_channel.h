@@ -69,6 +69,11 @@ struct PeerTimeoutError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// The peer answered with an error, so it is running.
+struct PeerReplyError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// Blocks for at most a second per step, except for the reply to a LedgerRequest. Throws std::exception if the call
 /// fails, the peer reports an error, or another gateway than `peer` has its address.
 PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const PeerRequest& request);

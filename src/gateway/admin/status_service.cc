@@ -196,7 +196,7 @@ SessionHistory StatusService::read_session_history(SessionId session_id, WallTim
       }
     }
     if (const auto error = replies.log_errors.find(peer.addresses.gateway_id); error != replies.log_errors.end()) {
-      throw std::runtime_error(fmt::format("the log of gateway {} is unreadable: {}", error->first, error->second));
+      throw PeerReplyError(fmt::format("the log of gateway {} is unreadable: {}", error->first, error->second));
     }
     return call_peer(peer, policy_, request);
   };

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/ledger/history_log.h"
 #include "core/ledger/random_entries.h"
@@ -25,9 +26,11 @@ class StoredFleet {
     LedgerSources sources;
     bool is_reachable = true;
     bool is_legacy = false;
+    std::string reply_error;
   };
 
   static constexpr GatewayId kHostCount = 3;
+  std::size_t legacy_entry_limit = kMaxReplyEntryCount;
 
   /// Hosts with the same index share an archive.
   explicit StoredFleet(const std::array<std::uint64_t, kHostCount>& archive_indexes) {
@@ -64,9 +67,10 @@ class StoredFleet {
     sources.read_peers = create_peer_reader(sources, peers, [&](const FleetMember& peer, LedgerRequest request) {
       const Host& host = hosts_[peer.addresses.gateway_id];
       if (!host.is_reachable) throw std::runtime_error("unreachable");
+      if (!host.reply_error.empty()) throw PeerReplyError(host.reply_error);
       if (host.is_legacy) request.round.reset();
       return transfer_message(answer_ledger_request(host.sources, "", transfer_message(request),
-                                                    host.is_legacy ? kMaxReplyEntryCount : max_reply_entry_count));
+                                                    host.is_legacy ? legacy_entry_limit : max_reply_entry_count));
     });
     return run_ledger_query({sources, filter, group_by, WallTime::max()});
   }
@@ -203,6 +207,30 @@ TEST(FleetLedgerTest, DamagedLogFailsEveryGatewaysQueryUnlessItIsArchived) {
   const std::string path = write_damaged_log(false);
   for (const GatewayId id : {0, 1, 2}) {
     EXPECT_THAT([&] { return fleet.query_sent(id); }, ThrowsMessage<StorageError>(HasSubstr(path)));
+  }
+}
+
+TEST(FleetLedgerTest, ErrorReplyIsAGapWhateverProgressTheArchiveRecords) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute + 1min, true});
+  fleet.get_host(1).reply_error = "no path to the archive";
+  EXPECT_THAT([&] { return fleet.query_sent(0); },
+              ThrowsMessage<StorageError>(HasSubstr("(no path to the archive), on gateway 1")));
+}
+
+TEST(FleetLedgerTest, KnownBugEntriesAfterTheRangeCountTowardTheLimit) {
+  for (const bool is_legacy : {false, true}) {
+    StoredFleet fleet({0, 1, 2});
+    fleet.get_host(1).is_legacy = is_legacy;
+    std::vector<LedgerEntry> entries;
+    for (int index = 0; index < 20; ++index) {
+      entries.push_back(make_entry(make_gateway_record(index + 1), RecordOrigin::live));
+      entries.back().time += index * 1min;
+    }
+    fleet.write_log(1, entries, true);
+    const LedgerFilter filter{.minutes = {kFirstMinute, kFirstMinute + 1min}};
+    fleet.legacy_entry_limit = 5;
+    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(std::ignore = fleet.run_query(0, filter, {}, 5)), "entries");
   }
 }
 

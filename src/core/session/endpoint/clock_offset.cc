@@ -99,6 +99,9 @@ void ClockOffset::initialize_base(const DurationPair& transit, Timestamp now) {
   const Duration max_excess = round_trip > kMaxRouteRoundTrip
                                   ? round_trip
                                   : queue_delay_.upstream + queue_delay_.downstream + kMaxUnprovenDelay;
+  // An increase of this size is more probably another network than a queue, which would permit no picture at all.
+  if (is_prior_outdated_ && round_trip - 2 * kFrameDeadline > round_trip_bounds_.upper)
+    set_prior(handshake_round_trip_, {});
   auto& [lower, upper] = round_trip_bounds_;
   const Duration uncertainty = upper - lower;
   upper = std::min({std::max(upper, round_trip - max_excess), handshake_round_trip_, round_trip});

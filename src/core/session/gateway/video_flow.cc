@@ -435,8 +435,8 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
   demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
-  cursor_.set_session_rate(
-      std::min(context_.core.get_uplink().get_fair_share(desktop_.get_weight()), get_rate_limit()));
+  // The link's estimate is no limit here: on a static screen, nothing would raise it after a dip.
+  cursor_.set_session_rate(std::min(context_.core.get_uplink().get_fair_share(desktop_.get_weight()), max_rate_));
   if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   load.deliverable_rate = load.deliverable_rate + std::min(encoder_.get_offered_rate(), get_rate_limit());

@@ -67,6 +67,18 @@ TEST_F(ArchiveMigrationTest, DamagedSourceFailsUntilItIsRemoved) {
   EXPECT_EQ(run_migration(kTargetUri), "");
 }
 
+TEST_F(ArchiveMigrationTest, KnownBugCopyCountsLateHandoverOfExpiredConnection) {
+  SqlArchive source(source_, {.is_writer = true});
+  const LedgerEntry entry =
+      make_entry(make_closed_record(10, {.connection_id = 2, .session_id = 9}), RecordOrigin::final);
+  source.write_batch(1, {entry}, {});
+  ASSERT_TRUE(source.delete_connections(1, kFirstMinute + 48h));
+  source.write_batch(1, {entry}, {});
+  ASSERT_EQ(run_migration(kTargetUri), "");
+  const bool has_expired_connection = target_.get_contents().contains({9, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_expired_connection), "has_expired_connection");
+}
+
 // Expected to fail: release 0.2.0 does not record its archive's path.
 TEST_F(ArchiveMigrationTest, CopiesAFileThatOnlyAnEarlierReleaseHasUsed) {
   remove(directory_.get_path() / "sqlite_archives.v1");

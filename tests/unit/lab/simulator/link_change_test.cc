@@ -1,0 +1,38 @@
+// What a session has learned of its link must not outlast a change of that link.
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+nlohmann::json read_first_summary_row(const SimulatedRun& run, const char* table_name) {
+  return nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"))[table_name][0];
+}
+
+TEST(LinkChangeTest, CursorOfIdleScreenRegainsItsRateAfterDip) {
+  const SimulatedRun run(R"(
+    duration_s = 20
+    warmup_s = 12
+    groups = [{ name = "a", session_count = 1, trace = "traces/idle.csv", cursor_hz = 500, link.delay_ms = 25 }]
+    events = [{ at_s = 5, action = "set_link", group = "a", capacity_mbps = 0.5 },
+              { at_s = 7, action = "set_link", group = "a", capacity_mbps = 100 }])");
+  EXPECT_LT(read_first_summary_row(run, "message_delay")["p50_ms"], 1);
+}
+
+TEST(LinkChangeTest, ClientThatRestartsOnDistantLinkShowsFrames) {
+  const SimulatedRun run(R"(
+    duration_s = 20
+    warmup_s = 12
+    groups = [{ name = "a", session_count = 4, trace = "traces/idle.csv", link.delay_ms = 1 }]
+    events = [{ at_s = 5, action = "restart_clients", group = "a", duration_s = 1 },
+              { at_s = 5.5, action = "set_link", group = "a", delay_ms = 330, jitter_ms = 40 }])");
+  EXPECT_GT(read_first_summary_row(run, "picture")["min_session_fps"], 30);
+}
+
+}  // namespace
+}  // namespace vuora
