@@ -53,6 +53,7 @@ void EndpointDriver::close_connection(ConnectionHandle connection_handle) {
 }
 
 void EndpointDriver::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
+  environment_.prepare_send();
   if (SocketConnection* connection = find_connection(connection_handle))
     connection->send_stream_message(message, payload);
 }
@@ -68,6 +69,7 @@ std::size_t EndpointDriver::get_unsent_size(ConnectionHandle connection_handle) 
 }
 
 void EndpointDriver::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) {
+  environment_.prepare_send();
   if (SocketConnection* connection = find_connection(connection_handle))
     connection->send_datagram(datagram, is_tunnelled);
 }

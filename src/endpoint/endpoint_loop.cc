@@ -163,6 +163,10 @@ void EndpointLoop::set_iteration_handler(std::function<void()> handle_iteration)
   state_->handle_iteration_ = std::move(handle_iteration);
 }
 
+void EndpointLoop::set_send_handler(std::function<void()> prepare_send) {
+  state_->environment_.prepare_send = std::move(prepare_send);
+}
+
 void EndpointLoop::set_wake_interval(Duration interval) { state_->moderator_ = WakeModerator(interval); }
 
 void EndpointLoop::close_on_signals() {

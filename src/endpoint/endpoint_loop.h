@@ -45,6 +45,8 @@ class EndpointLoop {
   void set_lateness_handler(Duration threshold, LatenessHandler handle_lateness);
   /// `handle_iteration` runs after each time slice of input and timers, and so before each wait.
   void set_iteration_handler(std::function<void()> handle_iteration);
+  /// `prepare_send` runs before an endpoint's datagram or stream message reaches its socket.
+  void set_send_handler(std::function<void()> prepare_send);
   /// Makes a loop with several events in each `interval` wake only once in it.
   void set_wake_interval(Duration interval);
   /// Makes SIGINT and SIGTERM call close_endpoints.

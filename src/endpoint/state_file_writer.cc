@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "core/session/endpoint/record_store.h"
+#include "platform/io/clock.h"
 #include "platform/io/os.h"
 #include "platform/io/process_settings.h"
 
@@ -11,6 +12,9 @@ namespace vuora {
 namespace {
 
 constexpr Duration kLastWriteTimeout = 1s;
+/// A write to the page cache takes microseconds, so these limits apply only to a slow disk or an overloaded host.
+constexpr Duration kMaxFlushDuration = 50ms;
+constexpr int kFlushTimeDivisor = 4;
 /// A kill can end a write only between two pages.
 constexpr std::size_t kStatePageSize = 4'096;
 
@@ -20,6 +24,11 @@ struct StateFileWriter::State {
   void write_changes(const MappedFileAccess& file) {
     ByteVector bytes(RecordStore::kRegionSize);
     for (std::unique_lock lock(mutex);; lock.lock()) {
+      if (!has_changes) {
+        is_written = true;
+        has_flush_timed_out = false;
+        condition.notify_all();
+      }
       condition.wait(lock, [this] { return has_changes || is_closing; });
       if (!std::exchange(has_changes, false)) return;
       bytes = snapshot;
@@ -32,11 +41,15 @@ struct StateFileWriter::State {
   }
 
   ByteVector region = ByteVector(RecordStore::kRegionSize);
+  Duration flush_budget = kMaxFlushDuration;  // At `flush_end_time`.
+  Timestamp flush_end_time;
 
   std::mutex mutex;
   std::condition_variable condition;
   ByteVector snapshot;  // Of `region`, at the last save_changes.
   bool has_changes = false;
+  bool is_written = true;            // The file has `snapshot`.
+  bool has_flush_timed_out = false;  // Since `is_written` was last true.
   bool is_closing = false;
   bool is_closed = false;
 };
@@ -78,7 +91,20 @@ void StateFileWriter::save_changes() {
   const std::scoped_lock lock(state_->mutex);
   state_->snapshot = state_->region;
   state_->has_changes = true;
+  state_->is_written = false;
   state_->condition.notify_all();
+}
+
+void StateFileWriter::flush_changes() {
+  save_changes();
+  std::unique_lock lock(state_->mutex);
+  if (state_->is_written || state_->has_flush_timed_out) return;
+  const Timestamp start_time = get_monotonic_time();
+  const Duration timeout =
+      std::min(kMaxFlushDuration, state_->flush_budget + ((start_time - state_->flush_end_time) / kFlushTimeDivisor));
+  state_->has_flush_timed_out = !state_->condition.wait_for(lock, timeout, [this] { return state_->is_written; });
+  state_->flush_end_time = get_monotonic_time();
+  state_->flush_budget = std::max(timeout - (state_->flush_end_time - start_time), Duration{});
 }
 
 }  // namespace vuora

@@ -22,6 +22,9 @@ class StateFileWriter {
   [[nodiscard]] std::shared_ptr<std::uint8_t> get_region() const;
   /// Starts a write if the region has changed. Call it from the thread that changes the region. It never blocks.
   void save_changes();
+  /// As save_changes, and waits until a crash of the process would lose no change. It waits at most 50 ms for one
+  /// write, and a quarter of the time in the long run.
+  void flush_changes();
 
  private:
   struct State;

@@ -124,6 +124,8 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
   result.record_region = file.get_region();
   record_fleet_checksums(result);
   session.thread.get_loop().set_iteration_handler([&file] { file.save_changes(); });
+  // A restart must find every frame index and traffic count that a gateway has seen.
+  session.thread.get_loop().set_send_handler([&file] { file.flush_changes(); });
   return result;
 }
 
@@ -281,6 +283,7 @@ vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame
                                .is_keyframe = frame->is_keyframe};
     if (frame->has_reference) encoded_frame.reference_index = frame->reference_index;
     const FrameIndex frame_index = desktop.submit_frame(encoded_frame, now);
+    session->state_file.value().flush_changes();
     if (index != nullptr) *index = frame_index;
   });
 }
@@ -288,6 +291,7 @@ vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame
 vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index) {
   return call_sender(session, [&](DesktopSession& desktop, Timestamp now) {
     const FrameIndex frame_index = desktop.submit_frame({.capture_time = now, .is_dropped = true}, now);
+    session->state_file.value().flush_changes();
     if (index != nullptr) *index = frame_index;
   });
 }

@@ -105,6 +105,18 @@ TEST_F(EndpointLoopTest, ResolvesHostNameAndDeliversRecordsBeforeClose) {
   EXPECT_THAT(events, ElementsAre("opened", "welcome", "tunnel video", "connection_closed"));
 }
 
+TEST_F(EndpointLoopTest, CallsSendHandlerForEachMessageAndDatagram) {
+  loop_.set_send_handler([&] { events.emplace_back("send"); });
+  reactions["opened"] = [&] {
+    const RecordStream stream = accept_stream();
+    io_->send_stream_message(kConnection, view_as_bytes("frame"), {});
+    io_->send_datagram(kConnection, view_as_bytes("feedback"), true);
+    is_closed = true;
+  };
+  run_connection(address_);
+  EXPECT_THAT(events, ElementsAre("opened", "send", "send"));
+}
+
 TEST_F(EndpointLoopTest, ReportsCauseOfFailedConnection) {
   const FileDescriptor closed_listener = open_tcp_listener(resolve_address("127.0.0.1:0"));
   const std::string closed_address = format_address(get_local_address(closed_listener.get()));

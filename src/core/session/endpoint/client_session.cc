@@ -226,6 +226,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
                             for (const LossNotice& notice : list.notices) sequencer_.add_notice(notice, now);
                           },
                           [&](const PathEstimate& path) { path_ = path; },
+                          [&](const GrantAnswer& answer) {
+                            if (&connection == primary_) sequencer_.record_grant(answer.first_index);
+                          },
                           [&](const SessionEnd& end) { handle_session_end(end, now); }},
                *message);
     send_input_batches(now);

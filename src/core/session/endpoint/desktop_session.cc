@@ -39,6 +39,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) override {
     if (frame.is_keyframe && !is_closing()) epochs_.handle_keyframe(now);
+    if (frame.is_keyframe) announce_grant_answer(frame.capture_time);
     const FrameIndex index = frames_.submit_frame(frame, now);
     if (cursor_send_time_ != kNever && !frame.payload.empty() && !frames_.has_waiting_frames()) send_newest_cursor(now);
     losses_.report_losses(now);
@@ -211,9 +212,19 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       if (frames_.is_awaiting_position()) primary_->send_probe(now);
       return;
     }
+    grant_answer_ = {frames_.get_next_index()};
+    grant_time_ = now;
     frames_.handle_keyframe_grant();
     epochs_.handle_keyframe_grant(now);
     observer_.handle_keyframe_grant(connection.limit_grant(grant), now);
+  }
+
+  /// The client cannot tell from an earlier `capture_time` that the encoder has had its request.
+  void announce_grant_answer(Timestamp capture_time) {
+    const std::optional<GrantAnswer> answer = std::exchange(grant_answer_, std::nullopt);
+    if (answer && primary_ != nullptr && capture_time < grant_time_) {
+      primary_->send_peer_message(PeerChannel::control, *answer);
+    }
   }
 
   void send_heartbeat(DesktopSideConnection& connection, Timestamp now) override { connection.send_heartbeat(now); }
@@ -323,6 +334,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   std::optional<Timestamp> end_time_;            // Of the first SessionEnd.
   bool is_end_delivered_ = false;                // A client of release 0.2.0 answers only once its primary has closed.
   std::optional<Timestamp> client_search_deadline_;
+  std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.
+  Timestamp grant_time_;
   PayloadRate rate_target_;
   ByteVector cursor_;
   std::uint64_t cursor_count_ = 0;

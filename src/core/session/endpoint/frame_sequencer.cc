@@ -33,12 +33,15 @@ void FrameSequencer::reset_decoder() {
 
 void FrameSequencer::request_keyframe(Timestamp min_capture_time) {
   reset_decoder();
-  if (!min_keyframe_capture_time_) min_keyframe_capture_time_ = min_capture_time;
+  if (min_keyframe_capture_time_) return;
+  min_keyframe_capture_time_ = min_capture_time;
+  request_index_ = next_index_;
 }
 
 void FrameSequencer::end_epoch() {
   frames_.clear();
   notices_ = {};
+  granted_index_.reset();
 }
 
 void FrameSequencer::add_frame(ReceivedFrame frame, Timestamp now) {
@@ -119,7 +122,9 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
     newest_late_index_ = outcome.loss_reason ? std::optional(next_index_) : std::nullopt;
     VUORA_CHECK_INVARIANT(last_decoded_index_ < next_index_);
     last_decoded_index_ = next_index_;
-    if (outcome.is_keyframe && !outcome.loss_reason && now - age.total >= min_keyframe_capture_time_) {
+    const bool follows_request = now - age.total >= min_keyframe_capture_time_ ||
+                                 (granted_index_ >= request_index_ && next_index_ >= granted_index_);
+    if (outcome.is_keyframe && !outcome.loss_reason && follows_request) {
       has_shown_keyframe_ = true;
       min_keyframe_capture_time_.reset();
     }

@@ -48,6 +48,9 @@ class FrameSequencer {
   void reset_decoder();
   /// The same, and the status keeps asking after a keyframe from before `min_capture_time`, such as another monitor's.
   void request_keyframe(Timestamp min_capture_time);
+  /// The keyframes from `first_index` on answer a grant. They end a request that preceded that index's outcome,
+  /// whatever their capture time.
+  void record_grant(FrameIndex first_index) { granted_index_ = first_index; }
 
   void add_frame(ReceivedFrame frame, Timestamp now);
   void add_notice(const LossNotice& notice, Timestamp now);
@@ -81,6 +84,8 @@ class FrameSequencer {
   std::optional<FrameIndex> last_decoded_index_;
   bool has_shown_keyframe_ = false;                     // In this epoch. Until then the status names no decoded frame.
   std::optional<Timestamp> min_keyframe_capture_time_;  // Of the oldest unanswered request.
+  FrameIndex request_index_ = 0;                        // `next_index_` at that request.
+  std::optional<FrameIndex> granted_index_;
   std::optional<FrameIndex> last_undecodable_index_;
   std::optional<FrameIndex> newest_late_index_;
 };

@@ -61,8 +61,14 @@ struct DesktopReplaced {
   std::uint64_t instance_id = 0;
 };
 
+/// Precedes a keyframe that answers a grant with a picture that was captured before that grant.
+struct GrantAnswer {
+  FrameIndex first_index = 0;  // The desktop's next index when it received the grant.
+};
+
 // An end ignores an alternative that it does not know.
-using DesktopToClient = std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate>;
+using DesktopToClient =
+    std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate, GrantAnswer>;
 using ClientToDesktop =
     std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced>;
 

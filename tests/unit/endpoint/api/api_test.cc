@@ -92,6 +92,29 @@ TEST_F(ApiTest, KeepsDefaultStateFileWhileSessionIsOpen) {
   EXPECT_TRUE(is_empty(directory));
 }
 
+TEST_F(ApiTest, StateFileHasFrameIndexBeforeTheCallerDoes) {
+  const std::filesystem::path path = state_home_.get_path() / "state";
+  config_.session.state_file = path.c_str();
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
+    const vuora_frame frame{};
+    std::uint64_t index = 0;
+    const Timestamp start_time = get_monotonic_time();
+    ASSERT_EQ(count % 2 == 0 ? vuora_submit_frame(session_, &frame, &index) : vuora_drop_frame(session_, &index),
+              VUORA_OK);
+    const bool has_timed_out = get_monotonic_time() - start_time >= 50ms;
+    const std::string content_at_crash = read_file(path);
+    ASSERT_EQ(vuora_destroy_session(std::exchange(session_, nullptr)), VUORA_OK);
+    write_file_atomically(path, content_at_crash);
+    ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
+    std::uint64_t next_index = 0;
+    ASSERT_EQ(vuora_submit_frame(session_, &frame, &next_index), VUORA_OK);
+
+    EXPECT_TRUE(next_index == index + 1 || has_timed_out);
+    ASSERT_EQ(vuora_destroy_session(std::exchange(session_, nullptr)), VUORA_OK);
+  }
+}
+
 TEST_F(ApiTest, RefusesInvalidCalls) {
   ASSERT_EQ(vuora_open_desktop(&config_, &session_), VUORA_OK);
   const ByteVector message(VUORA_MAX_MESSAGE_SIZE + 1);

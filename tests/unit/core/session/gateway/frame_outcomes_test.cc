@@ -167,6 +167,20 @@ TEST_F(FrameOutcomesTest, EveryFrameHasOutcomeAtOneClientInTakeover) {
   EXPECT_THAT(list_reasons(), IsSubsetOf({"client_restarted", "no_gateway", "reference_lost"}));
 }
 
+// A silent predecessor may have shown the frames that were sent to it, so its successor begins after them.
+TEST_F(FrameOutcomesTest, KnownBugSuccessorOfOfflineClientLacksItsFirstOutcomes) {
+  fleet_.client_delay = 60ms;
+  start_session();
+  get_client().is_link_down = true;
+  fleet_.run_for(1s);
+  fleet_.start_client();
+  fleet_.run_for(100ms);
+  const FrameIndex index = get_desktop().session->get_next_frame_index();
+  fleet_.run_for(2s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_client().loss_reasons.contains(index)), "contains");
+}
+
 TEST_F(FrameOutcomesTest, CountsFramesThatAreLostAroundClientPause) {
   start_session();
   run_fault(get_client().is_paused, 3s);

@@ -216,6 +216,24 @@ TEST_F(SessionLifecycleTest, KeyframeInTransitDoesNotAnswerRequest) {
   EXPECT_EQ(desktop_.grants.size(), grant_count + 1);
 }
 
+TEST_F(SessionLifecycleTest, GrantedKeyframeAnswersRequestThatFollowsItsCapture) {
+  fleet_.client_delay = 5ms;
+  const FleetClient& client = fleet_.start_client();
+  fleet_.run_for(2s);
+  desktop_.frame_sizes.clear();
+  const std::size_t grant_count = desktop_.grants.size();
+  for (int step = 0; step < 500; ++step) {
+    if (step % 100 == 10) client.session->request_keyframe(fleet_.get_time());
+    fleet_.run_for(16ms);
+    const bool is_keyframe =
+        std::exchange(desktop_.answered_grant_count, desktop_.grants.size()) < desktop_.grants.size();
+    desktop_.session->submit_frame({view_as_bytes("frame"), fleet_.get_time() - 60ms, is_keyframe}, fleet_.get_time());
+  }
+
+  EXPECT_EQ(desktop_.grants.size(), grant_count + 5);
+  EXPECT_EQ(client.loss_reasons.rbegin()->second, std::nullopt);
+}
+
 TEST_F(SessionLifecycleTest, DesktopWithStaticScreenWaitsUntilItsClientKnowsOfTheClose) {
   desktop_.frame_sizes.clear();
   fleet_.run_for(1s);
