@@ -1,7 +1,7 @@
 find_package(GTest REQUIRED)
 
 # Run as one process each, these suites would take most of a sanitizer run's time, on one core.
-set(sharded_suites lab_simulator core_transport)
+set(sharded_suites lab_simulator core_transport core_session_gateway)
 set(shard_count 16)
 
 function(vuora_add_test name program)
@@ -32,7 +32,7 @@ foreach(directory IN LISTS test_directories)
   target_link_libraries(${suite}_test PRIVATE vuora_${suite} GTest::gmock GTest::gtest_main)
   if(NOT suite IN_LIST sharded_suites)
     vuora_add_test(${suite} ${suite}_test)
-  elseif(NOT VUORA_SANITIZERS STREQUAL "thread")
+  elseif(NOT VUORA_SANITIZERS STREQUAL "thread" OR suite STREQUAL "core_session_gateway")
     vuora_add_test_shards(${suite})
   elseif(suite STREQUAL "lab_simulator")
     # The other tests of the sharded suites run the product on one thread, where TSan has nothing to find.
