@@ -1,5 +1,7 @@
 #include "endpoint/endpoint_driver.h"
 
+#include <algorithm>
+
 #include <boost/container/small_vector.hpp>
 #include <utility>
 
