@@ -91,6 +91,13 @@ class BoundedStream final : public httplib::Stream {
 
 BoundedServer::BoundedServer(const std::filesystem::path& certificate_file,
                              const std::filesystem::path& private_key_file) {
+  // httplib builds a static table for its first request. TSan cannot see that table's guard in the library, so this
+  // builds it before any connection's thread starts.
+  httplib::detail::BufferStream request;
+  static_cast<httplib::Stream&>(request).write("GET / HTTP/1.1\r\n\r\n");
+  bool is_closed = false;
+  process_request(request, /*close_connection=*/true, is_closed, nullptr);
+
   if (certificate_file.empty()) return;
   tls_context_owner_ = std::make_unique<httplib::SSLServer>(certificate_file.c_str(), private_key_file.c_str());
   // Loading does not detect a key of another algorithm than the certificate's.
