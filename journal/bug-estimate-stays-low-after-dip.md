@@ -1,4 +1,8 @@
-# The link estimate stayed low after a dip
+# The link estimate stayed low after a dip (open)
+
+The fix below is in commit 5b6c620, and is undone. With it, the short audit broke `flow_burst` on its 4 Mbps link in 2 of 3
+runs, against 1 of 62 for release 0.2.0. That link has a small bucket, so this fix is the probable cause, but that is not
+proven. The test is expected to fail.
 
 - **Found by:** An independent check of recorded traffic.
 - **Symptom:** With 1 ms of jitter, a 100 Mbps link was estimated at 5 Mbps 30 s after a dip to 2 Mbps.

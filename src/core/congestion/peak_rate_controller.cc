@@ -1,7 +1,6 @@
 #include "core/congestion/peak_rate_controller.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace vuora {
@@ -23,9 +22,6 @@ constexpr double kProbePacingGain = 2;
 /// The peak rate grows this slowly while it limits the flow and no train has measured it for this long.
 constexpr double kUnprovenGrowthPerSecond = 0.1;
 constexpr Duration kUnprovenGrowthDelay = 1s;
-/// While the link does not delay the trains, that growth doubles in this time, up to this factor.
-constexpr Duration kGrowthDoublingTime = 500ms;
-constexpr double kMaxGrowthFactor = 6;
 /// It stays under promise 3's 1.25 times what the link has delivered.
 constexpr double kMaxUnprovenGain = 1.2;
 /// Flows that share a link leave it to one of them for a train at least this often.
@@ -116,9 +112,6 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
 
 void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetStatus& budget,
                                    const RateDecision& decision, Duration interval, Timestamp now) {
-  // A policer drops, and never delays.
-  const bool is_undelayed = filter_.are_trains_undelayed() && decision.max_random_loss_rate >= 1;
-  if (has_fallen_ || !is_undelayed) undelayed_duration_ = {};
   if (has_fallen_ || is_shaped()) return;
   const WireRate rate = get_rate();
   const double growth = kUnprovenGrowthPerSecond * to_seconds(std::min(interval, kReactionDelay));
@@ -137,15 +130,9 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   const bool is_rate_filled =
       budget.delivery_rate > decision.content_rate * kLimitedFraction && rate < budget.share_limit;
   const bool is_trial_safe = delays.get_jitter() < kMaxTargetJitter || decision.content_rate < kLightFlowRateLimit * 2;
-  // So does a bucket that the link may have. Such frames count as measurements, but bound the rate only from below.
-  if (has_no_queue && is_undelayed) undelayed_duration_ += std::min(interval, kReactionDelay);
-  if (!is_rate_filled) undelayed_duration_ = {};
-  const bool is_unbounded = undelayed_duration_ > 0ns || now > filter_.get_measurement_time() + kUnprovenGrowthDelay;
-  if (is_rate_filled && is_trial_safe && unproven_gain_ < kMaxUnprovenGain && is_unbounded &&
-      (has_no_queue || budget.is_competing)) {
-    const double factor = std::exp2(
-        std::min(to_seconds(undelayed_duration_) / to_seconds(kGrowthDoublingTime), std::log2(kMaxGrowthFactor)));
-    filter_.set_rate(rate * (1 + (growth * factor)));
+  if (is_rate_filled && is_trial_safe && unproven_gain_ < kMaxUnprovenGain &&
+      now > filter_.get_measurement_time() + kUnprovenGrowthDelay && (has_no_queue || budget.is_competing)) {
+    filter_.set_rate(rate * (1 + growth));
     unproven_gain_ *= get_rate() / rate;
   }
 }

@@ -107,9 +107,8 @@ class PeakRateController {
   WireRate previous_rate_;                      // Of a shaper that is probed again.
   Timestamp report_time_;
   Timestamp probing_deadline_ = Timestamp::min();
-  WireBytes first_train_size_;     // Of a repeated probing, until it is requested.
-  double unproven_gain_ = 1;       // By which the rate has grown without a measurement.
-  Duration undelayed_duration_{};  // For which the flow has filled its rate, and the link has not delayed it.
+  WireBytes first_train_size_;  // Of a repeated probing, until it is requested.
+  double unproven_gain_ = 1;    // By which the rate has grown without a measurement.
   bool is_probing_ = false;
   bool has_fallen_ = false;
 };

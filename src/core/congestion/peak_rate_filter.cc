@@ -59,7 +59,6 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
   const bool continues_train = previous && previous->train_id == sample.train_id;
   if (!continues_train) {
     finish_segment(delays);
-    if (previous) record_train_end(*previous, delays);
     if (sample.send_time > evidence_.send_time + kSettlingTime) evidence_ = {};
     bound_start_time_ = expected_finish_time_ = sample.first_send_time;
     train_size_ = bound_start_size_ = {};
@@ -105,17 +104,6 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
                 delays.compute_min_rate(train_size_ - bound_start_size_ - get_bucket_size(), bound_start_time_,
                                         sample.arrival_time),
                 delays.compute_min_rate(sample.burst_size - get_bucket_size(), sample.send_time, sample.arrival_time)});
-}
-
-void PeakRateFilter::record_train_end(const DeliverySample& sample, const DelayEstimator& delays) {
-  constexpr int kAveragedTrainCount = 8;
-  if (train_size_ < kMinTimedSize) return;
-  // The base delay includes the transmission of its own sample. Beyond the jitter, a small datagram would be faster.
-  const Duration hidden_delay = std::min(delays.get_base_size() / rate_, delays.get_jitter());
-  const Duration expected_delay = std::max(expected_finish_time_ - sample.send_time - hidden_delay, 0ns);
-  const Duration delay = std::clamp(excess_delay_ - delays.get_jitter() / 2, -expected_delay, 2 * expected_delay);
-  mean_end_delay_ += (delay - mean_end_delay_) / kAveragedTrainCount;
-  mean_expected_end_delay_ += (expected_delay - mean_expected_end_delay_) / kAveragedTrainCount;
 }
 
 WireBytes PeakRateFilter::get_bucket_size() const {

@@ -33,9 +33,6 @@ class PeakRateFilter {
   [[nodiscard]] Timestamp get_verification_time() const { return verification_time_; }
   /// Returns when the latest train that was long enough to be a measurement left.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
-  /// Returns whether recent trains have ended with almost none of the delay that the estimate predicts. The link is
-  /// then faster, or has a bucket that these trains are too short to empty.
-  [[nodiscard]] bool are_trains_undelayed() const { return 4 * mean_end_delay_ < mean_expected_end_delay_; }
 
  private:
   struct Segment {
@@ -63,7 +60,6 @@ class PeakRateFilter {
 
   void add_sample(const DeliverySample& sample, const DelayEstimator& delays);
   void judge_first_sample(const DeliverySample& sample, Duration excess_delay, Duration timing_error);
-  void record_train_end(const DeliverySample& sample, const DelayEstimator& delays);
   void finish_segment(const DelayEstimator& delays);
   void add_evidence(WireRate rate, const Segment& segment);
 
@@ -78,9 +74,7 @@ class PeakRateFilter {
   Timestamp measurement_time_ = Timestamp::min();
   Timestamp doubt_time_ = Timestamp::min();
   Timestamp verification_time_ = Timestamp::min();
-  Duration excess_delay_{};    // Of the latest sample.
-  Duration mean_end_delay_{};  // Of the last samples of recent trains, without the mean jitter.
-  Duration mean_expected_end_delay_{};
+  Duration excess_delay_{};  // Of the latest sample.
   Segment segment_;
   Evidence evidence_;
   SerializationMeter serialization_;
