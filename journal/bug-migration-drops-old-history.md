@@ -8,3 +8,4 @@
 - **Cost:** A restart repeats an unfinished copy. Release 0.2.0 keeps no such list, so a fleet that has already moved must
   run once more with each SQLite file. A move away from PostgreSQL still uploads only the log.
 - **Test:** `ArchiveMigrationTest`, and `test_move_to_postgres_keeps_history_that_only_sqlite_has`.
+- **Expected failure:** `ArchiveMigrationTest.KnownBugMoveFromPostgresOmitsItsHistoryWithoutAnError`.

@@ -8,3 +8,5 @@
   not joined, which covers `--key-file` tokens and issuers that missed the end. A desktop gets no record of another session's client.
 - **Cost:** a broker must not give the two ends of a session different accounts. One of them may have none.
 - **Test:** `AdmissionTest` in `tests/unit/core/session/gateway/admission_test.cc`.
+- **Open:** on a gateway that missed the `end`, a token that does not name it joins the ended session unless the accounts differ.
+  `AdmissionTest.KnownBugOfflineTokenFromAfterAMissedEndJoinsTheEndedSession` is expected to fail.

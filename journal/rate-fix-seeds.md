@@ -31,3 +31,5 @@ after its capture and is judged late, and the next is granted 200 ms later. This
 `handle_failed_recovery` raise the peak rate of an adaptive flow too. The other seeds were not traced.
 
 Seed 4020810, a known failure, passes since these fixes. Its cause was not addressed.
+
+Seed 2000097014871 is an expected failure of `FaultSeedTest`. Seeds 2000097002281 and 2000097016941 pass on commit cdb6a78.

@@ -86,5 +86,14 @@ TEST_F(ArchiveMigrationTest, CopiesAFileThatOnlyAnEarlierReleaseHasUsed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target_.get_contents().size(), 5), "Which is: 0");
 }
 
+TEST_F(ArchiveMigrationTest, KnownBugMoveFromPostgresOmitsItsHistoryWithoutAnError) {
+  ASSERT_EQ(run_migration(kTargetUri), "");
+  ASSERT_EQ(target_.get_contents().size(), 5);
+  // Queries must fail until the new archive has those connections.
+  const std::string new_archive = directory_.get_path() / "new.db";
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(check_archive_migration(directory_.get_path(), new_archive), ArchiveError),
+                          "it throws nothing");
+}
+
 }  // namespace
 }  // namespace vuora

@@ -28,11 +28,7 @@ TEST(StandingQueueTest, RestartedClientShowsNoFrameAfterDeadline) {
     const auto failures = simulate_standing_queue(queue_ms, R"(
       { at_s = 10, action = "restart_clients", group = "users", duration_s = 0.5 },
       { at_s = 15, action = "restart_clients", group = "users", duration_s = 0.5 })");
-    EXPECT_THAT(failures, testing::Each(testing::Not(testing::ContainsRegex("show_deadline|true_reason"))))
-        << queue_ms << " ms";
-    if (queue_ms < 200) {
-      EXPECT_THAT(failures, testing::IsEmpty());
-    }
+    EXPECT_THAT(failures, testing::IsEmpty()) << queue_ms << " ms";
   }
 }
 

@@ -161,6 +161,11 @@ TEST_F(InputTest, DeliversEveryAcceptedEventOfLargePasteAndTheNextKeystroke) {
   EXPECT_LT(expected_events.size(), 100);
   EXPECT_EQ(desktop_.inputs, expected_events);
   EXPECT_THAT(client_.unconfirmed_indexes, IsEmpty());
+
+  run_for(4s);
+  expected_events.emplace_back("reset");
+  EXPECT_EQ(desktop_.inputs, expected_events);
+  EXPECT_THAT(client_.unconfirmed_indexes, IsEmpty());
 }
 
 TEST_F(InputTest, BatchesEventsOfFastMouse) {

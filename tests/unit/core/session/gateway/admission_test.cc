@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/base/error.h"
@@ -128,6 +129,15 @@ TEST_F(AdmissionTest, EndpointRefusesARenewalWithAnotherAccount) {
   TestSession& session = start_session("alice", kFirstVersion);
   EXPECT_THROW(session.client->renew_token(create_token(Role::client, "bob", kFirstVersion), gateway_.get_time()),
                InputError);
+}
+
+TEST_F(AdmissionTest, KnownBugOfflineTokenFromAfterAMissedEndJoinsTheEndedSession) {
+  TestSession& ended = start_session("acme", kFirstVersion);
+  TokenClaims claims = create_token(Role::client, "acme", std::nullopt).claims;
+  claims.issue_time = WallTime{Duration{kVersionAfterEnd.end_time_ns}} + 1s;
+  TestSession& client = gateway_.add_endpoints({issue_token(FakePolicy::kKey, claims)});
+  const std::size_t leaked_frame_count = count_shown_frames(ended, client);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(leaked_frame_count, 0U), "leaked_frame_count");
 }
 
 }  // namespace
