@@ -57,6 +57,7 @@ def test_incomplete_drain_still_closes_the_ledger(fleet, open_session, tmp_path,
         gateway.process.send_signal(signal.SIGINT)
     assert gateway.process.wait(30) == 0
     assert f"stopping with 1 active sessions: {expected_reason}" in gateway.log_file.read_text()
-    rows = query_ledger("--archive", tmp_path / "archive.sqlite")
+    # The client's standby connection to the other gateway is still open, and can already be in the archive.
+    rows = query_ledger("--archive", tmp_path / "archive.sqlite", "--gateway", gateway.gateway_id)
     assert {row["record"] for row in rows} == {"complete"}
     assert sum(row["shown_frames"] for row in rows) >= 5
