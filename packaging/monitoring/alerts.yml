@@ -121,7 +121,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} refuses every token, because it may lack revocations."
+          summary: "{{ $labels.instance }} admits no new session, because it may lack revocations."
           action: Start the archive, or the awaited_gateways of its status. If they are lost, run vuora policy accept.
       - alert: VuoraPolicyStale
         expr: vuora_policy_reconciliation_age_seconds > 30
