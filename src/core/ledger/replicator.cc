@@ -52,6 +52,7 @@ Replicator::Replicator(const LedgerConfig& config, const LogStorage& storage, Hi
       random_(~config.seed),
       duplicate_detector_(history, now),
       next_round_time_(now + draw_delay(kMaxCloseDelay)),
+      minute_offset_(draw_delay(kMaxMinuteDelay)),
       complete_time_(config.backlog_start_time.value_or(now)) {}
 
 Timestamp Replicator::run_due_round(LedgerTime now) {
@@ -61,7 +62,7 @@ Timestamp Replicator::run_due_round(LedgerTime now) {
     next_round_time_ = std::min(next_round_time_, now.monotonic + draw_delay(kMaxCloseDelay));
   }
   if (now.monotonic >= next_round_time_) {
-    const Duration idle_delay = floor_to_minute(now.wall) + 1min - now.wall + draw_delay(kMaxMinuteDelay);
+    const Duration idle_delay = floor_to_minute(now.wall - minute_offset_) + 1min + minute_offset_ - now.wall;
     const RoundResult result = run_round(now, true);
     const Duration busy_delay = draw_delay(result == RoundResult::failed ? kMaxRetryDelay : kMaxPartialDelay);
     next_round_time_ = now.monotonic + (result == RoundResult::complete ? idle_delay : busy_delay);

@@ -64,6 +64,8 @@ class Replicator {
   ErrorTracker<StorageError> disk_errors_;
   DuplicateUploaderDetector duplicate_detector_;
   Timestamp next_round_time_;
+  /// Of the idle round in each minute. It is constant, so that a wiped archive is noticed within a minute.
+  Duration minute_offset_;
   Minute verification_minute_;
   SegmentId verified_id_ = SegmentId::max();
   std::set<SegmentId> damaged_ids_;

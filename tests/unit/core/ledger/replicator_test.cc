@@ -272,6 +272,16 @@ TEST_F(ReplicatorTest, RefillsAWipedArchiveWithAMonthOfSegmentsWithinSeconds) {
   expect_both_copies(720);
 }
 
+TEST_F(ReplicatorTest, NoticesEveryWipeWithinAMinute) {
+  save_closed_connection(10);
+  for (int wipe_index = 0; wipe_index < 20; ++wipe_index) {
+    archive_ = {};
+    const Timestamp wipe_time = now_.monotonic;
+    while (archive_.get_contents().empty()) advance_time(100ms);
+    EXPECT_LE(now_.monotonic - wipe_time, 60'100ms);
+  }
+}
+
 TEST_F(ReplicatorTest, BacklogAgeExcludesTheIdleTimeBeforeIt) {
   advance_time(50s);
   archive_.set_available(false);
