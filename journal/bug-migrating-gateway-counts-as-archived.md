@@ -4,11 +4,12 @@
 
 **How it showed.** A past day had 36 of 173 million frames, with exit code 0.
 
-**Cause.** The peer's recorded progress ignores its pending copy, and overrode its error reply.
+**Cause.** The peer's recorded progress ignored its pending copy, and overrode its error reply.
 
-**Fix.** As in `bug-restarted-gateway-counts-as-stopped.md`. By the code, a query is still short if that peer is down before
-its copy ends. That case is open and has no test.
+**Fix.** An error reply is always a gap, and a gateway records no progress until its copy is complete, which covers one that is
+down.
 
-**Cost.** None beyond that fix.
+**Cost.** Queries fail while such a gateway is down.
 
-**Test.** `FleetLedgerTest.ErrorReplyIsAGapWhateverProgressTheArchiveRecords`.
+**Test.** `FleetLedgerTest.ErrorReplyIsAGapWhateverProgressTheArchiveRecords`,
+`ArchiveMigrationTest.StopDuringTheCopyDoesNotCoverTheGateway`.

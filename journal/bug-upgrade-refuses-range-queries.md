@@ -1,11 +1,17 @@
-# Range queries fail while a peer runs 0.2.0 (open)
+# Range queries failed while a peer ran 0.2.0
 
 **Found by.** Independent test of the changes to the ledger.
 
 **How it showed.** A query of the last five minutes exited with 3 once the archive had over 150,000 entries.
 
-**Cause.** Such a peer is asked without a range, because it would omit the baselines.
+**Cause.** Such a peer was asked without a range, because it would omit the baselines of late handovers.
 
-**Fix.** None has been tried. `--archive` and filters avoid it, and it ends with the upgrade.
+**Fix.** It is asked with the range, then for the 10 minutes before it, and then by session for each connection that a failure
+ended. If the reply is too large and the caller's archive has that peer's watermarks, it is asked only for its log.
 
-**Test.** `FleetLedgerTest.KnownBugEntriesAfterTheRangeCountTowardTheLimit`, which is expected to fail.
+**Cost.** Three more calls for each such session. Release 0.2.0 cannot name its archive, so a large query takes a copy of its
+archive for the shared one. Beyond 16 sessions, its own rule applies to the regular ones, which can book a late correction in
+another minute.
+
+**Test.** `FleetLedgerTest.LegacyPeerSuppliesTheBaselineOfALateHandoverAmongManySessions`,
+`LegacyPeerOfALargeSharedArchiveSuppliesItsLog` and `EntriesAfterTheRangeDoNotCountTowardTheLimit`.

@@ -93,7 +93,10 @@ CommandAction define_options(CLI::App& command) {
     std::optional<GatewayConfig> config;
     if (query.sources.archive.empty() && query.sources.data_directories.empty()) {
       config = load_gateway_config({options->config_file});
-      check_archive_migration(config->data_directory, config->archive);
+      check_archive_migration({.data_directory = config->data_directory,
+                               .archive = config->archive,
+                               .gateway_id = config->core.gateway_id,
+                               .archive_retention = std::chrono::days{config->archive_retention_days}});
       query.sources.archive = config->archive;
       if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};
     }

@@ -84,6 +84,7 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
   data_plane_.emplace(create_data_plane_config(config, create_tracer, audit_log_), policy_, ledger_.get_sink());
   if (fleet_.get_member_count() > 1) publish_members();
   start_servers(config);
+  run_announcer_.emplace(fleet_, policy_, ledger_.get_local_run());
   if (!directory_) return;
   directory_->start_registration();
   peer_monitor_.emplace(fleet_, policy_);
@@ -188,6 +189,10 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
         return answer_ledger_request(sources, ledger_.get_archive_identity(), request);
       },
       [this](const LedgerPush& push) {
+        if (push.run) {
+          ledger_.add_peer_run(*push.run);
+          return PeerReply{};
+        }
         return PeerReply{.error = ledger_.store_peer_entries(push.entries) ? "" : "its ledger's backlog is full"};
       },
       [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};

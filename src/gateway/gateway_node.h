@@ -9,6 +9,7 @@
 #include "gateway/directory/etcd_directory.h"
 #include "gateway/ledger_peer_list.h"
 #include "gateway/ledger_pusher.h"
+#include "gateway/run_announcer.h"
 
 namespace vuora {
 
@@ -53,6 +54,7 @@ class GatewayNode final : public ManagedGateway {
   Fleet fleet_;
   LedgerPusher ledger_pusher_{fleet_, policy_};
   LedgerService ledger_;
+  std::optional<RunAnnouncer> run_announcer_;
   std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd.
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;

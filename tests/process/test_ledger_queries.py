@@ -46,6 +46,22 @@ def test_shared_archive_covers_a_stopped_gateway_but_not_a_killed_one(fleet, ope
     assert local.run_command("ledger") == query_ledger("--data-directory", primary.data_directory, local.data_directory)
 
 
+def test_orderly_stop_does_not_cover_a_later_run_without_the_shared_archive(fleet):
+    local, peer = gateways = fleet.start_gateways(2)
+    run_list = local.data_directory / "gateway_runs.v1"
+    wait_until(lambda: run_list.exists() and run_list.read_bytes()[0] == len(gateways))
+    peer.stop_process()
+    assert local.run_command("ledger") == []
+    first_runs = run_list.read_bytes()
+    peer.settings["archive"] = "other.sqlite"
+    peer.write_config(gateways)
+    peer.start_process()
+    wait_until(lambda: run_list.read_bytes() != first_runs)
+    peer.stop_process()
+    result = run_vuora("ledger", "--config", local.config_file, check=False)
+    assert result.returncode == 3 and "the records of gateway 1 (" in result.stderr
+
+
 def test_gateway_on_postgres_includes_the_peers_on_sqlite(postgres, fleet, open_session):
     gateways = fleet.start_hosts(2)
     primary = stream_session(gateways, open_session)

@@ -5,8 +5,11 @@
 #include <thread>
 
 #include "gateway/admin/fleet.h"
+#include "gateway/admin/legacy_ledger_peer.h"
 #include "gateway/archive/archive_migration.h"
 #include "gateway/archive/archive_reader.h"
+#include "gateway/archive/expired_key_mirror.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/log_store.h"
 #include "platform/io/clock.h"
 #include "platform/io/random.h"
@@ -16,6 +19,8 @@ namespace {
 
 /// A key's encoding takes up to 20 bytes.
 constexpr std::size_t kMaxRequestKeyCount = 500'000;
+/// Of the caller's own archive, from all peers that run release 0.2.0.
+constexpr std::size_t kMaxDuplicateEntryCount = kMaxQueryEntryCount / 4;
 constexpr Duration kMaxBusyPeerWait = 30s;
 constexpr Duration kMaxBusyPeerRetryDelay = 200ms;
 
@@ -75,7 +80,9 @@ class PeerReader {
       : archive_(sources.archive),
         options_(sources.get_sql_options()),
         peers_(std::move(peers)),
-        call_ledger_peer_(std::move(call_ledger_peer)) {}
+        call_ledger_peer_(std::move(call_ledger_peer)) {
+    for (const std::filesystem::path& directory : sources.data_directories) add_runs(read_gateway_runs(directory));
+  }
 
   StoreReply operator()(const StoreRequest& request) {
     if (request.round == StoreRound::keys && !peers_.empty()) {
@@ -83,14 +90,18 @@ class PeerReader {
       archive_identity_ = archive.read_identity();
       archived_sizes_ = archive.read_watermark_sizes();
       pending_peers_ = peers_;
+      legacy_peers_.clear();
     }
-    const std::vector<FleetMember> peers = std::exchange(pending_peers_, {});
+    const std::vector<FleetMember> peers =
+        std::exchange(request.round == StoreRound::boundaries ? legacy_peers_ : pending_peers_, {});
     std::vector<StoreReply> replies(peers.size());
     std::vector<std::optional<std::string>> errors(peers.size());
     std::atomic<std::size_t> entry_count = 0;
     call_members(peers, [&](const FleetMember& peer) {
       try {
-        replies[&peer - peers.data()] = read_peer(peer, request, entry_count);
+        replies[&peer - peers.data()] = read_peer_of_any_release(peer, request, entry_count);
+      } catch (const EntryLimitError&) {
+        entry_count += request.max_entry_count + 1;
       } catch (const PeerReplyError& error) {
         // The archive's record of this gateway's progress may be from an earlier process, or omit a pending copy.
         replies[&peer - peers.data()] = {.has_all_entries = true,
@@ -101,24 +112,31 @@ class PeerReader {
     });
     if (entry_count > request.max_entry_count) throw EntryLimitError(request.max_entry_count);
 
+    for (const StoreReply& reply : replies) add_runs(reply.runs);
     StoreReply result{.has_all_entries = true};
     std::optional<ArchiveReader> archive;
     for (std::size_t index = 0; index < peers.size(); ++index) {
       const GatewayId id = peers[index].addresses.gateway_id;
       if (const std::optional<std::string>& error = errors[index]) {
         if (!archive) archive.emplace(archive_, options_);
-        if (archive->covers_gateway(id, request.filter.minutes)) continue;
+        if (archive->covers_gateway(id, request.filter.minutes, run_numbers_[id], get_wall_time())) continue;
         result.gaps.push_back(fmt::format("the records of gateway {} ({})", id, *error));
         continue;
       }
       for (std::string& gap : replies[index].gaps) gap = fmt::format("{}, on gateway {}", gap, id);
-      if (!replies[index].has_all_entries) pending_peers_.push_back(peers[index]);
+      if (!replies[index].has_all_entries) {
+        (replies[index].needs_boundaries_round ? legacy_peers_ : pending_peers_).push_back(peers[index]);
+      }
       result.merge_reply(std::move(replies[index]), request);
     }
     return result;
   }
 
  private:
+  void add_runs(const std::vector<GatewayRun>& runs) {
+    for (const auto& [id, run_number] : runs) run_numbers_[id] = std::max(run_numbers_[id], run_number);
+  }
+
   [[nodiscard]] LedgerRequest encode_request(GatewayId peer_id, const StoreRequest& request) const {
     const LedgerFilter& filter = request.filter;
     const auto encode_minute = [](Minute minute) { return minute.time_since_epoch().count(); };
@@ -133,13 +151,12 @@ class PeerReader {
         round.archived_segments.push_back({id.time_since_epoch().count(), size});
       }
     }
-    // With a time range, release 0.2.0 would omit the baselines of other stores' entries.
     return {filter.account,
             filter.session_id,
             filter.gateway_id,
-            encode_minute(Minute::min()),
-            encode_minute(Minute::max()),
-            filter.needs_every_minute || filter.minutes != MinuteRange{},
+            encode_minute(filter.minutes.start),
+            encode_minute(filter.minutes.end),
+            filter.needs_every_minute,
             std::move(round)};
   }
 
@@ -164,27 +181,60 @@ class PeerReader {
       PeerReply reply = request.keys.size() <= kMaxRequestKeyCount
                             ? call_when_idle(peer, encode_request(peer.addresses.gateway_id, request))
                             : PeerReply{.ledger_round = LedgerRoundReply{.exceeds_entry_limit = true}};
-      LedgerRoundReply round = std::move(reply.ledger_round).value_or(LedgerRoundReply{.has_all_entries = true});
+      if (!reply.ledger_round) {
+        if (request.round != StoreRound::keys) throw PeerReplyError("it was rolled back during the query");
+        return {.entries = std::move(reply.ledger_entries), .needs_boundaries_round = true};
+      }
+      LedgerRoundReply& round = *reply.ledger_round;
       if (round.exceeds_entry_limit) {
-        if (request.keys.size() < 2) throw EntryLimitError(kMaxReplyEntryCount);
-        key_lists.push_back(request.keys.first(request.keys.size() / 2));
-        key_lists.push_back(request.keys.subspan(request.keys.size() / 2));
+        if (!push_key_halves(key_lists, request.keys))
+          throw PeerReplyError("one connection has too many minutes for a reply; shorten the time range");
         continue;
       }
       entry_count += reply.ledger_entries.size();
       result.merge_reply({decode_keys(round.keys), std::move(reply.ledger_entries), round.has_all_entries,
-                          decode_keys(round.expired_keys), std::move(round.gaps)},
+                          decode_keys(round.expired_keys), std::move(round.gaps), std::move(round.runs),
+                          std::move(round.omitted_spans)},
                          request);
     }
     return result;
+  }
+
+  StoreReply read_peer_of_any_release(const FleetMember& peer, const StoreRequest& request,
+                                      std::atomic<std::size_t>& entry_count) const {
+    const GatewayId peer_id = peer.addresses.gateway_id;
+    const LegacyLedgerCall call_legacy_peer = [&](const LedgerFilter& filter) {
+      LedgerRequest legacy_request = encode_request(peer_id, {filter});
+      legacy_request.round.reset();
+      return call_when_idle(peer, legacy_request).ledger_entries;
+    };
+    // Release 0.2.0 also sends the entries of a shared archive, and cannot tell its identity.
+    const bool shares_archive = archived_sizes_.contains(peer_id);
+    try {
+      if (request.round == StoreRound::boundaries) {
+        return {.entries = read_legacy_boundaries(call_legacy_peer, request), .has_all_entries = true};
+      }
+      StoreReply reply = read_peer(peer, request, entry_count);
+      if (!reply.needs_boundaries_round) return reply;
+      if (!shares_archive || reply.entries.size() * peers_.size() <= kMaxDuplicateEntryCount) {
+        reply.has_all_entries = request.filter.minutes == MinuteRange{};
+        reply.needs_boundaries_round = !reply.has_all_entries;
+        return reply;
+      }
+    } catch (const PeerReplyError& error) {
+      if (!shares_archive || !is_legacy_entry_limit_error(error)) throw;
+    }
+    return {.entries = read_legacy_log(call_legacy_peer, request.filter), .has_all_entries = true};
   }
 
   std::string archive_;
   SqlOptions options_;
   std::vector<FleetMember> peers_;
   LedgerPeerCall call_ledger_peer_;
+  std::map<GatewayId, std::uint64_t> run_numbers_;
   // The first round of a query sets the rest.
   std::vector<FleetMember> pending_peers_;
+  std::vector<FleetMember> legacy_peers_;  // Those that need StoreRound::boundaries.
   std::string archive_identity_;
   std::map<GatewayId, WatermarkSizes> archived_sizes_;
 };
@@ -193,7 +243,8 @@ class PeerReader {
 
 PeerReply answer_ledger_request(const LedgerSources& sources, const std::string& known_archive_identity,
                                 const LedgerRequest& request, std::size_t max_entry_count) {
-  check_archive_migration(sources.data_directories.front(), sources.archive);
+  const std::filesystem::path& data_directory = sources.data_directories.front();
+  check_archive_migration({data_directory, sources.archive});
   if (!request.round) return answer_legacy_request(sources, request, max_entry_count);
   const LedgerRoundRequest& round = *request.round;
   const std::vector<ConnectionKey> keys = decode_keys(round.keys);
@@ -201,9 +252,15 @@ PeerReply answer_ledger_request(const LedgerSources& sources, const std::string&
     StoreReply reply = read_gateway_store(
         sources, known_archive_identity, round,
         {decode_filter(request, round.start_minute, round.end_minute), round.round, keys, max_entry_count});
+    std::vector<ConnectionKey> known_keys = keys;
+    for (const LedgerEntry& entry : reply.entries) {
+      if (keys.empty() && entry.is_handover()) known_keys.push_back(entry.get_key());
+    }
+    std::ranges::move(ExpiredKeyMirror(data_directory).find_keys(known_keys), std::back_inserter(reply.expired_keys));
     return {.ledger_entries = std::move(reply.entries),
             .ledger_round = LedgerRoundReply{false, encode_keys(reply.keys), reply.has_all_entries,
-                                             encode_keys(reply.expired_keys), std::move(reply.gaps)}};
+                                             encode_keys(reply.expired_keys), std::move(reply.gaps),
+                                             read_gateway_runs(data_directory), std::move(reply.omitted_spans)}};
   } catch (const EntryLimitError&) {
     return {.ledger_round = LedgerRoundReply{.exceeds_entry_limit = true}};
   }

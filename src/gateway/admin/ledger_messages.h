@@ -45,6 +45,8 @@ struct LedgerRoundReply {
   bool has_all_entries = false;
   std::vector<EncodedConnectionKey> expired_keys;
   std::vector<std::string> gaps;
+  std::vector<GatewayRun> runs;  // Those that the peer knows of.
+  std::vector<OmittedSpan> omitted_spans;
 };
 
 inline constexpr std::string_view kTooManyLedgerQueries = "it is answering too many ledger queries";

@@ -44,6 +44,7 @@ struct GatewayRequest {
 /// The peer adds the entries to its ledger. Release 0.2.0 closes the connection.
 struct LedgerPush {
   std::vector<LedgerEntry> entries;
+  std::optional<GatewayRun> run;  // Sent instead of `entries`. See GatewayRunList.
 };
 
 using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest, LedgerPush>;

@@ -2,112 +2,200 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/archive/archive_schema.h"
+#include <algorithm>
+
+#include "gateway/archive/archive_discovery.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/value_file.h"
+#include "platform/io/clock.h"
+#include "platform/io/random.h"
 
 namespace vuora {
 namespace {
 
-constexpr std::string_view kArchiveListName = "sqlite_archives.v1";
-constexpr std::size_t kMigrationBatchSize = 4'096;
+constexpr std::string_view kArchiveListName = "used_archives.v1";
 constexpr Duration kMigrationRetryInterval = 2s;
+constexpr Duration kMarkerInterval = 1h;
+constexpr Duration kMarkerRetryInterval = 10s;
 
-/// Its encoding is a disk format. The paths are canonical.
-struct ArchiveList {
-  std::string data_directory;
-  std::vector<std::string> paths;
+std::int64_t count_epoch_minutes(WallTime time) { return floor_to_minute(time).time_since_epoch().count(); }
 
-  bool operator==(const ArchiveList&) const = default;
-};
+std::string normalize_archive_location(const std::string& location) {
+  return is_postgres_uri(location) ? location : resolve_storage_path(location).native();
+}
 
-/// Returns the SQLite files whose history `archive` may lack.
-std::vector<std::string> list_earlier_archives(const std::filesystem::path& data_directory,
-                                               const std::string& archive) {
-  ArchiveList list = read_value_file<ArchiveList>(data_directory / kArchiveListName).value_or(ArchiveList{});
-  if (is_postgres_uri(archive)) return list.paths;
-  // A copy of a data directory with another SQLite file is a second installation, which must not read the first.
-  if (list.data_directory != resolve_storage_path(data_directory).native()) return {};
-  std::erase(list.paths, resolve_storage_path(archive).native());
-  return list.paths;
+/// The result may include the current archive.
+ArchiveList load_archive_list(const MigrationConfig& config) {
+  ArchiveList list{resolve_storage_path(config.data_directory), generate_random<std::uint64_t>()};
+  if (auto stored_list = read_value_file<ArchiveList>(config.data_directory / kArchiveListName)) {
+    // A copy of a data directory with another SQLite file is a second installation, which must not read the first.
+    const std::filesystem::path original = std::exchange(stored_list->data_directory, list.data_directory);
+    std::error_code error;
+    const bool is_copy = original != list.data_directory && (exists(original / kArchiveListName, error) || error);
+    return is_copy && !is_postgres_uri(config.archive) ? list : *stored_list;
+  }
+  if (!config.gateway_id) return list;
+  const std::int64_t start_minute =
+      config.archive_retention > 0s ? count_epoch_minutes(get_wall_time() - config.archive_retention) : 0;
+  for (std::string& path : discover_sqlite_archives(*config.gateway_id, config.data_directory, config.archive)) {
+    list.archives.push_back({.location = std::move(path), .comparison_start_minute = start_minute});
+  }
+  return list;
 }
 
 /// The operator has moved or deleted such a file.
-bool is_removed_archive(const std::string& path) {
+bool is_removed_archive(const std::string& location) {
   std::error_code error;
-  return !std::filesystem::is_regular_file(path, error) &&
+  return !is_postgres_uri(location) && !std::filesystem::is_regular_file(location, error) &&
          (!error || error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory);
+}
+
+/// Returns whether `target` and the log together hold what the gateway has written to the database `source`.
+bool has_recent_marker(SqlArchive& target, std::uint64_t marker_id, const UsedArchive& source) {
+  const HistoryMarkers markers = target.read_markers();
+  return markers.contains(marker_id) && count_epoch_minutes(markers.at(marker_id)) >= source.log_start_minute;
+}
+
+bool has_more_uploads(const UsedArchive& source, SqlArchive& target) {
+  DailyUploadCounts target_counts = target.count_daily_uploads();
+  return std::ranges::any_of(SqlArchive(source.location, {}).count_daily_uploads(), [&](const auto& item) {
+    return count_epoch_minutes(item.first.second) >= source.comparison_start_minute &&
+           item.second > target_counts[item.first];
+  });
+}
+
+bool is_copy_needed(const UsedArchive& source, std::uint64_t marker_id, const std::string& target_location,
+                    const SqlArchiveConnector& connect_target) {
+  if (is_removed_archive(source.location)) return false;
+  if (source.comparison_start_minute) return has_more_uploads(source, *connect_target());
+  return !is_postgres_uri(source.location) || !is_postgres_uri(target_location) ||
+         !has_recent_marker(*connect_target(), marker_id, source);
 }
 
 }  // namespace
 
-ArchiveMigration::ArchiveMigration(GatewayId gateway_id, const std::filesystem::path& data_directory,
-                                   const std::string& archive)
-    : gateway_id_(gateway_id),
-      data_directory_(data_directory),
-      archive_(archive),
-      pending_paths_(list_earlier_archives(data_directory, archive)) {
-  try_save_paths();
-}
-
-void ArchiveMigration::try_save_paths() {
-  // The log writer reports a failing disk.
-  is_saved_ = ErrorTracker<std::runtime_error>().run_attempt([this] { save_paths(); });
-}
-
-Duration ArchiveMigration::run_step(const ArchiveConnector& connect_archive) {
-  if (!is_saved_) try_save_paths();
-  if (pending_paths_.empty()) return is_saved_ ? 24h : kMigrationRetryInterval;
-  return errors_.run_attempt([&] { copy_batch(connect_archive); }) ? 0s : kMigrationRetryInterval;
-}
-
-void ArchiveMigration::copy_batch(const ArchiveConnector& connect_archive) {
-  const std::string& path = pending_paths_.back();
-  std::vector<LedgerEntry> entries;
-  RowKey last_key{};
-  if (is_removed_archive(path)) {
-    spdlog::warn("the previous archive {} does not exist, so its history is not copied", path);
-  } else if (const auto source = open_sql_connection(path, {.timeout = kMigrationRetryInterval});
-             has_archive_schema(*source)) {
-    source->execute_statement(
-        fmt::format(R"(SELECT m.minute, m.gateway_record, m.client_record, c.account, m.session_id, m.connection_id
-                       FROM ledger_minutes AS m CROSS JOIN ledger_connections AS c USING (session_id, connection_id)
-                       WHERE {} ORDER BY m.session_id, m.connection_id, m.minute LIMIT {})",
-                    copied_key_ ? "(m.session_id, m.connection_id, m.minute) > (?, ?, ?)" : "TRUE",
-                    kMigrationBatchSize),
-        copied_key_ ? SqlValues(copied_key_->begin(), copied_key_->end()) : SqlValues{}, [&](const SqlRow& row) {
-          entries.push_back(decode_entry(row, view_as_text(row.get_bytes(3))));
-          last_key = {row.get_integer(4), row.get_integer(5), row.get_integer(0)};
-        });
-    if (entries.empty()) spdlog::info("the archive holds all history of the previous archive {}", path);
+ArchiveMigration::ArchiveMigration(MigrationConfig config, SqlArchiveConnector connect_archive,
+                                   std::function<bool()> is_cancelled)
+    : config_(std::move(config)),
+      connect_archive_(std::move(connect_archive)),
+      is_cancelled_(std::move(is_cancelled)),
+      pending_(load_archive_list(config_)) {
+  const std::string location = normalize_archive_location(config_.archive);
+  if (const auto position = std::ranges::find(pending_.archives, location, &UsedArchive::location);
+      position != pending_.archives.end()) {
+    current_ = *position;
+    pending_.archives.erase(position);
   }
-  if (entries.empty()) {
-    pending_paths_.pop_back();
-    copied_key_.reset();
-    is_saved_ = false;
+  if (!is_postgres_uri(location)) current_ = {location};
+  has_pending_copy_ = !pending_.archives.empty();
+  ErrorTracker<std::runtime_error>().run_attempt([this] { save_list(); });  // run_step repeats it.
+}
+
+Duration ArchiveMigration::run_step() {
+  Duration delay = kMarkerInterval;
+  if (!pending_.archives.empty()) {
+    delay = errors_.run_attempt([this] { migrate_last_archive(); }) ? 0s : kMigrationRetryInterval;
+    has_pending_copy_ = !pending_.archives.empty();
+  }
+  // The replicator reports a failing archive, and the log writer a failing disk.
+  if (!ErrorTracker<ArchiveError>().run_attempt([this] { write_marker(); })) {
+    delay = std::min(delay, kMarkerRetryInterval);
+  }
+  if (!ErrorTracker<std::runtime_error>().run_attempt([this] { save_list(); })) {
+    delay = std::min(delay, kMigrationRetryInterval);
+  }
+  return delay;
+}
+
+bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
+  if (!is_postgres_uri(source.location) || is_cancelled_()) return false;
+  std::error_code error;
+  if (saved_list_ && !exists(config_.data_directory / kArchiveListName, error) && !error) return true;
+  // A gateway may return to its previous SQLite file because the database has failed.
+  return !progress_ && has_recent_marker(*connect_archive_(), pending_.marker_id, source);
+}
+
+void ArchiveMigration::migrate_last_archive() {
+  UsedArchive& source = pending_.archives.back();
+  if (is_removed_archive(source.location)) {
+    spdlog::warn("the previous archive {} does not exist, so its history is not copied", source.location);
   } else {
-    connect_archive()->write_batch(gateway_id_, entries, {});
-    copied_key_ = last_key;
+    try {
+      if (copy_batch(source)) return;
+      spdlog::info("the archive holds all history of the previous archive {}", source.location);
+    } catch (const ArchiveError& copy_error) {
+      if (!can_discard_archive(source)) {
+        throw ArchiveError(fmt::format("cannot copy the previous archive {}: {}", source.location, copy_error.what()));
+      }
+      spdlog::warn("the previous archive {} is unavailable, so only the log is uploaded: {}", source.location,
+                   copy_error.what());
+    }
   }
+  pending_.archives.pop_back();
+  progress_.reset();
+  next_marker_time_ = Timestamp::min();
 }
 
-void ArchiveMigration::save_paths() {
-  ArchiveList list{resolve_storage_path(data_directory_), pending_paths_};
-  if (!is_postgres_uri(archive_)) list.paths.push_back(resolve_storage_path(archive_));
-  const std::filesystem::path path = data_directory_ / kArchiveListName;
-  if (read_value_file<ArchiveList>(path) == list) return;
-  write_value_file(path, list);
-  permissions(path, std::filesystem::perms::group_read,
-              std::filesystem::perm_options::add);  // Queries read it, like the log.
+bool ArchiveMigration::copy_batch(UsedArchive& source) {
+  const std::shared_ptr<SqlArchive> target = connect_archive_();
+  if (!progress_ && !is_copy_needed(source, pending_.marker_id, config_.archive, [&] { return target; })) return false;
+  if (source.comparison_start_minute) {
+    source.comparison_start_minute.reset();  // The list is saved first, because a partial copy changes the counts.
+    return true;
+  }
+  SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
+  if (!progress_) progress_ = CopyProgress{archive.read_markers()};
+  // These come first, so that the target never has a late handover without the key that excludes it.
+  if (target->copy_expired_keys(archive, progress_->last_expired_key)) return true;
+  if (const MinuteRowBatch batch = archive.read_minute_rows(progress_->last_minute_key); batch.last_key) {
+    target->write_batch(config_.gateway_id.value(), batch.entries, {});
+    progress_->last_minute_key = batch.last_key;
+    progress_->damaged_row_count += batch.damaged_row_count;
+    return true;
+  }
+  if (progress_->damaged_row_count > 0) {
+    throw ArchiveError(
+        fmt::format("{} of its rows are damaged, and all others are copied", progress_->damaged_row_count));
+  }
+  target->write_markers(progress_->markers);  // Other gateways of a shared source then need no copy.
+  return false;
 }
 
-void check_archive_migration(const std::filesystem::path& data_directory, const std::string& archive) {
-  for (const std::string& path : list_earlier_archives(data_directory, archive)) {
-    if (is_removed_archive(path)) continue;
+void ArchiveMigration::write_marker() {
+  const Timestamp now = get_monotonic_time();
+  if (now < next_marker_time_) return;
+  const std::shared_ptr<SqlArchive> archive = connect_archive_();
+  const WallTime wall_time = clamp_entry_time(get_wall_time());
+  if (pending_.archives.empty()) archive->write_markers({{pending_.marker_id, floor_to_minute(wall_time)}});
+  if (is_postgres_uri(config_.archive)) {
+    current_ = {config_.archive, count_epoch_minutes(wall_time + (2 * kMarkerInterval) - config_.log_retention)};
+  }
+  next_marker_time_ = now + kMarkerInterval;
+}
+
+void ArchiveMigration::save_list() {
+  ArchiveList list = pending_;
+  if (current_) list.archives.push_back(*current_);
+  if (list == saved_list_) return;
+  const std::filesystem::path path = config_.data_directory / kArchiveListName;
+  if (read_value_file<ArchiveList>(path) != list) write_value_file(path, list, kQueryFileMode);
+  saved_list_ = std::move(list);
+}
+
+void check_archive_migration(const MigrationConfig& config) {
+  const ArchiveList list = load_archive_list(config);
+  const auto connect_target = [&] { return std::make_shared<SqlArchive>(config.archive, SqlOptions{.timeout = 2s}); };
+  for (const UsedArchive& source : list.archives) {
+    if (source.location == normalize_archive_location(config.archive) ||
+        !is_copy_needed(source, list.marker_id, config.archive, connect_target)) {
+      continue;
+    }
     throw ArchiveError(fmt::format(
         "the gateway has yet to copy its previous archive {} into the current one; see `archive_error` in its status, "
-        "or move the file away to discard that history",
-        path));
+        "or {} to discard that history",
+        source.location,
+        is_postgres_uri(source.location) ? "delete " + (config.data_directory / kArchiveListName).native()
+                                         : "move the file away"));
   }
 }
 

@@ -1,42 +1,87 @@
 #pragma once
 
-// An SQLite archive holds history that has expired from the log. The data directory therefore lists the files that
-// its gateway has written, and after a change of `archive` the gateway copies them into the new archive.
+// An archive holds history that has expired from the log. The data directory therefore lists the archives that its
+// gateway has used, and after a change of `archive` the gateway copies them into the new one.
+//
+// A new URI often names the same database, a promoted standby or a restored dump, none of which needs a copy. The
+// gateway recognizes them by its marker: a row with a random id and a minute, up to which the archive has its history.
 
+#include <atomic>
 #include <filesystem>
 
-#include "core/ledger/archive.h"
 #include "core/ledger/error_tracker.h"
+#include "gateway/archive/sql_archive.h"
 
 namespace vuora {
 
+struct MigrationConfig {
+  std::filesystem::path data_directory;
+  std::string archive;
+  /// Without it, the SQLite files of releases up to 0.2.0 are not searched for.
+  std::optional<GatewayId> gateway_id;
+  Duration log_retention{};
+  Duration archive_retention{};  // 0 if the archive deletes nothing.
+};
+
+/// The encoding of this and of ArchiveList is a disk format.
+struct UsedArchive {
+  std::string location;  // A URI or a canonical path.
+  /// With PostgreSQL: the log has every entry that the gateway has uploaded since this minute.
+  std::int64_t log_start_minute = 0;
+  /// Set for a file from discover_sqlite_archives, which may be a mere backup. Earlier history has expired.
+  std::optional<std::int64_t> comparison_start_minute;
+
+  bool operator==(const UsedArchive&) const = default;
+};
+
+struct ArchiveList {
+  std::string data_directory;
+  std::uint64_t marker_id = 0;
+  std::vector<UsedArchive> archives;
+
+  bool operator==(const ArchiveList&) const = default;
+};
+
 class ArchiveMigration {
  public:
-  ArchiveMigration(GatewayId gateway_id, const std::filesystem::path& data_directory, const std::string& archive);
+  /// `config.gateway_id` must be set. `is_cancelled` ends a wait for a previous archive.
+  ArchiveMigration(MigrationConfig config, SqlArchiveConnector connect_archive, std::function<bool()> is_cancelled);
 
-  /// Copies one batch, or saves the list of files. Returns the delay until the next call.
-  [[nodiscard]] Duration run_step(const ArchiveConnector& connect_archive);
-  /// Thread-safe.
+  /// Copies one batch, renews the marker and saves the list, as far as needed. Returns the delay until the next call.
+  [[nodiscard]] Duration run_step();
+  /// These two are thread-safe.
+  [[nodiscard]] bool has_pending_copy() const { return has_pending_copy_; }
   void collect_health(LedgerHealth& health) const { errors_.add_to_status(health.archive); }
 
  private:
-  /// The primary key of `ledger_minutes`.
-  using RowKey = std::array<std::int64_t, 3>;
+  struct CopyProgress {
+    HistoryMarkers markers;  // Of the source when the copy started.
+    std::optional<ConnectionKey> last_expired_key;
+    std::optional<MinuteRowKey> last_minute_key;
+    std::size_t damaged_row_count = 0;
+  };
 
-  void copy_batch(const ArchiveConnector& connect_archive);
-  void save_paths();
-  void try_save_paths();
+  /// Returns whether the operator has deleted the list, or an unreadable `source` has no history that the log lacks.
+  [[nodiscard]] bool can_discard_archive(const UsedArchive& source) const;
+  void migrate_last_archive();
+  /// Returns false if nothing remains to be copied.
+  bool copy_batch(UsedArchive& source);
+  void write_marker();
+  void save_list();
 
-  GatewayId gateway_id_;
-  std::filesystem::path data_directory_;
-  std::string archive_;
-  std::vector<std::string> pending_paths_;
-  std::optional<RowKey> copied_key_;  // The last row that was copied from the last of `pending_paths_`.
-  bool is_saved_ = false;
+  MigrationConfig config_;
+  SqlArchiveConnector connect_archive_;
+  std::function<bool()> is_cancelled_;
+  ArchiveList pending_;                 // Lacks the current archive.
+  std::optional<UsedArchive> current_;  // Unset for a URI until it has worked, because it may be mistyped.
+  std::optional<ArchiveList> saved_list_;
+  std::optional<CopyProgress> progress_;  // Of the last of `pending_`.
+  Timestamp next_marker_time_ = Timestamp::min();
+  std::atomic<bool> has_pending_copy_;
   ErrorTracker<ArchiveError> errors_;
 };
 
-/// Throws ArchiveError if `archive` still lacks the history in an earlier archive of the data directory's gateway.
-void check_archive_migration(const std::filesystem::path& data_directory, const std::string& archive);
+/// Throws ArchiveError if `config.archive` still lacks the history in an earlier archive of the gateway.
+void check_archive_migration(const MigrationConfig& config);
 
 }  // namespace vuora

@@ -9,6 +9,8 @@ namespace {
 
 /// A history with every minute of a shift takes about 400 KB.
 constexpr std::size_t kMaxFullHistoriesPerStatement = 16;
+constexpr std::chrono::minutes kMaxProgressClockLead{2};
+constexpr const char* kDamagedMinuteMessage = "archive: a record's minute is damaged";
 constexpr std::string_view kConnectionColumns = "last_minute, gateway_record, client_record, account, first_minute";
 
 ConnectionKey decode_connection_key(const SqlRow& row, int column) {
@@ -41,20 +43,25 @@ std::map<GatewayId, WatermarkSizes> ArchiveReader::read_watermark_sizes() {
   return sizes;
 }
 
-bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes) {
+bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes, std::uint64_t run_number, WallTime now) {
   std::optional<UploadProgress> progress;
   if (schema_ == ArchiveSchema::current) {
     connection_->execute_statement(
-        "SELECT end_minute, is_stopped FROM ledger_progress WHERE uploader_id = ?", encode_row(gateway_id),
-        [&](const SqlRow& row) { progress = {decode_minute(row, 0), row.get_integer(1) != 0}; });
+        R"(SELECT end_minute, is_stopped, COALESCE(run_number, 0)
+           FROM ledger_progress LEFT JOIN ledger_stops USING (uploader_id) WHERE uploader_id = ?)",
+        encode_row(gateway_id), [&](const SqlRow& row) {
+          progress = {decode_minute(row, 0), row.get_integer(1) != 0, static_cast<std::uint64_t>(row.get_integer(2))};
+        });
   }
   if (!progress) {
     // Releases up to 0.2.0 upload without recording their progress.
     return read_watermark_sizes().contains(gateway_id) && !has_unfinished_connection(gateway_id, minutes);
   }
-  if (minutes.end <= progress->end_minute) return true;
-  // A gateway may have run again without this archive.
-  return progress->is_stopped &&
+  // A gateway whose clock was ahead may have logged earlier minutes after its correction.
+  if (minutes.end <= progress->end_minute && progress->end_minute <= floor_to_minute(now) + kMaxProgressClockLead)
+    return true;
+  // A gateway may also have run again without reaching this archive or a peer.
+  return progress->is_stopped && progress->run_number >= run_number &&
          !has_unfinished_connection(gateway_id, {std::max(minutes.start, progress->end_minute), minutes.end});
 }
 
@@ -117,15 +124,30 @@ void ArchiveReader::visit_connections(std::span<const ConnectionKey> keys, const
                      [&](const SqlRow& row) { visit_connection(decode_connection(row), decode_minute(row, 4)); });
 }
 
+void ArchiveReader::verify_minute_bounds(std::span<const ConnectionKey> keys) {
+  const std::string columns =
+      fmt::format("first_minute, last_minute, COALESCE((SELECT MIN{0}), 0), COALESCE((SELECT MAX{0}), 0)",
+                  "(minute) FROM ledger_minutes WHERE session_id = c.session_id AND connection_id = c.connection_id");
+  select_rows_by_key(columns, "ledger_connections AS c", keys, [](const SqlRow& row) {
+    if (row.get_integer(0) != row.get_integer(2) || row.get_integer(1) != row.get_integer(3)) {
+      throw ArchiveError(kDamagedMinuteMessage);
+    }
+  });
+}
+
 // Any later entry can correct a minute, and a handover's row may lack a record, so no subset of the rows is enough.
 void ArchiveReader::visit_all_minutes(LedgerContents contents, Minute start, const HistoryVisitor& visit_history) {
   while (!contents.empty()) {
     const std::vector<ConnectionKey> keys = list_first_keys(contents, kMaxFullHistoriesPerStatement);
     std::map<ConnectionKey, std::string> accounts;
     for (const ConnectionKey& key : keys) accounts[key] = contents.at(key).get_latest_entry().account;
+    verify_minute_bounds(keys);
+    std::map<ConnectionKey, std::set<Minute>> read_minutes;
     select_rows_by_key("minute, gateway_record, client_record, session_id, connection_id", "ledger_minutes", keys,
                        [&](const SqlRow& row) {
                          const ConnectionKey key = decode_connection_key(row, 3);
+                         if (!read_minutes[key].insert(decode_minute(row, 0)).second)
+                           throw ArchiveError(kDamagedMinuteMessage);
                          ConnectionHistory& history = contents.at(key);
                          history.add_entry(decode_entry(row, accounts.at(key)));
                          history.merge_inner_entries({.end = start});

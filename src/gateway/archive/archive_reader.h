@@ -17,7 +17,8 @@ class ArchiveReader {
   [[nodiscard]] std::string read_identity() { return connection_->read_identity(); }
   [[nodiscard]] std::map<GatewayId, WatermarkSizes> read_watermark_sizes();
   /// Returns whether the archive shows that it has every entry that `gateway_id` holds within `minutes`.
-  [[nodiscard]] bool covers_gateway(GatewayId gateway_id, MinuteRange minutes);
+  /// `run_number` is that of the gateway's latest known run.
+  [[nodiscard]] bool covers_gateway(GatewayId gateway_id, MinuteRange minutes, std::uint64_t run_number, WallTime now);
 
   [[nodiscard]] StoreReply read_store(const StoreRequest& request);
   [[nodiscard]] std::vector<ConnectionKey> find_expired_keys(std::span<const ConnectionKey> keys);
@@ -36,6 +37,8 @@ class ArchiveReader {
   void select_rows_by_key(std::string_view columns, std::string_view table, std::span<const ConnectionKey> keys,
                           const SqlRowVisitor& visit_row);
   void visit_connections(std::span<const ConnectionKey> keys, const ConnectionVisitor& visit_connection);
+  /// Throws ArchiveError unless both tables agree on the first and last minute of each connection.
+  void verify_minute_bounds(std::span<const ConnectionKey> keys);
   /// Adds every archived entry to each of `contents`, merges those before `start`, and visits the result.
   void visit_all_minutes(LedgerContents contents, Minute start, const HistoryVisitor& visit_history);
   /// Returns whether a connection of `gateway_id` within `minutes` is open, or is known only from other gateways.

@@ -1,5 +1,7 @@
 #include "gateway/archive/archive_retention.h"
 
+#include <spdlog/spdlog.h>
+
 #include "gateway/archive/value_file.h"
 
 namespace vuora {
@@ -15,6 +17,7 @@ ArchiveRetention::ArchiveRetention(const LedgerServiceConfig& config)
     : gateway_id_(config.gateway_id),
       log_retention_(config.log_retention),
       retention_(config.archive_retention.value()),
+      mirror_(config.data_directory),
       path_(config.data_directory / "uploader_clocks.v1"),
       observations_(read_value_file<std::vector<UploaderObservation>>(path_)) {}
 
@@ -24,7 +27,14 @@ Duration ArchiveRetention::delete_expired_connections(SqlArchive& archive, Ledge
     now.retention_limit = std::min(now.retention_limit, observe_uploaders(archive, now.running_duration));
     expiry_time = now.compute_expiry_time(retention_);
   }
-  if (expiry_time && archive.delete_connections(gateway_id_, floor_to_minute(*expiry_time))) {
+  const auto mirror_keys = [&](std::span<const ConnectionKey> keys) {
+    try {
+      mirror_.add_keys(keys, floor_to_minute(*expiry_time));
+    } catch (const std::runtime_error& error) {
+      spdlog::warn("only the archive has the ids of {} expired connections: {}", keys.size(), error.what());
+    }
+  };
+  if (expiry_time && archive.delete_connections(gateway_id_, floor_to_minute(*expiry_time), mirror_keys)) {
     expiry_time_ = expiry_time;
     return kExpiryBatchInterval;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gateway/archive/expired_key_mirror.h"
 #include "gateway/archive/ledger_service.h"
 #include "gateway/archive/sql_archive.h"
 
@@ -47,6 +48,7 @@ class ArchiveRetention {
   GatewayId gateway_id_;
   Duration log_retention_;
   Duration retention_;
+  ExpiredKeyMirror mirror_;
   std::filesystem::path path_;
   std::optional<std::vector<UploaderObservation>> observations_;
   std::optional<WallTime> expiry_time_;  // Set while expired connections remain.

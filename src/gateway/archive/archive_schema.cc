@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <bit>
 #include <boost/endian/conversion.hpp>
 #include <set>
@@ -44,8 +45,11 @@ constexpr std::array kIndexes{
 };
 
 /// `ledger_expired` has the keys of deleted connections, with the retention's limit at that time.
+/// `ledger_stops` has the run in which a gateway last stopped, and `ledger_markers` the markers of ArchiveMigration.
 constexpr std::array kAddedTables{
     "ledger_progress (uploader_id BIGINT PRIMARY KEY, end_minute BIGINT NOT NULL, is_stopped BIGINT NOT NULL)",
+    "ledger_stops (uploader_id BIGINT PRIMARY KEY, run_number BIGINT NOT NULL)",
+    "ledger_markers (marker_id BIGINT PRIMARY KEY, minute BIGINT NOT NULL)",
     R"(ledger_expired (
          session_id BIGINT, connection_id BIGINT, expiry_minute BIGINT NOT NULL,
          PRIMARY KEY (session_id, connection_id)))",
@@ -69,40 +73,45 @@ ByteView skip_rank(ByteView bytes) {
   return bytes;
 }
 
-/// A checksum, then a byte that no encoded number ends with. Releases up to 0.2.0 ignore it, and write none.
-using RecordTrailer = std::array<std::uint8_t, 5>;
+/// A record's trailer is a checksum, then one of these, which no encoded number ends with. Releases up to 0.2.0 ignore
+/// it, and write none.
 constexpr std::uint8_t kTrailerMarker = 0xff;
+constexpr std::uint8_t kAccountTrailerMarker = 0xfc;  // The checksum also covers the connection's account.
 
-RecordTrailer compute_record_trailer(ByteView bytes) {
+using RecordTrailer = std::array<std::uint8_t, kRecordTrailerSize>;
+
+RecordTrailer compute_record_trailer(ByteView bytes, std::optional<std::string_view> account) {
   RecordTrailer trailer{};
-  boost::endian::store_little_u32(trailer.data(), XXH32(bytes.data(), bytes.size(), 0));
-  trailer.back() = kTrailerMarker;
+  const XXH32_hash_t seed = account ? XXH32(account->data(), account->size(), 0) : 0;
+  boost::endian::store_little_u32(trailer.data(), XXH32(bytes.data(), bytes.size(), seed));
+  trailer.back() = account ? kAccountTrailerMarker : kTrailerMarker;
   return trailer;
 }
 
 template <typename Record>
-ByteVector encode_record(const std::optional<Record>& record) {
+ByteVector encode_record(const std::optional<Record>& record, std::optional<std::string_view> account = {}) {
   ByteVector bytes;
   if (!record) return bytes;
   bytes.reserve(sizeof(Record) / 2);
   append_rank(compute_rank(*record), bytes);
   encode_value(kRecordFormatVersion, bytes);
   encode_value(*record, bytes);
-  std::ranges::copy(compute_record_trailer(bytes), std::back_inserter(bytes));
+  std::ranges::copy(compute_record_trailer(bytes, account), std::back_inserter(bytes));
   return bytes;
 }
 
 template <typename Record>
-std::optional<Record> decode_record(ByteView bytes) {
+std::optional<Record> decode_record(ByteView bytes, std::optional<std::string_view> account) {
   if (bytes.empty()) return std::nullopt;
   Decoder decoder(skip_rank(bytes));
   const auto version = decoder.decode_value<std::uint8_t>();
   decoder = Decoder(decoder.get_remaining_bytes(), version.value_or(0));
   auto record = decoder.decode_value<Record>();
   const ByteView trailer = decoder.get_remaining_bytes();
+  if (bytes.back() != kAccountTrailerMarker) account.reset();
   const bool is_intact =
-      bytes.back() == kTrailerMarker
-          ? std::ranges::equal(trailer, compute_record_trailer(bytes.first(bytes.size() - trailer.size())))
+      account || bytes.back() == kTrailerMarker
+          ? std::ranges::equal(trailer, compute_record_trailer(bytes.first(bytes.size() - trailer.size()), account))
           : trailer.empty();
   if (!version || *version > kRecordFormatVersion || !record || !is_intact) {
     throw ArchiveError("archive: a record is damaged, or needs a later release");
@@ -122,8 +131,9 @@ ArchiveSchema read_archive_schema(SqlConnection& connection) {
     throw ArchiveError(fmt::format("archive: the schema has version {}, and this release supports version {}",
                                    row.get_integer(0), kSchemaVersion));
   });
-  return tables.contains("ledger_progress") && tables.contains("ledger_expired") ? ArchiveSchema::current
-                                                                                 : ArchiveSchema::initial;
+  const bool has_added_tables = std::ranges::all_of(
+      kAddedTables, [&](const std::string& table) { return tables.contains(table.substr(0, table.find(' '))); });
+  return has_added_tables ? ArchiveSchema::current : ArchiveSchema::initial;
 }
 
 bool has_archive_schema(SqlConnection& connection) { return read_archive_schema(connection) != ArchiveSchema::absent; }
@@ -154,13 +164,15 @@ SqlValue encode_column(const std::optional<GatewayCopy>& copy) { return encode_r
 
 SqlValue encode_column(const std::optional<ClientRecord>& record) { return encode_record(record); }
 
+ByteVector encode_record_with_account(const LedgerEntry& entry) { return encode_record(entry.gateway, entry.account); }
+
 Minute decode_minute(const SqlRow& row, int column) { return Minute{std::chrono::minutes{row.get_integer(column)}}; }
 
 LedgerEntry decode_entry(const SqlRow& row, std::string_view account) {
   return {.time = clamp_entry_time(decode_minute(row, 0)),
           .account = std::string(account),
-          .gateway = decode_record<GatewayCopy>(row.get_bytes(1)),
-          .client = decode_record<ClientRecord>(row.get_bytes(2))};
+          .gateway = decode_record<GatewayCopy>(row.get_bytes(1), account),
+          .client = decode_record<ClientRecord>(row.get_bytes(2), account)};
 }
 
 }  // namespace vuora

@@ -9,15 +9,18 @@ namespace vuora {
 
 /// Well within both databases' limits on parameters, which are 32,766 and 65,535.
 inline constexpr std::size_t kMaxRowsPerStatement = 128;
+/// A record's column ends with its checksum.
+inline constexpr std::size_t kRecordTrailerSize = 5;
 
-/// An `initial` schema, of releases up to 0.2.0, lacks `ledger_progress` and `ledger_expired`. They ignore both tables.
+/// An `initial` schema, of releases up to 0.2.0, lacks some tables, which those releases ignore.
 enum class ArchiveSchema : std::uint8_t { absent, initial, current };
 
 /// A row of `ledger_progress`. The archive has all of the gateway's entries before `end_minute`, and the rest too if
-/// the gateway `is_stopped`.
+/// the gateway `is_stopped` and has had no run after `run_number`.
 struct UploadProgress {
   Minute end_minute;
   bool is_stopped = false;
+  std::uint64_t run_number = 0;  // In `ledger_stops`.
 };
 
 /// Both throw ArchiveError if a later release created the tables.
@@ -26,6 +29,7 @@ struct UploadProgress {
 /// Creates the missing tables. Several gateways may call this at once.
 void create_archive_schema(SqlConnection& connection);
 
+[[nodiscard]] inline SqlValue encode_column(ByteVector bytes) { return bytes; }
 /// Ids of 2^63 and above are stored as negative numbers.
 [[nodiscard]] inline SqlValue encode_column(std::uint64_t id) { return static_cast<std::int64_t>(id); }
 [[nodiscard]] inline SqlValue encode_column(Minute minute) { return minute.time_since_epoch().count(); }
@@ -34,6 +38,8 @@ void create_archive_schema(SqlConnection& connection);
 /// A record's column starts with its rank, so that SQL merges two copies by keeping the greater byte string.
 [[nodiscard]] SqlValue encode_column(const std::optional<GatewayCopy>& copy);
 [[nodiscard]] SqlValue encode_column(const std::optional<ClientRecord>& record);
+/// Returns the column of the entry's gateway record, with a checksum that also covers its account.
+[[nodiscard]] ByteVector encode_record_with_account(const LedgerEntry& entry);
 
 template <typename... Value>
 [[nodiscard]] SqlValues encode_row(const Value&... values) {
@@ -47,7 +53,7 @@ template <typename... Value>
 [[nodiscard]] std::string repeat_list_item(std::string_view item, std::size_t count);
 
 [[nodiscard]] Minute decode_minute(const SqlRow& row, int column);
-/// Decodes a row that starts with a minute, a gateway record and a client record.
+/// Decodes a row that starts with a minute, a gateway record and a client record. `account` is its connection's.
 [[nodiscard]] LedgerEntry decode_entry(const SqlRow& row, std::string_view account);
 
 }  // namespace vuora

@@ -7,6 +7,7 @@
 #include "gateway/archive/archive_retention.h"
 #include "gateway/archive/backlog_time_file.h"
 #include "gateway/archive/file_storage.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/ledger_clock.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/shared_memory.h"
@@ -24,6 +25,7 @@ namespace {
 constexpr Duration kStopTimeout = 3s;
 constexpr Duration kStatusQueryTimeout = 2s;
 constexpr Duration kStateSaveInterval = 2s;
+constexpr Duration kExpiredKeyCheckInterval = 1min;
 constexpr Duration kHealthLogInterval = 5s;
 /// A write that has been blocked for this long counts as a failure.
 constexpr Duration kStorageStallTimeout = 10s;
@@ -78,10 +80,14 @@ struct LedgerService::Components {
                                               fmt::format("{} {}", config.gateway_id, config.client_address))),
         clock(config.data_directory / "retention_clock.v1"),
         backlog_time_file(config.data_directory / "archive_backlog_time.v1", clock.read_time()),
-        migration(config.gateway_id, config.data_directory, config.archive),
+        migration(
+            {config.data_directory, config.archive, config.gateway_id, config.log_retention,
+             config.archive_retention.value_or(0s)},
+            [this] { return connect_archive(); }, [this] { return is_past_stop_deadline(); }),
+        runs(config.data_directory, config.gateway_id, clock.read_time().wall),
         storage(get_ledger_directory(config.data_directory)),
         recovered_backlog(recover_backlog(memory)),
-        progress_writer(config.gateway_id, storage, [this] { return connect_archive(); }),
+        progress_writer(runs.get_local_run(), storage, [this] { return connect_archive(); }),
         ledger(
             {config.gateway_id, config.log_retention, generate_random<std::uint64_t>(),
              [this] { task_threads.at(LedgerTask::urgent)->request_iteration(); },
@@ -89,8 +95,10 @@ struct LedgerService::Components {
              std::bind_front(&Components::preserve_backlog, this)},
             memory.get_region(), storage, [this] { return connect_archive(); }, clock.read_time()) {}
 
+  [[nodiscard]] bool is_past_stop_deadline() const { return get_monotonic_time() >= stop_deadline.load(); }
+
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
-    const auto is_cancelled = [this] { return get_monotonic_time() >= stop_deadline.load(); };
+    const auto is_cancelled = [this] { return is_past_stop_deadline(); };
     if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
     return std::make_shared<SqlArchive>(
         config.archive, SqlOptions{.is_writer = true, .is_cancelled = is_cancelled, .stall_monitor = &archive_monitor});
@@ -105,6 +113,16 @@ struct LedgerService::Components {
     return now.monotonic + ArchiveRetention::kMaxInterval;
   }
 
+  void restore_expired_keys() const {
+    try {
+      ExpiredKeyMirror(config.data_directory)
+          .restore_keys([this] { return connect_archive(); }, [this] { return is_past_stop_deadline(); });
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("cannot restore the ids of expired connections: {}",
+                    error.what());  // Other tasks report the cause.
+    }
+  }
+
   void preserve_backlog(std::vector<LedgerEntry> entries) const {
     entries.insert(entries.end(), recovered_backlog.begin(), recovered_backlog.end());
     try {
@@ -116,7 +134,8 @@ struct LedgerService::Components {
 
   Duration write_progress(bool is_stopping) {
     const Minute current_minute = ledger.get_current_minute();
-    return progress_writer.write_progress(current_minute, get_health(get_monotonic_time()), is_stopping);
+    return progress_writer.write_progress(current_minute, get_health(get_monotonic_time()),
+                                          migration.has_pending_copy(), is_stopping);
   }
 
   /// Saves what the next start needs besides the records.
@@ -124,18 +143,11 @@ struct LedgerService::Components {
     clock.save_time();
     try {
       if (std::exchange(has_saved_state, true)) memory.repair_link();  // The link is new at the first call.
+      runs.save_changes();
       backlog_time_file.save_health(ledger.get_health(now.monotonic), now);
     } catch (const std::system_error& error) {
       spdlog::debug("cannot save the ledger's state: {}", error.what());  // The log writer reports a failing disk.
     }
-  }
-
-  [[nodiscard]] Duration run_migration_step() {
-    // A query fails until the SQLite file exists, and the first upload may be a second away.
-    if (!is_postgres_uri(config.archive) && !std::exchange(has_opened_archive, true)) {
-      ErrorTracker<ArchiveError>().run_attempt([this] { std::ignore = connect_archive(); });
-    }
-    return migration.run_step([this] { return connect_archive(); });
   }
 
   Timestamp run_task(LedgerTask task, LedgerTime now) {
@@ -168,7 +180,7 @@ struct LedgerService::Components {
   LedgerClock clock;
   BacklogTimeFile backlog_time_file;
   ArchiveMigration migration;
-  bool has_opened_archive = false;
+  GatewayRunList runs;
   bool has_saved_state = false;
   FileStorage storage;
   std::atomic<Timestamp> stop_deadline = kNever;
@@ -184,6 +196,7 @@ struct LedgerService::Components {
   std::unique_ptr<PeriodicTask> clock_thread;
   std::unique_ptr<PeriodicTask> migration_thread;
   std::unique_ptr<PeriodicTask> progress_thread;
+  std::unique_ptr<PeriodicTask> mirror_thread;
 };
 
 LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(std::make_unique<Components>(config)) {
@@ -205,9 +218,13 @@ LedgerService::LedgerService(const LedgerServiceConfig& config) : components_(st
     return now.monotonic + kStateSaveInterval;
   });
   components.migration_thread =
-      std::make_unique<PeriodicTask>("ledger-migrate", [&components] { return components.run_migration_step(); });
+      std::make_unique<PeriodicTask>("ledger-migrate", [&components] { return components.migration.run_step(); });
   components.progress_thread =
       std::make_unique<PeriodicTask>("ledger-progress", [&components] { return components.write_progress(false); });
+  components.mirror_thread = std::make_unique<PeriodicTask>("ledger-mirror", [&components] {
+    components.restore_expired_keys();
+    return kExpiredKeyCheckInterval;
+  });
   if (!config.archive_retention) return;
   components.expiry_thread = start_periodic_thread(
       "expiry", components.clock, [&components, retention = ArchiveRetention(config)](LedgerTime now) mutable {
@@ -224,7 +241,7 @@ LedgerService::~LedgerService() {
     if (task == LedgerTask::write_log) components_->stop_deadline = get_monotonic_time() + kStopTimeout;
   }
   components_->migration_thread = {};
-  while (components_->run_migration_step() == 0s) {
+  while (components_->migration.run_step() == 0s) {
   }
   components_->progress_thread = {};
   components_->write_progress(true);
@@ -244,6 +261,13 @@ bool LedgerService::store_peer_entries(std::vector<LedgerEntry> entries) {
 LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }
 
 LedgerHealth LedgerService::get_health() const { return components_->get_health(get_monotonic_time()); }
+
+GatewayRun LedgerService::get_local_run() const { return components_->runs.get_local_run(); }
+
+void LedgerService::add_peer_run(GatewayRun run) {
+  components_->runs.add_run(run);
+  components_->clock_thread->request_iteration();
+}
 
 std::string LedgerService::get_archive_identity() const { return components_->progress_writer.get_archive_identity(); }
 

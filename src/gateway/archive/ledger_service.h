@@ -46,6 +46,9 @@ class LedgerService {
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health() const;
 
+  /// See GatewayRunList. Neither performs I/O.
+  [[nodiscard]] GatewayRun get_local_run() const;
+  void add_peer_run(GatewayRun run);
   /// See UploadProgressWriter.
   [[nodiscard]] std::string get_archive_identity() const;
 

@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <future>
 
+#include "core/ledger/log_storage.h"
 #include "gateway/archive/archive_reader.h"
+#include "gateway/archive/expired_key_mirror.h"
 #include "gateway/archive/file_storage.h"
-#include "gateway/archive/log_store.h"
+#include "gateway/archive/store_rounds.h"
 
 namespace vuora {
 namespace {
@@ -24,64 +26,8 @@ std::optional<ArchiveReader> open_archive(const LedgerSources& sources) {
   return ArchiveReader(sources.archive, sources.get_sql_options());
 }
 
-void sort_unique_keys(std::vector<ConnectionKey>& keys) {
-  std::ranges::sort(keys);
-  keys.erase(std::ranges::unique(keys).begin(), keys.end());
-}
-
-/// Returns what the logs and the other gateways hold of each connection that may match `filter`.
-StoreReply read_other_stores(const LedgerSources& sources, const LedgerFilter& filter,
-                             std::optional<ArchiveReader>& archive, std::size_t thread_count) {
-  WatermarkSizes archived_sizes;
-  if (archive && !sources.data_directories.empty()) {
-    for (auto& [uploader_id, sizes] : archive->read_watermark_sizes()) archived_sizes.merge(sizes);
-  }
-  std::vector<StoreReader> stores;
-  if (sources.read_peers) stores.push_back(sources.read_peers);
-  stores.emplace_back(
-      [&](const StoreRequest& request) { return read_log_store(sources, archived_sizes, request, thread_count); });
-
-  StoreReply result;
-  const auto run_round = [&](StoreRound round, std::vector<ConnectionKey> keys) {
-    sort_unique_keys(keys);
-    const StoreRequest request{filter, round, keys};
-    if (round != StoreRound::keys && keys.empty()) return;
-    std::erase_if(stores, [&](const StoreReader& read_store) {
-      StoreReply reply = read_store(request);
-      const bool has_all_entries = reply.has_all_entries;
-      result.merge_reply(std::move(reply), request);
-      return has_all_entries;
-    });
-  };
-  const auto add_archived_keys = [&](const StoreRequest& request) {
-    if (archive && !stores.empty())
-      std::ranges::move(archive->read_store(request).keys, std::back_inserter(result.keys));
-  };
-  result.entries.assign(sources.peer_entries.begin(), sources.peer_entries.end());
-  run_round(StoreRound::keys, {});
-  add_archived_keys({filter});
-  for (const LedgerEntry& entry : result.entries) {
-    if (filter.matches_connection(entry) && filter.minutes.contains(entry.get_minute())) {
-      result.keys.push_back(entry.get_key());
-    }
-  }
-  if (!filter.needs_every_minute) {
-    // The totals suffice for a connection that is within the time range in every store.
-    run_round(StoreRound::totals, std::exchange(result.keys, {}));
-    std::vector<ConnectionKey> held_keys;
-    for (const LedgerEntry& entry : result.entries) {
-      (filter.minutes.contains(entry.get_minute()) ? held_keys : result.keys).push_back(entry.get_key());
-    }
-    sort_unique_keys(held_keys);
-    if (filter.minutes != MinuteRange{}) add_archived_keys({filter, StoreRound::totals, held_keys});
-  }
-  run_round(StoreRound::minutes, std::exchange(result.keys, {}));
-  sort_unique_keys(result.expired_keys);
-  return result;
-}
-
 /// `other_contents` holds the same partition.
-void visit_partition(std::optional<ArchiveReader> archive, LedgerContents other_contents,
+void visit_partition(const LedgerSources& sources, std::optional<ArchiveReader> archive, LedgerContents other_contents,
                      std::vector<ConnectionKey> expired_keys, const LedgerFilter& filter, ConnectionPartition partition,
                      const HistoryVisitor& visit_history) {
   // After the retention has deleted a connection, a late handover would book all of its traffic again.
@@ -101,6 +47,9 @@ void visit_partition(std::optional<ArchiveReader> archive, LedgerContents other_
     std::ranges::move(archive->find_expired_keys(handover_keys), std::back_inserter(expired_keys));
   } else {
     for (auto& [key, history] : other_contents) visit_matching_history(history);
+  }
+  for (const std::filesystem::path& directory : sources.data_directories) {
+    std::ranges::move(ExpiredKeyMirror(directory).find_keys(handover_keys), std::back_inserter(expired_keys));
   }
   for (const ConnectionKey& key : expired_keys) handovers.erase(key);
   for (auto& [key, history] : handovers) visit_history(history);
@@ -148,7 +97,7 @@ void visit_ledger_in_parallel(const LedgerSources& sources, const LedgerFilter& 
     partitions[entry.get_key().second % count][entry.get_key()].add_entry(entry);
   }
   const auto read_partition = [&](std::size_t index) {
-    visit_partition(index == 0 ? std::move(archive) : open_archive(sources), std::move(partitions[index]),
+    visit_partition(sources, index == 0 ? std::move(archive) : open_archive(sources), std::move(partitions[index]),
                     others.expired_keys, filter, {index, count}, visitors[index]);
   };
   std::vector<std::future<void>> results;

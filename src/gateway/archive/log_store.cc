@@ -15,6 +15,11 @@ namespace {
 
 constexpr std::size_t kWholeSegmentSize = std::numeric_limits<std::size_t>::max();
 
+class CollectorLimitError : public EntryLimitError {
+ public:
+  using EntryLimitError::EntryLimitError;
+};
+
 /// Collects the entries that a request needs, and merges those that it does not need separately.
 class LogCollector {
  public:
@@ -33,7 +38,7 @@ class LogCollector {
     const bool needs_minutes = reads_all_entries_ || request_.round == StoreRound::minutes;
     history.merge_inner_entries({.end = needs_minutes ? request_.filter.minutes.start : Minute::max()});
     if (history.get_entries().size() > previous_count && ++entry_count_ > kMaxQueryEntryCount) {
-      throw EntryLimitError(kMaxQueryEntryCount);
+      throw CollectorLimitError(kMaxQueryEntryCount);
     }
   }
 
@@ -143,16 +148,32 @@ StoreReply read_data_directories(const LedgerSources& sources, WatermarkSizes sk
   return reply;
 }
 
+/// Halves the list of keys until the collected entries fit in memory. The reply has far fewer.
+StoreReply read_in_key_batches(const LedgerSources& sources, const WatermarkSizes& skipped_sizes, StoreRequest request,
+                               std::size_t thread_count) {
+  StoreReply result{.has_all_entries = true};
+  for (std::vector key_lists{request.keys}; !key_lists.empty();) {
+    request.keys = key_lists.back();
+    key_lists.pop_back();
+    try {
+      result.merge_reply(read_data_directories(sources, skipped_sizes, request, thread_count), request);
+    } catch (const CollectorLimitError&) {
+      if (!push_key_halves(key_lists, request.keys)) throw;
+    }
+  }
+  return result;
+}
+
 StoreReply describe_unreadable_log(const std::exception& error) {
   return {.has_all_entries = true, .gaps = {fmt::format("the entries of an unreadable log ({})", error.what())}};
 }
 
 }  // namespace
 
-StoreReply read_log_store(const LedgerSources& sources, WatermarkSizes archived_sizes, const StoreRequest& request,
-                          std::size_t thread_count) {
+StoreReply read_log_store(const LedgerSources& sources, const WatermarkSizes& archived_sizes,
+                          const StoreRequest& request, std::size_t thread_count) {
   try {
-    return read_data_directories(sources, std::move(archived_sizes), request, thread_count);
+    return read_in_key_batches(sources, archived_sizes, request, thread_count);
   } catch (const StorageError& error) {
     return describe_unreadable_log(error);
   } catch (const std::system_error& error) {

@@ -9,6 +9,7 @@ namespace {
 
 /// An endpoint hands over its state file whenever it next starts. A default one expires after 30 days.
 constexpr std::chrono::days kExpiredKeyRetention{400};
+constexpr std::size_t kCopyBatchRowCount = 4'096;
 
 Minute floor_to_day(Minute minute) { return std::chrono::floor<std::chrono::days>(minute); }
 
@@ -21,9 +22,10 @@ std::string format_record_merge(const SqlDialect& dialect) {
 }  // namespace
 
 SqlArchive::SqlArchive(const std::string& location, const SqlOptions& options)
-    : connection_(open_sql_connection(location, options)) {
-  if (read_archive_schema(*connection_) != ArchiveSchema::current && options.is_writer) {
+    : connection_(open_sql_connection(location, options)), schema_(read_archive_schema(*connection_)) {
+  if (schema_ != ArchiveSchema::current && options.is_writer) {
     create_archive_schema(*connection_);
+    schema_ = ArchiveSchema::current;
   }
 }
 
@@ -59,6 +61,10 @@ void SqlArchive::write_progress(GatewayId uploader_id, std::optional<UploadProgr
   insert_rows("ledger_progress", {encode_row(uploader_id, row.end_minute, row.is_stopped ? 1U : 0U)},
               fmt::format("(uploader_id) DO UPDATE SET end_minute = {}.end_minute, is_stopped = excluded.is_stopped",
                           progress ? "excluded" : "existing"));
+  if (row.is_stopped) {
+    insert_rows("ledger_stops", {encode_row(uploader_id, row.run_number)},
+                "(uploader_id) DO UPDATE SET run_number = excluded.run_number");
+  }
   execute_sql("COMMIT");
 }
 
@@ -94,6 +100,10 @@ void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<
   write_connections(contents);
   write_minutes(uploader_id, contents);
   lock_watermarks(uploader_id, required_sizes);
+  // After a wipe, watermarks without this row would read as those of release 0.2.0, which records no progress.
+  if (std::ranges::any_of(required_sizes, [](const auto& item) { return item.second == 0; })) {
+    insert_rows("ledger_progress", {encode_row(uploader_id, Minute{}, 0U)}, "DO NOTHING");
+  }
   for (const auto& [id, watermark] : watermarks) {
     const auto segment_id = static_cast<std::uint64_t>(id.time_since_epoch().count());
     execute_sql("DELETE FROM ledger_watermarks WHERE uploader_id = ? AND segment_id = ?",
@@ -110,18 +120,23 @@ void SqlArchive::write_connections(const LedgerContents& contents) {
   for (const auto& [key, history] : contents) {
     const LedgerEntry latest = history.get_latest_entry(WallTime::min());
     rows.push_back(encode_row(key.first, key.second, latest.account, latest.get_identity().gateway_id,
-                              history.get_entries().begin()->first, latest.get_minute(), latest.gateway,
-                              latest.client));
+                              history.get_entries().begin()->first, latest.get_minute(),
+                              encode_record_with_account(latest), latest.client));
   }
   const SqlDialect& dialect = connection_->get_dialect();
+  // Without its trailer, so that an equal record under another account changes nothing.
+  const std::string has_better_record = fmt::format(
+      "substr(excluded.gateway_record, 1, {}(length(excluded.gateway_record) - {}, 0)) > existing.gateway_record",
+      dialect.greatest, kRecordTrailerSize);
   const std::string conflict_action = fmt::format(
       R"((session_id, connection_id) DO UPDATE SET
          account = CASE WHEN {0} THEN excluded.account ELSE existing.account END,
          gateway_id = CASE WHEN {0} THEN excluded.gateway_id ELSE existing.gateway_id END,
+         gateway_record = CASE WHEN {0} THEN excluded.gateway_record ELSE existing.gateway_record END,
          first_minute = {1}(existing.first_minute, excluded.first_minute),
-         last_minute = {2}(existing.last_minute, excluded.last_minute), {3})",
-      "excluded.gateway_record > existing.gateway_record", dialect.least, dialect.greatest,
-      format_record_merge(dialect));
+         last_minute = {2}(existing.last_minute, excluded.last_minute),
+         client_record = {2}(existing.client_record, excluded.client_record))",
+      has_better_record, dialect.least, dialect.greatest);
   insert_rows("ledger_connections", std::move(rows), conflict_action);
 }
 
@@ -157,12 +172,12 @@ std::vector<ConnectionKey> SqlArchive::find_ended_connections(Minute end) {
   std::vector<ConnectionKey> keys;
   std::size_t row_count = 0;
   for (std::size_t offset = 0; offset == row_count && keys.empty(); offset += kMaxRowsPerStatement) {
-    execute_sql(R"(SELECT last_minute, gateway_record, client_record, session_id, connection_id FROM ledger_connections
-                   WHERE last_minute < ? ORDER BY last_minute DESC LIMIT ? OFFSET ?)",
+    execute_sql(R"(SELECT last_minute, gateway_record, client_record, session_id, connection_id, account
+                   FROM ledger_connections WHERE last_minute < ? ORDER BY last_minute DESC LIMIT ? OFFSET ?)",
                 encode_row(end, kMaxRowsPerStatement, offset), [&](const SqlRow& row) {
                   ++row_count;
                   // The gateway of a `live` record may only be cut off from the archive.
-                  const std::optional<GatewayCopy> copy = decode_entry(row, {}).gateway;
+                  const std::optional<GatewayCopy> copy = decode_entry(row, view_as_text(row.get_bytes(5))).gateway;
                   if (!copy || copy->origin != RecordOrigin::live)
                     keys.emplace_back(row.get_integer(3), row.get_integer(4));
                 });
@@ -170,23 +185,124 @@ std::vector<ConnectionKey> SqlArchive::find_ended_connections(Minute end) {
   return keys;
 }
 
-bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end) {
+bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end,
+                                    const std::function<void(std::span<const ConnectionKey>)>& visit_keys) {
   std::vector<ConnectionKey> keys = find_ended_connections(end);
   std::ranges::sort(keys);
+  if (visit_keys) visit_keys(keys);
   connection_->begin_write_transaction();
   for (const auto& [session_id, connection_id] : keys) {
     for (const char* table : {"ledger_connections", "ledger_minutes"}) {
       execute_sql(fmt::format("DELETE FROM {} WHERE session_id = ? AND connection_id = ?", table),
                   encode_row(session_id, connection_id));
     }
-    insert_rows("ledger_expired", {encode_row(session_id, connection_id, end)}, "DO NOTHING");
   }
-  execute_sql("DELETE FROM ledger_expired WHERE expiry_minute < ?", encode_row(end - kExpiredKeyRetention));
+  insert_expired_keys(keys, end);
   execute_sql(R"(DELETE FROM ledger_uploads AS u WHERE uploader_id = ? AND day_start_minute < ? AND NOT EXISTS (
                    SELECT 1 FROM ledger_connections WHERE session_id = u.session_id AND connection_id = u.connection_id))",
               encode_row(uploader_id, end));
   execute_sql("COMMIT");
   return !keys.empty();
+}
+
+void SqlArchive::insert_expired_keys(std::span<const ConnectionKey> keys, Minute end) {
+  std::vector<SqlValues> rows;
+  for (const auto& [session_id, connection_id] : keys) rows.push_back(encode_row(session_id, connection_id, end));
+  insert_rows("ledger_expired", std::move(rows), "DO NOTHING");
+  execute_sql("DELETE FROM ledger_expired WHERE expiry_minute < ?", encode_row(end - kExpiredKeyRetention));
+}
+
+void SqlArchive::write_expired_keys(std::span<const ConnectionKey> keys, Minute end) {
+  connection_->begin_write_transaction();
+  insert_expired_keys(keys, end);
+  execute_sql("COMMIT");
+}
+
+bool SqlArchive::copy_expired_keys(SqlArchive& source, std::optional<ConnectionKey>& last_key) {
+  if (source.schema_ != ArchiveSchema::current) return false;
+  std::vector<SqlValues> rows;
+  ConnectionKey key;
+  source.execute_sql(fmt::format(R"(SELECT session_id, connection_id, expiry_minute FROM ledger_expired
+                                    WHERE {} ORDER BY session_id, connection_id LIMIT {})",
+                                 last_key ? "(session_id, connection_id) > (?, ?)" : "TRUE", kCopyBatchRowCount),
+                     last_key ? encode_row(last_key->first, last_key->second) : SqlValues{}, [&](const SqlRow& row) {
+                       key = {row.get_integer(0), row.get_integer(1)};
+                       rows.push_back(encode_row(key.first, key.second, decode_minute(row, 2)));
+                     });
+  if (rows.empty()) return false;
+  connection_->begin_write_transaction();
+  insert_rows("ledger_expired", std::move(rows), "DO NOTHING");
+  execute_sql("COMMIT");
+  last_key = key;
+  return true;
+}
+
+bool SqlArchive::has_expired_keys(SqlArchive& source) {
+  return std::ranges::all_of(
+      std::array{"expiry_minute DESC", "session_id DESC, connection_id DESC"}, [&](const char* order) {
+        SqlValues key;
+        source.execute_sql(
+            fmt::format("SELECT session_id, connection_id FROM ledger_expired ORDER BY {} LIMIT 1", order), {},
+            [&](const SqlRow& row) { key = {row.get_integer(0), row.get_integer(1)}; });
+        if (key.empty()) return true;
+        bool has_key = false;
+        execute_sql("SELECT 1 FROM ledger_expired WHERE session_id = ? AND connection_id = ?", key,
+                    [&](const SqlRow&) { has_key = true; });
+        return has_key;
+      });
+}
+
+MinuteRowBatch SqlArchive::read_minute_rows(const std::optional<MinuteRowKey>& last_key) {
+  MinuteRowBatch batch;
+  if (schema_ == ArchiveSchema::absent) return batch;
+  const auto add_row = [&](const SqlRow& row) {
+    batch.last_key = {row.get_integer(4), row.get_integer(5), row.get_integer(0)};
+    try {
+      batch.entries.push_back(decode_entry(row, view_as_text(row.get_bytes(3))));
+    } catch (const ArchiveError&) {
+      ++batch.damaged_row_count;
+    }
+  };
+  // The bound on `c` keeps a merge join from starting at the first connection.
+  execute_sql(
+      fmt::format(R"(SELECT m.minute, m.gateway_record, m.client_record, c.account, m.session_id, m.connection_id
+                     FROM ledger_minutes AS m CROSS JOIN ledger_connections AS c
+                     WHERE c.session_id = m.session_id AND c.connection_id = m.connection_id AND {}
+                     ORDER BY m.session_id, m.connection_id, m.minute LIMIT {})",
+                  last_key ? "(m.session_id, m.connection_id, m.minute) > (?, ?, ?) AND c.session_id >= ?" : "TRUE",
+                  kCopyBatchRowCount),
+      last_key ? SqlValues{(*last_key)[0], (*last_key)[1], (*last_key)[2], (*last_key)[0]} : SqlValues{}, add_row);
+  return batch;
+}
+
+DailyUploadCounts SqlArchive::count_daily_uploads(std::optional<GatewayId> uploader_id) {
+  DailyUploadCounts counts;
+  if (schema_ == ArchiveSchema::absent) return counts;
+  execute_sql(fmt::format("SELECT uploader_id, day_start_minute, COUNT(*) FROM ledger_uploads WHERE {} GROUP BY 1, 2",
+                          uploader_id ? "uploader_id = ?" : "TRUE"),
+              uploader_id ? encode_row(*uploader_id) : SqlValues{}, [&](const SqlRow& row) {
+                counts[{static_cast<GatewayId>(row.get_integer(0)), decode_minute(row, 1)}] = row.get_integer(2);
+              });
+  return counts;
+}
+
+HistoryMarkers SqlArchive::read_markers() {
+  HistoryMarkers markers;
+  if (schema_ != ArchiveSchema::current) return markers;
+  execute_sql("SELECT marker_id, minute FROM ledger_markers", {}, [&](const SqlRow& row) {
+    markers[static_cast<std::uint64_t>(row.get_integer(0))] = decode_minute(row, 1);
+  });
+  return markers;
+}
+
+void SqlArchive::write_markers(const HistoryMarkers& markers) {
+  std::vector<SqlValues> rows;
+  for (const auto& [marker_id, minute] : markers) rows.push_back(encode_row(marker_id, minute));
+  connection_->begin_write_transaction();
+  insert_rows("ledger_markers", std::move(rows),
+              fmt::format("(marker_id) DO UPDATE SET minute = {}(existing.minute, excluded.minute)",
+                          connection_->get_dialect().greatest));
+  execute_sql("COMMIT");
 }
 
 }  // namespace vuora

@@ -10,6 +10,20 @@ struct SegmentRange {
   SegmentId newest_id;
 };
 
+/// The primary key of `ledger_minutes`.
+using MinuteRowKey = std::array<std::int64_t, 3>;
+
+struct MinuteRowBatch {
+  std::vector<LedgerEntry> entries;
+  std::size_t damaged_row_count = 0;
+  std::optional<MinuteRowKey> last_key;  // Unset if there were no rows.
+};
+
+/// The minute of each marker id. See archive_migration.h.
+using HistoryMarkers = std::map<std::uint64_t, Minute>;
+/// The number of connections by uploader and by the start of the day.
+using DailyUploadCounts = std::map<std::pair<GatewayId, Minute>, std::int64_t>;
+
 /// The archive in SQLite or PostgreSQL. After an ArchiveError, the instance must be destroyed.
 class SqlArchive final : public Archive {
  public:
@@ -28,8 +42,23 @@ class SqlArchive final : public Archive {
   void write_progress(GatewayId uploader_id, std::optional<UploadProgress> progress);
 
   /// Deletes a bounded number of the ended connections whose last entry is before `end`. Returns false if there were
-  /// none.
-  bool delete_connections(GatewayId uploader_id, Minute end);
+  /// none. The optional `visit_keys` gets their keys before the deletion.
+  bool delete_connections(GatewayId uploader_id, Minute end,
+                          const std::function<void(std::span<const ConnectionKey>)>& visit_keys = {});
+  /// Adds `keys` to `ledger_expired` as delete_connections does, and deletes no connection.
+  void write_expired_keys(std::span<const ConnectionKey> keys, Minute end);
+  /// Copies a batch of the expired keys of `source` that follow `last_key`, and advances that. Returns false if there
+  /// were none.
+  bool copy_expired_keys(SqlArchive& source, std::optional<ConnectionKey>& last_key);
+  /// Returns whether this archive has the newest expired key of `source`, and the one that a copy ends with.
+  [[nodiscard]] bool has_expired_keys(SqlArchive& source);
+
+  /// Returns a batch of the rows that follow `last_key`.
+  [[nodiscard]] MinuteRowBatch read_minute_rows(const std::optional<MinuteRowKey>& last_key);
+  [[nodiscard]] DailyUploadCounts count_daily_uploads(std::optional<GatewayId> uploader_id = {});
+  [[nodiscard]] HistoryMarkers read_markers();
+  /// A marker keeps its later minute.
+  void write_markers(const HistoryMarkers& markers);
 
  private:
   void execute_sql(std::string_view sql, const SqlValues& parameters = {}, const SqlRowVisitor& visit_row = {});
@@ -37,10 +66,15 @@ class SqlArchive final : public Archive {
   /// Locks the watermarks until the transaction ends. Throws ArchiveError if one is smaller than required.
   void lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes);
   [[nodiscard]] std::vector<ConnectionKey> find_ended_connections(Minute end);
+  void insert_expired_keys(std::span<const ConnectionKey> keys, Minute end);
   void write_connections(const LedgerContents& contents);
   void write_minutes(GatewayId uploader_id, const LedgerContents& contents);
 
   std::unique_ptr<SqlConnection> connection_;
+  ArchiveSchema schema_;
 };
+
+/// Opens a connection. Throws ArchiveError on failure.
+using SqlArchiveConnector = std::function<std::shared_ptr<SqlArchive>()>;
 
 }  // namespace vuora

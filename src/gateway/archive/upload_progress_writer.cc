@@ -18,7 +18,8 @@ Duration draw_progress_delay(Duration mean) { return (mean / 2) + generate_rando
 
 }  // namespace
 
-Duration UploadProgressWriter::write_progress(Minute current_minute, const LedgerHealth& health, bool is_stopping) {
+Duration UploadProgressWriter::write_progress(Minute current_minute, const LedgerHealth& health, bool has_pending_copy,
+                                              bool is_stopping) {
   const bool is_upload_pending =
       !health.archive.current_error.empty() || (has_written_ && health.archive_backlog_bytes > 0);
   if (is_upload_pending && !is_stopping) return draw_progress_delay(kProgressRetryInterval);
@@ -28,10 +29,11 @@ Duration UploadProgressWriter::write_progress(Minute current_minute, const Ledge
     if (!has_written_ && !is_stopping) {
       archive->write_progress(gateway_id_, std::nullopt);
     } else {
-      const bool is_complete =
-          health.unsaved_entry_count == 0 && health.archive.current_error.empty() && is_log_archived(*archive);
-      archive->write_progress(gateway_id_,
-                              is_complete ? std::optional(UploadProgress{current_minute, is_stopping}) : std::nullopt);
+      const bool is_complete = !has_pending_copy && health.unsaved_entry_count == 0 &&
+                               health.archive.current_error.empty() && is_log_archived(*archive);
+      archive->write_progress(gateway_id_, is_complete
+                                               ? std::optional(UploadProgress{current_minute, is_stopping, run_number_})
+                                               : std::nullopt);
     }
     has_written_ = true;
     std::string identity = is_stopping ? "" : archive->read_identity();

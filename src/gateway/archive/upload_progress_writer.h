@@ -4,6 +4,7 @@
 
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/log_storage.h"
+#include "gateway/archive/ledger_store.h"
 #include "gateway/archive/sql_archive.h"
 
 namespace vuora {
@@ -11,14 +12,15 @@ namespace vuora {
 /// Records in the archive how much of a gateway's ledger it holds, for the queries that cannot reach the gateway.
 class UploadProgressWriter {
  public:
-  using Connector = std::function<std::shared_ptr<SqlArchive>()>;
-
-  UploadProgressWriter(GatewayId gateway_id, const LogStorage& storage, Connector connect_archive)
-      : gateway_id_(gateway_id), storage_(storage), connect_archive_(std::move(connect_archive)) {}
+  UploadProgressWriter(GatewayRun run, const LogStorage& storage, SqlArchiveConnector connect_archive)
+      : gateway_id_(run.gateway_id),
+        run_number_(run.run_number),
+        storage_(storage),
+        connect_archive_(std::move(connect_archive)) {}
 
   /// The gateway queues no more entries before `current_minute`, or none at all if it `is_stopping`. `health` was read
-  /// after that became true. Returns the delay until the next call.
-  Duration write_progress(Minute current_minute, const LedgerHealth& health, bool is_stopping);
+  /// after that became true. `has_pending_copy` is that of ArchiveMigration. Returns the delay until the next call.
+  Duration write_progress(Minute current_minute, const LedgerHealth& health, bool has_pending_copy, bool is_stopping);
   /// Returns the identity that the archive had at the last write, or an empty string. Thread-safe.
   [[nodiscard]] std::string get_archive_identity() const;
 
@@ -26,8 +28,9 @@ class UploadProgressWriter {
   [[nodiscard]] bool is_log_archived(SqlArchive& archive) const;
 
   GatewayId gateway_id_;
+  std::uint64_t run_number_;
   const LogStorage& storage_;
-  Connector connect_archive_;
+  SqlArchiveConnector connect_archive_;
   bool has_written_ = false;
   mutable std::mutex identity_mutex_;
   std::string archive_identity_;

@@ -7,6 +7,9 @@
 
 namespace vuora {
 
+/// Of a file that queries read, like the log.
+inline constexpr std::filesystem::perms kQueryFileMode{0640};
+
 /// Returns nothing if the file is missing or damaged. Throws InputError if it is unreadable.
 template <typename Value>
 [[nodiscard]] std::optional<Value> read_value_file(const std::filesystem::path& path) {
@@ -19,9 +22,10 @@ template <typename Value>
 
 /// Throws std::system_error on failure.
 template <typename Value>
-void write_value_file(const std::filesystem::path& path, const Value& value) {
+void write_value_file(const std::filesystem::path& path, const Value& value,
+                      std::filesystem::perms mode = std::filesystem::perms{0600}) {
   const std::string copy(view_as_text(Encoder().encode_message(value)));
-  write_file_atomically(path, copy + copy);
+  write_file_atomically(path, copy + copy, mode);
 }
 
 }  // namespace vuora

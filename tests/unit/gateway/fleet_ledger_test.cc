@@ -7,7 +7,10 @@
 #include "core/ledger/history_log.h"
 #include "core/ledger/random_entries.h"
 #include "core/protocol/codec.h"
+#include "gateway/archive/archive_reader.h"
+#include "gateway/archive/archive_retention.h"
 #include "gateway/archive/file_storage.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/sql_archive.h"
 #include "platform/io/file.h"
@@ -69,8 +72,12 @@ class StoredFleet {
       if (!host.is_reachable) throw std::runtime_error("unreachable");
       if (!host.reply_error.empty()) throw PeerReplyError(host.reply_error);
       if (host.is_legacy) request.round.reset();
-      return transfer_message(answer_ledger_request(host.sources, "", transfer_message(request),
-                                                    host.is_legacy ? legacy_entry_limit : max_reply_entry_count));
+      try {
+        return transfer_message(answer_ledger_request(host.sources, "", transfer_message(request),
+                                                      host.is_legacy ? legacy_entry_limit : max_reply_entry_count));
+      } catch (const EntryLimitError& error) {
+        throw PeerReplyError(error.what());
+      }
     });
     return run_ledger_query({sources, filter, group_by, WallTime::max()});
   }
@@ -218,20 +225,149 @@ TEST(FleetLedgerTest, ErrorReplyIsAGapWhateverProgressTheArchiveRecords) {
               ThrowsMessage<StorageError>(HasSubstr("(no path to the archive), on gateway 1")));
 }
 
-TEST(FleetLedgerTest, KnownBugEntriesAfterTheRangeCountTowardTheLimit) {
+/// Returns an open connection's entries, with one delivered datagram in each minute.
+std::vector<LedgerEntry> make_steady_entries(int minute_count, const ConnectionIdentity& identity = kIdentity) {
+  std::vector<LedgerEntry> entries;
+  for (int count = 1; count <= minute_count; ++count) {
+    entries.push_back(make_entry(make_gateway_record(count, make_counters(count, count), identity), RecordOrigin::live,
+                                 kFirstMinute + ((count - 1) * 1min)));
+  }
+  return entries;
+}
+
+TEST(FleetLedgerTest, EntriesAfterTheRangeDoNotCountTowardTheLimit) {
   for (const bool is_legacy : {false, true}) {
     StoredFleet fleet({0, 1, 2});
     fleet.get_host(1).is_legacy = is_legacy;
-    std::vector<LedgerEntry> entries;
-    for (int index = 0; index < 20; ++index) {
-      entries.push_back(make_entry(make_gateway_record(index + 1), RecordOrigin::live));
-      entries.back().time += index * 1min;
-    }
-    fleet.write_log(1, entries, true);
-    const LedgerFilter filter{.minutes = {kFirstMinute, kFirstMinute + 1min}};
-    fleet.legacy_entry_limit = 5;
-    EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(std::ignore = fleet.run_query(0, filter, {}, 5)), "entries");
+    fleet.write_log(1, make_steady_entries(500), true);
+    fleet.legacy_entry_limit = 20;
+    EXPECT_EQ(fleet.run_query(0, {.minutes = {kFirstMinute, kFirstMinute + 1min}}, {}, 5)[{}].sent, make_traffic(1));
+    EXPECT_EQ(fleet.run_query(0, {.minutes = {kFirstMinute + 100min, kFirstMinute + 300min}}, {}, 10)[{}].sent,
+              make_traffic(200));
   }
+}
+
+// Each store has long runs of entries, of which it omits those that only the other stores' entries make relevant.
+TEST(FleetLedgerTest, OmittedEntriesChangeNoRange) {
+  for (std::uint64_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    StoredFleet fleet({0, 1, seed % 3});
+    LedgerContents model;
+    std::array<std::vector<LedgerEntry>, 6> entries_by_store;
+    for (ConnectionId id = 0; id < 40; ++id) {
+      const ConnectionIdentity identity{.connection_id = id, .session_id = id, .epoch = 1};
+      for (std::int64_t index = 0; index < 30; ++index) {
+        const std::int64_t sent_count = 10 * (index + 1);
+        const auto counters =
+            make_counters(sent_count, sent_count - static_cast<std::int64_t>(random() % 8 == 0 ? random() % 9 : 9));
+        LedgerEntry entry = make_entry(make_gateway_record(sent_count, counters, identity), RecordOrigin::live,
+                                       kFirstMinute + (index * 1min));
+        const bool is_displaced = random() % 12 == 0;
+        if (is_displaced) entry.time = kFirstMinute + std::chrono::minutes{random() % 30};
+        model[entry.get_key()].add_entry(entry);
+        entries_by_store.at((is_displaced ? random() : id) % 6).push_back(entry);
+      }
+    }
+    for (GatewayId index = 0; index < 6; ++index) {
+      fleet.get_host(index / 2).sources.small_log_size = seed % 2 == 0 ? 0 : 1'000'000;
+      fleet.write_log(index / 2, entries_by_store.at(index), index % 2 == 0);
+    }
+    for (GatewayId query_index = 0; query_index < 9; ++query_index) {
+      const Minute start = kFirstMinute + std::chrono::minutes{random() % 15};
+      const LedgerFilter filter{.minutes = {start, start + std::chrono::minutes{1 + (random() % 20)}}};
+      const bool groups_by_minute = random() % 3 == 0;
+      EXPECT_TRUE(fleet.run_query(query_index % 3, filter,
+                                  groups_by_minute ? std::set{GroupColumn::minute} : std::set<GroupColumn>{}) ==
+                  sum_model_minutes(model, filter, groups_by_minute))
+          << "seed " << seed << ", query " << query_index;
+    }
+  }
+}
+
+TEST(FleetLedgerTest, LegacyPeerSuppliesTheBaselineOfALateHandoverAmongManySessions) {
+  StoredFleet fleet({0, 1, 2});
+  fleet.get_host(1).is_legacy = true;
+  const GatewayRecord record = make_closed_record(10, {.session_id = 100, .gateway_id = 1});
+  fleet.write_log(1, {make_entry(record, RecordOrigin::final)}, true);
+  std::vector entries{make_entry(record, RecordOrigin::handover, kFirstMinute + 48h)};
+  for (SessionId id = 0; id < 50; ++id) {
+    entries.push_back(make_entry(make_closed_record(1, {.session_id = id}), RecordOrigin::final, kFirstMinute + 48h));
+  }
+  fleet.write_log(0, entries, true);
+  for (const GatewayId id : {0, 2})
+    EXPECT_EQ(fleet.query_sent(id, {.minutes = {kFirstMinute + 24h}}), make_traffic(50));
+}
+
+TEST(FleetLedgerTest, LegacyPeerOfALargeSharedArchiveSuppliesItsLog) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_legacy = true;
+  fleet.legacy_entry_limit = 20;
+  std::vector<LedgerEntry> entries;
+  for (SessionId id = 100; id < 150; ++id)
+    entries.push_back(make_entry(make_closed_record(1, {.session_id = id}), RecordOrigin::final));
+  fleet.write_log(1, entries, true);
+  fleet.write_log(1, make_steady_entries(9));
+  EXPECT_EQ(fleet.query_sent(0), make_traffic(59));
+  EXPECT_EQ(fleet.query_sent(0, {.minutes = {kFirstMinute, kFirstMinute + 5min}}), make_traffic(55));
+}
+
+TEST(FleetLedgerTest, WipedArchiveDoesNotBookALateHandoverOfAnExpiredConnection) {
+  StoredFleet fleet({0, 1, 2});
+  const LedgerSources& sources = fleet.get_host(1).sources;
+  {
+    SqlArchive archive = fleet.connect_writer(1);
+    archive.write_batch(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, {});
+    std::ignore = ArchiveRetention(
+                      {.gateway_id = 1, .data_directory = sources.data_directories.front(), .archive_retention = 24h})
+                      .delete_expired_connections(archive, {.wall = kFirstMinute + 48h});
+  }
+  std::filesystem::remove(sources.archive);
+  fleet.write_log(1, {make_entry(make_gateway_record(9), RecordOrigin::handover, kFirstMinute + 48h)}, true);
+  for (const GatewayId id : {0, 1}) EXPECT_EQ(fleet.query_sent(id), Traffic{});
+  EXPECT_EQ(read_stopped_ledgers({sources.archive}).size(), 1);
+  ExpiredKeyMirror(sources.data_directories.front())
+      .restore_keys([&] { return std::make_shared<SqlArchive>(fleet.connect_writer(1)); }, [] { return false; });
+  EXPECT_EQ(read_stopped_ledgers({sources.archive}).size(), 0);
+}
+
+TEST(FleetLedgerTest, StopOfAnEarlierRunThanAnyGatewayKnowsCoversNoLaterMinute) {
+  for (const GatewayId witness_id : {0, 2}) {
+    StoredFleet fleet({0, 0, 0});
+    fleet.get_host(1).is_reachable = false;
+    GatewayRunList runs(fleet.get_host(witness_id).sources.data_directories.front(), witness_id, kFirstMinute);
+    runs.add_run({1, 6});
+    runs.save_changes();
+    fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute, true, 5});
+    EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError);
+    EXPECT_NO_THROW(std::ignore = fleet.query_sent(0, {.minutes = {.end = kFirstMinute}}));
+    fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute, true, 6});
+    EXPECT_NO_THROW(std::ignore = fleet.query_sent(0));
+  }
+}
+
+TEST(FleetLedgerTest, KnownBugRunThatReachedNeitherTheArchiveNorAPeerIsOmitted) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute, true});
+  fleet.write_log(1, make_steady_entries(1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError), "throws nothing");
+}
+
+TEST(FleetLedgerTest, PartlyRefilledArchiveDoesNotCoverAGateway) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  const SegmentId id = kFirstMinute;
+  fleet.connect_writer(1).write_dependent_batch(1, {make_entry(make_closed_record(10), RecordOrigin::final)},
+                                                {{id, {.size = 9}}}, {{id, 0}});
+  EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError);
+}
+
+TEST(FleetLedgerTest, ProgressFromAClockThatWasAheadCoversNothing) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute + 24h});
+  ArchiveReader archive(fleet.get_host(0).sources.archive, {});
+  EXPECT_FALSE(archive.covers_gateway(1, {.end = kFirstMinute}, 0, kFirstMinute));
+  EXPECT_TRUE(archive.covers_gateway(1, {.end = kFirstMinute}, 0, kFirstMinute + 24h));
 }
 
 TEST(FleetLedgerTest, UnreachableGatewayIsAGapUnlessTheArchiveCoversIt) {

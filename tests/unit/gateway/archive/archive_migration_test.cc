@@ -3,20 +3,20 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "core/ledger/memory_archive.h"
+#include "core/ledger/history_log.h"
 #include "core/ledger/test_records.h"
+#include "gateway/archive/archive_reader.h"
+#include "gateway/archive/file_storage.h"
 #include "gateway/archive/ledger_sources.h"
-#include "gateway/archive/sql_archive.h"
+#include "gateway/archive/test_postgres.h"
+#include "gateway/archive/upload_progress_writer.h"
 #include "platform/io/file.h"
-#include "support/temporary_directory.h"
 
 namespace vuora {
 namespace {
 
 class ArchiveMigrationTest : public testing::Test {
  protected:
-  static constexpr const char* kTargetUri = "postgresql:///unused";
-
   /// The source has more entries than one batch holds.
   ArchiveMigrationTest() {
     std::vector<LedgerEntry> entries;
@@ -24,75 +24,175 @@ class ArchiveMigrationTest : public testing::Test {
       const ConnectionIdentity identity{.connection_id = 1, .session_id = static_cast<SessionId>((index % 5) - 2)};
       entries.push_back(
           make_entry(make_gateway_record(index, {}, identity), RecordOrigin::live, kFirstMinute + (index * 1min)));
+      expected_contents_[entries.back().get_key()].add_entry(entries.back());
     }
-    SqlArchive(source_, {.is_writer = true}).write_batch(1, entries, {});
+    create_directories(get_ledger_directory(data_directory_));
+    const SegmentFile segment = HistoryLog(storage_, 1).write_segment({entries.back()}, kFirstMinute);
+    SqlArchive(source_, {.is_writer = true}).write_batch(1, entries, {{segment.id, {segment.size}}});
     run_migration(source_);
+  }
+
+  [[nodiscard]] MigrationConfig create_config(const std::string& archive) const {
+    return {data_directory_, archive, 1, 720h};
+  }
+
+  [[nodiscard]] ArchiveMigration start_migration(const std::string& archive) const {
+    const auto connect_archive = [this, archive] {
+      if (!is_target_available_) throw ArchiveError("the target is unavailable");
+      return std::make_shared<SqlArchive>(archive, SqlOptions{.is_writer = true});
+    };
+    return {create_config(archive), connect_archive, [] { return false; }};
   }
 
   /// Returns the error after `step_count` steps of a new process.
   std::string run_migration(const std::string& archive, int step_count = 10) {
-    ArchiveMigration migration(1, directory_.get_path(), archive);
-    while (step_count-- > 0) std::ignore = migration.run_step(target_.get_connector());
+    ArchiveMigration migration = start_migration(archive);
+    while (step_count-- > 0) std::ignore = migration.run_step();
+    has_pending_copy_ = migration.has_pending_copy();
     LedgerHealth health;
     migration.collect_health(health);
     return health.archive.current_error;
   }
 
+  void expect_whole_history(const std::string& archive) const {
+    EXPECT_NO_THROW(check_archive_migration(create_config(archive)));
+    std::size_t connection_count = 0;
+    visit_ledger({archive}, {.needs_every_minute = true}, [&](const ConnectionHistory& history) {
+      ++connection_count;
+      EXPECT_TRUE(expected_contents_.at(history.get_key()).get_entries() == history.get_entries());
+    });
+    EXPECT_EQ(connection_count, 5);
+  }
+
+  void expect_refusal(const std::string& archive) const {
+    EXPECT_THAT([&] { check_archive_migration(create_config(archive)); },
+                testing::ThrowsMessage<ArchiveError>(testing::HasSubstr("has yet to copy")));
+  }
+
   TemporaryDirectory directory_;
+  std::filesystem::path data_directory_ = directory_.get_path() / "data";
+  std::filesystem::path list_path_ = data_directory_ / "used_archives.v1";
+  FileStorage storage_{get_ledger_directory(data_directory_)};
   std::string source_ = directory_.get_path() / "archive.db";
-  MemoryArchive target_;
+  std::string target_ = directory_.get_path() / "new/archive.db";
+  LedgerContents expected_contents_;
+  bool is_target_available_ = true;
+  bool has_pending_copy_ = false;
 };
 
 TEST_F(ArchiveMigrationTest, CopiesEveryMinuteDespiteAnOutageAndARestart) {
-  EXPECT_NO_THROW(check_archive_migration(directory_.get_path(), source_));
-  target_.set_available(false);
-  EXPECT_NE(run_migration(kTargetUri), "");
-  target_.set_available(true);
-  EXPECT_EQ(run_migration(kTargetUri, 1), "");
-  EXPECT_THROW(check_archive_migration(directory_.get_path(), kTargetUri), ArchiveError);
-  EXPECT_EQ(run_migration(kTargetUri), "");
-  EXPECT_NO_THROW(check_archive_migration(directory_.get_path(), kTargetUri));
-  ASSERT_EQ(target_.get_contents().size(), 5);
-  visit_ledger({source_}, {.needs_every_minute = true}, [&](const ConnectionHistory& history) {
-    EXPECT_TRUE(target_.get_contents().at(history.get_key()).get_entries() == history.get_entries());
-  });
+  expect_whole_history(source_);
+  is_target_available_ = false;
+  EXPECT_NE(run_migration(target_), "");
+  is_target_available_ = true;
+  EXPECT_EQ(run_migration(target_, 1), "");
+  expect_refusal(target_);
+  EXPECT_EQ(run_migration(target_), "");
+  expect_whole_history(target_);
 }
 
 TEST_F(ArchiveMigrationTest, DamagedSourceFailsUntilItIsRemoved) {
   write_file_atomically(source_, std::string(4'096, 'x'));
-  EXPECT_THAT(run_migration(kTargetUri), testing::HasSubstr("not a database"));
-  EXPECT_THROW(check_archive_migration(directory_.get_path(), kTargetUri), ArchiveError);
+  EXPECT_THAT(run_migration(target_), testing::HasSubstr("not a database"));
+  expect_refusal(target_);
   std::filesystem::remove(source_);
-  EXPECT_NO_THROW(check_archive_migration(directory_.get_path(), kTargetUri));
-  EXPECT_EQ(run_migration(kTargetUri), "");
+  EXPECT_NO_THROW(check_archive_migration(create_config(target_)));
+  EXPECT_EQ(run_migration(target_), "");
 }
 
-TEST_F(ArchiveMigrationTest, KnownBugCopyCountsLateHandoverOfExpiredConnection) {
+TEST_F(ArchiveMigrationTest, CopiesTheRowsBesideADamagedOne) {
+  open_sql_connection(source_, {})
+      ->execute_statement("UPDATE ledger_minutes SET gateway_record = x'01' WHERE minute = ?", encode_row(kFirstMinute),
+                          {});
+  EXPECT_THAT(run_migration(target_), testing::HasSubstr("1 of its rows"));
+  expect_refusal(target_);
+  EXPECT_EQ(sum_contents(read_stopped_ledgers({target_})), sum_contents(expected_contents_));
+}
+
+TEST_F(ArchiveMigrationTest, CopyExcludesLateHandoverOfExpiredConnection) {
   SqlArchive source(source_, {.is_writer = true});
-  const LedgerEntry entry =
-      make_entry(make_closed_record(10, {.connection_id = 2, .session_id = 9}), RecordOrigin::final);
-  source.write_batch(1, {entry}, {});
+  const GatewayRecord record = make_closed_record(10, {.connection_id = 2, .session_id = 9});
+  source.write_batch(1, {make_entry(record, RecordOrigin::final)}, {});
   ASSERT_TRUE(source.delete_connections(1, kFirstMinute + 48h));
-  source.write_batch(1, {entry}, {});
-  ASSERT_EQ(run_migration(kTargetUri), "");
-  const bool has_expired_connection = target_.get_contents().contains({9, 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_expired_connection), "has_expired_connection");
+  source.write_batch(1, {make_entry(record, RecordOrigin::handover)}, {});
+  ASSERT_EQ(run_migration(target_), "");
+  expect_whole_history(target_);
 }
 
-// Expected to fail: release 0.2.0 does not record its archive's path.
+TEST_F(ArchiveMigrationTest, StopDuringTheCopyDoesNotCoverTheGateway) {
+  UploadProgressWriter writer({1}, storage_, [&] { return std::make_shared<SqlArchive>(target_, SqlOptions{}); });
+  SqlArchive(target_, {.is_writer = true}).write_batch(1, {}, SqlArchive(source_, {}).read_watermarks(1));
+  for (const int step_count : {1, 10}) {
+    run_migration(target_, step_count);
+    writer.write_progress(kFirstMinute, {}, has_pending_copy_, true);
+    EXPECT_EQ(ArchiveReader(target_, {}).covers_gateway(1, {.end = kFirstMinute}, 0, kFirstMinute), step_count == 10);
+  }
+}
+
 TEST_F(ArchiveMigrationTest, CopiesAFileThatOnlyAnEarlierReleaseHasUsed) {
-  remove(directory_.get_path() / "sqlite_archives.v1");
-  run_migration(kTargetUri);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(target_.get_contents().size(), 5), "Which is: 0");
+  remove(list_path_);
+  run_migration(target_, 2);
+  expect_refusal(target_);
+  run_migration(target_);
+  expect_whole_history(target_);
 }
 
-TEST_F(ArchiveMigrationTest, KnownBugMoveFromPostgresOmitsItsHistoryWithoutAnError) {
-  ASSERT_EQ(run_migration(kTargetUri), "");
-  ASSERT_EQ(target_.get_contents().size(), 5);
-  // Queries must fail until the new archive has those connections.
-  const std::string new_archive = directory_.get_path() / "new.db";
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(check_archive_migration(directory_.get_path(), new_archive), ArchiveError),
-                          "it throws nothing");
+TEST_F(ArchiveMigrationTest, UpgradeIgnoresABackupAndAnotherInstallationsFile) {
+  remove(list_path_);
+  std::filesystem::copy_file(source_, source_ + ".backup");
+  SqlArchive(source_ + ".other", {.is_writer = true})
+      .write_batch(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
+  expect_whole_history(source_);
+  EXPECT_EQ(run_migration(source_, 1), "");
+  EXPECT_FALSE(has_pending_copy_);
+  expect_whole_history(source_);
+}
+
+TEST_F(ArchiveMigrationTest, KnownBugEarlierReleasesFileInAnotherDirectoryIsNotFoundAfterAReboot) {
+  remove(list_path_);
+  create_directory(directory_.get_path() / "other");
+  std::filesystem::rename(source_, directory_.get_path() / "other/archive.db");
+  run_migration(target_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_stopped_ledgers({target_}).size(), 5), "Which is: 0");
+}
+
+TEST_F(ArchiveMigrationTest, MoveFromPostgresCopiesItsHistory) {
+  const TestPostgres postgres;
+  ASSERT_EQ(run_migration(postgres.get_uri()), "");
+  expect_whole_history(postgres.get_uri());
+  expect_refusal(target_);
+  EXPECT_EQ(run_migration(target_), "");
+  expect_whole_history(target_);
+}
+
+TEST_F(ArchiveMigrationTest, MistypedUriAndAnotherUriOfTheDatabaseNeedNoCopy) {
+  const TestPostgres postgres;
+  ASSERT_NE(run_migration("postgresql:///mistyped?host=" + data_directory_.native()), "");
+  ASSERT_EQ(run_migration(postgres.get_uri()), "");
+  const std::string other_uri = "postgres" + postgres.get_uri().substr(postgres.get_uri().find(':'));
+  expect_whole_history(other_uri);
+  EXPECT_EQ(run_migration(other_uri, 1), "");
+  EXPECT_FALSE(has_pending_copy_);
+
+  // A dump that is older than the log does need one.
+  open_sql_connection(other_uri, {})->execute_statement("UPDATE ledger_markers SET minute = minute - 50000", {}, {});
+  expect_refusal(postgres.get_uri());
+}
+
+TEST_F(ArchiveMigrationTest, FailedDatabaseIsNeededUnlessTheTargetIsRecentOrTheListIsDeleted) {
+  ASSERT_EQ(run_migration(TestPostgres().get_uri()), "");
+  const std::string list = read_file(list_path_);
+  EXPECT_EQ(run_migration(source_), "");
+  expect_whole_history(source_);
+
+  write_file_atomically(list_path_, list);
+  ArchiveMigration migration = start_migration(target_);
+  EXPECT_GT(migration.run_step(), 0s);
+  expect_refusal(target_);
+  remove(list_path_);
+  std::ignore = migration.run_step();
+  EXPECT_FALSE(migration.has_pending_copy());
+  EXPECT_NO_THROW(check_archive_migration(create_config(target_)));
 }
 
 }  // namespace

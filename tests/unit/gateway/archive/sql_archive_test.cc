@@ -1,5 +1,6 @@
 #include "gateway/archive/sql_archive.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
@@ -108,11 +109,41 @@ TEST_P(SqlArchiveTest, DependentBatchCommitsNothingAfterItsWatermarkHasFallen) {
   EXPECT_EQ(connect_writer().read_watermarks(1).at(id).size, 9);
 }
 
-// Expected to fail: only the record columns have a checksum.
 TEST_P(SqlArchiveTest, ChangedAccountIsDetected) {
   write_connection(kIdentity, "acme");
   execute_sql("UPDATE ledger_connections SET account = 'acmd'");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = query_totals({}), ArchiveError), "throws nothing");
+  EXPECT_THROW(std::ignore = query_totals({}), ArchiveError);
+}
+
+TEST_P(SqlArchiveTest, EqualRecordUnderAnotherAccountKeepsTheFirstAccount) {
+  LedgerEntry entry = make_entry(make_closed_record(10), RecordOrigin::handover);
+  for (const char* account : {"acme", "a", "b", "c", "d", "e", "f"}) {
+    entry.account = account;
+    connect_writer().write_batch(1, {entry}, {});
+  }
+  EXPECT_EQ(query_totals({.account = "acme"}).sent, make_traffic(10));
+}
+
+TEST_P(SqlArchiveTest, ChangedMinuteIsDetected) {
+  write_connection(kIdentity, "acme");
+  const auto minute = (kFirstMinute + 4min).time_since_epoch().count();
+  for (const char* sql : {"UPDATE ledger_connections SET first_minute = first_minute + {0}",
+                          "UPDATE ledger_connections SET last_minute = last_minute + {0}",
+                          "UPDATE ledger_minutes SET minute = minute + {0} WHERE minute % 64 = {1} % 64"}) {
+    for (const int offset : {-64, 64}) {
+      execute_sql(fmt::format(fmt::runtime(sql), offset, minute));
+      EXPECT_THROW(std::ignore = query_totals({}, {GroupColumn::minute}), ArchiveError) << sql;
+      execute_sql(fmt::format(fmt::runtime(sql), -offset, minute));
+      EXPECT_EQ(query_totals({}, {GroupColumn::minute}).sent, make_traffic(1'000));
+    }
+  }
+}
+
+TEST_P(SqlArchiveTest, KnownBugFilterSkipsARowWithAChangedAccount) {
+  write_connection(kIdentity, "acme");
+  execute_sql("UPDATE ledger_connections SET account = 'acmd'");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = query_totals({.account = "acme"}), ArchiveError),
+                          "throws nothing");
 }
 
 TEST_P(SqlArchiveTest, HandoverCannotOverwriteAnotherSessionsRecord) {

@@ -1,0 +1,81 @@
+#include "gateway/archive/archive_discovery.h"
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+
+#include "core/ledger/error_tracker.h"
+#include "core/ledger/log_format.h"
+#include "gateway/archive/file_storage.h"
+#include "gateway/archive/sql_archive.h"
+
+namespace vuora {
+namespace {
+
+/// SQLite keeps the text of the schema in the first pages.
+constexpr std::size_t kSchemaSearchSize = 65'536;
+
+std::vector<std::filesystem::path> list_readable_directory(const std::filesystem::path& directory) {
+  std::vector<std::filesystem::path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator position(directory, error);
+       position != std::filesystem::directory_iterator(); position.increment(error)) {
+    paths.push_back(position->path());
+  }
+  return paths;
+}
+
+/// Does not use SQLite, which could modify another program's database.
+bool looks_like_sqlite_archive(const std::filesystem::path& path) {
+  std::string content(kSchemaSearchSize, '\0');
+  std::ifstream(path, std::ios::binary).read(content.data(), std::ssize(content));
+  return content.starts_with("SQLite format 3") && content.find("TABLE ledger_uploads") != std::string::npos;
+}
+
+/// Segment ids are unique, and an archive keeps a segment's watermark for as long as the log has the segment.
+bool is_archive_of_log(const std::filesystem::path& path, GatewayId gateway_id,
+                       const std::set<SegmentId>& segment_ids) {
+  SqlArchive archive(path, {.timeout = 2s});
+  const Watermarks watermarks = archive.read_watermarks(gateway_id);
+  if (segment_ids.empty()) return watermarks.empty() && !archive.count_daily_uploads(gateway_id).empty();
+  return std::ranges::any_of(segment_ids, [&](SegmentId id) { return watermarks.contains(id); });
+}
+
+}  // namespace
+
+std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const std::filesystem::path& data_directory,
+                                                  const std::string& archive) {
+  std::set<SegmentId> segment_ids;
+  ErrorTracker<StorageError>().run_attempt([&] {
+    for (const SegmentFile& segment : list_segments(FileStorage(get_ledger_directory(data_directory)))) {
+      if (segment.kind == SegmentKind::history) segment_ids.insert(segment.id);
+    }
+  });
+  std::error_code error;
+  if (segment_ids.empty() && !exists(data_directory / "retention_clock.v1", error)) return {};
+
+  const std::filesystem::path resolved_directory = resolve_storage_path(data_directory);
+  std::set directories{resolved_directory, resolved_directory.parent_path(),
+                       (absolute(data_directory) / "..").lexically_normal()};
+  if (!is_postgres_uri(archive)) directories.insert(resolve_storage_path(archive).parent_path());
+  for (const std::filesystem::path& path : list_readable_directory("/dev/shm")) {
+    // The HostChangeRecord of release 0.2.0.
+    if (path.filename().native().starts_with("vuora-policy-")) {
+      directories.insert(resolve_storage_path(path / "archive_directory"));
+    }
+  }
+  std::set<std::string> paths;
+  for (const std::filesystem::path& directory : directories) {
+    for (const std::filesystem::path& path : list_readable_directory(directory)) {
+      // Closing a descriptor of `archive` would release the locks of this process's SQLite connections.
+      if (!is_regular_file(path, error) || equivalent(path, archive, error) || !looks_like_sqlite_archive(path))
+        continue;
+      ErrorTracker<ArchiveError>().run_attempt([&] {
+        if (is_archive_of_log(path, gateway_id, segment_ids)) paths.insert(resolve_storage_path(path));
+      });
+    }
+  }
+  return {paths.begin(), paths.end()};
+}
+
+}  // namespace vuora
