@@ -48,6 +48,7 @@ struct GatewayHeader {
   /// Set if the path is known to carry kBaseDatagramSize, so that the client need not divide its payloads.
   static constexpr std::uint8_t kBaseSizeFlag = 0x40;
   /// Set if a fragment's payload is the desktop's ciphertext as it is, and the tag covers only the headers.
+  /// Only gateways of release 0.2.0 set it.
   static constexpr std::uint8_t kPassThroughFlag = 0x80;
 
   std::uint8_t type_and_flag;

@@ -1,7 +1,5 @@
 #include "core/transport/gateway_datagram_codec.h"
 
-#include "core/base/prefetch.h"
-
 namespace vuora {
 
 GatewayDatagramCodec::GatewayDatagramCodec(SessionId session_id, const ChannelSecrets& secrets)
@@ -22,32 +20,16 @@ GatewayHeader GatewayDatagramCodec::build_header(const SentBurst& burst, Traffic
 void GatewayDatagramCodec::seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame,
                                           MutableByteView output) {
   constexpr std::size_t kHeaderSize = sizeof(GatewayHeader) + sizeof(FragmentHeader);
-  static_assert(kMaxFrameDescriptorSize < FragmentLayout::kMinDividedFragmentSize);
   const Traffic datagram_traffic{1, compute_wire_size(burst.datagram_size, burst.ip_version)};
-  const auto payload_size = static_cast<std::uint32_t>(burst.datagram_size - kFragmentOverhead);
-  // The end-to-end seal does not cover the whole descriptor, which is in fragment 0 or is restored with parity.
-  const auto is_pass_through = [&](std::size_t index) {
-    return index > 0 && !frame.has_parity() && !is_full_seal_required_;
-  };
   for (std::size_t offset = 0; offset < burst.datagram_count; ++offset, sent_before += datagram_traffic) {
     const std::size_t index = burst.first_fragment_index + offset;
-    PassThroughHeaders headers{build_header(burst, sent_before), frame.get_header(index), payload_size};
-    if (is_pass_through(index)) headers.gateway.type_and_flag |= GatewayHeader::kPassThroughFlag;
+    const GatewayHeader header = build_header(burst, sent_before);
+    const FragmentHeader fragment_header = frame.get_header(index);
     const MutableByteView datagram = output.subspan(offset * burst.datagram_size, burst.datagram_size);
-    std::memcpy(datagram.data(), &headers, kHeaderSize);
-    const ByteView payload = frame.get_payload(index);
-    if (is_pass_through(index)) {
-      prefetch_bytes(payload.data(), payload.size());
-      send_cipher_.seal_message(send_nonce_++, headers.get_bytes(), {}, datagram.last(kAeadTagSize).data());
-    } else {
-      send_cipher_.seal_message(send_nonce_++, datagram.first(kHeaderSize), payload, &datagram[kHeaderSize]);
-    }
-  }
-  // In one loop with the tags, each cipher call would wait for the stores of the previous copy.
-  for (std::size_t offset = 0; offset < burst.datagram_count; ++offset) {
-    const std::size_t index = burst.first_fragment_index + offset;
-    if (!is_pass_through(index)) continue;
-    std::memcpy(&output[(offset * burst.datagram_size) + kHeaderSize], frame.get_payload(index).data(), payload_size);
+    std::memcpy(datagram.data(), &header, sizeof(header));
+    std::memcpy(&datagram[sizeof(header)], &fragment_header, sizeof(fragment_header));
+    send_cipher_.seal_message(send_nonce_++, datagram.first(kHeaderSize), frame.get_payload(index),
+                              &datagram[kHeaderSize]);
   }
 }
 

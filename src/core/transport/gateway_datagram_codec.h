@@ -22,8 +22,6 @@ class GatewayDatagramCodec {
 
   /// Sets the path's datagram size, of which each header tells the client.
   void set_datagram_size(std::size_t size) { has_base_size_ = size >= kBaseDatagramSize; }
-  /// Seals the payload of every later fragment; see GatewayHeader::kPassThroughFlag.
-  void require_full_seal() { is_full_seal_required_ = true; }
   /// Write the datagrams of `burst` to `output`. `sent_before` is the connection's traffic so far.
   void seal_fragments(const SentBurst& burst, Traffic sent_before, const OutgoingFrame& frame, MutableByteView output);
   /// `payloads` starts with one payload for each datagram, or is one that they all share.
@@ -48,7 +46,6 @@ class GatewayDatagramCodec {
   AeadCipher send_cipher_;
   AeadCipher receive_cipher_;
   bool has_base_size_ = false;
-  bool is_full_seal_required_ = false;
   std::uint64_t send_nonce_ = 0;
   std::int64_t highest_receive_nonce_ = -1;
   std::bitset<kReplayWindowSize> received_nonces_;  // Indexed by the distance from the highest.

@@ -82,7 +82,6 @@ std::optional<ByteView> PathSender::handle_datagram(const DatagramArrival& arriv
 }
 
 void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_time, Timestamp now) {
-  if (feedback.requires_full_seal) codec_.require_full_seal();
   const Traffic previously_covered = counters_.confirmed.covered;
   has_oversized_loss_ = false;
   const FeedbackDigest digest = history_.apply_feedback(feedback);

@@ -7,6 +7,7 @@
 #include "core/session/endpoint/recording_observers.h"
 #include "core/session/endpoint/reliable_channels.h"
 #include "core/session/gateway/test_gateway.h"
+#include "core/transport/feedback.h"
 
 namespace vuora {
 namespace {
@@ -237,13 +238,21 @@ TEST_F(EndToEndTest, ReportsChangedFrameAndRecovers) {
 TEST_F(EndToEndTest, ChangedFrameEndsPassThrough) {
   start_session();
   const FrameIndex keyframe_index = submit_frame("first");
-  gateway_.filter_packet = [](TestPacket& packet) {
+  bool is_full_seal_required = false;
+  gateway_.filter_packet = [&](TestPacket& packet) {
     if (packet.bytes.size() > 5'000) packet.bytes[2'500] ^= 1;
+    if (packet.is_datagram && packet.is_to_gateway &&
+        load_header<ClientHeader>(packet.bytes).type == DatagramType::feedback) {
+      Decoder decoder(ByteView(packet.bytes).subspan(sizeof(ClientHeader)));
+      is_full_seal_required = decoder.decode_value<Feedback>().value().requires_full_seal;
+    }
     return true;
   };
+  run_for(100ms);
+  EXPECT_FALSE(is_full_seal_required);
   submit_frame(std::string(5'000, 'x'), keyframe_index);
   run_for(500ms);
-  ASSERT_GT(std::exchange(gateway_.pass_through_count, 0), 0);
+  EXPECT_TRUE(is_full_seal_required);
   const std::string content(4'000, 'y');
   submit_frame(content);
   run_for(100ms);
