@@ -8,7 +8,7 @@
   had no such gap.
 - **Fix:** A session waits for the writer before each send, and before it returns an index.
 - **Cost:** A handoff between two threads for each frame and feedback. One wait takes at most 50 ms, and all take at most a
-  quarter of the time. If the disk or the writer is slower, a crash still loses the unwritten changes.
+  quarter of the time. [A copy in memory](bug-crash-on-blocked-disk-loses-counts.md) covers a slower disk or writer.
 - **Test:** `ApiTest.StateFileHasFrameIndexBeforeTheCallerDoes` and
   `EndpointLoopTest.CallsSendHandlerForEachMessageAndDatagram`.
 - **Rejected:** An index that is stored ahead. The client would report frames that never existed.

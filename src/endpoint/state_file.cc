@@ -3,6 +3,7 @@
 #include <boost/crc.hpp>
 #include <boost/endian/buffers.hpp>
 #include <fstream>
+#include <map>
 #include <set>
 
 #include "core/base/error.h"
@@ -17,11 +18,32 @@ constexpr std::string_view kStateFileExtension = ".state";
 constexpr std::chrono::days kStateFileRetention{30};
 
 using FleetChecksum = boost::endian::little_uint32_buf_t;
+using IssueHour = boost::endian::little_uint32_buf_t;  // Since 1970.
 
-/// The unused ones are 0.
+/// The unused ones are 0. The IssueHour of the endpoint's first token follows them.
 std::span<FleetChecksum> get_fleet_checksums(std::uint8_t* region) {
   const MutableByteView bytes = RecordStore::get_spare_bytes(region);
-  return {reinterpret_cast<FleetChecksum*>(bytes.data()), bytes.size() / sizeof(FleetChecksum)};
+  if (bytes.empty()) return {};
+  return {reinterpret_cast<FleetChecksum*>(bytes.data()), (bytes.size() - sizeof(IssueHour)) / sizeof(FleetChecksum)};
+}
+
+IssueHour* find_issue_hour(std::uint8_t* region) {
+  const MutableByteView bytes = RecordStore::get_spare_bytes(region);
+  return bytes.empty() ? nullptr : reinterpret_cast<IssueHour*>(bytes.last(sizeof(IssueHour)).data());
+}
+
+/// The bytes that cannot be read are 0.
+ByteVector read_state_region(const std::filesystem::path& path) {
+  ByteVector region(RecordStore::kRegionSize);
+  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(region.data()), std::ssize(region));
+  return region;
+}
+
+/// Returns the year 1970 if the file has no issue time.
+std::chrono::sys_time<std::chrono::hours> read_issue_time(const std::filesystem::path& path) {
+  ByteVector region = read_state_region(path);
+  const IssueHour* hour = find_issue_hour(region.data());
+  return std::chrono::sys_time<std::chrono::hours>{std::chrono::hours{hour != nullptr ? hour->value() : 0}};
 }
 
 std::uint32_t compute_text_checksum(std::string_view text) {
@@ -48,13 +70,33 @@ void add_fleet_checksum(std::uint8_t* region, std::uint32_t checksum) {
   }
 }
 
-bool has_fleet_checksum(const std::filesystem::path& path, const EndpointConfig& config) {
-  ByteVector region(RecordStore::kRegionSize);
-  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(region.data()), std::ssize(region));
-  return std::ranges::any_of(list_fleet_names(config), [&](const std::string& name) {
-    return std::ranges::count(get_fleet_checksums(region.data()),
-                              compute_fleet_checksum(config.token.claims.account, name), &FleetChecksum::value) > 0;
+std::vector<std::string> list_gateway_addresses(const std::vector<GatewayAddresses>& gateways, Role role) {
+  std::vector<std::string> addresses(gateways.size());
+  std::ranges::transform(gateways, addresses.begin(),
+                         role == Role::client ? &GatewayAddresses::client_address : &GatewayAddresses::desktop_address);
+  return addresses;
+}
+
+bool has_fleet_checksum(ByteVector region, const std::string& account, const std::vector<std::string>& names) {
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    return std::ranges::count(get_fleet_checksums(region.data()), compute_fleet_checksum(account, name),
+                              &FleetChecksum::value) > 0;
   });
+}
+
+/// Returns the other default state files of the same role and session id, which may be of any account and fleet.
+std::vector<std::filesystem::path> list_other_state_files(const std::filesystem::path& own_path) {
+  const std::filesystem::path name = own_path.filename();
+  const auto prefix = name.native().substr(0, name.native().rfind('-') + 1);
+  std::vector<std::filesystem::path> paths;
+  for (const std::filesystem::directory_entry& file : std::filesystem::directory_iterator(own_path.parent_path())) {
+    const std::filesystem::path stem = file.path().stem();
+    // A file that a successor has displaced has a second extension.
+    const bool is_same_session =
+        stem.native().starts_with(prefix) && !stem.has_extension() && file.path().extension() == kStateFileExtension;
+    if (is_same_session && file.path().filename() != name) paths.push_back(file.path());
+  }
+  return paths;
 }
 
 }  // namespace
@@ -70,13 +112,14 @@ std::filesystem::path create_state_directory() {
   return directory;
 }
 
-void remove_abandoned_state_files(const std::filesystem::path& directory) {
-  const auto min_write_time = std::filesystem::file_time_type::clock::now() - kStateFileRetention;
+void remove_abandoned_state_files(const std::filesystem::path& directory, WallTime issue_time) {
+  const auto min_time = std::chrono::floor<std::chrono::seconds>(
+      std::min<WallTime>(std::chrono::system_clock::now(), issue_time) - kStateFileRetention);
   for (const std::filesystem::directory_entry& file : std::filesystem::directory_iterator(directory)) {
+    if (file.path().extension() != kStateFileExtension) continue;
     std::error_code error;  // Another process may have just removed the file.
-    if (file.path().extension() == kStateFileExtension && file.last_write_time(error) < min_write_time && !error) {
-      remove(file.path(), error);
-    }
+    const bool is_old = file.last_write_time(error) < std::chrono::file_clock::from_sys(min_time) && !error;
+    if (is_old && read_issue_time(file.path()) < min_time) remove(file.path(), error);
   }
 }
 
@@ -91,16 +134,12 @@ std::string format_state_file_name(const EndpointConfig& config) {
 }
 
 std::filesystem::path prepare_default_state_file(const std::filesystem::path& directory, const EndpointConfig& config) {
-  const std::filesystem::path name = format_state_file_name(config);
-  const auto prefix = name.native().substr(0, name.native().rfind('-') + 1);
-  std::filesystem::path path = directory / name;
+  std::filesystem::path path = directory / format_state_file_name(config);
   if (!exists(path)) {
-    for (const std::filesystem::directory_entry& file : std::filesystem::directory_iterator(directory)) {
-      const std::filesystem::path stem = file.path().stem();
-      // A file that a successor has displaced has a second extension.
-      const bool is_same_session =
-          stem.native().starts_with(prefix) && !stem.has_extension() && file.path().extension() == kStateFileExtension;
-      if (is_same_session && has_fleet_checksum(file.path(), config)) path = file.path();
+    for (const std::filesystem::path& other_path : list_other_state_files(path)) {
+      if (has_fleet_checksum(read_state_region(other_path), config.token.claims.account, list_fleet_names(config))) {
+        path = other_path;
+      }
     }
   }
   std::error_code error;
@@ -123,9 +162,34 @@ void record_fleet_checksums(EndpointConfig& config) {
   add_name("");
   std::ranges::for_each(list_fleet_names(config), add_name);
   config.handle_gateways = [add_name, role = config.token.claims.role](const std::vector<GatewayAddresses>& gateways) {
-    for (const GatewayAddresses& gateway : gateways)
-      add_name(role == Role::client ? gateway.client_address : gateway.desktop_address);
+    std::ranges::for_each(list_gateway_addresses(gateways, role), add_name);
+    return std::vector<EndpointRecord>{};
   };
+  if (IssueHour* hour = find_issue_hour(config.record_region.get())) {
+    *hour = static_cast<std::uint32_t>(config.token.claims.issue_time.time_since_epoch() / 1h);
+  }
+}
+
+void adopt_other_state_files(const std::filesystem::path& own_path, EndpointConfig& config,
+                             std::function<void(const std::filesystem::path&)> handle_adopted_file) {
+  // They are read here, because a blocked disk must not stop a running session.
+  std::map<std::filesystem::path, ByteVector> regions;
+  for (const std::filesystem::path& path : list_other_state_files(own_path)) regions[path] = read_state_region(path);
+  config.handle_gateways =
+      [regions = std::move(regions), claims = config.token.claims, handle_gateways = config.handle_gateways,
+       handle_adopted_file = std::move(handle_adopted_file)](const std::vector<GatewayAddresses>& gateways) mutable {
+        std::vector<EndpointRecord> records = handle_gateways(gateways);
+        std::erase_if(regions, [&](const auto& item) {
+          if (!has_fleet_checksum(item.second, claims.account, list_gateway_addresses(gateways, claims.role)))
+            return false;
+          const auto region = std::make_shared<ByteVector>(item.second);
+          std::ranges::copy(RecordStore({region, region->data()}).load_records(claims.session_id),
+                            std::back_inserter(records));
+          handle_adopted_file(item.first);
+          return true;
+        });
+        return records;
+      };
 }
 
 std::shared_ptr<std::uint8_t> open_state_file(const std::filesystem::path& path, SessionId session_id) {

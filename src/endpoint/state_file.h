@@ -12,8 +12,9 @@ namespace vuora {
 /// Creates `vuora` in get_user_state_directory, and returns it. Throws InputError if that fails.
 [[nodiscard]] std::filesystem::path create_state_directory();
 
-/// Removes the state files in `directory` that no endpoint has written for 30 days.
-void remove_abandoned_state_files(const std::filesystem::path& directory);
+/// Removes the state files in `directory` that no endpoint has written for 30 days, both by this host's clock and by
+/// the fleet's. `issue_time` is that of a current token.
+void remove_abandoned_state_files(const std::filesystem::path& directory, WallTime issue_time);
 
 /// Returns a name that a restart of the endpoint repeats. The account and the seed addresses distinguish fleets.
 [[nodiscard]] std::string format_state_file_name(const EndpointConfig& config);
@@ -25,8 +26,13 @@ void remove_abandoned_state_files(const std::filesystem::path& directory);
                                                                const EndpointConfig& config);
 
 /// Keeps checksums of the token and of the fleet's addresses in `config.record_region`, for prepare_default_state_file.
-/// Clears a region that belongs to another account.
+/// Also keeps the token's issue time. Clears a region that belongs to another account.
 void record_fleet_checksums(EndpointConfig& config);
+
+/// Extends `config.handle_gateways` to return the records of the session's other default state files beside
+/// `own_path`, once a list of gateways shows that a file is of the same fleet. It then calls `handle_adopted_file`.
+void adopt_other_state_files(const std::filesystem::path& own_path, EndpointConfig& config,
+                             std::function<void(const std::filesystem::path&)> handle_adopted_file);
 
 /// Maps the records of `session_id` at `path`, and creates the file if it is missing. An earlier instance that still
 /// runs can no longer change it. The file is removed with the mapping if it then holds no record.

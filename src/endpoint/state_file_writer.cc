@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "core/session/endpoint/record_store.h"
+#include "endpoint/state_backup.h"
 #include "platform/io/clock.h"
-#include "platform/io/os.h"
 #include "platform/io/process_settings.h"
 
 namespace vuora {
@@ -25,28 +25,34 @@ struct StateFileWriter::State {
     ByteVector bytes(RecordStore::kRegionSize);
     for (std::unique_lock lock(mutex);; lock.lock()) {
       if (!has_changes) {
+        if (std::exchange(has_flush_timed_out, false)) backup.remove_file();
         is_written = true;
-        has_flush_timed_out = false;
         condition.notify_all();
       }
       condition.wait(lock, [this] { return has_changes || is_closing; });
       if (!std::exchange(has_changes, false)) return;
       bytes = snapshot;
+      const std::vector<std::filesystem::path> paths = std::exchange(obsolete_paths, {});
       lock.unlock();
       // Backward, so that each DoubleBuffer's value is written before the control word that selects it.
       for (std::size_t end = bytes.size(); end > 0; end -= kStatePageSize) {
         file.write_bytes(end - kStatePageSize, ByteView(bytes).first(end).last(kStatePageSize));
       }
+      std::error_code ignored_error;
+      for (const std::filesystem::path& path : paths) remove(path, ignored_error);
     }
   }
 
   ByteVector region = ByteVector(RecordStore::kRegionSize);
   Duration flush_budget = kMaxFlushDuration;  // At `flush_end_time`.
   Timestamp flush_end_time;
+  std::vector<std::filesystem::path> adopted_paths;  // Since the last `snapshot`.
+  StateBackup backup;                                // It has `snapshot` while `has_flush_timed_out`.
 
   std::mutex mutex;
   std::condition_variable condition;
-  ByteVector snapshot;  // Of `region`, at the last save_changes.
+  ByteVector snapshot;                                // Of `region`, at the last save_changes.
+  std::vector<std::filesystem::path> obsolete_paths;  // `snapshot` has their records.
   bool has_changes = false;
   bool is_written = true;            // The file has `snapshot`.
   bool has_flush_timed_out = false;  // Since `is_written` was last true.
@@ -54,15 +60,21 @@ struct StateFileWriter::State {
   bool is_closed = false;
 };
 
-StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId session_id)
+StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId session_id,
+                                 const FileAccessFactory& access_file)
     : state_(std::make_shared<State>()) {
+  const StateBackup inherited_backup(path);
   // Until the file has been read, `snapshot` is empty, and a failure must leave the file in place.
   MappedRegion mapping =
       take_over_file(path, RecordStore::kRegionSize, [state = state_, session_id](const MappedRegion&) {
         return !state->snapshot.empty() &&
                RecordStore({state, state->snapshot.data()}).load_records(session_id).empty();
       });
-  MappedFileAccess file = access_mapped_file(path, std::move(mapping));
+  MappedFileAccess file = access_file(path, std::move(mapping));
+  if (const ByteVector bytes = inherited_backup.read_bytes(); !bytes.empty()) file.write_bytes(0, bytes);
+  inherited_backup.remove_file();
+  state_->backup = StateBackup(path);
+  state_->backup.remove_file();  // That of a deleted file.
   file.read_bytes(state_->region);
   state_->snapshot = state_->region;
   start_detached_thread([state = state_, file = std::move(file)]() mutable {
@@ -92,6 +104,8 @@ void StateFileWriter::save_changes() {
   state_->snapshot = state_->region;
   state_->has_changes = true;
   state_->is_written = false;
+  std::ranges::copy(std::exchange(state_->adopted_paths, {}), std::back_inserter(state_->obsolete_paths));
+  if (state_->has_flush_timed_out) state_->backup.write_bytes(state_->snapshot);
   state_->condition.notify_all();
 }
 
@@ -103,8 +117,11 @@ void StateFileWriter::flush_changes() {
   const Duration timeout =
       std::min(kMaxFlushDuration, state_->flush_budget + ((start_time - state_->flush_end_time) / kFlushTimeDivisor));
   state_->has_flush_timed_out = !state_->condition.wait_for(lock, timeout, [this] { return state_->is_written; });
+  if (state_->has_flush_timed_out) state_->backup.write_bytes(state_->snapshot);
   state_->flush_end_time = get_monotonic_time();
   state_->flush_budget = std::max(timeout - (state_->flush_end_time - start_time), Duration{});
 }
+
+void StateFileWriter::schedule_removal(const std::filesystem::path& path) { state_->adopted_paths.push_back(path); }
 
 }  // namespace vuora

@@ -4,15 +4,20 @@
 #include <memory>
 
 #include "core/protocol/types.h"
+#include "platform/io/os.h"
 
 namespace vuora {
 
 /// Keeps an endpoint's state in private memory, which a thread of its own copies to the state file. A blocked disk then
 /// cannot stall the session, and a truncated or failing file cannot raise SIGBUS.
+/// While that thread lags, a StateBackup has the changes.
 class StateFileWriter {
  public:
+  using FileAccessFactory = std::function<MappedFileAccess(const std::filesystem::path&, MappedRegion)>;
+
   /// Takes over the file at `path`, and throws, as open_state_file does.
-  StateFileWriter(const std::filesystem::path& path, SessionId session_id);
+  StateFileWriter(const std::filesystem::path& path, SessionId session_id,
+                  const FileAccessFactory& access_file = access_mapped_file);
   StateFileWriter(const StateFileWriter&) = delete;
   StateFileWriter& operator=(const StateFileWriter&) = delete;
   /// Waits up to a second for the last write, and for the removal of a file without records.
@@ -25,6 +30,8 @@ class StateFileWriter {
   /// As save_changes, and waits until a crash of the process would lose no change. It waits at most 50 ms for one
   /// write, and a quarter of the time in the long run.
   void flush_changes();
+  /// Removes the file at `path` once the region's next change, which must include that file's records, is written.
+  void schedule_removal(const std::filesystem::path& path);
 
  private:
   struct State;

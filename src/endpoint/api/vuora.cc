@@ -76,7 +76,7 @@ Token convert_token(const char* text) {
 std::filesystem::path choose_state_path(const EndpointConfig& config) {
   const std::filesystem::path directory = create_state_directory();
   static std::once_flag cleanup_flag;
-  std::call_once(cleanup_flag, remove_abandoned_state_files, directory);
+  std::call_once(cleanup_flag, remove_abandoned_state_files, directory, config.token.claims.issue_time);
   return prepare_default_state_file(directory, config);
 }
 
@@ -119,10 +119,13 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
     std::ignore = split_address(require_pointer(address, "a gateway address"));
     result.seed_addresses.emplace_back(address);
   }
-  StateFileWriter& file = session.state_file.emplace(
-      config.state_file != nullptr ? config.state_file : choose_state_path(result), result.token.claims.session_id);
+  const std::filesystem::path state_path = config.state_file != nullptr ? config.state_file : choose_state_path(result);
+  StateFileWriter& file = session.state_file.emplace(state_path, result.token.claims.session_id);
   result.record_region = file.get_region();
   record_fleet_checksums(result);
+  if (config.state_file == nullptr) {
+    adopt_other_state_files(state_path, result, std::bind_front(&StateFileWriter::schedule_removal, &file));
+  }
   session.thread.get_loop().set_iteration_handler([&file] { file.save_changes(); });
   // A restart must find every frame index and traffic count that a gateway has seen.
   session.thread.get_loop().set_send_handler([&file] { file.flush_changes(); });

@@ -3,8 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <future>
+
 #include "core/session/endpoint/record_store.h"
 #include "endpoint/state_file_writer.h"
+#include "platform/io/clock.h"
 #include "platform/io/file.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
@@ -54,10 +57,80 @@ TEST_F(StateFileTest, CleanupRemovesOnlyOldStateFiles) {
                     std::filesystem::file_time_type::clock::now() - std::chrono::days{31});
   }
   write_file_atomically(path_, "");
-  remove_abandoned_state_files(directory_.get_path());
+  remove_abandoned_state_files(directory_.get_path(), get_wall_time());
   EXPECT_FALSE(exists(directory_.get_path() / "old.state"));
   EXPECT_TRUE(exists(directory_.get_path() / "old.txt"));
   EXPECT_TRUE(exists(path_));
+}
+
+TEST_F(StateFileTest, CleanupRemovesNothingOnTheEvidenceOfOneClock) {
+  constexpr std::chrono::days kClockError{400};
+  const auto is_kept = [&](WallTime old_issue_time, Duration file_age, WallTime new_issue_time) {
+    Instance(path_).store.save_record(create_record(1));
+    EndpointConfig config{.token = {.claims = {.issue_time = old_issue_time}},
+                          .record_region = open_state_file(path_, kOwnSessionId)};
+    record_fleet_checksums(config);
+    last_write_time(path_, std::filesystem::file_time_type::clock::now() - file_age);
+    remove_abandoned_state_files(directory_.get_path(), new_issue_time);
+    return exists(path_);
+  };
+  const WallTime now = get_wall_time();
+  EXPECT_TRUE(is_kept(now - kClockError, kClockError, now - kClockError)) << "this host's clock is ahead";
+  EXPECT_TRUE(is_kept(now, kClockError, now)) << "this host's clock was behind";
+  EXPECT_TRUE(is_kept(now, 0s, now + kClockError)) << "the issuer's clock is ahead";
+  EXPECT_TRUE(is_kept(now - kClockError, 0s, now)) << "the issuer's clock was behind";
+  EXPECT_FALSE(is_kept(now - kClockError, kClockError, now));
+}
+
+TEST_F(StateFileTest, SuccessorHasTheChangesThatABlockedDiskLacks) {
+  std::promise<void> disk_recovery;
+  const auto access_blocked_file = [&](const std::filesystem::path& path, MappedRegion region) {
+    MappedFileAccess file = access_mapped_file(path, std::move(region));
+    file.write_bytes = [file, recovery = disk_recovery.get_future().share()](std::size_t offset, ByteView bytes) {
+      recovery.wait();
+      file.write_bytes(offset, bytes);
+    };
+    return file;
+  };
+  StateFileWriter predecessor(path_, kOwnSessionId, access_blocked_file);
+  RecordStore store(predecessor.get_region());
+  EXPECT_THAT(store.load_records(kOwnSessionId), testing::IsEmpty());
+  for (const std::uint64_t version : {1, 2}) {
+    store.save_record(create_record(version));
+    predecessor.flush_changes();
+  }
+  const StateFileWriter successor(path_, kOwnSessionId);
+  EXPECT_THAT(RecordStore(successor.get_region()).load_records(kOwnSessionId), testing::ElementsAre(create_record(2)));
+  disk_recovery.set_value();
+}
+
+TEST_F(StateFileTest, RestartWithNewTokenAndAddressAdoptsTheRecordsOnceItKnowsTheFleet) {
+  const auto start_endpoint = [&](std::optional<StateFileWriter>& writer, const std::string& address, WallTime now) {
+    EndpointConfig config{.token = {.claims = {.session_id = kOwnSessionId, .account = "acme", .issue_time = now}},
+                          .seed_addresses = {address}};
+    path_ = prepare_default_state_file(directory_.get_path(), config);
+    config.record_region = writer.emplace(path_, kOwnSessionId).get_region();
+    record_fleet_checksums(config);
+    adopt_other_state_files(path_, config, std::bind_front(&StateFileWriter::schedule_removal, &*writer));
+    return config;
+  };
+  std::optional<StateFileWriter> writer;
+  start_endpoint(writer, "a:1", WallTime{}).handle_gateways({{.client_address = "b:1"}});
+  RecordStore store(writer->get_region());
+  EXPECT_THAT(store.load_records(kOwnSessionId), testing::IsEmpty());
+  store.save_record(create_record(1));
+  const std::filesystem::path old_path = path_;
+  writer->save_changes();
+  ASSERT_TRUE(wait_until(
+      [&] { return read_file(path_) == view_as_text({writer->get_region().get(), RecordStore::kRegionSize}); }));
+
+  const EndpointConfig config = start_endpoint(writer, "c:1", WallTime{1h});
+  EXPECT_THAT(config.handle_gateways({{.client_address = "c:1"}}), testing::IsEmpty());
+  EXPECT_THAT(config.handle_gateways({{.client_address = "b:1"}}), testing::ElementsAre(create_record(1)));
+  EXPECT_THAT(config.handle_gateways({{.client_address = "b:1"}}), testing::IsEmpty());
+  EXPECT_TRUE(exists(old_path));
+  writer->save_changes();
+  EXPECT_TRUE(wait_until([&] { return !exists(old_path); }));
 }
 
 TEST_F(StateFileTest, NameIdentifiesEndpointAndFleetButNotToken) {
@@ -100,7 +173,7 @@ TEST_F(StateFileTest, RestartFindsItByTheTokenOrAnyAddressOfItsFleet) {
   const TokenClaims renewed_claims{.session_id = kOwnSessionId, .account = "acme", .issue_time = WallTime{1h}};
   EXPECT_EQ(find_file(renewed_claims, "b:1"), path);
   EXPECT_EQ(find_file(claims, "c:1"), path);
-  // Expected to fail: the same fleet with a new token and a new address cannot be told from another fleet.
+  // Expected to fail: the same fleet with a new token and only new addresses cannot be told from another fleet.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_file(renewed_claims, "c:1"), path), "c:1");
   EXPECT_NE(find_file({.session_id = kOwnSessionId, .account = "other"}, "b:1"), path);
   EXPECT_NE(find_file({.session_id = 70, .account = "acme"}, "b:1"), path);

@@ -5,6 +5,7 @@
 
 #include "core/protocol/messages.h"
 #include "core/protocol/token.h"
+#include "core/session/endpoint/record_store.h"
 
 namespace vuora {
 
@@ -19,8 +20,10 @@ struct EndpointConfig {
   Duration token_age{};    // Since `token` was issued, so that its renewal is requested at half-life.
   /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host.
   std::shared_ptr<std::uint8_t> record_region;
-  /// Called with each new list of the fleet's gateways.
-  std::function<void(const std::vector<GatewayAddresses>&)> handle_gateways = [](const auto&) {};
+  /// Called with each new list of the fleet's gateways. Returns further records of a predecessor, to be handed over.
+  std::function<std::vector<EndpointRecord>(const std::vector<GatewayAddresses>&)> handle_gateways = [](const auto&) {
+    return std::vector<EndpointRecord>{};
+  };
   /// The same at both ends, and unknown to the gateways. Without one, an active gateway could pose as the other end.
   ByteVector broker_secret;
   /// Returns the sum of a time daemon's corrections to the clock that supplies `now`. See UnslewedClock.

@@ -305,7 +305,7 @@ class SessionConnections : public Interface {
   void handle_membership(const Membership& membership) {
     if (std::exchange(membership_digest_, membership.digest) == membership.digest) return;
     connections_.set_gateways(membership.gateways);
-    handle_gateways_(membership.gateways);
+    for (const EndpointRecord& record : handle_gateways_(membership.gateways)) handovers_.add_record(record);
   }
 
   /// Returns whether to hand over records on `connection`, whose token the gateway has refused.
