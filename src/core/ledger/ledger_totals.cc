@@ -115,6 +115,7 @@ void derive_quality(const GatewayRecord& gateway, const ClientRecord& client, Le
   totals.smooth_seconds = std::min(client.smooth_seconds, client.observed_seconds);
   totals.unsmooth_seconds = client.observed_seconds - totals.smooth_seconds;
   std::ranges::copy(gateway.bottleneck_seconds.values, totals.bottleneck_seconds.values.begin());
+  totals.desktop_link_seconds = clamp_counter(gateway.version / kDesktopLinkVersionStep);
   totals.move_counts[gateway.activation_cause] = gateway.identity.epoch != 0 ? 1 : 0;
 }
 
@@ -139,10 +140,15 @@ LedgerTotals LedgerTotals::operator-(const LedgerTotals& other) const {
   return combine_counters(*this, other, std::minus{});
 }
 
-Bottleneck LedgerTotals::get_main_bottleneck() const {
+std::string_view get_bottleneck_name(std::optional<Bottleneck> bottleneck) {
+  return bottleneck ? get_enum_name(*bottleneck) : "desktop_link";
+}
+
+std::optional<Bottleneck> LedgerTotals::get_main_bottleneck() const {
   const auto& seconds = bottleneck_seconds.values;
   // Skips Bottleneck::none, so that a short limitation is not hidden by the rest of its minute.
   const auto* longest = std::max_element(seconds.begin() + 1, seconds.end());
+  if (desktop_link_seconds > *longest) return std::nullopt;
   return *longest > 0 ? static_cast<Bottleneck>(longest - seconds.begin()) : Bottleneck::none;
 }
 

@@ -59,7 +59,7 @@ Json describe_session_status(const SessionStatus& session) {
           {"role", session.epoch != 0 ? "primary" : "standby"},
           {"epoch", session.epoch},
           {"weight", session.weight},
-          {"bottleneck", session.bottleneck ? get_enum_name(*session.bottleneck) : "desktop_link"},
+          {"bottleneck", get_bottleneck_name(session.bottleneck)},
           {"offered_mbps", session.offered_rate.to_mbps()},
           {"target_mbps", session.rate_target.to_mbps()},
           {"share_mbps", session.fair_share.to_mbps()},
@@ -74,12 +74,14 @@ Json describe_minute(const MinuteTotals& minute) {
   const std::int64_t lost_frame_count = sum_causes(totals.lost_frame_counts);
   const LossReason main_reason = std::ranges::max(kEnumValues<LossReason>, {},
                                                   [&](LossReason reason) { return totals.lost_frame_counts[reason]; });
-  Json row{{"time", format_wall_time(minute.minute)}, {"bottleneck", get_enum_name(totals.get_main_bottleneck())}};
+  Json row{{"time", format_wall_time(minute.minute)},
+           {"bottleneck", get_bottleneck_name(totals.get_main_bottleneck())}};
   for (const Bottleneck bottleneck : kEnumValues<Bottleneck>) {
     if (bottleneck == Bottleneck::none) continue;
     row[std::string(get_enum_name(bottleneck)) + "_s"] = totals.bottleneck_seconds[bottleneck];
   }
-  row.update({{"smooth_s", totals.smooth_seconds},
+  row.update({{"desktop_link_s", totals.desktop_link_seconds},
+              {"smooth_s", totals.smooth_seconds},
               {"unsmooth_s", totals.unsmooth_seconds},
               {"shown_frames", totals.shown_frame_count},
               {"lost_frames", lost_frame_count},

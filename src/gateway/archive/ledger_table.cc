@@ -31,7 +31,7 @@ class RowBuilder {
     add_cell({"lost_frames"}, sum_causes(totals.lost_frame_counts));
     add_cell({"smooth_seconds"}, totals.smooth_seconds);
     add_cell({"observed_seconds"}, add_saturating(totals.smooth_seconds, totals.unsmooth_seconds));
-    add_cell({"bottleneck"}, get_enum_name(totals.get_main_bottleneck()));
+    add_cell({"bottleneck"}, get_bottleneck_name(totals.get_main_bottleneck()));
     add_causes("moves", totals.move_counts);
     add_causes("dropped", totals.dropped);
     add_causes("discarded", totals.discarded);
@@ -43,6 +43,7 @@ class RowBuilder {
     add_causes("sent", totals.sent_by_kind, "by_kind");
     add_counter("upstream_channel", {}, totals.upstream_channels);
     add_cell({"frame_record"}, describe_records(totals, totals.incomplete_frame_record_count));
+    if (!is_compact_) add_cell({"bottleneck_seconds", get_bottleneck_name(std::nullopt)}, totals.desktop_link_seconds);
     return cells_;
   }
 

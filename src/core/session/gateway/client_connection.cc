@@ -1,5 +1,6 @@
 #include "core/session/gateway/client_connection.h"
 
+#include "core/ledger/ledger_totals.h"
 #include "core/scheduler/path_sample.h"
 
 namespace vuora {
@@ -99,6 +100,15 @@ bool ClientConnection::send_message(const GatewayDatagramMessage& message) {
 void ClientConnection::record_discard(DiscardCause cause, Traffic traffic) {
   record_.transport.discarded[cause] += traffic;
   publish_record();
+}
+
+void ClientConnection::record_bottleneck(std::optional<Bottleneck> bottleneck) {
+  if (bottleneck) {
+    ++record_.bottleneck_seconds[*bottleneck];
+  } else {
+    record_.version += kDesktopLinkVersionStep;
+    checkpoint_version_ += kDesktopLinkVersionStep;  // A second of any bottleneck waits for the next checkpoint.
+  }
 }
 
 void ClientConnection::commit_burst(std::size_t accepted_count, Timestamp return_time) {

@@ -32,7 +32,8 @@ class ClientConnection final : private PathSender::Observer {
     record_.upstream_channels.value += traffic;
     publish_record();
   }
-  void record_bottleneck(Bottleneck bottleneck) { ++record_.bottleneck_seconds[bottleneck]; }
+  /// Counts one second. An unset `bottleneck` is the stream from the desktop.
+  void record_bottleneck(std::optional<Bottleneck> bottleneck);
 
   /// Brackets the send call of a burst that the path wrote.
   void write_intent(Traffic traffic) { slot_->write_intent(traffic); }

@@ -477,7 +477,7 @@ void VideoFlow::update_bottleneck(bool has_stalled_ingest, Timestamp now) {
       connection_.record_bottleneck(was_paused ? Bottleneck::client : bottleneck);
     }
     if (has_stalled_ingest && bottleneck_ != Bottleneck::gateway_cpu) bottleneck_.reset();
-    if (bottleneck_) connection_.record_bottleneck(*bottleneck_);
+    connection_.record_bottleneck(bottleneck_);
   }
   if (now >= resume_deadline_) {
     ++context_.counters.slow_resume_count;

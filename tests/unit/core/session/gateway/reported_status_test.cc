@@ -1,7 +1,6 @@
 // What a gateway reports about a session and about itself during and after a fault.
 
-#include <gtest/gtest-spi.h>
-
+#include "core/ledger/ledger_totals.h"
 #include "core/session/gateway/test_fleet.h"
 
 namespace vuora {
@@ -50,11 +49,17 @@ TEST_F(ReportedStatusTest, StalledIngestIsNotAnIdleEncoder) {
   EXPECT_EQ(get_session_status().bottleneck, Bottleneck::encoder);
 }
 
-TEST_F(ReportedStatusTest, KnownIssueLedgerHasNoBottleneckForStalledIngest) {
-  run_fault(desktop_.is_link_down);
-  std::uint32_t second_count = 0;
-  for (const Bottleneck bottleneck : kEnumValues<Bottleneck>) second_count += get_seconds(bottleneck);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(second_count, 9), "second_count");
+TEST_F(ReportedStatusTest, LedgerCountsStalledIngestAsDesktopLink) {
+  desktop_.is_link_down = true;
+  fleet_.run_for(2s);
+  const GatewayRecord record = run_fault(desktop_.is_link_down).gateway_record;
+  const LedgerTotals totals = derive_totals({.gateway = GatewayCopy{record}});
+  EXPECT_GE(totals.desktop_link_seconds, 5);
+  EXPECT_LE(totals.desktop_link_seconds, 6);
+  EXPECT_EQ(get_bottleneck_name(totals.get_main_bottleneck()), "desktop_link");
+
+  const LedgerTotals later_totals = derive_totals({.gateway = GatewayCopy{get_session_status().gateway_record}});
+  EXPECT_GE(sum_causes(later_totals.bottleneck_seconds) + later_totals.desktop_link_seconds, 11);
 }
 
 TEST_F(ReportedStatusTest, StallFractionReturnsToZeroWithoutSessions) {
