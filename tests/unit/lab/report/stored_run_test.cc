@@ -1,5 +1,5 @@
-// tests/fixtures/run-v1 is what `vuora run` of the release 350dc1b wrote, without its nodes and logs. The ring files of
-// the killed gateway are cut off after their rows.
+// tests/fixtures/run-v1 and run-0.2.0 are what `vuora run` of the releases 350dc1b and d3f05dc wrote, without nodes and
+// logs. The ring files of the killed gateway are cut off after their rows.
 
 #include <gmock/gmock.h>
 
@@ -14,22 +14,25 @@
 namespace vuora {
 namespace {
 
-class StoredRunTest : public testing::Test {
+/// The parameter is a fixture's name and its number of tables.
+class StoredRunTest : public testing::TestWithParam<std::pair<std::string, int>> {
  protected:
-  StoredRunTest() { std::filesystem::copy("tests/fixtures/run-v1", path_, std::filesystem::copy_options::recursive); }
+  StoredRunTest() {
+    std::filesystem::copy("tests/fixtures/" + GetParam().first, path_, std::filesystem::copy_options::recursive);
+  }
 
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path();
 };
 
-TEST_F(StoredRunTest, ChecksAndReportsRunOfTablesVersion1) {
+TEST_P(StoredRunTest, ChecksAndReportsRunOfTablesVersion1) {
   std::ostringstream output;
   EXPECT_THAT(check_run(path_, output).failures, testing::IsEmpty());
   EXPECT_THAT(read_text_file(write_report({.run_directory = path_})), testing::HasSubstr("All five promises hold."));
 }
 
 /// Each line of last_rows.txt has a table's name and the last row that the release exported. Later columns may follow.
-TEST_F(StoredRunTest, ExportsTheValuesThatTheReleaseExported) {
+TEST_P(StoredRunTest, ExportsTheValuesThatTheReleaseExported) {
   std::istringstream expected(read_text_file(path_ / "last_rows.txt"));
   int table_count = 0;
   for (std::string table_name, row; expected >> table_name >> row; ++table_count) {
@@ -37,8 +40,10 @@ TEST_F(StoredRunTest, ExportsTheValuesThatTheReleaseExported) {
     export_table(path_, table_name, output);
     EXPECT_THAT(output.str(), testing::HasSubstr(row)) << table_name;
   }
-  EXPECT_EQ(table_count, 16);
+  EXPECT_EQ(table_count, GetParam().second);
 }
+
+INSTANTIATE_TEST_SUITE_P(Releases, StoredRunTest, testing::Values(std::pair{"run-v1", 16}, std::pair{"run-0.2.0", 17}));
 
 }  // namespace
 }  // namespace vuora
