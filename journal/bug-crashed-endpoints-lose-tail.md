@@ -5,8 +5,8 @@
 - **Cause:** The urgent upload went only to the archive.
 - **Fix:** `LedgerPusher` also sends those records to two other gateways, as it does the closed record of each connection
   whose client handed nothing over.
-- **Cost:** Two peer calls for each batch. A gateway of release 0.2.0 stores no copy. [A window
-  remains](leads-ledger-storage.md) until the gateway notices the crash.
+- **Cost:** Two peer calls for each batch. A gateway of release 0.2.0 stores no copy. [The
+  mirror](bug-host-lost-with-both-endpoints.md) covers the time until the gateway notices the crash.
 - **Test:** `test_records_of_crashed_endpoints_reach_another_host`.
 - **Failed attempts:** Copying only the urgent uploads failed that test, because the endpoints had confirmed every count
   before they crashed.

@@ -6,10 +6,10 @@
 
 | Loss | Attempt, or why none can succeed |
 | --- | --- |
-| A host that is lost with both endpoints, before it has noticed their crash, takes its open records' last minute with it, unless an endpoint restarts. | [Copies on other gateways](bug-crashed-endpoints-lose-tail.md) cover the time after it has noticed. The rest needs every checkpoint on a fourth machine. |
-| A power loss of the gateway and both endpoints loses about a second. | With snapshots every 100 ms, `ledger_cost DIR 1000 15` wrote 4.0 MB/s in place of 0.7, and its background threads took 6.5 times the CPU time (one run each, little optimization, shared 8-core VM). Two polls and a sync would still lose over 100 ms, so it was not kept. |
-| With disk and archive both down, history loses its minutes after 16,384 entries, and connections are refused once the slots are used. | Finite memory cannot hold an unbounded outage's records, so any limit only moves the point. Totals stay exact. |
-| Release 0.1.0 cannot read later records. | Its format has no place for the counters by kind, and a released decoder cannot change. A later release still reads the directories that a rollback sets aside. |
+| A gateway without a [mirror](bug-host-lost-with-both-endpoints.md), whose host is lost with both endpoints, loses what it had not uploaded, unless an endpoint restarts. | With one gateway and SQLite, every machine that had the counts is gone. With PostgreSQL the row says `may_lack_tail`; an upload of every record each 75 ms was not tried. |
+| A power loss of the gateway, its mirror and both endpoints loses about a second. | With snapshots every 100 ms, `ledger_cost DIR 1000 15` wrote 4.0 MB/s in place of 0.7, and its background threads took 6.5 times the CPU time (one run each, little optimization, shared 8-core VM). Two polls and a sync would still lose over 100 ms, so it was not kept. |
+| With disk and archive both down, also on [the gateways that get its minutes](bug-storage-outage-loses-minutes.md), history loses its minutes after 16,384 entries, and connections are refused once the slots are used. | Finite memory cannot hold an unbounded outage's records, so any limit only moves the point. Totals stay exact. |
+| Release 0.1.0 cannot read later records. | An entry has one format version. Release 0.1.0 refuses any above 2, release 0.2.0 reads the counters by kind only from 3, and neither can change. So no encoding serves both, and the one that 0.2.0 needs for a rolling upgrade stays. A later release still reads the directories that a rollback sets aside. |
 
 ## Other leads
 
@@ -21,4 +21,4 @@
 | A gateway on a copied directory takes the slots of the crashed original. | Fixed with [the backup's link](bug-backup-reads-live-slots.md). |
 | `--from` accepts an offset of 25 hours. | True, and fixed. |
 | `--validate` refuses a damaged SQLite archive with which a gateway starts. | Intended, and documented: streams must not depend on the archive. |
-| An endpoint removes state files by their age on its wall clock. | Unchanged. An endpoint has no second clock that spans 30 days, so a start during a forward step of that length removes them early. |
+| An endpoint removes state files by their age on its wall clock. | True, and [fixed](bug-clock-step-removes-state-files.md). |

@@ -195,6 +195,10 @@ void GatewayNode::start_servers(const GatewayConfig& config) {
         }
         return PeerReply{.error = ledger_.store_peer_entries(push.entries) ? "" : "its ledger's backlog is full"};
       },
+      [this](const MirrorUpdate& update) {
+        ledger_.store_mirror_update(update);
+        return PeerReply{};
+      },
       [this](const GatewayRequest& request) { return status_service_.handle_request(request); }};
   peer_server_.emplace(config.peer.bind_address, config.core.gateway_id, policy_,
                        [peer_handlers](const PeerRequest& request) { return std::visit(peer_handlers, request); });

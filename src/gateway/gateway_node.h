@@ -9,6 +9,7 @@
 #include "gateway/directory/etcd_directory.h"
 #include "gateway/ledger_peer_list.h"
 #include "gateway/ledger_pusher.h"
+#include "gateway/mirror_sender.h"
 #include "gateway/run_announcer.h"
 
 namespace vuora {
@@ -55,6 +56,7 @@ class GatewayNode final : public ManagedGateway {
   LedgerPusher ledger_pusher_{fleet_, policy_};
   LedgerService ledger_;
   std::optional<RunAnnouncer> run_announcer_;
+  MirrorSender mirror_sender_{fleet_, policy_, [this] { return ledger_.read_slot_entries(); }};
   std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd.
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;

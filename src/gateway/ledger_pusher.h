@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "gateway/admin/fleet.h"
 #include "gateway/admin/peer_channel.h"
 #include "platform/io/periodic_task.h"
@@ -8,7 +10,8 @@ namespace vuora {
 
 /// Copies the records that no endpoint holds to two other gateways, because the archive may be on this host, or down.
 /// The same records reach the log, so a failed copy is not repeated.
-/// An entry with only a client record goes to the gateway that had its connection instead. Thread-safe.
+/// An entry with only a client record goes to the gateway that had its connection instead, and is repeated until
+/// that gateway answers. Thread-safe.
 class LedgerPusher {
  public:
   LedgerPusher(const Fleet& fleet, const PolicyStore& policy);
@@ -17,14 +20,20 @@ class LedgerPusher {
   void queue_entries(const std::vector<LedgerEntry>& entries);
 
  private:
+  struct PendingReturn {
+    ClientRecord record;
+    Timestamp expiry_time;
+  };
+
   void push_entries();
-  void return_client_records(const std::map<GatewayId, LedgerPush>& pushes) const;
+  void return_client_records();
 
   const Fleet& fleet_;
   const PolicyStore& policy_;
   std::mutex mutex_;
   std::vector<LedgerEntry> entries_;
-  ThreadGroup return_threads_{32};  // Their gateways have often failed, and must not delay a copy.
+  std::deque<PendingReturn> returns_;  // Oldest first.
+  PeriodicTask return_thread_;         // Its gateways have often failed, and must not delay a copy.
   PeriodicTask thread_;
 };
 

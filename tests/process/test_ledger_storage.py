@@ -73,21 +73,45 @@ def run_endpoints_until_killed(tokens, gateways, truncates_state_files):
     os.kill(os.getpid(), signal.SIGKILL)
 
 
-def stream_and_kill_endpoints(gateways, truncates_state_files=False):
-    """Both endpoints crash after at least 30 frames of 2,000 bytes."""
+def run_killed_process(run_endpoints, gateways, *arguments):
     tokens = gateways[0].call_api("POST", "/v1/tokens", session_id=1)
-    addresses = [types.SimpleNamespace(settings=gateway.settings) for gateway in gateways]
+    addresses = [types.SimpleNamespace(settings=gateway.settings, pid=gateway.process.pid) for gateway in gateways]
     process = multiprocessing.get_context("spawn").Process(
-        target=run_endpoints_until_killed, args=(tokens, addresses, truncates_state_files), daemon=True
+        target=run_endpoints, args=(tokens, addresses, *arguments), daemon=True
     )
     process.start()
     process.join(120)
     assert process.exitcode == -signal.SIGKILL
 
 
+def stream_and_kill_endpoints(gateways, truncates_state_files=False):
+    """Both endpoints crash after at least 30 frames of 2,000 bytes."""
+    run_killed_process(run_endpoints_until_killed, gateways, truncates_state_files)
+
+
 def test_truncated_state_files_do_not_kill_the_application(fleet):
     stream_and_kill_endpoints(fleet.start_gateways(1), truncates_state_files=True)
     assert [path.stat().st_size for path in Path(os.environ["XDG_STATE_HOME"]).glob("vuora/*")] == [32_768] * 2
+
+
+def stream_and_kill_all(tokens, gateways):
+    """The primary and both endpoints die together, 90 frames after the 30th frame of 2,000 bytes."""
+    session = LiveSession(tokens, gateways, 2_000)
+    session.wait_for_frames(120)
+    os.kill(gateways[session.desktop.gateway_id].pid, signal.SIGKILL)
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def test_host_that_is_lost_with_both_endpoints_leaves_its_counts_on_another(fleet):
+    gateways = fleet.start_hosts(2)
+    run_killed_process(stream_and_kill_all, gateways)
+    wait_until(lambda: any(gateway.process.poll() is not None for gateway in gateways))
+    (survivor,) = (gateway for gateway in gateways if gateway.process.poll() is None)
+
+    def read_video_bytes():
+        return sum(row["sent_video_bytes"] for row in query_ledger("--data-directory", survivor.data_directory))
+
+    wait_until(lambda: read_video_bytes() >= 60_000)
 
 
 def test_records_of_crashed_endpoints_reach_another_host(fleet):

@@ -16,6 +16,14 @@ constexpr Duration kDiskRetryInterval = 1s;
 /// Longer than a sync on a busy, healthy disk.
 constexpr Duration kBypassAge = 2s;
 constexpr Duration kBypassPollInterval = 200ms;
+/// A gateway without a mirror update for this long may have lost its host.
+constexpr Duration kMirrorTimeout = 2s;
+/// The same during an orderly stop, after which a running gateway chooses another mirror.
+constexpr Duration kMirrorTimeoutAtStop = 3 * kMirrorUpdateInterval;
+
+bool is_invalid_peer_entry(const LedgerEntry& entry) {
+  return !entry.gateway || entry.account.size() > kMaxAccountSize;
+}
 
 }  // namespace
 
@@ -29,7 +37,12 @@ struct Ledger::Components {
         urgent_uploader(config, collector, connect_archive),
         replicator(config, storage, history, std::move(connect_archive), now.monotonic) {}
 
+  void queue_orphaned_entries(Duration timeout, Timestamp now) {
+    backlog.append_batch(BatchKind::handover, mirror.take_orphaned_entries(timeout, now), now);
+  }
+
   EntryBacklog backlog;
+  RecordMirror mirror;
   SlotCollector collector;
   HistoryLog history;
   LogWriter writer;
@@ -57,15 +70,26 @@ bool Ledger::store_peer_entries(std::vector<LedgerEntry> entries, Timestamp now)
   for (const LedgerEntry& entry : entries) {
     if (!entry.gateway && entry.client) components_->collector.add_returned_record(*entry.client);
   }
-  std::erase_if(entries,
-                [](const LedgerEntry& entry) { return !entry.gateway || entry.account.size() > kMaxAccountSize; });
-  return components_->backlog.append_batch(BatchKind::handover, std::move(entries), now).has_value();
+  std::erase_if(entries, is_invalid_peer_entry);
+  // Snapshots of open connections must not take the room that is reserved for handovers.
+  const bool is_snapshot = std::ranges::all_of(
+      entries, [](const LedgerEntry& entry) { return entry.gateway.value().origin == RecordOrigin::live; });
+  const BatchKind kind = is_snapshot ? BatchKind::opened : BatchKind::handover;
+  return components_->backlog.append_batch(kind, std::move(entries), now).has_value();
 }
+
+void Ledger::store_mirror_update(MirrorUpdate update, Timestamp now) {
+  std::erase_if(update.entries, is_invalid_peer_entry);
+  components_->mirror.apply_update(update, now);
+}
+
+std::vector<LedgerEntry> Ledger::read_slot_entries() const { return components_->collector.read_slot_entries(); }
 
 Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {
   switch (task) {
     case LedgerTask::collect:
       components_->collector.collect_records(now, false);
+      components_->queue_orphaned_entries(kMirrorTimeout, now.monotonic);
       return now.monotonic + kLogPollInterval;
     case LedgerTask::write_log:
       components_->has_disk_failed = !components_->writer.write_pending(now);
@@ -87,6 +111,7 @@ void Ledger::flush_task(LedgerTask task, LedgerTime now) {
   switch (task) {
     case LedgerTask::collect:
       components_->collector.collect_records(now, true);
+      components_->queue_orphaned_entries(kMirrorTimeoutAtStop, now.monotonic);
       break;
     case LedgerTask::write_log:
       components_->writer.write_pending(now);

@@ -5,11 +5,12 @@
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/ledger_sink.h"
 #include "core/ledger/log_storage.h"
+#include "core/ledger/record_mirror.h"
 
 namespace vuora {
 
 /// The ledger's background work, divided by what it can block on:
-///   collect    copies records from the slots to the backlog; never blocks
+///   collect    copies records from the slots and the mirror to the backlog; never blocks
 ///   write_log  moves the backlog to the log; blocks on the disk
 ///   bypass     moves the backlog to the archive while the disk is slow or failing; blocks on the archive
 ///   replicate  makes the log and the archive complete from each other; blocks on both
@@ -33,6 +34,10 @@ class Ledger {
   void import_entries(std::vector<LedgerEntry> entries, Timestamp now);
   /// Queues what another gateway's `copy_urgent_entries` has sent. Returns false if the backlog is full.
   [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries, Timestamp now);
+  /// Keeps another gateway's entries in memory, and queues them if its updates stop.
+  void store_mirror_update(MirrorUpdate update, Timestamp now);
+  /// Returns the input of MirrorSource::create_update.
+  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
 
   /// Returns when to run `task` again. An early call is harmless. Failures are reported by get_health, and retried.
   Timestamp run_task(LedgerTask task, LedgerTime now);

@@ -23,7 +23,8 @@ struct LedgerConfig {
   Duration archive_retention{};
   /// When the archive last held the whole log, if a predecessor stopped with a backlog.
   std::optional<Timestamp> backlog_start_time;
-  /// Gets the records that neither endpoint holds, to copy them to another host. It must not block.
+  /// Gets the records that neither endpoint holds, and the minutes that a full backlog refuses, to copy them to another
+  /// host. It must not block.
   /// An entry with only a client record is for the metrics of the gateway that had its connection.
   std::function<void(const std::vector<LedgerEntry>&)> copy_urgent_entries = [](const auto&) {};
   /// Gets the entries that are only in memory, before the slots move on to another minute. It must not block.

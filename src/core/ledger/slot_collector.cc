@@ -131,7 +131,8 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
   retire_closed_slots(now.monotonic);
   distribute_client_records();
   if (floor_to_minute(now.wall) != table_.get_minute()) {
-    backlog_.append_batch(BatchKind::minute, read_unretired_entries(), now.monotonic);
+    const std::vector<LedgerEntry> entries = read_unretired_entries();
+    if (!backlog_.append_batch(BatchKind::minute, entries, now.monotonic)) copy_entries_(entries);
     start_minute(floor_to_minute(now.wall));
     const std::scoped_lock sink_lock(sink_mutex_);
     handover_record_counts_.clear();
@@ -216,13 +217,24 @@ std::vector<LedgerEntry> SlotCollector::take_urgent_entries() {
   if (!has_upload_request_.exchange(false)) return entries;
   const std::scoped_lock lock(collect_mutex_);
   for (std::size_t index = 0; index < states_.size(); ++index) {
-    if (!is_upload_requested_[index].exchange(false)) continue;
-    const SlotState state = states_[index];
-    if (state == SlotState::free) continue;
-    const RecordOrigin origin = state == SlotState::open ? RecordOrigin::live : RecordOrigin::final;
-    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), origin).value());
+    if (is_upload_requested_[index].exchange(false)) append_slot_entry(index, entries);
   }
   return entries;
+}
+
+std::vector<LedgerEntry> SlotCollector::read_slot_entries() const {
+  std::vector<LedgerEntry> entries;
+  entries.reserve(count_used_slots());
+  const std::scoped_lock lock(collect_mutex_);
+  for (std::size_t index = 0; index < states_.size(); ++index) append_slot_entry(index, entries);
+  return entries;
+}
+
+void SlotCollector::append_slot_entry(std::size_t index, std::vector<LedgerEntry>& entries) const {
+  const SlotState state = states_[index];
+  if (state == SlotState::free) return;
+  const RecordOrigin origin = state == SlotState::open ? RecordOrigin::live : RecordOrigin::final;
+  entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), origin).value());
 }
 
 std::size_t SlotCollector::count_used_slots() const {

@@ -33,6 +33,8 @@ class SlotCollector final : public LedgerSink {
 
   /// Returns the entries of the slots that have requested an upload since the last call.
   [[nodiscard]] std::vector<LedgerEntry> take_urgent_entries();
+  /// Returns the entry of every used slot.
+  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
 
   [[nodiscard]] Minute get_minute() const { return table_.get_minute(); }
   [[nodiscard]] LedgerTotals get_totals() const;
@@ -61,6 +63,8 @@ class SlotCollector final : public LedgerSink {
   /// Returns false if the session has exceeded its limit.
   [[nodiscard]] bool charge_handover(SessionId session_id, std::size_t record_count);
   [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
+  /// Does nothing if the slot is free.
+  void append_slot_entry(std::size_t index, std::vector<LedgerEntry>& entries) const;
   [[nodiscard]] std::size_t count_used_slots() const;
 
   GatewayId gateway_id_;

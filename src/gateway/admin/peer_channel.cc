@@ -24,6 +24,8 @@ constexpr Duration kLedgerReplyTimeout = 2min;
 constexpr std::size_t kMaxConcurrentLedgerQueries = 4;
 /// Further calls run on the acceptor's thread.
 constexpr std::size_t kMaxCallThreadCount = 512;
+/// Limits how long a removed key stays in use.
+constexpr Duration kMaxPeerConnectionAge = 5s;
 /// Zero bytes after a received message, which stand for the fields that its sender's release lacks.
 constexpr std::size_t kMessagePaddingSize = 256;
 
@@ -139,15 +141,19 @@ Duration choose_reply_timeout(const PeerRequest& request) {
   return std::min(ledger_request->round->archive_timeout + kPeerTimeout, kLedgerReplyTimeout);
 }
 
+PeerReply send_peer_request(PeerMessageStream& stream, const PeerRequest& request) {
+  stream.send_message(request);
+  auto reply = stream.receive_message<PeerReply>(choose_reply_timeout(request));
+  if (!reply.error.empty()) throw PeerReplyError(reply.error);
+  return reply;
+}
+
 PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey> file_keys,
                             const PeerRequest& request) {
   const Duration timeout = std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout : kPeerTimeout;
   TlsConnection connection = connect_to_peer(peer, file_keys, timeout);
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
-  stream.send_message(request);
-  auto reply = stream.receive_message<PeerReply>(choose_reply_timeout(request));
-  if (!reply.error.empty()) throw PeerReplyError(reply.error);
-  return reply;
+  return send_peer_request(stream, request);
 }
 
 /// Release 0.2.0 names itself only in its status documents.
@@ -170,6 +176,12 @@ PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_ke
     throw std::runtime_error(describe_wrong_callee(peer.addresses.gateway_id, actual_id));
   }
   return reply;
+}
+
+PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy) {
+  TlsConnection connection = connect_to_peer(peer, list_file_keys(policy), kPeerTimeout);
+  const auto stream = std::make_shared<PeerMessageStream>(std::move(connection.socket), connection.secrets);
+  return [stream](const PeerRequest& request) { return send_peer_request(*stream, request); };
 }
 
 PeerServer::PeerServer(const std::string& bind_address, GatewayId gateway_id, const PolicyStore& policy,
@@ -196,13 +208,18 @@ void PeerServer::start_call(AcceptedConnection connection) {
 void PeerServer::serve_connection(AcceptedConnection connection, bool has_own_thread) {
   try {
     PeerMessageStream stream(std::move(connection.socket), connection.secrets);
-    const auto request = stream.receive_message<PeerRequest>();
     const SessionId callee_id = connection.claims.session_id;
-    PeerReply reply = callee_id == 0 || callee_id == encode_callee_id(gateway_id_)
-                          ? dispatch_request(request, has_own_thread)
-                          : PeerReply{.error = describe_wrong_callee(callee_id - 1, gateway_id_)};
-    reply.gateway_id = gateway_id_;
-    stream.send_message(reply);
+    const Timestamp close_time = get_monotonic_time() + kMaxPeerConnectionAge;
+    for (bool is_open = true; is_open;) {
+      const auto request = stream.receive_message<PeerRequest>();
+      PeerReply reply = callee_id == 0 || callee_id == encode_callee_id(gateway_id_)
+                            ? dispatch_request(request, has_own_thread)
+                            : PeerReply{.error = describe_wrong_callee(callee_id - 1, gateway_id_)};
+      reply.gateway_id = gateway_id_;
+      stream.send_message(reply);
+      is_open = has_own_thread && std::holds_alternative<MirrorUpdate>(request) && !is_stopping_ &&
+                get_monotonic_time() < close_time;
+    }
   } catch (const std::exception& error) {
     spdlog::debug("cannot reply to the peer {}: {}", format_address(connection.peer_address), error.what());
   }

@@ -3,12 +3,15 @@
 // Calls between gateways: one request and one reply per TLS connection. The pre-shared key is derived from a key of
 // the key file under a label of its own, so no session token opens this port, and a wiped gateway still can.
 //
+// Only after a MirrorUpdate does the connection stay open for another request.
+//
 // A release may append fields to a request or to PeerReply. Older releases ignore them, and in an older release's
 // message they decode as zero, empty or unset.
 
 #include <atomic>
 #include <variant>
 
+#include "core/ledger/record_mirror.h"
 #include "gateway/admin/ledger_messages.h"
 #include "gateway/admin/policy_store.h"
 #include "gateway/directory/fleet_member.h"
@@ -41,13 +44,13 @@ struct GatewayRequest {
   std::optional<FleetMember> caller;   // Set by a gateway that the peer may not find in the directory.
 };
 
-/// The peer adds the entries to its ledger. Release 0.2.0 closes the connection.
+/// The peer adds the entries to its ledger. Release 0.2.0 closes the connection, as it does for a MirrorUpdate.
 struct LedgerPush {
   std::vector<LedgerEntry> entries;
   std::optional<GatewayRun> run;  // Sent instead of `entries`. See GatewayRunList.
 };
 
-using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest, LedgerPush>;
+using PeerRequest = std::variant<PolicyPush, PolicyPull, GatewayRequest, LedgerRequest, LedgerPush, MirrorUpdate>;
 
 struct PeerReply {
   std::string error;  // Empty on success.
@@ -81,6 +84,10 @@ PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const Pe
 /// The same, with the keys of the key file, of which the peer must have one.
 PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request);
 
+/// Makes one call. Both it and open_peer_connection block and throw as call_peer does.
+using PeerConnection = std::function<PeerReply(const PeerRequest&)>;
+[[nodiscard]] PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy);
+
 /// Answers each call on a thread of its own. Ledger queries have their own limit, so that blocked storage
 /// leaves threads for the others.
 class PeerServer {
@@ -90,6 +97,7 @@ class PeerServer {
   /// Refuses the calls that are not for `gateway_id`. An exception from `handle_request` becomes the reply's error.
   PeerServer(const std::string& bind_address, GatewayId gateway_id, const PolicyStore& policy,
              RequestHandler handle_request);
+  ~PeerServer() { is_stopping_ = true; }
 
   [[nodiscard]] SocketAddress get_address() const { return acceptor_.get_address(); }
 
@@ -101,6 +109,7 @@ class PeerServer {
   GatewayId gateway_id_;
   RequestHandler handle_request_;
   std::atomic<std::size_t> ledger_query_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
   ThreadGroup calls_;
   TlsAcceptor acceptor_;
 };

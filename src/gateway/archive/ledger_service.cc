@@ -258,6 +258,12 @@ bool LedgerService::store_peer_entries(std::vector<LedgerEntry> entries) {
   return components_->ledger.store_peer_entries(std::move(entries), get_monotonic_time());
 }
 
+void LedgerService::store_mirror_update(MirrorUpdate update) {
+  components_->ledger.store_mirror_update(std::move(update), get_monotonic_time());
+}
+
+std::vector<LedgerEntry> LedgerService::read_slot_entries() const { return components_->ledger.read_slot_entries(); }
+
 LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }
 
 LedgerHealth LedgerService::get_health() const { return components_->get_health(get_monotonic_time()); }

@@ -6,6 +6,7 @@
 #include "core/ledger/ledger_config.h"
 #include "core/ledger/ledger_health.h"
 #include "core/ledger/ledger_sink.h"
+#include "core/ledger/record_mirror.h"
 #include "gateway/archive/ledger_sources.h"
 
 namespace vuora {
@@ -40,8 +41,10 @@ class LedgerService {
   ~LedgerService();
 
   [[nodiscard]] LedgerSink& get_sink();
-  /// As Ledger::store_peer_entries.
+  /// These three are as in Ledger.
   [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries);
+  void store_mirror_update(MirrorUpdate update);
+  [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
   /// Returns the current sum over the connections that this process opened. Performs no I/O, nor does get_health.
   [[nodiscard]] LedgerTotals get_totals() const;
   [[nodiscard]] LedgerHealth get_health() const;

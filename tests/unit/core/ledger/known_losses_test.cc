@@ -1,4 +1,4 @@
-// Expected failures, one for each loss that journal/leads-ledger-storage.md leaves open.
+// Expected failures, one for each loss that journal/leads-ledger-storage.md leaves open. The gateway has no peer.
 
 #include <gtest/gtest-spi.h>
 

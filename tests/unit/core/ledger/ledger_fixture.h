@@ -25,8 +25,8 @@ class LedgerFixture : public testing::Test {
     ledger_.reset();
     if (failure >= Failure::power) region_.assign(region_.size(), 0);
     if (failure >= Failure::disk) storage_.get_files().clear();
-    ledger_ = std::make_unique<Ledger>(LedgerConfig{.gateway_id = 1, .seed = ++start_count_}, region_, storage_,
-                                       archive_.get_connector(), now_);
+    const LedgerConfig config{.gateway_id = 1, .seed = ++start_count_, .copy_urgent_entries = copy_entries_};
+    ledger_ = std::make_unique<Ledger>(config, region_, storage_, archive_.get_connector(), now_);
   }
 
   void advance_time(Duration duration, Duration step = 100ms) {
@@ -67,6 +67,7 @@ class LedgerFixture : public testing::Test {
   ByteVector region_ = ByteVector(compute_slot_region_size(kSlotCount));
   MemoryStorage storage_;
   MemoryArchive archive_;
+  decltype(LedgerConfig::copy_urgent_entries) copy_entries_ = LedgerConfig{}.copy_urgent_entries;
   std::uint64_t start_count_ = 0;
   std::uint64_t connection_count_ = 0;
   std::unique_ptr<Ledger> ledger_;

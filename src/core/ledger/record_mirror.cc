@@ -1,0 +1,64 @@
+#include "core/ledger/record_mirror.h"
+
+namespace vuora {
+namespace {
+
+constexpr Duration kFullMirrorUpdateInterval = 2s;
+/// A connection that updates omit for this long has closed, and its record has left the source's host by other means.
+constexpr Duration kMirrorRetention = 5s;
+
+/// Returns a number that rises with each change of a slot's entry.
+std::uint64_t compute_entry_version(const LedgerEntry& entry) {
+  const GatewayCopy& gateway = entry.gateway.value();
+  return gateway.record.version + static_cast<std::uint64_t>(gateway.origin) +
+         (entry.client ? entry.client->version : 0);
+}
+
+}  // namespace
+
+std::optional<MirrorUpdate> MirrorSource::create_update(std::vector<LedgerEntry> slot_entries, Timestamp now) {
+  if (!slot_entries.empty()) idle_time_ = now + kMirrorRetention + 1s;
+  if (now >= idle_time_) return std::nullopt;
+  if (now >= full_update_time_) {
+    sent_versions_.clear();
+    full_update_time_ = now + kFullMirrorUpdateInterval;
+  }
+  std::erase_if(slot_entries, [&](const LedgerEntry& entry) {
+    const std::uint64_t version = compute_entry_version(entry);
+    const auto [position, is_new] = sent_versions_.try_emplace(entry.get_identity().connection_id, version);
+    return !is_new && std::exchange(position->second, version) == version;
+  });
+  return MirrorUpdate{source_id_, std::move(slot_entries)};
+}
+
+void RecordMirror::apply_update(const MirrorUpdate& update, Timestamp now) {
+  const std::scoped_lock lock(mutex_);
+  Source& source = sources_[update.source_id];
+  source.update_time = now;
+  for (const LedgerEntry& entry : update.entries) {
+    const auto [position, is_new] = source.connections.try_emplace(entry.get_key());
+    MirroredConnection& connection = position->second;
+    if (!is_new && connection.entry.time != entry.time) connection.previous_minute_entry = connection.entry;
+    connection.entry = entry;
+    connection.update_time = now;
+  }
+  std::erase_if(source.connections,
+                [&](const auto& item) { return now - item.second.update_time >= kMirrorRetention; });
+  if (source.connections.empty()) sources_.erase(update.source_id);
+}
+
+std::vector<LedgerEntry> RecordMirror::take_orphaned_entries(Duration timeout, Timestamp now) {
+  std::vector<LedgerEntry> entries;
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(sources_, [&](const auto& item) {
+    if (now - item.second.update_time < timeout) return false;
+    for (const auto& [key, connection] : item.second.connections) {
+      if (connection.previous_minute_entry) entries.push_back(*connection.previous_minute_entry);
+      mark_interrupted(entries.emplace_back(connection.entry));
+    }
+    return true;
+  });
+  return entries;
+}
+
+}  // namespace vuora

@@ -1,0 +1,122 @@
+#include "core/ledger/record_mirror.h"
+
+#include "core/ledger/entry_backlog.h"
+#include "core/ledger/ledger_fixture.h"
+
+namespace vuora {
+namespace {
+
+/// Adds a second gateway with its own disk and archive.
+class PeerLedgerTest : public LedgerFixture {
+ protected:
+  void run_both_gateways(Duration duration) {
+    for (; duration > 0s; duration -= kMirrorUpdateInterval) {
+      advance_time(kMirrorUpdateInterval, kMirrorUpdateInterval);
+      last_update_ = source_.create_update(ledger_->read_slot_entries(), now_.monotonic);
+      if (last_update_ && !is_host_lost_) peer_.store_mirror_update(*last_update_, now_.monotonic);
+      peer_.run_tasks(now_);
+    }
+  }
+
+  void set_sent_count(std::int64_t count) {
+    slots_.back()->write_gateway_record(
+        make_gateway_record(count, make_counters(count, count), {connection_count_, 7, 1, 1}));
+  }
+
+  [[nodiscard]] LedgerContents read_peer_log() const {
+    LedgerContents contents;
+    read_gateway_ledger({peer_storage_, {}}, contents);
+    return contents;
+  }
+
+  /// Returns the datagrams of the first connection in each minute of the peer's log.
+  [[nodiscard]] std::vector<std::int64_t> read_peer_minutes() const {
+    std::vector<std::int64_t> counts;
+    for (const MinuteTotals& minute : read_peer_log().at({7, 1}).compute_minute_totals()) {
+      counts.push_back(minute.totals.sent.datagram_count);
+    }
+    return counts;
+  }
+
+  ByteVector peer_region_ = ByteVector(region_.size());
+  MemoryStorage peer_storage_;
+  MemoryArchive peer_archive_;
+  Ledger peer_{{.gateway_id = 2}, peer_region_, peer_storage_, peer_archive_.get_connector(), now_};
+  MirrorSource source_{1};
+  std::optional<MirrorUpdate> last_update_;
+  bool is_host_lost_ = false;
+};
+
+TEST_F(PeerLedgerTest, HostLossTogetherWithBothEndpointsKeepsCountsOver100MillisecondsOld) {
+  open_connection(100);
+  run_both_gateways(12s);
+  open_connection(100);
+  run_both_gateways(1s);
+  set_sent_count(200);
+  run_both_gateways(75ms);
+  is_host_lost_ = true;
+  run_both_gateways(3s);
+  const LedgerTotals totals = derive_totals(read_peer_log().at({7, 2}).get_latest_entry(now_.wall));
+  EXPECT_EQ(totals.incomplete_record_count, 1);
+  EXPECT_EQ(sum_contents(read_peer_log()).sent, make_traffic(300));
+}
+
+TEST_F(PeerLedgerTest, HostLossKeepsTheMinuteThatWasNotUploaded) {
+  open_connection(1);
+  set_sent_count(100);
+  run_both_gateways(61s);
+  set_sent_count(130);
+  run_both_gateways(1s);
+  is_host_lost_ = true;
+  run_both_gateways(3s);
+  EXPECT_EQ(read_peer_minutes(), (std::vector<std::int64_t>{100, 30}));
+}
+
+TEST_F(PeerLedgerTest, MirrorThatStopsAfterAHostLossSavesAConnectionThatHadJustClosed) {
+  open_connection(100);
+  run_both_gateways(1s);
+  slots_.clear();
+  run_both_gateways(1s);
+  is_host_lost_ = true;
+  run_both_gateways(300ms);
+  peer_.flush_tasks(now_);
+  EXPECT_EQ(sum_contents(read_peer_log()).sent, make_traffic(100));
+}
+
+TEST_F(PeerLedgerTest, HealthyGatewaySendsOnlyChangesAndItsMirrorLogsNothing) {
+  open_connection(100);
+  run_both_gateways(1s);
+  EXPECT_TRUE(last_update_.value().entries.empty());
+  slots_.clear();
+  run_both_gateways(10s);
+  EXPECT_FALSE(last_update_.has_value());
+  open_connection(100);
+  run_both_gateways(1s);
+  peer_.flush_tasks(now_);
+  EXPECT_TRUE(read_peer_log().empty());
+}
+
+TEST_F(PeerLedgerTest, PeerLogsTheMinutesThatAFullBacklogRefuses) {
+  copy_entries_ = [this](const auto& entries) { EXPECT_TRUE(peer_.store_peer_entries(entries, now_.monotonic)); };
+  restart_ledger(Failure::disk);
+  const LedgerEntry entry = make_entry(make_closed_record(1), RecordOrigin::final);
+  ledger_->import_entries(std::vector(EntryBacklog::kMaxEntryCount / 2, entry), now_.monotonic);
+  open_connection(1);
+  for (const std::int64_t sent_count : {100, 130, 135}) {
+    set_sent_count(sent_count);
+    now_ = {now_.monotonic + 1min, now_.wall + 1min};
+    ledger_->run_task(LedgerTask::collect, now_);  // The tasks of the disk and the archive are blocked.
+    peer_.run_tasks(now_);
+  }
+  EXPECT_EQ(read_peer_minutes(), (std::vector<std::int64_t>{100, 30, 5}));
+}
+
+TEST_F(PeerLedgerTest, MinutesOfOtherGatewaysLeaveRoomForHandovers) {
+  const LedgerEntry entry = make_entry(make_gateway_record(1), RecordOrigin::live);
+  ASSERT_TRUE(peer_.store_peer_entries(std::vector(EntryBacklog::kMaxEntryCount / 2, entry), now_.monotonic));
+  EXPECT_FALSE(peer_.store_peer_entries({entry}, now_.monotonic));
+  EXPECT_TRUE(peer_.store_peer_entries({make_entry(make_closed_record(1), RecordOrigin::final)}, now_.monotonic));
+}
+
+}  // namespace
+}  // namespace vuora

@@ -1,0 +1,74 @@
+// The ledger entries that a gateway sends to its peers.
+
+#include <gtest/gtest.h>
+
+#include "core/ledger/test_records.h"
+#include "gateway/ledger_pusher.h"
+#include "gateway/mirror_sender.h"
+#include "platform/io/address.h"
+#include "platform/io/key_file.h"
+#include "support/temporary_directory.h"
+#include "support/wait_until.h"
+
+namespace vuora {
+namespace {
+
+class LedgerCopiesTest : public testing::Test {
+ protected:
+  struct Peer {
+    std::atomic<bool> is_failing = false;
+    std::atomic<int> failure_count = 0;
+    std::atomic<std::size_t> entry_count = 0;
+    std::optional<PeerServer> server;
+
+    PeerReply handle_request(const PeerRequest& request) {
+      if (is_failing) {
+        ++failure_count;
+        return {.error = "injected failure"};
+      }
+      const auto* update = std::get_if<MirrorUpdate>(&request);
+      entry_count += (update != nullptr ? update->entries : std::get<LedgerPush>(request).entries).size();
+      return {};
+    }
+  };
+
+  LedgerCopiesTest() {
+    write_key_file(directory_.get_path() / "cluster.key", std::vector{generate_cluster_key(1)});
+    policy_.emplace(directory_.get_path() / "cluster.key", directory_.get_path() / "policy");
+    std::vector<FleetMember> members;
+    for (GatewayId id = 0; id < peers_.size(); ++id) {
+      const PeerServer& server =
+          peers_[id].server.emplace("127.0.0.1:0", id, *policy_, std::bind_front(&Peer::handle_request, &peers_[id]));
+      members.push_back({{.gateway_id = id}, format_address(server.get_address())});
+    }
+    fleet_.set_members(members);
+  }
+
+  TemporaryDirectory directory_;
+  std::optional<PolicyStore> policy_;
+  std::array<Peer, 2> peers_;
+  Fleet fleet_{FleetMember{{.gateway_id = 2}}};
+};
+
+TEST_F(LedgerCopiesTest, ClientRecordIsReturnedOnceItsGatewayAnswers) {
+  Peer& owner = peers_[kIdentity.gateway_id];
+  owner.is_failing = true;
+  LedgerPusher pusher(fleet_, *policy_);
+  pusher.queue_entries({{.client = make_client_record(10, 10)}});
+  ASSERT_TRUE(wait_until([&] { return owner.failure_count > 0; }));
+  owner.is_failing = false;
+  EXPECT_TRUE(wait_until([&] { return owner.entry_count > 0; }));
+  EXPECT_EQ(peers_[0].entry_count, 0);
+}
+
+TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAFailedMirror) {
+  const MirrorSender sender(fleet_, *policy_,
+                            [] { return std::vector{make_entry(make_gateway_record(1), RecordOrigin::live)}; });
+  ASSERT_TRUE(wait_until([&] { return peers_[0].entry_count + peers_[1].entry_count > 0; }));
+  const std::size_t mirror_index = peers_[0].entry_count > 0 ? 0 : 1;
+  peers_[mirror_index].server.reset();
+  EXPECT_TRUE(wait_until([&] { return peers_[1 - mirror_index].entry_count > 0; }));
+}
+
+}  // namespace
+}  // namespace vuora
