@@ -8,5 +8,6 @@
   limit, so an office behind one address is unaffected.
 - **Cost:** three tree nodes for each pending handshake.
 - **Remains:** a flood from the client's own address, or from 2,048 addresses, can evict a connection between its accept and
-  its ClientHello. An observer that replays a session's ClientHello competes with that session's handshake.
+  its ClientHello. An observer that replays a session's ClientHello competes with that session's handshake. In both cases the
+  listener has the same input from the flood as from the client, so no order of eviction can prefer the client.
 - **Tests:** `TlsTest.StalledHandshakesWithinOneRoundTripDoNotEvictVerifiedHandshake` and `HandshakeEvictionOrderTest`.

@@ -5,11 +5,10 @@
   overflows the receive buffer that its sessions share.
 - **Fix, for the first:** a session accepts 20,000 authentic datagrams a second, with a burst of as many. The rest are
   rejected before decryption, so they do not count as load. Forged datagrams do not use up the limit.
-- **Cost:** one token bucket update for each datagram; not measured.
-- **Tests:** `BadPeerTest.RejectsValidDatagramsBeyondTheRateLimit` and `ForgedDatagramsDoNotUseUpTheRateLimit`.
-
-## Open
-
-The kernel drops datagrams at a full buffer before the worker sees their source, so no limit in the worker can help.
-A socket for each validated client address, or an eBPF steering program with a map of them, could. Neither was tried, and
-neither helps once the flood fills the link. `UdpFloodTest.OneSourceCannotFillTheReceiveBuffer` is expected to fail.
+- **Fix, for the second:** once rejected datagrams overflow the buffer, `FloodFilter` attaches a classic BPF filter, which needs no
+  privilege. It passes the known pairs of address and session id, and 1 in 64 other datagrams. In one run each with about 700,000
+  forged datagrams a second on loopback, the worker read 2% of them instead of 37%, and its buffer held at most 15 KB instead of 14 MB.
+- **Cost:** one token bucket update for each datagram, and ten system calls a second for each busy worker; not measured. In a flood, a
+  client whose address changes is heard again after about 64 datagrams.
+- **Remains:** no gateway can help once a flood fills the link or the kernel's CPU time.
+- **Tests:** `BadPeerTest.RejectsValidDatagramsBeyondTheRateLimit`, `ForgedDatagramsDoNotUseUpTheRateLimit` and `UdpFloodTest`.

@@ -35,6 +35,7 @@ Worker::Worker(GatewayCore& core, std::size_t shard_index, FileDescriptor udp_so
       shard_(core, shard_index, *this, pool_, tracer_.get(), generate_random<std::uint64_t>(), get_monotonic_time()),
       udp_socket_(std::move(udp_socket)),
       is_wildcard_bound_(get_local_address(udp_socket_.get()).ip == SocketAddress{}.ip),
+      flood_filter_(udp_socket_.get(), get_monotonic_time()),
       udp_receiver_(kUdpBatchSize, kUdpBufferSize),
       read_buffer_(kMaxStreamReadSize) {
   udp_sender_.enable_overflow_sockets(udp_socket_.get());
@@ -111,6 +112,7 @@ EventCounts Worker::run_iteration() {
     now = get_monotonic_time();
   } while (shard_.has_ready_turn() && now < slice_end_time);
   flush_streams(now);
+  if (flood_filter_.is_update_due(now)) update_flood_filter(now);
   if (!paused_streams_.empty()) wake_time_ = std::min(wake_time_, paused_streams_.top().key);
   shard_.record_iteration(readable_streams_.get_input_delay(now), !readable_streams_.is_empty(), now);
   if (has_unread_datagrams_ || !readable_streams_.is_empty() || shard_.has_ready_turn()) wake_time_ = kNoWait;
@@ -156,6 +158,7 @@ void Worker::open_stream(AcceptedConnection connection) {
   const ChannelSecrets datagram_secrets = connection.secrets.datagram;
   auto stream = std::make_unique<Stream>(Stream{.id = stream_id, .socket = {std::move(connection), pool_}});
   stream->local_address = get_local_address(stream->socket.get_descriptor());
+  if (claims.role == Role::client) stream->client_session_id = claims.session_id;
   get_epoll(*stream).change_interest(EPOLL_CTL_ADD, stream->socket.get_descriptor(), kStreamEvents);
   if (descriptor >= streams_.size()) streams_.resize(descriptor + 1);
   streams_[descriptor] = std::move(stream);
@@ -173,8 +176,11 @@ void Worker::read_datagrams() {
     for (const ReceivedSegments& datagram : batch) {
       rejection_counts_[Rejection::receive_socket_overflow] +=
           datagram.drop_count - std::exchange(udp_drop_count_, datagram.drop_count);
+      const std::uint64_t previous_rejected_count = shard_.count_rejected_datagrams();
       shard_.handle_datagram(
           {.bytes = datagram.bytes, .route = {datagram.source}, .arrival_time = datagram.arrival_time}, now);
+      if (flood_filter_.is_active())
+        flood_filter_.record_datagram(datagram, shard_.count_rejected_datagrams() == previous_rejected_count);
     }
     datagram_count += batch.size();
     rejected_count = shard_.count_rejected_datagrams() - initial_rejected_count;
@@ -182,6 +188,16 @@ void Worker::read_datagrams() {
   } while (has_unread_datagrams_ && datagram_count < kMaxDatagramsPerRead &&
            rejected_count < kMaxRejectedDatagramsPerRead);
   if (rejected_count == datagram_count) ++flood_event_count_;
+}
+
+void Worker::update_flood_filter(Timestamp now) {
+  if (flood_filter_.is_active()) {
+    for (const std::unique_ptr<Stream>& stream : streams_) {
+      if (stream && stream->client_session_id)
+        flood_filter_.add_client(stream->socket.get_peer_address(), *stream->client_session_id);
+    }
+  }
+  flood_filter_.update_filter(shard_.count_rejected_datagrams(), now);
 }
 
 void Worker::charge_event(Stream& stream, Timestamp now) {

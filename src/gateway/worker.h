@@ -6,6 +6,7 @@
 
 #include "core/base/prefetch.h"
 #include "core/session/gateway/gateway_shard.h"
+#include "gateway/flood_filter.h"
 #include "gateway/stream_socket.h"
 #include "gateway/tcp_statistics.h"
 #include "gateway/wake_policy.h"
@@ -51,6 +52,7 @@ class Worker final : private GatewayIo {
     bool is_deferrable = false;
     Timestamp event_charge_time;  // Each counted event advances it.
     SocketAddress local_address;
+    std::optional<SessionId> client_session_id;  // Unset for a desktop.
   };
 
   Timestamp send_bursts(std::span<OutgoingBurst> bursts) override;
@@ -73,6 +75,7 @@ class Worker final : private GatewayIo {
   void handle_event(const epoll_event& event, Timestamp now);
   void open_stream(AcceptedConnection connection);
   void read_datagrams();
+  void update_flood_filter(Timestamp now);
   void charge_event(Stream& stream, Timestamp now);
   void schedule_read(const Stream& stream, Timestamp now);
   [[nodiscard]] Epoll& get_epoll(const Stream& stream) {
@@ -102,6 +105,7 @@ class Worker final : private GatewayIo {
 
   FileDescriptor udp_socket_;
   bool is_wildcard_bound_;
+  FloodFilter flood_filter_;
   UdpReceiver udp_receiver_;
   UdpSender udp_sender_;
   std::vector<OutgoingSegments> udp_batch_;
