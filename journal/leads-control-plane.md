@@ -11,5 +11,5 @@ These came from reading the code or from single runs.
 | `HEAD /healthz` gets 404 | Fixed | `test_endless_request_is_closed_and_delays_no_stop` |
 | A URI with two loopback hosts needs TLS | Fixed | None |
 | The signal thread writes the member caches and reads the configuration | Fixed: both have other threads | None |
-| On a frozen disk, the process outlives SIGTERM | It calls `_Exit` after 28 s, but Linux ends no thread that waits for a frozen file system | None |
-| Local commands fail between the renewal of the admin certificate and the restart | Unchanged: they pin the file's certificate. `--admin-ca-file` selects an authority instead | None |
+| On a frozen disk, the process outlives SIGTERM | It calls `_Exit` after 28 s, but Linux ends no thread that waits for a frozen file system, even at SIGKILL. A helper process for the writes would stay instead | None |
+| Local commands fail between the renewal of the admin certificate and the restart | [Fixed](bug-renewed-certificate-stops-commands.md) | See there |

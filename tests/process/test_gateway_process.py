@@ -140,9 +140,11 @@ def test_local_commands_accept_only_the_configured_certificate_whatever_its_issu
 
     command = ["status", "--config", gateway.config_file]
     assert "does not name this host" in run_vuora(*command, "--admin-ca-file", authority[0], check=False).stderr
-    other_certificate, _ = create_certificate(tmp_path, "other", authority)
+    other_certificate, other_private_key = create_certificate(tmp_path, "other", authority)
     certificate.write_text(other_certificate.read_text() + authority[0].read_text())
     assert "the TLS handshake failed" in run_vuora(*command, check=False).stderr
+    private_key.write_text(other_private_key.read_text())
+    assert gateway.run_command("status")["reachable_gateways"] == 1
 
 
 def test_status_reaches_a_hexadecimal_ipv6_address_and_reports_a_failed_output(fleet):

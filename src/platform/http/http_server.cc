@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <openssl/crypto.h>
 
+#include <atomic>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -18,9 +19,6 @@
 namespace vuora {
 namespace {
 
-/// A request may wait 1.2 s for a silent gateway, so this serves 800 such requests a second. Further connections wait
-/// in the kernel's listen queue.
-constexpr std::size_t kMaxConnectionCount = 1'024;
 /// The largest valid request is a token renewal of a few hundred bytes.
 constexpr std::size_t kMaxBodySize = 16'384;
 constexpr std::size_t kMinTokenSize = 16;
@@ -29,15 +27,18 @@ constexpr int kHttpContentTooLarge = 413;
 /// Runs each connection on a new thread, or on the accepting thread while the system refuses one.
 class ConnectionThreads final : public httplib::TaskQueue {
  public:
+  explicit ConnectionThreads(std::size_t max_count) : max_count_(max_count), threads_(max_count) {}
+
   void enqueue(std::function<void()> serve_connection) override {
-    while (threads_.count_running_tasks() >= kMaxConnectionCount) std::this_thread::sleep_for(5ms);
+    while (threads_.count_running_tasks() >= max_count_) std::this_thread::sleep_for(5ms);
     if (!threads_.try_start_task(serve_connection)) serve_connection();
   }
 
   void shutdown() override { threads_.wait_for_tasks(); }
 
  private:
-  ThreadGroup threads_{kMaxConnectionCount};
+  std::size_t max_count_;
+  ThreadGroup threads_;
 };
 
 std::unique_ptr<httplib::Server> create_server(const HttpServerConfig& config) {
@@ -100,6 +101,7 @@ class HttpServer::Listener {
   Listener(const HttpServerConfig& config, HttpRoutes routes)
       : routes_(std::move(routes)),
         authorization_(read_authorization(config.token_file)),
+        max_connection_count_(config.max_connection_count),
         server_(create_server(config)) {
     configure_server();
     bind_socket(config.bind_address);
@@ -119,7 +121,7 @@ class HttpServer::Listener {
 
  private:
   void configure_server() {
-    server_->new_task_queue = [] { return new ConnectionThreads; };
+    server_->new_task_queue = [this] { return new ConnectionThreads(max_connection_count_); };
     server_->set_payload_max_length(kMaxBodySize).set_tcp_nodelay(true);
     // Runs before the body is read, so only an authorized request for a known route reaches the handler below.
     server_->set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
@@ -190,11 +192,24 @@ class HttpServer::Listener {
     const HttpRequest input{path_parameter, {query.begin(), query.end()}, request.body};
     if (input.query.size() < query.size() && !routes_.at(key).is_public)
       throw InputError("a query parameter is repeated");
-    return routes_.at(key).handle_request(input);
+    return call_route(routes_.at(key), input);
+  }
+
+  [[nodiscard]] HttpResponse call_route(const HttpRoute& route, const HttpRequest& request) const {
+    if (route.is_public || route.is_urgent) return route.handle_request(request);
+    const std::size_t max_count = max_connection_count_ * 7 / 8;
+    const std::size_t request_count = ++ordinary_request_count_;
+    const auto decrement_count = [](std::atomic<std::size_t>* count) { --*count; };
+    const std::unique_ptr<std::atomic<std::size_t>, decltype(decrement_count)> guard(&ordinary_request_count_);
+    if (request_count <= max_count) return route.handle_request(request);
+    throw HttpError(kHttpUnavailable,
+                    fmt::format("{} other requests are in progress; repeat this one on another gateway", max_count));
   }
 
   HttpRoutes routes_;
   std::string authorization_;
+  std::size_t max_connection_count_;
+  mutable std::atomic<std::size_t> ordinary_request_count_ = 0;
   std::unique_ptr<httplib::Server> server_;
   int socket_ = -1;
   std::future<void> thread_;

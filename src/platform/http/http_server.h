@@ -14,6 +14,8 @@ struct HttpServerConfig {
   std::filesystem::path token_file;        // Optional. Holds the bearer token that every request must carry.
   std::filesystem::path certificate_file;  // Optional. Enables HTTPS.
   std::filesystem::path private_key_file;
+  /// Further connections wait in the kernel's listen queue.
+  std::size_t max_connection_count = 1'024;
 };
 
 /// Throws InputError if a file that `config` names is unreadable or invalid.
@@ -29,6 +31,8 @@ struct HttpRoute {
   /// An HttpError becomes its status code, an InputError 400, and any other exception 500.
   std::function<HttpResponse(const HttpRequest&)> handle_request;
   bool is_public = false;  // Served without the bearer token.
+  /// Other requests get 503 before they occupy the threads that urgent and public routes need.
+  bool is_urgent = false;
 };
 
 /// By method and path, such as "POST /v1/sessions/{id}/end". {id} matches a segment that starts with a digit.
