@@ -6,6 +6,5 @@
 - **Fix:** Each peer answers a push with the time that follows its own entries, and the request returns once the raised entry is
   on two disks. If two or more peers do not answer, the entry also follows the archive's entries and the peers' last known clocks.
   A read before the write was rejected, because a silent gateway would double each request's time.
-- **Cost:** One more call for each change. Still open: with two silent gateways, no shared archive, and no valid reading of their
-  clocks, nothing shows the order of the two changes. Only a refusal of every change during a double failure would close that.
+- **Cost:** One more call for each change. [Another fix](bug-earlier-change-overrides-later.md) covers clocks with no valid reading.
 - **Test:** `test_change_from_a_slow_clock_follows_one_that_its_gateway_missed` in `tests/process/test_policy_durability.py`.

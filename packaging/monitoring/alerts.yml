@@ -127,5 +127,5 @@ groups:
         expr: vuora_policy_reconciliation_age_seconds > 30
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} reaches no other gateway, so it may miss revocations."
+          summary: "{{ $labels.instance }} reaches too few gateways, so it may miss revocations."
           action: Check the firewall on the peer port, and that every gateway has the same key file.

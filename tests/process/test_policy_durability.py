@@ -131,8 +131,7 @@ def test_only_gateway_with_a_new_key_serves_if_its_disk_matches_the_archive(flee
     snapshot = shutil.copytree(directory, fleet.directory / "snapshot")
     gateway.start_process()
     revoke_session(gateway)
-    wait_until(lambda: fingerprints_file.read_text() != (snapshot / fingerprints_file.name).read_text())
-    gateway.stop_process()
+    kill_gateways([gateway])
     if is_disk_restored:
         shutil.rmtree(directory)
         snapshot.rename(directory)
@@ -205,8 +204,8 @@ def pause_gateways(gateways):
 
 @pytest.mark.parametrize("silent_count", [1, 2])
 def test_pending_change_does_not_pass_the_changes_and_tokens_that_follow_its_effect(fleet, silent_count):
-    origin, peer, *silent_gateways = fleet.start_hosts(2 + silent_count)
-    with pause_gateways(silent_gateways), ThreadPoolExecutor() as executor:
+    origin, peer, *others = fleet.start_hosts(1 + 2 * silent_count)
+    with pause_gateways(others[:silent_count]), ThreadPoolExecutor() as executor:
         first_token = issue_token(origin)
         request = executor.submit(origin.call_api, "POST", "/v1/sessions/7/end")
         wait_until(lambda: request_renewal(origin, first_token["token"])[0] == 403)
@@ -330,7 +329,7 @@ def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(fleet, open_se
         gateway.process.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.xfail(strict=True, reason="admission needs no quorum, so that sessions survive the loss of two gateways")
+@pytest.mark.xfail(strict=True, reason="a firewall that refuses the peers' calls looks like stopped gateways")
 def test_two_gateways_that_are_cut_off_from_a_revocation_refuse_its_token(fleet):
     isolated, neighbor, *others = fleet.start_hosts(4)
     partition_fleet(fleet, [isolated, neighbor], others)

@@ -10,22 +10,31 @@ constexpr Duration kRefusedHandoverPeriod = 30s;
 
 }  // namespace
 
+WallTime KeyState::estimate_retirement_time(WallTime wall_time, Timestamp now) const {
+  if (retirement_deadline == kNever) return retirement_time;
+  const Timestamp deadline = has_overlap_ended ? std::min(retirement_deadline, now) : retirement_deadline;
+  return std::min(retirement_time, wall_time + (deadline - now));
+}
+
 std::vector<KeyState> derive_key_states(const std::vector<ClusterKey>& file_keys, const PolicyTable& table) {
   std::vector<PolicyEntry> rotations = table.copy_bucket(PolicyTable::kKeyBucketIndex);
   std::ranges::stable_sort(rotations, std::greater(), &PolicyEntry::time_ns);
   std::vector<KeyState> keys;
   WallTime retirement_time = WallTime::max();
   bool has_overlap_ended = false;
+  Timestamp deadline = kNever;
   for (const PolicyEntry& rotation : rotations) {
     if (!rotation.secret) continue;
     const ClusterKey key{static_cast<std::uint32_t>(rotation.subject_id), *rotation.secret};
-    keys.push_back({key, rotation.get_time(), retirement_time, has_overlap_ended});
+    keys.push_back({key, rotation.get_time(), retirement_time, has_overlap_ended, deadline});
     has_overlap_ended = has_overlap_ended || rotation.overlap_s == 0 ||
                         table.find_entry(PolicyKind::overlap_end, rotation.subject_id) != nullptr;
     const std::chrono::seconds overlap{rotation.overlap_s};
     retirement_time = std::min(retirement_time, std::min(rotation.get_time(), WallTime::max() - overlap) + overlap);
+    deadline = std::min(deadline, table.find_merge_time(rotation).value_or(Timestamp{}) + overlap);
   }
-  for (const ClusterKey& key : file_keys) keys.push_back({key, std::nullopt, retirement_time, has_overlap_ended});
+  for (const ClusterKey& key : file_keys)
+    keys.push_back({key, std::nullopt, retirement_time, has_overlap_ended, deadline});
   return keys;
 }
 

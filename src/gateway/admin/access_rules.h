@@ -13,7 +13,10 @@ struct KeyState {
   std::optional<WallTime> rotation_time;  // Unset for a key from the key file.
   WallTime retirement_time = WallTime::max();
   bool has_overlap_ended = false;
+  Timestamp retirement_deadline = kNever;  // When this gateway will have held a later rotation for its overlap.
 
+  /// Returns `retirement_time`, or an earlier time if the rotation's time was in the future.
+  [[nodiscard]] WallTime estimate_retirement_time(WallTime wall_time, Timestamp now) const;
   [[nodiscard]] bool is_retired(WallTime now) const { return has_overlap_ended || retirement_time <= now; }
 };
 

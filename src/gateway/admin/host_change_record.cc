@@ -40,6 +40,14 @@ bool is_authentic(const std::filesystem::path& directory) {
   return ::lstat(directory.c_str(), &status) == 0 && status.st_uid == ::geteuid();
 }
 
+std::uint64_t compute_record_id(const std::filesystem::path& directory) {
+  struct stat status{};
+  check_system_call(::stat(directory.c_str(), &status), directory.native());
+  const std::string text =
+      fmt::format("{} {} {}", read_file("/proc/sys/kernel/random/boot_id"), status.st_dev, status.st_ino);
+  return XXH3_64bits(text.data(), text.size());
+}
+
 std::set<GatewayId> list_recorded_gateways(const std::filesystem::path& directory) {
   std::set<GatewayId> ids;
   if (!is_authentic(directory)) return ids;
@@ -66,6 +74,7 @@ HostChangeRecord::HostChangeRecord(const std::filesystem::path& archive, Gateway
     create_symlink(weakly_canonical(absolute(archive)).parent_path(), directory_ / kArchiveLinkName);
   }
   if (!is_authentic(directory_)) return;
+  id_ = compute_record_id(directory_);
   std::ignore = open_file(directory_ / std::to_string(gateway_id), O_WRONLY | O_CREAT, directory_.native());
   previous_entries_ = read_entries(gateway_id);
 }
@@ -88,6 +97,11 @@ void HostChangeRecord::record_changes(const std::vector<PolicyEntry>& changes, b
   if (entries == written_entries_ || !is_authentic(directory_)) return;
   write_file_atomically(directory_ / std::to_string(gateway_id_), view_as_text(Encoder().encode_message(entries)));
   written_entries_ = std::move(entries);
+}
+
+bool HostChangeRecord::remove_moved_gateway(GatewayId gateway_id, std::uint64_t record_id) const {
+  std::error_code error;
+  return id_ != 0 && record_id != 0 && record_id != id_ && remove(directory_ / std::to_string(gateway_id), error);
 }
 
 std::set<GatewayId> HostChangeRecord::list_gateways() const { return list_recorded_gateways(directory_); }

@@ -16,6 +16,10 @@ class HostChangeRecord {
   /// `changes` and `is_synchronized` were read from the policy before its table was saved.
   void record_changes(const std::vector<PolicyEntry>& changes, bool is_synchronized);
 
+  /// Returns a number that is equal for exactly the gateways that share this record.
+  [[nodiscard]] std::uint64_t get_id() const { return id_; }
+  /// Removes a gateway whose `record_id` is another one, and not 0. Returns whether the record listed it.
+  [[nodiscard]] bool remove_moved_gateway(GatewayId gateway_id, std::uint64_t record_id) const;
   [[nodiscard]] std::set<GatewayId> list_gateways() const;
   /// Returns whether a gateway has recorded a table, and the policy has every recorded entry.
   [[nodiscard]] bool is_table_current() const;
@@ -29,6 +33,7 @@ class HostChangeRecord {
   const PolicyStore& policy_;
   GatewayId gateway_id_;
   std::filesystem::path directory_;
+  std::uint64_t id_ = 0;
   std::vector<PolicyEntry> loaded_changes_;
   std::optional<std::vector<PolicyEntry>> previous_entries_;  // Of this gateway's previous process.
   std::optional<std::set<PolicyEntry>> written_entries_;

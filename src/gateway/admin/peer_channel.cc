@@ -82,13 +82,17 @@ class PeerMessageStream {
  private:
   void wait_for_event(short event, Duration timeout = kPeerTimeout) const {
     if (!wait_for_socket(stream_.get_socket(), event, get_monotonic_time() + timeout)) {
-      throw PeerTimeoutError("the call to the peer timed out");
+      throw PeerReplyTimeoutError("the call to the peer timed out");
     }
   }
 
   BufferPool pool_;
   RecordStream stream_;
 };
+
+void check_peer_route(int connect_error, const char* message) {
+  if (connect_error == EHOSTUNREACH || connect_error == ENETUNREACH) throw PeerUnreachableError(message);
+}
 
 TlsConnection connect_to_address(const FleetMember& peer, const SocketAddress& address,
                                  std::span<const ClusterKey> file_keys) {
@@ -98,7 +102,11 @@ TlsConnection connect_to_address(const FleetMember& peer, const SocketAddress& a
       return connect_tls(address, token, kPeerTimeout);
     } catch (const HandshakeError& error) {
       if (error.status == HandshakeStatus::in_progress) throw PeerTimeoutError(error.what());
+      check_peer_route(error.connect_error, error.what());
       if (error.status != HandshakeStatus::authentication_failed) throw;
+    } catch (const std::system_error& error) {
+      check_peer_route(error.code().value(), error.what());
+      throw;
     }
   }
   throw std::runtime_error(
@@ -119,6 +127,7 @@ TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKe
   std::ranges::stable_partition(host.addresses, std::bind_front(std::equal_to(), last_addresses[peer.peer_address]));
   lock.unlock();
   std::exception_ptr error;
+  std::exception_ptr route_error;
   for (const SocketAddress& address : host.addresses) {
     try {
       TlsConnection connection = connect_to_address(peer, address, file_keys);
@@ -127,14 +136,17 @@ TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKe
       return connection;
     } catch (const PeerTimeoutError&) {
       error = std::current_exception();
+    } catch (const PeerUnreachableError&) {
+      route_error = std::current_exception();
     } catch (const std::runtime_error&) {
       if (!error) error = std::current_exception();
     }
   }
-  std::rethrow_exception(error);
+  std::rethrow_exception(error ? error : route_error);
 }
 
 Duration choose_reply_timeout(const PeerRequest& request) {
+  if (const auto* push = std::get_if<PolicyPush>(&request)) return push->disk_timeout + kPeerTimeout;
   const auto* ledger_request = std::get_if<LedgerRequest>(&request);
   if (ledger_request == nullptr) return kPeerTimeout;
   if (!ledger_request->round) return kLedgerReplyTimeout;

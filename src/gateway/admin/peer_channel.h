@@ -26,6 +26,8 @@ struct PolicyPush {
   /// Sent instead of `entries`, for `is_synchronized` and the result of PolicyStore::raise_entries, without a merge.
   /// Release 0.2.0 ignores it.
   std::vector<PolicyEntry> proposed_entries;
+  std::vector<PolicyEntry> queried_entries;  // Sent instead of `entries`, for `entry_ages`.
+  Duration disk_timeout{};                   // Extends the wait for the peer's disk.
 };
 
 /// The peer replies with its digests, and with the entries of each bucket whose digest differs.
@@ -66,10 +68,23 @@ struct PeerReply {
   std::vector<SessionId> standby_session_ids;               // Those with both ends attached.
   std::string log_error;                                    // Why the reply to get_session lacks `ledger_entries`.
   std::optional<LedgerRoundReply> ledger_round;             // For a LedgerRequest with a round.
+  std::vector<Duration> entry_ages;                         // PolicyStore::get_entry_age of each queried entry.
+  bool is_isolation_accepted = false;                       // For PolicyPull, as is the next.
+  std::uint64_t host_record_id = 0;                         // HostChangeRecord::get_id. 0 in release 0.2.0.
 };
 
 /// The peer did not answer in time, so it may still be running.
 struct PeerTimeoutError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+/// The peer completed the handshake before it timed out.
+struct PeerReplyTimeoutError : PeerTimeoutError {
+  using PeerTimeoutError::PeerTimeoutError;
+};
+
+/// There is no route to the peer's host, so it too may still be running.
+struct PeerUnreachableError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 

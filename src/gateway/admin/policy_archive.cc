@@ -30,6 +30,11 @@ struct SealedBucket {
   ByteView ciphertext;
 };
 
+void delete_key_row(SqlConnection& connection, std::int64_t key_tag, std::int64_t digest_tag) {
+  connection.execute_statement("DELETE FROM policy_buckets WHERE key_tag = ? AND bucket_index = ? AND digest_tag = ?",
+                               SqlValues{key_tag, std::int64_t{PolicyTable::kKeyBucketIndex}, digest_tag}, {});
+}
+
 /// The rows that one key encrypts. Each write is a compare-and-swap, so a gateway that stalls holds no lock.
 class ArchivedTable {
  public:
@@ -68,9 +73,12 @@ class ArchivedTable {
     constexpr std::int64_t kIndex = PolicyTable::kKeyBucketIndex;
     const std::optional<std::vector<PolicyEntry>> entries = read_bucket(kIndex);
     if (!entries || entries->empty() || !policy_.has_applied_entries(*entries)) return;
-    connection_.execute_statement(
-        "DELETE FROM policy_buckets WHERE key_tag = ? AND bucket_index = ? AND digest_tag = ?",
-        SqlValues{key_tag_, kIndex, digest_tags_[kIndex]}, {});
+    delete_key_row(connection_, key_tag_, digest_tags_[kIndex]);
+  }
+
+  /// Returns the digest_tag of a row with the policy's rotated keys.
+  [[nodiscard]] std::int64_t derive_key_bucket_tag() const {
+    return derive_tag("digest", policy_.get_digests()[PolicyTable::kKeyBucketIndex]);
   }
 
   [[nodiscard]] std::int64_t get_key_tag() const { return key_tag_; }
@@ -231,6 +239,34 @@ std::set<std::uint64_t> read_archive_fingerprints(SqlConnection& connection, con
   return fingerprints;
 }
 
+/// Deletes the rows with rotated keys that this gateway verified under a key that it has since lost, as in a restart
+/// with a new key file. Returns the fingerprints that identify the present rows, together with the newest rotation.
+std::set<std::uint64_t> delete_former_key_rows(SqlConnection& connection, const PolicyStore& policy,
+                                               const std::set<std::int64_t>& own_key_tags,
+                                               const std::set<std::int64_t>& own_digest_tags) {
+  std::vector<KeyState> keys = policy.get_key_states();
+  std::erase_if(keys, [](const KeyState& state) { return !state.rotation_time; });
+  if (keys.empty()) return {};
+  const auto compute_fingerprint = [](std::int64_t digest_tag, const KeyState& state) -> std::uint64_t {
+    return XXH3_64bits_withSeed(&digest_tag, sizeof(digest_tag), state.key.key_id);
+  };
+  constexpr std::int64_t kIndex = PolicyTable::kKeyBucketIndex;
+  std::map<std::int64_t, std::int64_t> former_digest_tags;
+  const auto check_row = [&](const SqlRow& row) {
+    const auto was_verified = [&](const KeyState& state) {
+      return policy.has_archive_fingerprints({compute_fingerprint(row.get_integer(1), state)});
+    };
+    if (!own_key_tags.contains(row.get_integer(0)) && std::ranges::any_of(keys, was_verified))
+      former_digest_tags[row.get_integer(0)] = row.get_integer(1);
+  };
+  connection.execute_statement("SELECT key_tag, digest_tag FROM policy_buckets WHERE bucket_index = ?",
+                               SqlValues{kIndex}, check_row);
+  for (const auto& [key_tag, digest_tag] : former_digest_tags) delete_key_row(connection, key_tag, digest_tag);
+  std::set<std::uint64_t> fingerprints;
+  for (const std::int64_t tag : own_digest_tags) fingerprints.insert(compute_fingerprint(tag, keys.front()));
+  return fingerprints;
+}
+
 }  // namespace
 
 ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id,
@@ -247,10 +283,13 @@ ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore
   const std::set<Secret> removed_secrets = policy.list_removed_secrets();
   ArchivedPolicy result = ArchivedPolicy::unused;
   std::set<std::int64_t> key_tags;
+  std::set<std::int64_t> key_bucket_tags;
   for (const KeyState& state : policy.get_key_states()) {
     if (state.rotation_time) continue;
     ArchivedTable table(*connection, state.key.secret, policy);
+    key_bucket_tags.insert(table.derive_key_bucket_tag());
     result = std::max(result, table.reconcile_table(local_id));
+    key_bucket_tags.insert(table.derive_key_bucket_tag());  // The table can change before or after the row's write.
     key_tags.insert(table.get_key_tag());
   }
   const ForeignRows foreign_rows = read_foreign_rows(*connection, key_tags);
@@ -259,8 +298,9 @@ ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore
     result = ArchivedPolicy::incomplete;
   }
   if (was_synchronized) {
-    if (is_only_writer)
-      policy.set_archive_fingerprints(read_archive_fingerprints(*connection, policy.get_digests(), {}));
+    std::set<std::uint64_t> fingerprints = delete_former_key_rows(*connection, policy, key_tags, key_bucket_tags);
+    if (is_only_writer) fingerprints.merge(read_archive_fingerprints(*connection, policy.get_digests(), {}));
+    policy.set_archive_fingerprints(std::move(fingerprints));
     for (const std::int64_t key_tag : foreign_rows.stamped_key_tags) {
       connection->execute_statement(
           fmt::format("UPDATE policy_buckets SET digest_tag = ? WHERE key_tag = ? AND bucket_index >= ? RETURNING {}",

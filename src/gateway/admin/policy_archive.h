@@ -13,10 +13,10 @@ enum class ArchivedPolicy : std::uint8_t {
 
 /// Merges the archive's copy of the policy table into `policy`, and writes back the buckets that differ. The copy holds
 /// rotated keys, so it is encrypted, once for each key of the key file.
-/// A synchronized `policy` marks the copies of other keys as outdated. Returns the state in which it found that copy.
-/// With `is_only_writer`, it records the archive's fingerprints in `policy`. Rows under other keys that still match
-/// them do not make the archive incomplete.
-/// Throws ArchiveError. Several gateways and threads may call it at once.
+/// A synchronized `policy` marks the copies of other keys as outdated, and deletes the rotated keys under the keys that
+/// it has lost. Returns the state in which it found that copy. With `is_only_writer`, it records the archive's
+/// fingerprints in `policy`. Rows under other keys that still match them do not make the archive incomplete. Throws
+/// ArchiveError. Several gateways and threads may call it at once.
 ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id,
                                         bool is_only_writer = false);
 

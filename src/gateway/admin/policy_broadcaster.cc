@@ -86,12 +86,14 @@ void PolicyBroadcaster::order_and_broadcast_entries(std::vector<PolicyEntry> ent
   std::vector<FleetMember> answering_peers;
   std::set<GatewayId> silent_ids;
   std::map<std::pair<PolicyKind, std::uint64_t>, std::int64_t> min_times_ns;
+  bool has_reply = false;
   bool has_proposal_ended = false;
   const auto propose_entries = [&, entries, peers] {
     call_members(peers, [&](const FleetMember& peer) {
       try {
         const PeerReply reply = ordering_->propose_entries(peer, entries);
         const std::scoped_lock lock(reply_mutex);
+        has_reply = true;
         if (reply.is_synchronized) answering_peers.push_back(peer);
         for (const PolicyEntry& entry : reply.entries) {
           std::int64_t& time_ns = min_times_ns[{entry.kind, entry.subject_id}];
@@ -114,12 +116,12 @@ void PolicyBroadcaster::order_and_broadcast_entries(std::vector<PolicyEntry> ent
   std::unique_lock reply_lock(reply_mutex);
   reply_condition.wait_for(reply_lock, kFullProposalTimeout, [&] { return has_proposal_ended; });
   reply_condition.wait(reply_lock, [&] { return has_proposal_ended || ordering_->has_quorum(answering_peers); });
-  const bool has_quorum = ordering_->has_quorum(answering_peers);
+  const auto estimate_min_time = std::bind_front(ordering_->estimate_min_time, answering_peers, has_reply);
   for (PolicyEntry& entry : entries)
     entry.time_ns = std::max(entry.time_ns, min_times_ns[{entry.kind, entry.subject_id}]);
   std::erase_if(peers, [&](const FleetMember& peer) { return silent_ids.contains(peer.addresses.gateway_id); });
   reply_lock.unlock();
-  const WallTime min_time = has_quorum ? WallTime{} : ordering_->estimate_min_time();
+  const WallTime min_time = estimate_min_time();
 
   std::unique_lock round_lock(mutex_);
   round_end_condition_.wait(round_lock, [&] { return *unapplied_round_indexes_.begin() == round_index; });

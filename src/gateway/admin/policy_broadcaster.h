@@ -22,8 +22,9 @@ class PolicyBroadcaster {
     std::function<PeerReply(const FleetMember&, const std::vector<PolicyEntry>& entries)> propose_entries;
     /// Returns whether the local gateway and these peers have every confirmed change.
     std::function<bool(std::span<const FleetMember> answering_peers)> has_quorum;
-    /// Without a quorum, returns a time after the changes that only the other peers may have. It may block.
-    std::function<WallTime()> estimate_min_time;
+    /// Returns a time after the changes that only the other peers may have. `has_reply` also counts the peers that are
+    /// not synchronized. It may block.
+    std::function<WallTime(std::span<const FleetMember> answering_peers, bool has_reply)> estimate_min_time;
     /// Applies the entries locally, and returns them with their times.
     std::function<std::vector<PolicyEntry>(std::vector<PolicyEntry> entries, WallTime min_time)> apply_entries;
   };

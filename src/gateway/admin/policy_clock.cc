@@ -47,7 +47,7 @@ PolicyClock::PolicyClock(std::filesystem::path path, WallTime wall_time, Timesta
 }
 
 WallTime PolicyClock::limit_wall_time(WallTime wall_time, Timestamp now) const {
-  return std::min(wall_time, WallTime{now.time_since_epoch() + wall_offset_});
+  return std::min(wall_time, get_unstepped_time(now));
 }
 
 void PolicyClock::record_merge(WallTime entry_time, Timestamp now) {

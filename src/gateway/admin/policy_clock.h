@@ -18,6 +18,10 @@ class PolicyClock {
 
   /// Returns `wall_time` without the forward steps since a gateway process first started in this boot.
   [[nodiscard]] WallTime limit_wall_time(WallTime wall_time, Timestamp now) const;
+  /// Returns the wall time without the steps since this process started, and without earlier forward steps.
+  [[nodiscard]] WallTime get_unstepped_time(Timestamp now) const {
+    return WallTime{now.time_since_epoch() + wall_offset_};
+  }
   void record_merge(WallTime entry_time, Timestamp now);
   /// Returns the latest time at which a saved entry with `entry_time` can have been merged, without the downtime since.
   [[nodiscard]] std::optional<Timestamp> find_merge_time(WallTime entry_time) const;

@@ -19,4 +19,15 @@ struct PolicyHolders {
   [[nodiscard]] bool includes_other_host() const;
 };
 
+/// The result of a call to every member. Two sides of a partition never both have a majority, and while one has it, the
+/// other is a minority.
+struct MemberCensus {
+  std::size_t answering_count = 1;  // With the local gateway.
+  std::size_t silent_count = 0;     // On other hosts. A member that refuses the connection is not running.
+
+  /// A single silent gateway can confirm no change.
+  [[nodiscard]] bool has_majority() const { return silent_count < 2 || answering_count > silent_count; }
+  [[nodiscard]] bool is_minority() const { return answering_count < silent_count; }
+};
+
 }  // namespace vuora

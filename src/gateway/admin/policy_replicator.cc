@@ -32,11 +32,15 @@ constexpr Duration kFleetArchiveInterval = 250ms;
 constexpr Duration kIsolationTimeout = 2s;
 /// After this long without any copy of the table, a gateway stops admitting if two peers may be confirming changes.
 constexpr Duration kAdmissionTimeout = 4s;
+/// The interval between calls to all members, for each member, while many are silent.
+constexpr Duration kCensusIntervalPerMember = 50ms;
+/// Covers the reconciliation that a pause interrupted, and the next one.
+constexpr Duration kMissedChangeTimeout = 5s;
 /// A larger push is a bulk repair, which must not become a burst of tasks for the workers.
 constexpr std::size_t kMaxEnforcedEntryCount = 64;
-/// How long a request waits for a copy that it needs, on the local disk or in the archive.
+/// How long a request waits for a copy that it needs, on a disk or in the archive.
 constexpr Duration kRequiredCopyTimeout = 10s;
-/// How long it waits for the archive otherwise, and how long a peer's push waits for the disk.
+/// How long it waits for the archive otherwise, and how long a peer's first push waits for the disk.
 constexpr Duration kOptionalCopyTimeout = 1s;
 constexpr const char* kArchiveOperationName = "reconciling the policy table with the archive";
 
@@ -98,6 +102,10 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
   archive_task_.emplace(
       "policy-archive", kArchiveOperationName, [this] { reconcile_with_archive(); },
       [this] { return is_archive_due(); });
+  reorder_task_.emplace("policy-order", [this] {
+    reorder_changes();
+    return kReconciliationInterval;
+  });
   task_.emplace("vuora-policy", [this] { return run_iteration(); });
 }
 
@@ -127,12 +135,14 @@ CommitResult PolicyReplicator::commit_entry(PolicyEntry entry) {
   const PolicyEntry first_entry = entry;
 
   const PolicyHolders holders = update_holders();
+  PolicyHolders serving;  // Includes the peers that have lost etcd.
+  serving.update_members(fleet_.get_serving_members(), fleet_.get_local_id(), holders.same_host_ids);
   std::set<GatewayId> other_host_ids;
-  std::ranges::set_difference(holders.peer_ids, holders.same_host_ids,
+  std::ranges::set_difference(serving.peer_ids, serving.same_host_ids,
                               std::inserter(other_host_ids, other_host_ids.end()));
   const bool is_alone = fleet_.is_complete() && holders.peer_ids.empty();
   const bool is_on_other_host = store_on_peer(entry, other_host_ids);
-  const bool is_replicated = is_on_other_host || store_on_peer(entry, holders.same_host_ids);
+  const bool is_replicated = is_on_other_host || store_on_peer(entry, serving.same_host_ids);
   if (entry != first_entry) {
     merge_entries({&entry, 1});
     enforce_entries({&entry, 1});
@@ -147,9 +157,16 @@ CommitResult PolicyReplicator::commit_entry(PolicyEntry entry) {
                              (is_postgres_uri(archive_location_) || !holders.includes_other_host());
   const bool is_archived =
       !archive_task_->wait_for_run(archive_ticket, needs_archive ? kRequiredCopyTimeout : kOptionalCopyTimeout);
-  if (is_confirmed || (needs_archive && is_archived)) return {entry.get_time(), is_archived};
+  // The archive's new fingerprints let a fleet of one start with another key file after a crash.
+  if (is_alone && is_archived) std::ignore = disk_task_->wait_for_run(disk_task_->request_run(), kOptionalCopyTimeout);
+  // The other side of a partition keeps admitting without the change.
+  const bool is_outvoted = is_in_minority_ && !policy_.is_serving();
+  if (!is_outvoted && (is_confirmed || (needs_archive && is_archived))) return {entry.get_time(), is_archived};
   std::string cause = "no other gateway confirmed it; repeat the request on another gateway";
-  if (needs_archive) {
+  if (is_outvoted && is_replicated) {
+    cause =
+        "most gateways are silent; repeat the request on one of them, or run `vuora policy accept` if they are down";
+  } else if (needs_archive) {
     cause = "has the only copy; repeat the request when the archive is available";
   } else if (!holders.former_peer_ids.empty()) {
     cause = fmt::format(
@@ -163,15 +180,18 @@ CommitResult PolicyReplicator::commit_entry(PolicyEntry entry) {
 }
 
 bool PolicyReplicator::store_on_peer(PolicyEntry& entry, const std::set<GatewayId>& peer_ids) {
-  std::vector<FleetMember> peers = fleet_.sample_peers();
-  std::erase_if(peers, [&](const FleetMember& peer) { return !peer_ids.contains(peer.addresses.gateway_id); });
+  std::vector<FleetMember> peers = fleet_.get_serving_members();
+  std::erase_if(peers, [&](const FleetMember& peer) {
+    return peer.addresses.gateway_id == fleet_.get_local_id() || !peer_ids.contains(peer.addresses.gateway_id);
+  });
   if (peers.empty()) return false;
   const auto find_answer_time = [this](const FleetMember& peer) {
     return contacts_.find_answer_time(peer.addresses.gateway_id);
   };
   std::iter_swap(peers.begin(), std::ranges::max_element(peers, {}, find_answer_time));
   std::mutex mutex;
-  const PeerRequest push = PolicyPush{{entry}};
+  PolicyPush push{{entry}};
+  std::vector<FleetMember> slow_peers;
   const bool is_revocation = entry.kind == PolicyKind::session_revocation;
   const auto push_entry = [&](const FleetMember& peer) {
     const PeerReply reply = send_request(peer, push);
@@ -181,8 +201,33 @@ bool PolicyReplicator::store_on_peer(PolicyEntry& entry, const std::set<GatewayI
     const std::scoped_lock lock(mutex);
     entry = std::max(entry, reply.entries.front());
   };
-  return call_members(std::span(peers).first(1), push_entry) > 0 ||
-         call_any_member({peers.begin() + 1, peers.end()}, push_entry);
+  const auto try_peer = [&](const FleetMember& peer) {
+    const auto record_slow_peer = [&] {
+      const std::scoped_lock lock(mutex);
+      slow_peers.push_back(peer);
+    };
+    try {
+      push_entry(peer);
+    } catch (const PeerReplyError&) {
+      record_slow_peer();
+      throw;
+    } catch (const PeerReplyTimeoutError&) {
+      record_slow_peer();
+      throw;
+    }
+  };
+  if (call_members(std::span(peers).first(1), try_peer) > 0 ||
+      call_any_member({peers.begin() + 1, peers.end()}, try_peer)) {
+    return true;
+  }
+  push.disk_timeout = kRequiredCopyTimeout;
+  return call_any_member(slow_peers, push_entry);
+}
+
+void PolicyReplicator::wait_for_missed_changes() {
+  if (!policy_.is_synchronized() || fleet_.is_alone() || pause_monitor_.wait_for_reconciliation(kMissedChangeTimeout))
+    return;
+  throw HttpError(kHttpUnavailable, "this gateway was paused, and may lack policy changes; use another gateway");
 }
 
 std::vector<PolicyEntry> PolicyReplicator::push_entries(const FleetMember& peer,
@@ -196,26 +241,41 @@ std::vector<PolicyEntry> PolicyReplicator::push_entries(const FleetMember& peer,
   return raised_entries;
 }
 
-bool PolicyReplicator::has_quorum(std::span<const FleetMember> answering_peers) const {
+std::size_t PolicyReplicator::count_unknown_tables(std::span<const FleetMember> answering_peers) const {
   std::set<GatewayId> unknown_ids = contacts_.list_peers();
   unknown_ids.merge(fleet_.get_peer_ids());
   for (const FleetMember& peer : answering_peers) unknown_ids.erase(peer.addresses.gateway_id);
   if (!policy_.is_synchronized()) unknown_ids.insert(fleet_.get_local_id());
-  return unknown_ids.size() < 2;
+  return unknown_ids.size();
 }
 
-WallTime PolicyReplicator::estimate_min_time() {
-  // Two silent peers may have confirmed a change. It is in a shared archive, and its time is from one of their clocks.
-  std::ignore = archive_task_->wait_for_run(archive_task_->request_run(), kOptionalCopyTimeout);
-  return contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(WallTime{});
+bool PolicyReplicator::has_quorum(std::span<const FleetMember> answering_peers) const {
+  return count_unknown_tables(answering_peers) < 2;
+}
+
+WallTime PolicyReplicator::estimate_min_time(std::span<const FleetMember> answering_peers, bool has_reply) {
+  if (count_unknown_tables(answering_peers) == 0) return {};
+  // Two silent peers may have confirmed a change, which is in a shared archive.
+  if (!has_quorum(answering_peers))
+    std::ignore = archive_task_->wait_for_run(archive_task_->request_run(), kOptionalCopyTimeout);
+  // This change will not be confirmed, and must not override its repetition on another gateway.
+  if (!has_reply) return get_wall_time();
+  // Even one silent peer may have an unconfirmed change, with the time of any gateway's clock.
+  return contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(get_wall_time());
 }
 
 std::vector<PolicyEntry> PolicyReplicator::apply_entries(std::vector<PolicyEntry> entries, WallTime min_time) {
   for (PolicyEntry& entry : entries) {
-    const WallTime time = std::max({entry.get_time(), min_time, get_wall_time()});
+    WallTime time = std::max({entry.get_time(), min_time, get_wall_time()});
+    // An early time would shorten the overlap. A late one does not extend it, because running time ends it too.
+    if (entry.kind == PolicyKind::key_rotation) {
+      time = std::max(
+          {time, policy_.get_unstepped_time(), contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(time)});
+    }
     entry.time_ns = -1;
     entry = policy_.raise_entries({&entry, 1}, time).front();
     merge_entries({&entry, 1});
+    if (min_time != WallTime{}) unordered_changes_.record_change(entry);
     enforce_entries({&entry, 1});
   }
   request_save();
@@ -238,10 +298,15 @@ PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
             .is_synchronized = is_synchronized,
             .wall_time_ns = get_wall_time().time_since_epoch().count()};
   }
+  if (!push.queried_entries.empty()) {
+    PeerReply reply{.wall_time_ns = get_wall_time().time_since_epoch().count()};
+    for (const PolicyEntry& entry : push.queried_entries) reply.entry_ages.push_back(policy_.get_entry_age(entry));
+    return reply;
+  }
   merge_entries(push.entries);
   enforce_entries(push.entries);
-  if (const auto error = disk_task_->wait_for_run(disk_task_->request_run(), kOptionalCopyTimeout))
-    throw std::runtime_error(*error);
+  const Duration timeout = std::max(push.disk_timeout, kOptionalCopyTimeout);
+  if (const auto error = disk_task_->wait_for_run(disk_task_->request_run(), timeout)) throw std::runtime_error(*error);
   return {.entries = policy_.raise_applied_entries(push.entries),
           .wall_time_ns = get_wall_time().time_since_epoch().count()};
 }
@@ -249,12 +314,14 @@ PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
 PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
   // Without the directory, a wiped gateway knows no peer, but its peers still reconcile with it.
   if (pull.is_synchronized && pull.digests == policy_.get_digests()) policy_.mark_synchronized();
-  const bool is_synchronized = policy_.is_synchronized();  // Read before the entries that it vouches for.
+  const bool is_synchronized = policy_.is_serving();  // Read before the entries that it vouches for.
   return {.digests = policy_.get_digests(),
           .entries = copy_differing_buckets(pull.digests),
           .is_synchronized = is_synchronized,
           .previous_peer_ids = is_synchronized ? std::nullopt : list_previous_peers(policy_),
-          .wall_time_ns = get_wall_time().time_since_epoch().count()};
+          .wall_time_ns = get_wall_time().time_since_epoch().count(),
+          .is_isolation_accepted = is_isolation_accepted_,
+          .host_record_id = host_record_.get_id()};
 }
 
 std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
@@ -300,15 +367,18 @@ std::set<GatewayId> PolicyReplicator::end_catch_up() {
 }
 
 Duration PolicyReplicator::run_iteration() {
+  const bool is_table_stale = pause_monitor_.is_table_stale();
   const Timestamp now = get_monotonic_time();
   if (!policy_.is_synchronized() && now >= catch_up_time_ + kCatchUpIntervalPerMember * fleet_.get_member_count()) {
     catch_up_table();
     request_save();
   }
   const Duration interval = now < fast_mode_end_time_.load() ? kFastReconciliationInterval : kReconciliationInterval;
-  if (now >= attempt_time_ + interval) {
+  if (is_table_stale || now >= attempt_time_ + interval) {
     attempt_time_ = now;
+    has_attempt_failed_ = has_attempt_failed_ || is_table_stale;
     reconcile_with_peers(now);
+    if (is_table_stale) pause_monitor_.record_reconciliation(now);
     contacts_.erase_former_members(fleet_.get_peer_ids(), now);
     policy_.expire_entries(contacts_.estimate_max_wall_time(get_monotonic_time()));
     request_save();
@@ -317,38 +387,87 @@ Duration PolicyReplicator::run_iteration() {
 }
 
 void PolicyReplicator::reconcile_with_peers(Timestamp now) {
-  std::vector<FleetMember> peers = fleet_.sample_peers(has_attempt_failed_ ? kRetryPeerCount : 1);
+  const std::size_t member_count = fleet_.get_member_count();
+  std::size_t sample_size = has_attempt_failed_ ? kRetryPeerCount : 1;
+  if ((needs_census_ || is_isolation_accepted_) && now >= census_time_ + kCensusIntervalPerMember * member_count)
+    sample_size = member_count;
+  std::vector<FleetMember> peers = fleet_.sample_peers(sample_size);
   if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
   // A peer that refuses the connection is not running, so it confirms no change.
   std::size_t silent_count = 0;
+  std::atomic<bool> is_accepted_by_peer = false;
   const std::size_t answer_count = call_members(peers, [&](const FleetMember& peer) {
-    try {
-      reconcile_with_peer(peer);
-    } catch (const PeerTimeoutError&) {
-      const GatewayId id = peer.addresses.gateway_id;
+    const auto count_silent_peer = [&, id = peer.addresses.gateway_id] {
       const std::scoped_lock lock(holders_mutex_);
       if (holders_.peer_ids.contains(id) && !holders_.same_host_ids.contains(id)) ++silent_count;
+    };
+    try {
+      if (reconcile_with_peer(peer)) is_accepted_by_peer = true;
+    } catch (const PeerTimeoutError&) {
+      count_silent_peer();
+      throw;
+    } catch (const PeerUnreachableError&) {
+      count_silent_peer();
       throw;
     }
   });
   has_attempt_failed_ = answer_count == 0;
   if (answer_count < peers.size()) has_missed_peer_ = true;
-  if (!has_attempt_failed_ || fleet_.is_alone()) reconciliation_time_ = now;
+  if (sample_size + 1 >= member_count) {
+    census_ = {answer_count + 1, silent_count};
+    census_time_ = now;
+    is_in_minority_ = census_.is_minority();
+    needs_census_ = !census_.has_majority();
+  } else if (silent_count >= 2) {
+    needs_census_ = true;
+  }
+  if ((!has_attempt_failed_ && census_.has_majority()) || fleet_.is_alone()) reconciliation_time_ = now;
+  update_isolation(silent_count, is_accepted_by_peer, now);
+}
 
+void PolicyReplicator::update_isolation(std::size_t silent_count, bool is_accepted_by_peer, Timestamp now) {
   const std::scoped_lock lock(holders_mutex_);
-  if (now - std::max(reconciliation_time_.load(), shared_archive_time_.load()) < kAdmissionTimeout) {
+  if (census_time_ == now && reconciliation_time_.load() == now) {
     is_isolation_accepted_ = false;
+  } else if (is_accepted_by_peer && !census_.has_majority()) {
+    is_isolation_accepted_ = true;
+  }
+  if (is_isolation_accepted_ ||
+      now - std::max(reconciliation_time_.load(), shared_archive_time_.load()) < kAdmissionTimeout) {
     policy_.set_isolated(false);
-  } else if (silent_count >= 2 && !is_isolation_accepted_ && policy_.is_serving()) {
-    spdlog::warn("new sessions are refused until a peer or a shared archive answers, or you run `vuora policy accept`");
+  } else if ((silent_count >= 2 || !census_.has_majority()) && policy_.is_serving()) {
+    spdlog::warn(
+        "new sessions are refused until most gateways or a shared archive answer, or you run `vuora policy accept`");
     policy_.set_isolated(true);
   }
 }
 
-void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
-  const bool was_synchronized = policy_.is_synchronized();
+void PolicyReplicator::reorder_changes() {
+  const auto fetch_ages = [this](const std::vector<PolicyEntry>& entries) {
+    std::mutex mutex;
+    std::vector<Duration> ages(entries.size());
+    call_members(fleet_.get_serving_members(), [&](const FleetMember& peer) {
+      if (peer.addresses.gateway_id == fleet_.get_local_id()) return;
+      const PeerReply reply = send_request(peer, PolicyPush{.queried_entries = entries});
+      const std::scoped_lock lock(mutex);
+      std::ranges::transform(ages, reply.entry_ages, ages.begin(), std::ranges::max);
+    });
+    return ages;
+  };
+  for (const PolicyEntry& entry : unordered_changes_.reorder_changes(fetch_ages)) {
+    merge_entries({&entry, 1});
+    revocation_broadcaster_.queue_entry(entry);  // Like a revocation, it needs no proposal.
+  }
+}
+
+bool PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
+  const bool was_synchronized = policy_.is_serving();
   const PeerReply reply = send_request(peer, PolicyPull{policy_.get_digests(), was_synchronized});
   merge_entries(reply.entries);
+  if (was_synchronized && host_record_.remove_moved_gateway(peer.addresses.gateway_id, reply.host_record_id)) {
+    spdlog::info("gateway {} has left this host's archive", peer.addresses.gateway_id);
+    update_holders();
+  }
   if (reply.is_synchronized) {
     policy_.mark_synchronized();
   } else {
@@ -356,6 +475,7 @@ void PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   }
   std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
   if (!entries.empty()) send_request(peer, PolicyPush{std::move(entries)});
+  return reply.is_isolation_accepted;
 }
 
 void PolicyReplicator::record_disk(GatewayId gateway_id,

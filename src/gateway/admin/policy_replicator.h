@@ -4,10 +4,12 @@
 #include "gateway/admin/coalesced_task.h"
 #include "gateway/admin/fleet.h"
 #include "gateway/admin/host_change_record.h"
+#include "gateway/admin/pause_monitor.h"
 #include "gateway/admin/peer_channel.h"
 #include "gateway/admin/peer_contacts.h"
 #include "gateway/admin/policy_broadcaster.h"
 #include "gateway/admin/policy_holders.h"
+#include "gateway/admin/unordered_changes.h"
 #include "gateway/directory/fleet_backoff.h"
 #include "gateway/directory/operation_health.h"
 #include "platform/io/periodic_task.h"
@@ -39,6 +41,9 @@ class PolicyReplicator {
   /// spreads.
   CommitResult commit_entry(PolicyEntry entry);
 
+  /// Returns at once, unless the process has just resumed from a pause. Throws HttpError after a timeout.
+  void wait_for_missed_changes();
+
   PeerReply handle_push(const PolicyPush& push);
   [[nodiscard]] PeerReply handle_pull(const PolicyPull& pull) const;
   /// Stores the table in the archive under the key file's current keys, in the background.
@@ -65,13 +70,21 @@ class PolicyReplicator {
   Duration run_iteration();
   /// Reconciles the table with a sample of the peers, and decides whether this gateway is isolated.
   void reconcile_with_peers(Timestamp now);
+  /// `silent_count` and `is_accepted_by_peer` are from the round that began at `now`.
+  void update_isolation(std::size_t silent_count, bool is_accepted_by_peer, Timestamp now);
+  /// Restores the changes that an earlier one with a later time has overridden.
+  void reorder_changes();
   /// Calls `peer`, and records the contact.
   PeerReply send_request(const FleetMember& peer, const PeerRequest& request);
-  void reconcile_with_peer(const FleetMember& peer);
+  /// Returns whether an operator has accepted the peer's isolation.
+  bool reconcile_with_peer(const FleetMember& peer);
+  /// Returns the number of gateways whose changes a proposal has not seen.
+  [[nodiscard]] std::size_t count_unknown_tables(std::span<const FleetMember> answering_peers) const;
   /// These four are the broadcasters' callbacks.
   std::vector<PolicyEntry> push_entries(const FleetMember& peer, const std::vector<PolicyEntry>& entries);
   [[nodiscard]] bool has_quorum(std::span<const FleetMember> answering_peers) const;
-  WallTime estimate_min_time();
+  /// Returns the time 0 if every peer has answered.
+  WallTime estimate_min_time(std::span<const FleetMember> answering_peers, bool has_reply);
   std::vector<PolicyEntry> apply_entries(std::vector<PolicyEntry> entries, WallTime min_time);
   /// Returns whether a peer with one of `peer_ids` has saved `entry`, whose time it may raise.
   bool store_on_peer(PolicyEntry& entry, const std::set<GatewayId>& peer_ids);
@@ -97,6 +110,8 @@ class PolicyReplicator {
   HostChangeRecord host_record_;
   OperationHealth host_record_health_{"reading the policy change records in /dev/shm"};
   PeerContacts contacts_;
+  PauseMonitor pause_monitor_;
+  UnorderedChanges unordered_changes_{policy_};
   mutable std::mutex holders_mutex_;
   PolicyHolders holders_;
   mutable std::mutex progress_mutex_;
@@ -104,12 +119,16 @@ class PolicyReplicator {
   bool is_archive_incomplete_ = false;
   bool has_reported_loss_ = false;
   std::atomic<Timestamp> reconciliation_time_;
-  std::atomic<Timestamp> shared_archive_time_;  // Of the last reconciliation with PostgreSQL.
-  bool is_isolation_accepted_ = false;          // Guarded by `holders_mutex_`.
+  std::atomic<Timestamp> shared_archive_time_;       // Of the last reconciliation with PostgreSQL.
+  std::atomic<bool> is_isolation_accepted_ = false;  // Changed only under `holders_mutex_`.
+  std::atomic<bool> is_in_minority_ = false;
   std::atomic<Timestamp> fast_mode_end_time_;
   std::atomic<bool> has_missed_peer_ = false;  // Since the archive was last read.
-  Timestamp attempt_time_;                     // Only the task uses this and the next two.
+  Timestamp attempt_time_;                     // Only the task uses this and the next five.
   Timestamp catch_up_time_;
+  Timestamp census_time_;
+  MemberCensus census_;
+  bool needs_census_ = false;
   bool has_attempt_failed_ = false;
   Timestamp archive_attempt_time_;  // Only the archive task uses this and the next three.
   Timestamp archive_retry_time_;
@@ -119,6 +138,7 @@ class PolicyReplicator {
   std::optional<CoalescedTask> archive_task_;
   PolicyBroadcaster broadcaster_;
   PolicyBroadcaster revocation_broadcaster_;
+  std::optional<PeriodicTask> reorder_task_;
   std::optional<PeriodicTask> task_;
 };
 

@@ -106,6 +106,11 @@ AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   decision.admits_new_connection = !is_isolated_ || claims.admission_time >= now - kMaxResumptionAge;
   const KeyState* key = find_key_state(key_states_, claims.key_id);
   if (key == nullptr || key->is_retired(now)) return decision;
+  // The overlap of a rotation from a fast clock ends by running time, before `retirement_time`.
+  if (key->retirement_deadline != kNever && !decision.refusal) {
+    const WallTime time = key->estimate_retirement_time(now, get_monotonic_time());
+    if (time < claims.expiry_time) decision.remaining_key_lifetime = time - now;
+  }
   // A gateway that has lost the rotation would serve the session beyond its key's retirement.
   if (is_synchronized && !decision.refusal && key->retirement_time == WallTime::max()) decision.admission_time = now;
   lock.unlock();
@@ -300,6 +305,8 @@ WallTime PolicyStore::get_entry_time() const {
   return std::max(get_wall_time(), table_.get_expiry_horizon());
 }
 
+WallTime PolicyStore::get_unstepped_time() const { return clock_.get_unstepped_time(get_monotonic_time()); }
+
 std::size_t PolicyStore::get_entry_count() const {
   const std::shared_lock lock(mutex_);
   return table_.get_entry_count();
@@ -309,6 +316,12 @@ std::optional<PolicyEntry> PolicyStore::find_entry(PolicyKind kind, std::uint64_
   const std::shared_lock lock(mutex_);
   const PolicyEntry* entry = table_.find_entry(kind, subject_id);
   return entry != nullptr ? std::optional(*entry) : std::nullopt;
+}
+
+Duration PolicyStore::get_entry_age(const PolicyEntry& entry) const {
+  const std::shared_lock lock(mutex_);
+  const std::optional<Timestamp> merge_time = table_.find_merge_time(entry);
+  return merge_time ? get_monotonic_time() - *merge_time : Duration{};
 }
 
 bool PolicyStore::has_applied_entries(std::span<const PolicyEntry> entries) const {

@@ -62,6 +62,8 @@ class PolicyStore final : public AccessPolicy {
   [[nodiscard]] PolicyTable::Digests get_digests() const;
   /// Returns the wall time, or the expiry horizon if the clock is behind that. New entries and tokens get this time.
   [[nodiscard]] WallTime get_entry_time() const;
+  /// See PolicyClock::get_unstepped_time.
+  [[nodiscard]] WallTime get_unstepped_time() const;
   /// Call it for each token that this gateway signs.
   void record_issue_time(SessionId session_id, WallTime issue_time) const;
   /// Returns a copy of each entry whose time must rise to reach `min_time` and to follow all that this gateway knows:
@@ -74,6 +76,8 @@ class PolicyStore final : public AccessPolicy {
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
   [[nodiscard]] std::size_t get_entry_count() const;
   [[nodiscard]] std::optional<PolicyEntry> find_entry(PolicyKind kind, std::uint64_t subject_id) const;
+  /// Returns for how long the table has held `entry` at least, which is 0 if it lacks it.
+  [[nodiscard]] Duration get_entry_age(const PolicyEntry& entry) const;
   /// Returns whether the table has each of `entries`, or has replaced or expired it.
   [[nodiscard]] bool has_applied_entries(std::span<const PolicyEntry> entries) const;
   /// Returns the broker's change that each bucket merged last, without any secret. An older copy of the table lacks

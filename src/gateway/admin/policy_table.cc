@@ -112,6 +112,12 @@ const PolicyEntry* PolicyTable::find_entry(PolicyKind kind, std::uint64_t subjec
   return item != bucket.end() ? &item->second.entry : nullptr;
 }
 
+std::optional<Timestamp> PolicyTable::find_merge_time(const PolicyEntry& entry) const {
+  const auto& bucket = buckets_[get_bucket_index(entry.kind, entry.subject_id)];
+  const auto item = bucket.find({entry.kind, entry.subject_id});
+  return item != bucket.end() && item->second.entry == entry ? std::optional(item->second.merge_time) : std::nullopt;
+}
+
 std::vector<PolicyEntry> PolicyTable::copy_bucket(std::size_t bucket_index) const {
   std::vector<PolicyEntry> entries;
   for (const auto& [key, stored] : buckets_.at(bucket_index)) entries.push_back(stored.entry);

@@ -54,6 +54,8 @@ class PolicyTable {
   [[nodiscard]] bool has_applied_entry(const PolicyEntry& entry) const;
   /// Returns null if there is no such entry.
   [[nodiscard]] const PolicyEntry* find_entry(PolicyKind kind, std::uint64_t subject_id) const;
+  /// Returns nothing unless the table has exactly `entry`.
+  [[nodiscard]] std::optional<Timestamp> find_merge_time(const PolicyEntry& entry) const;
   [[nodiscard]] std::vector<PolicyEntry> copy_bucket(std::size_t bucket_index) const;
   [[nodiscard]] const Digests& get_digests() const { return digests_; }
   [[nodiscard]] std::size_t get_entry_count() const;

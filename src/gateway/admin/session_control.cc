@@ -36,7 +36,7 @@ HttpRoutes SessionControl::create_routes() {
   const auto create_change_route = [this](PolicyKind kind) {
     return create_json_route(std::bind_front(&SessionControl::change_session, this, kind));
   };
-  return {
+  HttpRoutes routes{
       {"POST /v1/tokens", create_json_route(std::bind_front(&SessionControl::issue_tokens, this))},
       {"POST /v1/tokens/renew", create_json_route(std::bind_front(&SessionControl::renew_token, this))},
       {"POST /v1/sessions/{id}/weight", create_change_route(PolicyKind::session_weight)},
@@ -46,9 +46,16 @@ HttpRoutes SessionControl::create_routes() {
       {"POST /v1/policy/accept", create_json_route(std::bind_front(&SessionControl::accept_table, this))},
       {"GET /v1/keys", create_json_route([this](const HttpRequest&) { return list_keys(); })},
   };
+  // These wait for no silent gateway.
+  for (const char* key :
+       {"POST /v1/tokens", "POST /v1/tokens/renew", "POST /v1/sessions/{id}/revoke", "POST /v1/policy/accept"}) {
+    routes.at(key).is_urgent = true;
+  }
+  return routes;
 }
 
 Json SessionControl::issue_tokens(const HttpRequest& request) const {
+  replicator_.wait_for_missed_changes();
   require_synchronized(policy_);
   const RequestFields fields(request, {"session_id", "account", "role", "weight", "lifetime_s", "max_mbps"});
   fields.require_field("session_id");
@@ -78,6 +85,7 @@ Json SessionControl::issue_tokens(const HttpRequest& request) const {
 }
 
 Json SessionControl::renew_token(const HttpRequest& request) const {
+  replicator_.wait_for_missed_changes();
   if (!policy_.is_synchronized()) require_synchronized(policy_);
   const RequestFields fields(request, {"token", "lifetime_s"});
   fields.require_field("token");
@@ -149,8 +157,10 @@ Json SessionControl::rotate_key(const HttpRequest& request) {
                           .overlap_s = static_cast<std::uint32_t>(overlap_s.value_or(kMaxTokenLifetime.count())),
                           .secret = generate_random<Secret>()};
   audit_log_.write_event(get_enum_name(entry.kind), {{"key_id", entry.subject_id}, {"overlap_s", entry.overlap_s}});
-  replicator_.commit_entry(entry);
-  return list_keys();
+  const CommitResult commit = replicator_.commit_entry(entry);
+  Json keys = list_keys();
+  for (Json& key : keys) key["archived"] = key["key_id"] == entry.subject_id ? Json(commit.is_archived) : Json();
+  return keys;
 }
 
 Json SessionControl::accept_table(const HttpRequest& request) {
@@ -162,6 +172,7 @@ Json SessionControl::accept_table(const HttpRequest& request) {
 }
 
 Json SessionControl::list_keys() const {
+  replicator_.wait_for_missed_changes();
   require_synchronized(policy_);
   const WallTime now = get_wall_time();
   Json keys = Json::array();
@@ -172,7 +183,7 @@ Json SessionControl::list_keys() const {
                     {"state", keys.empty() ? "signing" : validity},
                     {"retirement_time", nullptr}});
     if (state.retirement_time != WallTime::max()) {
-      keys.back()["retirement_time"] = format_wall_time(state.retirement_time);
+      keys.back()["retirement_time"] = format_wall_time(state.estimate_retirement_time(now, get_monotonic_time()));
     }
   }
   return keys;

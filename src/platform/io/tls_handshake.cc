@@ -6,6 +6,7 @@
 
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
+#include "platform/io/socket_option.h"
 #include "platform/io/tcp_socket.h"
 
 namespace vuora {
@@ -178,13 +179,16 @@ TlsConnection connect_tls(const SocketAddress& address, const Token& token, Dura
   FileDescriptor socket = start_tcp_connect(address);
   TlsHandshake handshake(socket.get(), token, protocol_name);
   HandshakeStatus status = HandshakeStatus::in_progress;
+  int connect_error = 0;
   for (short events = POLLOUT;
        status == HandshakeStatus::in_progress && wait_for_socket(socket.get(), events, deadline); events = POLLIN) {
-    status = handshake.advance_handshake();
+    if (events == POLLOUT) connect_error = get_socket_option<int>(socket.get(), SOL_SOCKET, SO_ERROR);
+    status = connect_error == 0 ? handshake.advance_handshake() : HandshakeStatus::connection_closed;
   }
   if (status == HandshakeStatus::complete) return {.socket = std::move(socket), .secrets = handshake.export_secrets()};
   const std::string_view cause = status == HandshakeStatus::in_progress ? "timeout" : get_enum_name(status);
-  throw HandshakeError(status, fmt::format("handshake with {} failed: {}", format_address(address), cause));
+  throw HandshakeError(status, connect_error,
+                       fmt::format("handshake with {} failed: {}", format_address(address), cause));
 }
 
 }  // namespace vuora

@@ -65,10 +65,11 @@ struct TlsConnection {
 };
 
 struct HandshakeError : std::runtime_error {
-  HandshakeError(HandshakeStatus last_status, const std::string& message)
-      : std::runtime_error(message), status(last_status) {}
+  HandshakeError(HandshakeStatus last_status, int error_number, const std::string& message)
+      : std::runtime_error(message), status(last_status), connect_error(error_number) {}
 
   HandshakeStatus status;  // `in_progress` after a timeout.
+  int connect_error;       // The system's error number if the TCP connection failed, or 0.
 };
 
 /// Connects and runs the handshake, blocking for at most `timeout`. Throws HandshakeError or std::system_error.

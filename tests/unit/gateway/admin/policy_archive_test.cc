@@ -106,5 +106,27 @@ TEST_F(PolicyArchiveTest, RemovedKeyOpensNoRotatedKey) {
   EXPECT_TRUE(wiped.find_key(9));
 }
 
+TEST_F(PolicyArchiveTest, RestartWithNewKeyDeletesOnlyTheRotatedKeysThatItsTableHas) {
+  PolicyStore& previous =
+      add_synchronized_store({.kind = PolicyKind::key_rotation, .subject_id = 9, .secret = Secret{1}});
+  PolicyStore& first_old_key_holder = add_store();
+  PolicyStore& second_old_key_holder = add_store();
+  reconcile_policy_archive(archive, previous, 0);
+  previous.save_table();
+  previous.save_archive_fingerprints();
+  write_key_file(key_file, {generate_cluster_key(2)});
+
+  reconcile_policy_archive(
+      archive, add_synchronized_store({.kind = PolicyKind::key_rotation, .subject_id = 8, .secret = Secret{2}}), 1);
+  reconcile_policy_archive(archive, first_old_key_holder, 2);
+  EXPECT_TRUE(first_old_key_holder.find_key(9));
+
+  PolicyStore restarted(key_file, previous.get_directory());
+  restarted.mark_synchronized();
+  reconcile_policy_archive(archive, restarted, 0);
+  reconcile_policy_archive(archive, second_old_key_holder, 2);
+  EXPECT_FALSE(second_old_key_holder.find_key(9));
+}
+
 }  // namespace
 }  // namespace vuora

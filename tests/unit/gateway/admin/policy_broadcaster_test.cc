@@ -79,8 +79,9 @@ TEST_F(PolicyBroadcasterTest, AppliesAnEntryWithTheTimeFromAQuorumOfSynchronized
     if (is_applied && entries == Entries{raised}) ++push_count;
     return Entries{};
   };
-  PolicyBroadcaster broadcaster(fleet, push_entries, {},
-                                PolicyBroadcaster::EntryOrdering{propose_entries, has_quorum, {}, apply_entries});
+  PolicyBroadcaster broadcaster(
+      fleet, push_entries, {},
+      PolicyBroadcaster::EntryOrdering{propose_entries, has_quorum, [](auto...) { return WallTime{}; }, apply_entries});
   broadcaster.queue_entry(entry);
   broadcaster.wait_for_entry(entry);
   EXPECT_EQ(push_count, 3);

@@ -263,6 +263,18 @@ TEST_F(PolicyStoreTest, RaisesAChangeAboveOtherChangesAndTheExpiryHorizon) {
                                    create_entry(PolicyKind::session_revocation, 2, kStartTime + 1h)));
 }
 
+TEST_F(PolicyStoreTest, RequestsRenewalWithinTheOverlapOfRotationFromFastClock) {
+  PolicyStore store(key_file, table_directory);
+  store.mark_synchronized();
+  PolicyEntry rotation = create_entry(PolicyKind::key_rotation, 9, get_wall_time() + 24h);
+  rotation.overlap_s = 600;
+  rotation.secret = Secret{1};
+  store.merge_entries({&rotation, 1});
+  const AccessDecision decision = store.check_claims({.key_id = 1, .expiry_time = get_wall_time() + 12h});
+  EXPECT_FALSE(decision.refusal);
+  EXPECT_LE(decision.remaining_key_lifetime.value_or(12h), 600s);
+}
+
 TEST_F(PolicyStoreTest, DeletesAnEntryThatSeveralProcessesHaveHeldForItsRetention) {
   const std::array entries = {create_entry(PolicyKind::session_end, 1, get_wall_time() - 200h),
                               create_entry(PolicyKind::session_end, 2, get_wall_time() - 100h)};

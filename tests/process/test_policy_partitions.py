@@ -1,0 +1,184 @@
+"""Gateways that are cut off, paused, slow or moved lose no confirmed change, and do not serve without one."""
+
+import http.client
+import json
+import os
+import re
+
+import pytest
+
+from fleet import allocate_address
+from kernel_network import enter_network_namespace, run_ip
+from lab import wait_until
+from test_catch_up import kill_gateways, request_renewal, revoke_session
+from test_clock_steps import SteppedGateway
+from test_policy_durability import assert_starts_catching_up, issue_token, partition_fleet, pause_gateways
+
+
+def start_with_stepped_gateway(fleet, peer_count):
+    host = SteppedGateway(fleet, archive="stepped.sqlite")
+    host.gateway.stop_process()
+    peers = [fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(peer_count)]
+    fleet.start_together(fleet.gateways)
+    return host, peers
+
+
+def read_reconciliation_age(gateway):
+    metrics = gateway.send_request("GET", "/metrics")[1]
+    return float(re.search(r"^vuora_policy_reconciliation_age\S* (\S+)", metrics, re.MULTILINE)[1])
+
+
+@pytest.mark.parametrize(("running_count", "silent_count", "status_code"), [(2, 2, 200), (5, 6, 503)])
+def test_side_without_a_majority_does_not_admit_and_a_minority_confirms_nothing(
+    fleet, running_count, silent_count, status_code
+):
+    running = fleet.start_hosts(running_count + silent_count)[:running_count]
+    token = issue_token(running[0])["token"]
+    with pause_gateways(fleet.gateways[running_count:]):
+        wait_until(lambda: {request_renewal(gateway, token)[0] for gateway in running} == {503})
+        assert running[0].send_request("POST", "/v1/sessions/8/revoke")[0] == status_code
+        running[1].call_api("POST", "/v1/policy/accept")
+        wait_until(lambda: all(gateway.is_serving() for gateway in running), 90)
+        running[0].call_api("POST", "/v1/sessions/8/revoke")
+
+
+def test_change_follows_an_earlier_one_whose_clock_stepped_forward_during_a_partition(fleet):
+    host, (neighbor, origin, peer) = start_with_stepped_gateway(fleet, 3)
+    fast = host.gateway
+    partition_fleet(fleet, [fast, neighbor], [origin, peer])
+    host.set_offset("+10m")
+
+    def change_policy(gateway, weight):
+        gateway.call_api("POST", "/v1/sessions/7/weight", weight=weight)
+        gateway.call_api("POST", "/v1/sessions/8/end")
+        return gateway.call_api("POST", "/v1/keys/rotate")[0]["key_id"]
+
+    origin.call_api("POST", "/v1/sessions/9/weight", weight=2)
+    change_policy(fast, 5)
+    token = fast.call_api("POST", "/v1/tokens", session_id=8)[0]["token"]
+    key_id = change_policy(origin, 9)
+    fast.call_api("POST", "/v1/sessions/9/weight", weight=3)
+    partition_fleet(fleet, fleet.gateways)
+
+    def has_later_changes(gateway):
+        return (
+            len(gateway.call_api("GET", "/v1/keys")) == 3
+            and issue_token(gateway).items() >= {"weight": 9, "key_id": key_id}.items()
+            and "session_ended" in request_renewal(gateway, token)[1]
+            and gateway.call_api("POST", "/v1/tokens", session_id=9)[0]["weight"] == 3
+        )
+
+    wait_until(lambda: all(map(has_later_changes, fleet.gateways)))
+
+
+@pytest.mark.xfail(strict=True, reason="only the running time of both changes' gateways shows their order")
+def test_change_follows_an_earlier_one_after_its_gateway_restarts(fleet):
+    host, (neighbor, origin, peer) = start_with_stepped_gateway(fleet, 3)
+    partition_fleet(fleet, [host.gateway, neighbor], [origin, peer])
+    host.set_offset("+10m")
+    host.gateway.call_api("POST", "/v1/sessions/7/weight", weight=5)
+    origin.call_api("POST", "/v1/sessions/7/weight", weight=9)
+    kill_gateways(fleet.gateways)
+    fleet.start_together(fleet.gateways)
+    assert issue_token(origin)["weight"] == 9
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating a network namespace needs root")
+def test_peers_without_a_route_count_as_silent(fleet):
+    with enter_network_namespace():
+        isolated, *others = fleet.start_hosts(3)
+        for gateway in others:
+            run_ip(f"rule add priority 1 dport {gateway.settings['peer_bind'].split(':')[1]} unreachable")
+        run_ip("rule add priority 2 lookup local", "rule del priority 0")
+        wait_until(lambda: not isolated.is_serving())
+
+
+def test_acceptance_that_precedes_the_isolation_lasts(fleet):
+    survivor, *lost = fleet.start_hosts(3)
+    survivor.stop_process()
+    with pause_gateways(lost):
+        survivor.start_process()
+        survivor.call_api("POST", "/v1/policy/accept")
+        wait_until(lambda: read_reconciliation_age(survivor) > 7)
+        assert survivor.is_serving()
+
+
+def test_change_that_got_503_on_a_fast_clock_does_not_override_its_repetition(fleet):
+    host, (origin, peer) = start_with_stepped_gateway(fleet, 2)
+    host.set_offset("+10m")
+    origin.call_api("POST", "/v1/sessions/1/end")
+    partition_fleet(fleet, [host.gateway], [origin, peer])
+    assert [host.gateway.send_request("POST", f"/v1/sessions/{path}")[0] for path in ("7/end", "8/revoke")] == [503] * 2
+    origin.call_api("POST", "/v1/sessions/7/end")
+    token = issue_token(origin)["token"]
+    partition_fleet(fleet, fleet.gateways)
+    wait_until(lambda: origin.get_status()["policy_entries"] == 3)
+    assert request_renewal(origin, token)[0] == 200
+
+
+@pytest.mark.parametrize("peer_count", [0, 1])
+def test_rotation_on_a_slow_clock_keeps_its_overlap(fleet, peer_count):
+    host, peers = start_with_stepped_gateway(fleet, peer_count)
+    token = host.issue_token()
+    host.set_offset("-15m")
+    if peers:
+        host.restart_process()
+        wait_until(host.gateway.is_serving)
+    host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=600)
+    host.set_offset("+0d")
+    assert {request_renewal(gateway, token)[0] for gateway in fleet.gateways} == {200}
+
+
+def test_peer_that_has_lost_etcd_confirms_a_change(etcd, fleet):
+    origin, peer = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
+    wait_until(lambda: origin.get_member_ids() == peer.get_member_ids() == [0, 1])
+    peer.stop_process()
+    peer.settings["etcd_endpoints"] = ["http://" + allocate_address()]
+    peer.write_config(fleet.gateways)
+    peer.start_process()
+    wait_until(lambda: origin.get_member_ids() == [0])
+    wait_until(lambda: origin.send_request("POST", "/v1/sessions/7/revoke")[0] == 200)
+
+
+def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_that_it_missed(fleet):
+    origin, _, paused = fleet.start_hosts(3)
+    headers = {"Authorization": "Bearer " + (paused.data_directory / "admin.token").read_text().strip()}
+    connection = http.client.HTTPConnection(paused.settings["admin_bind"], timeout=60)
+    with pause_gateways([paused]):
+        os.waitpid(paused.process.pid, os.WUNTRACED)
+        origin.call_api("POST", "/v1/sessions/7/end")
+        connection.request("POST", "/v1/tokens", '{"session_id": 7}', headers)
+    token = json.load(connection.getresponse())[0]["token"]
+    connection.close()
+    assert request_renewal(origin, token)[0] == 200
+
+
+def test_peer_with_a_slow_disk_confirms_a_change(fleet):
+    origin, slow = [fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(2)]
+    fleet.start_together(fleet.gateways)
+    slow.stop_process()
+    path = slow.data_directory / "policy"
+    delay = "inject=fsync:delay_enter=1100ms"
+    slow.command_prefix = ["strace", "-Dfqq", "--seccomp-bpf", "-o", os.devnull, "-P", path, "-e", "fsync", "-e", delay]
+    slow.start_process()
+    wait_until(slow.is_serving)
+    revoke_session(origin)
+    assert list(path.glob("bucket-*.v1"))
+
+
+def test_gateway_that_left_the_host_is_awaited_like_any_other(fleet):
+    remaining, moved = fleet.start_gateways(2)
+    moved.stop_process()
+    moved.settings["archive"] = "moved.sqlite"
+    moved.write_config(fleet.gateways)
+    moved.start_process()
+    wait_until(lambda: "gateway 1 has left this host's archive" in remaining.log_file.read_text())
+    kill_gateways(fleet.gateways)
+    assert_starts_catching_up(remaining)
+
+
+def test_rotation_reports_whether_it_is_archived(postgres, fleet):
+    gateway, _ = fleet.start_gateways(2, archive=postgres.urls[0])
+    wait_until(lambda: gateway.run_command("key", "rotate")[0]["archived"])
+    postgres.apply_action("stop")
+    assert gateway.run_command("key", "rotate")[0]["archived"] is False
