@@ -1,12 +1,9 @@
-# A tunnel behind an MTU black hole blames healthy gateways (open)
+# A tunnel behind an MTU black hole blamed healthy gateways
 
-**Found by.** Independent test of the changes to paths and rates.
-
-**How it showed.** The session reported `gateway_failed`, moved twice and had no picture for about 3 s, in 5 of 5 sessions.
-
-**Cause.** From reading: only new connections use the small segment size, so the session fails over to a standby that stalls
-too. `explain_missing_frame` ignores the suspected black hole.
-
-**Fix.** None has been tried.
-
-**Test.** None yet.
+- **Found by:** independent test of the changes to paths and rates.
+- **Symptom:** The session reported `gateway_failed`, moved twice and had no picture for about 3 s, in 5 of 5 sessions.
+- **Cause:** Only new connections use the small segment size, so the session failed over to a standby that stalled too.
+- **Fix:** The client [replaces the primary's stream](bug-tunnel-moves-on-own-outage.md), and then those of its standbys.
+- **Cost:** A handshake for each standby. Above a round trip of about 250 ms, the first new stream comes too late to prevent a move.
+- **Test:** `StreamReplacementTest.TunnelResumesAtItsGatewayIfOnlyItsStreamStalls`, and
+  `test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls` in `tests/process/test_path_faults.py`.

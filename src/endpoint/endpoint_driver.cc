@@ -70,6 +70,11 @@ std::size_t EndpointDriver::get_unsent_size(ConnectionHandle connection_handle) 
   return connection != nullptr ? connection->get_unsent_size() : 0;
 }
 
+Duration EndpointDriver::get_stream_silence(ConnectionHandle connection_handle) const {
+  const SocketConnection* connection = find_connection(connection_handle);
+  return connection != nullptr ? connection->get_stream_silence() : Duration{};
+}
+
 void EndpointDriver::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) {
   environment_.prepare_send();
   if (SocketConnection* connection = find_connection(connection_handle))

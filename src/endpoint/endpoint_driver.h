@@ -32,6 +32,7 @@ class EndpointDriver final : public EndpointIo, public ConnectionOwner {
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
   [[nodiscard]] std::optional<ConnectionError> get_dial_error(ConnectionHandle connection_handle) const override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
+  [[nodiscard]] Duration get_stream_silence(ConnectionHandle connection_handle) const override;
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
   [[nodiscard]] Endpoint& get_endpoint() override { return *endpoint_; }

@@ -72,6 +72,10 @@ class AsioConnection final : public SocketConnection,
 
   [[nodiscard]] std::size_t get_unsent_size() const override { return stream_ ? stream_->get_unsent_size() : 0; }
 
+  [[nodiscard]] Duration get_stream_silence() const override {
+    return stream_ ? get_tcp_silence(stream_->get_socket()) : Duration{};
+  }
+
   [[nodiscard]] std::optional<ConnectionError> get_dial_error() const override {
     return dial_ ? std::optional(get_pending_error(*dial_)) : std::nullopt;
   }

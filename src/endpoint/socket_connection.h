@@ -38,6 +38,7 @@ class SocketConnection {
   virtual void send_stream_message(ByteView message, ByteView payload) = 0;
   virtual void send_datagram(ByteView datagram, bool is_tunnelled) = 0;
   [[nodiscard]] virtual std::size_t get_unsent_size() const = 0;
+  [[nodiscard]] virtual Duration get_stream_silence() const = 0;
   [[nodiscard]] virtual std::optional<ConnectionError> get_dial_error() const = 0;
   /// Returns whether the stream is stalled as it would be if its path dropped large segments without ICMP.
   [[nodiscard]] virtual bool suspects_mtu_black_hole() const = 0;

@@ -1,9 +1,9 @@
 """Paths that fail in part: MTU black holes, NAT resets, UDP blocked in one direction, and wrong DNS records."""
 
 import os
+import re
 import socketserver
 import threading
-import time
 
 import pytest
 
@@ -113,25 +113,36 @@ def test_unanswered_name_does_not_delay_prefetch_of_others(network):
     assert max(network.dns.query_counts.copy().values()) < 10
 
 
-@pytest.mark.xfail(strict=True, reason="SessionEnd travels only on the stream, whose keepalives time out after 13 s")
 def test_client_learns_of_close_just_after_its_stream_is_silently_cut(network):
     network.start_gateways(1)
     desktop, client = start_session(network)
     (port,) = list_client_ports()
     network.add_firewall_rule(f"tcp dport {port} drop; tcp sport {port} drop", hook="input")
     desktop.close_session()
-    assert client.list_times("closed session_closed")
+    client.wait_for_event("closed session_closed")
 
 
-@pytest.mark.xfail(strict=True, reason="another gateway answers while the primary's stream is in TCP's back-off")
-def test_outage_of_tunnelled_clients_link_moves_no_session(network):
-    network.start_gateways(3)
+def test_client_replaces_silently_cut_stream_before_tcp_abandons_it(network):
+    network.start_gateways(1)
+    _, client = start_session(network)
+    (port,) = list_client_ports()
+    network.add_firewall_rule(f"tcp dport {port} drop; tcp sport {port} drop", hook="input")
+    network.add_firewall_rule("tcp dport 443 tcp flags syn drop")
+    wait_until(lambda: run_program("ss", "-Htn", "state", "syn-sent", "dport = :443").stdout)
+    assert list_client_ports() == [port]
+    run_program("nft", "flush chain inet firewall on_output")
+    wait_until(lambda: port not in list_client_ports())
+    client.wait_for_frames()
+
+
+def test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls(network):
+    def list_segment_sizes():
+        return [int(re.search(r" mss:(\d+)", line)[1]) for line in list_sockets("-i", "dport = :443")]
+
+    network.start_gateways(2)
     network.add_firewall_rule("udp dport 443 drop")
     _, client = start_session(network)
-    for duration_s in [1.6, 1.8, 2.0, 2.4] * 4:
-        gateway_id = client.list_activations()[-1]
-        network.add_firewall_rule("tcp sport 443 drop; tcp dport 443 drop", hook="input")
-        time.sleep(duration_s)
-        run_program("nft", "flush chain inet firewall on_input")
-        client.wait_for_frames(90)
-        assert client.list_activations()[-1] == gateway_id
+    wait_until(lambda: len(list_client_ports()) == 2)
+    network.add_firewall_rule("tcp sport 443 meta length > 576 drop", hook="input")
+    wait_until(lambda: [size <= 536 for size in list_segment_sizes()] == [True, True])
+    client.wait_for_frames()

@@ -41,8 +41,7 @@ class TunnelSelector {
 
   /// Call before each report. Returns whether to also try the route that is not selected.
   [[nodiscard]] bool record_report(Timestamp now) {
-    if (unanswered_count_++ == 0)
-      trial_time_ = now + (has_udp_answered_ && !is_answer_required_ ? kTrialInterval : kFirstTrialDelay);
+    if (unanswered_count_++ == 0) trial_time_ = now + get_trial_delay();
     is_tunnelled_ = now >= fallback_time_;
     if (unanswered_count_ <= kMinUnansweredCount || now < trial_time_) return false;
     trial_time_ = now + kTrialInterval;
@@ -53,10 +52,17 @@ class TunnelSelector {
  private:
   static constexpr Duration kFirstTrialDelay = 300ms;
   static constexpr Duration kTrialInterval = 500ms;
+  /// An echo is overdue 310 ms after the previous one, so this completes kTrialInterval without an answer.
+  static constexpr Duration kOverdueEchoTrialDelay = 180ms;
   /// How long UDP may lag behind the tunnel's answer. It spans two of a primary's echoes.
   static constexpr Duration kFallbackDelay = 250ms;
   /// Keeps the random loss of a standby's infrequent heartbeats from starting a trial.
   static constexpr std::int64_t kMinUnansweredCount = 4;
+
+  [[nodiscard]] Duration get_trial_delay() const {
+    if (!has_udp_answered_) return kFirstTrialDelay;
+    return is_answer_required_ ? kOverdueEchoTrialDelay : kTrialInterval;
+  }
 
   bool is_tunnelled_ = false;
   bool has_udp_answered_ = false;

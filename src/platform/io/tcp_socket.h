@@ -20,6 +20,8 @@ void select_min_segment_size(int socket);
 /// Returns whether the peer's kernel went on acknowledging long after a request that has had no answer for
 /// `unanswered_time`, as when the path drops only large segments. Always false on Windows.
 [[nodiscard]] bool is_tcp_answer_overdue(int socket, Duration unanswered_time);
+/// Returns the time since the peer's last acknowledgment. Always 0 on Windows.
+[[nodiscard]] Duration get_tcp_silence(int socket);
 /// Always false on Windows.
 [[nodiscard]] bool has_unacknowledged_segments(int socket);
 

@@ -7,11 +7,11 @@
 #include "core/session/endpoint/link_state_store.h"
 #include "core/session/endpoint/picture_monitor.h"
 #include "core/session/endpoint/session_base.h"
+#include "core/session/endpoint/stream_replacer.h"
 
 namespace vuora {
 namespace {
 
-constexpr std::size_t kMaxLostConnectionCount = 8;
 // Four seconds at 60 fps, which covers four of TCP's retransmissions.
 constexpr std::size_t kMaxUnopenedFrameCount = 256;
 // After SessionEnd, the primary has this long to send its last frames and close.
@@ -28,6 +28,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
         sequencer_(config.next_frame_index, *this),
         input_(observer),
         search_(connections_, config.next_frame_index > 0),
+        replacer_(connections_),
         link_store_(config.token.claims.session_id, config.record_region) {
     connections_.set_link_state(link_store_.load_state(now));
   }
@@ -139,7 +140,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     const ReceiveCounters& counters = connection.update_counters().counters;
     connection.set_delivery_counts({static_cast<std::uint32_t>(counters.covered.datagram_count),
                                     static_cast<std::uint32_t>(counters.received.datagram_count)});
+    const bool was_silent = connection.get_echoes().has_echoed() && connection.get_echoes().is_silent();
     if (search_.handle_echo(connection, echo, arrival_time, now)) {
+      if (was_silent && &connection != primary_) replacer_.record_outage_end(now);
       link_store_.save_state(connections_.get_link_state(), now);
       if (echo.network_queue) connection.add_network_queue(*echo.network_queue);
       if (&connection == primary_ && echo.is_desktop_attached) picture_.record_contact(now);
@@ -341,8 +344,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void send_heartbeat(ClientSideConnection& connection, Timestamp now) override {
     if (connection.is_record_due(now)) {
       connection.queue_message(update_record(connection, now));
-      // The stream is otherwise idle, so only a write reveals that the gateway's host has restarted.
-      if (connection.is_established() && connection.get_echoes().is_silent()) connection.send_stream_record();
+      connection.probe_stream(now);
     }
     // A silent connection carries the report too, because it may be cut only towards the client.
     if (!has_working_primary()) queue_failure_report(connection, now);
@@ -350,10 +352,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void queue_failure_report(ClientSideConnection& carrier, Timestamp now) {
-    FailureReport report{lost_connection_ids_, path_};
-    for (const ClientSideConnection& connection : connections_) {
-      if (connection.has_failed(now)) report.connection_ids.push_back(connection.get_connection_id());
-    }
+    const FailureReport report{replacer_.list_failed_connections(now), path_};
     if (!report.connection_ids.empty()) carrier.queue_peer_message(PeerChannel::control, report);
   }
 
@@ -387,17 +386,17 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (is_closing() && (&connection == primary_ || primary_ == nullptr)) settle_frames(now);
     hand_over_records(connection, now);
     connection.send_stream_record();
-    if (lost_connection_ids_.size() == kMaxLostConnectionCount) {
-      lost_connection_ids_.erase(lost_connection_ids_.begin());
-    }
-    lost_connection_ids_.push_back(connection.get_connection_id());
+    replacer_.retire_connection(connection, &connection == primary_ && !is_closing(), now);
     if (&connection != primary_) return;
     primary_ = nullptr;
     sequencer_.end_epoch();
     report_state(SessionState::connecting, connection.explain_end(), now);
   }
 
-  void update_connections(Timestamp now) override { search_.choose_gateways(has_working_primary(), now); }
+  void update_connections(Timestamp now) override {
+    replacer_.redial_streams(now);
+    search_.choose_gateways(has_working_primary(), now);
+  }
 
   void hand_over_records(ClientSideConnection& connection, Timestamp now) {
     handovers_.add_record(update_record(connection, now));
@@ -488,10 +487,10 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   InputSender input_;
   std::optional<std::uint64_t> input_desktop_id_;  // The instance whose stream `input_` uses.
   DesktopSearch search_;
+  StreamReplacer replacer_;
   LinkStateStore link_store_;
   PathEstimate path_;
   GatewayId last_gateway_id_ = 0;
-  std::vector<ConnectionId> lost_connection_ids_;  // A gateway may not have noticed that they closed.
   std::optional<std::uint64_t> cursor_index_;
   bool is_sender_confirmed_ = false;  // An authentic payload has arrived in this epoch.
   std::map<ConnectionHandle, std::uint64_t>

@@ -8,6 +8,14 @@ constexpr Duration kRecordInterval = 1s;
 constexpr Duration kSilentRecordInterval = 250ms;
 // Two consecutive TCP retransmission timeouts stop a healthy tunnel for almost this long.
 constexpr Duration kTunnelSilenceTimeout = 1100ms;
+// A new tunnel's first echo ends the silence of UDP within this time and two round trips.
+constexpr Duration kTunnelStartTimeout = 500ms;
+// A tunnel that needs a new stream within this time has stalled at its first frame.
+constexpr Duration kMinWorkingTunnelAge = 1500ms;
+// A keepalive or its acknowledgment has been lost by then.
+constexpr Duration kStreamProbeDelay = 1500ms;
+// TCP has retransmitted the probe four times by then.
+constexpr Duration kDeadStreamTimeout = 6s;
 // Close travels on the stream, which may overtake the last datagrams by the access link's queue.
 constexpr Duration kDrainTimeout = 300ms;
 // TCP's third retransmission, after 1.4 s, ends the stall from a shorter cut.
@@ -114,6 +122,18 @@ bool ClientSideConnection::has_failed(Timestamp now) const {
   return get_echoes().has_failed() && (!is_tunnelled() || get_echoes().get_unanswered_time() >= kTunnelSilenceTimeout);
 }
 
+bool ClientSideConnection::needs_new_stream(Timestamp now) const {
+  if (!is_established()) return false;
+  if (is_new_stream_requested_) return true;
+  if (!is_tunnelled()) return is_stream_dead_;
+  return get_epoch() != 0 && get_echoes().is_silent() &&
+         udp_use_time_ <= now - kTunnelStartTimeout - (2 * get_clock().get_min_round_trip());
+}
+
+bool ClientSideConnection::may_recover(Timestamp now) const {
+  return is_established() && (!is_tunnelled() || udp_use_time_ <= now - kMinWorkingTunnelAge);
+}
+
 bool ClientSideConnection::loses_only_echoes(Timestamp now) const {
   return get_echoes().is_silent() && !is_tunnelled() && datagram_time_ > now - kFrameDeadline;
 }
@@ -158,6 +178,7 @@ void ClientSideConnection::send_status(ClientStatus status, Timestamp now) {
   status.client_time = now;
   status.next_cursor_index = next_cursor_index_;
   ++status_count_;
+  if (!is_tunnelled()) udp_use_time_ = now;
   const Duration slack = probe_schedule_ ? Duration{} : get_heartbeat_interval() / kRequestSlackDivisor;
   const bool is_mtu_probe = !is_tunnelled() && get_echoes().has_echoed() &&
                             upstream_mtu_.poll_probe(outgoing_messages_.size(), request_count_ + 1, now);
@@ -210,6 +231,14 @@ ClientRecord& ClientSideConnection::update_counters() {
   record_.is_closed = get_phase() == ConnectionPhase::finished;
   record_.counters = receiver_->get_counters();
   return record_;
+}
+
+void ClientSideConnection::probe_stream(Timestamp now) {
+  if (!is_established()) return;
+  if (get_echoes().is_silent()) echo_silence_time_ = now;
+  const Duration stream_silence = get_parameters().io.get_stream_silence(get_parameters().id);
+  is_stream_dead_ = stream_silence >= kDeadStreamTimeout && echo_silence_time_ <= now - kDeadStreamTimeout;
+  if (get_echoes().is_silent() || stream_silence >= kStreamProbeDelay) send_stream_record();
 }
 
 void ClientSideConnection::handle_checkpoint(const SignedCheckpoint& checkpoint) {

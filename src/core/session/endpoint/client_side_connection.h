@@ -57,6 +57,12 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed(Timestamp now) const;
+  /// Returns whether a primary's tunnel is stalled, or the stream is dead while UDP passes.
+  [[nodiscard]] bool needs_new_stream(Timestamp now) const;
+  void request_new_stream() { is_new_stream_requested_ = true; }
+  [[nodiscard]] bool may_recover(Timestamp now) const;
+  [[nodiscard]] Timestamp get_redial_time() const { return redial_time_; }
+  void set_redial_time(Timestamp time) { redial_time_ = time; }
   /// Returns whether datagrams still arrive although no echo does, as behind an overflowing queue.
   [[nodiscard]] bool loses_only_echoes(Timestamp now) const;
   void require_full_seal() { receiver_->require_full_seal(); }
@@ -93,6 +99,8 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   void handle_checkpoint(const SignedCheckpoint& checkpoint);
   [[nodiscard]] std::optional<SignedCheckpoint> take_checkpoint() { return std::exchange(checkpoint_, std::nullopt); }
   void send_reliable_message(const ClientToDesktop& message);
+  /// Writes the record to a stream that may have failed, because only a write reveals that. Call for each new record.
+  void probe_stream(Timestamp now);
   /// Writes the record to the stream.
   void send_stream_record() { send_record(ClientToGateway{record_}); }
 
@@ -127,7 +135,12 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   std::optional<Timestamp> overflow_time_;
   bool is_overflow_unrepaired_ = false;  // No frame has arrived since, so a stalled gateway may still owe its notices.
   std::optional<Timestamp> datagram_time_;
-  std::optional<Timestamp> tunnel_answer_time_;  // When the gateway last answered a trial of the tunnel.
+  std::optional<Timestamp> tunnel_answer_time_;     // When the gateway last answered a trial of the tunnel.
+  Timestamp udp_use_time_ = Timestamp::min();       // When a status was last sent over UDP.
+  Timestamp echo_silence_time_ = Timestamp::min();  // When probe_stream last found the echoes silent.
+  bool is_stream_dead_ = false;
+  bool is_new_stream_requested_ = false;
+  Timestamp redial_time_ = Timestamp::min();
   Duration read_delay_{};  // Of the newest datagram. After a pause, a reordered one may be next in the socket.
   std::optional<SignedCheckpoint> checkpoint_;
 };

@@ -125,6 +125,12 @@ class ConnectionSet {
       dial_connection(target, true, now);
   }
 
+  /// Dials `target` despite its back-off and its other connections, unless the set is full.
+  std::optional<ConnectionHandle> dial_replacement(const DialTarget& target, Timestamp now) {
+    if (connections_.size() >= kMaxConnectionCount) return std::nullopt;
+    return dial_connection(target, false, now)->get_parameters().id;
+  }
+
   /// Returns whether a newer stream to the gateway of `stalled` has completed its handshake.
   [[nodiscard]] bool has_replacement(const Connection& stalled) const {
     return find_connection([&](const Connection& connection) {
@@ -135,7 +141,7 @@ class ConnectionSet {
 
   /// Records the handshake of `opened`, and schedules its Hello, which replaces any other connection to its gateway.
   void mark_opened(Connection& opened, Timestamp now) {
-    const bool has_predecessor = find_gateway(opened.get_parameters().target)->is_established();
+    const bool has_predecessor = find_gateway(opened.get_parameters().target)->may_recover(now);
     opened.mark_opened(has_predecessor ? now + kReplacementDelay : now);
   }
 

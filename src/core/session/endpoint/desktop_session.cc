@@ -15,6 +15,9 @@ namespace {
 constexpr Duration kClientSearchTimeout = 3s;
 // A client whose link works sends a heartbeat within this time, and its stream is then not in TCP's back-off.
 constexpr Duration kMaxEndContactDelay = 600ms;
+// A client that has not answered SessionEnd may have a dead stream, so the message is repeated in datagrams.
+constexpr Duration kEndRepeatInterval = 40ms;
+constexpr int kEndRepeatCount = 4;
 constexpr WireRate kSlowestResumeRate = WireRate::from_mbps(4);
 // Leaves the time to close the primary and to report the frames without an outcome.
 constexpr Duration kMaxClientSearchDuration = kMaxCloseDuration - 2800ms;
@@ -270,8 +273,22 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     // A restarted desktop may have a client that it has not met yet.
     const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended
                                                  : epochs_.get_move_cause() == MoveCause::desktop_restarted;
+    const bool has_end = is_end_delivered_ && (primary_ == nullptr || end_repeat_count_ >= kEndRepeatCount);
     return has_client && now < *client_search_deadline_ &&
-           (!(is_client_absent || is_end_delivered_) || frames_.has_unacknowledged_frames());
+           (!(is_client_absent || has_end) || frames_.has_unacknowledged_frames());
+  }
+
+  /// A datagram can overtake a LossList, so it carries `end` only once the client has every outcome.
+  void repeat_end(const SessionEnd& end, Timestamp now) {
+    const bool is_answer_overdue = is_end_delivered_ || now + kMaxEndContactDelay >= client_search_deadline_;
+    if (primary_ == nullptr || !is_answer_overdue || now < end_repeat_time_) return;
+    if (!std::exchange(end_repeat_time_, now + kEndRepeatInterval)) return;
+    if (frames_.has_unacknowledged_frames()) {
+      primary_->repeat_losses(frames_.get_losses());
+    } else {
+      primary_->send_peer_message(PeerChannel::control, end);
+      ++end_repeat_count_;
+    }
   }
 
   /// The end is announced through every gateway, because the primary may have just failed. The search for the
@@ -286,6 +303,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                            primary_ != nullptr ? LossReason::connection_lost : epochs_.get_interruption_reason()};
       for (DesktopSideConnection& connection : connections_) connection.announce_end(frames_.get_losses(), end);
       if (poll_client_search(now)) {
+        repeat_end(end, now);
         epochs_.continue_client_search(now);
         return false;
       }
@@ -333,6 +351,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share or position.
   std::optional<Timestamp> end_time_;            // Of the first SessionEnd.
   bool is_end_delivered_ = false;                // A client of release 0.2.0 answers only once its primary has closed.
+  std::optional<Timestamp> end_repeat_time_;
+  int end_repeat_count_ = 0;
   std::optional<Timestamp> client_search_deadline_;
   std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.
   Timestamp grant_time_;

@@ -203,6 +203,12 @@ void DesktopSideConnection::announce_end(const LossMap& losses, const SessionEnd
   send_peer_message(PeerChannel::reliable, end);
 }
 
+void DesktopSideConnection::repeat_losses(const LossMap& losses) {
+  LossList list{losses.list_notices()};
+  list.notices.resize(std::min(list.notices.size(), LossList::kMaxNoticeCount));
+  if (!list.notices.empty()) send_peer_message(PeerChannel::control, list);
+}
+
 DesktopHeartbeat DesktopSideConnection::create_heartbeat(Duration max_echo_delay, Timestamp now) {
   // A backlog in the stream is a stall, so the round trip is the lowest known, not a recent one.
   get_echoes().record_heartbeat(get_clock().get_min_round_trip() + max_echo_delay, now);

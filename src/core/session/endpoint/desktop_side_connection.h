@@ -106,6 +106,8 @@ class DesktopSideConnection final : public GatewayConnection {
   void announce_state(const DesktopState& state);
   /// Sends the remaining losses and SessionEnd to the attached client, once for each connection.
   void announce_end(const LossMap& losses, const SessionEnd& end);
+  /// Sends the oldest of `losses` to the attached client in a datagram.
+  void repeat_losses(const LossMap& losses);
 
  private:
   [[nodiscard]] DesktopHeartbeat create_heartbeat(Duration max_echo_delay, Timestamp now);

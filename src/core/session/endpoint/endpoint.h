@@ -36,6 +36,8 @@ class EndpointIo {
   virtual void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) = 0;
   /// Returns the stream bytes that the kernel has not accepted yet.
   [[nodiscard]] virtual std::size_t get_unsent_size(ConnectionHandle connection_handle) const = 0;
+  /// Returns for how long the peer's TCP has acknowledged nothing, not even a keepalive; 0 if that is unknown.
+  [[nodiscard]] virtual Duration get_stream_silence(ConnectionHandle /*connection_handle*/) const { return {}; }
   virtual void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) = 0;
 };
 

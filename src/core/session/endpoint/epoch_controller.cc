@@ -352,6 +352,7 @@ void EpochController::end_epoch(MoveCause cause, Timestamp now) {
   // A gateway that only lost its client is the first choice when the client returns.
   if (primary_ != nullptr && primary_->is_established()) {
     connections_.get_ranking().set_preferred_gateway(primary_->get_gateway_id());
+    if (cause == MoveCause::client_disconnected) primary_->mark_usable(now);
   }
   primary_ = nullptr;
   move_cause_ = cause;

@@ -43,6 +43,8 @@ class GatewayConnection {
   [[nodiscard]] bool is_closing() const { return phase_ >= ConnectionPhase::closing; }
   /// Returns whether the connection is established and the gateway echoes its heartbeats.
   [[nodiscard]] bool is_responsive() const;
+  /// Returns whether a newer stream to this gateway should give this one time to echo before it replaces it.
+  [[nodiscard]] bool may_recover(Timestamp /*now*/) const { return is_established(); }
   /// Returns whether the connection's set-up or close has timed out, or the gateway has surely dropped it as idle.
   [[nodiscard]] bool has_expired(Timestamp now) const;
   [[nodiscard]] EchoMonitor& get_echoes() { return echoes_; }
@@ -69,6 +71,8 @@ class GatewayConnection {
   [[nodiscard]] bool has_opened() const { return hello_time_ != kNever; }
   /// Returns for how long the Hello has waited, or did wait, for its Welcome. The connection must have opened.
   [[nodiscard]] Duration get_hello_delay(Timestamp now) const { return std::min(now, welcome_time_) - hello_time_; }
+  /// Returns the time from the dial to the Hello. The connection must have opened.
+  [[nodiscard]] Duration get_handshake_duration() const { return hello_time_ - parameters_.dial_time; }
   /// Returns true once, when the connection's first Hello is due.
   [[nodiscard]] bool poll_hello(Timestamp now);
   void handle_welcome(const Welcome& welcome, Timestamp now);
@@ -119,7 +123,7 @@ class GatewayConnection {
 
  private:
   /// TCP and TLS take one round trip each.
-  [[nodiscard]] Duration get_handshake_round_trip() const { return (hello_time_ - parameters_.dial_time) / 2; }
+  [[nodiscard]] Duration get_handshake_round_trip() const { return get_handshake_duration() / 2; }
 
   ConnectionParameters parameters_;
   ConnectionPhase phase_ = ConnectionPhase::dialling;

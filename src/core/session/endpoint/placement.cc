@@ -142,7 +142,11 @@ void Placement::rejoin_gateway(GatewayId gateway_id, Timestamp now) {
   rejoin_deadline_ = now + kRejoinTimeout;
 }
 
-void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - kStartWaitTimeout; }
+void Placement::cancel_wait(Timestamp now) { wait_start_time_ = now - get_reconnect_timeout(); }
+
+Duration Placement::get_reconnect_timeout() const {
+  return kStartWaitTimeout + (kSetupRoundTripCount * client_round_trip_);
+}
 
 DesktopSideConnection* Placement::find_standby(const DesktopSideConnection* primary,
                                                std::optional<MoveCause> move_cause, Timestamp now) const {
@@ -218,9 +222,8 @@ DesktopSideConnection* Placement::choose_destination(MoveCause cause, DesktopSid
   if (!wait_start_time_) wait_start_time_ = now;
   if (top_connection == nullptr) return &standby;
   const bool is_preferred = top_connection->get_gateway_id() == connections_.get_ranking().get_preferred_gateway();
-  const Duration timeout = (is_preferred || standby.is_degraded()) && cause == MoveCause::session_start
-                               ? kReadyTimeout
-                               : get_wait_timeout(cause);
+  Duration timeout = cause == MoveCause::client_disconnected ? get_reconnect_timeout() : get_wait_timeout(cause);
+  if ((is_preferred || standby.is_degraded()) && cause == MoveCause::session_start) timeout = kReadyTimeout;
   if (now - *wait_start_time_ >= timeout) return &standby;
   return top_connection->is_ready(now) ? top_connection : nullptr;
 }

@@ -46,6 +46,8 @@ class Placement {
   [[nodiscard]] bool is_client_distant() const { return client_round_trip_ > kLongRoundTrip; }
 
  private:
+  /// Returns how long the primary's gateway waits for a client that replaces its stream.
+  [[nodiscard]] Duration get_reconnect_timeout() const;
   /// Returns whether the session would rather stay on its primary than move to `connection` for `cause`.
   [[nodiscard]] bool is_excluded(const DesktopSideConnection& connection, std::optional<MoveCause> cause,
                                  Timestamp now) const;

@@ -28,5 +28,16 @@ TEST(TunnelSelectorTest, IgnoresUdpArrivalsWhileAnAnswerIsRequired) {
   }
 }
 
+TEST(TunnelSelectorTest, TunnelsWithin750MsOfTheLastEchoIfOnlyOutgoingUdpIsBlocked) {
+  TunnelSelector selector;
+  selector.record_udp_answer();
+  // The next request leaves after 250 ms, and its echo is overdue 60 ms later.
+  selector.require_udp_answer();
+  for (Timestamp now{310ms}; now <= Timestamp{750ms}; now += 10ms) {
+    if (selector.record_report(now)) selector.record_tunnel_arrival(now);
+  }
+  EXPECT_TRUE(selector.is_tunnelled());
+}
+
 }  // namespace
 }  // namespace vuora

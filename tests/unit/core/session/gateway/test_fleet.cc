@@ -7,6 +7,22 @@ void FleetEnd::kill_process() {
   while (!dials_.empty()) close_connection(dials_.begin()->first);
 }
 
+void FleetEnd::stall_streams(GatewayId gateway_id, Duration duration) {
+  for (TestFleet::Link& link : fleet_.hosts_.at(gateway_id).links) {
+    if (&link.end != this) continue;
+    link.stall_start_time = fleet_.get_time();
+    link.stall_end_time = fleet_.get_time() + duration;
+  }
+}
+
+void FleetEnd::reset_streams(GatewayId gateway_id) {
+  stall_streams(gateway_id, 1h);
+  for (const auto& [connection_handle, dial] : std::map(dials_)) {
+    if (dial.gateway_id != gateway_id) continue;
+    endpoint_->handle_connection_failed(connection_handle, ConnectionError::connection_closed, fleet_.get_time());
+  }
+}
+
 void FleetEnd::open_connection(ConnectionHandle connection_handle, const std::string& address, const Token& token) {
   dials_[connection_handle] = {static_cast<GatewayId>(std::stoi(address)), token};
 }
@@ -27,6 +43,12 @@ std::size_t FleetEnd::get_unsent_size(ConnectionHandle connection_handle) const 
     if (packet.is_to_gateway && time < fleet_.get_time()) size += packet.bytes.size();
   }
   return size;
+}
+
+Duration FleetEnd::get_stream_silence(ConnectionHandle connection_handle) const {
+  const Dial& dial = dials_.at(connection_handle);
+  const TestFleet::Link& link = fleet_.hosts_[dial.gateway_id].links[dial.peer->stream_id];
+  return fleet_.get_time() < link.stall_end_time ? fleet_.get_time() - link.stall_start_time : Duration{};
 }
 
 void FleetEnd::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) {
@@ -55,7 +77,7 @@ TestFleet::TestFleet(GatewayId gateway_count) {
         GatewayCoreConfig{.gateway_id = gateway_id, .scheduler = {.uplink_rate = WireRate::from_mbps(100)}});
     host.gateway.route_packet = [this, &host](TestPacket packet) {
       Link& link = host.links.at(packet.stream_id);
-      if (packet.is_datagram && is_blocked(host, link.end)) return;
+      if (packet.is_datagram && !link.peer.is_tunnelled && is_blocked(host, link.end)) return;
       link.packets.emplace_back(get_time() + link.delay, std::move(packet));
     };
   }
@@ -132,6 +154,7 @@ void TestFleet::run_end(FleetEnd& end) {
     Link& link = host.links.emplace_back(host.gateway, end);
     link.delay = dial.token.claims.role == Role::desktop ? desktop_delay : client_delay;
     link.peer.endpoint = end.endpoint_;
+    link.peer.is_tunnelled = end.is_tunnelled;
     dial.peer = &link.peer;
     end.get_sockets(connection_handle).open_connection(connection_handle, "", dial.token);
   }
@@ -140,8 +163,9 @@ void TestFleet::run_end(FleetEnd& end) {
 void TestFleet::run_host(Host& host) const {
   for (Link& link : host.links) {
     if (is_blocked(host, link.end)) continue;
+    const bool is_stalled = link.end.are_streams_stalled || get_time() < link.stall_end_time;
     for (auto entry = link.packets.begin(); entry != link.packets.end() && entry->first <= get_time();) {
-      if (link.end.are_streams_stalled && !entry->second.is_datagram) {
+      if (is_stalled && (!entry->second.is_datagram || link.peer.is_tunnelled)) {
         ++entry;
       } else {
         host.gateway.queue_packet(std::move(entry->second));

@@ -19,9 +19,14 @@ class FleetEnd : public EndpointIo {
   /// Resets its connections and stops it for good.
   void kill_process();
   [[nodiscard]] bool is_killed() const { return is_killed_; }
+  /// Stops its current streams to `gateway_id` for `duration`. New ones pass.
+  void stall_streams(GatewayId gateway_id, Duration duration);
+  /// Resets them at this end only, as a NAT does that has forgotten them.
+  void reset_streams(GatewayId gateway_id);
 
   bool is_paused = false;
   bool is_link_down = false;
+  bool is_tunnelled = false;         // Its datagrams travel in its streams.
   bool are_streams_stalled = false;  // As in TCP's back-off. Datagrams still pass.
   Duration suspended_duration{};
   std::size_t max_sent_datagram_size = SIZE_MAX;  // A larger one is dropped.
@@ -42,6 +47,7 @@ class FleetEnd : public EndpointIo {
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
+  [[nodiscard]] Duration get_stream_silence(ConnectionHandle connection_handle) const override;
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
   [[nodiscard]] EndpointIo& get_sockets(ConnectionHandle connection_handle) {
     return *dials_.at(connection_handle).peer;
@@ -113,6 +119,8 @@ class TestFleet {
     TestPeer peer;
     FleetEnd& end;
     Duration delay{};
+    Timestamp stall_start_time;
+    Timestamp stall_end_time;
     std::deque<std::pair<Timestamp, TestPacket>> packets;  // With their arrival times.
   };
 

@@ -7,7 +7,9 @@
 namespace vuora {
 namespace {
 
-constexpr Route kRoute{.address = {.ip = {127, 0, 0, 1}, .port = 1}};
+Route get_route(const TestPeer& peer) {
+  return {.address = {.ip = {127, 0, 0, 1}, .port = 1}, .is_tunnelled = peer.is_tunnelled};
+}
 
 std::size_t get_header_size(const GatewayHeader& header) {
   return sizeof(header) + (is_fragment_type(header.get_type()) ? sizeof(FragmentHeader) : 0);
@@ -169,7 +171,7 @@ void TestGateway::deliver_to_gateway(Connection& connection, TestPacket& packet)
     boost::endian::store_big_u32(&packet.bytes[offsetof(ClientHeader, nonce)], nonce);
     const ByteVector sealed = seal_datagram(connection.uplink_cipher, nonce, sizeof(ClientHeader), packet.bytes);
     ByteVector datagram = sealed;
-    shard_.handle_datagram({.bytes = datagram, .route = kRoute, .arrival_time = now_}, now_);
+    shard_.handle_datagram({.bytes = datagram, .route = get_route(*connection.peer), .arrival_time = now_}, now_);
     observe_datagram(sealed);
   }
 }
@@ -182,8 +184,8 @@ void TestGateway::deliver_to_endpoint(Connection& connection, TestPacket& packet
     const auto header = load_header<GatewayHeader>(packet.bytes);
     const std::size_t header_size = std::min(get_header_size(header), packet.bytes.size());
     ByteVector datagram = seal_datagram(connection.downconnection_cipher, header.nonce, header_size, packet.bytes);
-    endpoint.handle_datagram(connection.connection_handle, {.bytes = datagram, .route = kRoute, .arrival_time = now_},
-                             now_);
+    endpoint.handle_datagram(connection.connection_handle,
+                             {.bytes = datagram, .route = get_route(*connection.peer), .arrival_time = now_}, now_);
   }
 }
 

@@ -30,6 +30,7 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
 
   Endpoint* endpoint = nullptr;
   StreamId stream_id = 0;  // Of the newest connection.
+  bool is_tunnelled = false;
   bool has_keyframe_grant = false;
   SessionEvent last_event;
   int renewal_request_count = 0;

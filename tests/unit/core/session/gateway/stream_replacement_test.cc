@@ -1,0 +1,139 @@
+// A fault of a client's TCP stream blames no gateway and moves no session.
+
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "core/session/gateway/test_fleet.h"
+
+namespace vuora {
+namespace {
+
+/// The parameter is the client's one-way delay in milliseconds.
+class StreamReplacementTest : public testing::TestWithParam<int> {
+ protected:
+  static constexpr GatewayId kGatewayCount = 3;
+
+  void start_session(bool is_tunnelled) {
+    fleet_.client_delay = GetParam() * 1ms;
+    client_.is_tunnelled = is_tunnelled;
+    fleet_.run_for(4s);
+    first_event_ = desktop_.last_event;
+    ASSERT_EQ(client_.session->get_statistics().is_tunnelled, is_tunnelled);
+  }
+
+  void stall_all_streams(Duration duration) {
+    for (GatewayId gateway_id = 0; gateway_id < kGatewayCount; ++gateway_id)
+      client_.stall_streams(gateway_id, duration);
+  }
+
+  /// Returns the time until the client shows a frame that was captured after the call, or 5 s.
+  Duration measure_resume_time() {
+    const Timestamp start_time = fleet_.get_time();
+    const FrameIndex index = desktop_.session->get_next_frame_index();
+    while (fleet_.get_time() - start_time < 5s &&
+           (client_.loss_reasons.rbegin()->first < index || client_.loss_reasons.rbegin()->second)) {
+      fleet_.run_for(1ms);
+    }
+    return fleet_.get_time() - start_time;
+  }
+
+  void expect_same_gateway() {
+    EXPECT_EQ(desktop_.last_event.state, SessionState::active);
+    EXPECT_EQ(desktop_.last_event.gateway_id, first_event_.gateway_id);
+    EXPECT_EQ(client_.session->get_statistics().lost_frame_counts[LossReason::gateway_failed], 0);
+    EXPECT_EQ(desktop_.session->get_statistics().lost_frame_counts[LossReason::gateway_failed], 0);
+  }
+
+  TestFleet fleet_{kGatewayCount};
+  FleetDesktop& desktop_ = fleet_.start_desktop();
+  FleetClient& client_ = fleet_.start_client();
+  SessionEvent first_event_;
+};
+
+TEST_P(StreamReplacementTest, TunnelResumesAtItsGatewayAfterOutageDespiteBackoff) {
+  start_session(true);
+  for (const Duration outage_duration : {700ms, 1100ms, 1600ms, 2400ms, 5000ms}) {
+    for (const Duration standby_backoff : {0ms, 3000ms}) {
+      SCOPED_TRACE(testing::Message() << outage_duration / 1ms << " ms, back-off " << standby_backoff / 1ms << " ms");
+      stall_all_streams(outage_duration + standby_backoff);
+      client_.stall_streams(first_event_.gateway_id, outage_duration + 3s);
+      client_.is_link_down = true;
+      fleet_.run_for(outage_duration);
+      client_.is_link_down = false;
+
+      EXPECT_LT(measure_resume_time(), 1500ms);
+      fleet_.run_for(4s);
+      expect_same_gateway();
+    }
+  }
+}
+
+TEST_P(StreamReplacementTest, TunnelResumesAtItsGatewayIfOnlyItsStreamStalls) {
+  start_session(true);
+  client_.stall_streams(first_event_.gateway_id, 1h);
+
+  EXPECT_LT(measure_resume_time(), 2s);
+  expect_same_gateway();
+}
+
+TEST_P(StreamReplacementTest, TunnelKeepsItsStreamThroughTwoRetransmissionTimeouts) {
+  start_session(true);
+  client_.stall_streams(first_event_.gateway_id, 650ms);
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(desktop_.last_event.epoch, first_event_.epoch);
+}
+
+TEST_P(StreamReplacementTest, TunnelLeavesGatewayThatCompletesOnlyHandshakes) {
+  start_session(true);
+  client_.stall_streams(first_event_.gateway_id, 1h);
+  fleet_.get_gateway(first_event_.gateway_id).filter_packet = [](const TestPacket& packet) {
+    return !packet.is_datagram;
+  };
+
+  EXPECT_LT(measure_resume_time(), 2s + (4 * fleet_.client_delay));
+  EXPECT_NE(desktop_.last_event.gateway_id, first_event_.gateway_id);
+}
+
+TEST_P(StreamReplacementTest, ReconnectsToItsGatewayAfterNatReset) {
+  start_session(false);
+  client_.reset_streams(first_event_.gateway_id);
+  fleet_.run_for(2s);
+
+  EXPECT_EQ(client_.last_event.epoch, first_event_.epoch + 1);
+  expect_same_gateway();
+}
+
+TEST_P(StreamReplacementTest, ReplacesSilentlyDroppedStreamsOnce) {
+  start_session(false);
+  stall_all_streams(1h);
+  fleet_.run_for(5s);
+  EXPECT_EQ(client_.last_event.epoch, first_event_.epoch);
+  fleet_.run_for(4s);
+  EXPECT_EQ(client_.last_event.epoch, first_event_.epoch + 1);
+  fleet_.run_for(10s);
+
+  EXPECT_EQ(client_.last_event.epoch, first_event_.epoch + 1);
+  expect_same_gateway();
+}
+
+TEST_P(StreamReplacementTest, ClientWithDeadStreamsLearnsOfCloseAndOfEveryIdleTick) {
+  start_session(false);
+  stall_all_streams(1h);
+  desktop_.frame_sizes = {0};
+  fleet_.run_for(500ms);
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(5s);
+
+  EXPECT_TRUE(desktop_.session->is_closed());
+  EXPECT_TRUE(client_.session->is_closed());
+  EXPECT_EQ(client_.last_event.cause, "session_closed");
+  EXPECT_EQ(client_.loss_reasons.size(), desktop_.submitted_sizes.size());
+  EXPECT_EQ(client_.loss_reasons.rbegin()->second, LossReason::encoder_skipped);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, StreamReplacementTest, testing::Values(1, 30, 100));
+
+}  // namespace
+}  // namespace vuora
