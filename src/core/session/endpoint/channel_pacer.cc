@@ -50,8 +50,7 @@ void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std:
   const Timestamp now = sample.local_receive_time;
   path_delay_.add_sample(sample);
   round_trip_ = std::max<Duration>(now - sample.local_send_time, 1us);
-  const Duration previous_delay =
-      std::exchange(queue_delay_, std::min(path_delay_.get_outbound_queue_delay(), round_trip_));
+  queue_delay_ = std::min(path_delay_.get_outbound_queue_delay(), round_trip_);
   round_.min_queue_delay = std::min(round_.min_queue_delay, queue_delay_);
   round_.acknowledged_count += static_cast<double>(acknowledged_count);
   round_.lost_count += static_cast<double>(lost_count);
@@ -69,11 +68,18 @@ void ChannelPacer::record_acknowledgment(const ClockOffset::Sample& sample, std:
                                 *slow_start_window_ < 2 * profile_.initial_window;
     const Duration max_delay =
         std::max(2 * profile_.target_delay, from_seconds(profile_.slow_start_segment_count / delivery_rate));
-    if (is_window_used && queue_delay_ <= max_delay) {
-      *slow_start_window_ += static_cast<double>(acknowledged_count);
+    peak_delivery_rate_ = std::max(peak_delivery_rate_, delivery_rate);
+    if (queue_delay_ > max_delay) {
+      ++delayed_sample_count_;
+      withheld_growth_ += static_cast<double>(acknowledged_count);
+    } else {
+      // The earlier delays were no standing queue, so the window catches up by as much as makes only a short one.
+      const double extra_growth = std::min(std::exchange(withheld_growth_, 0),
+                                           std::floor(peak_delivery_rate_ * to_seconds(2 * profile_.target_delay)));
+      if (is_window_used) *slow_start_window_ += static_cast<double>(acknowledged_count) + extra_growth;
+      delayed_sample_count_ = 0;
     }
-    // One delayed sample may be jitter, or a wait behind a frame.
-    if (std::min(queue_delay_, previous_delay) > max_delay ||
+    if (delayed_sample_count_ >= profile_.slow_start_sample_count ||
         (is_round_complete && compute_loss_decrease() > kMaxSegmentRateGrowth)) {
       slow_start_window_.reset();
       const double mean_rate = static_cast<double>(in_flight_count) / to_seconds(round_trip_);

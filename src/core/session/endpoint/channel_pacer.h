@@ -15,7 +15,8 @@ class ChannelPacer {
     double target_segment_count = 0;
     double loss_gain = 0;       // A round trip lowers the rate by this multiple of its fraction of lost segments.
     double initial_window = 0;  // In segments.
-    double slow_start_segment_count = 0;  // Slow start ends behind this queue, or twice `target_delay`.
+    double slow_start_segment_count = 0;  // Slow start pauses behind this queue, or twice `target_delay`.
+    int slow_start_sample_count = 0;      // It ends after this many such samples in a row. Fewer may be jitter.
   };
 
   /// Segments wait in the gateway, which sends them when video leaves capacity and handles the access link's loss.
@@ -23,13 +24,15 @@ class ChannelPacer {
                                               .target_segment_count = 40,
                                               .loss_gain = 0.5,
                                               .initial_window = 16,
-                                              .slow_start_segment_count = 80};
+                                              .slow_start_segment_count = 80,
+                                              .slow_start_sample_count = 2};
   /// Segments share the access link's queue with input, audio and feedback.
   static constexpr Profile kUpstreamProfile{.target_delay = 3ms,
                                             .target_segment_count = 1,
                                             .loss_gain = 2,
                                             .initial_window = 2,
-                                            .slow_start_segment_count = 0.75};
+                                            .slow_start_segment_count = 0.75,
+                                            .slow_start_sample_count = 16};
 
   explicit ChannelPacer(const Profile& profile, Duration round_trip = {})
       : profile_(profile), slow_start_window_(profile.initial_window), round_trip_(round_trip) {}
@@ -63,6 +66,9 @@ class ChannelPacer {
   double segment_rate_ = 0;                  // Per second.
   double previous_rate_ = 0;                 // At which the segments that this round acknowledges were sent.
   double growth_fraction_ = 0;               // Of the rate, in the next round trip without a queue.
+  int delayed_sample_count_ = 0;             // In a row, in slow start.
+  double withheld_growth_ = 0;               // The segments that those samples acknowledged.
+  double peak_delivery_rate_ = 0;            // In slow start.
   ClockOffset path_delay_;
   Timestamp path_measurement_time_ = Timestamp::min();  // When `path_delay_` was last measured with an empty queue.
   bool is_draining_ = false;

@@ -60,7 +60,10 @@ class ReliableChannelsTest : public testing::Test {
     encode_value(content, bytes);
     if (generator_() % 100 < loss_percent_) return;
     for (int count = generator_() % 100 < loss_percent_ ? 2 : 1; count > 0; --count) {
-      in_transit_.emplace(time + delay_ + jitter_ * static_cast<int>(generator_() % 100) / 100, bytes);
+      const Timestamp arrival_time = time + delay_ + jitter_ * static_cast<int>(generator_() % 100) / 100;
+      Timestamp& latest_time = latest_arrival_times_[content.index()];
+      latest_time = std::max(latest_time, arrival_time);
+      in_transit_.emplace(keeps_order_ ? latest_time : arrival_time, bytes);
     }
   }
 
@@ -74,6 +77,8 @@ class ReliableChannelsTest : public testing::Test {
   WireRate capacity_ = WireRate::from_mbps(20);
   Duration delay_ = 20ms;
   Duration jitter_{};
+  bool keeps_order_ = false;
+  std::map<std::size_t, Timestamp> latest_arrival_times_;  // By the index of the content's type.
   unsigned loss_percent_ = 0;
   Timestamp now_;
   Timestamp queue_end_time_;
@@ -130,6 +135,18 @@ TEST_F(ReliableChannelsTest, StartsEachUploadWithShortQueueOnSlowLink) {
     EXPECT_LT(max_queue_delay_ / 1ms, 60) << delay / 1ms;
   }
   EXPECT_TRUE(read_ == written_);
+}
+
+TEST_F(ReliableChannelsTest, JitterDoesNotEndSlowStart) {
+  delay_ = 25ms;
+  jitter_ = 20ms;
+  keeps_order_ = true;
+  for (int count = 0; count < 10; ++count) {
+    write_bytes(0, 600'000);
+    run_for(1500ms);
+    EXPECT_EQ(read_[0].size(), written_[0].size());
+    run_for(4s);
+  }
 }
 
 TEST_F(ReliableChannelsTest, UnreadChannelStopsItsWriterAndNoOtherChannel) {
