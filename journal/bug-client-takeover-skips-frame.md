@@ -6,8 +6,4 @@
 - **Fix:** A refusal at any time in the epoch moves the successor's first index.
 - **Cost:** None.
 - **Test:** `DesktopSessionTest.NewClientBeginsAtFrameThatTheGatewayRefused`.
-- **Open:** Frames that were sent to an offline predecessor have an outcome only at the desktop, as `session_closed`.
-  One of 15 takeovers at 100 ms also skipped 12 `no_gateway` frames, which is not traced.
-  `FrameOutcomesTest.KnownBugSuccessorOfOfflineClientLacksItsFirstOutcomes` shows the first case.
-- **Rejected:** Starting the successor of a silent client at its own start. A predecessor that returned just after the
-  takeover then also reported 32 of those frames as lost.
+- **Related:** [Frames that were sent to an offline predecessor](bug-offline-client-lacks-last-outcomes.md).

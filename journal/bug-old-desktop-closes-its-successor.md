@@ -1,11 +1,11 @@
-# An older desktop that appears in its successor's outage closes both
+# An older desktop that appeared in its successor's outage closed both
 
 - **Found by:** An independent test of the endpoint fixes.
 - **Symptom:** A desktop that the client had never met connected during a 12 s outage of a younger one. Both closed as
   `replaced`.
-- **Cause:** A gateway orders desktops by age, and the client by their first contact.
-- **Fix:** None. Both applications are told, and a new desktop resumes the session.
-- **Test:** `DesktopOrderTest.KnownBugOlderDesktopTakesOverDuringOutageOfItsSuccessor`.
-- **Rejected:** A stream message, sent with the activation, that gives the desktop's start relative to the client's. It
-  passed on a virtual clock, but a real client had accepted the older desktop before it read that message. The client
-  would have to get it before any activation.
+- **Cause:** A gateway orders desktops by age, and the client did by their first contact.
+- **Fix:** A key share carries the desktop's age and its start on the wall clock. The client refuses a desktop that is older by both.
+  The age alone is wrong after a delayed share or a hidden pause of the client, and the wall clock alone on a host with a wrong time.
+- **Cost:** About 15 bytes a connection. The fault remains if an end runs 0.2.0, or if the wall clocks reverse the order.
+- **Test:** `DesktopOrderTest.OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor`.
+- **Failed attempts:** A separate stream message. A real client had accepted the older desktop before it read that.

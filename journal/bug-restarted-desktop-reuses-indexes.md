@@ -13,4 +13,3 @@
 - **Rejected:** A fix for a desktop without its state file. `vuora_submit_frame` returns the index before any contact,
   when a restart looks like a first start. A reserved value for "no index" would break programs that use the index.
   `KnownBugDesktopWithoutStateFileRepeatsIndexesBeforeItsFirstGrant` shows what remains.
-  The same holds while a predecessor still runs and takes further indexes (desktop-takeover-repeats-indexes).

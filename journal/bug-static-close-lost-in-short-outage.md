@@ -8,6 +8,4 @@
 - **Cost:** A close with a silent client takes about 8 s.
 - **Test:** `SessionLifecycleTest.DesktopWithStaticScreenWaitsUntilItsClientKnowsOfTheClose`,
   `FrameOutcomesTest.ClientThatReturnsDuringTheDesktopsCloseGetsEveryOutcome`.
-- **Rejected:** A fix for longer outages or queues. A close is limited to 10 s, after which no process knows the last
-  index. The desktop reports those frames as lost. `KnownBugClientThatReturnsAfterTheDesktopsCloseLacksOutcomes` shows
-  what remains.
+- **Related:** [Longer outages](bug-offline-client-lacks-last-outcomes.md).

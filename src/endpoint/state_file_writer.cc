@@ -65,11 +65,13 @@ StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId se
     : state_(std::make_shared<State>()) {
   const StateBackup inherited_backup(path);
   // Until the file has been read, `snapshot` is empty, and a failure must leave the file in place.
-  MappedRegion mapping =
-      take_over_file(path, RecordStore::kRegionSize, [state = state_, session_id](const MappedRegion&) {
+  MappedRegion mapping = take_over_file(
+      path, RecordStore::kRegionSize,
+      [state = state_, session_id](const MappedRegion&) {
         return !state->snapshot.empty() &&
                RecordStore({state, state->snapshot.data()}).load_records(session_id).empty();
-      });
+      },
+      &was_file_held_);
   MappedFileAccess file = access_file(path, std::move(mapping));
   if (const ByteVector bytes = inherited_backup.read_bytes(); !bytes.empty()) file.write_bytes(0, bytes);
   inherited_backup.remove_file();

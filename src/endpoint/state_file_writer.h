@@ -25,6 +25,8 @@ class StateFileWriter {
 
   /// Returns the memory for EndpointConfig::record_region.
   [[nodiscard]] std::shared_ptr<std::uint8_t> get_region() const;
+  /// Returns whether another instance had the file open at the start.
+  [[nodiscard]] bool was_file_held() const { return was_file_held_; }
   /// Starts a write if the region has changed. Call it from the thread that changes the region. It never blocks.
   void save_changes();
   /// As save_changes, and waits until a crash of the process would lose no change. It waits at most 50 ms for one
@@ -36,6 +38,7 @@ class StateFileWriter {
  private:
   struct State;
   std::shared_ptr<State> state_;
+  bool was_file_held_ = false;
 };
 
 }  // namespace vuora

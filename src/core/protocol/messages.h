@@ -169,6 +169,13 @@ struct DetachClient {
   CloseReason reason = CloseReason::replaced;
 };
 
+/// May follow a DetachClient in its record, where release 0.2.0 ignores it. The gateway keeps `payload`, and sends it
+/// as a reliable PeerMessage if that client instance is replaced or finds no desktop.
+struct DeferredMessage {
+  std::uint64_t client_instance_id = 0;
+  ByteView payload;
+};
+
 /// A client whose address the gateway has validated.
 struct AttachedClient {
   std::uint64_t instance_id = 0;

@@ -114,6 +114,7 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
                      std::string(get_enum_name(result.token.claims.role)));
   }
   result.token_age = compute_token_age(result.token);
+  result.start_wall_time = get_wall_time();
   for (const char* address :
        std::span(require_pointer(config.gateway_addresses, "gateway_addresses"), config.gateway_count)) {
     std::ignore = split_address(require_pointer(address, "a gateway address"));
@@ -122,6 +123,7 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
   const std::filesystem::path state_path = config.state_file != nullptr ? config.state_file : choose_state_path(result);
   StateFileWriter& file = session.state_file.emplace(state_path, result.token.claims.session_id);
   result.record_region = file.get_region();
+  result.has_running_predecessor = file.was_file_held();
   record_fleet_checksums(result);
   if (config.state_file == nullptr) {
     adopt_other_state_files(state_path, result, std::bind_front(&StateFileWriter::schedule_removal, &file));

@@ -114,8 +114,9 @@ std::filesystem::path get_user_state_directory() {
 }
 
 MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
-                            std::function<bool(const MappedRegion&)> is_disposable) {
+                            std::function<bool(const MappedRegion&)> is_disposable, bool* was_held) {
   MappedRegion region = map_file(path, size);
+  if (was_held != nullptr) *was_held = !region;
   for (; !region; region = map_file(path, size)) write_file_atomically(path, read_file(path));
   return {region.get(), [region, is_disposable = std::move(is_disposable), own_path = absolute(path),
                          inode = get_inode(path)](void* /*start*/) {

@@ -159,6 +159,14 @@ TEST_F(StateFileTest, WriterRestoresAFileThatIsTruncatedWhileItRuns) {
   EXPECT_TRUE(wait_until([&] { return !exists(path_); }));
 }
 
+TEST_F(StateFileTest, WriterKnowsWhetherAnotherInstanceHoldsTheFile) {
+  Instance(path_).store.save_record(create_record(1));
+  const StateFileWriter writer(path_, kOwnSessionId);
+
+  EXPECT_FALSE(writer.was_file_held());
+  EXPECT_TRUE(StateFileWriter(path_, kOwnSessionId).was_file_held());
+}
+
 TEST_F(StateFileTest, RestartFindsItByTheTokenOrAnyAddressOfItsFleet) {
   const TokenClaims claims{.session_id = kOwnSessionId, .account = "acme"};
   EndpointConfig config{.token = {.claims = claims}, .seed_addresses = {"a:1"}};

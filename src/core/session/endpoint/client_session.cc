@@ -98,7 +98,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (&connection == primary_) noticed_end_index_ = std::max(noticed_end_index_, notice->get_end_index());
   }
 
-  void handle_connection_established(ClientSideConnection& connection) override {
+  void handle_connection_established(ClientSideConnection& connection, Timestamp /*now*/) override {
     const ClientToDesktop share = get_cipher().get_key_share();
     connection.send_common_message(PeerMessage{PeerChannel::key_share, Encoder().encode_message(share)});
   }
@@ -111,7 +111,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
     if (std::exchange(is_sender_confirmed_, true)) return;
     const bool had_desktop = get_cipher().get_selected_id().has_value();
-    if (get_cipher().select_peer(sender_id) && had_desktop) {
+    const bool is_new_desktop = get_cipher().select_peer(sender_id);
+    if (is_new_desktop) {
+      desktop_start_ = connection.get_desktop_id() == sender_id ? connection.get_desktop_start() : std::nullopt;
+    }
+    if (is_new_desktop && had_desktop) {
       reset_peer_state(now);
       cursor_index_.reset();
     }
@@ -157,7 +161,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   /// once the successor has gone.
   bool refuse_replaced_desktop(ClientSideConnection& connection) {
     const std::optional<std::uint64_t> desktop_id = connection.get_desktop_id();
-    if (!desktop_id || !get_cipher().is_retired(*desktop_id)) return false;
+    const auto& start = connection.get_desktop_start();
+    const bool is_older = start && desktop_start_ && start->is_before(*desktop_start_);
+    if (!desktop_id || !(is_older || get_cipher().is_retired(*desktop_id))) return false;
     connection.send_reliable_message(DesktopReplaced{*desktop_id});
     return true;
   }
@@ -215,9 +221,16 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void handle_peer_message(ClientSideConnection& connection, const PeerMessage& peer_message, Timestamp now) {
-    const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
+    Decoder decoder(peer_message.payload);
+    const auto message = decoder.decode_value<DesktopToClient>();
     if (!message) return;
-    if (const auto* share = std::get_if<KeyShare>(&*message)) connection.set_desktop_id(share->instance_id);
+    if (const auto* share = std::get_if<KeyShare>(&*message)) {
+      connection.set_desktop_id(share->instance_id);
+      connection.set_desktop_start(std::nullopt);
+      if (const auto start = decoder.decode_value<DesktopStart>()) {
+        connection.set_desktop_start({{get_instance_age(now) - start->instance_age, start->wall_time}});
+      }
+    }
     if (!std::holds_alternative<SealedMessage>(*message) && refuse_replaced_desktop(connection)) return;
     std::visit(Overloaded{[&](const KeyShare& share) {
                             handle_key_share(share, now);
@@ -232,6 +245,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
                           [&](const GrantAnswer& answer) {
                             if (&connection == primary_) sequencer_.record_grant(answer.first_index);
                           },
+                          [&](const FinalOutcomes& outcomes) { handle_final_outcomes(outcomes, now); },
                           [&](const SessionEnd& end) { handle_session_end(end, now); }},
                *message);
     send_input_batches(now);
@@ -248,7 +262,25 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     if (was_fleet_full && !is_fleet_full_) report_state(SessionState::connecting, "", now);
   }
 
+  void handle_late_message(const PeerMessage& peer_message, Timestamp now) override {
+    const auto message = Decoder(peer_message.payload).decode_value<DesktopToClient>();
+    if (const auto* outcomes = message ? std::get_if<FinalOutcomes>(&*message) : nullptr) {
+      handle_final_outcomes(*outcomes, now);
+    }
+  }
+
+  void handle_final_outcomes(const FinalOutcomes& outcomes, Timestamp now) {
+    if (end_ || has_final_notices_ || outcomes.desktop_instance_id != get_cipher().get_selected_id()) return;
+    final_losses_.emplace();
+    for (const LossNotice& notice : outcomes.notices) final_losses_->add_notice(notice);
+    end_ = {outcomes.end_index, LossReason::session_closed};
+    end_deadline_ = now + kEndTimeout;
+    request_close(outcomes.is_replaced ? CloseReason::replaced : CloseReason::session_closed, now);
+    if (primary_ == nullptr) settle_frames(now);
+  }
+
   void handle_session_end(const SessionEnd& end, Timestamp now) {
+    if (final_losses_) return;
     if (!end_) end_deadline_ = now + kEndTimeout;
     end_ = end;
     request_close(CloseReason::session_closed, now);
@@ -314,6 +346,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const override {
+    if (final_losses_) return final_losses_->find_reason(index).value_or(LossReason::session_closed);
     // A primary that has lost its desktop never had the session's last frames.
     const bool is_interrupted = primary_ == nullptr || (end_ && !primary_->is_desktop_attached());
     return is_interrupted ? end_.value_or(SessionEnd{}).interruption_reason
@@ -388,6 +421,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     connection.send_stream_record();
     replacer_.retire_connection(connection, &connection == primary_ && !is_closing(), now);
     if (&connection != primary_) return;
+    last_record_ = connection.update_counters();
+    has_final_notices_ = connection.get_received_close_reason() == CloseReason::replaced;
     primary_ = nullptr;
     sequencer_.end_epoch();
     report_state(SessionState::connecting, connection.explain_end(), now);
@@ -423,7 +458,13 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   /// Gives the session's last frames their outcomes. A record must still be open to count them.
   void settle_frames(Timestamp now) {
     sequencer_.settle_frames(end_ ? end_->end_index : noticed_end_index_, now);
-    if (sequencer_.is_settled()) announce_end();
+    if (!sequencer_.is_settled()) return;
+    announce_end();
+    if (final_losses_ && primary_ == nullptr && last_record_ && !has_open_record()) {
+      ++last_record_->version;
+      picture_.flush_frame_counts(*last_record_);
+      handovers_.add_record(std::exchange(last_record_, std::nullopt).value());
+    }
   }
 
   [[nodiscard]] bool has_open_record() const {
@@ -431,6 +472,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       return connection.is_established() || connection.get_phase() == ConnectionPhase::closing;
     }) != nullptr;
   }
+
+  [[nodiscard]] bool can_count_outcomes() const { return has_open_record() || (final_losses_ && last_record_); }
 
   bool settle_session(CloseReason reason, Timestamp now) override {
     flush_channel_acknowledgment(now);
@@ -441,7 +484,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       return false;
     }
     input_.abandon_events(now);
-    if (!has_open_record()) return true;
+    if (!can_count_outcomes()) return true;
     settle_frames(now);
     return sequencer_.is_settled();
   }
@@ -457,7 +500,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   /// A closing client reports no outcome that its ledger records would lack.
   [[nodiscard]] Timestamp get_sequencer_timeout() const {
-    return is_closing() && !has_open_record() ? kNever : sequencer_.get_next_timeout();
+    return is_closing() && !can_count_outcomes() ? kNever : sequencer_.get_next_timeout();
   }
 
   [[nodiscard]] Timestamp get_role_timeout() const override {
@@ -496,7 +539,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   std::map<ConnectionHandle, std::uint64_t>
       early_sender_ids_;  // Of a KeyConfirmation that has overtaken its epoch's echo.
   std::vector<PooledBuffer> unopened_frames_;
+  std::optional<ClientSideConnection::DesktopStartTimes> desktop_start_;  // Of the selected instance.
   std::optional<SessionEnd> end_;
+  std::optional<LossMap> final_losses_;      // From FinalOutcomes.
+  std::optional<ClientRecord> last_record_;  // The last primary's, which counts those if no record is open.
+  bool has_final_notices_ = false;           // The last primary has sent them itself, before it closed as `replaced`.
   FrameIndex noticed_end_index_ = 0;  // From the last primary's closing notices. It replaces a missing SessionEnd.
   Timestamp end_deadline_ = kNever;
   bool is_udp_blocked_ = false;  // As the newest datagram shows. It saves a new connection the search for its route.

@@ -20,6 +20,16 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
     std::vector<PooledBuffer> frame_bodies;
   };
 
+  /// When a desktop instance started, on two independent clocks.
+  struct DesktopStartTimes {
+    Duration client_age{};  // Too high by the delay of the desktop's message.
+    WallTime wall_time;     // Of the desktop's host.
+
+    [[nodiscard]] bool is_before(const DesktopStartTimes& other) const {
+      return client_age < other.client_age && wall_time < other.wall_time;
+    }
+  };
+
   using GatewayConnection::GatewayConnection;
 
   void open_path(SessionId session_id, const ChannelSecrets& secrets, BufferPool& pool, Timestamp now);
@@ -54,6 +64,8 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   /// The instance id in the newest key share from this gateway.
   void set_desktop_id(std::uint64_t instance_id) { desktop_id_ = instance_id; }
   [[nodiscard]] std::optional<std::uint64_t> get_desktop_id() const { return desktop_id_; }
+  void set_desktop_start(const std::optional<DesktopStartTimes>& start) { desktop_start_ = start; }
+  [[nodiscard]] const std::optional<DesktopStartTimes>& get_desktop_start() const { return desktop_start_; }
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed(Timestamp now) const;
@@ -129,6 +141,7 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   std::optional<Timestamp> record_time_;
   bool is_desktop_attached_ = false;
   std::optional<std::uint64_t> desktop_id_;
+  std::optional<DesktopStartTimes> desktop_start_;
   std::optional<Timestamp> cut_time_;  // The start of a silence after which no echo has shown a desktop.
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;

@@ -34,6 +34,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       : SessionBase(config, io, observer, now),
         observer_(observer),
         encoder_(encoder),
+        start_wall_time_(config.start_wall_time),
         losses_(observer),
         frames_(config, get_cipher(), losses_),
         input_(static_cast<InputStreamId>(get_instance_id()), observer),
@@ -89,8 +90,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     report_state(is_refused ? SessionState::refused : state, is_refused ? kSecretMismatchCause : cause, now);
   }
 
-  void handle_connection_established(DesktopSideConnection& connection) override {
-    connection.send_peer_message(PeerChannel::key_share, get_cipher().get_key_share());
+  void handle_connection_established(DesktopSideConnection& connection, Timestamp now) override {
+    connection.send_key_share(get_cipher().get_key_share(), {get_instance_age(now), start_wall_time_});
   }
 
   /// Call when the epoch starts, and again for each key share until the client's has arrived.
@@ -120,8 +121,20 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     if (is_running && activation.path.capacity == WireRate{}) activation.path.capacity = kSlowestResumeRate;
     frames_.start_epoch(connection, activation, epochs_.get_client().value().start_time,
                         epochs_.get_interruption_reason());
+    if (const std::uint64_t client_id = epochs_.get_client().value().id; client_id != activated_client_id_) {
+      defer_final_outcomes(true, frames_.get_client_next_index().value());
+      activated_client_id_ = client_id;
+    }
     deferred_grant_.reset();
     start_sealed_traffic(now);
+  }
+
+  /// Leaves the last outcomes of the last activated client with every gateway, unless it has confirmed its end.
+  void defer_final_outcomes(bool is_replaced, FrameIndex end_index) {
+    const std::optional<std::uint64_t> client_id = std::exchange(activated_client_id_, std::nullopt);
+    if (!client_id) return;
+    const FinalOutcomes outcomes{get_instance_id(), is_replaced, end_index, frames_.get_losses().list_notices()};
+    for (DesktopSideConnection& connection : connections_) connection.defer_outcomes(*client_id, outcomes);
   }
 
   void handle_epoch_end() override {
@@ -199,6 +212,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   void handle_client_end(const ClientEnd& end) {
     epochs_.handle_client_end(end.instance_id);
+    if (end.instance_id == activated_client_id_) activated_client_id_.reset();
     if (!end.next_frame_index) return;
     if (epochs_.get_client() && epochs_.get_client()->id == end.instance_id) {
       losses_.mark_interrupted();
@@ -307,6 +321,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
         epochs_.continue_client_search(now);
         return false;
       }
+      defer_final_outcomes(false, end.end_index);
     }
     if (primary_ != nullptr) primary_->start_close(reason, now);
     return primary_ == nullptr;
@@ -342,15 +357,17 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
 
   DesktopObserver& observer_;
   EncoderCapabilities encoder_;
+  WallTime start_wall_time_;
   LossReporter losses_;
   FrameSender frames_;
   StallGrantTimer stall_grants_;
   InputReceiver input_;
   EpochController epochs_;
   CarriedPath path_;
-  std::optional<KeyframeGrant> deferred_grant_;  // It arrived before the client's key share or position.
-  std::optional<Timestamp> end_time_;            // Of the first SessionEnd.
-  bool is_end_delivered_ = false;                // A client of release 0.2.0 answers only once its primary has closed.
+  std::optional<std::uint64_t> activated_client_id_;  // Until that client has ended, or has its FinalOutcomes.
+  std::optional<KeyframeGrant> deferred_grant_;       // It arrived before the client's key share or position.
+  std::optional<Timestamp> end_time_;                 // Of the first SessionEnd.
+  bool is_end_delivered_ = false;  // A client of release 0.2.0 answers only once its primary has closed.
   std::optional<Timestamp> end_repeat_time_;
   int end_repeat_count_ = 0;
   std::optional<Timestamp> client_search_deadline_;

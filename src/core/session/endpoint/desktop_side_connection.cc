@@ -141,6 +141,19 @@ void DesktopSideConnection::send_peer_message(PeerChannel channel, const Desktop
   send_message(PeerMessage{channel, peer_encoder_.encode_message(message)});
 }
 
+void DesktopSideConnection::send_key_share(const KeyShare& share, const DesktopStart& start) {
+  ByteVector payload;
+  encode_value(DesktopToClient{share}, payload);
+  if (start.wall_time != WallTime{}) encode_value(start, payload);
+  send_message(PeerMessage{PeerChannel::key_share, payload});
+}
+
+void DesktopSideConnection::defer_outcomes(std::uint64_t client_id, const FinalOutcomes& outcomes) {
+  if (!is_established()) return;
+  const DeferredMessage message{client_id, peer_encoder_.encode_message(DesktopToClient{outcomes})};
+  send_record(DesktopToGateway{DetachClient{}}, Encoder().encode_message(message));
+}
+
 Timestamp DesktopSideConnection::get_probe_time() const {
   // More probes would only queue behind the unanswered ones.
   if (get_echoes().is_overdue() || !get_echoes().has_echoed() || is_closing())

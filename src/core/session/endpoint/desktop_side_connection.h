@@ -77,6 +77,9 @@ class DesktopSideConnection final : public GatewayConnection {
   [[nodiscard]] bool is_writable() const;
   /// Does nothing unless the connection is established. The notices of a static screen's ticks wait for the next frame.
   void send_message(const DesktopToGateway& message);
+  void send_key_share(const KeyShare& share, const DesktopStart& start);
+  /// Leaves `outcomes` with the gateway, for the client instance `client_id`.
+  void defer_outcomes(std::uint64_t client_id, const FinalOutcomes& outcomes);
   void send_peer_message(PeerChannel channel, const DesktopToClient& message);
   /// Returns whether the stream stalls or has just done so, or the gateway's others do. Probes then show whether that
   /// recurs, and if it is the primary's, whether the other streams stall too.

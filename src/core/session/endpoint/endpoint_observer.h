@@ -16,10 +16,13 @@ struct EndpointConfig {
   std::optional<GatewayId> preferred_gateway;  // Ranked first until the first activation.
   /// Where a restarted application that kept its own position continues, so that no index repeats or is skipped.
   std::optional<FrameIndex> next_frame_index;
-  std::uint64_t seed = 0;  // For the instance id and jitter. It must differ on each start.
-  Duration token_age{};    // Since `token` was issued, so that its renewal is requested at half-life.
+  std::uint64_t seed = 0;    // For the instance id and jitter. It must differ on each start.
+  Duration token_age{};      // Since `token` was issued, so that its renewal is requested at half-life.
+  WallTime start_wall_time;  // It orders two desktops that no gateway has seen together. 0 if unknown.
   /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host.
   std::shared_ptr<std::uint8_t> record_region;
+  /// `record_region` is a copy of the state of an instance that still runs.
+  bool has_running_predecessor = false;
   /// Called with each new list of the fleet's gateways. Returns further records of a predecessor, to be handed over.
   std::function<std::vector<EndpointRecord>(const std::vector<GatewayAddresses>&)> handle_gateways = [](const auto&) {
     return std::vector<EndpointRecord>{};

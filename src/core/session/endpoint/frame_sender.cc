@@ -8,6 +8,8 @@ namespace {
 // EndpointIo has no writability event, so a backlog is polled.
 constexpr Duration kPollInterval = 2ms;
 constexpr std::size_t kMaxQueuedSize = 4 * kMaxFrameSize.count;
+// Over 8 s at 60 fps. FramePositionStore::kHistoryLength has room for them and for as many later frames.
+constexpr FrameIndex kPredecessorIndexCount = 512;
 
 bool has_expired(const FrameDescriptor& descriptor, Timestamp now) {
   return now - descriptor.capture_time >= kFrameDeadline;
@@ -20,7 +22,8 @@ FrameSender::FrameSender(const EndpointConfig& config, PeerCipher& cipher, LossR
       reporter_(reporter),
       store_(config.token.claims.session_id, config.record_region),
       next_index_(config.next_frame_index.value_or(store_.get_next_index())),
-      is_position_certain_(config.next_frame_index.has_value()) {
+      is_position_certain_(config.next_frame_index.has_value()),
+      has_running_predecessor_(config.has_running_predecessor) {
   const FrameIndex stored_index = store_.get_next_index();
   for (FrameIndex index = stored_index - std::min(stored_index, FramePositionStore::kHistoryLength);
        index < std::min(stored_index, next_index_); ++index) {
@@ -28,7 +31,17 @@ FrameSender::FrameSender(const EndpointConfig& config, PeerCipher& cipher, LossR
   }
 }
 
+void FrameSender::skip_predecessor_indexes() {
+  const FrameIndex end_index = next_index_ + kPredecessorIndexCount;
+  losses_.add_range(next_index_, end_index, LossReason::encoder_skipped);
+  if (connection_ != nullptr) send_losses(next_index_);
+  for (; next_index_ < end_index; ++next_index_) store_.save_frame(next_index_, true);
+}
+
 FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
+  if (std::exchange(has_running_predecessor_, false) && (!undelivered_index_ || is_awaiting_position())) {
+    skip_predecessor_indexes();
+  }
   const FrameDescriptor descriptor{next_index_, compute_reference_distance(frame), std::min(frame.capture_time, now)};
   const std::optional<LossReason> loss_reason = find_loss_reason(frame, descriptor);
   const PayloadBytes size{std::ssize(frame.payload)};

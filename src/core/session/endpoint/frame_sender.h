@@ -50,6 +50,7 @@ class FrameSender {
   void acknowledge_outcomes(FrameIndex index);
   /// Ends the epoch, and discards the next frame index that the previous client reported.
   void handle_client_change(Timestamp now);
+  [[nodiscard]] std::optional<FrameIndex> get_client_next_index() const { return client_next_index_; }
   [[nodiscard]] bool has_unacknowledged_frames() const { return client_next_index_.value_or(0) < next_index_; }
   [[nodiscard]] const LossMap& get_losses() const { return losses_; }
 
@@ -66,6 +67,8 @@ class FrameSender {
     ByteVector payload;
   };
 
+  /// Leaves the next indexes to a predecessor, which takes them until a gateway replaces it.
+  void skip_predecessor_indexes();
   /// Returns where the outcomes of a client that has had none begin: at its start, unless a predecessor got further.
   [[nodiscard]] FrameIndex find_first_index(Timestamp client_start_time) const;
   [[nodiscard]] std::optional<LossReason> find_loss_reason(const EncodedFrame& frame,
@@ -82,7 +85,8 @@ class FrameSender {
   FramePositionStore store_;
   DesktopSideConnection* connection_ = nullptr;
   FrameIndex next_index_;
-  bool is_position_certain_;  // No other desktop instance has used `next_index_` with this client.
+  bool is_position_certain_;      // No other desktop instance has used `next_index_` with this client.
+  bool has_running_predecessor_;  // Until its indexes have been skipped, or are known.
   std::optional<Epoch> awaited_epoch_;
   std::optional<FrameIndex> last_encoded_index_;
   std::optional<FrameIndex> last_sent_index_;

@@ -14,6 +14,13 @@ struct KeyShare {
   Secret authenticator{};  // Proves that the sender has the session's broker secret, if there is one.
 };
 
+/// Follows a desktop's KeyShare in its payload, so that a client has it before it can accept that desktop. Release
+/// 0.2.0 ignores it.
+struct DesktopStart {
+  Duration instance_age{};
+  WallTime wall_time;
+};
+
 /// A SealedContent, sealed by PeerCipher.
 struct SealedMessage {
   ByteView bytes;
@@ -66,9 +73,18 @@ struct GrantAnswer {
   FrameIndex first_index = 0;  // The desktop's next index when it received the grant.
 };
 
+/// The last frames of a client that has not confirmed its desktop's close or its own replacement. Gateways keep it as a
+/// DeferredMessage. A frame without a notice is lost as `session_closed`.
+struct FinalOutcomes {
+  std::uint64_t desktop_instance_id = 0;
+  bool is_replaced = false;
+  FrameIndex end_index = 0;
+  std::vector<LossNotice> notices;
+};
+
 // An end ignores an alternative that it does not know.
 using DesktopToClient =
-    std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate, GrantAnswer>;
+    std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate, GrantAnswer, FinalOutcomes>;
 using ClientToDesktop =
     std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced>;
 

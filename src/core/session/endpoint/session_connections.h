@@ -51,8 +51,10 @@ class SessionConnections : public Interface {
     Connection* connection = find_connection(connection_handle);
     if (connection == nullptr) return;
     if (const auto message = Decoder(bytes).decode_value<typename Connection::Incoming>()) {
-      if (connection->get_phase() == ConnectionPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message))
+      if (connection->get_phase() == ConnectionPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message)) {
+        if (const auto* peer_message = std::get_if<PeerMessage>(&*message)) handle_late_message(*peer_message, now);
         return;
+      }
       std::visit(Overloaded{[&](const HelloRequest& /*request*/) {
                               if (!handover_deadline_)
                                 send_hello(*connection, now);  // A closed session must not displace its successor.
@@ -139,8 +141,10 @@ class SessionConnections : public Interface {
   /// Handles the stream messages that only this role receives.
   virtual void handle_role_message(Connection& connection, const typename Connection::Incoming& message,
                                    Timestamp now) = 0;
+  /// Handles a message that follows the gateway's Close.
+  virtual void handle_late_message(const PeerMessage& /*message*/, Timestamp /*now*/) {}
   /// Called after the Welcome and before the first heartbeat, unless the connection carries only handovers.
-  virtual void handle_connection_established(Connection& /*connection*/) {}
+  virtual void handle_connection_established(Connection& /*connection*/, Timestamp /*now*/) {}
   virtual void send_heartbeat(Connection& connection, Timestamp now) = 0;
   /// Called before a finished connection is removed. It must reset `primary_` if that is `connection`.
   virtual void retire_connection(Connection& connection, Timestamp now) = 0;
@@ -161,6 +165,9 @@ class SessionConnections : public Interface {
   virtual void handle_role_timeout(Timestamp now) = 0;
 
   [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
+  [[nodiscard]] Duration get_instance_age(Timestamp now) const {
+    return now + read_suspended_duration_() - start_time_;
+  }
   [[nodiscard]] const Token& get_token() const { return token_.get_token(); }
   /// After close_session, the session works as usual until it has delivered its data, and only then is_closing.
   [[nodiscard]] bool is_close_requested() const { return close_request_time_ != kNever; }
@@ -263,8 +270,7 @@ class SessionConnections : public Interface {
   }
 
   void send_hello(Connection& connection, Timestamp now) {
-    const Duration instance_age = now + read_suspended_duration_() - start_time_;
-    connection.send_common_message(Hello{instance_id_, instance_age, membership_digest_});
+    connection.send_common_message(Hello{instance_id_, get_instance_age(now), membership_digest_});
   }
 
   void send_due_hellos(Timestamp now) {
@@ -298,7 +304,7 @@ class SessionConnections : public Interface {
       connection.send_common_message(TokenRenewal{format_token(token_.get_latest_token())});
     }
     state_.set_error(std::nullopt);
-    handle_connection_established(connection);
+    handle_connection_established(connection, now);
     send_heartbeat(connection, now);
   }
 

@@ -104,6 +104,9 @@ bool GatewaySession::handle_desktop_message(SessionPeer& peer, PooledBuffer reco
                         [&](const ReservationRequest& request) { control_.reserve_slot(request, now); },
                         [&](const Activate& request) { control_.activate_flow(request, now); },
                         [&](const DetachClient& request) {
+                          if (const auto deferred = Decoder(body).decode_value<DeferredMessage>()) {
+                            peers_.defer_message(*deferred, now);
+                          }
                           if (connection != nullptr &&
                               connection->get_gateway_record().identity.connection_id == request.connection_id) {
                             peers_.close_peer(*peers_.get_client(), request.reason, now);

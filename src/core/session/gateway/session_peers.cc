@@ -80,6 +80,7 @@ void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp 
               .connection_id = is_desktop ? 0 : connection_->get_gateway_record().identity.connection_id});
   peer.stream.send_membership();
   if (connection_ != nullptr) connection_->set_desktop_attached(desktop_ != nullptr, now);
+  if (desktop_ == nullptr) send_deferred_message(peer);
   if (!is_desktop) return;
   // The previous desktop's exit closed its client's connection, whose final record may have reached neither end.
   for (const auto& other : peers_) {
@@ -101,6 +102,7 @@ bool SessionPeers::replace_peer(SessionPeer& current, SessionPeer& peer, Timesta
     if (current.stream.get_instance_start_time() <= peer.stream.get_instance_start_time()) {
       reason = CloseReason::replaced;
     } else if (current.stream.has_answered()) {
+      send_deferred_message(peer);
       close_peer(peer, CloseReason::replaced, now);
       return false;
     }
@@ -153,6 +155,7 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
   }
   if (&peer == client_) {
     peer.has_left_session = reason == CloseReason::session_closed || reason == CloseReason::replaced;
+    if (reason == CloseReason::replaced) send_deferred_message(peer);
     detach_client(reason, Role::client, now);
     return;
   }
@@ -220,6 +223,20 @@ void SessionPeers::check_access(Timestamp now) {
     if (const std::optional<CloseReason> refusal = peer->stream.check_access(now)) close_peer(*peer, *refusal, now);
   }
   close_ended_peers(now);
+}
+
+void SessionPeers::defer_message(const DeferredMessage& message, Timestamp now) {
+  if (!desktop_->stream.admit_message(PeerChannel::control, message.payload.size(), now)) return;
+  context_.deferred_messages.store_message(desktop_->stream.get_claims(), message);
+  for (const auto& peer : peers_) {
+    if (peer->has_left_session || peer.get() == client_) send_deferred_message(*peer);
+  }
+}
+
+void SessionPeers::send_deferred_message(SessionPeer& peer) {
+  if (peer.stream.get_claims().role != Role::client || !peer.stream.is_open()) return;
+  const auto payload = context_.deferred_messages.find_payload(peer.stream.get_claims(), peer.stream.get_instance_id());
+  if (payload) peer.stream.send_common_message(PeerMessage{PeerChannel::reliable, *payload});
 }
 
 void SessionPeers::send_membership() {

@@ -52,6 +52,8 @@ class SessionPeers {
   /// Closes the connections that the access policy refuses.
   void check_access(Timestamp now);
   /// Sends the fleet list to each attached peer whose copy is outdated.
+  /// `message` is from the attached desktop.
+  void defer_message(const DeferredMessage& message, Timestamp now);
   void send_membership();
 
   /// Sends due receipts, and removes closed connections. Call it at get_maintenance_time.
@@ -70,6 +72,7 @@ class SessionPeers {
   [[nodiscard]] SessionStatus get_status() const;
 
  private:
+  void send_deferred_message(SessionPeer& peer);
   /// Closes one of two peers in the same role, or asks `peer` to repeat its Hello. Returns whether `peer` may attach.
   [[nodiscard]] bool replace_peer(SessionPeer& current, SessionPeer& peer, Timestamp now);
   /// Closes each peer whose end another peer's token proves, because the policy may lack that end.

@@ -6,6 +6,7 @@
 #include "core/base/prefetch.h"
 #include "core/protocol/codec.h"
 #include "core/scheduler/flow_scheduler.h"
+#include "core/session/gateway/deferred_message_store.h"
 #include "core/session/gateway/gateway_core.h"
 #include "core/session/gateway/gateway_io.h"
 #include "core/session/gateway/gateway_tracer.h"
@@ -22,6 +23,7 @@ struct ShardContext {
   Encoder encoder;
   GatewayCounters counters;
   boost::unordered_flat_map<StreamId, FlowId> stream_flow_ids;
+  DeferredMessageStore deferred_messages;
 
   void count_rejection(Rejection rejection) { ++counters.rejection_counts[rejection]; }
 };

@@ -148,6 +148,7 @@ void FakeFleet::handle_record(GatewayId gateway_id, ByteView record) {
         gateway.outbox.emplace_back(LedgerReceipt{handover.handover_id});
       },
       [&](const DetachClient& detachment) {
+        if (detachment.connection_id == 0) return;  // It only carries a DeferredMessage.
         gateway.detachments.push_back(detachment);
         gateway.client.reset();
       },

@@ -66,7 +66,7 @@ class FrameOutcomesTest : public testing::Test {
     ClientRecord counts;
     for (const auto& [index, reason] : client.loss_reasons) {
       EXPECT_TRUE(outcomes_.emplace(index, reason).second) << "frame " << index << " has two outcomes";
-      if (!client.is_killed()) reported_indexes_.insert(index);
+      if (!client.is_killed() && &client != late_client_) reported_indexes_.insert(index);
       if (reason != LossReason::encoder_skipped)
         ++(reason ? counts.lost_frame_counts[*reason] : counts.shown_frame_count);
     }
@@ -115,7 +115,7 @@ class FrameOutcomesTest : public testing::Test {
       sum.lost_frame_counts += record.lost_frame_counts;
       is_complete = is_complete && (record.is_closed || record.identity.epoch == 0);
     }
-    EXPECT_TRUE(is_complete || std::ranges::any_of(fleet_.clients, &FleetClient::is_killed));
+    EXPECT_TRUE(is_complete || late_client_ != nullptr || std::ranges::any_of(fleet_.clients, &FleetClient::is_killed));
     EXPECT_LE(sum.shown_frame_count, totals_.shown_frame_count);
     if (!is_complete) return;
     EXPECT_EQ(sum.shown_frame_count, totals_.shown_frame_count);
@@ -139,7 +139,8 @@ class FrameOutcomesTest : public testing::Test {
   std::set<FrameIndex> reported_indexes_;                     // Those of a client that was not killed.
   std::set<FrameIndex> submitted_indexes_;
   ClientRecord totals_;
-  bool has_overlapping_faults_ = false;  // A second fault may keep the client's reason from the desktop.
+  const FleetClient* late_client_ = nullptr;  // It returned after its replacement, and could report nothing.
+  bool has_overlapping_faults_ = false;       // A second fault may keep the client's reason from the desktop.
 };
 
 TEST_F(FrameOutcomesTest, BothEndsLoseTheSameFramesAndNoIdleTickInSilentFailover) {
@@ -165,20 +166,6 @@ TEST_F(FrameOutcomesTest, EveryFrameHasOutcomeAtOneClientInTakeover) {
 
   EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
   EXPECT_THAT(list_reasons(), IsSubsetOf({"client_restarted", "no_gateway", "reference_lost"}));
-}
-
-// A silent predecessor may have shown the frames that were sent to it, so its successor begins after them.
-TEST_F(FrameOutcomesTest, KnownBugSuccessorOfOfflineClientLacksItsFirstOutcomes) {
-  fleet_.client_delay = 60ms;
-  start_session();
-  get_client().is_link_down = true;
-  fleet_.run_for(1s);
-  fleet_.start_client();
-  fleet_.run_for(100ms);
-  const FrameIndex index = get_desktop().session->get_next_frame_index();
-  fleet_.run_for(2s);
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_client().loss_reasons.contains(index)), "contains");
 }
 
 TEST_F(FrameOutcomesTest, CountsFramesThatAreLostAroundClientPause) {
@@ -217,6 +204,29 @@ TEST_F(FrameOutcomesTest, RestartedDesktopContinuesItsIndexesWhileConnecting) {
 
   EXPECT_EQ(outcomes_.at(index), LossReason::no_gateway);
   EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
+}
+
+TEST_F(FrameOutcomesTest, DesktopThatSubmitsBesideRunningPredecessorRepeatsNoIndex) {
+  fleet_.desktop_delay = 15ms;
+  start_session();
+  const FleetDesktop& predecessor = get_desktop();
+  const FrameIndex index = start_desktop().submit_frame(1'000, fleet_.get_time());
+  fleet_.run_for(2s);
+
+  EXPECT_GT(index, predecessor.submitted_sizes.rbegin()->first);
+  EXPECT_EQ(get_client().loss_reasons.size(), get_client().loss_reasons.rbegin()->first + 1);
+  EXPECT_THAT(get_client().loss_reasons, Contains(testing::Pair(index, LossReason::no_gateway)));
+  EXPECT_LT(get_client().session->get_statistics().lost_frame_counts[LossReason::desktop_restarted], 5);
+  EXPECT_EQ(get_client().loss_reasons.rbegin()->second, std::nullopt);
+}
+
+TEST_F(FrameOutcomesTest, DesktopThatAwaitsItsGrantBesideRunningPredecessorSkipsNoIndex) {
+  start_session();
+  start_desktop();
+  fleet_.run_for(2s);
+
+  EXPECT_THAT(get_client().loss_reasons, Not(Contains(testing::Pair(testing::_, LossReason::encoder_skipped))));
+  EXPECT_FALSE(get_desktop().submitted_sizes.empty());
 }
 
 // The index is returned before any contact, so nothing can tell this desktop from a session's first one.
@@ -345,8 +355,8 @@ TEST_F(FrameOutcomesTest, ClientThatReturnsDuringTheDesktopsCloseGetsEveryOutcom
   EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
 }
 
-// A close takes at most kMaxCloseDuration, and nothing keeps a closed session's last index.
-TEST_F(FrameOutcomesTest, KnownBugClientThatReturnsAfterTheDesktopsCloseLacksOutcomes) {
+TEST_F(FrameOutcomesTest, ClientThatReturnsAfterTheDesktopsCloseGetsEveryOutcome) {
+  frame_sizes_ = {1'000, 0};
   start_session();
   get_client().is_link_down = true;
   fleet_.run_for(12s);
@@ -354,8 +364,27 @@ TEST_F(FrameOutcomesTest, KnownBugClientThatReturnsAfterTheDesktopsCloseLacksOut
   run_fault(get_client().is_link_down, 5s);
   fleet_.run_for(5s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_client().loss_reasons.size(), get_desktop().submitted_sizes.size()),
-                          "loss_reasons");
+  EXPECT_EQ(get_client().loss_reasons.size(), get_desktop().submitted_sizes.size());
+  EXPECT_TRUE(get_client().session->is_closed());
+  EXPECT_EQ(get_client().last_event.cause, "session_closed");
+  finish_session();
+}
+
+TEST_F(FrameOutcomesTest, ClientThatMissedTheCloseStaysWithTheNextDesktop) {
+  start_session();
+  get_client().is_link_down = true;
+  get_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(14s);
+  get_desktop().kill_process();
+  start_desktop();
+  run_fault(get_client().is_link_down, 5s);
+  fleet_.run_for(3s);
+  get_desktop().kill_process();
+  fleet_.run_for(3s);
+  start_desktop();
+  fleet_.run_for(2s);
+
+  EXPECT_EQ(get_client().last_event.state, SessionState::active);
 }
 
 // No one else knows what a client has shown since its last record.
@@ -369,6 +398,36 @@ TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfKilledClient) {
 
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown_count, get_client().session->get_statistics().frame_count), "shown_count");
 }
+
+/// The parameters are whether the old client is paused or offline, and the milliseconds of that before and after the
+/// new client's start.
+class ClientTakeoverTest : public FrameOutcomesTest, public testing::WithParamInterface<std::tuple<bool, int, int>> {};
+
+TEST_P(ClientTakeoverTest, EveryFrameHasOutcomeAtOneClientIfTheOldOneReturns) {
+  const auto [is_paused, before_ms, after_ms] = GetParam();
+  frame_sizes_ = {1'000, 1'000, 0};
+  fleet_.client_delay = 40ms;
+  start_session();
+  FleetClient& old_client = get_client();
+  bool& is_faulty = is_paused ? old_client.is_paused : old_client.is_link_down;
+  is_faulty = true;
+  fleet_.run_for(before_ms * 1ms);
+  fleet_.start_client();
+  run_fault(is_faulty, after_ms * 1ms);
+  // A kernel answers with a reset once the gateway has closed the socket.
+  for (GatewayId gateway_id = 0; gateway_id < 3 && after_ms > 1'000; ++gateway_id) old_client.reset_streams(gateway_id);
+  fleet_.run_for(4s);
+  EXPECT_EQ(old_client.last_event.cause, "replaced");
+  late_client_ = &old_client;
+  finish_session();
+
+  EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
+  EXPECT_THAT(list_reasons(), Not(Contains("gateway_failed")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ClientTakeoverTest,
+                         testing::Combine(testing::Bool(), testing::Values(100, 1'000, 13'000),
+                                          testing::Values(400, 900, 2'000)));
 
 class FrameOutcomesPropertyTest : public FrameOutcomesTest, public testing::WithParamInterface<int> {
  protected:

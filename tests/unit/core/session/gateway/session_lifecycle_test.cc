@@ -291,8 +291,22 @@ TEST_F(SessionLifecycleTest, DesktopClosesPromptlyIfItsReachableClientSendsNoEar
   EXPECT_TRUE(desktop_.session->is_closed());
 }
 
-// The client retires the younger desktop, which then replaces the older one at a gateway.
-TEST(DesktopOrderTest, KnownBugOlderDesktopTakesOverDuringOutageOfItsSuccessor) {
+TEST(DesktopOrderTest, RestartedDesktopIsAcceptedDespiteSlowWallClock) {
+  TestFleet fleet(2);
+  FleetDesktop& older = fleet.start_desktop();
+  const FleetClient& client = fleet.start_client();
+  fleet.run_for(1s);
+  older.kill_process();
+  fleet.wall_clock_error = -1h;
+  fleet.start_desktop();
+  fleet.run_for(1s);
+  const std::uint64_t shown_count = client.session->get_statistics().frame_count;
+  fleet.run_for(1s);
+
+  EXPECT_GT(client.session->get_statistics().frame_count, shown_count);
+}
+
+TEST(DesktopOrderTest, OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor) {
   TestFleet fleet(2);
   FleetDesktop& older = fleet.start_desktop();
   older.is_link_down = true;
@@ -310,7 +324,7 @@ TEST(DesktopOrderTest, KnownBugOlderDesktopTakesOverDuringOutageOfItsSuccessor) 
   fleet.run_for(1s);
 
   EXPECT_EQ(older.last_event.cause, "replaced");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(client.session->get_statistics().frame_count, shown_count), "shown_count");
+  EXPECT_GT(client.session->get_statistics().frame_count, shown_count);
 }
 
 TEST(DistantEndTest, ClosingClientCausesNoMove) {

@@ -86,6 +86,7 @@ TestFleet::TestFleet(GatewayId gateway_count) {
 EndpointConfig TestFleet::create_config(Role role, const FleetEnd& end) const {
   EndpointConfig config{.token = FakePolicy::create_token(1, role),
                         .seed = desktops.size() + clients.size(),
+                        .start_wall_time = WallTime{24h + get_time().time_since_epoch() + wall_clock_error},
                         .broker_secret = broker_secret,
                         .read_suspended_duration = [&end] { return end.suspended_duration; }};
   for (GatewayId gateway_id = 0; gateway_id < hosts_.size(); ++gateway_id) {
@@ -97,6 +98,7 @@ EndpointConfig TestFleet::create_config(Role role, const FleetEnd& end) const {
 FleetDesktop& TestFleet::start_desktop(std::shared_ptr<std::uint8_t> region) {
   FleetDesktop& desktop = desktops.emplace_back(*this);
   EndpointConfig config = create_config(Role::desktop, desktop);
+  config.has_running_predecessor = region && desktops.size() > 1 && !desktops[desktops.size() - 2].is_killed();
   config.record_region = std::move(region);
   desktop.session = create_desktop_session(config, {}, desktop, desktop, get_time());
   desktop.endpoint_ = desktop.session.get();

@@ -106,8 +106,9 @@ class TestFleet {
   /// Returns the newest ClientRecord of each connection in any gateway's ledger.
   [[nodiscard]] std::map<ConnectionId, ClientRecord> merge_client_records() const;
 
-  ByteVector broker_secret;  // Of the next end that starts.
-  Duration desktop_delay{};  // One way.
+  ByteVector broker_secret;     // Of the next end that starts.
+  Duration wall_clock_error{};  // Of the same.
+  Duration desktop_delay{};     // One way.
   Duration client_delay{};
 
  private:
