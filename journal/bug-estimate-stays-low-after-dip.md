@@ -1,8 +1,4 @@
-# The link estimate stayed low after a dip (open)
-
-The fix below is in commit 5b6c620, and is undone. With it, the short audit broke `flow_burst` on its 4 Mbps link in 2 of 3
-runs, against 1 of 62 for release 0.2.0. That link has a small bucket, so this fix is the probable cause, but that is not
-proven. The test is expected to fail.
+# The link estimate stayed low after a dip
 
 - **Found by:** An independent check of recorded traffic.
 - **Symptom:** With 1 ms of jitter, a 100 Mbps link was estimated at 5 Mbps 30 s after a dip to 2 Mbps.
@@ -17,4 +13,5 @@ proven. The test is expected to fail.
 - **Test:** `RateControlTest.EvenFramesRegainTheLinkAfterADipThroughJitter`.
 - **Failed attempts:** Subtracting the whole transmission time of the base delay's sample left no predicted delay at
   about 4 Mbps, and one real session in six stayed there. Growth during congestion loss broke `link_rate` behind a
-  policer.
+  policer. The first version, in commit 5b6c620, broke `flow_burst` in 2 of 3 short audits and was undone. It made
+  unproven growth common, which [other faults](bug-small-bucket-raises-peak-rate.md) then took for proven.

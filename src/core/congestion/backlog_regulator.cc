@@ -56,8 +56,8 @@ constexpr double kMaxFairnessGain = 2;
 /// this fraction of its mean rate.
 constexpr double kTrialRateStep = 0.05;
 constexpr double kMaxTrialRateGain = 1.3;
-/// Probes that a busy uplink has slowed prove too low a peak rate. So until the link is first saturated, a flow without
-/// longer pauses has no such limit. That ends before promise 3 bounds its bursts.
+/// Probes that a busy uplink has slowed prove too low a peak rate. So until the link is first saturated or stretches a
+/// train, a flow without longer pauses has no such limit.
 constexpr Duration kPeakSearchDuration = 1200ms;
 constexpr Duration kMaxSlowStartPause = 6ms;
 /// Per second. A policer's bucket hides an excess for a long time, and then drops all of it.
@@ -119,6 +119,7 @@ void BacklogRegulator::add_report(const DeliveryReport& report, const DelayEstim
 
   detect_overflow(report.losses, decision);
   detect_standing_queue(queue_delay, delays.get_min_round_trip());
+  if (decision.max_peak_rate < decision.peak_rate * kMakeUpPacingGain) slow_start_end_time_ = now;
   const bool is_slow_start = now < slow_start_end_time_;
   const DeliverySample& newest = report.samples.back();
   const bool has_paused =

@@ -18,6 +18,7 @@ struct ProbeRequest {
 
 struct RateDecision {
   WireRate peak_rate = kInitialCapacity;        // At which the link delivers one frame.
+  double unproven_gain = 1;                     // By which it exceeds what the link has delivered.
   WireRate max_peak_rate = kMaxCapacity;        // An upper bound of it, if a recent train gave one.
   WireRate budget = kInitialCapacity;           // The limit of the mean rate of all datagrams.
   WireRate pacing_rate = kInitialCapacity;      // Within a frame.

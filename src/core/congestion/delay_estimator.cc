@@ -34,6 +34,9 @@ constexpr Duration kEvenSpacingLifetime = 3s;
 constexpr double kMinOwnDrainFraction = 0.96;
 /// A base delay that was raised for a slewing clock may include a queue, until an idle moment in this time corrects it.
 constexpr Duration kBaseIncreaseLifetime = 3s;
+/// Other traffic delays over a third of the datagrams that follow a pause. A late host delays a few.
+constexpr int kScorePerWait = 2;
+constexpr int kMaxOtherTrafficScore = 12;
 /// Of kernel timestamps and send calls.
 constexpr Duration kMinTimingError = 80us;
 
@@ -65,6 +68,7 @@ void DelayEstimator::add_report(const DeliveryReport& report, WireRate peak_rate
   for (const DeliverySample& sample : report.samples) {
     const Timestamp departure_time = sample.arrival_time - base_.get_value().delay;
     detect_even_spacing(sample, now);
+    detect_other_traffic(sample);
     if (sample.is_probe) probe_finish_time_ = departure_time;
     // A sample shows the path's own delay unless it waited behind earlier ones.
     if (sample.first_send_time >= std::max(own_finish_time_, probe_finish_time_) &&
@@ -157,6 +161,19 @@ void DelayEstimator::measure_jitter(const DeliverySample& sample, Duration forei
   compression_ = was_held ? std::min(compression_ + decrease, kMaxJitter) : 0ns;
   compression_maxima_[0] = std::max(compression_maxima_[0], compression_);
 }
+
+/// Unlike the foreign queue delay, this needs no peak rate, so a fall of the capacity does not mislead it.
+void DelayEstimator::detect_other_traffic(const DeliverySample& sample) {
+  if (!previous_ || sample.follows_loss || compute_excess_delay(sample.first_send_time, previous_->arrival_time) > 0ns)
+    return;
+  const Duration max_own_delay = sample.size / kMinLinkRate + kReturnDelayError + 2 * return_range_.get_range();
+  const bool has_waited = compute_excess_delay(sample.send_time, sample.arrival_time) > max_own_delay;
+  // The transmission of a larger sample may hide a wait.
+  if (!has_waited && sample.size >= kMinTimedSize) return;
+  other_traffic_score_ = std::clamp(other_traffic_score_ + (has_waited ? kScorePerWait : -1), 0, kMaxOtherTrafficScore);
+}
+
+bool DelayEstimator::has_other_traffic() const { return other_traffic_score_ > kScorePerWait; }
 
 void DelayEstimator::detect_even_spacing(const DeliverySample& sample, Timestamp now) {
   if (!previous_ || previous_->train_id != sample.train_id || sample.size < kMinTimedSize) return;

@@ -38,6 +38,8 @@ class DelayEstimator {
   [[nodiscard]] Duration get_jitter() const;
   /// Returns the error of an interval between two arrivals, which other traffic's bursts also raise.
   [[nodiscard]] Duration get_timing_error() const;
+  /// Returns whether several recent datagrams waited in a queue that held none of this flow's.
+  [[nodiscard]] bool has_other_traffic() const;
   /// Returns whether the latest report moved the base delay to a longer route.
   [[nodiscard]] bool has_longer_route() const { return has_longer_route_; }
   /// Returns whether both directions have recently become slower, but not yet for long enough to tell.
@@ -66,6 +68,7 @@ class DelayEstimator {
   };
 
   void update_base_delay(const DeliveryReport& report, WireRate peak_rate, Timestamp now);
+  void detect_other_traffic(const DeliverySample& sample);
   void detect_even_spacing(const DeliverySample& sample, Timestamp now);
   void measure_jitter(const DeliverySample& sample, Duration foreign_delay, WireRate peak_rate, Timestamp now);
   [[nodiscard]] bool detect_longer_route(Duration return_delay, Timestamp now);
@@ -96,6 +99,7 @@ class DelayEstimator {
   WireRate interval_rate_;  // Between the latest two arrivals of a train.
   Timestamp even_spacing_time_ = Timestamp::min();
   int even_interval_count_ = 0;
+  int other_traffic_score_ = 0;
   bool is_spacing_even_ = false;
   bool has_longer_route_ = false;
 };

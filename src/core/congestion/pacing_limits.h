@@ -9,6 +9,8 @@ namespace vuora {
 inline constexpr double kPeakPacingGain = 1.14;
 /// Promise 3 bounds the bursts from 3 s after a start or a change of the link. This leaves some of that time unused.
 inline constexpr Duration kSettlingTime = 2700ms;
+/// The slowest link that the promises cover. A lower carried estimate comes from an outage.
+inline constexpr WireRate kMinLinkRate = WireRate::from_mbps(0.5);
 /// Two packets, below which no shaper can set its bucket. Any link may have it, until it shows otherwise.
 inline constexpr WireBytes kMinBucketSize{3'200};
 /// The largest token bucket that the gateway looks for.

@@ -1,6 +1,7 @@
 #include "core/congestion/peak_rate_controller.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace vuora {
@@ -22,6 +23,9 @@ constexpr double kProbePacingGain = 2;
 /// The peak rate grows this slowly while it limits the flow and no train has measured it for this long.
 constexpr double kUnprovenGrowthPerSecond = 0.1;
 constexpr Duration kUnprovenGrowthDelay = 1s;
+/// While the link does not delay the trains, that growth doubles in this time, up to this factor.
+constexpr Duration kGrowthDoublingTime = 500ms;
+constexpr double kMaxGrowthFactor = 6;
 /// It stays under promise 3's 1.25 times what the link has delivered.
 constexpr double kMaxUnprovenGain = 1.2;
 /// Flows that share a link leave it to one of them for a train at least this often.
@@ -51,6 +55,7 @@ WireBytes PeakRateController::activate_path(const PathEstimate& carried, Timesta
 
 WireBytes PeakRateController::start_probing(Timestamp now) {
   is_probing_ = true;
+  unproven_gain_ = 1;
   probing_deadline_ = now + kSettlingTime;
   prober_ = {};
   return prober_.start_probing();
@@ -70,6 +75,7 @@ WireRate PeakRateController::compute_max_shaper_rate() const {
 void PeakRateController::add_report(const DeliveryReport& report, const DelayEstimator& delays, Timestamp now) {
   const WireRate previous_rate = get_drain_rate();
   report_time_ = now;
+  previous_unproven_gain_ = unproven_gain_;
   filter_.add_report(report, delays);
   const WireRate max_shaper_rate = compute_max_shaper_rate();
   for (const DeliverySample& sample : report.samples) shaper_.add_sample(sample, delays, max_shaper_rate);
@@ -84,6 +90,8 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
   max_rate_.add_sample(get_rate(), now);
   has_fallen_ = get_drain_rate() < previous_rate * kMeasuredFallRatio;
   if (has_fallen_ || get_rate() > previous_rate * kMeasuredRiseRatio) unproven_gain_ = 1;
+  // A smaller fall takes the unproven part first.
+  if (get_rate() < previous_rate) unproven_gain_ = std::max(unproven_gain_ * (get_rate() / previous_rate), 1.0);
 }
 
 WireBytes PeakRateController::continue_probing(const DeliveryReport& report, const DelayEstimator& delays,
@@ -112,6 +120,9 @@ WireBytes PeakRateController::continue_probing(const DeliveryReport& report, con
 
 void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetStatus& budget,
                                    const RateDecision& decision, Duration interval, Timestamp now) {
+  // A policer drops, and never delays.
+  const bool is_undelayed = filter_.are_trains_undelayed() && decision.max_random_loss_rate >= 1;
+  if (has_fallen_ || !is_undelayed) undelayed_duration_ = {};
   if (has_fallen_ || is_shaped()) return;
   const WireRate rate = get_rate();
   const double growth = kUnprovenGrowthPerSecond * to_seconds(std::min(interval, kReactionDelay));
@@ -120,7 +131,10 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   const WireRate carried_rate = decision.max_random_loss_rate < 1
                                     ? budget.delivery_rate
                                     : std::min(covered_rate_.get_rate(), budget.delivery_rate / kMeasuredFallRatio);
-  if (has_no_queue) unproven_gain_ = std::clamp(rate / std::max(carried_rate, kMinCapacity), 1.0, unproven_gain_);
+  // `carried_rate` counts by send times, so it includes the bytes that are queued.
+  const double carried_gain = rate / std::max(carried_rate, kMinCapacity) *
+                              (1 + (to_seconds(delays.get_queue_delay()) / to_seconds(2 * kReactionDelay)));
+  if (has_no_queue) unproven_gain_ = std::clamp(carried_gain, 1.0, unproven_gain_);
   if (has_no_queue && delays.get_jitter() < kMaxTargetJitter && carried_rate > rate) {
     // Soon after a fall the delivery rate is stale, so the peak rate only approaches it.
     filter_.set_rate(std::clamp(carried_rate, rate * (1 + (2 * growth)), rate * (1 + (3 * growth))));
@@ -130,9 +144,17 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
   const bool is_rate_filled =
       budget.delivery_rate > decision.content_rate * kLimitedFraction && rate < budget.share_limit;
   const bool is_trial_safe = delays.get_jitter() < kMaxTargetJitter || decision.content_rate < kLightFlowRateLimit * 2;
-  if (is_rate_filled && is_trial_safe && unproven_gain_ < kMaxUnprovenGain &&
-      now > filter_.get_measurement_time() + kUnprovenGrowthDelay && (has_no_queue || budget.is_competing)) {
-    filter_.set_rate(rate * (1 + growth));
+  // So does a bucket that the link may have. Such frames count as measurements, but bound the rate only from below.
+  if (has_no_queue && is_undelayed) undelayed_duration_ += std::min(interval, kReactionDelay);
+  if (!is_rate_filled) undelayed_duration_ = {};
+  const bool is_unbounded = undelayed_duration_ > 0ns || now > filter_.get_measurement_time() + kUnprovenGrowthDelay;
+  // A gain over kPeakPacingGain raises the pacing rate, which a past peak of `carried_rate` does not justify.
+  const double max_growth =
+      std::max(kPeakPacingGain / unproven_gain_, kMaxUnprovenGain / std::max(unproven_gain_, carried_gain));
+  if (is_rate_filled && is_trial_safe && max_growth > 1 && is_unbounded && (has_no_queue || budget.is_competing)) {
+    const double factor = std::exp2(
+        std::min(to_seconds(undelayed_duration_) / to_seconds(kGrowthDoublingTime), std::log2(kMaxGrowthFactor)));
+    filter_.set_rate(rate * std::min(1 + (growth * factor), max_growth));
     unproven_gain_ *= get_rate() / rate;
   }
 }
@@ -163,8 +185,10 @@ bool PeakRateController::needs_bucket_test(const DelayEstimator& delays, bool is
 }
 
 void PeakRateController::revert_unproven_growth(WireRate delivery_rate) {
-  const WireRate proven_rate = std::max(get_rate() / std::exchange(unproven_gain_, 1), delivery_rate);
-  filter_.set_rate(std::min(get_rate(), proven_rate));
+  const WireRate proven_rate = get_rate() / unproven_gain_;
+  // `delivery_rate` counts by send times, so it includes what has built the queue.
+  filter_.set_rate(std::clamp(delivery_rate, proven_rate, get_rate()));
+  unproven_gain_ = std::max(get_rate() / proven_rate, 1.0);
 }
 
 void PeakRateController::handle_missed_hold_cycle(WireRate delivery_rate) {
@@ -190,6 +214,14 @@ WireRate PeakRateController::compute_pacing_rate(const BudgetStatus& budget, con
   return std::max(rate, kMinLinkRate);
 }
 
+WireRate PeakRateController::compute_upper_bound(const DelayEstimator& delays) const {
+  // Without jitter, a queue or a bucket, any datagram would show a much faster link.
+  const bool is_rise_visible = 2 * delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue &&
+                               filter_.get_bucket_size() == WireBytes{};
+  const double max_gain = kMeasuredRiseRatio + (get_rate() / (kMinTimedSize / delays.get_timing_error()) / 4);
+  return std::min(filter_.get_upper_bound(), is_rise_visible ? get_rate() * max_gain : kMaxCapacity);
+}
+
 void PeakRateController::update_decision(RateDecision& decision, const DelayEstimator& delays,
                                          const BudgetStatus& budget, Duration own_delay) const {
   if (is_probing_ && !is_shaped()) {
@@ -199,11 +231,9 @@ void PeakRateController::update_decision(RateDecision& decision, const DelayEsti
     return;
   }
   decision.peak_rate = get_rate();
-  // Without jitter, a queue or a bucket, any datagram would show a much faster link.
-  const bool is_rise_visible = 2 * delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue &&
-                               filter_.get_bucket_size() == WireBytes{};
-  const double max_gain = kMeasuredRiseRatio + (get_rate() / (kMinTimedSize / delays.get_timing_error()) / 4);
-  decision.max_peak_rate = std::min(filter_.get_upper_bound(), is_rise_visible ? get_rate() * max_gain : kMaxCapacity);
+  decision.unproven_gain = unproven_gain_;
+  // Other traffic delays a train on a link of any capacity.
+  decision.max_peak_rate = delays.has_other_traffic() ? kMaxCapacity : compute_upper_bound(delays);
   decision.shaper_rate = is_shaped() ? shaper_.get_rate() : WireRate{};
   decision.bucket_size = is_shaped() ? shaper_.get_bucket_size() : WireBytes{};
   decision.pacing_rate = compute_pacing_rate(budget, decision, own_delay);

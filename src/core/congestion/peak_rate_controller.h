@@ -12,8 +12,6 @@
 
 namespace vuora {
 
-/// The slowest link that the promises cover. A lower carried estimate comes from an outage.
-inline constexpr WireRate kMinLinkRate = WireRate::from_mbps(0.5);
 /// Frames of a few datagrams. It is also the encoder's rate until the first probe is reported.
 inline constexpr WireRate kLightFlowRateLimit = WireRate::from_mbps(2);
 /// The feedback interval and an encoder's lag.
@@ -65,12 +63,13 @@ class PeakRateController {
   void limit_fall(WireRate min_rate) {
     if (get_rate() >= min_rate || filter_.is_rate_serialized()) return;
     filter_.set_rate(min_rate);
+    unproven_gain_ = std::max(unproven_gain_, previous_unproven_gain_);
     has_fallen_ = false;
   }
   /// Call when a radio's hold has released less than the flow had queued.
   void handle_missed_hold_cycle(WireRate delivery_rate);
-  /// Sets `peak_rate`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`. `own_delay` is the queue
-  /// that the flow's own bytes explain.
+  /// Sets `peak_rate`, `unproven_gain`, `max_peak_rate`, `shaper_rate`, `pacing_rate` and `max_own_queue`.
+  /// `own_delay` is the queue that the flow's own bytes explain.
   void update_decision(RateDecision& decision, const DelayEstimator& delays, const BudgetStatus& budget,
                        Duration own_delay) const;
 
@@ -78,6 +77,8 @@ class PeakRateController {
   /// Returns the rate that video may fill while is_probing, or 0.
   [[nodiscard]] WireRate get_proven_rate() const;
   [[nodiscard]] WireRate get_rate() const { return filter_.get_rate(); }
+  /// Returns the highest rate that the latest train permits if it had the link to itself, or kMaxCapacity.
+  [[nodiscard]] WireRate compute_upper_bound(const DelayEstimator& delays) const;
   /// Returns the rate at which the link's queue drains, which a shaper keeps under the peak rate.
   [[nodiscard]] WireRate get_drain_rate() const { return std::min(get_rate(), shaper_.get_rate()); }
   /// Returns the highest recent rate. On a shared link, it is that of the whole link.
@@ -107,8 +108,10 @@ class PeakRateController {
   WireRate previous_rate_;                      // Of a shaper that is probed again.
   Timestamp report_time_;
   Timestamp probing_deadline_ = Timestamp::min();
-  WireBytes first_train_size_;  // Of a repeated probing, until it is requested.
-  double unproven_gain_ = 1;    // By which the rate has grown without a measurement.
+  WireBytes first_train_size_;         // Of a repeated probing, until it is requested.
+  double unproven_gain_ = 1;           // By which the rate has grown without a measurement.
+  double previous_unproven_gain_ = 1;  // Before the latest report.
+  Duration undelayed_duration_{};      // For which the flow has filled its rate, and the link has not delayed it.
   bool is_probing_ = false;
   bool has_fallen_ = false;
 };

@@ -14,6 +14,8 @@ constexpr Duration kSegmentDuration = 15ms;
 constexpr double kErrorsPerMeasurement = 3;
 /// A segment that was sent over this many timing errors can show the gain of the pacing rate over the estimate.
 constexpr int kErrorsPerPacedSegment = 16;
+/// A bucket hides the pacing gain in a train of up to this multiple of its size.
+constexpr std::int64_t kBucketsPerPacedTrain = 8;
 /// The estimate moves after this many segments, or after two that together last kEvidenceDuration.
 constexpr double kEvidenceSegmentCount = 3;
 constexpr Duration kEvidenceDuration = 25ms;
@@ -37,6 +39,10 @@ constexpr double kAveragedSegmentCount = 8;
 
 Duration scale_duration(Duration duration, double factor) { return from_seconds(to_seconds(duration) * factor); }
 
+Duration compute_interval(const DeliverySample& sample, const DeliverySample& previous) {
+  return std::clamp<Duration>(sample.arrival_time - previous.arrival_time, 1ns, 10s);
+}
+
 }  // namespace
 
 void PeakRateFilter::add_report(const DeliveryReport& report, const DelayEstimator& delays) {
@@ -59,25 +65,30 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
   const bool continues_train = previous && previous->train_id == sample.train_id;
   if (!continues_train) {
     finish_segment(delays);
+    if (previous) record_train_end(*previous, delays);
     if (sample.send_time > evidence_.send_time + kSettlingTime) evidence_ = {};
     bound_start_time_ = expected_finish_time_ = sample.first_send_time;
     train_size_ = bound_start_size_ = {};
+    spacing_ = {};
   }
   const Timestamp finish_time = std::max(expected_finish_time_ + sample.size / rate_,
                                          sample.return_time + std::min(sample.size, sample.burst_size) / rate_);
   const Duration excess_delay = delays.compute_excess_delay(sample.send_time, sample.arrival_time);
   // The base delay includes the transmission of its own sample, at the old rate or at the new.
-  if (serialization_.add_sample(sample.burst_size - delays.get_base_size() / 2, excess_delay) &&
-      serialization_.get_rate() * kMinStretchRatio < rate_) {
+  const bool is_serialized = serialization_.add_sample(sample.burst_size - delays.get_base_size() / 2, excess_delay);
+  // A standing queue can give such delays too, but then the arrivals are closer together than that rate permits.
+  if (is_serialized && serialization_.get_rate() * kMinStretchRatio < rate_ && previous &&
+      2 * compute_interval(sample, *previous) > sample.size / serialization_.get_rate()) {
     set_rate(serialization_.get_rate());
     evidence_ = {};
     is_exact_ = true;
   }
+  if (continues_train && train_size_ > get_bucket_size()) update_spacing(sample, *previous);
   // A lost datagram may or may not have taken its time on the link.
   if (continues_train && !sample.follows_loss && train_size_ > get_bucket_size()) {
     if (segment_.size == WireBytes{}) segment_.start_delay = excess_delay_;
     segment_.size += sample.size;
-    const Duration interval = std::clamp<Duration>(sample.arrival_time - previous->arrival_time, 1ns, 10s);
+    const Duration interval = compute_interval(sample, *previous);
     segment_.arrival_duration += interval;
     segment_.min_rate = std::max(segment_.min_rate, sample.size / (interval + jitter));
     if (interval > jitter) segment_.max_rate = std::min(segment_.max_rate, sample.size / (interval - jitter));
@@ -104,6 +115,17 @@ void PeakRateFilter::add_sample(const DeliverySample& sample, const DelayEstimat
                 delays.compute_min_rate(train_size_ - bound_start_size_ - get_bucket_size(), bound_start_time_,
                                         sample.arrival_time),
                 delays.compute_min_rate(sample.burst_size - get_bucket_size(), sample.send_time, sample.arrival_time)});
+}
+
+void PeakRateFilter::record_train_end(const DeliverySample& sample, const DelayEstimator& delays) {
+  constexpr int kAveragedTrainCount = 8;
+  if (train_size_ < kMinTimedSize) return;
+  // The base delay includes the transmission of its own sample. Beyond the jitter, a small datagram would be faster.
+  const Duration hidden_delay = std::min(delays.get_base_size() / rate_, delays.get_jitter());
+  const Duration expected_delay = std::max(expected_finish_time_ - sample.send_time - hidden_delay, 0ns);
+  const Duration delay = std::clamp(excess_delay_ - delays.get_jitter() / 2, -expected_delay, 2 * expected_delay);
+  mean_end_delay_ += (delay - mean_end_delay_) / kAveragedTrainCount;
+  mean_expected_end_delay_ += (expected_delay - mean_expected_end_delay_) / kAveragedTrainCount;
 }
 
 WireBytes PeakRateFilter::get_bucket_size() const {
@@ -144,15 +166,11 @@ void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
   WireRate lower_bound = segment.lower_bound;
   // Behind a queue, only the spacing of the arrivals counts. Batching can shorten it, but not below that of the sends.
   const Duration min_send_duration = std::min(kSegmentDuration / 2, kErrorsPerPacedSegment * timing_error);
-  // A bucket hides the pacing gain until a train of about eight times its size has emptied it.
-  const bool may_use_tokens =
-      train_size_ < get_bucket_size() * 8 && segment.start_delay < timing_error + kSegmentDuration / 8;
+  const bool has_waited = segment.start_delay >= timing_error + kSegmentDuration / 8;
+  const bool may_use_tokens = train_size_ < get_bucket_size() * kBucketsPerPacedTrain && !has_waited;
   const bool is_paced =
       is_measurement && !may_use_tokens && segment.send_duration >= std::max(min_send_duration, timing_error);
-  if (is_paced) {
-    lower_bound =
-        std::max(lower_bound, segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin / 2));
-  }
+  if (is_paced) lower_bound = std::max(lower_bound, compute_paced_rate(segment, has_waited, margin / 2));
   const Duration min_duration = segment.arrival_duration - margin;
   const bool has_queue = excess_delay_ > margin + kSegmentDuration / 8;
   if (segment.size > WireBytes{}) {
@@ -206,14 +224,36 @@ void PeakRateFilter::finish_segment(const DelayEstimator& delays) {
     // Jitter stretches the intervals that remain between losses, but only a slower link also builds a queue.
     const bool is_explained = error < 0 && segment.part_count > 1 && delays.get_queue_delay() < timing_error;
     if (is_paced && !is_explained &&
-        segment.send_duration < scale_duration(segment.size / rate_, has_queue ? kExactRateRatio : 1))
-      set_rate(rate_ * (1 + (error / kAveragedSegmentCount)));
+        segment.send_duration < scale_duration(segment.size / rate_, has_queue ? kExactRateRatio : 1)) {
+      // An error beyond the pacing gain comes from arrivals that a stall has merged.
+      set_rate(rate_ * (1 + (std::min(error, kPeakPacingGain - 1) / kAveragedSegmentCount)));
+    }
   }
   if (previous_ && segment.size > WireBytes{}) {
     // The next segment must not inherit a bound from before a fall of the capacity.
     bound_start_time_ = previous_->send_time;
     bound_start_size_ = train_size_ - std::min(previous_->burst_size, train_size_);
   }
+}
+
+void PeakRateFilter::update_spacing(const DeliverySample& sample, const DeliverySample& previous) {
+  const Duration interval = compute_interval(sample, previous);
+  // A lost datagram counts as at most one of the same size, and never as faster than `rate_`.
+  const WireBytes size = sample.follows_loss ? std::clamp(rate_ * interval, sample.size, sample.size * 2) : sample.size;
+  const WireBytes kept_size = std::clamp(get_bucket_size() * kBucketsPerPacedTrain - size, WireBytes{}, spacing_.size);
+  const double weight = static_cast<double>(kept_size.count) / std::max(static_cast<double>(spacing_.size.count), 1.0);
+  spacing_ = {
+      .size = kept_size + size,
+      .arrival_duration = scale_duration(spacing_.arrival_duration, weight) + interval,
+      .send_duration = scale_duration(spacing_.send_duration, weight) + (sample.send_time - previous.send_time)};
+}
+
+WireRate PeakRateFilter::compute_paced_rate(const Segment& segment, bool has_waited, Duration margin) const {
+  const WireRate rate = segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin);
+  if (has_waited || spacing_.size <= segment.size) return rate;
+  // A train that is no faster than the link leaves tokens in the bucket, however long it is. They pass a few datagrams
+  // as the pacer has bunched them, so a short segment counts only together with the intervals before it.
+  return std::min(rate, spacing_.size / (std::max(spacing_.arrival_duration, spacing_.send_duration) + margin));
 }
 
 void PeakRateFilter::add_evidence(WireRate rate, const Segment& segment) {

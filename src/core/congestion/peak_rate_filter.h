@@ -33,6 +33,9 @@ class PeakRateFilter {
   [[nodiscard]] Timestamp get_verification_time() const { return verification_time_; }
   /// Returns when the latest train that was long enough to be a measurement left.
   [[nodiscard]] Timestamp get_measurement_time() const { return measurement_time_; }
+  /// Returns whether recent trains have ended with almost none of the delay that the estimate predicts. The link is
+  /// then faster, or has a bucket that these trains are too short to empty.
+  [[nodiscard]] bool are_trains_undelayed() const { return 4 * mean_end_delay_ < mean_expected_end_delay_; }
 
  private:
   struct Segment {
@@ -48,6 +51,13 @@ class PeakRateFilter {
     int part_count = 1;  // Losses divide the segment, and each part has its own timing error.
   };
 
+  /// Decaying sums over the latest intervals of a train.
+  struct Spacing {
+    WireBytes size;
+    Duration arrival_duration{};
+    Duration send_duration{};
+  };
+
   /// Consecutive segments that contradict the estimate in one direction.
   struct Evidence {
     int segment_count = 0;
@@ -60,7 +70,12 @@ class PeakRateFilter {
 
   void add_sample(const DeliverySample& sample, const DelayEstimator& delays);
   void judge_first_sample(const DeliverySample& sample, Duration excess_delay, Duration timing_error);
+  void record_train_end(const DeliverySample& sample, const DelayEstimator& delays);
   void finish_segment(const DelayEstimator& delays);
+  void update_spacing(const DeliverySample& sample, const DeliverySample& previous);
+  /// Returns the rate that `segment` proves by its spacing. `has_waited` is whether the link delayed the sample before
+  /// it.
+  [[nodiscard]] WireRate compute_paced_rate(const Segment& segment, bool has_waited, Duration margin) const;
   void add_evidence(WireRate rate, const Segment& segment);
 
   WireRate rate_ = kInitialCapacity;
@@ -74,8 +89,11 @@ class PeakRateFilter {
   Timestamp measurement_time_ = Timestamp::min();
   Timestamp doubt_time_ = Timestamp::min();
   Timestamp verification_time_ = Timestamp::min();
-  Duration excess_delay_{};  // Of the latest sample.
+  Duration excess_delay_{};    // Of the latest sample.
+  Duration mean_end_delay_{};  // Of the last samples of recent trains, without the mean jitter.
+  Duration mean_expected_end_delay_{};
   Segment segment_;
+  Spacing spacing_;
   Evidence evidence_;
   SerializationMeter serialization_;
   int slow_start_count_ = 0;  // Of the trains since the latest whose first sample may have passed a bucket.

@@ -126,7 +126,7 @@ void RateController::handle_failed_recovery(Timestamp now) {
   // One expiring keyframe a second corrects a low first estimate too slowly, so it doubles unless a train has bounded
   // it.
   constexpr WireRate kMinResumeLinkRate = WireRate::from_mbps(4);
-  if (!peak_.is_shaped() && decision_.max_peak_rate > kMinResumeLinkRate) {
+  if (!peak_.is_shaped() && peak_.compute_upper_bound(delays_) > kMinResumeLinkRate) {
     peak_.limit_fall(std::min(peak_.get_rate() * 2, kMinResumeLinkRate));
   }
   backlog_.handle_failed_recovery(delays_, now);
@@ -195,7 +195,10 @@ void RateController::apply_peak_rate(WireRate previous_rate, Timestamp now) {
     if (peak_.is_exact() || is_below_delivery) delays_.claim_queue();
     // A real host's timing is seldom exact, but it cannot halve the rate of a flow that had no limit.
     has_capacity_fallen_ |= was_limiting && is_below_delivery && peak_.get_rate() < peak_.get_max_rate() / 2;
-    if ((peak_.is_exact() || has_capacity_fallen_) && was_limiting) {
+    // Loss without a queue, far under the new rate, has another cause.
+    const bool is_policed = decision_.max_random_loss_rate < 1 && delays_.get_queue_delay() < kShortQueue &&
+                            peak_.get_rate() > share_.get_max_delivery_rate() * kMinPeakToShareRatio;
+    if ((peak_.is_exact() || has_capacity_fallen_) && was_limiting && !is_policed) {
       decision_.max_random_loss_rate = 1;
       losses_ = {};
       forget_congestion();

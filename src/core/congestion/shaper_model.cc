@@ -52,6 +52,7 @@ void ShaperModel::add_sample(const DeliverySample& sample, const DelayEstimator&
   const Duration jitter = delays.get_jitter();
   const Duration idle_time = sample.first_send_time - std::exchange(departure_time_, sample.send_time + excess_delay);
   envelope_.add_bytes(sample.size, sample.first_send_time);
+  update_line_run(sample, jitter);
   if (idle_time > 0ns) first_delay_ = excess_delay - 2 * jitter;
   if (may_share_bucket_ && !was_unshaped_ && !is_shaped_ && sample.burst_size > kMinShaperBucketSize &&
       excess_delay < sample.burst_size / min_line_rate_ + jitter / 2) {
@@ -78,6 +79,15 @@ void ShaperModel::add_sample(const DeliverySample& sample, const DelayEstimator&
   }
 }
 
+/// A slow uplink divides a burst into parts that any link's bucket would pass.
+void ShaperModel::update_line_run(const DeliverySample& sample, Duration jitter) {
+  line_run_.size += sample.size;
+  if (line_run_.start_time == kNever ||
+      line_run_.compute_excess(min_line_rate_, departure_time_ - jitter / 8) <= WireBytes{}) {
+    line_run_ = {.start_time = sample.send_time, .size = sample.burst_size};
+  }
+}
+
 void ShaperModel::charge_tokens(const DeliverySample& sample, Duration excess_delay, Duration timing_error) {
   if (used_tokens_.compute_excess(rate_, sample.first_send_time) <= WireBytes{}) {
     used_tokens_ = {.start_time = sample.first_send_time};
@@ -101,12 +111,14 @@ void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_d
                                  Duration jitter) {
   const Duration duration = sample.burst_size / rate_;
   const Duration line_duration = sample.burst_size / min_line_rate_;
-  if (!is_shaped_ && departure_time_ > suspicion_time_ + kSettlingTime) {
+  // No bucket explains a larger excess, so `rate_` was a share of the link and not a shaper's rate.
+  const bool is_refuted = used_tokens_.compute_excess(rate_ * kShaperRateTolerance, departure_time_) > kMaxBucketSize;
+  if (!is_shaped_ && (departure_time_ > suspicion_time_ + kSettlingTime || is_refuted)) {
     forget_bucket();
   } else if (2 * excess_delay < duration + line_duration * 3 / 4) {
     slow_start_count_ = 0;
     // Even a link without a shaper may pass two datagrams at once.
-    if (excess_delay < line_duration + jitter / 8 && (!was_unshaped_ || sample.burst_size > kMinShaperBucketSize))
+    if (excess_delay < line_duration + jitter / 8 && (!was_unshaped_ || line_run_.size > kMinShaperBucketSize))
       is_shaped_ = true;
   } else if (excess_delay < duration + jitter && idle_time > duration) {
     // Jitter also delays most bursts that pass a bucket.

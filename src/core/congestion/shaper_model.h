@@ -45,6 +45,7 @@ class ShaperModel {
     }
   };
 
+  void update_line_run(const DeliverySample& sample, Duration jitter);
   void charge_tokens(const DeliverySample& sample, Duration excess_delay, Duration timing_error);
   /// `idle_time` is the time for which the link had nothing to send before `sample`.
   void classify_burst(const DeliverySample& sample, Duration excess_delay, Duration idle_time, Duration jitter);
@@ -66,6 +67,7 @@ class ShaperModel {
   WireBytes bucket_size_;      // Only suspected unless `is_shaped_`.
   WireBytes unverified_size_;  // Of the frames since the latest verification.
   Window used_tokens_;
+  Window line_run_;                              // The latest samples that together passed at the line's rate.
   Timestamp departure_time_;                     // Of the latest sample from the link.
   Timestamp suspicion_time_ = Timestamp::min();  // When the bucket was first suspected.
   Timestamp empty_time_;                         // When a sample last waited for tokens.

@@ -22,6 +22,11 @@ constexpr int kErrorsPerPreciseTrain = 4;
 /// Jitter and batching merge arrivals, so this many separate ones, and one per millisecond or datagram, show a link
 /// without them.
 constexpr int kMinSeparateArrivalCount = 8;
+/// Only the link's own rate gives this many intervals between arrivals rates within this factor.
+constexpr int kMinMatchingIntervalCount = 3;
+constexpr double kMatchingRateRatio = 1.03;
+/// Enough for a picture. More would only add to the queue of a link that is already full.
+constexpr WireRate kMaxMatchedRate = WireRate::from_mbps(2);
 
 }  // namespace
 
@@ -35,6 +40,8 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples, const D
   for (const DeliverySample& sample : samples) {
     train.has_loss = train.has_loss || sample.follows_loss;
     if (!sample.is_probe) continue;
+    if (train.sample_count > 0)
+      match_interval(sample.size, sample.arrival_time - train.arrival_time, delays.get_jitter());
     if (train.sample_count++ == 0) train.send_time = sample.first_send_time;
     const Duration first_delay = delays.compute_excess_delay(train.send_time, train.first_arrival_time);
     const Duration span = sample.arrival_time - train.first_arrival_time;
@@ -54,6 +61,16 @@ void StartupProber::add_samples(std::span<const DeliverySample> samples, const D
   }
 }
 
+void StartupProber::match_interval(WireBytes size, Duration interval, Duration jitter) {
+  if (size < kMinTimedSize || interval <= jitter) return;
+  const WireRate rate = size / interval;
+  if (rate > interval_rate_ * kMatchingRateRatio) {
+    interval_rate_ = rate;
+    matching_interval_count_ = 0;
+  }
+  if (rate * kMatchingRateRatio >= interval_rate_) ++matching_interval_count_;
+}
+
 WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
   // Each train corrects the base delay, on which the bounds of the earlier ones rest.
   proven_rate_ = {};
@@ -62,6 +79,10 @@ WireBytes StartupProber::finish_train(const DelayEstimator& delays) {
         std::max(proven_rate_,
                  delays.compute_min_rate(train.size - (train.may_have_passed_bucket ? kMinBucketSize : WireBytes{}),
                                          train.send_time, train.arrival_time));
+  }
+  // Those bounds count other traffic's queue as transmission time, and if it overflows, little of a train arrives.
+  if (matching_interval_count_ >= kMinMatchingIntervalCount) {
+    proven_rate_ = std::max(proven_rate_, std::min(interval_rate_, kMaxMatchedRate));
   }
   const Train train = trains_.back();
   // A busy uplink has spread this train, and the link has not delayed its end, so nothing refutes the assumed capacity.

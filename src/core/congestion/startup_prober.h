@@ -37,9 +37,14 @@ class StartupProber {
     Timestamp first_arrival_time;
   };
 
+  /// `interval` is the time since the arrival of the train's previous sample.
+  void match_interval(WireBytes size, Duration interval, Duration jitter);
+
   WireBytes train_size_;
   WireRate proven_rate_;
   WireRate line_rate_;
+  WireRate interval_rate_;           // The highest between two arrivals.
+  int matching_interval_count_ = 0;  // That had this rate.
   boost::container::static_vector<Train, kMaxTrainCount> trains_;
 };
 

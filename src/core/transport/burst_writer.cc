@@ -13,6 +13,8 @@ constexpr Duration kMinSpacedFrameInterval = kMaxFeedbackDelay - 3ms;
 constexpr Duration kSendRetryDelay = 1ms;
 /// The longest that a frame waits in the link's queue behind bulk messages.
 constexpr Duration kBackgroundBurstDuration = 2ms;
+/// An encoder that obeys the smallest budget stays within this size.
+constexpr PayloadBytes kMaxOverdraftFrameSize = kMinKeyframeBudget * 2;
 
 }  // namespace
 
@@ -23,7 +25,11 @@ void BurstWriter::apply_decision(const RateDecision& decision) {
   is_link_limited_ = decision.is_link_limited;
 }
 
-void BurstWriter::record_frame_start(Timestamp now) {
+void BurstWriter::record_frame_start(const Frame& frame, Timestamp now) {
+  // On a slow path, the debt of one failed recovery frame would make the next one late too.
+  may_overdraw_budget_ = frame.recovery_attempt > 1 && std::ssize(frame.body) <= kMaxOverdraftFrameSize.count &&
+                         now >= overdraft_time_ + kFrameDeadline;
+  if (may_overdraw_budget_) overdraft_time_ = now;
   const bool is_spaced =
       now > frame_start_time_ + kMinSpacedFrameInterval && now < frame_start_time_ + kMaxLazyFeedbackDelay;
   lazy_type_ = is_spaced ? DatagramType::spaced_fragment : DatagramType::lazy_fragment;
@@ -33,7 +39,7 @@ void BurstWriter::record_frame_start(Timestamp now) {
 Timestamp BurstWriter::get_budget_time(const SentBurst& burst) const {
   if (burst.kind == BurstKind::bulk_messages) return pacer_.get_background_time();
   const bool starts_frame = burst.kind == BurstKind::fragments && burst.first_fragment_index == 0;
-  return starts_frame ? pacer_.get_frame_time() : Timestamp::min();
+  return starts_frame && !may_overdraw_budget_ ? pacer_.get_frame_time() : Timestamp::min();
 }
 
 PathDemand BurstWriter::get_demand(WireBytes max_burst_size) const {

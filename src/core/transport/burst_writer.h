@@ -42,7 +42,7 @@ class BurstWriter {
   BurstWriter(const Sources& sources, Timestamp now) : sources_(sources), pacer_(now) {}
 
   void apply_decision(const RateDecision& decision);
-  void record_frame_start(Timestamp now);
+  void record_frame_start(const Frame& frame, Timestamp now);
   [[nodiscard]] PathPacer& get_pacer() { return pacer_; }
 
   [[nodiscard]] PathDemand get_demand(WireBytes max_burst_size) const;
@@ -66,8 +66,10 @@ class BurstWriter {
   PathPacer pacer_;
   WireBytes in_flight_limit_;
   Timestamp frame_start_time_ = Timestamp::min();
-  Timestamp retry_time_ = Timestamp::min();  // After the kernel refused datagrams.
+  Timestamp overdraft_time_ = Timestamp::min();  // The latest start of a frame that did not wait for the budget.
+  Timestamp retry_time_ = Timestamp::min();      // After the kernel refused datagrams.
   bool is_link_limited_ = false;
+  bool may_overdraw_budget_ = false;                      // For the newest frame.
   DatagramType lazy_type_ = DatagramType::lazy_fragment;  // For the newest frame.
   SentBurst written_burst_;
 };

@@ -100,7 +100,7 @@ void PathSender::handle_feedback(const Feedback& feedback, Timestamp arrival_tim
     adapt_burst_duration(digest);
     const DeliveryReport report{.samples = {digest.samples.data(), digest.samples.size()},
                                 .losses = losses,
-                                .covered_size = (feedback.counters.covered - previously_covered).wire_bytes,
+                                .covered_size = digest.covered_size,
                                 .in_flight_size = (counters_.sent - feedback.counters.covered).wire_bytes,
                                 .return_delay = arrival_time - feedback.report_time,
                                 .ends_train = digest.ends_train,
@@ -173,7 +173,9 @@ void PathSender::update_status() {
   codec_.set_datagram_size(datagram_size);
   status_.is_measured = decision.is_measured;
   status_.has_standing_queue = decision.has_standing_queue;
-  const WireRate capacity = decision.shaper_rate > WireRate{} ? decision.shaper_rate : decision.peak_rate;
+  // The next gateway paces above `capacity`, so it excludes the unproven growth.
+  const WireRate capacity =
+      decision.shaper_rate > WireRate{} ? decision.shaper_rate : decision.peak_rate / decision.unproven_gain;
   // The rest of a train that has found the link's limit would only fill its queue.
   const bool has_found_limit = decision.is_measured || decision.shaper_rate > WireRate{};
   if (has_found_limit && decision.budget < status_.drain_rate * kCancellingBudgetRatio) queue_.cancel_train();
@@ -235,7 +237,7 @@ void PathSender::start_frame(Frame frame, WireRate uplink_share, Timestamp now) 
     controller_->handle_failed_recovery(now);
     update_status();
   }
-  writer_.record_frame_start(now);
+  writer_.record_frame_start(frame, now);
   frames_.start_frame(std::move(frame), uplink_share, now);
 }
 

@@ -230,7 +230,13 @@ void ReceiveHistory::update_unsettled_traffic() {
 LossReason ReceiveHistory::explain_range(std::int64_t first_sequence, std::int64_t last_sequence) const {
   const Gap* gap = find_newest_gap(first_sequence, last_sequence);
   if (gap == nullptr) return LossReason::late;
-  return gap->is_overflow ? LossReason::client_socket_overflow : LossReason::network_loss;
+  // `gap` may be a repair that is merely reordered, of fragments that an earlier overflow took.
+  const bool may_be_reordered = gap->detection_time + get_max_reordering() >= last_arrival_time_;
+  const bool has_overflow =
+      gap->is_overflow || (may_be_reordered && std::ranges::any_of(gaps_, [&](const Gap& other) {
+                             return other.is_overflow && other.detection_time + kFrameDeadline >= last_arrival_time_;
+                           }));
+  return has_overflow ? LossReason::client_socket_overflow : LossReason::network_loss;
 }
 
 }  // namespace vuora

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/congestion/pacing_limits.h"
+
 namespace vuora {
 namespace {
 
@@ -64,8 +66,14 @@ class SentHistory::GapCursor {
 /// Joins delivered datagrams, in sequence order, with the arrival times of one feedback.
 class SentHistory::SampleBuilder {
  public:
-  SampleBuilder(const Feedback& feedback, FeedbackDigest& digest)
-      : feedback_(feedback), digest_(digest), arrivals_(feedback.arrivals.data(), feedback.arrivals.size()) {}
+  SampleBuilder(const Feedback& feedback, const DeliverySample& untimed_sample, FeedbackDigest& digest)
+      : feedback_(feedback),
+        digest_(digest),
+        arrivals_(feedback.arrivals.data(), feedback.arrivals.size()),
+        sample_(untimed_sample) {}
+
+  /// Returns the deliveries after the last arrival time.
+  [[nodiscard]] const DeliverySample& get_untimed_sample() const { return sample_; }
 
   void add_delivery(const SentBurst& datagrams) {
     // The end of a probe that arrived together with a later train still counts, as part of that train.
@@ -144,11 +152,12 @@ FeedbackDigest SentHistory::apply_feedback(const Feedback& feedback) {
   FeedbackDigest digest;
   const std::int64_t end_sequence = feedback.counters.covered.datagram_count;
   digest.losses.datagram_count = end_sequence - counters_.confirmed.covered.datagram_count;
+  digest.covered_size = untimed_covered_size_ + (feedback.counters.covered - counters_.confirmed.covered).wire_bytes;
   counters_.confirmed = feedback.counters;
 
   GapCursor cursor(feedback);
   review_missing(cursor, digest);
-  SampleBuilder samples(feedback, digest);
+  SampleBuilder samples(feedback, untimed_sample_, digest);
   auto burst = bursts_.begin();
   for (; burst != bursts_.end() && burst->get_end_sequence() <= end_sequence; ++burst) {
     cover_burst(*burst, cursor, samples, digest);
@@ -158,6 +167,11 @@ FeedbackDigest SentHistory::apply_feedback(const Feedback& feedback) {
     *burst = burst->get_slice(end_sequence, burst->get_end_sequence());
   }
   bursts_.erase(bursts_.begin(), burst);
+  // The repetition of a lost feedback covers datagrams without any arrival time, so the next sample includes them.
+  // A lone message builds no queue that the flow would have to recognize as its own.
+  const bool is_carried = digest.samples.empty() && samples.get_untimed_sample().size >= kMinTimedSize;
+  untimed_sample_ = is_carried ? samples.get_untimed_sample() : DeliverySample{};
+  untimed_covered_size_ = is_carried ? digest.covered_size : WireBytes{};
   record_recoveries();
   digest.ends_train =
       bursts_.empty() || digest.samples.empty() || bursts_.front().train_id != digest.samples.back().train_id;

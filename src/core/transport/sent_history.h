@@ -58,6 +58,7 @@ struct FeedbackDigest {
   boost::container::static_vector<DeliverySample, Feedback::kMaxArrivalCount> samples;
   bool ends_train = false;
   LossSample losses;         // Newly covered datagrams, and those newly lost in the network, except MTU probes.
+  WireBytes covered_size;    // Since the latest feedback that gave a sample.
   int tail_loss_count = 0;   // Bursts whose first datagrams arrived and whose last did not.
   int other_loss_count = 0;  // Other bursts with a gap.
 };
@@ -112,7 +113,9 @@ class SentHistory {
 
   TransportCounters& counters_;
   Listener& listener_;
-  std::int64_t loss_end_sequence_ = -1;   // Follows the datagram that was last declared lost in the network.
+  std::int64_t loss_end_sequence_ = -1;  // Follows the datagram that was last declared lost in the network.
+  DeliverySample untimed_sample_;        // This and the next are of the feedback since the latest that gave a sample.
+  WireBytes untimed_covered_size_;
   std::vector<SentBurst> bursts_;         // Beyond the highest sequence number reported, oldest first.
   std::vector<MissingDatagram> missing_;  // In the gaps of the newest feedback, oldest first.
 };

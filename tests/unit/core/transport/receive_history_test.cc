@@ -55,5 +55,17 @@ TEST(ReceiveHistoryTest, GapsSettleWhenTheTunnelPassesThemEndsOrTimesOut) {
   }
 }
 
+TEST(ReceiveHistoryTest, ReorderedRepairDoesNotHideTheOverflowOfAFrame) {
+  ReceiveHistory history;
+  record_sequence(history, 0, 0ms);
+  std::ignore = history.record_datagram(
+      {.sent_before = {10, {1'000}}, .wire_size = {100}, .arrival_time = Timestamp{200ms}, .follows_overflow = true});
+  record_sequence(history, 11, 220ms);
+  record_sequence(history, 13, 230ms);
+  EXPECT_EQ(history.explain_range(11, 13), LossReason::client_socket_overflow);
+  record_sequence(history, 14, 250ms);
+  EXPECT_EQ(history.explain_range(11, 13), LossReason::network_loss);
+}
+
 }  // namespace
 }  // namespace vuora

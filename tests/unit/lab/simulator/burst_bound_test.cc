@@ -74,5 +74,21 @@ TEST(LongTransferTest, KeepsBurstBoundWhenBaseDelayExpires) {
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
 }
 
+TEST(SmallBucketTest, UnprovenGrowthDoesNotReachTheNextGateway) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path trace_path = directory.get_path() / "even.csv";
+  write_text_file(trace_path, "timestamp_us,size_bytes,keyframe\n0,6250,0\n16667,6250,0\n33333,6250,0\n");
+  const SimulatedRun run(fmt::format(
+      "duration_s = 8\ncluster.gateway_count = 2\nevents = [{{at_s = 6, action = 'kill_gateway', gateway = 0}}]\n"
+      "[[groups]]\nname = 'users'\nsession_count = 4\ngateway = 0\ntrace = '{}'\n"
+      "link = {{ capacity_mbps = 4, shaper_burst_kb = 3, jitter_ms = 0.2 }}\n",
+      trace_path.string()));
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  for (const SendRow& send : run.read_rows<SendRow>()) {
+    if (send.enqueue_time < 3s) continue;
+    ASSERT_LT(send.pacing_mbps, 1.25 * 4);
+  }
+}
+
 }  // namespace
 }  // namespace vuora

@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "support/simulated_run.h"
 
@@ -95,7 +94,7 @@ TEST(OverloadTest, KeepsShareOfFlowWhoseKeyframeExceedsItOnJitteryLink) {
 }
 
 // Downloads in a 10 ms queue lower the estimate without a visible queue of their own.
-TEST(OverloadTest, KnownBugKeyframeIsCalledTooLargeBesideDownloadsInShortQueue) {
+TEST(OverloadTest, KeyframeIsNotCalledTooLargeBesideDownloadsInShortQueue) {
   const SimulatedRun run(R"(
     seed = 302
     duration_s = 8
@@ -106,8 +105,7 @@ TEST(OverloadTest, KnownBugKeyframeIsCalledTooLargeBesideDownloadsInShortQueue) 
     adaptive = false
     keyframe_bytes = 300000
     link = { capacity_mbps = 80, delay_ms = 10, queue_ms = 10, cross_traffic_flows = 3 })");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_report(), testing::Not(testing::HasSubstr("had the capacity"))),
-                          "capacity");
+  EXPECT_THAT(run.get_report(), testing::Not(testing::HasSubstr("had the capacity")));
 }
 
 TEST(OverloadTest, KeepsShareAndNamesCauseWhenKeyframeExceedsLinkToo) {

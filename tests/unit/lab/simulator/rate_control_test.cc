@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -49,12 +48,10 @@ INSTANTIATE_TEST_SUITE_P(
                     LinkTarget{"RandomLoss", "video", 1, "capacity_mbps = 20, loss_percent = 7", 9, 1.45}),
     [](const testing::TestParamInfo<LinkTarget>& info) { return std::string(info.param.name); });
 
-// Expected to fail: journal/bug-estimate-stays-low-after-dip.md.
 TEST(RateControlTest, EvenFramesRegainTheLinkAfterADipThroughJitter) {
   const TemporaryDirectory directory;
   const std::filesystem::path trace_path = directory.get_path() / "even.csv";
   write_text_file(trace_path, "timestamp_us,size_bytes,keyframe\n0,25000,0\n16667,25000,0\n33333,25000,0\n");
-  bool has_regained_link = true;
   for (const int dip_mbps : {2, 4}) {
     const SimulatedRun run(
         fmt::format("duration_s = 18\nwarmup_s = 16\n[[groups]]\nname = 'users'\nsession_count = 3\ntrace = '{}'\n"
@@ -64,9 +61,8 @@ TEST(RateControlTest, EvenFramesRegainTheLinkAfterADipThroughJitter) {
                     trace_path.string(), dip_mbps));
     EXPECT_THAT(run.get_failures(), testing::IsEmpty());
     const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
-    has_regained_link = has_regained_link && summary["picture"][0]["shown_mbps"].get<double>() >= 11;
+    EXPECT_GE(summary["picture"][0]["shown_mbps"].get<double>(), 11) << dip_mbps;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_regained_link), "has_regained_link");
 }
 
 }  // namespace
