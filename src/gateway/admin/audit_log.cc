@@ -37,7 +37,8 @@ Json describe_event(const SessionEvent& event) {
 AuditLog::AuditLog(GatewayId gateway_id, LogQueue& output) : gateway_id_(gateway_id), output_(output) {
   task_.emplace("vuora-audit", [this] {
     write_queued_events();
-    return 1s;  // For `events_dropped`. record_event requests the other iterations.
+    output_.save_waiting_lines();
+    return 1s;  // For `events_dropped` and the waiting lines. record_event requests the other iterations.
   });
 }
 

@@ -22,6 +22,9 @@ constexpr Duration kLogFlushTimeout = 200ms;
 constexpr Duration kLogCloseTimeout = 1s;
 constexpr Duration kLogWriteRetryInterval = 20ms;
 constexpr Duration kBacklogRetryInterval = 1s;
+constexpr Duration kMinBacklogDelay = 1s;
+/// A day's blockage then makes about 4,000 small files.
+constexpr Duration kBacklogDelayPerFile = 10ms;
 
 }  // namespace
 
@@ -56,6 +59,18 @@ class LogQueue::Writer {
     const Timestamp now = get_monotonic_time();
     const Duration age = now - std::min(get_oldest_queue_time(), now);
     condition_.wait_for(lock, kLogFlushTimeout - age, [&] { return get_oldest_queue_time() > now; });
+  }
+
+  void save_waiting_lines() {
+    const std::scoped_lock lock(mutex_);
+    const Timestamp now = get_monotonic_time();
+    const Duration delay = std::max<Duration>(kMinBacklogDelay, kBacklogDelayPerFile * std::ssize(file_sizes_));
+    const Lines& lines = has_current_file_ || current_lines_.empty() ? new_lines_ : current_lines_;
+    if (lines.empty() || now - lines.front().queue_time < delay || now < next_save_time_) return;
+    std::ignore = save_thread_.try_start_task([this] {
+      save_current_lines();
+      save_new_lines();
+    });
   }
 
   /// Returns whether write_lines is about to return.
@@ -141,6 +156,23 @@ class LogQueue::Writer {
     has_current_file_ = !current_lines_.empty();
   }
 
+  /// They stay in memory too, because a write may be blocked on the first one.
+  void save_current_lines() {
+    std::unique_lock lock(mutex_);
+    if (has_current_file_ || current_lines_.empty()) return;
+    const std::uint64_t index = current_index_;
+    const Lines lines = current_lines_;
+    lock.unlock();
+    if (!write_backlog_file(index, lines)) return;
+    lock.lock();
+    if (index == current_index_ && !current_lines_.empty()) {
+      has_current_file_ = true;
+      return;
+    }
+    lock.unlock();
+    ::unlink(get_file_path(index).c_str());
+  }
+
   void save_new_lines() {
     std::error_code error;
     const std::uintmax_t free_bytes = space(directory_.parent_path(), error).available;
@@ -215,5 +247,7 @@ void LogQueue::close_queue() {
 bool LogQueue::queue_line(std::string line) { return writer_->queue_line(std::move(line)); }
 
 void LogQueue::flush_lines() { writer_->flush_lines(); }
+
+void LogQueue::save_waiting_lines() { writer_->save_waiting_lines(); }
 
 }  // namespace vuora

@@ -32,6 +32,8 @@ class LogQueue {
   bool queue_line(std::string line);
   /// Returns once the queued lines are written, or the oldest of them has waited for 200 ms.
   void flush_lines();
+  /// Starts saving the lines that have waited for a second, so that they survive a crash. Call it periodically.
+  void save_waiting_lines();
   /// Waits up to a second for the descriptor, and moves the remaining lines to files. Later lines are discarded.
   void close_queue();
 

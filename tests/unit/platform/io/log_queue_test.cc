@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include "platform/io/file.h"
 #include "platform/io/file_descriptor.h"
 #include "support/temporary_directory.h"
 #include "support/wait_until.h"
@@ -57,6 +58,21 @@ TEST_F(LogQueueTest, KeepsMoreLinesThanItsMemoryHoldsThroughARestart) {
   expect_all_lines();
   queue.reset();
   EXPECT_TRUE(is_empty(backlog_directory));
+}
+
+TEST_F(LogQueueTest, SavesShortQueueBeforeItsStopAndWritesEachLineOnce) {
+  std::optional<LogQueue> queue(std::in_place, write_end.get(), backlog_directory, LogQueueLimits{.min_free_bytes = 0});
+  for (const char* file_name : {"0", "1"}) {
+    const std::size_t offset = expected_text.size();
+    queue_next_line(*queue);
+    ASSERT_TRUE(wait_until([&] {
+      queue->save_waiting_lines();
+      return exists(backlog_directory / file_name);
+    }));
+    EXPECT_EQ(read_file(backlog_directory / file_name), expected_text.substr(offset));
+  }
+  expect_all_lines();
+  EXPECT_TRUE(wait_until([&] { return is_empty(backlog_directory); }));
 }
 
 TEST_F(LogQueueTest, RefusesLinesOnceTheBacklogIsFull) {
