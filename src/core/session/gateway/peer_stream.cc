@@ -60,7 +60,7 @@ void PeerStream::handle_hello(const Hello& hello, Timestamp now) {
 void PeerStream::handle_renewal(const TokenRenewal& renewal) {
   std::optional<Token> token = parse_token(renewal.token);
   if (!token || token->claims.session_id != claims_.session_id || token->claims.role != claims_.role ||
-      token->claims.account != claims_.account) {
+      !is_same_account(token->claims, claims_)) {
     context_.count_rejection(Rejection::access_denied);
     return;
   }

@@ -32,10 +32,14 @@ namespace vuora {
          claims.issue_time - kMinEntryRetention < WallTime{Duration{end_time_ns}};
 }
 
+/// A token without an account matches any.
+[[nodiscard]] inline bool is_same_account(const TokenClaims& first, const TokenClaims& second) {
+  return first.account == second.account || first.account.empty() || second.account.empty();
+}
+
 /// Returns false if the tokens name different accounts, or an `end` separates them.
 [[nodiscard]] inline bool is_same_session(const TokenClaims& first, const TokenClaims& second) {
-  return (first.account == second.account || first.account.empty() || second.account.empty()) &&
-         !is_ended_before(first, second) && !is_ended_before(second, first);
+  return is_same_account(first, second) && !is_ended_before(first, second) && !is_ended_before(second, first);
 }
 
 }  // namespace vuora

@@ -131,6 +131,16 @@ TEST_F(AdmissionTest, EndpointRefusesARenewalWithAnotherAccount) {
                InputError);
 }
 
+TEST_F(AdmissionTest, AcceptsRenewalThatAddsOrOmitsTheAccount) {
+  TestSession& session = gateway_.add_endpoints(
+      {create_token(Role::desktop, "", kFirstVersion), create_token(Role::client, "acme", kFirstVersion)});
+  EXPECT_GT(count_shown_frames(session, session), 0U);
+  session.desktop->renew_token(create_token(Role::desktop, "acme", kFirstVersion), gateway_.get_time());
+  session.client->renew_token(create_token(Role::client, "", kFirstVersion), gateway_.get_time());
+  EXPECT_EQ(count_shown_frames(session, session), 200U);
+  EXPECT_EQ(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
+}
+
 TEST_F(AdmissionTest, KnownBugOfflineTokenFromAfterAMissedEndJoinsTheEndedSession) {
   TestSession& ended = start_session("acme", kFirstVersion);
   TokenClaims claims = create_token(Role::client, "acme", std::nullopt).claims;
