@@ -14,12 +14,13 @@ same distribution as its view of the true client's. So a desktop that admits the
 | Alternative | Why it fails |
 | --- | --- |
 | A secret inside the tokens | A gateway issues them, and can issue others. |
+| A secret that `vuora token` adds to both tokens | Brokers call the admin API, the two tokens may come from two calls, and a renewal shows the token to a gateway. |
 | Trust on first use | The first use is unprotected, and a takeover from another device brings a new key by design. |
-| Refuse to open without a secret | It is safe, but it stops every program that calls `vuora_open_desktop` or `vuora_open_client`. |
+| Refuse to open without a secret | It is safe, but it stops every program that calls `vuora_open_desktop` or `vuora_open_client`, and every session with such an end of release 0.2.0. No step on one host repairs that: the broker and both ends need new code at once. |
 
 ## Why a secret cannot protect moves and ends
 
 Any gateway's admin API ends or revokes a session without the broker secret, and the ends must obey. So a gateway can end a session
-with a true message. It can cause a move by being silent. A sealed close would only stop it from naming `session_closed` or
+with a true message. Asking a second gateway does not help, because the first can push the entry to it. It can cause a move by being silent. A sealed close would only stop it from naming `session_closed` or
 `replaced` as the cause. That was not built: an end of release 0.2.0 sends none, so it also needs a negotiation that a
 gateway cannot suppress.

@@ -28,7 +28,7 @@ histories for which the documents require opposite answers, so no gateway code s
 
 - **A partition whose calls are refused leaves both sides serving.** A side sees what it would see if the others had stopped, and
   must then serve. The same holds for any partition's first seconds, unless each admission waits for a majority, and for a majority
-  without PostgreSQL or etcd, which looks like an outage of those beside two dead hosts.
+  without PostgreSQL, which looks like its outage beside two dead hosts.
 - **A running PostgreSQL server that missed a change still counts as current.** If both gateways with a change that is not
   `archived` die, a third starts without it. It sees exactly what it would see if they had died before the change. A change must not
   need the archive, and a start from the archive must serve. A restored memory snapshot looks the same.

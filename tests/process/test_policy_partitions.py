@@ -129,15 +129,37 @@ def test_rotation_on_a_slow_clock_keeps_its_overlap(fleet, peer_count):
     assert {request_renewal(gateway, token)[0] for gateway in fleet.gateways} == {200}
 
 
+def restart_without_etcd(fleet, gateway):
+    gateway.stop_process()
+    gateway.settings["etcd_endpoints"] = ["http://" + allocate_address()]
+    gateway.write_config(fleet.gateways)
+    gateway.start_process()
+
+
 def test_peer_that_has_lost_etcd_confirms_a_change(etcd, fleet):
     origin, peer = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
     wait_until(lambda: origin.get_member_ids() == peer.get_member_ids() == [0, 1])
-    peer.stop_process()
-    peer.settings["etcd_endpoints"] = ["http://" + allocate_address()]
-    peer.write_config(fleet.gateways)
-    peer.start_process()
+    restart_without_etcd(fleet, peer)
     wait_until(lambda: origin.get_member_ids() == [0])
     wait_until(lambda: origin.send_request("POST", "/v1/sessions/7/revoke")[0] == 200)
+
+
+@pytest.mark.parametrize("are_peers_silent", [False, True])
+def test_last_registered_host_waits_for_peers_that_may_still_run(etcd, fleet, are_peers_silent):
+    last, *peers = fleet.start_hosts(3, etcd_endpoints=etcd.urls)
+    wait_until(lambda: last.get_member_ids() == [0, 1, 2])
+    for peer in () if are_peers_silent else peers:
+        restart_without_etcd(fleet, peer)
+    with pause_gateways(peers if are_peers_silent else ()):
+        wait_until(lambda: last.get_member_ids() == [0])
+        if are_peers_silent:
+            wait_until(lambda: last.get_status()["awaited_gateways"] == "1 2")
+        else:
+            wait_until(lambda: last.call_api("GET", "/v1/fleet")["reachable_gateways"] == 3)
+        wait_until(lambda: (last.data_directory / "policy/synchronized").read_text() == "1 2\n")
+        last.stop_process()
+        kill_gateways(peers)
+    assert_starts_catching_up(last)
 
 
 def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_that_it_missed(fleet):

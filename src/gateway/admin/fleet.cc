@@ -55,7 +55,10 @@ void Fleet::set_members(std::vector<FleetMember> members, bool is_from_directory
   if (is_from_directory) {
     for (const FleetMember& member : members_) unregistered_peers_[get_member_id(member)] = member;
   }
-  for (const FleetMember& member : members) unregistered_peers_.erase(get_member_id(member));
+  for (const FleetMember& member : members) {
+    unregistered_peers_.erase(get_member_id(member));
+    silent_peer_ids_.erase(get_member_id(member));
+  }
   former_members_.insert(former_members_.begin(), std::move_iterator(members_.begin()),
                          std::move_iterator(members_.end()));
   members_ = std::move(members);
@@ -70,11 +73,17 @@ void Fleet::add_unregistered_peer(const FleetMember& peer) {
   const std::scoped_lock lock(mutex_);
   if (!std::ranges::binary_search(members_, get_member_id(peer), {}, get_member_id))
     unregistered_peers_[get_member_id(peer)] = peer;
+  silent_peer_ids_.erase(get_member_id(peer));
 }
 
-void Fleet::remove_unregistered_peer(GatewayId gateway_id) {
+void Fleet::remove_unregistered_peer(GatewayId gateway_id, bool is_silent) {
   const std::scoped_lock lock(mutex_);
-  unregistered_peers_.erase(gateway_id);
+  if (unregistered_peers_.erase(gateway_id) > 0 && is_silent) silent_peer_ids_.insert(gateway_id);
+}
+
+std::set<GatewayId> Fleet::get_silent_peer_ids() const {
+  const std::scoped_lock lock(mutex_);
+  return silent_peer_ids_;
 }
 
 std::vector<FleetMember> Fleet::get_unregistered_peers() const {

@@ -29,7 +29,10 @@ class Fleet {
   void set_members(std::vector<FleetMember> members, bool is_from_directory = false);
   /// Ignores a member.
   void add_unregistered_peer(const FleetMember& peer);
-  void remove_unregistered_peer(GatewayId gateway_id);
+  /// A silent peer may still run, on the other side of a partition.
+  void remove_unregistered_peer(GatewayId gateway_id, bool is_silent = false);
+  /// Returns the silent peers that were removed, and have not returned.
+  [[nodiscard]] std::set<GatewayId> get_silent_peer_ids() const;
   [[nodiscard]] std::vector<FleetMember> get_unregistered_peers() const;
   /// Returns the members and the unregistered peers, in id order.
   [[nodiscard]] std::vector<FleetMember> get_serving_members() const;
@@ -66,6 +69,7 @@ class Fleet {
   std::vector<FleetMember> members_;
   std::vector<FleetMember> former_members_;  // The latest departure first.
   std::map<GatewayId, FleetMember> unregistered_peers_;
+  std::set<GatewayId> silent_peer_ids_;
   std::set<GatewayId> policy_holder_ids_;
   WallTime change_time_;
   std::atomic<bool> is_current_ = false;

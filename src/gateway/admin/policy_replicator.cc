@@ -325,9 +325,11 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
 }
 
 std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
+  std::set<GatewayId> peer_ids = list_silent_former_peers();
+  peer_ids.merge(fleet_.get_peer_ids());
   const std::scoped_lock lock(progress_mutex_);
   if (policy_.is_serving()) return {};
-  return policy_.is_synchronized() ? fleet_.get_peer_ids() : progress_.list_missing_peers();
+  return policy_.is_synchronized() ? peer_ids : progress_.list_missing_peers();
 }
 
 std::string PolicyReplicator::get_disk_error() { return disk_task_->get_error(kRequiredCopyTimeout); }
@@ -414,20 +416,30 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
   has_attempt_failed_ = answer_count == 0;
   if (answer_count < peers.size()) has_missed_peer_ = true;
   if (sample_size + 1 >= member_count) {
-    census_ = {answer_count + 1, silent_count};
+    census_ = {answer_count + 1 + fleet_.get_unregistered_peers().size(),
+               silent_count + list_silent_former_peers().size()};
     census_time_ = now;
     is_in_minority_ = census_.is_minority();
     needs_census_ = !census_.has_majority();
-  } else if (silent_count >= 2) {
+  } else if (silent_count >= 2 || list_silent_former_peers().size() >= member_count) {
     needs_census_ = true;
   }
-  if ((!has_attempt_failed_ && census_.has_majority()) || fleet_.is_alone()) reconciliation_time_ = now;
+  if ((!has_attempt_failed_ || fleet_.is_alone()) && (census_.has_majority() || is_isolation_accepted_))
+    reconciliation_time_ = now;
   update_isolation(silent_count, is_accepted_by_peer, now);
+}
+
+std::set<GatewayId> PolicyReplicator::list_silent_former_peers() const {
+  if (is_postgres_uri(archive_location_)) return {};
+  std::set<GatewayId> ids = fleet_.get_silent_peer_ids();
+  const std::scoped_lock lock(holders_mutex_);
+  std::erase_if(ids, [this](GatewayId id) { return holders_.same_host_ids.contains(id); });
+  return ids;
 }
 
 void PolicyReplicator::update_isolation(std::size_t silent_count, bool is_accepted_by_peer, Timestamp now) {
   const std::scoped_lock lock(holders_mutex_);
-  if (census_time_ == now && reconciliation_time_.load() == now) {
+  if (census_time_ == now && census_.has_majority() && reconciliation_time_.load() == now) {
     is_isolation_accepted_ = false;
   } else if (is_accepted_by_peer && !census_.has_majority()) {
     is_isolation_accepted_ = true;
@@ -547,8 +559,16 @@ void PolicyReplicator::save_table() {
   host_record_.record_changes(changes, is_synchronized);
   if (!is_synchronized || !fleet_.is_complete()) return;
   std::unique_lock lock(holders_mutex_);
-  const PolicyHolders holders = holders_;
+  PolicyHolders holders = holders_;
   lock.unlock();
+  // Two peers that have only lost etcd can confirm a change after this gateway has stopped, unless they are a minority.
+  std::set<GatewayId> unlisted_ids = list_silent_former_peers();
+  if (unlisted_ids.size() < fleet_.get_member_count() || is_isolation_accepted_) unlisted_ids.clear();
+  for (const FleetMember& peer : fleet_.get_unregistered_peers()) unlisted_ids.insert(peer.addresses.gateway_id);
+  if (unlisted_ids.size() >= 2) {
+    std::erase_if(holders.former_peer_ids, [&](GatewayId id) { return unlisted_ids.contains(id); });
+    holders.peer_ids.merge(unlisted_ids);
+  }
   policy_.save_peer_ids(holders.peer_ids, holders.former_peer_ids);
   policy_.save_archive_fingerprints();
 }

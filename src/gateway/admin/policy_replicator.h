@@ -72,6 +72,8 @@ class PolicyReplicator {
   void reconcile_with_peers(Timestamp now);
   /// `silent_count` and `is_accepted_by_peer` are from the round that began at `now`.
   void update_isolation(std::size_t silent_count, bool is_accepted_by_peer, Timestamp now);
+  /// Returns the silent peers on other hosts that have left etcd, unless PostgreSQL would have their changes.
+  [[nodiscard]] std::set<GatewayId> list_silent_former_peers() const;
   /// Restores the changes that an earlier one with a later time has overridden.
   void reorder_changes();
   /// Calls `peer`, and records the contact.

@@ -36,17 +36,21 @@ void UnregisteredPeerMonitor::probe_peers() {
       return;
     }
     ProbeState& state = states_.at(peer.addresses.gateway_id);
+    bool is_silent = true;
     try {
       call_peer(peer, policy_, request);
       state = {now + (kProbeIntervalPerMember * fleet_.get_member_count())};
     } catch (const PeerTimeoutError&) {
       ++state.timeout_count;
+    } catch (const PeerUnreachableError&) {
+      state.timeout_count = kMaxProbeTimeoutCount;
     } catch (const std::exception&) {
+      is_silent = false;
       state.timeout_count = kMaxProbeTimeoutCount;
     }
     if (state.timeout_count < kMaxProbeTimeoutCount) return;
     state = {};
-    fleet_.remove_unregistered_peer(peer.addresses.gateway_id);
+    fleet_.remove_unregistered_peer(peer.addresses.gateway_id, is_silent);
   });
 }
 
