@@ -21,6 +21,17 @@ def test_gateway_without_a_registration_is_listed_until_it_stops(etcd, fleet, op
     assert [row["gateway_id"] for row in other.run_command("status")["gateways"]] == [other.gateway_id]
 
 
+def test_list_fails_without_etcd_and_with_a_damaged_member_cache(etcd, fleet):
+    gateway, _ = fleet.start_gateways(2, etcd_endpoints=etcd.urls)
+    wait_until(lambda: gateway.get_member_ids() == [0, 1])
+    gateway.stop_process()
+    etcd.apply_action("stop")
+    (gateway.data_directory / "members.json").write_text("[")
+    gateway.start_process()
+    result = run_vuora("session", "list", "--config", gateway.config_file, check=False)
+    assert result.returncode == 3 and "etcd" in result.stderr
+
+
 def test_every_list_has_the_sessions_of_a_draining_gateway(fleet, open_session):
     gateways = fleet.start_gateways(5)
     sessions = [open_session(gateways, session_id, frame_size=200) for session_id in range(10)]

@@ -117,6 +117,10 @@ void StatusService::add_log_entries(SessionId session_id, PeerReply& reply) cons
 }
 
 Json StatusService::list_fleet_sessions(const GatewayRequest& request) const {
+  if (!fleet_.is_complete() && fleet_.get_member_count() == 1 &&
+      policy_.get_previous_peer_ids() != std::set<GatewayId>{}) {
+    throw HttpError(kHttpUnavailable, "the other gateways are unknown until this one has reached etcd; ask another");
+  }
   // The snapshots of one round are not simultaneous, so a session that moves can be missing from all of them.
   FleetReplies replies = call_all_members(request);
   std::vector<Json> lists = replies.documents;

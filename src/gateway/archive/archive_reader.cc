@@ -54,8 +54,9 @@ bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes, st
         });
   }
   if (!progress) {
-    // Releases up to 0.2.0 upload without recording their progress.
-    return read_watermark_sizes().contains(gateway_id) && !has_unfinished_connection(gateway_id, minutes);
+    // Releases up to 0.2.0 upload without recording their progress, and announce no run.
+    return run_number == 0 && read_watermark_sizes().contains(gateway_id) &&
+           !has_unfinished_connection(gateway_id, minutes);
   }
   // A gateway whose clock was ahead may have logged earlier minutes after its correction.
   if (minutes.end <= progress->end_minute && progress->end_minute <= floor_to_minute(now) + kMaxProgressClockLead)

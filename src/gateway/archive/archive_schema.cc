@@ -121,19 +121,30 @@ std::optional<Record> decode_record(ByteView bytes, std::optional<std::string_vi
 
 }  // namespace
 
-ArchiveSchema read_archive_schema(SqlConnection& connection) {
+ArchiveSchema read_archive_schema(SqlConnection& connection, bool is_writer) {
   std::set<std::string> tables;
-  connection.execute_statement(std::string(connection.get_dialect().list_tables), {},
-                               [&](const SqlRow& row) { tables.emplace(view_as_text(row.get_bytes(0))); });
+  std::set<std::string> read_only_tables;
+  bool can_create_tables = false;
+  connection.execute_statement(std::string(connection.get_dialect().list_tables), {}, [&](const SqlRow& row) {
+    tables.emplace(view_as_text(row.get_bytes(0)));
+    if (row.get_integer(1) == 0) read_only_tables.emplace(view_as_text(row.get_bytes(0)));
+    can_create_tables = row.get_integer(2) != 0;
+  });
   if (!tables.contains("ledger_schema")) return ArchiveSchema::absent;
   connection.execute_statement("SELECT version FROM ledger_schema", {}, [](const SqlRow& row) {
     if (row.get_integer(0) == kSchemaVersion) return;
     throw ArchiveError(fmt::format("archive: the schema has version {}, and this release supports version {}",
                                    row.get_integer(0), kSchemaVersion));
   });
-  const bool has_added_tables = std::ranges::all_of(
-      kAddedTables, [&](const std::string& table) { return tables.contains(table.substr(0, table.find(' '))); });
-  return has_added_tables ? ArchiveSchema::current : ArchiveSchema::initial;
+  ArchiveSchema schema = ArchiveSchema::current;
+  for (const std::string definition : kAddedTables) {
+    const std::string name = definition.substr(0, definition.find(' '));
+    if (is_writer && (tables.contains(name) ? read_only_tables.contains(name) : !can_create_tables)) {
+      return ArchiveSchema::restricted;
+    }
+    if (!tables.contains(name)) schema = ArchiveSchema::initial;
+  }
+  return schema;
 }
 
 bool has_archive_schema(SqlConnection& connection) { return read_archive_schema(connection) != ArchiveSchema::absent; }

@@ -13,7 +13,8 @@ inline constexpr std::size_t kMaxRowsPerStatement = 128;
 inline constexpr std::size_t kRecordTrailerSize = 5;
 
 /// An `initial` schema, of releases up to 0.2.0, lacks some tables, which those releases ignore.
-enum class ArchiveSchema : std::uint8_t { absent, initial, current };
+/// It is `restricted` for a writer that may neither create nor write those tables, and does without them.
+enum class ArchiveSchema : std::uint8_t { absent, initial, restricted, current };
 
 /// A row of `ledger_progress`. The archive has all of the gateway's entries before `end_minute`, and the rest too if
 /// the gateway `is_stopped` and has had no run after `run_number`.
@@ -24,7 +25,7 @@ struct UploadProgress {
 };
 
 /// Both throw ArchiveError if a later release created the tables.
-[[nodiscard]] ArchiveSchema read_archive_schema(SqlConnection& connection);
+[[nodiscard]] ArchiveSchema read_archive_schema(SqlConnection& connection, bool is_writer = false);
 [[nodiscard]] bool has_archive_schema(SqlConnection& connection);
 /// Creates the missing tables. Several gateways may call this at once.
 void create_archive_schema(SqlConnection& connection);

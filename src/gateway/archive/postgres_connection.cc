@@ -137,7 +137,10 @@ class PostgresConnection final : public SqlConnection {
             CASE current_setting('synchronous_commit')
               WHEN 'off' THEN set_config('synchronous_commit', 'local', true) END)",
         .lock_schema = "SELECT pg_advisory_xact_lock(hashtext('ledger_schema'))",
-        .list_tables = "SELECT tablename::TEXT FROM pg_tables WHERE schemaname = ANY (current_schemas(false))",
+        .list_tables = R"(SELECT relname::TEXT, COALESCE(has_table_privilege(oid, 'INSERT'), false)::INT::BIGINT,
+                                 has_schema_privilege(current_schema(), 'CREATE')::INT::BIGINT
+            FROM pg_class WHERE relkind IN ('r', 'p')
+              AND relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname = ANY (current_schemas(false))))",
         .match_connections = "{}",
         .table_options = "",
         .least = "LEAST",

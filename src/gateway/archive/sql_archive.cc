@@ -22,8 +22,9 @@ std::string format_record_merge(const SqlDialect& dialect) {
 }  // namespace
 
 SqlArchive::SqlArchive(const std::string& location, const SqlOptions& options)
-    : connection_(open_sql_connection(location, options)), schema_(read_archive_schema(*connection_)) {
-  if (schema_ != ArchiveSchema::current && options.is_writer) {
+    : connection_(open_sql_connection(location, options)),
+      schema_(read_archive_schema(*connection_, options.is_writer)) {
+  if (schema_ < ArchiveSchema::restricted && options.is_writer) {
     create_archive_schema(*connection_);
     schema_ = ArchiveSchema::current;
   }
@@ -56,6 +57,7 @@ Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
 }
 
 void SqlArchive::write_progress(GatewayId uploader_id, std::optional<UploadProgress> progress) {
+  if (is_restricted()) return;
   connection_->begin_write_transaction();
   const UploadProgress row = progress.value_or(UploadProgress{});
   insert_rows("ledger_progress", {encode_row(uploader_id, row.end_minute, row.is_stopped ? 1U : 0U)},
@@ -101,7 +103,7 @@ void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<
   write_minutes(uploader_id, contents);
   lock_watermarks(uploader_id, required_sizes);
   // After a wipe, watermarks without this row would read as those of release 0.2.0, which records no progress.
-  if (std::ranges::any_of(required_sizes, [](const auto& item) { return item.second == 0; })) {
+  if (!is_restricted() && std::ranges::any_of(required_sizes, [](const auto& item) { return item.second == 0; })) {
     insert_rows("ledger_progress", {encode_row(uploader_id, Minute{}, 0U)}, "DO NOTHING");
   }
   for (const auto& [id, watermark] : watermarks) {
@@ -206,6 +208,7 @@ bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end,
 }
 
 void SqlArchive::insert_expired_keys(std::span<const ConnectionKey> keys, Minute end) {
+  if (is_restricted()) return;
   std::vector<SqlValues> rows;
   for (const auto& [session_id, connection_id] : keys) rows.push_back(encode_row(session_id, connection_id, end));
   insert_rows("ledger_expired", std::move(rows), "DO NOTHING");
@@ -296,6 +299,7 @@ HistoryMarkers SqlArchive::read_markers() {
 }
 
 void SqlArchive::write_markers(const HistoryMarkers& markers) {
+  if (is_restricted()) return;
   std::vector<SqlValues> rows;
   for (const auto& [marker_id, minute] : markers) rows.push_back(encode_row(marker_id, minute));
   connection_->begin_write_transaction();

@@ -34,6 +34,8 @@ class SqlArchive final : public Archive {
                              const Watermarks& watermarks, const WatermarkSizes& required_sizes) override;
   [[nodiscard]] std::vector<LedgerEntry> read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) override;
 
+  /// See ArchiveSchema. Progress, markers and expired keys are then not written.
+  [[nodiscard]] bool is_restricted() const { return schema_ == ArchiveSchema::restricted; }
   /// Returns the range of each uploader's watermarks.
   [[nodiscard]] std::map<GatewayId, SegmentRange> read_segment_ranges();
   /// See SqlConnection::read_identity.

@@ -29,8 +29,9 @@ struct SqlDialect {
   /// Expressions that configure the transaction that evaluates them. Every write needs them, because a pooler such as
   /// PgBouncer runs each transaction on any of its connections.
   std::string_view write_settings;
-  std::string_view lock_schema;        // Serializes schema creation within a write transaction.
-  std::string_view list_tables;        // Returns the name of each table.
+  std::string_view lock_schema;  // Serializes schema creation within a write transaction.
+  /// Returns the name of each table, whether this role may insert into it, and whether it may create tables.
+  std::string_view list_tables;
   std::string_view match_connections;  // A condition on ledger_connections that is equivalent to the one in `{}`.
   std::string_view table_options;
   std::string_view least;

@@ -62,7 +62,7 @@ class SqliteConnection final : public SqlConnection {
         .begin_write = "BEGIN IMMEDIATE",
         .write_settings = "1",
         .lock_schema = "SELECT 1",
-        .list_tables = "SELECT name FROM sqlite_schema WHERE type = 'table'",
+        .list_tables = "SELECT name, 1, 1 FROM sqlite_schema WHERE type = 'table'",
         // Reads the rows in key order. In an index's order, a month takes five times as long.
         .match_connections =
             "(session_id, connection_id) IN (SELECT session_id, connection_id FROM ledger_connections WHERE {})",

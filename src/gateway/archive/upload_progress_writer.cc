@@ -28,6 +28,11 @@ Duration UploadProgressWriter::write_progress(Minute current_minute, const Ledge
     // Reading the log can block, and the previous process's stop must not outlast that.
     if (!has_written_ && !is_stopping) {
       archive->write_progress(gateway_id_, std::nullopt);
+      if (archive->is_restricted()) {
+        spdlog::warn(
+            "the archive's role lacks CREATE on its schema or INSERT on a ledger table, so ledger queries will fail "
+            "while this gateway is stopped");
+      }
     } else {
       const bool is_complete = !has_pending_copy && health.unsaved_entry_count == 0 &&
                                health.archive.current_error.empty() && is_log_archived(*archive);

@@ -279,6 +279,26 @@ TEST(PostgresConnectionTest, WriterDoesNotDependOnTheServersDefaults) {
   EXPECT_THAT(connect_writer, ThrowsMessage<ArchiveError>(HasSubstr("session is read-only")));
 }
 
+TEST(PostgresConnectionTest, RoleWithOnlyThePrivilegesThatAnEarlierReleaseNeededUploads) {
+  const TestPostgres postgres;
+  std::ignore = SqlArchive(postgres.get_uri(), {.is_writer = true});
+  const auto administrator = open_sql_connection(postgres.get_uri(), {});
+  administrator->execute_statement("CREATE ROLE restricted", {}, {});
+  administrator->execute_statement("GRANT ALL ON ALL TABLES IN SCHEMA public TO restricted", {}, {});
+  std::int64_t sent_count = 0;
+  for (const std::string sql : {"REVOKE ALL ON {} FROM restricted", "DROP TABLE {}"}) {
+    administrator->execute_statement(
+        fmt::format(fmt::runtime(sql), "ledger_progress, ledger_stops, ledger_markers, ledger_expired"), {}, {});
+    SqlArchive archive(postgres.get_uri() + "&options=-crole%3Drestricted", {.is_writer = true});
+    archive.write_dependent_batch(1, {make_entry(make_closed_record(++sent_count), RecordOrigin::final)}, {},
+                                  {{SegmentId{1s}, 0}});
+    archive.write_progress(1, UploadProgress{kFirstMinute, true});
+    archive.write_markers({{1, kFirstMinute}});
+    EXPECT_EQ(sum_contents(read_stopped_ledgers({postgres.get_uri()})).sent, make_traffic(sent_count));
+    EXPECT_TRUE(archive.delete_connections(1, kFirstMinute + 1min));
+  }
+}
+
 TEST(PostgresConnectionTest, ReportsTheFailureOfEveryHost) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path();
