@@ -122,3 +122,21 @@ def test_records_of_crashed_endpoints_reach_another_host(fleet):
         return sum(row["sent_video_bytes"] for row in query_ledger("--data-directory", gateway.data_directory))
 
     wait_until(lambda: read_video_bytes(gateways[0]) == read_video_bytes(gateways[1]) >= 60_000)
+
+
+def test_restart_with_new_tokens_and_addresses_hands_over_the_state_files(fleet, open_session):
+    gateways = fleet.start_hosts(2)
+    stream_and_kill_endpoints(gateways)
+    old_paths = list(Path(os.environ["XDG_STATE_HOME"]).glob("vuora/*.state"))
+    for gateway in gateways:
+        gateway.stop_process()
+        shutil.rmtree(gateway.data_directory / "ledger")
+    for path in fleet.directory.glob("archive-*"):
+        path.unlink()
+    fleet.start_together(gateways)
+
+    aliases = {key: str(value).replace("127.0.0.1", "localhost") for key, value in gateways[0].settings.items()}
+    open_session([types.SimpleNamespace(settings=aliases, call_api=gateways[0].call_api)], 1, frame_size=0)
+    source = ("--data-directory", gateways[0].data_directory)
+    wait_until(lambda: sum(row["sent_video_bytes"] for row in query_ledger(*source)) > 0)
+    wait_until(lambda: [path.exists() for path in old_paths] == [False, False])
