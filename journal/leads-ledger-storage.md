@@ -15,6 +15,8 @@
 
 | Lead | Result |
 | --- | --- |
+| A clock step puts traffic in the wrong minute (K14). | True, and no rule avoids it. A right clock that steps by an hour, and a wrong one that is corrected by an hour, give a gateway the same readings, but their true minutes differ. Totals stay exact. |
+| A lost host with its own SQLite archive leaves each connection's earlier traffic in one minute (K14). | True. It needs every minute stored on a second host, which is what PostgreSQL does. That was not tried for SQLite. |
 | Retention deletes an open connection after a long archive outage. | True. It skips `live` records (`ArchiveRetentionTest.KeepsOpenRecordsAndDeletesTheClosedOnesAmongThem`), so one whose host and endpoints were all lost stays for good. |
 | A damaged file that cannot be removed is copied in each round. | True, and fixed (`FaultyFileTest.DamagedSegmentThatCannotBeRemovedIsCopiedOnce`). |
 | A reused session id and a fixed `state_file` book old records to another account. | The records were inherited. The file holds a checksum of its account, and another account discards them (`StateFileTest.AnotherAccountInheritsNoRecords`). |

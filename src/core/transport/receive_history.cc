@@ -33,6 +33,8 @@ constexpr int kReorderingDecayDivisor = 64;
 constexpr Duration kArrivalResolution = 500us;
 /// A path may reorder by this much before the reordering window has learned it.
 constexpr Duration kUnlearnedReordering = 10ms;
+/// On a path that has never reordered, a gap of this age is a loss even if nothing has arrived since.
+constexpr Duration kOrderedGapTimeout = 2 * kMaxReorderingWindow;
 /// How long TCP's retransmissions may delay a tunnelled datagram. A connection that is silent for longer is closed.
 constexpr Duration kMaxTunnelDelay = 10s;
 
@@ -178,6 +180,7 @@ GapState ReceiveHistory::report_gap(Gap& gap, Timestamp now) {
 }
 
 Feedback ReceiveHistory::build_feedback(Timestamp now) {
+  last_report_time_ = now;
   retire_gaps(now);
   report_time_ = kNever;
   const std::int64_t end_sequence = counters_.covered.datagram_count;
@@ -215,13 +218,17 @@ Timestamp ReceiveHistory::get_reordering_deadline(std::int64_t first_sequence, s
 
 Duration ReceiveHistory::get_max_reordering() const { return std::max(reordering_window_, kUnlearnedReordering); }
 
-/// Only a later arrival settles a gap, because it also carries the socket's overflow counter.
+/// If the path has ever reordered, only a later arrival settles a gap, because it also carries the socket's overflow
+/// counter. Otherwise the datagram that opened the gap had the counter of any overflow that caused it.
 void ReceiveHistory::update_unsettled_traffic() {
   Traffic& unsettled = counters_.unsettled.value;
   unsettled = {};
   for (const Gap& gap : boost::adaptors::reverse(boost::join(retired_gaps_, gaps_))) {
     const bool may_be_on_other_route = has_two_routes_ && gap.first_sequence >= first_described_sequence_;
-    const bool is_recent = may_be_on_other_route || gap.detection_time + get_max_reordering() >= last_arrival_time_;
+    const bool has_timed_out =
+        reordering_window_ == Duration{} && gap.detection_time + kOrderedGapTimeout < last_report_time_;
+    const bool is_recent =
+        may_be_on_other_route || (!has_timed_out && gap.detection_time + get_max_reordering() >= last_arrival_time_);
     if (!is_recent && last_arrival_time_ > tunnel_use_time_ + 2 * kMaxTunnelDelay) break;
     if (!gap.is_overflow && (is_recent || may_be_in_tunnel(gap))) unsettled += gap.get_traffic();
   }

@@ -79,6 +79,7 @@ class ReceiveHistory {
   Duration reordering_window_{};
   Timestamp report_time_ = kNever;
   Timestamp last_arrival_time_ = Timestamp::min();  // Of the highest sequence number.
+  Timestamp last_report_time_ = Timestamp::min();
   Timestamp overflow_end_time_ = Timestamp::min();
   std::vector<Gap> gaps_;          // In sequence order.
   std::vector<Gap> retired_gaps_;  // The newest gaps before `first_described_sequence_`, in sequence order.

@@ -67,5 +67,16 @@ TEST(ReceiveHistoryTest, ReorderedRepairDoesNotHideTheOverflowOfAFrame) {
   EXPECT_EQ(history.explain_range(11, 13), LossReason::network_loss);
 }
 
+TEST(ReceiveHistoryTest, LastGapSettlesInSilenceUnlessThePathReorders) {
+  for (const bool reorders : {false, true}) {
+    ReceiveHistory history;
+    record_sequence(history, reorders ? 1 : 0, 0ms);
+    record_sequence(history, reorders ? 0 : 1, 0ms);
+    record_sequence(history, 3, 1s);
+    EXPECT_EQ(history.build_feedback(Timestamp{1'030ms}).counters.unsettled.value.datagram_count, 1);
+    EXPECT_EQ(history.build_feedback(Timestamp{1'100ms}).counters.unsettled.value.datagram_count, reorders ? 1 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace vuora
