@@ -49,6 +49,8 @@ constexpr double kInexactGrowthRate = 0.25;
 constexpr double kCapacityRiseRatio = 1.01;
 constexpr double kGrowthRatePerExcess = 4;
 constexpr double kFastGrowthRate = 2;
+/// A fast probe only brackets the capacity. The next one crosses that range in this time, which narrows it to a third.
+constexpr Duration kRangeProbeDuration = 1s;
 /// After this time the limit grows even if too little is offered to test it.
 constexpr Duration kSlowProbeDuration = 3s;
 
@@ -122,6 +124,7 @@ void UplinkEstimator::start_draining(const UplinkObservation& observation, Times
   if (drain_.is_exact) {
     // Bursts can build a short queue on a link that is partly idle, so the mean rate is only a lower bound.
     capacity_ = std::max(mean_carried_rate_, mean_limit_ * kProbeEndFraction);
+    drain_.max_capacity = limit_ * kProbeEndFraction;
     drain_.sample_count = 1 / kObservationWeight;
   } else {
     capacity_ = compute_carried_rate(observation);
@@ -181,8 +184,10 @@ void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration
                                    ? limit_
                                    : std::min(observation.sent_rate, limit_) * carried_fraction;
   const double rise_ratio = drain_.is_exact ? kCapacityRiseRatio : 1;
-  const double slow_rate = limit_ < capacity_ * kProbeEndFraction ? kApproachGrowthRate : kSlowGrowthRate;
-  const double excess = std::max((tested_rate / capacity_) - rise_ratio, 0.0);
+  const WireRate max_capacity = std::max(capacity_, drain_.max_capacity);
+  const double slow_rate = std::max(limit_ < capacity_ * kProbeEndFraction ? kApproachGrowthRate : kSlowGrowthRate,
+                                    std::log(max_capacity / capacity_) / to_seconds(kRangeProbeDuration));
+  const double excess = std::max((tested_rate / max_capacity) - rise_ratio, 0.0);
   const double growth_rate =
       std::min((drain_.is_exact ? slow_rate : kInexactGrowthRate) + (kGrowthRatePerExcess * excess), kFastGrowthRate);
   limit_ = std::min(limit_ * std::exp(growth_rate * to_seconds(std::min(interval, kReportLag))), max_rate_);

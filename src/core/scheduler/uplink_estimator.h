@@ -37,6 +37,7 @@ class UplinkEstimator {
     bool is_confirmed = false;  // An earlier drain has shown that the uplink is the bottleneck.
     bool is_exact = false;      // A probe has passed the capacity, or a long queue has given many samples of it.
     double sample_count = 0;    // The weight of the observations in `capacity_`.
+    WireRate max_capacity;      // The probe passed the capacity between `capacity_` and this rate.
     Duration max_queue_delay{};
     Duration queue_delay{};  // Of the latest observation.
     double max_loss_fraction = 0;

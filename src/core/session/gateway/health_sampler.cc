@@ -18,6 +18,8 @@ constexpr Duration kTotalProbeInterval = 1500us;
 constexpr Duration kTotalUrgentProbeInterval = 500us;
 /// A comparison counts the probes that an overflow dropped within a round trip and this time of the overflow's report.
 constexpr Duration kOverflowReportDelay = 600ms;
+/// A shorter stall does not overflow the gateway's receive buffer.
+constexpr Duration kMinOverflowingStall = 60ms;
 constexpr Duration kMinUplinkQueueDelay = 4ms;
 constexpr double kLimitedPacingFraction = 0.9;
 /// A flow exceeds its peak rate by this factor only after a fall of the capacity.
@@ -134,6 +136,8 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
   sample_time_ = now + std::clamp(kTotalSampleInterval * health.get_session_count(), kMinHealthSampleInterval,
                                   kMaxHealthSampleInterval);
   const double own_stall_fraction = core_.get_uplink().get_health().stall_fraction;
+  if (kHealthWindow * (own_stall_fraction - std::exchange(own_stall_fraction_, own_stall_fraction)) >= kMinOverflowingStall)
+    own_stall_time_ = now;
   HealthSample sample{.stream = sample_stream(own_stall_fraction), .source_id = source_id_};
   if (const SessionPeer* desktop = peers.get_desktop(); desktop != nullptr && desktop->stream.is_open())
     sample.segments = sample_segments(desktop->stream.get_id(), now);
@@ -214,9 +218,11 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
   // A paused client's socket drops the probes of its primary alone.
   if (std::exchange(overflow_count_, confirmed.overflowed.datagram_count) != confirmed.overflowed.datagram_count)
     overflow_time_ = now;
-  if (overflow_time_ > now - kOverflowReportDelay - connection.get_echoes().get_round_trip().to_duration())
-    return sample;
+  const Timestamp report_start_time = now - kOverflowReportDelay - connection.get_echoes().get_round_trip().to_duration();
+  if (overflow_time_ > report_start_time) return sample;
   for (const PathDirection direction : kEnumValues<PathDirection>) {
+    // A stalled gateway's socket drops the clients' datagrams, and stalls have their own threshold.
+    if (direction == PathDirection::upstream && own_stall_time_ > report_start_time) continue;
     if (is_active_) sample.datagrams[direction] = counts.path.datagrams[direction] - previous.path.datagrams[direction];
     const auto& [tested, reference] = counts.path.comparison[direction];
     sample.comparison[direction] = {tested - previous.path.comparison[direction].tested,

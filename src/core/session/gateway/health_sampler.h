@@ -63,6 +63,8 @@ class HealthSampler {
   IdlePlan idle_plan_;
   std::int64_t overflow_count_ = 0;  // Of the client's socket.
   Timestamp overflow_time_ = Timestamp::min();
+  double own_stall_fraction_ = 0;  // At the previous sample.
+  Timestamp own_stall_time_ = Timestamp::min();
   RateMeter send_rate_{500ms};
 };
 
