@@ -9,7 +9,7 @@ light session hardly raises.
 
 **Fix.** The limit follows only the share and the token.
 
-**Cost.** On a slow link, the cursor has its limit of release 0.2.0.
+**Cost.** It brought back [a freeze on slow links](bug-fast-cursor-freezes-slow-link.md).
 
 **Test.** `LinkChangeTest.CursorOfIdleScreenRegainsItsRateAfterDip`.
 

@@ -156,7 +156,9 @@ void ViewerWindow::convert_key(const SDL_KeyboardEvent& event, const std::string
   key.is_pressed = event.type == SDL_KEYDOWN;
   if (key.is_pressed) {
     key.keysym = convert_to_keysym(event.keysym.sym);
-    key.key_name = x_key_name.empty() ? find_key_name(event.keysym.scancode) : x_key_name;
+    // A modifier that is held when the window gains the focus has no X event, and travels as its keysym.
+    const bool is_x11 = std::string_view(SDL_GetCurrentVideoDriver()) == "x11";
+    key.key_name = is_x11 ? x_key_name : find_key_name(event.keysym.scancode);
   }
   if (key.keysym != 0 || !key.key_name.empty()) handle_input(key);
 }

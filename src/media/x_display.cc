@@ -29,7 +29,7 @@ DisplayPointer open_display(const std::string& name, const char* required_extens
   XSetErrorHandler([](Display* /*display*/, XErrorEvent* /*error*/) { return 0; });
   XSetIOErrorHandler([](Display* /*display*/) { return 0; });
   XSetIOErrorExitHandler(display.get(), [](Display* /*display*/, void* /*user_data*/) {}, nullptr);
-  if (XInitExtension(display.get(), required_extension) == nullptr) {
+  if (required_extension != nullptr && XInitExtension(display.get(), required_extension) == nullptr) {
     throw InputError("X display " + name + " lacks the extension " + required_extension);
   }
   return display;
@@ -100,13 +100,11 @@ class XCapture final : public ScreenCapture {
   std::unique_ptr<SharedImage> image_;
 };
 
-/// Returns the key code of each XKB key name.
+/// Returns the key code of each XKB key name. A display without XKEYBOARD has none, and its keys travel as keysyms.
 std::map<std::string, KeyCode> read_keycodes(Display* display, bool includes_aliases) {
   const std::unique_ptr<XkbDescRec, void (*)(XkbDescPtr)> keyboard(
       XkbGetMap(display, 0, XkbUseCoreKbd), [](XkbDescPtr description) { XkbFreeKeyboard(description, 0, True); });
-  if (!keyboard || XkbGetNames(display, XkbKeyNamesMask | XkbKeyAliasesMask, keyboard.get()) != Success) {
-    throw InputError(std::string("X display ") + DisplayString(display) + " lacks the extension XKEYBOARD");
-  }
+  if (!keyboard || XkbGetNames(display, XkbKeyNamesMask | XkbKeyAliasesMask, keyboard.get()) != Success) return {};
   const auto convert_name = [](const char* name) { return std::string(name, ::strnlen(name, XkbKeyNameLength)); };
   std::map<std::string, KeyCode> keycodes;
   for (int keycode = keyboard->min_key_code; keycode <= keyboard->max_key_code; ++keycode) {
@@ -128,7 +126,10 @@ class XInput final : public InputSink {
         display_.get(),
         [](Display* /*display*/, void* self) { static_cast<XInput*>(self)->is_connection_lost_ = true; }, this);
     // The X server keeps what a killed sender held, and ignores the release of anything else.
-    for (const auto& [name, keycode] : keycodes_) held_keycodes_.insert(keycode);
+    int min_keycode = 0;
+    int max_keycode = 0;
+    XDisplayKeycodes(display_.get(), &min_keycode, &max_keycode);
+    for (int keycode = min_keycode; keycode <= max_keycode; ++keycode) held_keycodes_.insert(keycode);
     for (std::uint32_t button = 1; button <= kMaxButton; ++button) held_buttons_.insert(button);
     release_held_input();
   }
@@ -195,7 +196,7 @@ std::unique_ptr<ScreenCapture> open_x_capture(const std::string& display_name) {
 }
 
 std::map<unsigned, std::string> read_x_key_names(const std::string& display_name) {
-  const DisplayPointer display = open_display(display_name, "XKEYBOARD");
+  const DisplayPointer display = open_display(display_name, nullptr);
   std::map<unsigned, std::string> names;
   for (const auto& [name, keycode] : read_keycodes(display.get(), /*includes_aliases=*/false)) names[keycode] = name;
   return names;

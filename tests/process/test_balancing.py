@@ -40,6 +40,14 @@ def test_limited_sessions_spread_over_empty_gateways(tmp_path):
     assert moves["worst_gap_ms"] <= 150
 
 
+def test_sessions_leave_a_gateway_that_downloads_saturate(tmp_path):
+    videos = format_group("gateway = 0\nlink.capacity_mbps = 50", 2, "video", "videos")
+    downloads = format_group("gateway = 0\nlink.capacity_mbps = 50\nchannel_mbps = 20", 4, "idle", "downloads")
+    text = format_scenario(videos, downloads, duration_s=20, cluster="gateway_count = 2, uplink_mbps = 20")
+
+    assert count_moves(simulate_text(tmp_path, text)) > 0
+
+
 def test_sessions_stay_when_every_gateway_is_loaded_alike(tmp_path):
     groups = [format_group(f"gateway = {index}", 10 + index % 2, "video", f"group{index}") for index in range(3)]
     text = format_scenario(*groups, duration_s=20, cluster="gateway_count = 3, uplink_mbps = 60")

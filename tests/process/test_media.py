@@ -345,12 +345,14 @@ def test_typed_keys_reach_a_remote_terminal_before_and_after_a_gateway_kill(sess
 class LiveDesktop:
     """A sender and a viewer that has the focus, each on its own display with the keyboard `layout`."""
 
-    def __init__(self, session, layout="us"):
+    def __init__(self, session, layout="us", held_keycode=None):
         self.session = session
         self.desktop, self.client = VirtualDisplay(session.start_process), VirtualDisplay(session.start_process)
         for display in (self.desktop, self.client):
             display.run_xdotool("key", "Shift_L")  # setxkbmap applies to the keyboard that was used last.
             subprocess.run(["setxkbmap", *layout.split()], env=display.environment, check=True)
+        if held_keycode:
+            self.client.set_key(held_keycode, True)
         self.sender = self.start_sender()
         self.viewer = session.start_end("client", "view", env=self.client.environment)
         wait_until(session.list_activations)
@@ -372,6 +374,22 @@ def test_every_key_of_a_keyboard_reaches_the_same_key_of_the_desktop(session, la
         print("keycode", keycode)
         pair.set_key(keycode, True)
         pair.set_key(keycode, False)
+
+
+def test_keys_arrive_without_the_keyboard_extension(session, monkeypatch):
+    desktop, client = VirtualDisplay(session.start_process), VirtualDisplay(session.start_process)
+    monkeypatch.setenv("XKB_DISABLE", "1")
+    session.start_end("desktop", "send", "--display", desktop.name, "--fps", "10")
+    session.start_end("client", "view", env=client.environment)
+    wait_until(session.list_activations)
+    client.run_xdotool("search", "--sync", "--name", "Vuora Desk", "windowfocus", "--sync")
+    client.set_key(38, True)
+    wait_until(lambda: desktop.list_held_keys() == [38])
+
+
+def test_remapped_modifier_that_is_held_before_the_focus_keeps_its_function(session):
+    pair = LiveDesktop(session, "us -option ctrl:swapcaps", held_keycode=66)
+    assert wait_until(pair.desktop.list_held_keys) == [66]
 
 
 def test_restarted_sender_releases_the_key_that_the_killed_one_held(session):

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/protocol/frame.h"
+#include "core/protocol/monitors.h"
 
 namespace vuora {
 
@@ -13,12 +13,22 @@ class ChainDetector {
     if (frame.is_keyframe() && is_granted) answer_time_ = frame.capture_time;
     // A recovery frame or a temporal layer also skips its predecessor, but not twice in a row.
     const bool skips_frame = !frame.is_keyframe() && !is_granted && frame.get_reference_index() < newest_index_;
-    if (skips_frame && has_skipped_frame_) interleaving_end_index_ = frame.index + kMaxReferenceDistance;
+    const bool skips_only_keyframes = skips_frame && frame.get_reference_index() == newest_delta_index_;
+    if ((skips_frame && has_skipped_frame_) || skips_only_keyframes)
+      interleaving_end_index_ = frame.index + kMaxReferenceDistance;
+    if (!frame.is_keyframe()) newest_delta_index_ = frame.index;
+    if (frame.is_keyframe() || frame.get_reference_index() == keyframe_chain_end_index_)
+      keyframe_chain_end_index_ = frame.index;
     has_skipped_frame_ = skips_frame;
     newest_index_ = frame.index;
   }
 
   [[nodiscard]] bool has_several_chains() const { return newest_index_ < interleaving_end_index_; }
+
+  /// Returns whether the newest frame is in another chain than the newest keyframe.
+  [[nodiscard]] bool is_in_other_chain() const {
+    return has_several_chains() && newest_index_ != keyframe_chain_end_index_;
+  }
 
   /// Returns whether `frame` is another chain's keyframe for the grant that an earlier keyframe has answered.
   [[nodiscard]] bool continues_answer(const FrameDescriptor& frame) const {
@@ -29,11 +39,11 @@ class ChainDetector {
  private:
   /// One chain's frames are further apart, up to 240 Hz.
   static constexpr Duration kMinTickInterval = 4ms;
-  /// Encoders with separate clocks of 30 Hz or more answer one grant within this time.
-  static constexpr Duration kMaxAnswerSpread = 50ms;
 
   Timestamp answer_time_ = Timestamp::min();  // The capture time of the newest answer's first keyframe.
   FrameIndex newest_index_ = 0;
+  std::optional<FrameIndex> newest_delta_index_;
+  FrameIndex keyframe_chain_end_index_ = 0;  // The last frame that descends from the newest keyframe.
   FrameIndex interleaving_end_index_ = 0;
   bool has_skipped_frame_ = false;
 };

@@ -18,13 +18,15 @@ constexpr std::size_t kMaxFrameCount = 256;
 
 void FrameQueue::push_frame(Frame frame, WireBytes size, bool is_granted, const ServiceForecast& forecast) {
   const FrameDescriptor descriptor = frame.descriptor;
-  Entry entry{std::move(frame), size, !is_granted && chains_.continues_answer(descriptor)};
+  Entry entry{std::move(frame), size, !is_granted && chains_.continues_answer(descriptor), is_granted};
   expire_frames(forecast.now);  // After a stall, frames arrive before any timer fires.
   references_.add_frame(descriptor);
   chains_.add_frame(descriptor, is_granted);
+  if (is_granted) has_broken_chain_ = false;
   std::optional<LossReason> refusal;
   if (!references_.is_decodable(descriptor.index)) {
     refusal = LossReason::reference_lost;
+    has_broken_chain_ |= chains_.is_in_other_chain();
   } else if (forecast.now >= entry.frame.send_deadline) {
     refusal = LossReason::deadline_expired;
   } else if (descriptor.is_keyframe() || is_granted) {
@@ -91,11 +93,31 @@ bool FrameQueue::follows_other_chains(const Entry& keyframe, const ServiceForeca
          predict_start_time(forecast) + (size_ + keyframe.size) / forecast.rate <= keyframe.frame.send_deadline;
 }
 
+bool FrameQueue::discard_storm_keyframes(const Entry& keyframe, Timestamp now) {
+  const auto is_of_storm = [&](const Entry& entry) {
+    return entry.frame.descriptor.is_keyframe() && !entry.is_granted && !entry.continues_answer &&
+           entry.size * 2 > keyframe.size;
+  };
+  for (auto position = std::ranges::find_if(entries_, is_of_storm); position != entries_.end();
+       position = std::ranges::find_if(entries_, is_of_storm)) {
+    discard_frame(remove_entry(position), LossReason::superseded, now);
+  }
+  return size_ - answer_size_ < keyframe.size && entries_.size() < kMaxFrameCount;
+}
+
 std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, bool is_granted,
                                                            const ServiceForecast& forecast) {
   if (!is_granted && follows_other_chains(entry, forecast)) return std::nullopt;
   const Frame& frame = entry.frame;
   const Duration transmission_time = entry.size / forecast.rate;
+  if (!is_granted && chains_.has_several_chains() && discard_storm_keyframes(entry, forecast.now)) {
+    // The other chains' frames stay, and their next ones must not expire behind this one.
+    first_excess_index_.reset();
+    const Duration wait_time = predict_start_time(forecast) - forecast.now + size_ / forecast.rate;
+    const Timestamp finish_time =
+        forecast.now + wait_time + std::min(wait_time, kReplacementMargin) + transmission_time;
+    return finish_time > frame.send_deadline ? std::optional(LossReason::shed) : std::nullopt;
+  }
   if (frame.descriptor.is_keyframe() && replaces_started_frame(entry, forecast)) {
     // The started frame would expire, and the queue with it.
     first_excess_index_.reset();

@@ -56,6 +56,8 @@ class FrameQueue {
   [[nodiscard]] bool continues_answer(const FrameDescriptor& frame) const { return chains_.continues_answer(frame); }
   /// Returns whether such a keyframe is queued. The answer to another grant would discard it.
   [[nodiscard]] bool has_unfinished_answer() const { return answer_size_ > WireBytes{}; }
+  /// Returns whether a chain that the newest keyframe does not recover has been undecodable since the last grant.
+  [[nodiscard]] bool has_broken_chain() const { return has_broken_chain_; }
   /// Returns whether every started and queued frame will have finished or expired by `forecast.answer_time`.
   [[nodiscard]] bool drains_before_answer(const ServiceForecast& forecast) const;
   /// Returns whether the newest frame is undecodable or excess, so that the encoder must stop predicting from it.
@@ -73,6 +75,7 @@ class FrameQueue {
     Frame frame;
     WireBytes size;
     bool continues_answer = false;
+    bool is_granted = false;
   };
 
   /// Returns when the started frames will have finished or expired.
@@ -80,6 +83,9 @@ class FrameQueue {
   [[nodiscard]] bool replaces_started_frame(const Entry& keyframe, const ServiceForecast& forecast) const;
   /// Returns whether `keyframe`, which is not the first answer to a grant, waits behind the frames of other chains.
   [[nodiscard]] bool follows_other_chains(const Entry& keyframe, const ServiceForecast& forecast) const;
+  /// Discards the earlier keyframes of the storm that `keyframe` belongs to. Returns whether the rest is smaller than
+  /// it.
+  [[nodiscard]] bool discard_storm_keyframes(const Entry& keyframe, Timestamp now);
   [[nodiscard]] std::optional<LossReason> admit_delta(const Entry& entry, const ServiceForecast& forecast);
   [[nodiscard]] std::optional<LossReason> admit_recovery_frame(const Entry& entry, bool is_granted,
                                                                const ServiceForecast& forecast);
@@ -93,6 +99,7 @@ class FrameQueue {
   std::optional<FrameIndex> first_excess_index_;
   FrameIndex started_index_ = 0;
   Timestamp started_deadline_ = kNever;
+  bool has_broken_chain_ = false;
   ChainDetector chains_;
   ReferenceTracker references_;
 };

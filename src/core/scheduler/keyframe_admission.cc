@@ -48,7 +48,7 @@ WireBytes KeyframeAdmission::predict_wire_size(const RecoveryCapacity& capacity)
 }
 
 std::optional<PayloadBytes> KeyframeAdmission::poll_grant(const RecoveryCapacity& capacity, Timestamp now) {
-  poll_time_ = std::max(poll_time_, predict_storm_end(capacity.rate));
+  if (!capacity.has_broken_chain) poll_time_ = std::max(poll_time_, predict_storm_end(capacity.rate));
   if (now < poll_time_) return std::nullopt;
   // An overloaded flow's keyframe replaces its deltas and slows no other flow, so it need not wait for a ticket.
   const bool needs_ticket = !capacity.is_overloaded || last_answer_size_.count == 0;

@@ -16,6 +16,7 @@ struct RecoveryCapacity {
   bool is_resuming = false;       // The session has moved here, and has shown no keyframe since.
   /// The uplink limits `rate`, the encoder offers much of it, and the flow will soon have nothing to send.
   bool is_starving = false;
+  bool has_broken_chain = false;  // See FrameQueue::has_broken_chain.
 };
 
 /// Decides when one flow's encoder may produce a recovery frame, and how large. Requests coalesce: a flow has at most

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/invariant.h"
+#include "core/protocol/monitors.h"
 
 namespace vuora {
 namespace {
@@ -34,7 +35,7 @@ void FrameSequencer::reset_decoder() {
 void FrameSequencer::request_keyframe(Timestamp min_capture_time) {
   reset_decoder();
   if (min_keyframe_capture_time_) return;
-  min_keyframe_capture_time_ = min_capture_time;
+  min_keyframe_capture_time_ = std::max(min_capture_time, keyframe_capture_time_ + kMaxAnswerSpread);
   request_index_ = next_index_;
 }
 
@@ -124,6 +125,7 @@ void FrameSequencer::emit_frame(const ReceivedFrame& frame, Timestamp now) {
     last_decoded_index_ = next_index_;
     const bool follows_request = now - age.total >= min_keyframe_capture_time_ ||
                                  (granted_index_ >= request_index_ && next_index_ >= granted_index_);
+    if (outcome.is_keyframe) keyframe_capture_time_ = now - age.total;
     if (outcome.is_keyframe && !outcome.loss_reason && follows_request) {
       has_shown_keyframe_ = true;
       min_keyframe_capture_time_.reset();

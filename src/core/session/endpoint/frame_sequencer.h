@@ -46,7 +46,8 @@ class FrameSequencer {
   void end_epoch();
   /// No earlier frame is a reference any more, and the status asks for a keyframe.
   void reset_decoder();
-  /// The same, and the status keeps asking after a keyframe from before `min_capture_time`, such as another monitor's.
+  /// The same, and the status keeps asking after a keyframe from before `min_capture_time`, or after another
+  /// monitor's part of the previous answer.
   void request_keyframe(Timestamp min_capture_time);
   /// The keyframes from `first_index` on answer a grant. They end a request that preceded that index's outcome,
   /// whatever their capture time.
@@ -85,6 +86,7 @@ class FrameSequencer {
   bool has_shown_keyframe_ = false;                     // In this epoch. Until then the status names no decoded frame.
   std::optional<Timestamp> min_keyframe_capture_time_;  // Of the oldest unanswered request.
   FrameIndex request_index_ = 0;                        // `next_index_` at that request.
+  Timestamp keyframe_capture_time_ = Timestamp::min();  // Of the newest decoded one.
   std::optional<FrameIndex> granted_index_;
   std::optional<FrameIndex> last_undecodable_index_;
   std::optional<FrameIndex> newest_late_index_;

@@ -49,7 +49,8 @@ void DesktopControl::activate_flow(const Activate& request, Timestamp now) {
                         connection->get_gateway_record().identity.connection_id == request.connection_id &&
                         request.epoch > connection->get_client_status().highest_epoch;
   if (is_valid && moves_.acquire_slot(request.cause, now)) {
-    flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, request, now);
+    flow_ = std::make_unique<VideoFlow>(context_, peers_.get_desktop()->stream, *connection, request,
+                                        peers_.get_max_rate(), now);
     ++context_.counters.activation_counts[request.cause];
     peers_.get_client()->stream.report_event(
         {.kind = SessionEventKind::session_activated, .cause = request.cause, .epoch = request.epoch});

@@ -223,7 +223,8 @@ std::optional<KeyframeGrant> EncoderControl::poll_grant(const FrameQueue& queue,
                                   .is_resuming = has_moved_ && !decoded_index,
                                   .is_starving = forecast.is_uplink_limited &&
                                                  unsolicited_rate_ > forecast.rate * kStarvingShareFraction &&
-                                                 queue.drains_before_answer(forecast)};
+                                                 queue.drains_before_answer(forecast),
+                                  .has_broken_chain = queue.has_broken_chain()};
   std::optional<PayloadBytes> budget = admission_.poll_grant(capacity, forecast.now);
   if (!budget) return std::nullopt;
   if (capacity.is_resuming && connection_.get_path().get_status().route.is_tunnelled) {

@@ -136,7 +136,8 @@ void HealthSampler::submit_sample(const SessionPeers& peers, Timestamp now) {
   sample_time_ = now + std::clamp(kTotalSampleInterval * health.get_session_count(), kMinHealthSampleInterval,
                                   kMaxHealthSampleInterval);
   const double own_stall_fraction = core_.get_uplink().get_health().stall_fraction;
-  if (kHealthWindow * (own_stall_fraction - std::exchange(own_stall_fraction_, own_stall_fraction)) >= kMinOverflowingStall)
+  if (kHealthWindow * (own_stall_fraction - std::exchange(own_stall_fraction_, own_stall_fraction)) >=
+      kMinOverflowingStall)
     own_stall_time_ = now;
   HealthSample sample{.stream = sample_stream(own_stall_fraction), .source_id = source_id_};
   if (const SessionPeer* desktop = peers.get_desktop(); desktop != nullptr && desktop->stream.is_open())
@@ -218,7 +219,8 @@ PathLossSample HealthSampler::sample_path(ClientConnection& connection, Timestam
   // A paused client's socket drops the probes of its primary alone.
   if (std::exchange(overflow_count_, confirmed.overflowed.datagram_count) != confirmed.overflowed.datagram_count)
     overflow_time_ = now;
-  const Timestamp report_start_time = now - kOverflowReportDelay - connection.get_echoes().get_round_trip().to_duration();
+  const Timestamp report_start_time =
+      now - kOverflowReportDelay - connection.get_echoes().get_round_trip().to_duration();
   if (overflow_time_ > report_start_time) return sample;
   for (const PathDirection direction : kEnumValues<PathDirection>) {
     // A stalled gateway's socket drops the clients' datagrams, and stalls have their own threshold.

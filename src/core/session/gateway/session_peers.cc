@@ -1,6 +1,7 @@
 #include "core/session/gateway/session_peers.h"
 
 #include "core/session/gateway/policy_version.h"
+#include "core/session/gateway/video_flow.h"
 
 namespace vuora {
 namespace {
@@ -260,6 +261,11 @@ SessionStatus SessionPeers::get_status() const {
     status.epoch = status.gateway_record.identity.epoch;
   }
   return status;
+}
+
+WireRate SessionPeers::get_max_rate() const {
+  return std::min(desktop_->stream.get_claims().max_rate.value_or(kUnlimitedRate),
+                  client_->stream.get_claims().max_rate.value_or(kUnlimitedRate));
 }
 
 }  // namespace vuora

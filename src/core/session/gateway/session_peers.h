@@ -65,6 +65,8 @@ class SessionPeers {
   /// These return null unless that end is attached.
   [[nodiscard]] SessionPeer* get_desktop() const { return desktop_; }
   [[nodiscard]] SessionPeer* get_client() const { return client_; }
+  /// Returns the lower `max_rate` of the two ends' tokens. Both ends must be attached.
+  [[nodiscard]] WireRate get_max_rate() const;
   [[nodiscard]] ClientConnection* get_connection() const { return connection_; }
   [[nodiscard]] bool is_empty() const { return peers_.empty(); }
   [[nodiscard]] SessionId get_session_id() const { return session_id_; }

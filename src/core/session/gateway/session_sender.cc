@@ -38,10 +38,7 @@ SessionSchedule SessionSender::compute_schedule(VideoFlow* flow, Timestamp now) 
 
   wake_at(flow->get_next_timeout());
   schedule.flow.weight = peers_.get_desktop()->stream.get_weight();
-  const auto get_max_rate = [](const SessionPeer* peer) {
-    return peer->stream.get_claims().max_rate.value_or(kUnlimitedRate);
-  };
-  token_limit_.set_rate(std::min(get_max_rate(peers_.get_desktop()), get_max_rate(peers_.get_client())));
+  token_limit_.set_rate(peers_.get_max_rate());
   flow->set_max_rate(token_limit_.get_rate());
   const Timestamp send_time = std::max({demand.bulk_time, flow->get_release_time(), token_limit_.get_ready_time()});
   if (demand.bulk_time == kNever && demand.bulk_size.count == 0) {

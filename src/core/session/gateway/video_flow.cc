@@ -32,6 +32,9 @@ constexpr WireBytes kMinFrameCredit{64'000};
 constexpr Duration kMaxRequestDelay = 25ms;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
+/// The cursor follows the link's estimate for this long after a queue here or on the link, or this much loss.
+constexpr Duration kLinkLimitDuration = 3s;
+constexpr double kCongestionLossFraction = 0.2;
 
 DiscardCause get_discard_cause(LossReason reason) {
   switch (reason) {
@@ -55,7 +58,7 @@ DiscardCause get_discard_cause(LossReason reason) {
 }  // namespace
 
 VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
-                     Timestamp now)
+                     WireRate max_rate, Timestamp now)
     : context_(context),
       desktop_(desktop),
       connection_(connection),
@@ -63,6 +66,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       current_frame_index_(request.first_frame_index),
       current_enqueue_time_(now),
       uplink_drain_count_(context.core.get_uplink().get_drain_count()),
+      max_rate_(max_rate),
       notices_(connection),
       cursor_(connection, now),
       encoder_(context, connection, request, now),
@@ -182,6 +186,7 @@ void VideoFlow::advance_flow(Timestamp now) {
   const WireBytes backlog = forecast.started_size + queue_.get_size();
   const Duration queue_delay = backlog / forecast.rate;
   if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
+  if (backlog.count > 0 && now - current_enqueue_time_ > kLimitingQueueDelay) link_limit_duration_ = kLinkLimitDuration;
   set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
   // A lower target would not shorten a deliberate delay.
   const Duration deliberate_delay = batching_.get_batch_queue_delay(now) + get_debt_delay();
@@ -422,6 +427,11 @@ Duration VideoFlow::get_send_budget() const {
                   kMaxSendBudget);
 }
 
+bool VideoFlow::is_link_congested() const {
+  const PathStatus& path = connection_.get_path().get_status();
+  return path.queue_delay > kLimitingQueueDelay / 2 || loss_meter_.get_loss_fraction() > kCongestionLossFraction;
+}
+
 void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   constexpr Duration kMaxNormalDelay = 30ms;
   const std::uint32_t drain_count = context_.core.get_uplink().get_drain_count();
@@ -435,11 +445,15 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
   demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
   demand.offered_rate = std::min(demand.offered_rate, max_rate_);
-  // The link's estimate is no limit here: on a static screen, nothing would raise it after a dip.
-  cursor_.set_session_rate(std::min(context_.core.get_uplink().get_fair_share(desktop_.get_weight()), max_rate_));
+  const WireRate share = context_.core.get_uplink().get_fair_share(desktop_.get_weight());
+  // The link's estimate is a limit only after congestion: on a static screen, nothing would raise it after a dip.
+  link_limit_duration_ = is_link_congested() ? kLinkLimitDuration : std::max(link_limit_duration_ - interval, 0ns);
+  cursor_.set_session_rate(std::min(share, link_limit_duration_ > 0ns ? get_rate_limit() : max_rate_));
   if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
-  load.deliverable_rate = load.deliverable_rate + std::min(encoder_.get_offered_rate(), get_rate_limit());
+  const WireRate channel_rate = has_channel_backlog ? share : WireRate{};
+  load.deliverable_rate =
+      load.deliverable_rate + std::min(std::max(encoder_.get_offered_rate(), channel_rate), get_rate_limit());
   const PathStatus& path = connection_.get_path().get_status();
   if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + batching_.get_frame_delay())
     ++load.delayed_flow_count;

@@ -17,7 +17,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
  public:
   /// Activates `connection`. It and `desktop` must outlive the flow.
   VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnection& connection, const Activate& request,
-            Timestamp now);
+            WireRate max_rate, Timestamp now);
 
   /// `body` points into `storage`. Returns false if the frame is malformed or out of order.
   [[nodiscard]] bool handle_frame(PooledBuffer storage, ByteView body, Timestamp now);
@@ -85,6 +85,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   [[nodiscard]] Duration get_debt_delay() const;
   [[nodiscard]] bool needs_grant() const;
+  [[nodiscard]] bool is_link_congested() const;
   /// Returns when to poll for a grant, or kNever if the flow needs none.
   [[nodiscard]] Timestamp get_grant_time() const;
   /// Returns the part of the fair share that is left for frames.
@@ -118,7 +119,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   Duration min_ingest_delay_ = kFrameDeadline;
   std::uint32_t backlogged_weight_ = 0;
   std::uint32_t uplink_drain_count_;
-  WireRate max_rate_ = kUnlimitedRate;
+  WireRate max_rate_;
   FlowBatching batching_;
   PathLossMeter loss_meter_;
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.
@@ -133,7 +134,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   Timestamp resume_deadline_;
   std::vector<Bottleneck> silent_seconds_;  // Recorded once the client's next report shows whether it was paused.
   Timestamp last_silent_time_;
-  Traffic overflowed_traffic_;  // Both as of the last update_bottleneck.
+  Duration link_limit_duration_{};  // How much longer the link's estimate limits the cursor.
+  Traffic overflowed_traffic_;      // Both as of the last update_bottleneck.
   std::optional<FrameIndex> late_index_;
   std::optional<Frame> requested_frame_;  // It has left the queue, and its body has not arrived.
   std::optional<FrameIndex> newest_requested_index_;

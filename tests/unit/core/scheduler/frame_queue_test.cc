@@ -178,5 +178,22 @@ TEST_F(FrameQueueTest, KeyframeKeepsTheFramesOfOtherMonitorsIfItIsOnTime) {
   EXPECT_THAT(discards_, IsEmpty());
 }
 
+TEST_F(FrameQueueTest, StormOnOneMonitorKeepsTheOtherMonitorsFrames) {
+  forecast_.is_overloaded = true;
+  for (const std::uint32_t distance : {0, 1}) push_frame(1'000, distance);
+  std::ignore = pop_frames();
+  for (int tick = 0; tick < 3; ++tick) {
+    forecast_.now += 16ms;
+    push_frame(150'000, 0);
+    push_frame(1'000, 2);
+  }
+  EXPECT_THAT(pop_frames(), ElementsAre(3, 5, 6, 7));
+
+  EXPECT_FALSE(queue_.has_broken_chain());
+  queue_.invalidate_frame(7, forecast_.now);
+  push_frame(1'000, 1);
+  EXPECT_TRUE(queue_.has_broken_chain());
+}
+
 }  // namespace
 }  // namespace vuora

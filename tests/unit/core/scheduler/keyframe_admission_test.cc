@@ -82,5 +82,13 @@ TEST_F(KeyframeAdmissionTest, StopsWaitingForTicketWhenFlowBecomesOverloaded) {
   EXPECT_EQ(wait_for_grant(admission, now), now + 50ms);
 }
 
+TEST_F(KeyframeAdmissionTest, GrantsDuringStormIfAnotherChainIsBroken) {
+  capacity_.rate = PayloadRate::from_mbps(20);
+  capacity_.has_broken_chain = true;
+  KeyframeAdmission admission(grant_pacer_, false, {});
+  for (const Duration offset : {0ms, 80ms}) admission.record_recovery_frame({300'000}, true, kStartTime + offset);
+  EXPECT_EQ(wait_for_grant(admission, kStartTime + 90ms), kStartTime + 90ms);
+}
+
 }  // namespace
 }  // namespace vuora

@@ -34,5 +34,12 @@ TEST(LinkChangeTest, ClientThatRestartsOnDistantLinkShowsFrames) {
   EXPECT_GT(read_first_summary_row(run, "picture")["min_session_fps"], 30);
 }
 
+TEST(LinkChangeTest, FastCursorLeavesRoomForFramesOnSlowLink) {
+  const SimulatedRun run(R"(
+    duration_s = 15
+    groups = [{ name = "a", session_count = 1, trace = "traces/office.csv", cursor_hz = 1000, link = { capacity_mbps = 0.7, delay_ms = 15 } }])");
+  EXPECT_LT(read_first_summary_row(run, "picture")["oldest_picture_ms"], 1'000);
+}
+
 }  // namespace
 }  // namespace vuora

@@ -216,6 +216,24 @@ TEST_F(SessionLifecycleTest, KeyframeInTransitDoesNotAnswerRequest) {
   EXPECT_EQ(desktop_.grants.size(), grant_count + 1);
 }
 
+TEST_F(SessionLifecycleTest, LaterMonitorsPartOfPreviousAnswerDoesNotAnswerRequest) {
+  fleet_.client_delay = 2ms;
+  const FleetClient& client = fleet_.start_client();
+  fleet_.run_for(2s);
+  desktop_.frame_sizes.clear();
+  const std::size_t grant_count = desktop_.grants.size();
+  client.session->request_keyframe(fleet_.get_time());
+  for (int step = 0; step < 100 && desktop_.grants.size() == grant_count; ++step) fleet_.run_for(1ms);
+  desktop_.session->submit_frame({view_as_bytes("first monitor"), fleet_.get_time(), true}, fleet_.get_time());
+  fleet_.run_for(8ms);
+  client.session->request_keyframe(fleet_.get_time());
+  fleet_.run_for(8ms);
+  desktop_.session->submit_frame({view_as_bytes("second monitor"), fleet_.get_time(), true}, fleet_.get_time());
+  fleet_.run_for(500ms);
+
+  EXPECT_EQ(desktop_.grants.size(), grant_count + 2);
+}
+
 TEST_F(SessionLifecycleTest, GrantedKeyframeAnswersRequestThatFollowsItsCapture) {
   fleet_.client_delay = 5ms;
   const FleetClient& client = fleet_.start_client();

@@ -31,6 +31,7 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
   Endpoint* endpoint = nullptr;
   StreamId stream_id = 0;  // Of the newest connection.
   bool is_tunnelled = false;
+  PayloadRate max_rate_target;
   bool has_keyframe_grant = false;
   SessionEvent last_event;
   int renewal_request_count = 0;
@@ -49,7 +50,9 @@ class TestPeer final : public EndpointIo, public DesktopObserver, public ClientO
   void handle_session_event(const SessionEvent& event, Timestamp /*now*/) override { last_event = event; }
   void handle_token_expiring(Timestamp /*now*/) override { ++renewal_request_count; }
   void handle_audio(std::uint64_t /*index*/, ByteView /*payload*/, Timestamp /*now*/) override {}
-  void handle_rate_target(PayloadRate /*target*/, Timestamp /*now*/) override {}
+  void handle_rate_target(PayloadRate target, Timestamp /*now*/) override {
+    max_rate_target = std::max(max_rate_target, target);
+  }
   void handle_frames_lost(const LossNotice& /*notice*/, Timestamp /*now*/) override {}
   void handle_input(ByteView /*payload*/, Timestamp /*now*/) override {}
   void handle_input_reset(Timestamp /*now*/) override {}

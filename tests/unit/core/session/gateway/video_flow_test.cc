@@ -130,5 +130,12 @@ TEST_F(VideoFlowTest, ShedFramesAreNoLoadForBalancing) {
   EXPECT_NEAR(gateway_.get_core().get_load().offered_rate.to_mbps(), 2, 0.1);
 }
 
+TEST_F(VideoFlowTest, FirstTargetIsUnderTokenLimit) {
+  const TestSession& session = add_session({}, WireRate::from_mbps(0.5));
+  run_for(500ms);
+  EXPECT_GT(session.desktop_peer.max_rate_target.to_mbps(), 0.1);
+  EXPECT_LT(session.desktop_peer.max_rate_target.to_mbps(), 0.5);
+}
+
 }  // namespace
 }  // namespace vuora
