@@ -17,7 +17,10 @@
 | A broadcast misses gateways during the key file's replacement | A peer call tries every key. |
 | The reconciliation age starts at 0 | No bug: `vuora_policy_synchronized` is 0 until the first reconciliation or its equivalent. |
 | An unwritable `issue_times.v1` or `clock.v1` stops every save | No bug, by reading: the next save replaces the file by a rename, which needs only the directory that the table needs too. |
-| A peer's slow disk fails each change | [Fixed](bug-slow-disks-refuse-changes.md). |
+| A renewal during a rotation with `overlap_s` 0 can get the new key | Fixed: it reads the signing key before it checks the token. Not reproduced, and no test. |
+| A clock that was ahead at the start ends an overlap early | Fixed. `PolicyStoreTest.ClockThatWasAheadAtTheStartEndsNoOverlapWithoutPeersClock`. |
+| A quorum misses a change that only one host and PostgreSQL have | By reading, [one silent peer](bug-refused-change-overrides-its-repetition.md) suffices for the later time and for a restored order. |
+| A peer's slow disk fails each change | [Fixed](bug-slow-disks-fail-changes.md). |
 | A moved gateway still counts as on this host | [Fixed](bug-moved-gateway-is-not-awaited.md). |
 | An isolated gateway refuses a new connection of a session on a retiring key | True, and kept: a resumption token would let a wiped gateway serve it beyond the retirement. Open standby connections stay, and a renewal gives it one. |
 
@@ -31,7 +34,7 @@ histories for which the documents require opposite answers, so no gateway code s
   without PostgreSQL, which looks like its outage beside two dead hosts.
 - **A running PostgreSQL server that missed a change still counts as current.** If both gateways with a change that is not
   `archived` die, a third starts without it. It sees exactly what it would see if they had died before the change. A change must not
-  need the archive, and a start from the archive must serve. A restored memory snapshot looks the same.
+  need the archive, and a start from the archive must serve. A restored memory snapshot looks the same, as does a database that some gateways do not use yet.
 - **A wholly restarted fleet waits for a missing host.** Its disks are the same if the missing host has nothing new, and if it
   confirmed a revocation together with a disk that was restored since. A change must survive that restore, so the fleet refuses.
   For the same reason, a wiped gateway has no rotated key with which to continue a session.

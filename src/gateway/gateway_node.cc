@@ -98,8 +98,8 @@ void GatewayNode::poll_directory() {
   directory_->poll_members(std::bind_front(&GatewayNode::set_members, this));
   if (!policy_.is_synchronized()) {
     fleet_.set_policy_holders(directory_->get_policy_holders());
-  } else if (policy_.get_entry_count() > 0) {
-    directory_->set_policy_holders(replicator_->list_holders());
+  } else {
+    directory_->set_policy_holders(policy_.get_entry_count() > 0 ? replicator_->list_holders() : std::set<GatewayId>{});
   }
   fleet_.set_current(is_connected);
   ledger_peers_->set_directory_connected(is_connected);

@@ -9,7 +9,7 @@ import pytest
 
 from fleet import allocate_address
 from kernel_network import enter_network_namespace, run_ip
-from lab import wait_until
+from lab import run_etcdctl, wait_until
 from test_catch_up import kill_gateways, request_renewal, revoke_session
 from test_clock_steps import SteppedGateway
 from test_policy_durability import assert_starts_catching_up, issue_token, partition_fleet, pause_gateways
@@ -160,6 +160,18 @@ def test_last_registered_host_waits_for_peers_that_may_still_run(etcd, fleet, ar
         last.stop_process()
         kill_gateways(peers)
     assert_starts_catching_up(last)
+
+
+def test_acceptance_of_an_empty_table_outlasts_a_restart(etcd, fleet):
+    key = "/vuora/gateways/policy_holders"
+    run_etcdctl(etcd.urls[0], "put", key, "[8,9]")
+    (gateway,) = fleet.start_gateways(1, etcd_endpoints=etcd.urls)
+    wait_until(lambda: gateway.get_status()["awaited_gateways"] == "8 9")
+    gateway.call_api("POST", "/v1/policy/accept")
+    wait_until(lambda: run_etcdctl(etcd.urls[0], "get", "--print-value-only", key).strip() == "[]")
+    gateway.stop_process()
+    gateway.start_process()
+    wait_until(gateway.is_serving)
 
 
 def test_gateway_that_resumes_from_a_pause_signs_no_token_without_the_changes_that_it_missed(fleet):

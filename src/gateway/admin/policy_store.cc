@@ -218,13 +218,9 @@ void PolicyStore::expire_entries(std::optional<WallTime> peer_time) {
   // A forward step must not retire a key early and for good.
   const WallTime wall_time = clock_.limit_wall_time(get_wall_time(), now);
   std::shared_lock lock(mutex_);
-  std::vector<PolicyEntry> entries = table_.propose_overlap_ends(start_time_, wall_time, now);
-  if (is_synchronized_) {
-    // The host may have booted with a wrong clock, so an end before the start needs a peer's clock too, if there is
-    // one.
-    std::ranges::copy(table_.propose_overlap_ends({}, std::min(wall_time, peer_time.value_or(wall_time)), now),
-                      std::back_inserter(entries));
-  }
+  // The host may have booted with a wrong clock, so an end needs a peer's clock too, if there is one.
+  std::vector<PolicyEntry> entries = table_.propose_overlap_ends(
+      is_synchronized_ ? WallTime{} : start_time_, std::min(wall_time, peer_time.value_or(wall_time)), now);
   if (now >= next_expiry_time_) {
     next_expiry_time_ = now + kPolicyExpiryInterval;
     const WallTime hour = std::chrono::floor<std::chrono::hours>(get_wall_time());

@@ -97,6 +97,7 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   if (!key || !verify_token(*key, *token)) throw HttpError(kHttpForbidden, "token was not issued by this fleet");
   // Read first, so that a concurrent change applies to the old token or to the new one.
   const PolicyVersion current_version = read_policy_version(token->claims.session_id);
+  const ClusterKey signing_key = policy_.get_key_states().front().key;
   const AccessDecision decision = policy_.check_claims(token->claims);
   if (decision.refusal) {
     throw HttpError(kHttpForbidden, fmt::format("token is refused: {}", get_enum_name(*decision.refusal)));
@@ -117,7 +118,7 @@ Json SessionControl::renew_token(const HttpRequest& request) const {
   // Backdated, because the other end resumes only if it was admitted after `issue_time`. Endpoints derive the half-life
   // from `issue_time`, so it moves back by at most a quarter of the lifetime.
   claims.issue_time = std::clamp(claims.issue_time, now - ((claims.expiry_time - now) / 4), now);
-  Json renewed = describe_token(issue_token(policy_.get_key_states().front().key, claims));
+  Json renewed = describe_token(issue_token(signing_key, claims));
   record_issue_time(claims.session_id, claims.issue_time);
   audit_token("token_renewed", renewed);
   return renewed;

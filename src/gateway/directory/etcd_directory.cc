@@ -210,10 +210,8 @@ void EtcdDirectory::set_policy_holders(std::set<GatewayId> ids) {
 void EtcdDirectory::write_policy_holders() {
   if (!is_key_claimed_ || !has_listing_) return;
   std::unique_lock lock(view_mutex_);
-  const std::set<GatewayId> ids = expected_holder_ids_;
-  if (ids.empty() || !view_.list_lowest_ids(1).contains(local_member_.addresses.gateway_id) ||
-      ids == policy_holder_ids_)
-    return;
+  const std::set<GatewayId> ids = expected_holder_ids_.value_or(policy_holder_ids_);
+  if (!view_.list_lowest_ids(1).contains(local_member_.addresses.gateway_id) || ids == policy_holder_ids_) return;
   lock.unlock();
   client_.put_entry(kPolicyHoldersKey, nlohmann::json(ids).dump());
 }

@@ -78,7 +78,7 @@ class EtcdDirectory {
   MembershipView view_;
   Timestamp cache_write_time_ = kNever;
   std::set<GatewayId> policy_holder_ids_;
-  std::set<GatewayId> expected_holder_ids_;
+  std::optional<std::set<GatewayId>> expected_holder_ids_;
 
   OperationHealth registration_health_{"registration in etcd"};
   OperationHealth watch_health_{"watching etcd"};

@@ -9,6 +9,7 @@
 #include "platform/io/key_file.h"
 #include "platform/text/text_file.h"
 #include "support/temporary_directory.h"
+#include "support/wait_until.h"
 
 namespace vuora {
 namespace {
@@ -273,6 +274,20 @@ TEST_F(PolicyStoreTest, RequestsRenewalWithinTheOverlapOfRotationFromFastClock) 
   const AccessDecision decision = store.check_claims({.key_id = 1, .expiry_time = get_wall_time() + 12h});
   EXPECT_FALSE(decision.refusal);
   EXPECT_LE(decision.remaining_key_lifetime.value_or(12h), 600s);
+}
+
+TEST_F(PolicyStoreTest, ClockThatWasAheadAtTheStartEndsNoOverlapWithoutPeersClock) {
+  PolicyStore store(key_file, table_directory);
+  store.mark_synchronized();
+  PolicyEntry rotation = create_entry(PolicyKind::key_rotation, 9, get_wall_time() - 600s);
+  rotation.overlap_s = 600;
+  rotation.secret = Secret{1};
+  store.merge_entries({&rotation, 1});
+  ASSERT_TRUE(wait_until([&] { return store.get_unstepped_time() > rotation.get_time() + 600s; }));
+  store.expire_entries(get_wall_time() - 300s);
+  EXPECT_FALSE(store.find_entry(PolicyKind::overlap_end, 9));
+  store.expire_entries(get_wall_time());
+  EXPECT_TRUE(store.find_entry(PolicyKind::overlap_end, 9));
 }
 
 TEST_F(PolicyStoreTest, DeletesAnEntryThatSeveralProcessesHaveHeldForItsRetention) {
