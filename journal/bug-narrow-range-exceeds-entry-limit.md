@@ -11,6 +11,7 @@ the limit.
 **Fix.** A store sends the entries beside the boundaries and those that lower a counter, and names the spans that it omitted. If
 another store has an entry within a span, or a better one before it, the caller reads those connections whole, 32 at a time. The
 result stays exact.
+Requests for minutes start with 64 connections and grow, so that none reaches the call's timeout.
 
 **Cost.** A peer still decodes every later minute, so the query stays much slower than with 0.2.0: 40 s in a barely optimized
 build on a loaded machine. Its memory peaks at 63 MB instead of 490 MB.

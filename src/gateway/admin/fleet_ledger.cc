@@ -21,6 +21,10 @@ namespace {
 constexpr std::size_t kMaxRequestKeyCount = 500'000;
 /// Of the caller's own archive, from all peers that run release 0.2.0.
 constexpr std::size_t kMaxDuplicateEntryCount = kMaxQueryEntryCount / 4;
+/// A peer reads every minute of each requested connection, which may have lasted for weeks. The key count starts here,
+/// and doubles after each reply that took far less than the call's timeout.
+constexpr std::size_t kFirstMinutesKeyCount = 64;
+constexpr Duration kMaxQuickReplyDuration = 20s;
 constexpr Duration kMaxBusyPeerWait = 30s;
 constexpr Duration kMaxBusyPeerRetryDelay = 200ms;
 
@@ -175,12 +179,15 @@ class PeerReader {
   /// Halves the list of keys until each request and each reply fits one message.
   StoreReply read_peer(const FleetMember& peer, StoreRequest request, std::atomic<std::size_t>& entry_count) const {
     StoreReply result{.has_all_entries = true};
+    std::size_t max_key_count = request.round == StoreRound::minutes ? kFirstMinutesKeyCount : kMaxRequestKeyCount;
     for (std::vector key_lists{request.keys}; !key_lists.empty() && entry_count <= request.max_entry_count;) {
       request.keys = key_lists.back();
       key_lists.pop_back();
-      PeerReply reply = request.keys.size() <= kMaxRequestKeyCount
-                            ? call_when_idle(peer, encode_request(peer.addresses.gateway_id, request))
-                            : PeerReply{.ledger_round = LedgerRoundReply{.exceeds_entry_limit = true}};
+      if (request.keys.size() > max_key_count && push_key_halves(key_lists, request.keys)) continue;
+      const Timestamp start_time = get_monotonic_time();
+      PeerReply reply = call_when_idle(peer, encode_request(peer.addresses.gateway_id, request));
+      const bool is_quick = get_monotonic_time() - start_time < kMaxQuickReplyDuration;
+      if (is_quick) max_key_count = std::clamp((2 * request.keys.size()) + 1, max_key_count, kMaxRequestKeyCount);
       if (!reply.ledger_round) {
         if (request.round != StoreRound::keys) throw PeerReplyError("it was rolled back during the query");
         return {.entries = std::move(reply.ledger_entries), .needs_boundaries_round = true};

@@ -111,8 +111,9 @@ bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
   if (!is_postgres_uri(source.location) || is_cancelled_()) return false;
   std::error_code error;
   if (saved_list_ && !exists(config_.data_directory / kArchiveListName, error) && !error) return true;
-  // A gateway may return to its previous SQLite file because the database has failed.
-  return !progress_ && has_recent_marker(*connect_archive_(), pending_.marker_id, source);
+  // A failed database may be replaced by an empty one, or by the previous SQLite file.
+  return !progress_ &&
+         (!source.has_older_history || has_recent_marker(*connect_archive_(), pending_.marker_id, source));
 }
 
 void ArchiveMigration::migrate_last_archive() {
@@ -168,7 +169,10 @@ void ArchiveMigration::write_marker() {
   const WallTime wall_time = clamp_entry_time(get_wall_time());
   if (pending_.archives.empty()) archive->write_markers({{pending_.marker_id, floor_to_minute(wall_time)}});
   if (is_postgres_uri(config_.archive)) {
-    current_ = {config_.archive, count_epoch_minutes(wall_time + (2 * kMarkerInterval) - config_.log_retention)};
+    const Minute log_start = floor_to_minute(wall_time + (2 * kMarkerInterval) - config_.log_retention);
+    current_ = {.location = config_.archive,
+                .log_start_minute = count_epoch_minutes(log_start),
+                .has_older_history = archive->has_upload_before(config_.gateway_id.value(), log_start)};
   }
   next_marker_time_ = now + kMarkerInterval;
 }

@@ -30,6 +30,7 @@ struct UsedArchive {
   std::int64_t log_start_minute = 0;
   /// Set for a file from discover_sqlite_archives, which may be a mere backup. Earlier history has expired.
   std::optional<std::int64_t> comparison_start_minute;
+  bool has_older_history = false;  // Whether the gateway has uploaded an entry before `log_start_minute`.
 
   bool operator==(const UsedArchive&) const = default;
 };

@@ -289,6 +289,13 @@ DailyUploadCounts SqlArchive::count_daily_uploads(std::optional<GatewayId> uploa
   return counts;
 }
 
+bool SqlArchive::has_upload_before(GatewayId uploader_id, Minute end) {
+  bool has_upload = false;
+  execute_sql("SELECT 1 FROM ledger_uploads WHERE uploader_id = ? AND day_start_minute < ? LIMIT 1",
+              encode_row(uploader_id, end), [&](const SqlRow&) { has_upload = true; });
+  return has_upload;
+}
+
 HistoryMarkers SqlArchive::read_markers() {
   HistoryMarkers markers;
   if (schema_ != ArchiveSchema::current) return markers;

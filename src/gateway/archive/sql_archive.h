@@ -58,6 +58,8 @@ class SqlArchive final : public Archive {
   /// Returns a batch of the rows that follow `last_key`.
   [[nodiscard]] MinuteRowBatch read_minute_rows(const std::optional<MinuteRowKey>& last_key);
   [[nodiscard]] DailyUploadCounts count_daily_uploads(std::optional<GatewayId> uploader_id = {});
+  /// Returns whether `uploader_id` has written an entry of a day that starts before `end`.
+  [[nodiscard]] bool has_upload_before(GatewayId uploader_id, Minute end);
   [[nodiscard]] HistoryMarkers read_markers();
   /// A marker keeps its later minute.
   void write_markers(const HistoryMarkers& markers);

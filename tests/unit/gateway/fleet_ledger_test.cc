@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <numeric>
+
 #include "core/ledger/history_log.h"
 #include "core/ledger/random_entries.h"
 #include "core/protocol/codec.h"
@@ -395,6 +397,21 @@ TEST(FleetLedgerTest, UnreachableGatewayIsAGapUnlessTheArchiveCoversIt) {
   const GatewayRecord later_record = make_closed_record(5, {.connection_id = 1, .session_id = 8, .gateway_id = 1});
   fleet.write_log(2, {make_entry(later_record, RecordOrigin::handover, kFirstMinute + 5min)}, true);
   expect_gap({});
+}
+
+TEST(FleetLedgerTest, RequestsForMinutesStartSmallAndCoverEveryKey) {
+  StoredFleet fleet({0, 1, 2});
+  std::vector<std::size_t> key_counts;
+  const StoreReader read_peers = create_peer_reader(fleet.get_host(0).sources, {FleetMember{}},
+                                                    [&](const FleetMember&, const LedgerRequest& request) {
+                                                      key_counts.push_back(request.round.value().keys.size());
+                                                      return PeerReply{.ledger_round = LedgerRoundReply{}};
+                                                    });
+  const std::vector<ConnectionKey> keys(2'000);
+  read_peers({});
+  read_peers({{}, StoreRound::minutes, keys});
+  EXPECT_LE(key_counts.at(1), 64);
+  EXPECT_EQ(std::reduce(key_counts.begin(), key_counts.end()), keys.size());
 }
 
 TEST(FleetLedgerTest, BusyPeerIsAskedAgain) {

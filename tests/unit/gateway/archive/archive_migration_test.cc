@@ -179,11 +179,19 @@ TEST_F(ArchiveMigrationTest, MistypedUriAndAnotherUriOfTheDatabaseNeedNoCopy) {
   expect_refusal(postgres.get_uri());
 }
 
+TEST_F(ArchiveMigrationTest, FailedDatabaseWithNothingOlderThanTheLogIsNotNeeded) {
+  std::filesystem::remove(source_);
+  ASSERT_EQ(run_migration(TestPostgres().get_uri()), "");
+  EXPECT_EQ(run_migration(target_), "");
+  EXPECT_NO_THROW(check_archive_migration(create_config(target_)));
+}
+
 TEST_F(ArchiveMigrationTest, FailedDatabaseIsNeededUnlessTheTargetIsRecentOrTheListIsDeleted) {
+  SqlArchive(source_, {}).write_batch(1, {make_entry(make_closed_record(1), RecordOrigin::final, Minute{})}, {});
   ASSERT_EQ(run_migration(TestPostgres().get_uri()), "");
   const std::string list = read_file(list_path_);
   EXPECT_EQ(run_migration(source_), "");
-  expect_whole_history(source_);
+  EXPECT_NO_THROW(check_archive_migration(create_config(source_)));
 
   write_file_atomically(list_path_, list);
   ArchiveMigration migration = start_migration(target_);
