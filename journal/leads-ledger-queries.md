@@ -16,4 +16,5 @@
 | One damaged record stops the copy of a previous archive. | Fixed: the other rows are copied, and the error stays (`ArchiveMigrationTest.CopiesTheRowsBesideADamagedOne`). |
 | Queries fail after the orderly stop of a gateway that runs 0.2.0. | Correct in the one case traced: it had been rolled back, its progress row was that of a running process, and 0.2.0 records no stop. |
 | With etcd down, the command fails on a gateway that still runs 0.2.0 with PostgreSQL. | Correct: that gateway has no list of the peers that may hold records. |
-| "Reconciling the policy table with the archive failed" appears once in a mixed fleet. | Seen again at the fleet's first start, on a gateway that ran 0.2.0. It did not recur in that run, and was not traced. |
+| "Reconciling the policy table with the archive failed" appears once in a mixed fleet. | Seen again at the fleet's first start, on a gateway that ran 0.2.0. An independent test saw a duplicate key when gateways create the table together, and the next attempt succeeds. |
+| Queries fail after an SQLite file is removed under a running gateway. | Open. They fail, and are not short, until the gateway creates the file again within a minute. |
