@@ -56,7 +56,7 @@ void send_clip(const SessionOptions& options, const std::string& input_path) {
 
 void receive_clip(const SessionOptions& options, const std::string& output_path) {
   ReceivingSession session(options);  // First, so that an invalid option leaves an existing output file intact.
-  OutputFile output(output_path);
+  OutputFile output(output_path, [] { return !MediaSession::has_received_signal(); });
   const auto queue_frames = [&](Duration timeout) {
     for (const DecodableFrame& frame : session.take_frames(timeout)) output.queue_bytes(frame.payload);
   };
@@ -75,7 +75,7 @@ void receive_clip(const SessionOptions& options, const std::string& output_path)
 
 void split_clip(const std::string& input_path, const std::string& output_path) {
   ClipReader reader(input_path);
-  OutputFile output(output_path);
+  OutputFile output(output_path, [] { return true; });
   Encoder encoder;
   while (const std::optional<ClipFrame> frame = reader.read_frame()) {
     output.queue_bytes(encoder.encode_message(*frame));

@@ -7,15 +7,28 @@
 #include <array>
 #include <climits>
 #include <cstring>
+#include <filesystem>
+#include <thread>
 
 #include "core/base/error.h"
 
 namespace vuora {
 
-OutputFile::OutputFile(const std::string& path)
-    : error_prefix_("cannot write " + path),
-      file_(path == "-" ? ::dup(STDOUT_FILENO) : ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0666)) {
-  if (file_.get() < 0) throw InputError(error_prefix_ + ": " + std::strerror(errno));
+OutputFile::OutputFile(const std::string& path, const std::function<bool()>& keeps_waiting)
+    : error_prefix_("cannot write " + path) {
+  constexpr Duration kReaderPollInterval = 20ms;
+  while (true) {
+    const int descriptor =
+        path == "-" ? ::dup(STDOUT_FILENO) : ::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_NONBLOCK, 0666);
+    if (descriptor >= 0) {
+      file_ = FileDescriptor(descriptor);
+      return;
+    }
+    if (errno != ENXIO || !std::filesystem::is_fifo(path))
+      throw InputError(error_prefix_ + ": " + std::strerror(errno));
+    if (!keeps_waiting()) throw std::runtime_error(error_prefix_ + ": no reader has opened it");
+    std::this_thread::sleep_for(kReaderPollInterval);
+  }
 }
 
 bool OutputFile::write_chunk(Duration timeout) {

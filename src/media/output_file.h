@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <string>
 
 #include "core/base/bytes.h"
@@ -13,7 +14,8 @@ namespace vuora {
 class OutputFile {
  public:
   /// The path "-" is standard output. Throws InputError.
-  explicit OutputFile(const std::string& path);
+  /// It waits for a FIFO's reader while `keeps_waiting` returns true.
+  OutputFile(const std::string& path, const std::function<bool()>& keeps_waiting);
 
   void queue_bytes(ByteView bytes) { queued_bytes_.insert(queued_bytes_.end(), bytes.begin(), bytes.end()); }
   /// Writes the first few kilobytes of the queue. Returns false if the reader made no room for them within `timeout`.

@@ -217,6 +217,15 @@ def test_slow_reader_gets_every_counted_byte_after_a_close(session, tmp_path, ca
     assert f" frames, {size} bytes" in (tmp_path / "client.log").read_text()
 
 
+def test_signal_ends_a_receiver_whose_fifo_has_no_reader(session, tmp_path):
+    os.mkfifo(tmp_path / "fifo")
+    receiver = session.start_end("client", "receive", "--output", tmp_path / "fifo")
+    wait_until(lambda: "connection_opened" in session.gateways[0].log_file.read_text())
+    receiver.terminate()
+    assert receiver.wait(15) == 3
+    assert "no reader has opened it" in (tmp_path / "client.log").read_text()
+
+
 def read_input_offset(process, path):
     descriptor = next(link for link in Path(f"/proc/{process.pid}/fd").iterdir() if link.resolve() == path)
     return int(Path(f"/proc/{process.pid}/fdinfo/{descriptor.name}").read_text().split()[1])

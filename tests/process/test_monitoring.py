@@ -68,9 +68,15 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
         return {(row["time"] == "now", row["bottleneck"]) for row in rows}
 
     wait_until(lambda: (True, "uplink_share") in get_bottlenecks())
-    text = run_vuora("status", "--config", gateway.config_file, "--session", 1).stdout
-    assert "share of the gateway's uplink limits the picture" in text
+    command = ("status", "--config", gateway.config_file, "--session", 1)
+    wait_until(lambda: "share of the gateway's uplink limits the picture" in run_vuora(*command).stdout)
     session.wait_for_frames(30)
+
+    def count_limited_seconds():
+        return max(row.get("uplink_share_s", 0) for row in gateway.run_command("status", "--session", 1)["history"])
+
+    # The first and last seconds can have another cause, and a minute is named after most of its seconds.
+    wait_until(lambda: count_limited_seconds() >= 5)
     session.close()
     wait_until(lambda: "not active" in gateway.run_command("status", "--session", 1)["explanation"])
     wait_until(lambda: (False, "uplink_share") in get_bottlenecks())

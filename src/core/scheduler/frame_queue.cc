@@ -141,8 +141,9 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
   if (const auto index = std::exchange(first_excess_index_, {})) {
     discard_frames(LossReason::superseded, forecast.now, *index);
   }
+  const bool precedes_other_keyframes = is_granted && forecast.is_overloaded && chains_.has_several_chains();
   if (earliest_finish_time + size_ / forecast.rate > frame.descriptor.capture_time + kSmoothPictureAge ||
-      entries_.size() >= kMaxFrameCount) {
+      entries_.size() >= kMaxFrameCount || precedes_other_keyframes) {
     discard_frames(LossReason::superseded, forecast.now);
   }
   // The flow would idle from this frame's expiry until the encoder answers, so the next request starts now.
@@ -155,6 +156,7 @@ std::optional<LossReason> FrameQueue::admit_recovery_frame(const Entry& entry, b
 std::optional<Frame> FrameQueue::pop_frame(Timestamp now) {
   expire_frames(now);
   if (is_empty()) return std::nullopt;
+  is_answer_started_ = entries_.front().continues_answer;
   Frame frame = remove_entry(entries_.begin());
   started_index_ = frame.descriptor.index;
   started_deadline_ = frame.send_deadline;

@@ -52,10 +52,14 @@ class FrameQueue {
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   [[nodiscard]] WireBytes get_size() const { return size_; }
   [[nodiscard]] bool is_decodable(FrameIndex index) const { return references_.is_decodable(index); }
+  /// See ChainDetector::expect_answer.
+  void expect_answer() { chains_.expect_answer(); }
   /// See ChainDetector::continues_answer.
   [[nodiscard]] bool continues_answer(const FrameDescriptor& frame) const { return chains_.continues_answer(frame); }
-  /// Returns whether such a keyframe is queued. The answer to another grant would discard it.
-  [[nodiscard]] bool has_unfinished_answer() const { return answer_size_ > WireBytes{}; }
+  /// Returns whether such a keyframe is queued or being sent. The answer to another grant would discard it, or be late.
+  [[nodiscard]] bool has_unfinished_answer(bool is_sending_frame) const {
+    return answer_size_ > WireBytes{} || (is_sending_frame && is_answer_started_);
+  }
   /// Returns whether a chain that the newest keyframe does not recover has been undecodable since the last grant.
   [[nodiscard]] bool has_broken_chain() const { return has_broken_chain_; }
   /// Returns whether every started and queued frame will have finished or expired by `forecast.answer_time`.
@@ -99,6 +103,7 @@ class FrameQueue {
   std::optional<FrameIndex> first_excess_index_;
   FrameIndex started_index_ = 0;
   Timestamp started_deadline_ = kNever;
+  bool is_answer_started_ = false;  // The started frame has `continues_answer`.
   bool has_broken_chain_ = false;
   ChainDetector chains_;
   ReferenceTracker references_;

@@ -75,6 +75,7 @@ VideoFlow::VideoFlow(ShardContext& context, PeerStream& desktop, ClientConnectio
       resume_deadline_(now + kSlowResumeDuration),
       queue_(request.first_frame_index, *this) {
   connection_.activate_connection(request, *this, now);
+  if (request.is_keyframe_next) queue_.expect_answer();
   if (context_.tracer != nullptr) connection_.get_path().enable_send_reports();
   encoder_.update_rate_target(desktop_.get_weight(), max_rate_, 0ms);
 }
@@ -330,7 +331,7 @@ bool VideoFlow::needs_grant() const {
 Timestamp VideoFlow::get_grant_time() const {
   Timestamp request_time = is_settled() ? refresh_time_ : kNever;
   if (needs_grant()) request_time = Timestamp::min();
-  if (request_time == kNever || queue_.has_unfinished_answer()) return kNever;
+  if (request_time == kNever || queue_.has_unfinished_answer(!connection_.get_path().can_start_frame())) return kNever;
   return std::max({request_time, encoder_.get_grant_time(), start_delay_.get_end_time(context_.core.get_uplink())});
 }
 

@@ -159,9 +159,9 @@ TEST_F(FrameQueueTest, KeepsEveryMonitorsAnswerToOneGrant) {
   for (int monitor = 0; monitor < 4; ++monitor) push_frame(55'000, 0, monitor == 0);
   push_frame(1'000, 4);
   EXPECT_FALSE(queue_.needs_recovery());
-  EXPECT_TRUE(queue_.has_unfinished_answer());
+  EXPECT_TRUE(queue_.has_unfinished_answer(false));
   EXPECT_THAT(pop_frames(), ElementsAre(0, 1, 2, 3, 4));
-  EXPECT_FALSE(queue_.has_unfinished_answer());
+  EXPECT_FALSE(queue_.has_unfinished_answer(false));
 }
 
 TEST_F(FrameQueueTest, NextTicksKeyframeSupersedesTheAnswerOfOneMonitor) {
@@ -193,6 +193,35 @@ TEST_F(FrameQueueTest, StormOnOneMonitorKeepsTheOtherMonitorsFrames) {
   queue_.invalidate_frame(7, forecast_.now);
   push_frame(1'000, 1);
   EXPECT_TRUE(queue_.has_broken_chain());
+}
+
+TEST_F(FrameQueueTest, KeepsRepeatedAnswerOfStaticMonitorsThatAreCapturedInTurn) {
+  std::vector<FrameIndex> indexes;
+  for (int answer = 0; answer < 2; ++answer) {
+    forecast_.now += 300ms;
+    for (int monitor = 0; monitor < 3; ++monitor) {
+      push_frame(70'000, 0, monitor == 0);
+      forecast_.now += 8ms;
+    }
+    indexes = pop_frames();
+  }
+  EXPECT_THAT(indexes, ElementsAre(3, 4, 5));
+  EXPECT_TRUE(queue_.has_unfinished_answer(true));
+}
+
+TEST_F(FrameQueueTest, KeepsEveryMonitorsKeyframeAfterPlannedMove) {
+  queue_.expect_answer();
+  for (int monitor = 0; monitor < 3; ++monitor) push_frame(70'000, 0);
+  EXPECT_THAT(pop_frames(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(FrameQueueTest, AnswerOfOverloadedMonitorsWaitsForNoDelta) {
+  for (const std::uint32_t distance : {0, 0, 2, 2}) push_frame(20'000, distance);
+  forecast_.is_overloaded = true;
+  forecast_.now += 60ms;
+  push_frame(60'000, 0, true);
+  push_frame(60'000, 0);
+  EXPECT_THAT(pop_frames(), ElementsAre(4, 5));
 }
 
 }  // namespace
