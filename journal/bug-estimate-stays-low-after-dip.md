@@ -7,10 +7,12 @@
   growth.
 - **Fix:** `PeakRateFilter` compares the delay at the end of each train with the predicted one. While it is under a
   quarter and the flow fills its rate, the rate grows by 10 to 60% a second, within the existing bound of 1.2 times the
-  delivered rate.
-- **Cost:** Behind a small bucket, the rate is tried until a queue forms. One of 22 simulated links still stays low: the
+  delivered rate. Under a quarter of its recent maximum, a flow that uses a third of its rate grows too, and padding delivers
+  what its frames do not.
+- **Cost:** That padding, for up to a minute after a fall. Behind a small bucket, the rate is tried until a queue forms. One of 22 simulated links still stays low: the
   video trace on an 8 Mbps shaper with a 3 KB bucket, a 10 ms queue and jitter.
-- **Test:** `RateControlTest.EvenFramesRegainTheLinkAfterADipThroughJitter`.
+- **Test:** `RateControlTest.EvenFramesRegainTheLinkAfterADipThroughJitter`, and for the padding,
+  `LinkChangeTest.CursorOfIdleScreenRegainsItsRateAfterDip`.
 - **Failed attempts:** Subtracting the whole transmission time of the base delay's sample left no predicted delay at
   about 4 Mbps, and one real session in six stayed there. Growth during congestion loss broke `link_rate` behind a
   policer. The first version, in commit 5b6c620, broke `flow_burst` in 2 of 3 short audits and was undone. It made

@@ -77,6 +77,7 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
   report_time_ = now;
   previous_unproven_gain_ = unproven_gain_;
   filter_.add_report(report, delays);
+  if (filter_.get_bucket_size() == WireBytes{}) shaper_.forget_suspected_bucket();
   const WireRate max_shaper_rate = compute_max_shaper_rate();
   for (const DeliverySample& sample : report.samples) shaper_.add_sample(sample, delays, max_shaper_rate);
   if (is_shaped()) filter_.set_rate(shaper_.compute_trial_rate());
@@ -141,8 +142,8 @@ void PeakRateController::grow_rate(const DelayEstimator& delays, const BudgetSta
     return;
   }
   // Jitter hides a rise from frames that are too short to measure it, so a flow that fills its rate tries a higher one.
-  const bool is_rate_filled =
-      budget.delivery_rate > decision.content_rate * kLimitedFraction && rate < budget.share_limit;
+  const double min_fraction = is_undelayed && may_follow_dip() ? kLimitedFraction / 2 : kLimitedFraction;
+  const bool is_rate_filled = budget.delivery_rate > decision.content_rate * min_fraction && rate < budget.share_limit;
   const bool is_trial_safe = delays.get_jitter() < kMaxTargetJitter || decision.content_rate < kLightFlowRateLimit * 2;
   // So does a bucket that the link may have. Such frames count as measurements, but bound the rate only from below.
   if (has_no_queue && is_undelayed) undelayed_duration_ += std::min(interval, kReactionDelay);
@@ -169,6 +170,13 @@ WireBytes PeakRateController::poll_train_size(const DelayEstimator& delays, cons
   if (is_shaped()) return is_unshared ? shaper_.poll_train_size(delays.get_min_round_trip(), now) : WireBytes{};
   if (bucket_tester_.is_due(now) && needs_bucket_test(delays, is_unshared)) {
     return bucket_tester_.start_test(get_rate(), now);
+  }
+  // After a dip, the frames alone may deliver too little for the rate to grow further.
+  const bool is_growth_stalled =
+      undelayed_duration_ > kGrowthDoublingTime && unproven_gain_ >= kPeakPacingGain && may_follow_dip();
+  if (is_growth_stalled && is_unshared && !budget.is_unresponsive &&
+      delays.get_queue_delay() < kMinDetectableQueue + delays.get_jitter()) {
+    return get_rate() * (kReactionDelay / 2);
   }
   const WireRate available_rate = std::min(get_rate(), budget.share_limit);
   // A flow that fills the link shows any fall as a queue.

@@ -91,6 +91,8 @@ class PeakRateController {
 
  private:
   [[nodiscard]] WireBytes start_probing(Timestamp now);
+  /// Returns whether the rate is under a quarter of its recent maximum.
+  [[nodiscard]] bool may_follow_dip() const { return get_rate() * 4 < get_max_rate(); }
   [[nodiscard]] bool needs_bucket_test(const DelayEstimator& delays, bool is_unshared) const;
   /// See ShaperModel::add_sample.
   [[nodiscard]] WireRate compute_max_shaper_rate() const;

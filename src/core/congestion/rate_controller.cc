@@ -106,7 +106,9 @@ ProbeRequest RateController::handle_report(const DeliveryReport& report, Timesta
   }
   if (is_unresponsive_) {
     backlog_.add_report(report, delays_, decision_, delivery_rate_.get_rate(), now);
-    peak_.limit_fall(backlog_.get_min_peak_rate(peak_.get_max_rate()));
+    // A flow that pauses can seem to leave the link underused although its trains are stretched.
+    const WireRate max_rate = backlog_.is_competing() ? kMaxCapacity : decision_.max_peak_rate;
+    peak_.limit_fall(std::min(backlog_.get_min_peak_rate(peak_.get_max_rate()), max_rate));
   }
   report_time_ = now;
   update_decision(delays_.get_queue_delay());

@@ -113,6 +113,9 @@ void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_d
   const Duration line_duration = sample.burst_size / min_line_rate_;
   // No bucket explains a larger excess, so `rate_` was a share of the link and not a shaper's rate.
   const bool is_refuted = used_tokens_.compute_excess(rate_ * kShaperRateTolerance, departure_time_) > kMaxBucketSize;
+  // A flow that fills the link leaves only short pauses, but a bucket would also gain tokens in those.
+  const bool has_gained_no_tokens =
+      !is_shaped_ && idle_time > duration / 3 + jitter && excess_delay > duration - idle_time / 4;
   if (!is_shaped_ && (departure_time_ > suspicion_time_ + kSettlingTime || is_refuted)) {
     forget_bucket();
   } else if (2 * excess_delay < duration + line_duration * 3 / 4) {
@@ -120,7 +123,7 @@ void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_d
     // Even a link without a shaper may pass two datagrams at once.
     if (excess_delay < line_duration + jitter / 8 && (!was_unshaped_ || line_run_.size > kMinShaperBucketSize))
       is_shaped_ = true;
-  } else if (excess_delay < duration + jitter && idle_time > duration) {
+  } else if (excess_delay < duration + line_duration + jitter && (idle_time > duration || has_gained_no_tokens)) {
     // Jitter also delays most bursts that pass a bucket.
     slow_start_count_ += to_seconds(duration) / to_seconds(duration + 4 * jitter);
     if (slow_start_count_ >= (is_shaped_ ? kMaxSlowStartCount : kMaxSuspectedSlowStartCount)) forget_bucket();

@@ -20,6 +20,10 @@ class ShaperModel {
   void add_sample(const DeliverySample& sample, const DelayEstimator& delays, WireRate max_shaper_rate);
   /// Returns the size of a train that verifies the rate, or 0. The link must be shaped.
   [[nodiscard]] WireBytes poll_train_size(Duration round_trip, Timestamp now);
+  /// Call while the link is known to delay the start of every train.
+  void forget_suspected_bucket() {
+    if (!is_shaped_ && bucket_size_ > WireBytes{}) forget_bucket();
+  }
   /// Returns true once after the rate has recently risen by an unknown factor, and then forgets the shaper.
   [[nodiscard]] bool poll_rate_rise();
 

@@ -48,7 +48,7 @@ TEST_F(PeakRateFilterTest, TokensThatPassTheEndOfALongTrainProveNoRise) {
 TEST_F(PeakRateFilterTest, ArrivalsThatAStallHasMergedProveNoRise) {
   for (int index = 0; index < 30; ++index) send_datagram({1'400}, 3ms);
   stall_end_time_ = now_ + 52ms;
-  for (int index = 0; index < 20; ++index) send_datagram({1'400}, 2800us, index == 19);
+  for (int index = 0; index < 20; ++index) send_datagram({1'400}, 2790us, index == 19);
   EXPECT_LT(filter_.get_rate() / kLinkRate, 1.05);
 }
 

@@ -62,6 +62,15 @@ TEST(ShapedLinkTest, RegainsEarlierRateWithinTwoSeconds) {
   EXPECT_NEAR(send->estimate_mbps, 20, 1);
 }
 
+TEST(ShapedLinkTest, ShortDipOfLinkThatIsFasterThanTheUplinkIsNoShaper) {
+  for (const char* link_keys : {"capacity_mbps = 150", "capacity_mbps = 150, jitter_ms = 1"}) {
+    const SimulatedRun run(format_one_link_scenario({"", "video", link_keys, 0, 30}) + format_capacity_event(3.5, 2) +
+                           format_capacity_event(5, 150));
+    EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+    EXPECT_GT(run.read_rows<SendRow>().back().estimate_mbps, 6) << link_keys;
+  }
+}
+
 TEST(LongTransferTest, KeepsBurstBoundWhenBaseDelayExpires) {
   const SimulatedRun run(R"(
     duration_s = 45
