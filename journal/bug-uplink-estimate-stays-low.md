@@ -15,3 +15,6 @@ each one narrows it. Six of the eight seeds pass. In 2000097001937 and 200009700
 **Cost.** One or two more short queues on the uplink in the seconds after a fall.
 
 **Test.** `UplinkEstimatorTest.ConvergesAfterFastProbeFromLowFirstEstimate`, and seeds 2000097001899 and 2000097018553.
+- **Correction:** Crossing every range that fast raised the light flows' p99 on a halved uplink from about 4.7 ms to 5.1 to 6.5 ms
+  in four of six seeds, which broke `PacingRateTest.FollowsUplinkThatHalvesAndRecovers`. Only a range of over 8% is crossed
+  that way. One of those seeds keeps its 6.5 ms.

@@ -51,6 +51,8 @@ constexpr double kGrowthRatePerExcess = 4;
 constexpr double kFastGrowthRate = 2;
 /// A fast probe only brackets the capacity. The next one crosses that range in this time, which narrows it to a third.
 constexpr Duration kRangeProbeDuration = 1s;
+/// A narrower range still uses 90% of the uplink, and is not worth the longer queue that ends such a probe.
+constexpr double kMinRangeRatio = 1.08;
 /// After this time the limit grows even if too little is offered to test it.
 constexpr Duration kSlowProbeDuration = 3s;
 
@@ -184,7 +186,7 @@ void UplinkEstimator::raise_limit(const UplinkObservation& observation, Duration
                                    ? limit_
                                    : std::min(observation.sent_rate, limit_) * carried_fraction;
   const double rise_ratio = drain_.is_exact ? kCapacityRiseRatio : 1;
-  const WireRate max_capacity = std::max(capacity_, drain_.max_capacity);
+  const WireRate max_capacity = drain_.max_capacity > capacity_ * kMinRangeRatio ? drain_.max_capacity : capacity_;
   const double slow_rate = std::max(limit_ < capacity_ * kProbeEndFraction ? kApproachGrowthRate : kSlowGrowthRate,
                                     std::log(max_capacity / capacity_) / to_seconds(kRangeProbeDuration));
   const double excess = std::max((tested_rate / max_capacity) - rise_ratio, 0.0);
