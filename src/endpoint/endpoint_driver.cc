@@ -41,14 +41,25 @@ void EndpointDriver::prefetch_addresses(std::span<const std::string> addresses) 
   prefetch_ = start_address_prefetch(environment_.context, options_, addresses);
 }
 
-bool EndpointDriver::needs_min_segment_size() const {
-  return has_met_mtu_black_hole_ ||
-         std::ranges::any_of(connections_, [](const auto& entry) { return entry.second->suspects_mtu_black_hole(); });
+bool EndpointDriver::needs_min_segment_size(const std::string& address) const {
+  return has_met_mtu_black_hole_ || std::ranges::any_of(connections_, [&](const auto& entry) {
+           return entry.second->get_address() == address && entry.second->suspects_mtu_black_hole();
+         });
+}
+
+bool EndpointDriver::is_mtu_black_hole_confirmed(const SocketConnection& stalled) const {
+  const auto is_replacement = [&](const auto& entry) {
+    const SocketConnection& other = *entry.second;
+    return &other != &stalled && other.get_address() == stalled.get_address() && !other.get_dial_error();
+  };
+  // A handshake is suspect only if the gateway's kernel has not acknowledged it.
+  return stalled.suspects_mtu_black_hole() &&
+         (stalled.get_dial_error() || std::ranges::any_of(connections_, is_replacement));
 }
 
 void EndpointDriver::close_connection(ConnectionHandle connection_handle) {
   if (SocketConnection* connection = find_connection(connection_handle)) {
-    if (connection->suspects_mtu_black_hole()) has_met_mtu_black_hole_ = true;
+    if (is_mtu_black_hole_confirmed(*connection)) has_met_mtu_black_hole_ = true;
     connection->close_connection();
   }
   connections_.erase(connection_handle);

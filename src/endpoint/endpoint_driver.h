@@ -37,12 +37,14 @@ class EndpointDriver final : public EndpointIo, public ConnectionOwner {
 
   [[nodiscard]] Endpoint& get_endpoint() override { return *endpoint_; }
   [[nodiscard]] const ConnectionOptions& get_options() const override { return options_; }
-  [[nodiscard]] bool needs_min_segment_size() const override;
+  [[nodiscard]] bool needs_min_segment_size(const std::string& address) const override;
   void update_timer() override;
   void handle_connection_failure(ConnectionHandle connection_handle, ConnectionError error) override;
 
  private:
   [[nodiscard]] SocketConnection* find_connection(ConnectionHandle connection_handle) const;
+  /// A paused gateway's kernel also sends only acknowledgments, but that gateway completes no new handshake.
+  [[nodiscard]] bool is_mtu_black_hole_confirmed(const SocketConnection& stalled) const;
   void release_connections_and_timer();
 
   ConnectionEnvironment& environment_;
@@ -50,7 +52,7 @@ class EndpointDriver final : public EndpointIo, public ConnectionOwner {
   ConnectionOptions options_;
   std::shared_ptr<AddressPrefetch> prefetch_;
   boost::container::flat_map<ConnectionHandle, std::shared_ptr<SocketConnection>> connections_;
-  bool has_met_mtu_black_hole_ = false;  // A connection was still suspected of one when it closed.
+  bool has_met_mtu_black_hole_ = false;
   std::unique_ptr<Endpoint> endpoint_;
   EndpointTimerQueue::iterator timer_;  // The queue's end once the endpoint is closed.
   Timestamp timer_update_time_;

@@ -122,15 +122,14 @@ std::string format_connect_request(const HttpProxy& proxy, const HostAndPort& ta
 
 std::optional<int> parse_connect_response(std::string_view response) {
   constexpr std::string_view kVersionPrefix = "HTTP/1.";
-  constexpr std::string_view kHeaderEnd = "\r\n\r\n";
   constexpr std::size_t kStatusOffset = kVersionPrefix.size() + 2;
   if (response.size() > kMaxProxyResponseSize) return 0;
   while (kVersionPrefix.starts_with(response.substr(0, kVersionPrefix.size()))) {
-    const std::size_t header_size = response.find(kHeaderEnd);
+    const std::size_t header_size = std::min(response.find("\n\r\n"), response.find("\n\n"));
     if (header_size == std::string_view::npos) return std::nullopt;
     const int status_code = parse_number<std::uint16_t>(response.substr(kStatusOffset, 3)).value_or(0);
     if (status_code / 100 != 1) return status_code;
-    response.remove_prefix(header_size + kHeaderEnd.size());
+    response.remove_prefix(response.find('\n', header_size + 1) + 1);
   }
   return 0;
 }

@@ -25,6 +25,8 @@ constexpr std::size_t kMaxUnsentSize = 32'000'000;
 constexpr std::size_t kMaxUnsentSizeForDatagram = 64'000;
 /// Bounds the turn of a connection that is flooded on both routes.
 constexpr int kMaxStreamReadsPerTurn = 4;
+/// A waiting client writes every 50 ms, and an MTU black hole lets the acknowledgments pass.
+constexpr Duration kMinOutageDuration = 500ms;
 
 /// Registers a socket of any protocol with the event loop, without owning it.
 struct SocketWatcher : Descriptor {
@@ -45,8 +47,9 @@ class AsioConnection final : public SocketConnection,
 
   void open_connection(const std::string& address, const Token& token) {
     role_ = token.claims.role;
-    dial_ = start_dial(environment_.context, owner_->get_options(), address, token, owner_->needs_min_segment_size(),
-                       *this);
+    address_ = address;
+    dial_ = start_dial(environment_.context, owner_->get_options(), address, token,
+                       owner_->needs_min_segment_size(address), *this);
   }
 
   void send_stream_message(ByteView message, ByteView payload) override {
@@ -64,7 +67,7 @@ class AsioConnection final : public SocketConnection,
       datagram_socket_->send_datagram(datagram);
     } else if (stream_ && stream_->get_unsent_size() < kMaxUnsentSizeForDatagram) {
       has_used_tunnel_ = true;
-      request_time_ = std::min(request_time_, get_monotonic_time());
+      record_tunnel_request();
       stream_->queue_datagram(datagram);
       if (!is_output_blocked_) write_stream();
     }
@@ -80,10 +83,12 @@ class AsioConnection final : public SocketConnection,
     return dial_ ? std::optional(get_pending_error(*dial_)) : std::nullopt;
   }
 
+  [[nodiscard]] const std::string& get_address() const override { return address_; }
+
   [[nodiscard]] bool suspects_mtu_black_hole() const override {
     if (role_ != Role::client) return false;
     if (dial_) return is_handshake_stalled(*dial_);
-    return request_time_ != kNever &&
+    return request_time_ != kNever && !has_lost_acknowledgments_ &&
            is_tcp_answer_overdue(stream_->get_socket(), get_monotonic_time() - request_time_);
   }
 
@@ -118,6 +123,14 @@ class AsioConnection final : public SocketConnection,
     watcher->async_wait(type, [self = shared_from_this(), &watcher, handler](error_code error) {
       if (!error && watcher) std::invoke(handler, self);
     });
+  }
+
+  void record_tunnel_request() {
+    const Timestamp now = get_monotonic_time();
+    request_time_ = std::min(request_time_, now);
+    if (now - request_time_ >= kMinOutageDuration && get_stream_silence() >= kMinOutageDuration) {
+      has_lost_acknowledgments_ = true;
+    }
   }
 
   void handle_dial_stall(ConnectionError error) override {
@@ -185,6 +198,7 @@ class AsioConnection final : public SocketConnection,
       bool is_first_record = true;
       stream_->receive_records(environment_.stream_scratch, [&](const StreamRecord& record) {
         request_time_ = kNever;
+        has_lost_acknowledgments_ = false;
         if (std::exchange(is_first_record, false) && datagram_watcher_) {
           has_udp_arrival = deliver_datagrams();
           socket_drop_count_ = datagram_socket_->get_drop_count();
@@ -230,6 +244,7 @@ class AsioConnection final : public SocketConnection,
   ConnectionOwner* owner_;  // Null once closed, which any call into the endpoint may cause.
   ConnectionHandle connection_handle_;
   Role role_ = Role::client;
+  std::string address_;
   std::shared_ptr<Dial> dial_;
   asio::steady_timer linger_timer_{environment_.context};
   SocketAddress peer_address_;
@@ -239,6 +254,7 @@ class AsioConnection final : public SocketConnection,
   std::unique_ptr<SocketWatcher> datagram_watcher_;
   Timestamp request_time_ = kNever;  // Of the Hello, or of the first tunnelled datagram since the last record arrived.
   std::uint32_t socket_drop_count_ = 0;
+  bool has_lost_acknowledgments_ = false;  // Since `request_time_`.
   bool is_output_blocked_ = false;
   bool has_used_tunnel_ = false;  // Until then, the gateway tunnels nothing either.
 };

@@ -21,8 +21,8 @@ class ConnectionOwner {
 
   [[nodiscard]] virtual Endpoint& get_endpoint() = 0;
   [[nodiscard]] virtual const ConnectionOptions& get_options() const = 0;
-  /// Returns whether a new connection must avoid an MTU black hole.
-  [[nodiscard]] virtual bool needs_min_segment_size() const = 0;
+  /// Returns whether a new connection to `address` must avoid an MTU black hole.
+  [[nodiscard]] virtual bool needs_min_segment_size(const std::string& address) const = 0;
   /// Called after the connection has delivered events to the endpoint.
   virtual void update_timer() = 0;
   /// Closes the connection and tells the endpoint.
@@ -40,6 +40,7 @@ class SocketConnection {
   [[nodiscard]] virtual std::size_t get_unsent_size() const = 0;
   [[nodiscard]] virtual Duration get_stream_silence() const = 0;
   [[nodiscard]] virtual std::optional<ConnectionError> get_dial_error() const = 0;
+  [[nodiscard]] virtual const std::string& get_address() const = 0;
   /// Returns whether the stream is stalled as it would be if its path dropped large segments without ICMP.
   [[nodiscard]] virtual bool suspects_mtu_black_hole() const = 0;
   /// The connection no longer uses its owner, and keeps itself alive until its last messages are sent.

@@ -119,6 +119,16 @@ def test_distant_sessions_resume_without_any_standby(simulate_scenario):
     assert get_row(summary, "faults", target="gateway 0")["worst_resume_ms"] <= 2000
 
 
+@pytest.mark.xfail(strict=True, reason="a new connection's four round trips leave no time to repeat a lost packet")
+def test_distant_lossy_sessions_resume_without_any_standby(simulate_scenario):
+    events = [format_event(GATEWAY_FAULTS["silent_kill"], 6, gateway) for gateway in range(4)]
+    text = format_scenario(DISTANT_GROUP, *events, cluster="gateway_count = 5")
+    for seed in range(1, 21):
+        summary = simulate_scenario(f"seed = {seed}\n{text}")
+
+        assert get_row(summary, "faults", target="gateway 0")["worst_resume_ms"] <= 2000
+
+
 @pytest.mark.parametrize(("first_delay_ms", "second_delay_ms"), [(300, 5), (5, 300), (40, 150)])
 def test_distance_and_route_changes_move_no_session(simulate_scenario, first_delay_ms, second_delay_ms):
     group = format_group(f"cursor_hz = 60\nlink = {{ delay_ms = {first_delay_ms}, loss_percent = 0.5 }}")

@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import socketserver
 import threading
 
@@ -28,6 +29,10 @@ def list_sockets(*arguments):
 
 def list_client_ports():
     return [line.split()[2].rpartition(":")[2] for line in list_sockets("dport = :443")]
+
+
+def list_segment_sizes(socket_filter="dport = :443"):
+    return [int(re.search(r" mss:(\d+)", line)[1]) for line in list_sockets("-i", socket_filter)]
 
 
 def start_session(network):
@@ -136,9 +141,6 @@ def test_client_replaces_silently_cut_stream_before_tcp_abandons_it(network):
 
 
 def test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls(network):
-    def list_segment_sizes():
-        return [int(re.search(r" mss:(\d+)", line)[1]) for line in list_sockets("-i", "dport = :443")]
-
     network.start_gateways(2)
     network.add_firewall_rule("udp dport 443 drop")
     _, client = start_session(network)
@@ -146,3 +148,13 @@ def test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls(network)
     network.add_firewall_rule("tcp sport 443 meta length > 576 drop", hook="input")
     wait_until(lambda: [size <= 536 for size in list_segment_sizes()] == [True, True])
     client.wait_for_frames()
+
+
+def test_tunnels_keep_full_segments_after_gateway_pauses(network):
+    network.start_gateways(3)
+    network.add_firewall_rule("udp dport 443 drop")
+    _, client = start_session(network)
+    client.wait_for_frames(120)  # The seed's connection has been released by then.
+    network.fail_primary(client, signal.SIGSTOP)
+    network.fail_primary(client)
+    assert min(list_segment_sizes(f"dst 192.0.2.{10 + client.list_activations()[-1]}:443")) > 536

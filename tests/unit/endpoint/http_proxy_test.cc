@@ -68,6 +68,8 @@ TEST(HttpProxyTest, ParsesResponse) {
   }
   EXPECT_EQ(parse_connect_response(response), 200);
   EXPECT_EQ(parse_connect_response("HTTP/1.1 407\r\n\r\n<html>"), 407);
+  EXPECT_EQ(parse_connect_response("HTTP/1.1 100 Continue\n\nHTTP/1.0 200 OK\nVia: a\n\n"), 200);
+  EXPECT_EQ(parse_connect_response("HTTP/1.\n\n"), 0);
   EXPECT_EQ(parse_connect_response("SSH-2.0"), 0);
   EXPECT_EQ(parse_connect_response("HTTP/1.\r\n\r\n"), 0);
   EXPECT_EQ(parse_connect_response("HTTP/1.1 200 " + std::string(20'000, 'a')), 0);

@@ -12,6 +12,8 @@ constexpr Duration kTunnelSilenceTimeout = 1100ms;
 constexpr Duration kTunnelStartTimeout = 500ms;
 // A tunnel that needs a new stream within this time has stalled at its first frame.
 constexpr Duration kMinWorkingTunnelAge = 1500ms;
+// The tunnel has had three trials by then, so only another address of the gateway can help.
+constexpr Duration kDeadUpstreamTimeout = 2s;
 // A keepalive or its acknowledgment has been lost by then.
 constexpr Duration kStreamProbeDelay = 1500ms;
 // TCP has retransmitted the probe four times by then.
@@ -125,7 +127,9 @@ bool ClientSideConnection::has_failed(Timestamp now) const {
 bool ClientSideConnection::needs_new_stream(Timestamp now) const {
   if (!is_established()) return false;
   if (is_new_stream_requested_) return true;
-  if (!is_tunnelled()) return is_stream_dead_;
+  if (!is_tunnelled()) {
+    return is_stream_dead_ || (loses_only_echoes(now) && get_echoes().get_unanswered_time() >= kDeadUpstreamTimeout);
+  }
   return get_epoch() != 0 && get_echoes().is_silent() &&
          udp_use_time_ <= now - kTunnelStartTimeout - (2 * get_clock().get_min_round_trip());
 }

@@ -69,7 +69,8 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed(Timestamp now) const;
-  /// Returns whether a primary's tunnel is stalled, or the stream is dead while UDP passes.
+  /// Returns whether a primary's tunnel is stalled, or datagrams arrive over UDP while the stream or the upstream is
+  /// dead.
   [[nodiscard]] bool needs_new_stream(Timestamp now) const;
   void request_new_stream() { is_new_stream_requested_ = true; }
   [[nodiscard]] bool may_recover(Timestamp now) const;

@@ -5,6 +5,9 @@ namespace {
 
 // After an outage, a dial starts sooner than the answers of another gateway can make this one count as failed.
 constexpr Duration kMinReplacementDialInterval = 200ms;
+// While datagrams arrive there is no outage, and the link may be congested.
+constexpr Duration kMinUdpReplacementDialInterval = 1s;
+// Besides the oldest, which continues until its own timeout in case handshakes have become slower.
 constexpr std::size_t kMaxReplacementDialCount = 3;
 
 bool is_parallel_connection(const ClientSideConnection& connection, const ClientSideConnection& original) {
@@ -31,12 +34,13 @@ void StreamReplacer::redial_streams(Timestamp now) {
 void StreamReplacer::redial_stream(ClientSideConnection& stalled, Timestamp now) {
   // Each dial has twice the time that the stalled stream's own took.
   const Duration interval = 2 * stalled.get_handshake_duration() / int{kMaxReplacementDialCount};
-  stalled.set_redial_time(now + std::max(interval, kMinReplacementDialInterval));
-  const auto is_dial = [&](const ClientSideConnection& other) { return is_parallel_connection(other, stalled); };
-  if (std::cmp_greater_equal(std::count_if(connections_.begin(), connections_.end(), is_dial),
-                             kMaxReplacementDialCount)) {
-    connections_.find_connection(is_dial)->set_finished();
+  stalled.set_redial_time(
+      now + std::max(interval, stalled.is_tunnelled() ? kMinReplacementDialInterval : kMinUdpReplacementDialInterval));
+  std::vector<ClientSideConnection*> dials;
+  for (ClientSideConnection& connection : connections_) {
+    if (is_parallel_connection(connection, stalled)) dials.push_back(&connection);
   }
+  if (dials.size() > kMaxReplacementDialCount) dials[1]->set_finished();
   connections_.dial_replacement(stalled.get_parameters().target, now);
 }
 

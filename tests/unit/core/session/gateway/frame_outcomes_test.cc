@@ -168,6 +168,20 @@ TEST_F(FrameOutcomesTest, EveryFrameHasOutcomeAtOneClientInTakeover) {
   EXPECT_THAT(list_reasons(), IsSubsetOf({"client_restarted", "no_gateway", "reference_lost"}));
 }
 
+// A silent predecessor may have shown the frames that were sent to it, so its successor begins after them.
+TEST_F(FrameOutcomesTest, KnownBugSuccessorOfOfflineClientLacksItsFirstOutcomes) {
+  fleet_.client_delay = 60ms;
+  start_session();
+  get_client().is_link_down = true;
+  fleet_.run_for(1s);
+  fleet_.start_client();
+  fleet_.run_for(100ms);
+  const FrameIndex index = get_desktop().session->get_next_frame_index();
+  fleet_.run_for(2s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_client().loss_reasons.contains(index)), "contains");
+}
+
 TEST_F(FrameOutcomesTest, CountsFramesThatAreLostAroundClientPause) {
   start_session();
   run_fault(get_client().is_paused, 3s);
@@ -227,6 +241,18 @@ TEST_F(FrameOutcomesTest, DesktopThatAwaitsItsGrantBesideRunningPredecessorSkips
 
   EXPECT_THAT(get_client().loss_reasons, Not(Contains(testing::Pair(testing::_, LossReason::encoder_skipped))));
   EXPECT_FALSE(get_desktop().submitted_sizes.empty());
+}
+
+// No one but the predecessor knows which of the skipped indexes it took after its gateway had replaced it.
+TEST_F(FrameOutcomesTest, KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks) {
+  fleet_.desktop_delay = 30ms;
+  start_session();
+  const FleetDesktop& predecessor = get_desktop();
+  start_desktop().submit_frame(1'000, fleet_.get_time());
+  fleet_.run_for(2s);
+  const auto idle_tick = testing::Pair(predecessor.submitted_sizes.rbegin()->first, LossReason::encoder_skipped);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick))), "loss_reasons");
 }
 
 // The index is returned before any contact, so nothing can tell this desktop from a session's first one.

@@ -324,11 +324,13 @@ TEST(DesktopOrderTest, RestartedDesktopIsAcceptedDespiteSlowWallClock) {
   EXPECT_GT(client.session->get_statistics().frame_count, shown_count);
 }
 
-TEST(DesktopOrderTest, OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor) {
+/// Returns whether the client shows frames after an older desktop has appeared during its successor's outage.
+bool has_picture_after_older_desktop(Duration younger_clock_error) {
   TestFleet fleet(2);
   FleetDesktop& older = fleet.start_desktop();
   older.is_link_down = true;
   fleet.run_for(1s);
+  fleet.wall_clock_error = younger_clock_error;
   FleetDesktop& younger = fleet.start_desktop();
   const FleetClient& client = fleet.start_client();
   fleet.run_for(1s);
@@ -342,7 +344,15 @@ TEST(DesktopOrderTest, OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor) {
   fleet.run_for(1s);
 
   EXPECT_EQ(older.last_event.cause, "replaced");
-  EXPECT_GT(client.session->get_statistics().frame_count, shown_count);
+  return client.session->get_statistics().frame_count > shown_count;
+}
+
+TEST(DesktopOrderTest, OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor) {
+  EXPECT_TRUE(has_picture_after_older_desktop(0s));
+}
+
+TEST(DesktopOrderTest, KnownBugOlderDesktopTakesOverIfWallClocksReverseTheOrder) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_picture_after_older_desktop(-1h)), "has_picture_after_older_desktop");
 }
 
 TEST(DistantEndTest, ClosingClientCausesNoMove) {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include <ranges>
+#include <set>
 
 #include "core/session/gateway/test_fleet.h"
 
@@ -77,6 +77,25 @@ TEST_P(StreamReplacementTest, TunnelResumesAtItsGatewayIfOnlyItsStreamStalls) {
   expect_same_gateway();
 }
 
+TEST_P(StreamReplacementTest, StandbysGetNewStreamsAfterOnlyThePrimarysTunnelStalled) {
+  std::set<std::pair<GatewayId, StreamId>> used_streams;
+  for (GatewayId gateway_id = 0; gateway_id < kGatewayCount; ++gateway_id) {
+    fleet_.get_gateway(gateway_id).filter_packet = [&, gateway_id](const TestPacket& packet) {
+      if (packet.is_datagram) used_streams.emplace(gateway_id, packet.stream_id);
+      return true;
+    };
+  }
+  start_session(true);
+  const auto old_streams = used_streams;
+  client_.stall_streams(first_event_.gateway_id, 1h);
+  fleet_.run_for(4s);
+  used_streams.clear();
+  fleet_.run_for(2s);
+
+  EXPECT_GE(used_streams.size(), 2);
+  EXPECT_THAT(used_streams, testing::Each(testing::Not(testing::AnyOfArray(old_streams))));
+}
+
 TEST_P(StreamReplacementTest, TunnelKeepsItsStreamThroughTwoRetransmissionTimeouts) {
   start_session(true);
   client_.stall_streams(first_event_.gateway_id, 650ms);
@@ -100,6 +119,24 @@ TEST_P(StreamReplacementTest, ReconnectsToItsGatewayAfterNatReset) {
   start_session(false);
   client_.reset_streams(first_event_.gateway_id);
   fleet_.run_for(2s);
+
+  EXPECT_EQ(client_.last_event.epoch, first_event_.epoch + 1);
+  expect_same_gateway();
+}
+
+TEST_P(StreamReplacementTest, RedialsConnectionsThatPassOnlyIncomingDatagrams) {
+  start_session(false);
+  for (GatewayId gateway_id = 0; gateway_id < kGatewayCount; ++gateway_id) {
+    fleet_.set_gateway_cut(gateway_id, gateway_id != first_event_.gateway_id);
+  }
+  stall_all_streams(1h);
+  std::optional<StreamId> failed_stream_id;
+  fleet_.get_gateway(first_event_.gateway_id).filter_packet = [&](const TestPacket& packet) {
+    if (!packet.is_datagram || !packet.is_to_gateway) return true;
+    if (!failed_stream_id) failed_stream_id = packet.stream_id;
+    return packet.stream_id != failed_stream_id;
+  };
+  fleet_.run_for(4s);
 
   EXPECT_EQ(client_.last_event.epoch, first_event_.epoch + 1);
   expect_same_gateway();
