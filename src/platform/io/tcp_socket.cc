@@ -54,11 +54,8 @@ void select_min_segment_size([[maybe_unused]] int socket) {
 
 bool is_tcp_answer_overdue([[maybe_unused]] int socket, [[maybe_unused]] Duration unanswered_time) {
 #ifdef __linux__
-  constexpr Duration kMinAnswerTimeout = 400ms;
-  constexpr Duration kMaxPeerDelay = 200ms;
-  const auto info = get_socket_option<tcp_info>(socket, IPPROTO_TCP, TCP_INFO);
-  return unanswered_time - (info.tcpi_last_ack_recv * 1ms) >=
-         std::max(kMinAnswerTimeout, kMaxPeerDelay + (info.tcpi_rtt * 1us));
+  constexpr Duration kAnswerTimeout = 150ms;
+  return unanswered_time - get_tcp_silence(socket) >= kAnswerTimeout;
 #else
   return false;
 #endif

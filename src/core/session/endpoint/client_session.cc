@@ -145,7 +145,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     connection.set_delivery_counts({static_cast<std::uint32_t>(counters.covered.datagram_count),
                                     static_cast<std::uint32_t>(counters.received.datagram_count)});
     const bool was_silent = connection.get_echoes().has_echoed() && connection.get_echoes().is_silent();
+    const bool was_stalled = connection.needs_new_stream(now);
     if (search_.handle_echo(connection, echo, arrival_time, now)) {
+      if (was_stalled && !connection.needs_new_stream(now)) connections_.cancel_parallel_dials(connection);
       if (was_silent && &connection != primary_) replacer_.record_outage_end(now);
       link_store_.save_state(connections_.get_link_state(), now);
       if (echo.network_queue) connection.add_network_queue(*echo.network_queue);

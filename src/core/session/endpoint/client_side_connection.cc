@@ -8,6 +8,8 @@ constexpr Duration kRecordInterval = 1s;
 constexpr Duration kSilentRecordInterval = 250ms;
 // Two consecutive TCP retransmission timeouts stop a healthy tunnel for almost this long.
 constexpr Duration kTunnelSilenceTimeout = 1100ms;
+// What a handshake may take beyond its round trips.
+constexpr Duration kHandshakeMargin = 150ms;
 // A new tunnel's first echo ends the silence of UDP within this time and two round trips.
 constexpr Duration kTunnelStartTimeout = 500ms;
 // A tunnel that needs a new stream within this time has stalled at its first frame.
@@ -130,8 +132,12 @@ bool ClientSideConnection::needs_new_stream(Timestamp now) const {
   if (!is_tunnelled()) {
     return is_stream_dead_ || (loses_only_echoes(now) && get_echoes().get_unanswered_time() >= kDeadUpstreamTimeout);
   }
-  return get_epoch() != 0 && get_echoes().is_silent() &&
-         udp_use_time_ <= now - kTunnelStartTimeout - (2 * get_clock().get_min_round_trip());
+  const Duration handshake_duration = 2 * get_clock().get_min_round_trip();
+  // On a long path, the handshake must start before the silence to end before the failure report.
+  const Duration early_dial_delay =
+      std::max(kTunnelSilenceTimeout - kHandshakeMargin - handshake_duration, kMaxLoneStall);
+  const bool is_stalled = get_echoes().is_silent() || get_echoes().get_unanswered_time() >= early_dial_delay;
+  return get_epoch() != 0 && is_stalled && udp_use_time_ <= now - kTunnelStartTimeout - handshake_duration;
 }
 
 bool ClientSideConnection::may_recover(Timestamp now) const {

@@ -170,6 +170,20 @@ TEST_P(StreamReplacementTest, ClientWithDeadStreamsLearnsOfCloseAndOfEveryIdleTi
   EXPECT_EQ(client_.loss_reasons.rbegin()->second, LossReason::encoder_skipped);
 }
 
+TEST(DistantTunnelTest, RedialsInTimeForHandshakeBeforeTheFailureReport) {
+  TestFleet fleet(1);
+  fleet.client_delay = 150ms;
+  fleet.start_desktop();
+  FleetClient& client = fleet.start_client();
+  client.is_tunnelled = true;
+  fleet.run_for(4s);
+  const std::size_t connection_count = client.get_connection_count();
+  client.stall_streams(0, 1h);
+  fleet.run_for(500ms);
+
+  EXPECT_GT(client.get_connection_count(), connection_count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Delays, StreamReplacementTest, testing::Values(1, 30, 100));
 
 }  // namespace

@@ -19,6 +19,7 @@ class FleetEnd : public EndpointIo {
   /// Resets its connections and stops it for good.
   void kill_process();
   [[nodiscard]] bool is_killed() const { return is_killed_; }
+  [[nodiscard]] std::size_t get_connection_count() const { return dials_.size(); }
   /// Stops its current streams to `gateway_id` for `duration`. New ones pass.
   void stall_streams(GatewayId gateway_id, Duration duration);
   /// Resets them at this end only, as a NAT does that has forgotten them.
