@@ -6,4 +6,5 @@
 - **Fix:** A desktop that found its state file in use skips 512 indexes if it submits before it knows the client's position.
 - **Cost:** The client gets `encoder_skipped` for the unused ones, and so also for the predecessor's frames of its last round trip to the
   gateway, which only that desktop reports as lost. Indexes still repeat if the predecessor submits over 512 more frames.
-- **Test:** `FrameOutcomesTest.DesktopThatSubmitsBesideRunningPredecessorRepeatsNoIndex`.
+- **Test:** `FrameOutcomesTest.DesktopThatSubmitsBesideRunningPredecessorRepeatsNoIndex`, and
+  `KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks` for what remains.

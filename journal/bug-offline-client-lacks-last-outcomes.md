@@ -12,4 +12,6 @@
 - **Test:** `FrameOutcomesTest.ClientThatReturnsAfterTheDesktopsCloseGetsEveryOutcome` and `ClientTakeoverTest`.
 - **Failed attempts:** Starting the successor of a silent client at its own start. The desktop cannot tell an offline predecessor from
   a paused one, which has those frames in its socket, so 32 frames had two outcomes. If the predecessor never returns, its frames therefore
-  have an outcome only at the desktop.
+  have an outcome only at the desktop (`KnownBugSuccessorOfOfflineClientLacksItsFirstOutcomes`).
+- **Open:** A restarted desktop that closes before it has met the client leaves it `CONNECTING`
+  (`KnownBugClientMissesCloseOfDesktopThatItNeverMet`). The client cannot tell that desktop's message from one that a later desktop has outdated.

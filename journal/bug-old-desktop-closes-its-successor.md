@@ -7,5 +7,6 @@
 - **Fix:** A key share carries the desktop's age and its start on the wall clock. The client refuses a desktop that is older by both.
   The age alone is wrong after a delayed share or a hidden pause of the client, and the wall clock alone on a host with a wrong time.
 - **Cost:** About 15 bytes a connection. The fault remains if an end runs 0.2.0, or if the wall clocks reverse the order.
-- **Test:** `DesktopOrderTest.OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor`.
+- **Test:** `DesktopOrderTest.OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor`, and
+  `KnownBugOlderDesktopTakesOverIfWallClocksReverseTheOrder` for what remains.
 - **Failed attempts:** A separate stream message. A real client had accepted the older desktop before it read that.

@@ -396,6 +396,15 @@ TEST_F(FrameOutcomesTest, ClientThatReturnsAfterTheDesktopsCloseGetsEveryOutcome
   finish_session();
 }
 
+TEST_F(FrameOutcomesTest, KnownBugClientMissesCloseOfDesktopThatItNeverMet) {
+  start_session();
+  get_desktop().kill_process();
+  start_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(12s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_client().session->is_closed()), "is_closed");
+}
+
 TEST_F(FrameOutcomesTest, ClientThatMissedTheCloseStaysWithTheNextDesktop) {
   start_session();
   get_client().is_link_down = true;
