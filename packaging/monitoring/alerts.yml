@@ -45,7 +45,7 @@ groups:
           summary: "{{ $labels.instance }} stalled for longer than it can repay, so sessions missed their shares."
           action: Give the gateway dedicated cores or raise thread_count. Run `vuora drain` if the host is faulty.
       - alert: VuoraFairShareLow
-        expr: vuora_fair_share_bytes_per_second < 4e6 / 8
+        expr: vuora_fair_share_bytes_per_second * vuora_min_session_weight < 4e6 / 8
         for: 10m
         labels: { severity: warning, promise: "3" }
         annotations:

@@ -18,9 +18,12 @@ void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pac
   pacing_rate_ = pacing_rate;
   share_per_weight_ = share_per_weight;
   storm_share_per_weight_ = estimate_storm_share_per_weight(demands, pacing_rate);
+  min_weight_ = demands.empty() ? 1 : std::ranges::min_element(demands, {}, &FlowDemand::weight)->weight;
+  WireRate max_demand_per_weight;
   WireRate overloaded_rate;
   std::int64_t other_count = 0;
   for (const FlowDemand& demand : demands) {
+    max_demand_per_weight = std::max(max_demand_per_weight, (demand.rate + demand.message_rate) / demand.weight);
     const WireRate share = subtract_overhead(share_per_weight * demand.weight, demand.message_rate);
     if (demand.offered_rate > share) {
       overloaded_rate = overloaded_rate + share;
@@ -28,6 +31,7 @@ void FairShares::update_shares(std::span<const FlowDemand> demands, WireRate pac
       ++other_count;
     }
   }
+  used_share_per_weight_ = std::min(share_per_weight, max_demand_per_weight);
   const bool has_conflict = overloaded_rate > WireRate{} && other_count > 0;
   catch_up_size_ = has_conflict ? overloaded_rate * kCatchUpDuration / other_count : pacing_rate * 1s;
 }
@@ -39,6 +43,11 @@ void FairShares::add_backlogged_weight(std::int64_t weight) {
 
 WireRate FairShares::get_fair_share(std::uint32_t weight) const {
   return std::min(share_per_weight_.load(std::memory_order_relaxed) * weight, get_pacing_rate());
+}
+
+WireRate FairShares::get_sustainable_share(std::uint32_t weight) const {
+  return std::min(get_fair_share(1) + (used_share_per_weight_.load(std::memory_order_relaxed) * (weight - 1)),
+                  get_pacing_rate());
 }
 
 WireRate FairShares::get_storm_share(std::uint32_t weight) const {

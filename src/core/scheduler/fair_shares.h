@@ -19,6 +19,10 @@ class FairShares {
   [[nodiscard]] WireRate get_pacing_rate() const { return pacing_rate_.load(std::memory_order_relaxed); }
   /// Returns the long-run share of a flow that would take all that it can get.
   [[nodiscard]] WireRate get_fair_share(std::uint32_t weight) const;
+  /// The same, except that `weight` does not multiply the spare rate.
+  [[nodiscard]] WireRate get_sustainable_share(std::uint32_t weight) const;
+  /// Returns the lowest weight of any flow, or 1 if there is none.
+  [[nodiscard]] std::uint32_t get_min_weight() const { return min_weight_.load(std::memory_order_relaxed); }
   /// Returns the share that a storm would leave. Service ahead of the share is sized by it, because a storm starts
   /// faster than any mean shows.
   [[nodiscard]] WireRate get_storm_share(std::uint32_t weight) const;
@@ -32,6 +36,8 @@ class FairShares {
  private:
   std::atomic<WireRate> pacing_rate_;
   std::atomic<WireRate> share_per_weight_;
+  std::atomic<WireRate> used_share_per_weight_;  // Without the spare rate.
+  std::atomic<std::uint32_t> min_weight_;
   std::atomic<WireRate> storm_share_per_weight_;
   std::atomic<WireBytes> catch_up_size_;
   alignas(64) std::atomic<std::int64_t> backlogged_weight_ = 0;

@@ -30,6 +30,18 @@ Duration compute_max_burst(WireRate uplink_rate, Duration turn_duration, std::si
   return 5ms - SharedUplink::kUrgentOverdraft - (2 * static_cast<int>(shard_count) * turn_duration);
 }
 
+FlowCounts count_flows(std::span<const FlowDemand> demands, WireRate share_per_weight) {
+  FlowCounts counts{.total_count = demands.size()};
+  for (const FlowDemand& demand : demands) {
+    if (demand.rate > share_per_weight) {
+      counts.heavy_weight += demand.weight;
+    } else {
+      ++counts.light_count;
+    }
+  }
+  return counts;
+}
+
 }  // namespace
 
 SharedUplink::SharedUplink(const SchedulerConfig& config, std::size_t shard_count, Timestamp now)
@@ -103,6 +115,7 @@ void SharedUplink::set_load(std::size_t shard_index, const ShardLoad& load) {
   const WireRate pacing_rate = rate_controller_.get_rate();
   const WireRate level = kind_ == SchedulerKind::fifo ? pacing_rate : compute_share_per_weight(demands_, pacing_rate);
   shares_.update_shares(demands_, pacing_rate, level);
+  flow_counts_ = count_flows(demands_, level);
   drain_count_ = rate_controller_.get_drain_count();
   offered_rate_ = offered_rate;
   deliverable_rate_ = deliverable_rate;
@@ -150,7 +163,9 @@ UplinkStatus SharedUplink::get_status() const {
           .sent = sent_,
           .configured_pacing_rate = rate_controller_.get_configured_rate(),
           .constraint = rate_controller_.get_constraint(),
-          .health = rate_controller_.get_health()};
+          .health = rate_controller_.get_health(),
+          .min_weight = shares_.get_min_weight(),
+          .flows = flow_counts_};
 }
 
 }  // namespace vuora

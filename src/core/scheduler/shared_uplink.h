@@ -93,6 +93,7 @@ class SharedUplink {
   alignas(64) mutable std::mutex load_mutex_;  // Guards the members below. It is locked before `pacer_mutex_`.
   std::vector<ShardLoad> loads_;               // By shard.
   std::vector<FlowDemand> demands_;
+  FlowCounts flow_counts_;
   PacingRateController rate_controller_;
 };
 

@@ -14,6 +14,12 @@ struct UplinkHealth {
   double stall_fraction = 0;        // The time for which the worst worker was due and did not run.
 };
 
+struct FlowCounts {
+  std::size_t total_count = 0;
+  std::size_t light_count = 0;     // Their demand is within the share of weight 1.
+  std::uint64_t heavy_weight = 0;  // The total weight of the others.
+};
+
 struct UplinkStatus {
   WireRate pacing_rate;       // The rate in use.
   WireRate share_per_weight;  // The weighted max-min level for the current demands.
@@ -25,6 +31,8 @@ struct UplinkStatus {
   WireRate configured_pacing_rate;
   PacingConstraint constraint = PacingConstraint::configuration;
   UplinkHealth health;
+  std::uint32_t min_weight = 1;
+  FlowCounts flows;
 };
 
 }  // namespace vuora

@@ -21,6 +21,10 @@ constexpr FrameIndex kBaseDelayFrameCount = 64;
 /// Only a cut or a fall of the peak rate lowers the budget by this factor at once.
 constexpr double kCancellingBudgetRatio = 0.92;
 constexpr Duration kOverheadWindow = 500ms;
+/// Beyond the round trip. A radio link's usual pauses are shorter.
+constexpr Duration kStalledFeedbackDelay = 500ms;
+/// Longer than the pacer of the slowest link waits between two fragments.
+constexpr Duration kStalledFragmentInterval = 150ms;
 
 }  // namespace
 
@@ -209,6 +213,7 @@ void PathSender::commit_burst(std::size_t accepted_count, Timestamp return_time)
   if (accepted_count > 0) {
     history_.record_burst(burst);
     tail_timer_.record_burst(burst);
+    if (burst.has_fragments()) last_fragment_time_ = return_time;
     if (status_.is_measured && burst.has_fragments()) queue_.shorten_train(burst.get_traffic().wire_bytes);
     if (burst.kind == BurstKind::messages) overhead_rate_.add_bytes(burst.get_traffic().wire_bytes, return_time);
   } else if (burst.kind == BurstKind::mtu_probe) {
@@ -272,6 +277,16 @@ Traffic PathSender::compute_message_traffic(std::size_t size) const {
 
 Timestamp PathSender::get_next_timeout() const {
   return std::min(frames_.get_earliest_deadline(), tail_timer_.get_expiry_time());
+}
+
+bool PathSender::is_stalled(Timestamp now) const {
+  const SentBurst* const oldest = history_.find_oldest_eliciting_burst();
+  if (oldest == nullptr || now - oldest->return_time <= status_.smoothed_round_trip + kStalledFeedbackDelay)
+    return false;
+  const PathDemand demand = get_demand({kMinDatagramSize});
+  const bool is_at_in_flight_limit = demand.bulk_time == kNever && demand.bulk_size.count > 0;
+  // A tunnel's send buffer can fill before that limit.
+  return is_at_in_flight_limit || last_fragment_time_ < now - kStalledFragmentInterval;
 }
 
 void PathSender::handle_timeout(Timestamp now) {

@@ -78,6 +78,8 @@ class PathSender final : private SentHistory::Listener {
   void handle_timeout(Timestamp now);
 
   [[nodiscard]] const PathStatus& get_status() const { return status_; }
+  /// Returns whether feedback is long overdue and fragments have stopped leaving, as in an outage of the link.
+  [[nodiscard]] bool is_stalled(Timestamp now) const;
 
   /// `feedback_list` gets the memory that only feedback touches.
   void list_hot_memory(PrefetchList& list, PrefetchList& feedback_list) const;
@@ -102,6 +104,7 @@ class PathSender final : private SentHistory::Listener {
   TailLossTimer tail_timer_{history_, round_trip_, status_};
   std::int64_t route_start_sequence_ = 0;  // Of the first datagram on the current route.
   RateMeter overhead_rate_;                // Of messages and partly filled datagrams, which no encoder can reduce.
+  Timestamp last_fragment_time_ = Timestamp::min();
   bool is_active_ = false;
   bool has_oversized_loss_ = false;  // In the current report.
   GatewayDatagramCodec codec_;

@@ -79,6 +79,7 @@ void add_uplink_metrics(MetricList& metrics, const GatewaySnapshot& snapshot) {
                     uplink.offered_rate.bytes_per_second);
   metrics.add_value("fair_share_bytes_per_second", "Max-min fair wire rate per unit of weight.",
                     uplink.share_per_weight.bytes_per_second);
+  metrics.add_value("min_session_weight", "Lowest weight of the active sessions, or 1.", uplink.min_weight);
   metrics.add_value("uplink_sent_bytes_total", "Wire bytes charged to the uplink pacer.", uplink.sent.count);
   metrics.add_value("debt_bytes", "Missed link time that is being repaid, in wire bytes.", uplink.debt.count);
   metrics.add_value("forgiven_debt_bytes_total", "Debt beyond the 50 ms cap.", uplink.forgiven_debt.count);

@@ -68,7 +68,10 @@ void DesktopControl::request_move_if_needed(Timestamp now) {
   if (!flow_) return;
   SessionStatus status = peers_.get_status();
   flow_->collect_status(status);
-  if (const auto request = moves_.plan_move(status, now)) peers_.get_desktop()->stream.send_message(*request);
+  // The share covers the session's messages too.
+  status.offered_rate = status.offered_rate + flow_->get_encoder().get_message_rate();
+  if (const auto request = moves_.plan_move(status, flow_->get_max_rate(), now))
+    peers_.get_desktop()->stream.send_message(*request);
 }
 
 void DesktopControl::poll_update(Timestamp now) {
@@ -103,7 +106,7 @@ void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_ro
 }
 
 Availability DesktopControl::get_availability(Timestamp now) const {
-  const Availability availability = context_.core.get_availability(now);
+  const Availability availability = context_.core.get_availability(now, peers_.get_desktop()->stream.get_weight());
   if (availability != Availability::degraded) return availability;
   if (!flow_) return context_.core.has_session_slot() ? availability : Availability::full;
   // An active session has no reason to leave once the fault has ended.

@@ -23,6 +23,7 @@ class EncoderControl {
   /// Returns the rate that the flow would use if the uplink did not limit it.
   [[nodiscard]] FlowDemand compute_demand(std::uint32_t weight, WireBytes backlog) const;
 
+  [[nodiscard]] WireRate get_message_rate() const { return message_rate_; }
   /// Returns what the session's messages leave of `share`.
   [[nodiscard]] WireRate subtract_messages(WireRate share) const { return subtract_overhead(share, message_rate_); }
 

@@ -43,11 +43,13 @@ bool GatewayCore::acquire_session_slot() {
   return false;
 }
 
-Availability GatewayCore::get_availability(Timestamp now) const {
+Availability GatewayCore::get_availability(Timestamp now, std::uint32_t weight) const {
   if (is_draining_) return Availability::draining;
   if (health_.is_degraded(now)) return Availability::degraded;
   if (active_session_count_ >= config_.max_sessions) return Availability::full;
-  return uplink_.get_fair_share(1) < kCongestedShare ? Availability::congested : Availability::available;
+  const FairShares& shares = uplink_.get_shares();
+  const WireRate min_share = shares.get_sustainable_share(std::min(weight, shares.get_min_weight()));
+  return min_share < kCongestedShare ? Availability::congested : Availability::available;
 }
 
 UplinkStatus GatewayCore::get_uplink_status(Timestamp now) const {
@@ -57,8 +59,15 @@ UplinkStatus GatewayCore::get_uplink_status(Timestamp now) const {
 }
 
 UplinkLoad GatewayCore::get_load() const {
-  return {uplink_.get_pacing_rate(), uplink_.get_status().deliverable_rate, uplink_.get_fair_share(1),
-          active_session_count_};
+  const UplinkStatus status = uplink_.get_status();
+  const std::size_t flow_count = status.flows.total_count;
+  return {.pacing_rate = status.pacing_rate,
+          .offered_rate = status.deliverable_rate,
+          .share_per_weight = status.share_per_weight,
+          .light_flow_count = status.flows.light_count,
+          .heavy_weight = status.flows.heavy_weight,
+          .min_weight = status.min_weight,
+          .arriving_session_count = std::max(active_session_count_.load(), flow_count) - flow_count};
 }
 
 }  // namespace vuora

@@ -39,10 +39,15 @@ bool LoadBalancer::admit_move(const MoveRequest& request, std::uint32_t weight, 
   const bool has_spare_rate = recent.max_offered_rate + recent.admitted_rate + demand <= load.pacing_rate &&
                               recent.min_share_per_weight >= required_share / weight;
   // A session under kCongestedShare may also take from others, while all of them keep more than that.
-  const WireRate equal_share = load.pacing_rate / static_cast<double>(load.session_count + weight);
+  const bool has_flows = load.light_flow_count > 0 || load.heavy_weight > 0;
+  const std::uint32_t min_weight = has_flows ? std::min(weight, load.min_weight) : weight;
+  // The other arriving sessions are assumed to have its weight.
+  const std::uint64_t total_weight =
+      load.heavy_weight + (load.light_flow_count * min_weight) + ((load.arriving_session_count + 1) * weight);
+  const WireRate equal_share = load.pacing_rate / static_cast<double>(total_weight);
   const bool relieves_congestion = request.cause == MoveCause::overload &&
                                    std::min<std::optional<WireRate>>(equal_share, recent.min_share_per_weight) >=
-                                       std::max(kCongestedShare, required_share / weight);
+                                       std::max(kCongestedShare / min_weight, required_share / weight);
   if (!has_spare_rate && !relieves_congestion) return false;
   periods_[0].admitted_rate = periods_[0].admitted_rate + demand;
   return true;

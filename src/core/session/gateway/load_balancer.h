@@ -14,7 +14,10 @@ struct UplinkLoad {
   WireRate pacing_rate;
   WireRate offered_rate;
   WireRate share_per_weight;
-  std::size_t session_count = 0;
+  std::size_t light_flow_count = 0;  // See FlowCounts for both.
+  std::uint64_t heavy_weight = 0;
+  std::uint32_t min_weight = 1;
+  std::size_t arriving_session_count = 0;  // They hold a slot, and have no flow yet.
 };
 
 /// One gateway's part in balancing the fleet. A gateway asks the sessions that its uplink limits to leave, and each

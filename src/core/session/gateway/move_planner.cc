@@ -46,11 +46,12 @@ bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {
   return std::exchange(reservation_expiry_time_, std::nullopt) || core_.acquire_session_slot();
 }
 
-std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, Timestamp now) {
+std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, WireRate max_rate, Timestamp now) {
   const UplinkLoad load = core_.get_load();
   const WireRate share_per_weight = core_.get_balancer().record_load(load, now);
-  const WireRate share = core_.get_uplink().get_fair_share(status.weight);
-  const bool is_limited = load.offered_rate > load.pacing_rate * kSaturatedFraction && share < status.path.drain_rate &&
+  const WireRate share = core_.get_uplink().get_shares().get_sustainable_share(status.weight);
+  const bool is_limited = load.offered_rate > load.pacing_rate * kSaturatedFraction &&
+                          share < std::min(status.path.drain_rate, max_rate) &&
                           status.offered_rate > share * kLimitedShareFraction;
   limited_second_count_ = std::clamp(limited_second_count_ + (is_limited ? 1 : -1), 0, kMinLimitedSecondCount);
   // The sessions' calls have random phases, which spreads the moves and their keyframes over one second.
@@ -58,9 +59,10 @@ std::optional<MoveRequest> MovePlanner::plan_move(const SessionStatus& status, T
     return std::nullopt;
   if (core_.is_draining()) return MoveRequest{.cause = MoveCause::drain};
   request_expiry_time_ = now + kDestinationSearchTimeout + kReservationLifetime;
-  return MoveRequest{.cause = share_per_weight < kCongestedShare ? MoveCause::overload : MoveCause::rebalance,
-                     .share = std::min(share_per_weight * status.weight, load.pacing_rate),
-                     .offered_rate = status.offered_rate,
+  const WireRate recent_share = std::min(share_per_weight * status.weight, share);
+  return MoveRequest{.cause = recent_share < kCongestedShare ? MoveCause::overload : MoveCause::rebalance,
+                     .share = recent_share,
+                     .offered_rate = std::min(status.offered_rate, max_rate),
                      .permits_search = core_.get_balancer().acquire_search(now)};
 }
 

@@ -20,7 +20,8 @@ class MovePlanner {
   [[nodiscard]] bool acquire_slot(MoveCause cause, Timestamp now);
 
   /// Returns the request for the desktop of the active session with `status`, if it should move. Call it once a second.
-  [[nodiscard]] std::optional<MoveRequest> plan_move(const SessionStatus& status, Timestamp now);
+  /// `max_rate` is the limit of the session's tokens.
+  [[nodiscard]] std::optional<MoveRequest> plan_move(const SessionStatus& status, WireRate max_rate, Timestamp now);
   /// Returns whether this gateway has asked the active session to leave, by a request or by its availability.
   [[nodiscard]] bool is_move_expected(Timestamp now) const;
 

@@ -168,6 +168,7 @@ void VideoFlow::handle_client_status(Timestamp now) {
 
 void VideoFlow::advance_flow(Timestamp now) {
   PathSender& path = connection_.get_path();
+  is_path_stalled_ = path.is_stalled(now);
   if (keyframe_monitor_.poll_oversized_keyframe(path, now)) {
     // A flow that the uplink limits is owed its share, so it keeps sending until the next keyframe arrives.
     if (!get_forecast(now).is_uplink_limited) {
@@ -188,10 +189,10 @@ void VideoFlow::advance_flow(Timestamp now) {
   const Duration queue_delay = backlog / forecast.rate;
   if (queue_delay > kLimitingQueueDelay) bottleneck_signals_.is_rate_limited = true;
   if (backlog.count > 0 && now - current_enqueue_time_ > kLimitingQueueDelay) link_limit_duration_ = kLinkLimitDuration;
-  set_backlogged_weight(backlog >= kMinCountedBacklog ? desktop_.get_weight() : 0);
+  set_backlogged_weight(backlog >= kMinCountedBacklog && !is_path_stalled_ ? desktop_.get_weight() : 0);
   // A lower target would not shorten a deliberate delay.
   const Duration deliberate_delay = batching_.get_batch_queue_delay(now) + get_debt_delay();
-  encoder_.update_rate_target(desktop_.get_weight(), max_rate_, queue_delay - deliberate_delay);
+  encoder_.update_rate_target(desktop_.get_weight(), std::min(max_rate_, share_limit_), queue_delay - deliberate_delay);
   if (now >= get_grant_time()) {
     start_delay_.record_grant();
     if (const auto grant = encoder_.poll_grant(queue_, forecast, get_send_budget())) desktop_.send_message(*grant);
@@ -329,6 +330,7 @@ bool VideoFlow::needs_grant() const {
 }
 
 Timestamp VideoFlow::get_grant_time() const {
+  if (is_path_stalled_) return kNever;
   Timestamp request_time = is_settled() ? refresh_time_ : kNever;
   if (needs_grant()) request_time = Timestamp::min();
   if (request_time == kNever || queue_.has_unfinished_answer(!connection_.get_path().can_start_frame())) return kNever;
@@ -444,8 +446,9 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
       load.demands.emplace_back(encoder_.compute_demand(desktop_.get_weight(), get_started_size() + queue_.get_size()));
   // Data of a reliable channel that is waiting would take any share.
   const bool has_channel_backlog = connection_.get_path().get_bulk_queue_size() > 0;
-  demand.rate = has_channel_backlog ? get_rate_limit() : std::min(demand.rate, max_rate_);
-  demand.offered_rate = std::min(demand.offered_rate, max_rate_);
+  const WireRate usable_rate = is_path_stalled_ ? WireRate{} : get_rate_limit();
+  demand.rate = has_channel_backlog ? usable_rate : std::min(demand.rate, usable_rate);
+  demand.offered_rate = std::min(demand.offered_rate, usable_rate);
   const WireRate share = context_.core.get_uplink().get_fair_share(desktop_.get_weight());
   // The link's estimate is a limit only after congestion: on a static screen, nothing would raise it after a dip.
   link_limit_duration_ = is_link_congested() ? kLinkLimitDuration : std::max(link_limit_duration_ - interval, 0ns);
@@ -453,14 +456,17 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();
   const WireRate channel_rate = has_channel_backlog ? share : WireRate{};
-  load.deliverable_rate =
-      load.deliverable_rate + std::min(std::max(encoder_.get_offered_rate(), channel_rate), get_rate_limit());
+  load.deliverable_rate = load.deliverable_rate + demand.message_rate +
+                          std::min(std::max(encoder_.get_offered_rate(), channel_rate), usable_rate);
   const PathStatus& path = connection_.get_path().get_status();
   if (ingest_delay_ - min_ingest_delay_ + path.queue_delay > kMaxNormalDelay + batching_.get_frame_delay())
     ++load.delayed_flow_count;
   const ReceiveCounters reported = loss_meter_.update_counters(connection_.get_gateway_record().transport.confirmed);
   load.covered_rate = load.covered_rate + reported.covered.wire_bytes / interval;
   load.delivered_rate = load.delivered_rate + reported.received.wire_bytes / interval;
+  // Flows that stall together would otherwise each size their target and recovery frame for the whole uplink.
+  if (reported.received.datagram_count > 0 && share_limit_ == kUnlimitedRate) confirmed_share_ = share;
+  share_limit_ = is_path_stalled_ ? confirmed_share_ : kUnlimitedRate;
   if (reported.received.datagram_count > 0) {
     load.paths.push_back({compute_network_id(path.route.address), path.queue_delay, loss_meter_.get_loss_fraction(),
                           path.foreign_queue_delay, path.min_round_trip});

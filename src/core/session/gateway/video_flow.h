@@ -94,7 +94,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   }
   /// The same for the service rate.
   [[nodiscard]] WireRate get_frame_service_rate() const {
-    return encoder_.subtract_messages(context_.core.get_uplink().get_service_rate(desktop_.get_weight()));
+    return encoder_.subtract_messages(
+        std::min(context_.core.get_uplink().get_service_rate(desktop_.get_weight()), share_limit_));
   }
   [[nodiscard]] WireBytes get_started_size() const;
   [[nodiscard]] Duration get_send_budget() const;
@@ -110,6 +111,7 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   FrameIndex current_frame_index_;
   FrameIndex newest_keyframe_index_ = 0;
   bool is_newest_frame_missing_ = false;  // The desktop lost it.
+  bool is_path_stalled_ = false;          // As of the last advance_flow. The flow then claims no share and no grants.
   Timestamp refresh_time_ = kNever;       // When a change that the encoder has dropped needs a grant.
   KeyframeSizeMonitor keyframe_monitor_;
   std::optional<FrameIndex> oversized_index_;
@@ -120,6 +122,8 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   std::uint32_t backlogged_weight_ = 0;
   std::uint32_t uplink_drain_count_;
   WireRate max_rate_;
+  WireRate confirmed_share_ = kUnlimitedRate;  // The fair share when the client last confirmed a datagram.
+  WireRate share_limit_ = kUnlimitedRate;      // `confirmed_share_` while the shares omit this flow's demand.
   FlowBatching batching_;
   PathLossMeter loss_meter_;
   BottleneckSignals bottleneck_signals_;  // Since the last update_bottleneck.

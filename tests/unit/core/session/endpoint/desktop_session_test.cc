@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/base/error.h"
 #include "core/session/endpoint/fake_fleet.h"
@@ -442,6 +443,15 @@ TEST_F(DesktopSessionTest, RequestsTokenAtHalfLifeAndRenewsItOnEveryConnection) 
   EXPECT_EQ(get_ranked_gateway(1).renewal_count, 1);
   ++config_.token.claims.session_id;
   EXPECT_THROW(session_->renew_token(config_.token, fleet_.get_time()), InputError);
+}
+
+TEST_F(DesktopSessionTest, KnownBugFailsOverFromCongestedPrimaryToCongestedStandby) {
+  start_session();
+  for (std::size_t rank = 0; rank < 2; ++rank) get_ranked_gateway(rank).availability = Availability::congested;
+  run_for(30s);
+  get_ranked_gateway(0).is_paused = true;
+  run_for(1500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(describe_state(), "active gateway_silent rank 2 epoch 2"), "rank 1");
 }
 
 TEST_F(DesktopSessionTest, ReplacesCongestedStandbyBeforeAFailure) {

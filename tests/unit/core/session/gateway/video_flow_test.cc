@@ -61,7 +61,12 @@ class VideoFlowTest : public testing::Test {
     };
     subtract_from_totals();
     for (const Timestamp end_time = gateway_.get_time() + duration; gateway_.get_time() < end_time;) {
-      for (int step = 0; step < 4; ++step) gateway_.run_step(250us);  // A flow has one turn in each step.
+      for (int step = 0; step < 4; ++step) {
+        gateway_.run_step(250us);  // A flow has one turn in each step.
+        if (link_queue_.empty()) continue;
+        gateway_.queue_packet(std::move(link_queue_.front()));
+        link_queue_.pop_front();
+      }
       for (std::size_t index = 0; index < sessions_.size(); ++index) run_desktop(index, gateway_.get_time());
     }
     subtract_from_totals();
@@ -73,6 +78,7 @@ class VideoFlowTest : public testing::Test {
   TestGateway gateway_{{.scheduler = {.uplink_rate = WireRate::from_mbps(20)}}};
   std::vector<TestSession*> sessions_;
   std::vector<Workload> workloads_;
+  std::deque<TestPacket> link_queue_;  // Delivers one packet in each step, which is about 45 Mbps.
 };
 
 TEST_F(VideoFlowTest, TargetUnderTokenLimitLeavesRoomForMessages) {
@@ -101,6 +107,50 @@ TEST_F(VideoFlowTest, SessionPaysForItsOwnMessages) {
   for (int count = 0; count < 3; ++count) add_session({});
   run_for(4s);
   for (const double rate : run_for(2s)) EXPECT_NEAR(rate, 4.8, 0.48);
+}
+
+class ClientOutageTest : public VideoFlowTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ClientOutageTest, LeavesShareAndGrantsToOtherSessionsUntilItEnds) {
+  add_session({});
+  const TestPeer& client = add_session({}).client_peer;
+  gateway_.route_packet = [&](TestPacket packet) {
+    if (packet.is_datagram && !packet.is_to_gateway && packet.stream_id == client.stream_id) {
+      link_queue_.push_back(std::move(packet));
+    } else {
+      gateway_.queue_packet(std::move(packet));
+    }
+  };
+  run_for(3s);
+  std::vector<TestPacket> delayed_stream_packets;
+  gateway_.filter_packet = [&](const TestPacket& packet) {
+    const bool passes_upstream = GetParam();
+    if (packet.stream_id != client.stream_id || (passes_upstream && packet.is_to_gateway)) return true;
+    if (!packet.is_datagram) delayed_stream_packets.push_back(packet);
+    return false;
+  };
+  run_for(1s);
+  const std::uint64_t grant_count = count_grants();
+  EXPECT_GT(run_for(500ms)[0], 17);
+  EXPECT_EQ(count_grants(), grant_count);
+  EXPECT_EQ(get_status(1).epoch, 1);
+  EXPECT_LT(get_status(1).rate_target.to_mbps(), 9.6);
+
+  gateway_.filter_packet = [](const TestPacket&) { return true; };
+  for (TestPacket& packet : delayed_stream_packets) gateway_.queue_packet(std::move(packet));
+  const std::size_t shown_count = client.frame_latencies.size();
+  run_for(500ms);
+  EXPECT_GT(client.frame_latencies.size(), shown_count);
+  run_for(2s);
+  for (const double rate : run_for(1s)) EXPECT_NEAR(rate, 9.6, 0.96);
+}
+
+INSTANTIATE_TEST_SUITE_P(PassesUpstream, ClientOutageTest, testing::Bool());
+
+TEST_F(VideoFlowTest, MessagesAreLoadForBalancing) {
+  for (int count = 0; count < 4; ++count) add_session({.sends_cursor = true, .audio_size = 800});
+  run_for(3s);
+  EXPECT_GT(gateway_.get_core().get_load().offered_rate.to_mbps(), 17);
 }
 
 TEST_F(VideoFlowTest, DroppedTicksNeedAGrantOnlyIfNoFrameFollows) {
