@@ -8,7 +8,7 @@
   finds or has met a later desktop does not close.
 - **Cost:** A worker keeps up to 1,024 messages, usually of under 100 bytes and at most 16 KB, and loses them in a restart. Desktop,
   gateway and client must be newer than 0.2.0. A gateway takes no record from a client that it has already replaced, so the ledger lacks those
-  frames of a takeover.
+  frames of a takeover (`KnownBugLedgerLacksLastFramesOfClientThatReturnsAfterItsReplacement`).
 - **Test:** `FrameOutcomesTest.ClientThatReturnsAfterTheDesktopsCloseGetsEveryOutcome` and `ClientTakeoverTest`.
 - **Failed attempts:** Starting the successor of a silent client at its own start. The desktop cannot tell an offline predecessor from
   a paused one, which has those frames in its socket, so 32 frames had two outcomes. If the predecessor never returns, its frames therefore

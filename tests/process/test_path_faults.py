@@ -124,7 +124,7 @@ def test_client_learns_of_close_just_after_its_stream_is_silently_cut(network):
     (port,) = list_client_ports()
     network.add_firewall_rule(f"tcp dport {port} drop; tcp sport {port} drop", hook="input")
     desktop.close_session()
-    client.wait_for_event("closed session_closed")
+    wait_until(lambda: client.list_times("closed session_closed"), timeout_s=2)
 
 
 def test_client_replaces_silently_cut_stream_before_tcp_abandons_it(network):
@@ -145,9 +145,11 @@ def test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls(network)
     network.add_firewall_rule("udp dport 443 drop")
     _, client = start_session(network)
     wait_until(lambda: len(list_client_ports()) == 2)
+    activation_count = len(client.list_activations())
     network.add_firewall_rule("tcp sport 443 meta length > 576 drop", hook="input")
     wait_until(lambda: [size <= 536 for size in list_segment_sizes()] == [True, True])
     client.wait_for_frames()
+    assert len(set(client.list_activations()[activation_count - 1 :])) == 1
 
 
 def test_tunnels_keep_full_segments_after_gateway_pauses(network):

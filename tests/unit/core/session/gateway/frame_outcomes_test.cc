@@ -434,6 +434,25 @@ TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfKilledClient) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown_count, get_client().session->get_statistics().frame_count), "shown_count");
 }
 
+// A gateway takes no record from a client that it has already replaced.
+TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfClientThatReturnsAfterItsReplacement) {
+  start_session();
+  FleetClient& old_client = get_client();
+  old_client.is_link_down = true;
+  fleet_.run_for(13s);
+  fleet_.start_client();
+  run_fault(old_client.is_link_down, 2s);
+  fleet_.run_for(4s);
+  std::uint64_t lost_count = 0;
+  for (const auto& [connection_id, record] : fleet_.merge_client_records()) {
+    lost_count += record.lost_frame_counts[LossReason::session_closed];
+  }
+
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(lost_count, old_client.session->get_statistics().lost_frame_counts[LossReason::session_closed]),
+      "lost_count");
+}
+
 /// The parameters are whether the old client is paused or offline, and the milliseconds of that before and after the
 /// new client's start.
 class ClientTakeoverTest : public FrameOutcomesTest, public testing::WithParamInterface<std::tuple<bool, int, int>> {};
