@@ -88,9 +88,13 @@ def test_client_tunnels_if_its_udp_socket_cannot_connect(network):
 
 def test_gateway_streams_use_unpaced_congestion_control(network):
     network.start_gateways(1)
+    # For an accepted socket, a route's choice overrides the listener's.
+    for family in ("-4", "-6"):
+        for route in run_program(*f"ip {family} route show table local type local".split()).stdout.splitlines():
+            run_ip(f"route replace table local {route} congctl reno")
     start_session(network)
     (description,) = list_sockets("-i", "sport = :443")
-    assert {"cubic", "reno"} & set(description.split())
+    assert "cubic" in description.split()
 
 
 def test_name_connects_although_another_server_answers_first(network):

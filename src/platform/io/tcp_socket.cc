@@ -15,6 +15,8 @@ FileDescriptor open_tcp_socket(int family) {
   return socket;
 }
 
+}  // namespace
+
 /// Where BBR is the system's default, it paces each frame and so delays it (journal/endpoint-loop.md).
 /// It also stops a tunnel for 200 ms every 10 s, to measure the round trip.
 /// An unprivileged process may select CUBIC only if the system allows it, but Reno always.
@@ -25,8 +27,6 @@ void select_unpaced_congestion_control([[maybe_unused]] int socket) {
   }
 #endif
 }
-
-}  // namespace
 
 FileDescriptor open_tcp_listener(const SocketAddress& address) {
   sockaddr_storage storage{};

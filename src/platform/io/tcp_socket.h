@@ -14,6 +14,8 @@ inline constexpr int kMinTcpSegmentSize = 536;
 
 /// Returns a socket that is not connected yet.
 [[nodiscard]] FileDescriptor open_outgoing_tcp_socket(int family);
+/// Call for each accepted socket, because the congestion control of its route overrides that of the listener.
+void select_unpaced_congestion_control(int socket);
 
 /// On Linux, limits both directions to kMinTcpSegmentSize. Call it before connecting.
 void select_min_segment_size(int socket);

@@ -74,6 +74,7 @@ class TlsAcceptor::Listener {
     const int socket =
         ::accept4(socket_.native_handle(), reinterpret_cast<sockaddr*>(&peer), &length, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (socket >= 0) {
+      select_unpaced_congestion_control(socket);
       start_handshake(FileDescriptor(socket), decode_sockaddr(peer));
       asio::post(context_, accept_next);
     } else if (errno == EAGAIN) {
