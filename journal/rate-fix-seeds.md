@@ -27,9 +27,35 @@ and these counts do not settle whether the rise is more than that.
 Three freezes were compared with their earlier runs: 2000097010402, 2000097015341 and 2000097017412. Each session starts
 behind a download and has a reliable channel. Two of them also repeated keyframes before the fixes, but came out of it.
 In 2000097010402, the peak rate falls to 0.35 Mbps on a link of 7.7. A keyframe of 3 KB then takes 90 ms, arrives 225 ms
-after its capture and is judged late, and the next is granted 200 ms later. This is open. An untried fix is to let
-`handle_failed_recovery` raise the peak rate of an adaptive flow too. The other seeds were not traced.
+after its capture and is judged late, and the next is granted 200 ms later. [That is fixed](bug-start-behind-download-freezes-picture.md).
+The other seeds were not traced.
 
 Seed 4020810, a known failure, passes since these fixes. Its cause was not addressed.
 
 Seed 2000097014871 is an expected failure of `FaultSeedTest`. Seeds 2000097002281 and 2000097016941 pass on commit cdb6a78.
+
+## The fixes of the burst bound
+
+The same seeds ran on d065bc5 and on f15c9c1, with the same checker. Those commits also differ in other fixes, such as that of the
+uplink's estimate.
+
+| Seeds | Failed before | Failed after | Now pass | Now fail |
+| --- | --- | --- | --- | --- |
+| 10,000 from 97000000 | 29 | 22 | 9 | 2 |
+| 20,000 from 2000097000000 | 130 | 105 | 45 | 20 |
+
+The fixes were found on these seeds, so unseen ones may gain less. None of the following was traced to its cause.
+
+| Clause | Seeds that now fail |
+| --- | --- |
+| `fair_share` | 97000731, 2000097006818, 2000097007782, 2000097012485, 2000097013560, 2000097014126 |
+| `pacing_rate` | 97009588, 2000097002604, 2000097004384, 2000097004579, 2000097006064, 2000097008273, 2000097009156, 2000097009797, 2000097012474 |
+| `flow_burst` | 2000097004214 |
+| `link_rate` | 2000097009250, 2000097017121 |
+| `picture_age` | 2000097015390 |
+| `resume_time` | 2000097012606 |
+| `show_deadline` | 2000097006487 |
+| `true_reason` | 2000097019742 |
+
+Ten of the 33 seeds of the first comparison still fail: 97005253, 97006106, 2000097000498, 2000097003281, 2000097006495,
+2000097006818, 2000097008892, 2000097009780, 2000097012973 and 2000097019451. Most of the others pass by changed timing, not by a fix.
