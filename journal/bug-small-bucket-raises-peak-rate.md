@@ -7,12 +7,13 @@
 
 | Cause | Fix |
 | --- | --- |
-| A train of 26 KB counted as having emptied the bucket, even if it was slower than the link. Its last two datagrams then proved 5.7 Mbps. | A segment that has not waited counts only together with the 26 KB before it. |
+| A train of 26 KB counted as having emptied the bucket, even if it was slower than the link. Its last two datagrams then proved 5.7 Mbps. | A segment counts only together with the 26 KB before it, unless it has waited and is evenly spaced. |
 | A stall of 50 ms merged the arrivals, and their average raised the rate by 7% at once, which counted as a measurement. | One step is limited to what the pacing gain explains. |
 | A failover carried the peak rate with its unproven growth of up to 20%, and the next gateway paced 14% above that. | The carried and reported capacity excludes that growth. |
 | Unproven growth counted as proven after a cut, after a fall that was undone, or after a peak of the sent rate that had only built a queue. | It stays unproven. Growth that raises the pacing rate needs the current rate, less its queue. |
 
-- **Result:** Two more such runs had no flow over the bound, and no pacing rate over 5 Mbps. Those are few runs.
+- **Result:** Five more such runs had no flow over the bound, but 1 of 11 short audits had: a stall of 7 ms had counted
+  as a wait. The condition of even spacing was added for that, and checked by a replay of the recorded reports.
 - **Cost:** `link_mbps` can be up to a sixth under the rate that the flow is trying.
 - **Tests:** `PeakRateFilterTest` and `SmallBucketTest.UnprovenGrowthDoesNotReachTheNextGateway`. The last cause has no
   test of its own.

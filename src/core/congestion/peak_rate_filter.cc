@@ -250,7 +250,9 @@ void PeakRateFilter::update_spacing(const DeliverySample& sample, const Delivery
 
 WireRate PeakRateFilter::compute_paced_rate(const Segment& segment, bool has_waited, Duration margin) const {
   const WireRate rate = segment.size / (std::max(segment.arrival_duration, segment.send_duration) + margin);
-  if (has_waited || spacing_.size <= segment.size) return rate;
+  // A stall also delays a sample, but then some later ones pass faster than the whole segment.
+  const bool is_bucket_empty = has_waited && segment.min_rate < rate * kMinStretchRatio;
+  if (is_bucket_empty || spacing_.size <= segment.size) return rate;
   // A train that is no faster than the link leaves tokens in the bucket, however long it is. They pass a few datagrams
   // as the pacer has bunched them, so a short segment counts only together with the intervals before it.
   return std::min(rate, spacing_.size / (std::max(spacing_.arrival_duration, spacing_.send_duration) + margin));

@@ -52,5 +52,17 @@ TEST_F(PeakRateFilterTest, ArrivalsThatAStallHasMergedProveNoRise) {
   EXPECT_LT(filter_.get_rate() / kLinkRate, 1.05);
 }
 
+TEST_F(PeakRateFilterTest, DelayOfAStallProvesNoEmptyBucket) {
+  for (int datagram_count = 30; datagram_count < 40; ++datagram_count) {
+    for (int index = 0; index < datagram_count; ++index) send_datagram({1'400}, 3ms);
+    stall_end_time_ = now_ + 16ms;
+    send_datagram({1'400}, 9ms);
+    send_datagram({1'400}, 100us);
+    stall_end_time_ += 5ms;
+    for (int index = 0; index < 3; ++index) send_datagram({1'400}, 2400us, index == 2);
+    EXPECT_LT(filter_.get_rate() / kLinkRate, 1.05) << datagram_count;
+  }
+}
+
 }  // namespace
 }  // namespace vuora
