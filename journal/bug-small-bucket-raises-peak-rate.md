@@ -14,6 +14,8 @@
 
 - **Result:** Five more such runs had no flow over the bound, but 1 of 11 short audits had: a stall of 7 ms had counted
   as a wait. The condition of even spacing was added for that, and checked by a replay of the recorded reports.
+- **What remains:** In that replay of 14 runs, two consecutive stalls of 10 ms still raise one flow's pacing rate to 5.7 Mbps
+  for 51 ms. Its run passed, but such a rise can break the bound. It has no test.
 - **Cost:** `link_mbps` can be up to a sixth under the rate that the flow is trying.
 - **Tests:** `PeakRateFilterTest` and `SmallBucketTest.UnprovenGrowthDoesNotReachTheNextGateway`. The last cause has no
   test of its own.
