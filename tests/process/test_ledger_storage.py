@@ -138,5 +138,5 @@ def test_restart_with_new_tokens_and_addresses_hands_over_the_state_files(fleet,
     aliases = {key: str(value).replace("127.0.0.1", "localhost") for key, value in gateways[0].settings.items()}
     open_session([types.SimpleNamespace(settings=aliases, call_api=gateways[0].call_api)], 1, frame_size=0)
     source = ("--data-directory", gateways[0].data_directory)
-    wait_until(lambda: sum(row["sent_video_bytes"] for row in query_ledger(*source)) > 0)
+    wait_until(lambda: sum(row["sent_video_bytes"] for row in query_ledger(*source)) >= 40_000)
     wait_until(lambda: [path.exists() for path in old_paths] == [False, False])

@@ -389,7 +389,7 @@ def test_keys_arrive_without_the_keyboard_extension(session, monkeypatch):
     desktop, client = VirtualDisplay(session.start_process), VirtualDisplay(session.start_process)
     monkeypatch.setenv("XKB_DISABLE", "1")
     session.start_end("desktop", "send", "--display", desktop.name, "--fps", "10")
-    session.start_end("client", "view", env=client.environment)
+    session.start_end("client", "view", env=client.environment | {"XKB_DISABLE": "1"})
     wait_until(session.list_activations)
     client.run_xdotool("search", "--sync", "--name", "Vuora Desk", "windowfocus", "--sync")
     client.set_key(38, True)

@@ -68,8 +68,8 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
         return {(row["time"] == "now", row["bottleneck"]) for row in rows}
 
     wait_until(lambda: (True, "uplink_share") in get_bottlenecks())
-    command = ("status", "--config", gateway.config_file, "--session", 1)
-    wait_until(lambda: "share of the gateway's uplink limits the picture" in run_vuora(*command).stdout)
+    text = run_vuora("status", "--config", gateway.config_file, "--session", 1).stdout
+    assert "share of the gateway's uplink limits the picture" in text
     session.wait_for_frames(30)
 
     def count_limited_seconds():

@@ -111,7 +111,7 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
 
 PolicyReplicator::~PolicyReplicator() {
   task_.reset();
-  std::ignore = disk_task_->wait_for_run(disk_task_->request_run(), kOptionalCopyTimeout);
+  std::ignore = disk_task_->wait_for_run(disk_task_->request_run(), kRequiredCopyTimeout);
 }
 
 CommitResult PolicyReplicator::commit_entry(PolicyEntry entry) {

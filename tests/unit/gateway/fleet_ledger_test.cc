@@ -249,6 +249,18 @@ TEST(FleetLedgerTest, EntriesAfterTheRangeDoNotCountTowardTheLimit) {
   }
 }
 
+// A peer of release 0.2.0 returns every entry within some minutes of the range's boundaries.
+TEST(FleetLedgerTest, KnownBugLegacyEntriesNearTheRangeCountTowardTheLimit) {
+  StoredFleet fleet({0, 1, 2});
+  fleet.get_host(1).is_legacy = true;
+  fleet.write_log(1, make_steady_entries(20), true);
+  fleet.legacy_entry_limit = 5;
+  const auto run_query = [&] {
+    std::ignore = fleet.run_query(0, {.minutes = {kFirstMinute, kFirstMinute + 1min}}, {}, 5);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_query()), "throws");
+}
+
 // Each store has long runs of entries, of which it omits those that only the other stores' entries make relevant.
 TEST(FleetLedgerTest, OmittedEntriesChangeNoRange) {
   for (std::uint64_t seed = 0; seed < 6 && !HasFailure(); ++seed) {

@@ -17,8 +17,9 @@ namespace {
 TEST(HttpServerTest, BlockedRequestsLeaveThreadsForUrgentOnes) {
   constexpr std::size_t kThreadCount = 8;
   const TemporaryDirectory directory;
+  // No other test uses this address, so its port stays free.
   const HttpServerConfig config{
-      .bind_address = format_address(get_local_address(open_tcp_listener(resolve_address("127.0.0.1:0")).get())),
+      .bind_address = format_address(get_local_address(open_tcp_listener(resolve_address("127.0.0.77:0")).get())),
       .token_file = directory.get_path() / "admin.token",
       .max_connection_count = kThreadCount};
   const std::string token(16, 'a');
