@@ -6,11 +6,12 @@
 
 **Cause.** The cursor's limit followed the share and the token, but not the link, so the updates used the whole budget.
 
-**Fix.** For 3 s after a frame has waited 60 ms, or after a queue or heavy loss on the link, the cursor gets a quarter of the
-link's estimate. A permanent limit would [outlast a dip](bug-cursor-stays-limited-after-dip.md).
+**Fix.** For 3 s after a frame has waited 60 ms, the cursor gets a quarter of the link's estimate. A permanent limit would
+[outlast a dip](bug-cursor-stays-limited-after-dip.md).
 
 **Cost.** Such a session gets 140 to 200 updates a second, and its picture pauses for about 0.12 s every 3 s.
 
 **Test.** `LinkChangeTest.FastCursorLeavesRoomForFramesOnSlowLink`.
 
-**Failed attempt.** The link's queue and loss alone did not show the congestion, because the flow's own pacer prevents both.
+**Failed attempt.** The link's queue and loss did not show the congestion, because the flow's own pacer prevents both. As a
+further trigger, they kept a static screen's cursor limited on a link with 100 ms of jitter, which a test of the fix found.

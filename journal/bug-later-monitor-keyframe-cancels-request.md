@@ -7,8 +7,12 @@ the same grant was captured a tick later.
 
 **Cause.** Any keyframe that was captured after the request ended it.
 
-**Fix.** A keyframe within 50 ms of the last one before the request is part of the previous answer.
+**Fix.** A keyframe within 50 ms of the last one before the request is part of the previous answer, unless the desktop
+announces it with `GrantAnswer`.
 
-**Cost.** A request just after a keyframe can cost two grants.
+**Cost.** With a desktop of release 0.2.0, a request just after a keyframe can cost two grants.
 
-**Test.** `SessionLifecycleTest.LaterMonitorsPartOfPreviousAnswerDoesNotAnswerRequest`.
+**Test.** `SessionLifecycleTest.LaterMonitorsPartOfPreviousAnswerDoesNotAnswerRequest` and
+`RequestJustAfterKeyframeCostsOneGrant`.
+
+**Failed attempt.** Without the announcement, a test of the fix counted 74 to 77 grants for 60 requests.

@@ -138,7 +138,7 @@ void ArchiveMigration::migrate_last_archive() {
 }
 
 bool ArchiveMigration::copy_batch(UsedArchive& source) {
-  const std::shared_ptr<SqlArchive> target = connect_archive_();
+  std::shared_ptr<SqlArchive> target = connect_archive_();
   if (!progress_ && !is_copy_needed(source, pending_.marker_id, config_.archive, [&] { return target; })) return false;
   if (source.comparison_start_minute) {
     source.comparison_start_minute.reset();  // The list is saved first, because a partial copy changes the counts.

@@ -1,6 +1,7 @@
 #include "core/session/endpoint/desktop_session.h"
 
 #include "core/base/token_bucket.h"
+#include "core/protocol/monitors.h"
 #include "core/session/endpoint/carried_path.h"
 #include "core/session/endpoint/epoch_controller.h"
 #include "core/session/endpoint/frame_sender.h"
@@ -236,10 +237,12 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     observer_.handle_keyframe_grant(connection.limit_grant(grant), now);
   }
 
-  /// The client cannot tell from an earlier `capture_time` that the encoder has had its request.
+  /// The client cannot tell that the encoder has had its request from a `capture_time` before the grant, or just after
+  /// another keyframe.
   void announce_grant_answer(Timestamp capture_time) {
     const std::optional<GrantAnswer> answer = std::exchange(grant_answer_, std::nullopt);
-    if (answer && primary_ != nullptr && capture_time < grant_time_) {
+    const Timestamp ambiguous_end_time = std::exchange(keyframe_capture_time_, capture_time) + kMaxAnswerSpread;
+    if (answer && primary_ != nullptr && capture_time < std::max(grant_time_, ambiguous_end_time)) {
       primary_->send_peer_message(PeerChannel::control, *answer);
     }
   }
@@ -373,6 +376,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   std::optional<Timestamp> client_search_deadline_;
   std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.
   Timestamp grant_time_;
+  Timestamp keyframe_capture_time_ = Timestamp::min();
   PayloadRate rate_target_;
   ByteVector cursor_;
   std::uint64_t cursor_count_ = 0;

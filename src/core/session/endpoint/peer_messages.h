@@ -68,7 +68,8 @@ struct DesktopReplaced {
   std::uint64_t instance_id = 0;
 };
 
-/// Precedes a keyframe that answers a grant with a picture that was captured before that grant.
+/// Precedes a keyframe that answers a grant with a picture that was captured before that grant, or just after another
+/// keyframe.
 struct GrantAnswer {
   FrameIndex first_index = 0;  // The desktop's next index when it received the grant.
 };

@@ -32,9 +32,8 @@ constexpr WireBytes kMinFrameCredit{64'000};
 constexpr Duration kMaxRequestDelay = 25ms;
 constexpr Duration kLimitingQueueDelay = 60ms;
 constexpr Duration kLimitingClientSilence = 500ms;
-/// The cursor follows the link's estimate for this long after a queue here or on the link, or this much loss.
+/// The cursor follows the link's estimate for this long after a frame has waited for kLimitingQueueDelay.
 constexpr Duration kLinkLimitDuration = 3s;
-constexpr double kCongestionLossFraction = 0.2;
 
 DiscardCause get_discard_cause(LossReason reason) {
   switch (reason) {
@@ -430,11 +429,6 @@ Duration VideoFlow::get_send_budget() const {
                   kMaxSendBudget);
 }
 
-bool VideoFlow::is_link_congested() const {
-  const PathStatus& path = connection_.get_path().get_status();
-  return path.queue_delay > kLimitingQueueDelay / 2 || loss_meter_.get_loss_fraction() > kCongestionLossFraction;
-}
-
 void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   constexpr Duration kMaxNormalDelay = 30ms;
   const std::uint32_t drain_count = context_.core.get_uplink().get_drain_count();
@@ -450,8 +444,8 @@ void VideoFlow::collect_load(ShardLoad& load, Duration interval) {
   demand.rate = has_channel_backlog ? usable_rate : std::min(demand.rate, usable_rate);
   demand.offered_rate = std::min(demand.offered_rate, usable_rate);
   const WireRate share = context_.core.get_uplink().get_fair_share(desktop_.get_weight());
-  // The link's estimate is a limit only after congestion: on a static screen, nothing would raise it after a dip.
-  link_limit_duration_ = is_link_congested() ? kLinkLimitDuration : std::max(link_limit_duration_ - interval, 0ns);
+  // The link's estimate is a limit only while frames wait: on a static screen, nothing would raise it after a dip.
+  link_limit_duration_ = std::max(link_limit_duration_ - interval, 0ns);
   cursor_.set_session_rate(std::min(share, link_limit_duration_ > 0ns ? get_rate_limit() : max_rate_));
   if (encoder_.is_unresponsive()) ++load.unresponsive_flow_count;
   load.offered_rate = load.offered_rate + encoder_.get_offered_rate();

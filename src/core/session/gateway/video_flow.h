@@ -85,7 +85,6 @@ class VideoFlow final : private FrameQueue::Observer, private PathSender::Observ
   [[nodiscard]] PayloadBytes get_stall_budget(Timestamp now) const;
   [[nodiscard]] Duration get_debt_delay() const;
   [[nodiscard]] bool needs_grant() const;
-  [[nodiscard]] bool is_link_congested() const;
   /// Returns when to poll for a grant, or kNever if the flow needs none.
   [[nodiscard]] Timestamp get_grant_time() const;
   /// Returns the part of the fair share that is left for frames.

@@ -234,6 +234,25 @@ TEST_F(SessionLifecycleTest, LaterMonitorsPartOfPreviousAnswerDoesNotAnswerReque
   EXPECT_EQ(desktop_.grants.size(), grant_count + 2);
 }
 
+TEST_F(SessionLifecycleTest, RequestJustAfterKeyframeCostsOneGrant) {
+  fleet_.client_delay = 2ms;
+  const FleetClient& client = fleet_.start_client();
+  fleet_.run_for(2s);
+  desktop_.frame_sizes.clear();
+  std::size_t grant_count = desktop_.grants.size();
+  for (const Duration encoder_delay : {16ms, 1ms}) {
+    client.session->request_keyframe(fleet_.get_time());
+    for (int step = 0; step < 100 && desktop_.grants.size() == grant_count; ++step) fleet_.run_for(1ms);
+    ++grant_count;
+    fleet_.run_for(encoder_delay);
+    desktop_.session->submit_frame({view_as_bytes("answer"), fleet_.get_time(), true}, fleet_.get_time());
+    fleet_.run_for(8ms);
+  }
+  fleet_.run_for(500ms);
+
+  EXPECT_EQ(desktop_.grants.size(), grant_count);
+}
+
 TEST_F(SessionLifecycleTest, GrantedKeyframeAnswersRequestThatFollowsItsCapture) {
   fleet_.client_delay = 5ms;
   const FleetClient& client = fleet_.start_client();
