@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "core/session/endpoint/frame_position_store.h"
 #include "core/session/endpoint/record_store.h"
 #include "endpoint/state_backup.h"
 #include "platform/io/clock.h"
@@ -68,8 +69,9 @@ StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId se
   MappedRegion mapping = take_over_file(
       path, RecordStore::kRegionSize,
       [state = state_, session_id](const MappedRegion&) {
-        return !state->snapshot.empty() &&
-               RecordStore({state, state->snapshot.data()}).load_records(session_id).empty();
+        const std::shared_ptr<std::uint8_t> region(state, state->snapshot.data());
+        return !state->snapshot.empty() && RecordStore(region).load_records(session_id).empty() &&
+               !FramePositionStore(session_id, region).has_unconfirmed_end();
       },
       &was_file_held_);
   MappedFileAccess file = access_file(path, std::move(mapping));

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "core/session/endpoint/frame_position_store.h"
 #include "core/session/endpoint/record_store.h"
 #include "endpoint/state_file_writer.h"
 #include "platform/io/clock.h"
@@ -165,6 +166,18 @@ TEST_F(StateFileTest, WriterKnowsWhetherAnotherInstanceHoldsTheFile) {
 
   EXPECT_FALSE(writer.was_file_held());
   EXPECT_TRUE(StateFileWriter(path_, kOwnSessionId).was_file_held());
+}
+
+TEST_F(StateFileTest, WriterKeepsTheFileWhileTheEndIsUnconfirmed) {
+  for (const bool is_unconfirmed : {true, false}) {
+    const StateFileWriter writer(path_, kOwnSessionId);
+    FramePositionStore store(kOwnSessionId, writer.get_region());
+    EXPECT_EQ(store.get_next_index(), is_unconfirmed ? 0 : 6);
+    store.save_frame(5, false);
+    store.save_end(is_unconfirmed);
+  }
+
+  EXPECT_TRUE(wait_until([&] { return !exists(path_); }));
 }
 
 TEST_F(StateFileTest, RestartFindsItByTheTokenOrAnyAddressOfItsFleet) {

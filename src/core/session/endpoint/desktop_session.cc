@@ -325,6 +325,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
         return false;
       }
       defer_final_outcomes(false, end.end_index);
+      frames_.save_end(epochs_.get_client() && epochs_.get_client()->has_ended);
     }
     if (primary_ != nullptr) primary_->start_close(reason, now);
     return primary_ == nullptr;

@@ -26,4 +26,9 @@ void FramePositionStore::save_client_id(std::uint64_t client_id) {
   save_reserved_value(region_.get(), session_id_, position_);
 }
 
+void FramePositionStore::save_end(bool is_unconfirmed) {
+  position_.has_unconfirmed_end = is_unconfirmed ? 1 : 0;
+  save_reserved_value(region_.get(), session_id_, position_);
+}
+
 }  // namespace vuora

@@ -21,14 +21,20 @@ class FramePositionStore {
   [[nodiscard]] std::uint64_t get_client_id() const { return position_.client_id; }
   /// `index` must be one of the kHistoryLength before get_next_index.
   [[nodiscard]] bool is_skipped(FrameIndex index) const;
+  /// Returns whether a desktop has closed with frames that its client has not confirmed. A successor needs the
+  /// position.
+  [[nodiscard]] bool has_unconfirmed_end() const { return position_.has_unconfirmed_end != 0; }
 
   void save_frame(FrameIndex index, bool is_skipped);
   void save_client_id(std::uint64_t client_id);
+  /// Call when the desktop closes.
+  void save_end(bool is_unconfirmed);
 
  private:
   struct Position {
     std::uint32_t checksum = 0;  // Of the session id and the other fields.
-    std::uint32_t format_version = 1;
+    std::uint16_t format_version = 1;
+    std::uint16_t has_unconfirmed_end = 0;
     std::uint64_t client_id = 0;
     FrameIndex next_index = 0;
     std::array<std::uint8_t, kHistoryLength / 8> skipped_bits{};  // By index modulo kHistoryLength.

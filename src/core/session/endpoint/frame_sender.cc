@@ -169,6 +169,10 @@ void FrameSender::acknowledge_outcomes(FrameIndex index) {
   reporter_.confirm_outcomes(*client_next_index_);
 }
 
+void FrameSender::save_end(bool has_client_ended) {
+  store_.save_end(store_.get_client_id() != 0 && !has_client_ended && has_unacknowledged_frames());
+}
+
 SessionStatistics FrameSender::get_statistics() const {
   SessionStatistics statistics = statistics_;
   statistics.lost_frame_counts = reporter_.get_counts();

@@ -7,7 +7,7 @@
 #include "core/session/endpoint/record_store.h"
 
 // One value in the last bytes of a RecordStore's region, which no record uses. A `Value` has no padding, and has the
-// 32-bit fields `checksum` and `format_version`.
+// fields `checksum`, of 32 bits, and `format_version`.
 
 namespace vuora {
 

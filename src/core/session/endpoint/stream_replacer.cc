@@ -9,6 +9,10 @@ constexpr Duration kMinReplacementDialInterval = 200ms;
 constexpr Duration kMinUdpReplacementDialInterval = 1s;
 // Besides the oldest, which continues until its own timeout in case handshakes have become slower.
 constexpr std::size_t kMaxReplacementDialCount = 3;
+// TCP, a proxy and TLS take one each.
+constexpr int kRedialRoundTripCount = 3;
+// What the handshake after a reset may take beyond those.
+constexpr Duration kRedialMargin = 300ms;
 
 bool is_parallel_connection(const ClientSideConnection& connection, const ClientSideConnection& original) {
   return &connection != &original && !connection.is_closing() &&
@@ -50,7 +54,11 @@ void StreamReplacer::retire_connection(const ClientSideConnection& connection, b
   });
   // A NAT or a proxy resets a stream as a killed gateway does, but only the gateway refuses the next one.
   const bool is_reset = !connection.has_stream() && !connection.get_received_close_reason();
-  LostConnection lost{.id = connection.get_connection_id(), .replacement_deadline = now + get_setup_timeout()};
+  const Duration handshake_timeout =
+      std::max(kUrgentReadyTimeout, kRedialMargin + (kRedialRoundTripCount * connections_.get_round_trip()));
+  LostConnection lost{.id = connection.get_connection_id(),
+                      .handshake_deadline = now + handshake_timeout,
+                      .replacement_deadline = now + get_setup_timeout()};
   if (replacement != nullptr) {
     lost.replacement_handle = replacement->get_parameters().id;
     if (is_open_primary)
@@ -88,7 +96,8 @@ std::vector<ConnectionId> StreamReplacer::list_failed_connections(Timestamp now)
 
 bool StreamReplacer::is_replacement_pending(const LostConnection& lost, Timestamp now) const {
   const auto is_replacement = [&](const ClientSideConnection& connection) {
-    return connection.get_parameters().id == lost.replacement_handle && !connection.is_closing();
+    return connection.get_parameters().id == lost.replacement_handle && !connection.is_closing() &&
+           (connection.has_opened() || now < lost.handshake_deadline);
   };
   return now < lost.replacement_deadline &&
          (lost.redial_target || connections_.find_connection(is_replacement) != nullptr);

@@ -28,6 +28,7 @@ class StreamReplacer {
     ConnectionId id = 0;
     std::optional<DialTarget> redial_target;  // Set until the replacement of a reset stream is dialled.
     std::optional<ConnectionHandle> replacement_handle;
+    Timestamp handshake_deadline;
     Timestamp replacement_deadline;
   };
 

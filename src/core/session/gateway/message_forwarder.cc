@@ -1,5 +1,6 @@
 #include "core/session/gateway/message_forwarder.h"
 
+#include "core/session/endpoint/peer_messages.h"
 #include "core/session/gateway/video_flow.h"
 
 namespace vuora {
@@ -16,6 +17,21 @@ constexpr double kMaxAudioRateFraction = 0.4;
 /// Admits the messages that a stall delays.
 constexpr Duration kAudioLimitDepth = 150ms;
 
+/// Returns the key share in `payload`, with `delay` added to the age in its DesktopStart, if it has one.
+ByteVector add_storage_delay(ByteView payload, Duration delay) {
+  Decoder decoder(payload);
+  const auto message = decoder.decode_value<DesktopToClient>();
+  const ByteView share = payload.first(payload.size() - decoder.get_remaining_bytes().size());
+  auto start =
+      message && std::holds_alternative<KeyShare>(*message) ? decoder.decode_value<DesktopStart>() : std::nullopt;
+  if (!start) return {payload.begin(), payload.end()};
+  start->instance_age += delay;
+  ByteVector result(share.begin(), share.end());
+  encode_value(*start, result);
+  std::ranges::copy(decoder.get_remaining_bytes(), std::back_inserter(result));
+  return result;
+}
+
 }  // namespace
 
 MessageForwarder::MessageForwarder(ShardContext& context, SessionPeers& peers, Timestamp now)
@@ -31,7 +47,7 @@ bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& m
   SessionPeer* const receiver = is_downstream ? peers_.get_client() : peers_.get_desktop();
   if (message.channel == PeerChannel::key_share) {
     if (!sender.stream.admit_message(message.channel, message.payload.size(), now)) return false;
-    exchange_key_shares(sender, receiver, message);
+    exchange_key_shares(sender, receiver, message, now);
     return true;
   }
   if (receiver == nullptr) return true;
@@ -50,14 +66,16 @@ bool MessageForwarder::forward_message(SessionPeer& sender, const PeerMessage& m
   return is_admitted || message.channel != PeerChannel::reliable;
 }
 
-void MessageForwarder::exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message) {
-  key_shares_[sender.stream.get_claims().role] = {sender.stream.get_id(),
-                                                  {message.payload.begin(), message.payload.end()}};
+void MessageForwarder::exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message,
+                                           Timestamp now) {
+  key_shares_[sender.stream.get_claims().role] = {
+      sender.stream.get_id(), {message.payload.begin(), message.payload.end()}, now};
   if (receiver == nullptr) return;
   receiver->stream.send_common_message(message);
   const StoredKeyShare& share = key_shares_[receiver->stream.get_claims().role];
   if (share.stream_id == receiver->stream.get_id()) {
-    sender.stream.send_common_message(PeerMessage{PeerChannel::key_share, share.payload});
+    const ByteVector payload = add_storage_delay(share.payload, now - share.arrival_time);
+    sender.stream.send_common_message(PeerMessage{PeerChannel::key_share, payload});
   }
 }
 

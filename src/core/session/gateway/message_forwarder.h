@@ -19,9 +19,10 @@ class MessageForwarder {
   struct StoredKeyShare {
     std::optional<StreamId> stream_id;
     ByteVector payload;
+    Timestamp arrival_time;
   };
 
-  void exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message);
+  void exchange_key_shares(SessionPeer& sender, SessionPeer* receiver, const PeerMessage& message, Timestamp now);
   /// Returns false for audio beyond its part of `max_rate`, the limit of the session's tokens.
   [[nodiscard]] bool admit_audio(const PeerMessage& message, WireRate max_rate, Timestamp now);
   void send_datagram_message(const PeerMessage& message, bool is_admitted, Timestamp now);

@@ -7,6 +7,7 @@
 #include <ranges>
 #include <set>
 
+#include "core/session/endpoint/frame_position_store.h"
 #include "core/session/endpoint/peer_messages.h"
 #include "core/session/endpoint/record_store.h"
 #include "core/session/gateway/test_fleet.h"
@@ -255,6 +256,19 @@ TEST_F(FrameOutcomesTest, KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick))), "loss_reasons");
 }
 
+TEST_F(FrameOutcomesTest, KnownBugFramesOfOfflinePredecessorCountAsIdleTicks) {
+  start_session();
+  FleetDesktop& predecessor = get_desktop();
+  predecessor.is_link_down = true;
+  start_desktop().submit_frame(1'000, fleet_.get_time());
+  const auto idle_tick = testing::Pair(predecessor.submit_frame(1'000, fleet_.get_time()), LossReason::encoder_skipped);
+  run_fault(get_desktop().is_link_down, 4s);
+  run_fault(predecessor.is_link_down, 2s);
+  fleet_.run_for(3s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick))), "loss_reasons");
+}
+
 // The index is returned before any contact, so nothing can tell this desktop from a session's first one.
 TEST_F(FrameOutcomesTest, KnownBugDesktopWithoutStateFileRepeatsIndexesBeforeItsFirstGrant) {
   start_session();
@@ -394,6 +408,28 @@ TEST_F(FrameOutcomesTest, ClientThatReturnsAfterTheDesktopsCloseGetsEveryOutcome
   EXPECT_TRUE(get_client().session->is_closed());
   EXPECT_EQ(get_client().last_event.cause, "session_closed");
   finish_session();
+}
+
+TEST_F(FrameOutcomesTest, DesktopThatReopensDuringOutageOfItsClientRepeatsNoIndex) {
+  start_session();
+  get_client().is_link_down = true;
+  fleet_.run_for(3s);
+  get_desktop().frame_sizes.clear();
+  get_desktop().session->close_session(fleet_.get_time());
+  while (!get_desktop().session->is_closed()) fleet_.run_for(100ms);
+  EXPECT_TRUE(FramePositionStore(1, region_).has_unconfirmed_end());
+  get_desktop().kill_process();
+  start_desktop();
+  run_fault(get_client().is_link_down, 5s);
+  fleet_.run_for(4s);
+  EXPECT_EQ(get_client().last_event.state, SessionState::active);
+  get_desktop().frame_sizes.clear();
+  get_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(get_client().loss_reasons.size(),
+            fleet_.desktops.front().submitted_sizes.size() + get_desktop().submitted_sizes.size());
+  EXPECT_FALSE(FramePositionStore(1, region_).has_unconfirmed_end());
 }
 
 TEST_F(FrameOutcomesTest, KnownBugClientMissesCloseOfDesktopThatItNeverMet) {

@@ -370,6 +370,27 @@ TEST(DesktopOrderTest, OlderDesktopCannotTakeOverDuringOutageOfItsSuccessor) {
   EXPECT_TRUE(has_picture_after_older_desktop(0s));
 }
 
+TEST(DesktopOrderTest, OlderDesktopThatAttachesBeforeTheClientCannotTakeOver) {
+  TestFleet fleet(2);
+  FleetDesktop& older = fleet.start_desktop();
+  older.is_link_down = true;
+  fleet.run_for(1s);
+  FleetDesktop& younger = fleet.start_desktop();
+  FleetClient& client = fleet.start_client();
+  fleet.run_for(1s);
+  younger.is_link_down = client.is_link_down = true;
+  fleet.run_for(12s);
+  for (bool* is_link_down : {&older.is_link_down, &client.is_link_down, &younger.is_link_down}) {
+    *is_link_down = false;
+    fleet.run_for(4s);
+  }
+  const std::uint64_t shown_count = client.session->get_statistics().frame_count;
+  fleet.run_for(1s);
+
+  EXPECT_EQ(older.last_event.cause, "replaced");
+  EXPECT_GT(client.session->get_statistics().frame_count, shown_count);
+}
+
 TEST(DesktopOrderTest, KnownBugOlderDesktopTakesOverIfWallClocksReverseTheOrder) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_picture_after_older_desktop(-1h)), "has_picture_after_older_desktop");
 }

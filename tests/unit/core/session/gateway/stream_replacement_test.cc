@@ -124,6 +124,16 @@ TEST_P(StreamReplacementTest, ReconnectsToItsGatewayAfterNatReset) {
   expect_same_gateway();
 }
 
+TEST_P(StreamReplacementTest, LeavesGatewayThatIsUnreachableAfterReset) {
+  start_session(false);
+  client_.unreachable_gateway_id = first_event_.gateway_id;
+  client_.reset_streams(first_event_.gateway_id);
+  fleet_.run_for(100ms);
+
+  EXPECT_LT(measure_resume_time(), 1500ms);
+  EXPECT_NE(desktop_.last_event.gateway_id, first_event_.gateway_id);
+}
+
 TEST_P(StreamReplacementTest, RedialsConnectionsThatPassOnlyIncomingDatagrams) {
   start_session(false);
   for (GatewayId gateway_id = 0; gateway_id < kGatewayCount; ++gateway_id) {

@@ -152,7 +152,7 @@ void TestFleet::run_end(FleetEnd& end) {
   if (get_time() >= end.endpoint_->get_next_timeout()) end.endpoint_->handle_timeout(get_time());
   for (auto& [connection_handle, dial] : end.dials_) {
     Host& host = hosts_[dial.gateway_id];
-    if (dial.peer != nullptr || is_blocked(host, end)) continue;
+    if (dial.peer != nullptr || is_blocked(host, end) || dial.gateway_id == end.unreachable_gateway_id) continue;
     Link& link = host.links.emplace_back(host.gateway, end);
     link.delay = dial.token.claims.role == Role::desktop ? desktop_delay : client_delay;
     link.peer.endpoint = end.endpoint_;

@@ -30,7 +30,8 @@ class FleetEnd : public EndpointIo {
   bool is_tunnelled = false;         // Its datagrams travel in its streams.
   bool are_streams_stalled = false;  // As in TCP's back-off. Datagrams still pass.
   Duration suspended_duration{};
-  std::size_t max_sent_datagram_size = SIZE_MAX;  // A larger one is dropped.
+  std::size_t max_sent_datagram_size = SIZE_MAX;    // A larger one is dropped.
+  std::optional<GatewayId> unreachable_gateway_id;  // New dials to it get no answer.
 
  private:
   friend class TestFleet;
