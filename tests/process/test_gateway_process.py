@@ -6,6 +6,7 @@ import json
 import os
 import signal
 import socket
+import ssl
 import time
 
 import pytest
@@ -145,6 +146,19 @@ def test_local_commands_accept_only_the_configured_certificate_whatever_its_issu
     assert "the TLS handshake failed" in run_vuora(*command, check=False).stderr
     private_key.write_text(other_private_key.read_text())
     assert gateway.run_command("status")["reachable_gateways"] == 1
+
+
+def test_concurrent_connections_get_a_renewed_certificate(fleet, tmp_path):
+    certificate, private_key = create_certificate(tmp_path, "admin")
+    (gateway,) = fleet.start_gateways(1, admin_certificate_file=certificate, admin_private_key_file=private_key)
+    host, port = gateway.settings["admin_bind"].split(":")
+    for index in range(5):
+        for path, new_path in zip((certificate, private_key), create_certificate(tmp_path, f"new{index}"), strict=True):
+            path.write_text(new_path.read_text())
+        context = ssl.create_default_context(cafile=certificate)
+        context.check_hostname = False
+        for stream in [socket.create_connection((host, int(port))) for _ in range(4)]:
+            context.wrap_socket(stream).close()
 
 
 def test_status_reaches_a_hexadecimal_ipv6_address_and_reports_a_failed_output(fleet):

@@ -18,6 +18,8 @@ constexpr std::size_t kMaxRequestSize = 65'536;
 constexpr Duration kSocketTimeout = 2s;
 constexpr Duration kRequestReadTimeout = 10s;
 constexpr Duration kResponseWriteTimeout = 60s;
+/// How long a connection waits while another one loads the certificate.
+constexpr Duration kCertificateLoadTimeout = 500ms;
 
 class BoundedStream final : public httplib::Stream {
  public:
@@ -119,7 +121,8 @@ void BoundedServer::load_certificate() {
 
 std::shared_ptr<httplib::SSLServer> BoundedServer::refresh_tls_context() {
   if (certificate_file_.empty()) return nullptr;
-  if (const std::unique_lock lock(load_mutex_, std::try_to_lock); lock) {
+  // TSan does not intercept a lock with a steady_clock deadline.
+  if (const std::unique_lock lock(load_mutex_, std::chrono::system_clock::now() + kCertificateLoadTimeout); lock) {
     try {
       load_certificate();
       has_load_failed_ = false;

@@ -24,7 +24,7 @@ class BoundedServer final : public httplib::Server {
 
   std::filesystem::path certificate_file_;
   std::filesystem::path private_key_file_;
-  std::mutex load_mutex_;  // Held during file I/O, so no connection waits for it.
+  std::timed_mutex load_mutex_;  // Held during file I/O, which may hang.
   std::string certificate_text_;
   bool has_load_failed_ = false;
   std::mutex context_mutex_;
