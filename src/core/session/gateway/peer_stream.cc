@@ -81,6 +81,7 @@ void PeerStream::apply_renewal() {
     context_.count_rejection(Rejection::access_denied);
     return;
   }
+  previous_account_ = get_account();
   claims_ = token->claims;
   key_ = key;
   resumption_token_time_ = renewal_request_time_ = {};
@@ -118,7 +119,7 @@ void PeerStream::handle_handover(const LedgerHandover& handover, Timestamp now) 
   // Without a receipt, the endpoint keeps the records and repeats the handover.
   if (pending_receipts_.size() == kMaxPendingReceiptCount) return;
   const std::optional<std::uint64_t> ticket =
-      context_.core.get_ledger().store_handover(gateway_records, handover.client_records, claims_.account);
+      context_.core.get_ledger().store_handover(gateway_records, handover.client_records, get_account());
   if (!ticket) return;
   pending_receipts_.emplace_back(*ticket, LedgerReceipt{handover.handover_id});
   poll_receipt(now);

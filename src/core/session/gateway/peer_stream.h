@@ -63,6 +63,10 @@ class PeerStream {
   [[nodiscard]] const SocketAddress& get_peer_address() const { return peer_address_; }
   [[nodiscard]] StreamId get_id() const { return stream_id_; }
   [[nodiscard]] const TokenClaims& get_claims() const { return claims_; }
+  /// Returns the account of the latest token that named one.
+  [[nodiscard]] const std::string& get_account() const {
+    return claims_.account.empty() ? previous_account_ : claims_.account;
+  }
   [[nodiscard]] std::uint32_t get_weight() const { return weight_; }
   [[nodiscard]] std::uint64_t get_instance_id() const { return instance_id_; }
   /// Returns how old the instance was when it sent its Hello, which orders its streams.
@@ -86,6 +90,7 @@ class PeerStream {
   bool has_hello_ = false;
   bool has_answered_ = false;
   TokenClaims claims_;
+  std::string previous_account_;
   std::optional<ClusterKey> key_;  // Signed `claims_`. A reload may give its id to another secret.
   std::unique_ptr<Token> pending_renewal_;
   Timestamp renewal_request_time_;  // The earliest time of the next request.

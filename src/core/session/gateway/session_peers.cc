@@ -119,14 +119,14 @@ bool SessionPeers::open_connection(SessionPeer& peer, Timestamp now) {
   const ConnectionIdentity identity{.connection_id = context_.random(),
                                     .session_id = session_id_,
                                     .gateway_id = context_.core.get_config().gateway_id};
-  std::unique_ptr<LedgerSlot> slot = context_.core.get_ledger().open_slot(identity, peer.stream.get_claims().account);
+  std::unique_ptr<LedgerSlot> slot = context_.core.get_ledger().open_slot(identity, peer.stream.get_account());
   if (!slot) {
     context_.count_rejection(Rejection::connection_limit);
     peer.stream.close_stream();
     return false;
   }
-  peer.connection = std::make_unique<ClientConnection>(context_, identity, peer.stream.get_claims().account,
-                                                       std::move(slot), peer.secrets, now);
+  peer.connection = std::make_unique<ClientConnection>(context_, identity, peer.stream.get_account(), std::move(slot),
+                                                       peer.secrets, now);
   connection_ = peer.connection.get();
   return true;
 }
@@ -249,7 +249,7 @@ void SessionPeers::send_membership() {
 SessionStatus SessionPeers::get_status() const {
   const PeerStream& stream = (desktop_ != nullptr ? desktop_ : peers_.front().get())->stream;
   SessionStatus status{.session_id = session_id_,
-                       .account = stream.get_claims().account,
+                       .account = stream.get_account(),
                        .weight = stream.get_weight(),
                        .is_desktop_attached = desktop_ != nullptr};
   if (connection_ != nullptr) {

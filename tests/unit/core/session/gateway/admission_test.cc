@@ -141,6 +141,13 @@ TEST_F(AdmissionTest, AcceptsRenewalThatAddsOrOmitsTheAccount) {
   EXPECT_EQ(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
 }
 
+TEST_F(AdmissionTest, ConnectionKeepsTheAccountThatARenewalOmits) {
+  TestSession& session = start_session("acme", kFirstVersion);
+  session.desktop->renew_token(create_token(Role::desktop, "", kFirstVersion), gateway_.get_time());
+  EXPECT_EQ(count_shown_frames(session, session), 200U);
+  EXPECT_EQ(gateway_.get_status().sessions.at(0).account, "acme");
+}
+
 TEST_F(AdmissionTest, KnownBugOfflineTokenFromAfterAMissedEndJoinsTheEndedSession) {
   TestSession& ended = start_session("acme", kFirstVersion);
   TokenClaims claims = create_token(Role::client, "acme", std::nullopt).claims;

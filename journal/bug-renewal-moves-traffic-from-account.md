@@ -1,0 +1,10 @@
+# A renewal without the account moved earlier traffic out of that account
+
+- **Found by:** an independent test of the policy fixes.
+- **Symptom:** After such a renewal and the loss of a host, the ledger listed the earlier bytes under no account.
+- **Cause:** Handed-over records got the account of the current token.
+- **Fix:** A connection keeps its account if a renewal omits it.
+- **Cost:** None.
+- **Test:** `AdmissionTest.ConnectionKeepsTheAccountThatARenewalOmits`.
+- **Failed attempt:** With the account in the claims, the endpoint would discard resumption tokens, whose claims must equal its own.
+- **Limit:** By reading, a connection that opens with the renewed token still hands records over without an account.
