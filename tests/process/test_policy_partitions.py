@@ -1,9 +1,13 @@
 """Gateways that are cut off, paused, slow or moved lose no confirmed change, and do not serve without one."""
 
 import http.client
+import itertools
 import json
 import os
 import re
+import socket
+import time
+from datetime import datetime
 
 import pytest
 
@@ -15,10 +19,10 @@ from test_clock_steps import SteppedGateway
 from test_policy_durability import assert_starts_catching_up, issue_token, partition_fleet, pause_gateways
 
 
-def start_with_stepped_gateway(fleet, peer_count):
-    host = SteppedGateway(fleet, archive="stepped.sqlite")
+def start_with_stepped_gateway(fleet, peer_count, **settings):
+    host = SteppedGateway(fleet, archive="stepped.sqlite", **settings)
     host.gateway.stop_process()
-    peers = [fleet.add_gateway(archive=f"archive-{index}.sqlite") for index in range(peer_count)]
+    peers = [fleet.add_gateway(archive=f"archive-{index}.sqlite", **settings) for index in range(peer_count)]
     fleet.start_together(fleet.gateways)
     return host, peers
 
@@ -37,6 +41,7 @@ def test_side_without_a_majority_does_not_admit_and_a_minority_confirms_nothing(
     with pause_gateways(fleet.gateways[running_count:]):
         wait_until(lambda: {request_renewal(gateway, token)[0] for gateway in running} == {503})
         assert running[0].send_request("POST", "/v1/sessions/8/revoke")[0] == status_code
+        assert running[0].send_request("POST", "/v1/keys/rotate")[0] == status_code
         running[1].call_api("POST", "/v1/policy/accept")
         wait_until(lambda: all(gateway.is_serving() for gateway in running), 90)
         running[0].call_api("POST", "/v1/sessions/8/revoke")
@@ -103,6 +108,49 @@ def test_acceptance_that_precedes_the_isolation_lasts(fleet):
         assert survivor.is_serving()
 
 
+def test_acceptance_does_not_cover_a_later_partition(fleet):
+    gateways = fleet.start_hosts(6)
+    with pause_gateways(gateways[3:]):
+        wait_until(lambda: not any(gateway.is_serving() for gateway in gateways[:3]))
+        gateways[0].call_api("POST", "/v1/policy/accept")
+        wait_until(lambda: all(gateway.is_serving() for gateway in gateways[:3]))
+        with pause_gateways(gateways[:2]):
+            wait_until(lambda: not gateways[2].is_serving())
+
+
+def test_accepted_peers_stay_gone_after_the_fleet_has_grown(etcd, fleet):
+    survivor, *lost = fleet.start_hosts(3, etcd_endpoints=etcd.urls)
+    wait_until(lambda: survivor.get_member_ids() == [0, 1, 2])
+    with pause_gateways(lost):
+        wait_until(lambda: survivor.get_member_ids() == [0] and not survivor.is_serving())
+        survivor.call_api("POST", "/v1/policy/accept")
+        added = [fleet.add_gateway(archive=f"added-{index}.sqlite", etcd_endpoints=etcd.urls) for index in range(2)]
+        fleet.start_together(added)
+        wait_until(lambda: survivor.get_member_ids() == [0, 3, 4])
+        with pause_gateways(added):
+            wait_until(lambda: survivor.get_status()["awaited_gateways"] == "3 4")
+
+
+def test_peers_whose_leases_end_do_not_count_as_answering(etcd, fleet):
+    survivor, *lost = fleet.start_hosts(3, etcd_endpoints=etcd.urls)
+    wait_until(lambda: survivor.get_member_ids() == [0, 1, 2])
+    with pause_gateways(lost):
+        wait_until(lambda: survivor.get_member_ids() == [0])
+        departure_time = time.monotonic()
+        wait_until(lambda: not survivor.is_serving())
+        assert time.monotonic() - departure_time < read_reconciliation_age(survivor)
+
+
+def test_peer_that_stopped_cleanly_does_not_count_as_silent(etcd, fleet):
+    survivor, stopped, *others = fleet.start_hosts(4, etcd_endpoints=etcd.urls)
+    wait_until(lambda: survivor.get_member_ids() == stopped.get_member_ids() == [0, 1, 2, 3])
+    stopped.stop_process()
+    host, port = stopped.settings["peer_bind"].split(":")
+    # Calls to a listener that accepts no connection time out, like those to a host without power.
+    with socket.create_server((host, int(port))), pause_gateways(others):
+        wait_until(lambda: survivor.get_member_ids() == [0] and survivor.get_status()["awaited_gateways"] == "2 3")
+
+
 def test_change_that_got_503_on_a_fast_clock_does_not_override_its_repetition(fleet):
     host, (origin, peer) = start_with_stepped_gateway(fleet, 2)
     host.set_offset("+10m")
@@ -127,6 +175,49 @@ def test_rotation_on_a_slow_clock_keeps_its_overlap(fleet, peer_count):
     host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=600)
     host.set_offset("+0d")
     assert {request_renewal(gateway, token)[0] for gateway in fleet.gateways} == {200}
+
+
+@pytest.mark.parametrize(
+    "peer_count",
+    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no other clock shows that the step was right"))],
+)
+def test_rotation_on_a_corrected_clock_keeps_its_retirement_time_across_a_restart(fleet, peer_count):
+    host, _ = start_with_stepped_gateway(fleet, peer_count)
+    host.gateway.stop_process()
+    (host.gateway.data_directory / "policy/clock.v1").unlink()  # A reboot also invalidates the saved clock offset.
+    host.set_offset("+10m")
+    host.gateway.start_process()
+    wait_until(host.gateway.is_serving)
+    host.set_offset("+0d")
+    host.gateway.call_api("POST", "/v1/keys/rotate", overlap_s=600)
+    rotation_time = time.time()
+    kill_gateways(fleet.gateways)
+    wait_until(lambda: time.time() > rotation_time + 2)  # retirement_time has a resolution of 1 s.
+    fleet.start_together(fleet.gateways)
+    wait_until(host.gateway.is_serving)
+    retirement_time = host.gateway.call_api("GET", "/v1/keys")[-1]["retirement_time"]
+    assert datetime.fromisoformat(retirement_time).timestamp() < rotation_time + 601
+
+
+@pytest.mark.parametrize(
+    "uses_etcd",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a listed member may only be cut off"))],
+)
+def test_end_does_not_take_the_time_of_a_stopped_fast_clock(etcd, fleet, uses_etcd):
+    settings = {"etcd_endpoints": etcd.urls} if uses_etcd else {}
+    host, (origin, _) = start_with_stepped_gateway(fleet, 2, **settings)
+    wait_until(lambda: origin.get_member_ids() == host.gateway.get_member_ids() == [0, 1, 2])
+    host.set_offset("+10m")
+    session_ids = itertools.count(1)
+
+    def is_end_postdated():
+        end = origin.call_api("POST", f"/v1/sessions/{next(session_ids)}/end")
+        return datetime.fromisoformat(end["time"]).timestamp() > time.time() + 300
+
+    origin.call_api("POST", "/v1/sessions/0/end")  # The replies report the clocks.
+    host.gateway.stop_process()
+    wait_until(lambda: not uses_etcd or (origin.get_member_ids() == [1, 2] and not is_end_postdated()))
+    assert not all(is_end_postdated() for _ in range(10))
 
 
 def restart_without_etcd(fleet, gateway):

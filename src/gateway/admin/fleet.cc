@@ -19,6 +19,8 @@ constexpr std::size_t kMaxConcurrentCalls = 64;
 constexpr std::size_t kBatchGrowthFactor = 8;
 /// As many as an endpoint still dials.
 constexpr std::size_t kMaxFormerMemberCount = 16;
+/// A member that is still listed this long after it announced its stop has restarted.
+constexpr Duration kAnnouncedStopTimeout = 30s;
 
 GatewayId get_member_id(const FleetMember& member) { return member.addresses.gateway_id; }
 
@@ -53,7 +55,14 @@ void Fleet::set_members(std::vector<FleetMember> members, bool is_from_directory
   std::ranges::sort(members, {}, get_member_id);
   const std::scoped_lock lock(mutex_);
   if (is_from_directory) {
-    for (const FleetMember& member : members_) unregistered_peers_[get_member_id(member)] = member;
+    const std::size_t fleet_size = members_.size() + unregistered_peers_.size();
+    for (const FleetMember& member : members_) {
+      const GatewayId id = get_member_id(member);
+      if (std::ranges::binary_search(members, id, {}, get_member_id)) continue;
+      if (const auto stop = stop_deadlines_.extract(id); stop && get_monotonic_time() < stop.mapped()) continue;
+      unregistered_peers_[id] = member;
+      previous_fleet_sizes_[id] = fleet_size;
+    }
   }
   for (const FleetMember& member : members) {
     unregistered_peers_.erase(get_member_id(member));
@@ -67,18 +76,34 @@ void Fleet::set_members(std::vector<FleetMember> members, bool is_from_directory
   });
   former_members_.resize(std::min(former_members_.size(), kMaxFormerMemberCount));
   change_time_ = get_wall_time();
+  erase_replaced_peers();
 }
 
 void Fleet::add_unregistered_peer(const FleetMember& peer) {
   const std::scoped_lock lock(mutex_);
-  if (!std::ranges::binary_search(members_, get_member_id(peer), {}, get_member_id))
-    unregistered_peers_[get_member_id(peer)] = peer;
+  if (!std::ranges::binary_search(members_, get_member_id(peer), {}, get_member_id) &&
+      unregistered_peers_.insert_or_assign(get_member_id(peer), peer).second) {
+    previous_fleet_sizes_[get_member_id(peer)] = members_.size() + unregistered_peers_.size();
+  }
   silent_peer_ids_.erase(get_member_id(peer));
 }
 
 void Fleet::remove_unregistered_peer(GatewayId gateway_id, bool is_silent) {
   const std::scoped_lock lock(mutex_);
   if (unregistered_peers_.erase(gateway_id) > 0 && is_silent) silent_peer_ids_.insert(gateway_id);
+  erase_replaced_peers();
+}
+
+void Fleet::erase_replaced_peers() {
+  std::erase_if(silent_peer_ids_, [this](GatewayId id) { return members_.size() >= previous_fleet_sizes_.at(id); });
+}
+
+void Fleet::record_peer_stop(GatewayId gateway_id) {
+  const std::scoped_lock lock(mutex_);
+  unregistered_peers_.erase(gateway_id);
+  silent_peer_ids_.erase(gateway_id);
+  if (std::ranges::binary_search(members_, gateway_id, {}, get_member_id))
+    stop_deadlines_[gateway_id] = get_monotonic_time() + kAnnouncedStopTimeout;
 }
 
 std::set<GatewayId> Fleet::get_silent_peer_ids() const {

@@ -31,7 +31,9 @@ class Fleet {
   void add_unregistered_peer(const FleetMember& peer);
   /// A silent peer may still run, on the other side of a partition.
   void remove_unregistered_peer(GatewayId gateway_id, bool is_silent = false);
-  /// Returns the silent peers that were removed, and have not returned.
+  /// A peer that has announced its stop becomes neither unregistered nor silent when it leaves the directory.
+  void record_peer_stop(GatewayId gateway_id);
+  /// Returns the silent peers that were removed, and have neither returned nor been replaced.
   [[nodiscard]] std::set<GatewayId> get_silent_peer_ids() const;
   [[nodiscard]] std::vector<FleetMember> get_unregistered_peers() const;
   /// Returns the members and the unregistered peers, in id order.
@@ -64,12 +66,17 @@ class Fleet {
   bool call_any_peer(const MemberCall& call) const { return call_any_member(sample_peers(), call); }
 
  private:
+  /// Forgets each silent peer once the fleet is as large as before its departure. The caller holds `mutex_`.
+  void erase_replaced_peers();
+
   FleetMember local_member_;
   mutable std::mutex mutex_;
   std::vector<FleetMember> members_;
   std::vector<FleetMember> former_members_;  // The latest departure first.
   std::map<GatewayId, FleetMember> unregistered_peers_;
   std::set<GatewayId> silent_peer_ids_;
+  std::map<GatewayId, std::size_t> previous_fleet_sizes_;  // The number of serving members before each peer left.
+  std::map<GatewayId, Timestamp> stop_deadlines_;          // Until when each member's announced stop is valid.
   std::set<GatewayId> policy_holder_ids_;
   WallTime change_time_;
   std::atomic<bool> is_current_ = false;

@@ -42,8 +42,9 @@ VUORA_ENUM(GatewayOperation, get_summary, get_details, get_session, start_drain,
 struct GatewayRequest {
   GatewayOperation operation = GatewayOperation::get_summary;
   SessionId session_id = 0;
-  std::optional<std::string> account;  // For list_sessions.
-  std::optional<FleetMember> caller;   // Set by a gateway that the peer may not find in the directory.
+  std::optional<std::string> account;            // For list_sessions.
+  std::optional<FleetMember> caller;             // Set by a gateway that the peer may not find in the directory.
+  std::optional<GatewayId> stopping_gateway_id;  // The caller's, if it is about to leave the directory and exit.
 };
 
 /// The peer adds the entries to its ledger. Release 0.2.0 closes the connection, as it does for a MirrorUpdate.
@@ -69,7 +70,7 @@ struct PeerReply {
   std::string log_error;                                    // Why the reply to get_session lacks `ledger_entries`.
   std::optional<LedgerRoundReply> ledger_round;             // For a LedgerRequest with a round.
   std::vector<Duration> entry_ages;                         // PolicyStore::get_entry_age of each queried entry.
-  bool is_isolation_accepted = false;                       // For PolicyPull, as is the next.
+  std::vector<GatewayId> accepted_peer_ids;                 // Taken as gone. For PolicyPull, as is the next.
   std::uint64_t host_record_id = 0;                         // HostChangeRecord::get_id. 0 in release 0.2.0.
 };
 

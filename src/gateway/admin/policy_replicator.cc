@@ -260,6 +260,11 @@ WallTime PolicyReplicator::estimate_min_time(std::span<const FleetMember> answer
     std::ignore = archive_task_->wait_for_run(archive_task_->request_run(), kOptionalCopyTimeout);
   // This change will not be confirmed, and must not override its repetition on another gateway.
   if (!has_reply) return get_wall_time();
+  // A single peer that has stopped and left the fleet does not set the time. reorder_changes covers its return.
+  if (has_quorum(answering_peers) && answering_peers.size() + 1 == fleet_.get_serving_members().size() &&
+      policy_.is_synchronized() && fleet_.get_silent_peer_ids().empty()) {
+    return get_wall_time();
+  }
   // Even one silent peer may have an unconfirmed change, with the time of any gateway's clock.
   return contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(get_wall_time());
 }
@@ -267,10 +272,12 @@ WallTime PolicyReplicator::estimate_min_time(std::span<const FleetMember> answer
 std::vector<PolicyEntry> PolicyReplicator::apply_entries(std::vector<PolicyEntry> entries, WallTime min_time) {
   for (PolicyEntry& entry : entries) {
     WallTime time = std::max({entry.get_time(), min_time, get_wall_time()});
-    // An early time would shorten the overlap. A late one does not extend it, because running time ends it too.
+    // An early time would shorten the overlap, and a late one extends it if every gateway restarts. Only another host's
+    // clock shows whether a backward step was a correction.
     if (entry.kind == PolicyKind::key_rotation) {
-      time = std::max(
-          {time, policy_.get_unstepped_time(), contacts_.estimate_max_wall_time(get_monotonic_time()).value_or(time)});
+      const std::optional<WallTime> peer_time = contacts_.estimate_max_wall_time(get_monotonic_time());
+      time = std::max(time, peer_time.value_or(time));
+      if (!peer_time || !update_holders().includes_other_host()) time = std::max(time, policy_.get_unstepped_time());
     }
     entry.time_ns = -1;
     entry = policy_.raise_entries({&entry, 1}, time).front();
@@ -288,6 +295,8 @@ PeerReply PolicyReplicator::send_request(const FleetMember& peer, const PeerRequ
       peer.addresses.gateway_id,
       reply.wall_time_ns != 0 ? std::optional(WallTime{Duration{reply.wall_time_ns}}) : std::nullopt,
       get_monotonic_time());
+  const std::scoped_lock lock(holders_mutex_);
+  accepted_peer_ids_.erase(peer.addresses.gateway_id);
   return reply;
 }
 
@@ -315,12 +324,15 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
   // Without the directory, a wiped gateway knows no peer, but its peers still reconcile with it.
   if (pull.is_synchronized && pull.digests == policy_.get_digests()) policy_.mark_synchronized();
   const bool is_synchronized = policy_.is_serving();  // Read before the entries that it vouches for.
+  std::unique_lock lock(holders_mutex_);
+  std::vector accepted_peer_ids(accepted_peer_ids_.begin(), accepted_peer_ids_.end());
+  lock.unlock();
   return {.digests = policy_.get_digests(),
           .entries = copy_differing_buckets(pull.digests),
           .is_synchronized = is_synchronized,
           .previous_peer_ids = is_synchronized ? std::nullopt : list_previous_peers(policy_),
           .wall_time_ns = get_wall_time().time_since_epoch().count(),
-          .is_isolation_accepted = is_isolation_accepted_,
+          .accepted_peer_ids = std::move(accepted_peer_ids),
           .host_record_id = host_record_.get_id()};
 }
 
@@ -360,7 +372,7 @@ std::set<GatewayId> PolicyReplicator::end_catch_up() {
   {
     const std::scoped_lock lock(holders_mutex_);
     skipped_ids.merge(std::exchange(holders_.former_peer_ids, {}));
-    is_isolation_accepted_ = true;
+    acceptance_time_ = get_monotonic_time();
     policy_.set_isolated(false);
   }
   policy_.mark_synchronized();
@@ -391,60 +403,82 @@ Duration PolicyReplicator::run_iteration() {
 void PolicyReplicator::reconcile_with_peers(Timestamp now) {
   const std::size_t member_count = fleet_.get_member_count();
   std::size_t sample_size = has_attempt_failed_ ? kRetryPeerCount : 1;
-  if ((needs_census_ || is_isolation_accepted_) && now >= census_time_ + kCensusIntervalPerMember * member_count)
+  std::unique_lock lock(holders_mutex_);
+  const std::optional<Timestamp> acceptance_time = acceptance_time_;
+  lock.unlock();
+  if (acceptance_time ||
+      ((needs_census_ || has_accepted_members()) && now >= census_time_ + kCensusIntervalPerMember * member_count)) {
     sample_size = member_count;
-  std::vector<FleetMember> peers = fleet_.sample_peers(sample_size);
-  if (const std::optional<FleetMember> member = fleet_.sample_unlisted_peer()) peers.push_back(*member);
+  }
+  const bool is_census = sample_size + 1 >= member_count;
+  std::vector<FleetMember> peers = is_census ? fleet_.get_serving_members() : fleet_.sample_peers(sample_size);
+  std::erase_if(peers, [this](const FleetMember& peer) { return peer.addresses.gateway_id == fleet_.get_local_id(); });
+  std::set<GatewayId> listed_ids;
+  for (const FleetMember& peer : peers) listed_ids.insert(peer.addresses.gateway_id);
+  if (const auto peer = fleet_.sample_unlisted_peer(); peer && !listed_ids.contains(peer->addresses.gateway_id))
+    peers.push_back(*peer);
   // A peer that refuses the connection is not running, so it confirms no change.
-  std::size_t silent_count = 0;
-  std::atomic<bool> is_accepted_by_peer = false;
+  std::set<GatewayId> silent_ids;
+  std::set<GatewayId> remotely_accepted_ids;
   const std::size_t answer_count = call_members(peers, [&](const FleetMember& peer) {
-    const auto count_silent_peer = [&, id = peer.addresses.gateway_id] {
-      const std::scoped_lock lock(holders_mutex_);
-      if (holders_.peer_ids.contains(id) && !holders_.same_host_ids.contains(id)) ++silent_count;
+    const auto record_silent_peer = [&, id = peer.addresses.gateway_id] {
+      const std::scoped_lock result_lock(holders_mutex_);
+      if (listed_ids.contains(id) && !holders_.same_host_ids.contains(id) && !accepted_peer_ids_.contains(id) &&
+          (holders_.peer_ids.contains(id) || !is_postgres_uri(archive_location_))) {
+        silent_ids.insert(id);
+      }
     };
     try {
-      if (reconcile_with_peer(peer)) is_accepted_by_peer = true;
+      const std::vector<GatewayId> ids = reconcile_with_peer(peer);
+      const std::scoped_lock result_lock(holders_mutex_);
+      remotely_accepted_ids.insert(ids.begin(), ids.end());
     } catch (const PeerTimeoutError&) {
-      count_silent_peer();
+      record_silent_peer();
       throw;
     } catch (const PeerUnreachableError&) {
-      count_silent_peer();
+      record_silent_peer();
       throw;
     }
   });
   has_attempt_failed_ = answer_count == 0;
   if (answer_count < peers.size()) has_missed_peer_ = true;
-  if (sample_size + 1 >= member_count) {
-    census_ = {answer_count + 1 + fleet_.get_unregistered_peers().size(),
-               silent_count + list_silent_former_peers().size()};
+  if (is_census) silent_ids.merge(list_silent_former_peers());
+  lock.lock();
+  if (acceptance_time) accepted_peer_ids_.merge(silent_ids);
+  if (acceptance_time == acceptance_time_) acceptance_time_.reset();
+  for (const GatewayId id : remotely_accepted_ids) accepted_peer_ids_.insert(silent_ids.extract(id));
+  lock.unlock();
+  if (is_census) {
+    census_ = {answer_count + 1, silent_ids.size()};
     census_time_ = now;
     is_in_minority_ = census_.is_minority();
     needs_census_ = !census_.has_majority();
-  } else if (silent_count >= 2 || list_silent_former_peers().size() >= member_count) {
+  } else if (silent_ids.size() >= 2 ||
+             list_silent_former_peers().size() + fleet_.get_unregistered_peers().size() >= member_count) {
     needs_census_ = true;
   }
-  if ((!has_attempt_failed_ || fleet_.is_alone()) && (census_.has_majority() || is_isolation_accepted_))
-    reconciliation_time_ = now;
-  update_isolation(silent_count, is_accepted_by_peer, now);
+  if ((!has_attempt_failed_ || fleet_.is_alone()) && census_.has_majority()) reconciliation_time_ = now;
+  update_isolation(silent_ids.size(), now);
+}
+
+bool PolicyReplicator::has_accepted_members() const {
+  const std::scoped_lock lock(holders_mutex_);
+  return std::ranges::count_if(accepted_peer_ids_, [this](GatewayId id) { return holders_.peer_ids.contains(id); }) >=
+         2;
 }
 
 std::set<GatewayId> PolicyReplicator::list_silent_former_peers() const {
   if (is_postgres_uri(archive_location_)) return {};
   std::set<GatewayId> ids = fleet_.get_silent_peer_ids();
   const std::scoped_lock lock(holders_mutex_);
-  std::erase_if(ids, [this](GatewayId id) { return holders_.same_host_ids.contains(id); });
+  std::erase_if(
+      ids, [this](GatewayId id) { return holders_.same_host_ids.contains(id) || accepted_peer_ids_.contains(id); });
   return ids;
 }
 
-void PolicyReplicator::update_isolation(std::size_t silent_count, bool is_accepted_by_peer, Timestamp now) {
+void PolicyReplicator::update_isolation(std::size_t silent_count, Timestamp now) {
   const std::scoped_lock lock(holders_mutex_);
-  if (census_time_ == now && census_.has_majority() && reconciliation_time_.load() == now) {
-    is_isolation_accepted_ = false;
-  } else if (is_accepted_by_peer && !census_.has_majority()) {
-    is_isolation_accepted_ = true;
-  }
-  if (is_isolation_accepted_ ||
+  if (acceptance_time_ ||
       now - std::max(reconciliation_time_.load(), shared_archive_time_.load()) < kAdmissionTimeout) {
     policy_.set_isolated(false);
   } else if ((silent_count >= 2 || !census_.has_majority()) && policy_.is_serving()) {
@@ -472,7 +506,7 @@ void PolicyReplicator::reorder_changes() {
   }
 }
 
-bool PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
+std::vector<GatewayId> PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   const bool was_synchronized = policy_.is_serving();
   const PeerReply reply = send_request(peer, PolicyPull{policy_.get_digests(), was_synchronized});
   merge_entries(reply.entries);
@@ -487,7 +521,7 @@ bool PolicyReplicator::reconcile_with_peer(const FleetMember& peer) {
   }
   std::vector<PolicyEntry> entries = copy_differing_buckets(reply.digests.value());
   if (!entries.empty()) send_request(peer, PolicyPush{std::move(entries)});
-  return reply.is_isolation_accepted;
+  return reply.accepted_peer_ids;
 }
 
 void PolicyReplicator::record_disk(GatewayId gateway_id,
@@ -560,10 +594,11 @@ void PolicyReplicator::save_table() {
   if (!is_synchronized || !fleet_.is_complete()) return;
   std::unique_lock lock(holders_mutex_);
   PolicyHolders holders = holders_;
+  const bool is_accepted = acceptance_time_.has_value();
   lock.unlock();
   // Two peers that have only lost etcd can confirm a change after this gateway has stopped, unless they are a minority.
   std::set<GatewayId> unlisted_ids = list_silent_former_peers();
-  if (unlisted_ids.size() < fleet_.get_member_count() || is_isolation_accepted_) unlisted_ids.clear();
+  if (unlisted_ids.size() < fleet_.get_member_count() || is_accepted) unlisted_ids.clear();
   for (const FleetMember& peer : fleet_.get_unregistered_peers()) unlisted_ids.insert(peer.addresses.gateway_id);
   if (unlisted_ids.size() >= 2) {
     std::erase_if(holders.former_peer_ids, [&](GatewayId id) { return unlisted_ids.contains(id); });

@@ -70,16 +70,19 @@ class PolicyReplicator {
   Duration run_iteration();
   /// Reconciles the table with a sample of the peers, and decides whether this gateway is isolated.
   void reconcile_with_peers(Timestamp now);
-  /// `silent_count` and `is_accepted_by_peer` are from the round that began at `now`.
-  void update_isolation(std::size_t silent_count, bool is_accepted_by_peer, Timestamp now);
-  /// Returns the silent peers on other hosts that have left etcd, unless PostgreSQL would have their changes.
+  /// `silent_count` is from the round that began at `now`.
+  void update_isolation(std::size_t silent_count, Timestamp now);
+  /// Returns whether an operator has taken two or more current members as gone.
+  [[nodiscard]] bool has_accepted_members() const;
+  /// Returns the silent peers on other hosts that have left etcd, unless PostgreSQL would have their changes, or an
+  /// operator has taken them as gone.
   [[nodiscard]] std::set<GatewayId> list_silent_former_peers() const;
   /// Restores the changes that an earlier one with a later time has overridden.
   void reorder_changes();
   /// Calls `peer`, and records the contact.
   PeerReply send_request(const FleetMember& peer, const PeerRequest& request);
-  /// Returns whether an operator has accepted the peer's isolation.
-  bool reconcile_with_peer(const FleetMember& peer);
+  /// Returns the ids of the gateways that `peer` takes as gone.
+  std::vector<GatewayId> reconcile_with_peer(const FleetMember& peer);
   /// Returns the number of gateways whose changes a proposal has not seen.
   [[nodiscard]] std::size_t count_unknown_tables(std::span<const FleetMember> answering_peers) const;
   /// These four are the broadcasters' callbacks.
@@ -116,13 +119,14 @@ class PolicyReplicator {
   UnorderedChanges unordered_changes_{policy_};
   mutable std::mutex holders_mutex_;
   PolicyHolders holders_;
+  std::optional<Timestamp> acceptance_time_;  // Of end_catch_up, until a later census has found the silent peers.
+  std::set<GatewayId> accepted_peer_ids_;     // Taken as gone by an operator, until they answer.
   mutable std::mutex progress_mutex_;
   CatchUpProgress progress_;
   bool is_archive_incomplete_ = false;
   bool has_reported_loss_ = false;
   std::atomic<Timestamp> reconciliation_time_;
-  std::atomic<Timestamp> shared_archive_time_;       // Of the last reconciliation with PostgreSQL.
-  std::atomic<bool> is_isolation_accepted_ = false;  // Changed only under `holders_mutex_`.
+  std::atomic<Timestamp> shared_archive_time_;  // Of the last reconciliation with PostgreSQL.
   std::atomic<bool> is_in_minority_ = false;
   std::atomic<Timestamp> fast_mode_end_time_;
   std::atomic<bool> has_missed_peer_ = false;  // Since the archive was last read.

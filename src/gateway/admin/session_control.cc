@@ -159,7 +159,7 @@ Json SessionControl::rotate_key(const HttpRequest& request) {
                           .secret = generate_random<Secret>()};
   audit_log_.write_event(get_enum_name(entry.kind), {{"key_id", entry.subject_id}, {"overlap_s", entry.overlap_s}});
   const CommitResult commit = replicator_.commit_entry(entry);
-  Json keys = list_keys();
+  Json keys = describe_keys();
   for (Json& key : keys) key["archived"] = key["key_id"] == entry.subject_id ? Json(commit.is_archived) : Json();
   return keys;
 }
@@ -175,6 +175,10 @@ Json SessionControl::accept_table(const HttpRequest& request) {
 Json SessionControl::list_keys() const {
   replicator_.wait_for_missed_changes();
   require_synchronized(policy_);
+  return describe_keys();
+}
+
+Json SessionControl::describe_keys() const {
   const WallTime now = get_wall_time();
   Json keys = Json::array();
   for (const KeyState& state : policy_.get_key_states()) {

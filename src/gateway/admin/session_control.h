@@ -25,6 +25,8 @@ class SessionControl {
   Json rotate_key(const HttpRequest& request);
   Json accept_table(const HttpRequest& request);
   [[nodiscard]] Json list_keys() const;
+  /// Like list_keys, but it does not require a current table.
+  [[nodiscard]] Json describe_keys() const;
   /// `token` is from describe_token.
   void audit_token(std::string_view event_name, Json token) const;
   [[nodiscard]] PolicyVersion read_policy_version(SessionId session_id) const;

@@ -71,6 +71,10 @@ HttpRoutes StatusService::create_status_routes() const {
 
 PeerReply StatusService::handle_request(const GatewayRequest& request) const {
   if (request.caller) fleet_.add_unregistered_peer(*request.caller);
+  if (request.stopping_gateway_id) {
+    fleet_.record_peer_stop(*request.stopping_gateway_id);
+    return {};
+  }
   if (request.operation == GatewayOperation::start_drain) gateway_.start_drain();
   const GatewaySnapshot snapshot = gateway_.take_snapshot();
   PeerReply reply;

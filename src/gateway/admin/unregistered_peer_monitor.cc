@@ -11,14 +11,25 @@ constexpr std::size_t kMaxProbedPeerCount = 8;
 constexpr int kMaxProbeTimeoutCount = 3;
 /// Bounds the probes that one unregistered peer gets from the whole fleet to 50 a second.
 constexpr Duration kProbeIntervalPerMember = 20ms;
+/// announce_stop starts no call after this long.
+constexpr Duration kStopAnnouncementTimeout = 1s;
 
 }  // namespace
 
 UnregisteredPeerMonitor::UnregisteredPeerMonitor(Fleet& fleet, const PolicyStore& policy)
-    : fleet_(fleet), policy_(policy), task_("vuora-probe", [this] {
+    : fleet_(fleet), policy_(policy), task_(std::in_place, "vuora-probe", [this] {
         probe_peers();
         return kPeerProbeInterval;
       }) {}
+
+void UnregisteredPeerMonitor::announce_stop() {
+  task_.reset();
+  const Timestamp deadline = get_monotonic_time() + kStopAnnouncementTimeout;
+  call_members(fleet_.get_serving_members(), [&](const FleetMember& peer) {
+    if (peer.addresses.gateway_id == fleet_.get_local_id() || get_monotonic_time() >= deadline) return;
+    call_peer(peer, policy_, GatewayRequest{.stopping_gateway_id = fleet_.get_local_id()});
+  });
+}
 
 void UnregisteredPeerMonitor::probe_peers() {
   const Timestamp now = get_monotonic_time();

@@ -14,6 +14,9 @@ class UnregisteredPeerMonitor {
  public:
   UnregisteredPeerMonitor(Fleet& fleet, const PolicyStore& policy);
 
+  /// Ends the probes, and tells the peers that this gateway is stopping, so that they do not count it as silent.
+  void announce_stop();
+
  private:
   struct ProbeState {
     Timestamp due_time;
@@ -25,7 +28,7 @@ class UnregisteredPeerMonitor {
   Fleet& fleet_;
   const PolicyStore& policy_;
   std::map<GatewayId, ProbeState> states_;
-  PeriodicTask task_;
+  std::optional<PeriodicTask> task_;
 };
 
 }  // namespace vuora
