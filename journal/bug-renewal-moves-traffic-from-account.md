@@ -7,4 +7,4 @@
 - **Cost:** None.
 - **Test:** `AdmissionTest.ConnectionKeepsTheAccountThatARenewalOmits`.
 - **Failed attempt:** With the account in the claims, the endpoint would discard resumption tokens, whose claims must equal its own.
-- **Limit:** By reading, a connection that opens with the renewed token still hands records over without an account.
+- **Open:** A connection that opens with the renewed token still hands records over without an account.
