@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <thread>
 
 #include "core/session/endpoint/frame_position_store.h"
 #include "core/session/endpoint/record_store.h"
@@ -18,6 +19,14 @@ constexpr Duration kMaxFlushDuration = 50ms;
 constexpr int kFlushTimeDivisor = 4;
 /// A kill can end a write only between two pages.
 constexpr std::size_t kStatePageSize = 4'096;
+constexpr Duration kPredecessorPollInterval = 10ms;
+constexpr int kPredecessorPollCount = 6'000;
+
+struct PredecessorCopy {
+  std::mutex mutex;
+  MappedRegion region;
+  bool is_taken = false;
+};
 
 }  // namespace
 
@@ -73,7 +82,7 @@ StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId se
         return !state->snapshot.empty() && RecordStore(region).load_records(session_id).empty() &&
                !FramePositionStore(session_id, region).has_unconfirmed_end();
       },
-      &was_file_held_);
+      &held_file_);
   MappedFileAccess file = access_file(path, std::move(mapping));
   if (const ByteVector bytes = inherited_backup.read_bytes(); !bytes.empty()) file.write_bytes(0, bytes);
   inherited_backup.remove_file();
@@ -100,6 +109,32 @@ StateFileWriter::~StateFileWriter() {
 }
 
 std::shared_ptr<std::uint8_t> StateFileWriter::get_region() const { return {state_, state_->region.data()}; }
+
+std::function<MappedRegion()> StateFileWriter::watch_predecessor(SessionId session_id) const {
+  const auto copy = std::make_shared<PredecessorCopy>();
+  const auto update_copy = [weak_copy = std::weak_ptr(copy), read_bytes = held_file_, session_id] {
+    const auto bytes = std::make_shared<ByteVector>(RecordStore::kRegionSize);
+    read_bytes(*bytes);
+    const std::shared_ptr<PredecessorCopy> target = weak_copy.lock();
+    if (!target) return false;
+    const MappedRegion region(bytes, bytes->data());
+    const std::scoped_lock lock(target->mutex);
+    // A read that overlaps the predecessor's write fails the checksum.
+    if (FramePositionStore(session_id, region).get_next_index() > 0) target->region = region;
+    return !target->is_taken;
+  };
+  std::ignore = update_copy();
+  start_detached_thread([update_copy] {
+    for (int count = 0; count < kPredecessorPollCount && update_copy(); ++count) {
+      std::this_thread::sleep_for(kPredecessorPollInterval);
+    }
+  });
+  return [copy] {
+    const std::scoped_lock lock(copy->mutex);
+    copy->is_taken = true;
+    return copy->region;
+  };
+}
 
 void StateFileWriter::save_changes() {
   // Only this function changes `snapshot`, so the comparison needs no lock.

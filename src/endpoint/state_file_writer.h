@@ -26,7 +26,10 @@ class StateFileWriter {
   /// Returns the memory for EndpointConfig::record_region.
   [[nodiscard]] std::shared_ptr<std::uint8_t> get_region() const;
   /// Returns whether another instance had the file open at the start.
-  [[nodiscard]] bool was_file_held() const { return was_file_held_; }
+  [[nodiscard]] bool was_file_held() const { return held_file_ != nullptr; }
+  /// Polls that instance's file on another thread, for up to a minute. The result ends the polling, and returns the
+  /// newest content with a frame position of `session_id`, or null. Requires was_file_held.
+  [[nodiscard]] std::function<MappedRegion()> watch_predecessor(SessionId session_id) const;
   /// Starts a write if the region has changed. Call it from the thread that changes the region. It never blocks.
   void save_changes();
   /// As save_changes, and waits until a crash of the process would lose no change. It waits at most 50 ms for one
@@ -38,7 +41,7 @@ class StateFileWriter {
  private:
   struct State;
   std::shared_ptr<State> state_;
-  bool was_file_held_ = false;
+  HeldFileReader held_file_;
 };
 
 }  // namespace vuora

@@ -123,7 +123,9 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
   const std::filesystem::path state_path = config.state_file != nullptr ? config.state_file : choose_state_path(result);
   StateFileWriter& file = session.state_file.emplace(state_path, result.token.claims.session_id);
   result.record_region = file.get_region();
-  result.has_running_predecessor = file.was_file_held();
+  if (role == Role::desktop && file.was_file_held()) {
+    result.take_predecessor_region = file.watch_predecessor(result.token.claims.session_id);
+  }
   record_fleet_checksums(result);
   if (config.state_file == nullptr) {
     adopt_other_state_files(state_path, result, std::bind_front(&StateFileWriter::schedule_removal, &file));

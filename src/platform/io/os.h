@@ -69,14 +69,16 @@ void start_detached_thread(std::function<void()> task);
 [[nodiscard]] std::filesystem::path get_user_state_directory();
 
 using MappedRegion = std::shared_ptr<std::uint8_t>;
+/// Reads from offset 0 of the file that another mapping has kept. Leaves `bytes` unchanged on failure, and on Windows.
+using HeldFileReader = std::function<void(MutableByteView bytes)>;
 
 /// Maps `path` for writing, shared. A missing or empty file gets `size` zero bytes. If another mapping holds the file,
 /// that one keeps it, and `path` becomes a copy. When the result is released, the file is removed if `is_disposable`
-/// returns true and no later call has taken it over. `*was_held`, unless null, is set to whether a copy was made.
+/// returns true and no later call has taken it over. `*held_file`, unless null, is set if a copy was made.
 /// Throws InputError if the file has another size, and std::system_error on any other failure.
 [[nodiscard]] MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
                                           std::function<bool(const MappedRegion&)> is_disposable,
-                                          bool* was_held = nullptr);
+                                          HeldFileReader* held_file = nullptr);
 
 /// Unlike the mapping itself, these raise no signal if the file is truncated.
 struct MappedFileAccess {

@@ -114,9 +114,13 @@ std::filesystem::path get_user_state_directory() {
 }
 
 MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
-                            std::function<bool(const MappedRegion&)> is_disposable, bool* was_held) {
+                            std::function<bool(const MappedRegion&)> is_disposable, HeldFileReader* held_file) {
   MappedRegion region = map_file(path, size);
-  if (was_held != nullptr) *was_held = !region;
+  if (held_file != nullptr && !region) {
+    const auto file =
+        std::make_shared<FileDescriptor>(open_file(path, O_RDONLY | O_NOFOLLOW, "cannot read " + path.string()));
+    *held_file = [file](MutableByteView bytes) { std::ignore = ::pread(file->get(), bytes.data(), bytes.size(), 0); };
+  }
   for (; !region; region = map_file(path, size)) write_file_atomically(path, read_file(path));
   return {region.get(), [region, is_disposable = std::move(is_disposable), own_path = absolute(path),
                          inode = get_inode(path)](void* /*start*/) {

@@ -145,10 +145,10 @@ std::filesystem::path get_user_state_directory() {
 }
 
 MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
-                            std::function<bool(const MappedRegion&)> is_disposable, bool* was_held) {
+                            std::function<bool(const MappedRegion&)> is_disposable, HeldFileReader* held_file) {
   const std::string operation = "cannot map " + path.string();
   Handle file = open_exclusive_file(path, operation);
-  if (was_held != nullptr) *was_held = !file;
+  if (held_file != nullptr && !file) *held_file = [](MutableByteView /*bytes*/) {};
   for (; !file; file = open_exclusive_file(path, operation)) replace_with_copy(path, operation);
   LARGE_INTEGER file_size{};
   check_windows_call(::GetFileSizeEx(file.get(), &file_size), operation);

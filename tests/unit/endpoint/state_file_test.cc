@@ -168,6 +168,17 @@ TEST_F(StateFileTest, WriterKnowsWhetherAnotherInstanceHoldsTheFile) {
   EXPECT_TRUE(StateFileWriter(path_, kOwnSessionId).was_file_held());
 }
 
+TEST_F(StateFileTest, SuccessorReadsFramesThatItsPredecessorSavesAfterTheTakeover) {
+  std::optional<StateFileWriter> predecessor(std::in_place, path_, kOwnSessionId);
+  const StateFileWriter successor(path_, kOwnSessionId);
+  FramePositionStore(kOwnSessionId, predecessor->get_region()).save_frame(5, false);
+  predecessor.reset();
+
+  EXPECT_TRUE(wait_until([&] {
+    return FramePositionStore(kOwnSessionId, successor.watch_predecessor(kOwnSessionId)()).get_next_index() == 6;
+  }));
+}
+
 TEST_F(StateFileTest, WriterKeepsTheFileWhileTheEndIsUnconfirmed) {
   for (const bool is_unconfirmed : {true, false}) {
     const StateFileWriter writer(path_, kOwnSessionId);

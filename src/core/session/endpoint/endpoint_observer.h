@@ -21,8 +21,9 @@ struct EndpointConfig {
   WallTime start_wall_time;  // It orders two desktops that no gateway has seen together. 0 if unknown.
   /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host.
   std::shared_ptr<std::uint8_t> record_region;
-  /// `record_region` is a copy of the state of an instance that still runs.
-  bool has_running_predecessor = false;
+  /// Set if `record_region` is a copy of the state of a desktop that still runs. Returns that desktop's current state,
+  /// or null. It is called once, and must not block.
+  std::function<std::shared_ptr<std::uint8_t>()> take_predecessor_region = nullptr;
   /// Called with each new list of the fleet's gateways. Returns further records of a predecessor, to be handed over.
   std::function<std::vector<EndpointRecord>(const std::vector<GatewayAddresses>&)> handle_gateways = [](const auto&) {
     return std::vector<EndpointRecord>{};

@@ -23,7 +23,9 @@ FrameSender::FrameSender(const EndpointConfig& config, PeerCipher& cipher, LossR
       store_(config.token.claims.session_id, config.record_region),
       next_index_(config.next_frame_index.value_or(store_.get_next_index())),
       is_position_certain_(config.next_frame_index.has_value()),
-      has_running_predecessor_(config.has_running_predecessor) {
+      has_running_predecessor_(config.take_predecessor_region != nullptr),
+      take_predecessor_region_(config.take_predecessor_region),
+      session_id_(config.token.claims.session_id) {
   const FrameIndex stored_index = store_.get_next_index();
   for (FrameIndex index = stored_index - std::min(stored_index, FramePositionStore::kHistoryLength);
        index < std::min(stored_index, next_index_); ++index) {
@@ -34,8 +36,24 @@ FrameSender::FrameSender(const EndpointConfig& config, PeerCipher& cipher, LossR
 void FrameSender::skip_predecessor_indexes() {
   const FrameIndex end_index = next_index_ + kPredecessorIndexCount;
   losses_.add_range(next_index_, end_index, LossReason::encoder_skipped);
+  first_skipped_index_ = next_index_;
+  mark_predecessor_frames();
   if (connection_ != nullptr) send_losses(next_index_);
   for (; next_index_ < end_index; ++next_index_) store_.save_frame(next_index_, true);
+}
+
+void FrameSender::mark_predecessor_frames() {
+  if (!first_skipped_index_ || !predecessor_position_) return;
+  const FrameIndex stored_index = predecessor_position_->get_next_index();
+  const FrameIndex end_index = std::min(stored_index, *first_skipped_index_ + kPredecessorIndexCount);
+  LossMap losses;  // An index keeps its first reason.
+  for (FrameIndex index = *first_skipped_index_; index < end_index; ++index) {
+    const bool is_in_history = stored_index - index <= FramePositionStore::kHistoryLength;
+    if (is_in_history && predecessor_position_->is_skipped(index)) continue;
+    losses.add_range(index, index + 1, LossReason::desktop_restarted);
+  }
+  for (const LossNotice& notice : losses_.list_notices()) losses.add_notice(notice);
+  losses_ = std::move(losses);
 }
 
 FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
@@ -68,6 +86,10 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
 
 void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activation, Timestamp client_start_time,
                               LossReason interruption_reason) {
+  if (take_predecessor_region_) {
+    predecessor_position_.emplace(session_id_, std::exchange(take_predecessor_region_, nullptr)());
+    mark_predecessor_frames();
+  }
   const AttachedClient& client = connection.get_attachment().value().client;
   const bool has_predecessor = !is_position_certain_ && client.highest_epoch > 0 && client.next_frame_index;
   // The client's position is final only once it has entered this epoch.

@@ -71,6 +71,8 @@ class FrameSender {
 
   /// Leaves the next indexes to a predecessor, which takes them until a gateway replaces it.
   void skip_predecessor_indexes();
+  /// Marks those of the skipped indexes as lost that `predecessor_position_` shows to be frames.
+  void mark_predecessor_frames();
   /// Returns where the outcomes of a client that has had none begin: at its start, unless a predecessor got further.
   [[nodiscard]] FrameIndex find_first_index(Timestamp client_start_time) const;
   [[nodiscard]] std::optional<LossReason> find_loss_reason(const EncodedFrame& frame,
@@ -89,6 +91,10 @@ class FrameSender {
   FrameIndex next_index_;
   bool is_position_certain_;      // No other desktop instance has used `next_index_` with this client.
   bool has_running_predecessor_;  // Until its indexes have been skipped, or are known.
+  std::function<std::shared_ptr<std::uint8_t>()> take_predecessor_region_;
+  SessionId session_id_;
+  std::optional<FramePositionStore> predecessor_position_;  // At the start of the first epoch.
+  std::optional<FrameIndex> first_skipped_index_;
   std::optional<Epoch> awaited_epoch_;
   std::optional<FrameIndex> last_encoded_index_;
   std::optional<FrameIndex> last_sent_index_;

@@ -244,8 +244,7 @@ TEST_F(FrameOutcomesTest, DesktopThatAwaitsItsGrantBesideRunningPredecessorSkips
   EXPECT_FALSE(get_desktop().submitted_sizes.empty());
 }
 
-// No one but the predecessor knows which of the skipped indexes it took after its gateway had replaced it.
-TEST_F(FrameOutcomesTest, KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks) {
+TEST_F(FrameOutcomesTest, LastFrameOfRunningPredecessorIsNoIdleTick) {
   fleet_.desktop_delay = 30ms;
   start_session();
   const FleetDesktop& predecessor = get_desktop();
@@ -253,20 +252,38 @@ TEST_F(FrameOutcomesTest, KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks
   fleet_.run_for(2s);
   const auto idle_tick = testing::Pair(predecessor.submitted_sizes.rbegin()->first, LossReason::encoder_skipped);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick))), "loss_reasons");
+  EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick)));
 }
 
-TEST_F(FrameOutcomesTest, KnownBugFramesOfOfflinePredecessorCountAsIdleTicks) {
+// No one but the predecessor knows which of the skipped indexes it took after its successor's activation.
+TEST_F(FrameOutcomesTest, KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks) {
   start_session();
   FleetDesktop& predecessor = get_desktop();
   predecessor.is_link_down = true;
   start_desktop().submit_frame(1'000, fleet_.get_time());
-  const auto idle_tick = testing::Pair(predecessor.submit_frame(1'000, fleet_.get_time()), LossReason::encoder_skipped);
+  fleet_.run_for(2s);
+  const auto idle_tick = testing::Pair(predecessor.submitted_sizes.rbegin()->first, LossReason::encoder_skipped);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick))), "loss_reasons");
+}
+
+TEST_F(FrameOutcomesTest, FramesOfOfflinePredecessorCountAsLost) {
+  start_session();
+  FleetDesktop& predecessor = get_desktop();
+  predecessor.is_link_down = true;
+  start_desktop().submit_frame(1'000, fleet_.get_time());
+  const FrameIndex idle_index = predecessor.submit_frame(0, fleet_.get_time());
   run_fault(get_desktop().is_link_down, 4s);
+  const FrameIndex end_index = predecessor.session->get_next_frame_index();
   run_fault(predecessor.is_link_down, 2s);
   fleet_.run_for(3s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick))), "loss_reasons");
+  EXPECT_THAT(get_client().loss_reasons, Contains(testing::Pair(idle_index, LossReason::encoder_skipped)));
+  for (FrameIndex index = idle_index + 1; index < end_index; ++index) {
+    ASSERT_THAT(get_client().loss_reasons, Contains(testing::Pair(index, LossReason::desktop_restarted)));
+  }
+  const FrameIndex unused_index = predecessor.session->get_next_frame_index();
+  EXPECT_THAT(get_client().loss_reasons, Contains(testing::Pair(unused_index, LossReason::encoder_skipped)));
 }
 
 // The index is returned before any contact, so nothing can tell this desktop from a session's first one.

@@ -98,7 +98,10 @@ EndpointConfig TestFleet::create_config(Role role, const FleetEnd& end) const {
 FleetDesktop& TestFleet::start_desktop(std::shared_ptr<std::uint8_t> region) {
   FleetDesktop& desktop = desktops.emplace_back(*this);
   EndpointConfig config = create_config(Role::desktop, desktop);
-  config.has_running_predecessor = region && desktops.size() > 1 && !desktops[desktops.size() - 2].is_killed();
+  if (region && desktops.size() > 1 && !desktops[desktops.size() - 2].is_killed()) {
+    config.take_predecessor_region = [held_region = desktops[desktops.size() - 2].region] { return held_region; };
+  }
+  desktop.region = region;
   config.record_region = std::move(region);
   desktop.session = create_desktop_session(config, {}, desktop, desktop, get_time());
   desktop.endpoint_ = desktop.session.get();

@@ -70,6 +70,7 @@ struct FleetDesktop final : FleetEnd, RecordingDesktop {
   void handle_channel_change(std::uint32_t channel, Timestamp /*now*/) override { changed_channels.push_back(channel); }
 
   std::unique_ptr<DesktopSession> session;
+  std::shared_ptr<std::uint8_t> region;
   std::vector<std::size_t> frame_sizes{1'000};  // Repeated at 60 Hz from the first grant on. Empty for no stream.
   std::map<FrameIndex, std::size_t> submitted_sizes;
   std::multimap<FrameIndex, LossReason> loss_reasons;
