@@ -1,5 +1,6 @@
 #include "gateway/ledger_pusher.h"
 
+#include "gateway/peer_hosts.h"
 #include "platform/io/clock.h"
 
 namespace vuora {
@@ -46,7 +47,7 @@ void LedgerPusher::push_entries() {
   if (entries_.empty()) return;
   const PeerRequest request = LedgerPush{std::exchange(entries_, {})};
   lock.unlock();
-  call_members(fleet_.sample_peers(kLedgerPushPeerCount),
+  call_members(sample_peers_across_hosts(fleet_, kLedgerPushPeerCount),
                [&](const FleetMember& peer) { call_peer(peer, policy_, request); });
 }
 

@@ -2,32 +2,51 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/peer_hosts.h"
 #include "platform/io/clock.h"
 #include "platform/io/random.h"
 
 namespace vuora {
 namespace {
 
-/// After every other gateway has failed.
+/// After every candidate has failed.
 constexpr Duration kMirrorRetryInterval = 500ms;
 
 }  // namespace
 
-MirrorSender::MirrorSender(const Fleet& fleet, const PolicyStore& policy, SlotReader read_slot_entries)
+MirrorSender::MirrorSender(const Fleet& fleet, const PolicyStore& policy, SlotReader read_slot_entries, MirrorHost host)
     : fleet_(fleet),
       policy_(policy),
       read_slot_entries_(std::move(read_slot_entries)),
+      host_(host),
+      is_enabled_(host == MirrorHost::other),
+      local_sender_(host == MirrorHost::other
+                        ? std::make_unique<MirrorSender>(fleet, policy, read_slot_entries_, MirrorHost::local)
+                        : nullptr),
       source_(generate_random<std::uint64_t>()),
       thread_("ledger-mirror", [this] {
         const Timestamp next_time = send_update(get_monotonic_time());
         return next_time - get_monotonic_time();
       }) {}
 
+Timestamp MirrorSender::handle_missing_mirror(Timestamp now) {
+  if (local_sender_ && !local_sender_->is_enabled_.exchange(true)) local_sender_->thread_.request_iteration();
+  source_.request_full_update();
+  return now + kMirrorRetryInterval;
+}
+
 Timestamp MirrorSender::send_update(Timestamp now) {
+  if (!is_enabled_) return now + 1h;
   std::optional<MirrorUpdate> update;
   if (connection_ || fleet_.get_member_count() > 1) update = source_.create_update(read_slot_entries_(), now);
-  if (update && candidates_.empty()) candidates_ = fleet_.sample_peers();
-  if (!update || candidates_.empty()) {
+  if (update && candidates_.empty()) {
+    candidates_ = fleet_.sample_peers();
+    std::erase_if(candidates_, [this](const FleetMember& peer) {
+      return has_other_host_address(fleet_, peer) != (host_ == MirrorHost::other);
+    });
+    if (candidates_.empty()) return handle_missing_mirror(now);
+  }
+  if (!update) {
     connection_ = {};
     candidates_.clear();
     return now + kMirrorUpdateInterval;
@@ -45,7 +64,7 @@ Timestamp MirrorSender::send_update(Timestamp now) {
     if (was_connected && dynamic_cast<const PeerTimeoutError*>(&error) == nullptr) return now;
   }
   candidates_.pop_back();
-  return now + (candidates_.empty() ? kMirrorRetryInterval : kMirrorUpdateInterval);
+  return candidates_.empty() ? handle_missing_mirror(now) : now + kMirrorUpdateInterval;
 }
 
 }  // namespace vuora

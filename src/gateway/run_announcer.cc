@@ -1,5 +1,7 @@
 #include "gateway/run_announcer.h"
 
+#include "gateway/peer_hosts.h"
+
 namespace vuora {
 namespace {
 
@@ -13,7 +15,7 @@ RunAnnouncer::RunAnnouncer(const Fleet& fleet, const PolicyStore& policy, Gatewa
 
 Duration RunAnnouncer::announce_run() {
   if (informed_ids_.size() >= kInformedPeerCount) return 24h;
-  std::vector<FleetMember> peers = fleet_.sample_peers(kInformedPeerCount);
+  std::vector<FleetMember> peers = sample_peers_across_hosts(fleet_, kInformedPeerCount);
   std::erase_if(peers, [&](const FleetMember& peer) { return informed_ids_.contains(peer.addresses.gateway_id); });
   std::mutex mutex;
   call_members(peers, [&](const FleetMember& peer) {

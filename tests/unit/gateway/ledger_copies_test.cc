@@ -70,5 +70,38 @@ TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAFailedMirror) {
   EXPECT_TRUE(wait_until([&] { return peers_[1 - mirror_index].entry_count > 0; }));
 }
 
+/// Gateways 0 and 1 share the host of gateway 2. Gateway 3 is on another.
+class TwoHostLedgerCopiesTest : public LedgerCopiesTest {
+ protected:
+  TwoHostLedgerCopiesTest() {
+    const PeerServer& server =
+        remote_peer_.server.emplace("127.0.0.2:0", 3, *policy_, std::bind_front(&Peer::handle_request, &remote_peer_));
+    std::vector<FleetMember> members = fleet_.sample_peers();
+    members.push_back({{.gateway_id = 3}, format_address(server.get_address())});
+    two_host_fleet_.set_members(members);
+  }
+
+  static std::vector<LedgerEntry> create_entries() { return {make_entry(make_gateway_record(1), RecordOrigin::live)}; }
+
+  Peer remote_peer_;
+  Fleet two_host_fleet_{FleetMember{{.gateway_id = 2}, "127.0.0.1:1"}};
+};
+
+TEST_F(TwoHostLedgerCopiesTest, OtherHostBecomesAMirrorOnceItAnswers) {
+  remote_peer_.is_failing = true;
+  const MirrorSender sender(two_host_fleet_, *policy_, create_entries);
+  ASSERT_TRUE(wait_until([&] { return peers_[0].entry_count + peers_[1].entry_count > 0; }));
+  remote_peer_.is_failing = false;
+  EXPECT_TRUE(wait_until([&] { return remote_peer_.entry_count > 0; }));
+}
+
+TEST_F(TwoHostLedgerCopiesTest, EachPushReachesTheOtherHost) {
+  LedgerPusher pusher(two_host_fleet_, *policy_);
+  for (std::size_t push_count = 1; push_count <= 20; ++push_count) {
+    pusher.queue_entries(create_entries());
+    ASSERT_TRUE(wait_until([&] { return remote_peer_.entry_count >= push_count; }));
+  }
+}
+
 }  // namespace
 }  // namespace vuora

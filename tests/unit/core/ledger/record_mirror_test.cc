@@ -1,5 +1,7 @@
 #include "core/ledger/record_mirror.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "core/ledger/entry_backlog.h"
 #include "core/ledger/ledger_fixture.h"
 
@@ -81,6 +83,20 @@ TEST_F(PeerLedgerTest, MirrorThatStopsAfterAHostLossSavesAConnectionThatHadJustC
   run_both_gateways(300ms);
   peer_.flush_tasks(now_);
   EXPECT_EQ(sum_contents(read_peer_log()).sent, make_traffic(100));
+}
+
+// Known issue: the mirror cannot tell a partition from a host loss, and its `interrupted` copy outranks a `live` one.
+TEST_F(PeerLedgerTest, KnownBugConnectionStaysOpenAfterItsMirrorWasCutOff) {
+  open_connection(100);
+  run_both_gateways(1s);
+  is_host_lost_ = true;
+  run_both_gateways(3s);
+  is_host_lost_ = false;
+  run_both_gateways(12s);
+  LedgerContents contents = read_peer_log();
+  for (const LedgerEntry& entry : ledger_->read_slot_entries()) contents[entry.get_key()].add_entry(entry);
+  const LedgerTotals totals = derive_totals(contents.at({7, 1}).get_latest_entry(now_.wall));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.incomplete_record_count, 0), "incomplete_record_count");
 }
 
 TEST_F(PeerLedgerTest, HealthyGatewaySendsOnlyChangesAndItsMirrorLogsNothing) {
