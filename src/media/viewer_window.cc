@@ -1,6 +1,7 @@
 #include "media/viewer_window.h"
 
 #include <SDL_syswm.h>
+#include <X11/Xutil.h>
 #include <X11/keysym.h>
 
 #include <map>
@@ -157,8 +158,9 @@ void ViewerWindow::convert_key(const SDL_KeyboardEvent& event, const std::string
   if (key.is_pressed) {
     key.keysym = convert_to_keysym(event.keysym.sym);
     // A modifier that is held when the window gains the focus has no X event, and travels as its keysym.
-    const bool is_x11 = std::string_view(SDL_GetCurrentVideoDriver()) == "x11";
-    key.key_name = is_x11 ? x_key_name : find_key_name(event.keysym.scancode);
+    const bool is_position_unknown =
+        IsModifierKey(key.keysym) && std::string_view(SDL_GetCurrentVideoDriver()) == "x11";
+    key.key_name = !x_key_name.empty() || is_position_unknown ? x_key_name : find_key_name(event.keysym.scancode);
   }
   if (key.keysym != 0 || !key.key_name.empty()) handle_input(key);
 }
