@@ -369,10 +369,14 @@ std::set<GatewayId> PolicyReplicator::list_holders() const {
 
 std::set<GatewayId> PolicyReplicator::end_catch_up() {
   std::set<GatewayId> skipped_ids = list_awaited_peers();
+  std::set<GatewayId> known_ids;
+  for (const FleetMember& member : fleet_.get_serving_members()) known_ids.insert(member.addresses.gateway_id);
+  known_ids.merge(fleet_.get_silent_peer_ids());
   {
     const std::scoped_lock lock(holders_mutex_);
     skipped_ids.merge(std::exchange(holders_.former_peer_ids, {}));
     acceptance_time_ = get_monotonic_time();
+    acceptable_peer_ids_ = std::move(known_ids);
     policy_.set_isolated(false);
   }
   policy_.mark_synchronized();
@@ -444,7 +448,9 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
   if (answer_count < peers.size()) has_missed_peer_ = true;
   if (is_census) silent_ids.merge(list_silent_former_peers());
   lock.lock();
-  if (acceptance_time) accepted_peer_ids_.merge(silent_ids);
+  if (acceptance_time) {
+    for (const GatewayId id : acceptable_peer_ids_) accepted_peer_ids_.insert(silent_ids.extract(id));
+  }
   if (acceptance_time == acceptance_time_) acceptance_time_.reset();
   for (const GatewayId id : remotely_accepted_ids) accepted_peer_ids_.insert(silent_ids.extract(id));
   lock.unlock();
