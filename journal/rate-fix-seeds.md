@@ -59,3 +59,5 @@ The fixes were found on these seeds, so unseen ones may gain less. None of the f
 
 Ten of the 33 seeds of the first comparison still fail: 97005253, 97006106, 2000097000498, 2000097003281, 2000097006495,
 2000097006818, 2000097008892, 2000097009780, 2000097012973 and 2000097019451. Most of the others pass by changed timing, not by a fix.
+
+On seeds that no fix had seen, 19 of 10,000 from 53,000,000 and 132 of 20,000 from 2,000,053,000,000 failed.
