@@ -10,12 +10,19 @@
 queries fail until then. A first version listed only SQLite files. A URI is listed once it has worked, and a marker row tells a
 new URI of the same data from a new database, so that neither a typo nor a failover blocks queries. For a data directory of
 0.2.0, the gateway searches for SQLite files whose watermarks name its log files, and copies one that has more uploads on some
-day than the archive. Still open: 0.2.0 records no URI at all, and a file's directory only in /dev/shm, so a change in the same
-restart as the upgrade misses a database, or a file in an unrelated directory after a reboot. That start looks like one with a
-wiped archive, so it is not refused.
+day than the archive.
+
+0.2.0 records no URI at all, and a file's directory only in /dev/shm, so a change in the same restart as the upgrade still missed
+a database, or a file in an unrelated directory after a reboot. That start was first accepted, because it looks like one with a
+wiped archive. But a wiped archive lacks the same history. The first connection after the upgrade now checks, before any upload,
+that the archive has an upload of this gateway. If not, and the log may have expired a file, queries fail until the gateway has
+started with the previous archive, which lists it for the copy, or until the operator deletes the list.
+
+The check cannot see a change if the new archive already has uploads of this gateway id, or if the log is empty and another
+gateway has created the new tables. In the second case, that gateway fails the queries if it is as old.
 
 **Cost.** A restart repeats an unfinished copy. After a move from PostgreSQL to SQLite, each host has the whole fleet's history.
-One more archive write an hour.
+One more archive write an hour. The age of a data directory is known only as a lower bound, so the refusal starts at half of
+`log_retention_days`.
 
-**Test.** `ArchiveMigrationTest`, of which `KnownBugEarlierReleasesFileInAnotherDirectoryIsNotFoundAfterAReboot` is expected to
-fail, and `test_move_to_postgres_keeps_history_that_only_sqlite_has`.
+**Test.** `ArchiveMigrationTest`, `UnlocatedArchiveTest` and `test_move_to_postgres_keeps_history_that_only_sqlite_has`.

@@ -96,6 +96,7 @@ CommandAction define_options(CLI::App& command) {
       check_archive_migration({.data_directory = config->data_directory,
                                .archive = config->archive,
                                .gateway_id = config->core.gateway_id,
+                               .log_retention = std::chrono::days{config->log_retention_days},
                                .archive_retention = std::chrono::days{config->archive_retention_days}});
       query.sources.archive = config->archive;
       if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};

@@ -6,14 +6,17 @@
 
 #include "core/ledger/error_tracker.h"
 #include "core/ledger/log_format.h"
+#include "core/ledger/retention_clock.h"
 #include "gateway/archive/file_storage.h"
-#include "gateway/archive/sql_archive.h"
+#include "gateway/archive/value_file.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 namespace {
 
 /// SQLite keeps the text of the schema in the first pages.
 constexpr std::size_t kSchemaSearchSize = 65'536;
+constexpr std::string_view kRetentionClockName = "retention_clock.v1";
 
 std::vector<std::filesystem::path> list_readable_directory(const std::filesystem::path& directory) {
   std::vector<std::filesystem::path> paths;
@@ -41,18 +44,23 @@ bool is_archive_of_log(const std::filesystem::path& path, GatewayId gateway_id,
   return std::ranges::any_of(segment_ids, [&](SegmentId id) { return watermarks.contains(id); });
 }
 
-}  // namespace
-
-std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const std::filesystem::path& data_directory,
-                                                  const std::string& archive) {
+std::set<SegmentId> list_history_segment_ids(const std::filesystem::path& data_directory) {
   std::set<SegmentId> segment_ids;
   ErrorTracker<StorageError>().run_attempt([&] {
     for (const SegmentFile& segment : list_segments(FileStorage(get_ledger_directory(data_directory)))) {
       if (segment.kind == SegmentKind::history) segment_ids.insert(segment.id);
     }
   });
+  return segment_ids;
+}
+
+}  // namespace
+
+std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const std::filesystem::path& data_directory,
+                                                  const std::string& archive) {
+  const std::set<SegmentId> segment_ids = list_history_segment_ids(data_directory);
   std::error_code error;
-  if (segment_ids.empty() && !exists(data_directory / "retention_clock.v1", error)) return {};
+  if (segment_ids.empty() && !exists(data_directory / kRetentionClockName, error)) return {};
 
   const std::filesystem::path resolved_directory = resolve_storage_path(data_directory);
   std::set directories{resolved_directory, resolved_directory.parent_path(),
@@ -76,6 +84,29 @@ std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const st
     }
   }
   return {paths.begin(), paths.end()};
+}
+
+bool UnlocatedArchive::matches_archive(SqlArchive& archive) const {
+  if (!archive.had_schema()) return false;
+  const bool has_upload =
+      !archive.read_watermarks(gateway_id).empty() || archive.has_upload_before(gateway_id, Minute::max());
+  // Only this release adds a progress row with its uploads.
+  return is_missing ? has_upload && !archive.read_progress().contains(gateway_id) : has_upload || was_log_empty;
+}
+
+std::optional<UnlocatedArchive> infer_unlocated_archive(GatewayId gateway_id,
+                                                        const std::filesystem::path& data_directory,
+                                                        Duration log_retention) {
+  const std::set<SegmentId> segment_ids = list_history_segment_ids(data_directory);
+  Duration age = segment_ids.empty() ? 0s : clamp_entry_time(get_wall_time()) - clamp_entry_time(*segment_ids.begin());
+  // Only the gateway's user can read this file.
+  ErrorTracker<std::runtime_error>().run_attempt([&] {
+    const auto clock = read_value_file<RetentionClock>(data_directory / kRetentionClockName);
+    if (clock) age = std::max(age, clock->running_duration);
+  });
+  // Both are lower bounds: an idle gateway writes no segment, and release 0.1.0 has no retention clock.
+  if (age <= log_retention / 2) return std::nullopt;
+  return UnlocatedArchive{gateway_id, segment_ids.empty()};
 }
 
 }  // namespace vuora

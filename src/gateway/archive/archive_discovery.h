@@ -1,11 +1,12 @@
 #pragma once
 
-// Releases up to 0.2.0 do not record their archive's location in the data directory. This finds their SQLite files.
+// Releases up to 0.2.0 do not record their archive's location in the data directory. This finds their SQLite files,
+// and detects that another archive is missing.
 
 #include <filesystem>
 #include <vector>
 
-#include "core/protocol/types.h"
+#include "gateway/archive/sql_archive.h"
 
 namespace vuora {
 
@@ -15,5 +16,21 @@ namespace vuora {
 [[nodiscard]] std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id,
                                                                 const std::filesystem::path& data_directory,
                                                                 const std::string& archive);
+
+/// The archive that an earlier release used, until the gateway has connected to it. Its encoding is a disk format.
+struct UnlocatedArchive {
+  GatewayId gateway_id = 0;
+  bool was_log_empty = false;
+  bool is_missing = false;  // The gateway has connected to another archive, and may have uploaded its log there.
+
+  /// Unless `is_missing` is set, this process must not have written to `archive`.
+  [[nodiscard]] bool matches_archive(SqlArchive& archive) const;
+  bool operator==(const UnlocatedArchive&) const = default;
+};
+
+/// Returns nothing if the data directory is too new for any history to have expired from its log.
+[[nodiscard]] std::optional<UnlocatedArchive> infer_unlocated_archive(GatewayId gateway_id,
+                                                                      const std::filesystem::path& data_directory,
+                                                                      Duration log_retention);
 
 }  // namespace vuora

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "gateway/archive/archive_discovery.h"
 #include "gateway/archive/file_storage.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/value_file.h"
 #include "platform/io/clock.h"
 #include "platform/io/random.h"
@@ -40,7 +40,18 @@ ArchiveList load_archive_list(const MigrationConfig& config) {
   for (std::string& path : discover_sqlite_archives(*config.gateway_id, config.data_directory, config.archive)) {
     list.archives.push_back({.location = std::move(path), .comparison_start_minute = start_minute});
   }
+  // If this release has run before, the operator has deleted the list to discard an archive.
+  if (list.archives.empty() && read_gateway_runs(config.data_directory).empty()) {
+    list.unlocated_archive = infer_unlocated_archive(*config.gateway_id, config.data_directory, config.log_retention);
+  }
   return list;
+}
+
+std::string describe_missing_archive(const MigrationConfig& config) {
+  return fmt::format(
+      "the archive is not the one that this gateway used before its upgrade, so it may lack history that has expired "
+      "from the log; start the gateway once with the previous `archive`, or delete {} to discard that history",
+      (config.data_directory / kArchiveListName).native());
 }
 
 /// The operator has moved or deleted such a file.
@@ -88,7 +99,36 @@ ArchiveMigration::ArchiveMigration(MigrationConfig config, SqlArchiveConnector c
   }
   if (!is_postgres_uri(location)) current_ = {location};
   has_pending_copy_ = !pending_.archives.empty();
+  if (pending_.unlocated_archive) {
+    search_state_ = pending_.unlocated_archive->is_missing ? SearchState::missing : SearchState::unchecked;
+    needs_comparison_ = true;
+  }
   ErrorTracker<std::runtime_error>().run_attempt([this] { save_list(); });  // run_step repeats it.
+}
+
+std::shared_ptr<SqlArchive> ArchiveMigration::connect_archive() const {
+  std::unique_lock lock(first_connection_mutex_);
+  if (!needs_comparison_) {
+    lock.unlock();
+    return connect_archive_();
+  }
+  std::shared_ptr<SqlArchive> archive = connect_archive_();
+  search_state_ =
+      pending_.unlocated_archive.value().matches_archive(*archive) ? SearchState::complete : SearchState::missing;
+  needs_comparison_ = false;
+  return archive;
+}
+
+void ArchiveMigration::collect_health(LedgerHealth& health) const {
+  errors_.add_to_status(health.archive);
+  if (health.archive.current_error.empty() && search_state_ == SearchState::missing) {
+    health.archive.current_error = describe_missing_archive(config_);
+  }
+}
+
+bool ArchiveMigration::is_list_deleted() const {
+  std::error_code error;
+  return saved_list_ && !exists(config_.data_directory / kArchiveListName, error) && !error;
 }
 
 Duration ArchiveMigration::run_step() {
@@ -101,6 +141,13 @@ Duration ArchiveMigration::run_step() {
   if (!ErrorTracker<ArchiveError>().run_attempt([this] { write_marker(); })) {
     delay = std::min(delay, kMarkerRetryInterval);
   }
+  if (search_state_ == SearchState::missing) {
+    if (is_list_deleted()) {
+      search_state_ = SearchState::complete;
+      next_marker_time_ = Timestamp::min();
+    }
+    delay = std::min(delay, kMigrationRetryInterval);
+  }
   if (!ErrorTracker<std::runtime_error>().run_attempt([this] { save_list(); })) {
     delay = std::min(delay, kMigrationRetryInterval);
   }
@@ -109,11 +156,9 @@ Duration ArchiveMigration::run_step() {
 
 bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
   if (!is_postgres_uri(source.location) || is_cancelled_()) return false;
-  std::error_code error;
-  if (saved_list_ && !exists(config_.data_directory / kArchiveListName, error) && !error) return true;
+  if (is_list_deleted()) return true;
   // A failed database may be replaced by an empty one, or by the previous SQLite file.
-  return !progress_ &&
-         (!source.has_older_history || has_recent_marker(*connect_archive_(), pending_.marker_id, source));
+  return !progress_ && (!source.has_older_history || has_recent_marker(*connect_archive(), pending_.marker_id, source));
 }
 
 void ArchiveMigration::migrate_last_archive() {
@@ -138,7 +183,7 @@ void ArchiveMigration::migrate_last_archive() {
 }
 
 bool ArchiveMigration::copy_batch(UsedArchive& source) {
-  std::shared_ptr<SqlArchive> target = connect_archive_();
+  std::shared_ptr<SqlArchive> target = connect_archive();
   if (!progress_ && !is_copy_needed(source, pending_.marker_id, config_.archive, [&] { return target; })) return false;
   if (source.comparison_start_minute) {
     source.comparison_start_minute.reset();  // The list is saved first, because a partial copy changes the counts.
@@ -165,9 +210,9 @@ bool ArchiveMigration::copy_batch(UsedArchive& source) {
 void ArchiveMigration::write_marker() {
   const Timestamp now = get_monotonic_time();
   if (now < next_marker_time_) return;
-  const std::shared_ptr<SqlArchive> archive = connect_archive_();
+  const std::shared_ptr<SqlArchive> archive = connect_archive();
   const WallTime wall_time = clamp_entry_time(get_wall_time());
-  if (pending_.archives.empty()) archive->write_markers({{pending_.marker_id, floor_to_minute(wall_time)}});
+  if (!has_pending_copy()) archive->write_markers({{pending_.marker_id, floor_to_minute(wall_time)}});
   if (is_postgres_uri(config_.archive)) {
     const Minute log_start = floor_to_minute(wall_time + (2 * kMarkerInterval) - config_.log_retention);
     current_ = {.location = config_.archive,
@@ -180,6 +225,8 @@ void ArchiveMigration::write_marker() {
 void ArchiveMigration::save_list() {
   ArchiveList list = pending_;
   if (current_) list.archives.push_back(*current_);
+  if (search_state_ == SearchState::complete) list.unlocated_archive.reset();
+  if (list.unlocated_archive) list.unlocated_archive->is_missing = search_state_ == SearchState::missing;
   if (list == saved_list_) return;
   const std::filesystem::path path = config_.data_directory / kArchiveListName;
   if (read_value_file<ArchiveList>(path) != list) write_value_file(path, list, kQueryFileMode);
@@ -189,6 +236,10 @@ void ArchiveMigration::save_list() {
 void check_archive_migration(const MigrationConfig& config) {
   const ArchiveList list = load_archive_list(config);
   const auto connect_target = [&] { return std::make_shared<SqlArchive>(config.archive, SqlOptions{.timeout = 2s}); };
+  if (list.unlocated_archive &&
+      (list.unlocated_archive->is_missing || !list.unlocated_archive->matches_archive(*connect_target()))) {
+    throw ArchiveError(describe_missing_archive(config));
+  }
   for (const UsedArchive& source : list.archives) {
     if (source.location == normalize_archive_location(config.archive) ||
         !is_copy_needed(source, list.marker_id, config.archive, connect_target)) {

@@ -10,7 +10,7 @@
 #include <filesystem>
 
 #include "core/ledger/error_tracker.h"
-#include "gateway/archive/sql_archive.h"
+#include "gateway/archive/archive_discovery.h"
 
 namespace vuora {
 
@@ -39,6 +39,7 @@ struct ArchiveList {
   std::string data_directory;
   std::uint64_t marker_id = 0;
   std::vector<UsedArchive> archives;
+  std::optional<UnlocatedArchive> unlocated_archive;
 
   bool operator==(const ArchiveList&) const = default;
 };
@@ -50,11 +51,15 @@ class ArchiveMigration {
 
   /// Copies one batch, renews the marker and saves the list, as far as needed. Returns the delay until the next call.
   [[nodiscard]] Duration run_step();
-  /// These two are thread-safe.
-  [[nodiscard]] bool has_pending_copy() const { return has_pending_copy_; }
-  void collect_health(LedgerHealth& health) const { errors_.add_to_status(health.archive); }
+  /// These three are thread-safe. Every writer of the ledger's tables must connect this way, because the first
+  /// connection compares the archive with ArchiveList::unlocated_archive.
+  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const;
+  [[nodiscard]] bool has_pending_copy() const { return has_pending_copy_ || search_state_ == SearchState::missing; }
+  void collect_health(LedgerHealth& health) const;
 
  private:
+  enum class SearchState : std::uint8_t { unchecked, missing, complete };
+
   struct CopyProgress {
     HistoryMarkers markers;  // Of the source when the copy started.
     std::optional<ConnectionKey> last_expired_key;
@@ -62,6 +67,7 @@ class ArchiveMigration {
     std::size_t damaged_row_count = 0;
   };
 
+  [[nodiscard]] bool is_list_deleted() const;
   /// Returns whether the operator has deleted the list, or an unreadable `source` has no history that the log lacks.
   [[nodiscard]] bool can_discard_archive(const UsedArchive& source) const;
   void migrate_last_archive();
@@ -80,6 +86,9 @@ class ArchiveMigration {
   Timestamp next_marker_time_ = Timestamp::min();
   std::atomic<bool> has_pending_copy_;
   ErrorTracker<ArchiveError> errors_;
+  mutable std::mutex first_connection_mutex_;
+  mutable bool needs_comparison_ = false;
+  mutable std::atomic<SearchState> search_state_ = SearchState::complete;  // For `pending_.unlocated_archive`.
 };
 
 /// Throws ArchiveError if `config.archive` still lacks the history in an earlier archive of the gateway.

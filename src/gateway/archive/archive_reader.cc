@@ -44,26 +44,19 @@ std::map<GatewayId, WatermarkSizes> ArchiveReader::read_watermark_sizes() {
 }
 
 bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes, std::uint64_t run_number, WallTime now) {
-  std::optional<UploadProgress> progress;
-  if (schema_ == ArchiveSchema::current) {
-    connection_->execute_statement(
-        R"(SELECT end_minute, is_stopped, COALESCE(run_number, 0)
-           FROM ledger_progress LEFT JOIN ledger_stops USING (uploader_id) WHERE uploader_id = ?)",
-        encode_row(gateway_id), [&](const SqlRow& row) {
-          progress = {decode_minute(row, 0), row.get_integer(1) != 0, static_cast<std::uint64_t>(row.get_integer(2))};
-        });
-  }
-  if (!progress) {
+  const ProgressByGateway progress_by_gateway = read_upload_progress(*connection_, schema_);
+  if (!progress_by_gateway.contains(gateway_id)) {
     // Releases up to 0.2.0 upload without recording their progress, and announce no run.
     return run_number == 0 && read_watermark_sizes().contains(gateway_id) &&
            !has_unfinished_connection(gateway_id, minutes);
   }
+  const UploadProgress& progress = progress_by_gateway.at(gateway_id);
   // A gateway whose clock was ahead may have logged earlier minutes after its correction.
-  if (minutes.end <= progress->end_minute && progress->end_minute <= floor_to_minute(now) + kMaxProgressClockLead)
+  if (minutes.end <= progress.end_minute && progress.end_minute <= floor_to_minute(now) + kMaxProgressClockLead)
     return true;
   // A gateway may also have run again without reaching this archive or a peer.
-  return progress->is_stopped && progress->run_number >= run_number &&
-         !has_unfinished_connection(gateway_id, {std::max(minutes.start, progress->end_minute), minutes.end});
+  return progress.is_stopped && progress.run_number >= run_number &&
+         !has_unfinished_connection(gateway_id, {std::max(minutes.start, progress.end_minute), minutes.end});
 }
 
 bool ArchiveReader::has_unfinished_connection(GatewayId gateway_id, MinuteRange minutes) {

@@ -167,6 +167,19 @@ void create_archive_schema(SqlConnection& connection) {
   execute_sql("COMMIT");
 }
 
+ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema) {
+  ProgressByGateway progress;
+  if (schema != ArchiveSchema::current) return progress;
+  connection.execute_statement(
+      R"(SELECT uploader_id, end_minute, is_stopped, COALESCE(run_number, 0)
+         FROM ledger_progress LEFT JOIN ledger_stops USING (uploader_id))",
+      {}, [&](const SqlRow& row) {
+        progress[static_cast<GatewayId>(row.get_integer(0))] = {decode_minute(row, 1), row.get_integer(2) != 0,
+                                                                static_cast<std::uint64_t>(row.get_integer(3))};
+      });
+  return progress;
+}
+
 std::string repeat_list_item(std::string_view item, std::size_t count) {
   return fmt::to_string(fmt::join(std::vector(count, item), ","));
 }

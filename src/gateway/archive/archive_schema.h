@@ -2,6 +2,8 @@
 
 // The archive's tables, and the encoding of their columns.
 
+#include <map>
+
 #include "core/ledger/ledger_entry.h"
 #include "gateway/archive/sql_connection.h"
 
@@ -24,11 +26,14 @@ struct UploadProgress {
   std::uint64_t run_number = 0;  // In `ledger_stops`.
 };
 
+using ProgressByGateway = std::map<GatewayId, UploadProgress>;
+
 /// Both throw ArchiveError if a later release created the tables.
 [[nodiscard]] ArchiveSchema read_archive_schema(SqlConnection& connection, bool is_writer = false);
 [[nodiscard]] bool has_archive_schema(SqlConnection& connection);
 /// Creates the missing tables. Several gateways may call this at once.
 void create_archive_schema(SqlConnection& connection);
+[[nodiscard]] ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema);
 
 [[nodiscard]] inline SqlValue encode_column(ByteVector bytes) { return bytes; }
 /// Ids of 2^63 and above are stored as negative numbers.

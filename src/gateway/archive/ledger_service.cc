@@ -83,7 +83,7 @@ struct LedgerService::Components {
         migration(
             {config.data_directory, config.archive, config.gateway_id, config.log_retention,
              config.archive_retention.value_or(0s)},
-            [this] { return connect_archive(); }, [this] { return is_past_stop_deadline(); }),
+            [this] { return open_archive_connection(); }, [this] { return is_past_stop_deadline(); }),
         runs(config.data_directory, config.gateway_id, clock.read_time().wall),
         storage(get_ledger_directory(config.data_directory)),
         recovered_backlog(recover_backlog(memory)),
@@ -97,7 +97,9 @@ struct LedgerService::Components {
 
   [[nodiscard]] bool is_past_stop_deadline() const { return get_monotonic_time() >= stop_deadline.load(); }
 
-  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const {
+  [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const { return migration.connect_archive(); }
+
+  [[nodiscard]] std::shared_ptr<SqlArchive> open_archive_connection() const {
     const auto is_cancelled = [this] { return is_past_stop_deadline(); };
     if (is_cancelled()) throw ArchiveError("archive: no answer before the gateway stopped");
     return std::make_shared<SqlArchive>(

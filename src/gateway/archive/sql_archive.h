@@ -36,10 +36,13 @@ class SqlArchive final : public Archive {
 
   /// See ArchiveSchema. Progress, markers and expired keys are then not written.
   [[nodiscard]] bool is_restricted() const { return schema_ == ArchiveSchema::restricted; }
+  /// Returns whether the tables existed before this connection.
+  [[nodiscard]] bool had_schema() const { return had_schema_; }
   /// Returns the range of each uploader's watermarks.
   [[nodiscard]] std::map<GatewayId, SegmentRange> read_segment_ranges();
   /// See SqlConnection::read_identity.
   [[nodiscard]] std::string read_identity() { return connection_->read_identity(); }
+  [[nodiscard]] ProgressByGateway read_progress() { return read_upload_progress(*connection_, schema_); }
   /// Without `progress`, it keeps the previous `end_minute` and clears `is_stopped`.
   void write_progress(GatewayId uploader_id, std::optional<UploadProgress> progress);
 
@@ -76,6 +79,7 @@ class SqlArchive final : public Archive {
 
   std::unique_ptr<SqlConnection> connection_;
   ArchiveSchema schema_;
+  bool had_schema_ = schema_ != ArchiveSchema::absent;
 };
 
 /// Opens a connection. Throws ArchiveError on failure.

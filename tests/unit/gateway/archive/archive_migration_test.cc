@@ -1,16 +1,16 @@
 #include "gateway/archive/archive_migration.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "core/ledger/history_log.h"
+#include "core/ledger/retention_clock.h"
 #include "core/ledger/test_records.h"
 #include "gateway/archive/archive_reader.h"
 #include "gateway/archive/file_storage.h"
 #include "gateway/archive/ledger_sources.h"
 #include "gateway/archive/test_postgres.h"
 #include "gateway/archive/upload_progress_writer.h"
-#include "platform/io/file.h"
+#include "gateway/archive/value_file.h"
 
 namespace vuora {
 namespace {
@@ -148,12 +148,61 @@ TEST_F(ArchiveMigrationTest, UpgradeIgnoresABackupAndAnotherInstallationsFile) {
   expect_whole_history(source_);
 }
 
-TEST_F(ArchiveMigrationTest, KnownBugEarlierReleasesFileInAnotherDirectoryIsNotFoundAfterAReboot) {
+/// Release 0.2.0 has run for longer than the log's retention, with an archive that no search finds.
+class UnlocatedArchiveTest : public ArchiveMigrationTest {
+ protected:
+  UnlocatedArchiveTest() {
+    remove(list_path_);
+    create_directory(directory_.get_path() / "other");
+    std::filesystem::rename(source_, previous_archive_);
+    write_value_file(data_directory_ / "retention_clock.v1", RetentionClock{.running_duration = 1'000h});
+  }
+
+  void expect_missing_archive() {
+    const auto names_remedy = testing::HasSubstr("start the gateway once with the previous `archive`");
+    EXPECT_THAT(run_migration(target_), names_remedy);
+    EXPECT_TRUE(has_pending_copy_);
+    EXPECT_THAT([&] { check_archive_migration({data_directory_, target_}); },
+                testing::ThrowsMessage<ArchiveError>(names_remedy));
+  }
+
+  std::string previous_archive_ = directory_.get_path() / "other/archive.db";
+};
+
+TEST_F(UnlocatedArchiveTest, QueriesFailUntilItIsCopied) {
+  std::ignore = SqlArchive(target_, {.is_writer = true});
+  expect_missing_archive();
+  const SegmentFile segment = list_segments(storage_).front();
+  SqlArchive(target_, {}).write_dependent_batch(1, {}, {{segment.id, {segment.size}}}, {{segment.id, 0}});
+  expect_missing_archive();
+  EXPECT_EQ(run_migration(previous_archive_), "");
+  EXPECT_EQ(run_migration(target_), "");
+  expect_whole_history(target_);
+}
+
+TEST_F(UnlocatedArchiveTest, IsMissedEvenIfTheWholeLogHasExpired) {
+  storage_.remove_file(list_segments(storage_).front().get_name());
+  expect_missing_archive();
+}
+
+TEST_F(UnlocatedArchiveTest, UpgradeWithTheSameArchiveFailsNoQuery) {
+  EXPECT_NO_THROW(check_archive_migration(create_config(previous_archive_)));
+  for (const bool is_available : {false, true}) {
+    is_target_available_ = is_available;
+    EXPECT_EQ(run_migration(previous_archive_), "");
+    EXPECT_NO_THROW(check_archive_migration({data_directory_, previous_archive_}));
+  }
+}
+
+TEST_F(UnlocatedArchiveTest, DeletingTheListDiscardsIt) {
+  ArchiveMigration migration = start_migration(target_);
+  EXPECT_LT(migration.run_step(), 1min);
+  ASSERT_TRUE(migration.has_pending_copy());
   remove(list_path_);
-  create_directory(directory_.get_path() / "other");
-  std::filesystem::rename(source_, directory_.get_path() / "other/archive.db");
-  run_migration(target_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_stopped_ledgers({target_}).size(), 5), "Which is: 0");
+  std::ignore = migration.run_step();
+  EXPECT_FALSE(migration.has_pending_copy());
+  EXPECT_EQ(run_migration(target_), "");
+  EXPECT_NO_THROW(check_archive_migration(create_config(target_)));
 }
 
 TEST_F(ArchiveMigrationTest, MoveFromPostgresCopiesItsHistory) {
