@@ -44,6 +44,8 @@ void merge_entry(LedgerEntry& target, const LedgerEntry& source) {
   target.time = std::max(target.time, source.time);
   if (outranks_copy(source.gateway, target.gateway)) {
     target.gateway = source.gateway;
+    if (source.has_known_account()) target.account = source.account;
+  } else if (!target.has_known_account()) {
     target.account = source.account;
   }
   if (outranks_copy(source.client, target.client)) target.client = source.client;

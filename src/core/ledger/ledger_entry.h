@@ -43,6 +43,10 @@ struct LedgerEntry {
   [[nodiscard]] Minute get_minute() const;
   /// Returns whether endpoints supplied all of its records.
   [[nodiscard]] bool is_handover() const { return !gateway || gateway->origin == RecordOrigin::handover; }
+  /// Returns false if another copy may name the account. A handover has that of its sender's token, which may omit it.
+  [[nodiscard]] bool has_known_account() const {
+    return !account.empty() || (gateway && gateway->origin == RecordOrigin::final);
+  }
   bool operator==(const LedgerEntry&) const = default;
 };
 
@@ -56,7 +60,8 @@ using RecordRank = std::array<std::uint64_t, 4>;
 [[nodiscard]] RecordRank compute_rank(const GatewayCopy& copy);
 [[nodiscard]] RecordRank compute_rank(const ClientRecord& record);
 
-/// Keeps the later time and the higher-ranked copy of each record. The order of merges does not affect the result.
+/// Keeps the later time and the higher-ranked copy of each record. The account is that of the gateway's copy, but an
+/// empty one replaces a name only with a final record. The order of merges affects only the choice between two names.
 void merge_entry(LedgerEntry& target, const LedgerEntry& source);
 
 /// Returns one merged entry for each connection, in key order.

@@ -163,6 +163,14 @@ StoreReply ArchiveReader::read_store(const StoreRequest& request) {
   if (request.round == StoreRound::keys) {
     select_matching_rows("session_id, connection_id", request.filter, {},
                          [&](const SqlRow& row) { reply.keys.push_back(decode_connection_key(row, 0)); });
+    if (request.filter.account.value_or("").empty() || request.filter.minutes == MinuteRange{}) return reply;
+    // The entries that name the account may all be in other stores, and outside the time range.
+    LedgerFilter unnamed_filter = request.filter;
+    unnamed_filter.account = "";
+    select_matching_rows(kConnectionColumns, unnamed_filter, {}, [&](const SqlRow& row) {
+      const LedgerEntry entry = decode_connection(row);
+      if (!entry.has_known_account()) reply.keys.push_back(entry.get_key());
+    });
     return reply;
   }
   LedgerContents contents;

@@ -47,7 +47,7 @@ class LogCollector {
     const LedgerFilter& filter = request_.filter;
     if (reads_all_entries_) return !filter.session_id || filter.session_id == entry.get_identity().session_id;
     if (request_.round != StoreRound::keys) return std::ranges::binary_search(request_.keys, entry.get_key());
-    return filter.matches_connection(entry) && filter.minutes.contains(entry.get_minute());
+    return filter.may_match_entry(entry);
   }
 
   const StoreRequest& request_;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "core/ledger/error_tracker.h"
+
 namespace vuora {
 namespace {
 
@@ -17,6 +19,12 @@ std::string format_record_merge(const SqlDialect& dialect) {
   return fmt::format(R"(gateway_record = {0}(existing.gateway_record, excluded.gateway_record),
                         client_record = {0}(existing.client_record, excluded.client_record))",
                      dialect.greatest);
+}
+
+SqlValues encode_connection_row(const LedgerEntry& latest, Minute first_minute) {
+  const ConnectionIdentity& identity = latest.get_identity();
+  return encode_row(identity.session_id, identity.connection_id, latest.account, identity.gateway_id, first_minute,
+                    latest.get_minute(), encode_record_with_account(latest), latest.client);
 }
 
 }  // namespace
@@ -34,7 +42,8 @@ void SqlArchive::execute_sql(std::string_view sql, const SqlValues& parameters, 
   connection_->execute_statement(std::string(sql), parameters, visit_row);
 }
 
-void SqlArchive::insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action) {
+void SqlArchive::insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action,
+                             const SqlRowVisitor& visit_row) {
   for (std::size_t first_index = 0; first_index < rows.size(); first_index += kMaxRowsPerStatement) {
     const auto chunk = std::span(rows).subspan(first_index, std::min(kMaxRowsPerStatement, rows.size() - first_index));
     const std::string placeholders = fmt::format("({})", repeat_list_item("?", chunk.front().size()));
@@ -42,7 +51,7 @@ void SqlArchive::insert_rows(std::string_view table, std::vector<SqlValues> rows
     for (SqlValues& row : chunk) std::ranges::move(row, std::back_inserter(parameters));
     execute_sql(fmt::format("INSERT INTO {} AS existing VALUES {} ON CONFLICT {}", table,
                             repeat_list_item(placeholders, chunk.size()), conflict_action),
-                parameters);
+                parameters, visit_row);
   }
 }
 
@@ -120,15 +129,14 @@ void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<
 void SqlArchive::write_connections(const LedgerContents& contents) {
   std::vector<SqlValues> rows;
   for (const auto& [key, history] : contents) {
-    const LedgerEntry latest = history.get_latest_entry(WallTime::min());
-    rows.push_back(encode_row(key.first, key.second, latest.account, latest.get_identity().gateway_id,
-                              history.get_entries().begin()->first, latest.get_minute(),
-                              encode_record_with_account(latest), latest.client));
+    rows.push_back(
+        encode_connection_row(history.get_latest_entry(WallTime::min()), history.get_entries().begin()->first));
   }
   const SqlDialect& dialect = connection_->get_dialect();
   // Without its trailer, so that an equal record under another account changes nothing.
   const std::string has_better_record = fmt::format(
-      "substr(excluded.gateway_record, 1, {}(length(excluded.gateway_record) - {}, 0)) > existing.gateway_record",
+      R"(substr(excluded.gateway_record, 1, {}(length(excluded.gateway_record) - {}, 0)) > existing.gateway_record
+         AND (length(excluded.account) = 0) = (length(existing.account) = 0))",
       dialect.greatest, kRecordTrailerSize);
   const std::string conflict_action = fmt::format(
       R"((session_id, connection_id) DO UPDATE SET
@@ -137,9 +145,22 @@ void SqlArchive::write_connections(const LedgerContents& contents) {
          gateway_record = CASE WHEN {0} THEN excluded.gateway_record ELSE existing.gateway_record END,
          first_minute = {1}(existing.first_minute, excluded.first_minute),
          last_minute = {2}(existing.last_minute, excluded.last_minute),
-         client_record = {2}(existing.client_record, excluded.client_record))",
+         client_record = {2}(existing.client_record, excluded.client_record)
+         RETURNING last_minute, gateway_record, client_record, account, session_id, connection_id)",
       has_better_record, dialect.least, dialect.greatest);
-  insert_rows("ledger_connections", std::move(rows), conflict_action);
+  // If only one copy names an account, the other's record may get it, and then needs a new checksum.
+  std::vector<SqlValues> merged_rows;
+  insert_rows("ledger_connections", std::move(rows), conflict_action, [&](const SqlRow& row) {
+    const std::string_view account = view_as_text(row.get_bytes(3));
+    LedgerEntry entry = contents.at({row.get_integer(4), row.get_integer(5)}).get_latest_entry(WallTime::min());
+    if (entry.account.empty() == account.empty()) return;
+    // A damaged row must not block the upload. It stays, and fails each query that reads it.
+    if (ErrorTracker<ArchiveError>().run_attempt([&] { merge_entry(entry, decode_entry(row, account)); })) {
+      merged_rows.push_back(encode_connection_row(entry, entry.get_minute()));
+    }
+  });
+  insert_rows("ledger_connections", std::move(merged_rows), R"((session_id, connection_id) DO UPDATE SET
+      account = excluded.account, gateway_id = excluded.gateway_id, gateway_record = excluded.gateway_record)");
 }
 
 void SqlArchive::write_minutes(GatewayId uploader_id, const LedgerContents& contents) {

@@ -69,7 +69,9 @@ class SqlArchive final : public Archive {
 
  private:
   void execute_sql(std::string_view sql, const SqlValues& parameters = {}, const SqlRowVisitor& visit_row = {});
-  void insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action);
+  /// `visit_row` gets the rows of a RETURNING clause in `conflict_action`.
+  void insert_rows(std::string_view table, std::vector<SqlValues> rows, std::string_view conflict_action,
+                   const SqlRowVisitor& visit_row = {});
   /// Locks the watermarks until the transaction ends. Throws ArchiveError if one is smaller than required.
   void lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes);
   [[nodiscard]] std::vector<ConnectionKey> find_ended_connections(Minute end);

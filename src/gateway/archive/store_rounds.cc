@@ -60,9 +60,7 @@ class StoreRounds {
     read_stores({filter_}, result_);
     add_archived_keys({filter_});
     for (const LedgerEntry& entry : result_.entries) {
-      if (filter_.matches_connection(entry) && filter_.minutes.contains(entry.get_minute())) {
-        result_.keys.push_back(entry.get_key());
-      }
+      if (filter_.may_match_entry(entry)) result_.keys.push_back(entry.get_key());
     }
     const std::vector<ConnectionKey> keys =
         run_round(filter_.needs_every_minute ? StoreRound::minutes : StoreRound::totals);

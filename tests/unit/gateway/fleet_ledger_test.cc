@@ -177,6 +177,21 @@ TEST(FleetLedgerTest, HandoverUnderAnotherAccountIsBookedOnlyToTheConnectionsAcc
   EXPECT_EQ(fleet.query_sent(0, {.account = "other"}), Traffic{});
 }
 
+TEST(FleetLedgerTest, RangeOfAnAccountIncludesAHandoverWithoutIt) {
+  for (const bool is_uploaded : {false, true}) {
+    StoredFleet fleet({0, 1, 2});
+    fleet.write_log(1, {make_entry(make_gateway_record(10), RecordOrigin::interrupted)}, is_uploaded);
+    LedgerEntry handover = make_entry(make_gateway_record(12), RecordOrigin::handover, kFirstMinute + 1min);
+    handover.account.clear();
+    fleet.write_log(2, {handover}, is_uploaded);
+    for (const GatewayId id : {0, 1, 2}) fleet.get_host(id).sources.small_log_size = 0;
+    for (const GatewayId id : {0, 1, 2}) {
+      EXPECT_EQ(fleet.query_sent(id, {.account = "acme", .minutes = {kFirstMinute + 1min}}), make_traffic(2));
+      EXPECT_EQ(fleet.query_sent(id, {.account = "", .minutes = {kFirstMinute + 1min}}), Traffic{});
+    }
+  }
+}
+
 TEST(FleetLedgerTest, CopyOfAnArchiveIsAnotherArchive) {
   StoredFleet fleet({0, 1, 1});
   fleet.write_log(1, {make_entry(make_gateway_record(1), RecordOrigin::live)}, true);

@@ -253,6 +253,7 @@ SessionStatus SessionPeers::get_status() const {
                        .weight = stream.get_weight(),
                        .is_desktop_attached = desktop_ != nullptr};
   if (connection_ != nullptr) {
+    if (status.account.empty()) status.account = client_->stream.get_account();
     status.client_address = client_->stream.get_peer_address();
     status.is_client_attached = connection_->is_attached();
     status.path = connection_->get_path().get_status();

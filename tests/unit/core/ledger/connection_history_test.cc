@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 
 #include "core/ledger/random_entries.h"
 
@@ -41,6 +42,20 @@ TEST(ConnectionHistoryTest, ArbitraryRecordsKeepTheInvariantsInAnyMergeOrder) {
     }
     EXPECT_EQ(sum, derive_totals(history.get_latest_entry()));
     EXPECT_EQ(sum.in_flight, Traffic{});
+  }
+}
+
+TEST(ConnectionHistoryTest, OnlyAFinalRecordRemovesTheAccountInAnyMergeOrder) {
+  for (std::uint64_t seed = 0; seed < 500 && !HasFailure(); ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<LedgerEntry> entries(2 + (seed % 4));
+    std::ranges::generate(entries, [&] { return draw_entry(random); });
+    const LedgerEntry named_entry = entries.front();
+    for (LedgerEntry& entry : std::span(entries).subspan(1)) entry.account.clear();
+    std::ranges::shuffle(entries, random);
+    const LedgerEntry latest = make_history(entries).get_latest_entry(WallTime::min());
+    const bool is_final = latest.gateway && latest.gateway->origin == RecordOrigin::final;
+    EXPECT_EQ(latest.account, is_final && latest.gateway != named_entry.gateway ? "" : "acme") << seed;
   }
 }
 

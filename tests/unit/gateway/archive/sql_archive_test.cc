@@ -124,6 +124,36 @@ TEST_P(SqlArchiveTest, EqualRecordUnderAnotherAccountKeepsTheFirstAccount) {
   EXPECT_EQ(query_totals({.account = "acme"}).sent, make_traffic(10));
 }
 
+TEST_P(SqlArchiveTest, CopiesWithAndWithoutAnAccountMergeAsInMemory) {
+  std::mt19937_64 random(1);
+  MemoryArchive model;
+  for (int batch_index = 0; batch_index < 4; ++batch_index) {
+    std::vector<LedgerEntry> entries;
+    for (ConnectionId id = 0; id < 64; ++id) {
+      entries.push_back(draw_entry(random, {.connection_id = ~id, .session_id = 7}));
+      if (random() % 2 == 0) entries.back().account.clear();
+    }
+    model.write_batch(1, entries, {});
+    connect_writer().write_batch(1, entries, {});
+    const LedgerContents contents = read_stopped_ledgers({location_});
+    for (const auto& [key, history] : model.get_contents()) {
+      ASSERT_EQ(contents.at(key).get_latest_entry(), history.get_latest_entry());
+    }
+  }
+}
+
+TEST_P(SqlArchiveTest, HandoverWithoutAnAccountKeepsThatOfItsConnection) {
+  LedgerEntry handover = make_entry(make_gateway_record(20), RecordOrigin::handover, kFirstMinute + 1min);
+  handover.account.clear();
+  connect_writer().write_batch(1, {make_entry(make_gateway_record(10), RecordOrigin::live)}, {});
+  connect_writer().write_batch(2, {handover}, {});
+  EXPECT_EQ(query_totals({.account = "acme"}).sent, make_traffic(20));
+  EXPECT_EQ(query_totals({.account = ""}), LedgerTotals{});
+  execute_sql("UPDATE ledger_connections SET account = 'acmd'");
+  connect_writer().write_batch(3, {handover}, {});
+  EXPECT_THROW(std::ignore = query_totals({}), ArchiveError);
+}
+
 TEST_P(SqlArchiveTest, ChangedMinuteIsDetected) {
   write_connection(kIdentity, "acme");
   const auto minute = (kFirstMinute + 4min).time_since_epoch().count();

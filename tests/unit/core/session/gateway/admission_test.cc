@@ -148,14 +148,13 @@ TEST_F(AdmissionTest, ConnectionKeepsTheAccountThatARenewalOmits) {
   EXPECT_EQ(gateway_.get_status().sessions.at(0).account, "acme");
 }
 
-/// The status shows the account under which the connection stores the records that it hands over.
-TEST_F(AdmissionTest, KnownBugReconnectionLosesTheAccountThatARenewalOmits) {
+TEST_F(AdmissionTest, StatusKeepsTheAccountAfterTheDesktopReconnectsWithoutIt) {
   TestSession& session = start_session("acme", kFirstVersion);
   session.desktop->renew_token(create_token(Role::desktop, "", kFirstVersion), gateway_.get_time());
   EXPECT_EQ(count_shown_frames(session, session), 200U);
   gateway_.reset_stream(session.desktop_peer.stream_id);
   EXPECT_GT(count_shown_frames(session, session), 0U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gateway_.get_status().sessions.at(0).account, "acme"), "acme");
+  EXPECT_EQ(gateway_.get_status().sessions.at(0).account, "acme");
 }
 
 TEST_F(AdmissionTest, KnownBugOfflineTokenFromAfterAMissedEndJoinsTheEndedSession) {
