@@ -13,7 +13,8 @@ another store has an entry within a span, or a better one before it, the caller 
 result stays exact.
 Requests for minutes start with 64 connections and grow, so that none reaches the call's timeout.
 
-**Cost.** A peer still decodes every later minute, so the query stays much slower than with 0.2.0: 40 s in a barely optimized
-build on a loaded machine. Its memory peaks at 63 MB instead of 490 MB.
+**Cost.** A peer still decodes every later minute, so the query stays slower than with 0.2.0: 40 s in a barely optimized
+build on a loaded machine. A release build takes 0.95 to 1.01 s for five minutes of 2,250 sessions of 8 hours, in three SQLite
+archives with peer calls within one process. Its memory peaks at 63 MB instead of 490 MB.
 
 **Test.** `FleetLedgerTest.EntriesAfterTheRangeDoNotCountTowardTheLimit` and `OmittedEntriesChangeNoRange`.

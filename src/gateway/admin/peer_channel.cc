@@ -153,9 +153,12 @@ Duration choose_reply_timeout(const PeerRequest& request) {
   return std::min(ledger_request->round->archive_timeout + kPeerTimeout, kLedgerReplyTimeout);
 }
 
-PeerReply send_peer_request(PeerMessageStream& stream, const PeerRequest& request) {
+PeerReply send_peer_request(PeerMessageStream& stream, GatewayId peer_id, const PeerRequest& request) {
   stream.send_message(request);
   auto reply = stream.receive_message<PeerReply>(choose_reply_timeout(request));
+  if (reply.gateway_id && *reply.gateway_id != peer_id) {
+    throw std::runtime_error(describe_wrong_callee(peer_id, *reply.gateway_id));
+  }
   if (!reply.error.empty()) throw PeerReplyError(reply.error);
   return reply;
 }
@@ -165,7 +168,7 @@ PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey>
   const Duration timeout = std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout : kPeerTimeout;
   TlsConnection connection = connect_to_peer(peer, file_keys, timeout);
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
-  return send_peer_request(stream, request);
+  return send_peer_request(stream, peer.addresses.gateway_id, request);
 }
 
 /// Release 0.2.0 names itself only in its status documents.
@@ -193,7 +196,9 @@ PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_ke
 PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy) {
   TlsConnection connection = connect_to_peer(peer, list_file_keys(policy), kPeerTimeout);
   const auto stream = std::make_shared<PeerMessageStream>(std::move(connection.socket), connection.secrets);
-  return [stream](const PeerRequest& request) { return send_peer_request(*stream, request); };
+  return [stream, id = peer.addresses.gateway_id](const PeerRequest& request) {
+    return send_peer_request(*stream, id, request);
+  };
 }
 
 PeerServer::PeerServer(const std::string& bind_address, GatewayId gateway_id, const PolicyStore& policy,

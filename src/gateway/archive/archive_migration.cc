@@ -67,12 +67,35 @@ bool has_recent_marker(SqlArchive& target, std::uint64_t marker_id, const UsedAr
   return markers.contains(marker_id) && count_epoch_minutes(markers.at(marker_id)) >= source.log_start_minute;
 }
 
+/// Returns whether `target` has the stop or a later run of each gateway that had stopped in `source`.
+bool has_stopped_runs(SqlArchive& target, const UsedArchive& source) {
+  ProgressByGateway progress = target.read_progress();
+  return std::ranges::all_of(source.stopped_runs, [&](const GatewayRun& run) {
+    const UploadProgress& row = progress[run.gateway_id];
+    return std::pair(row.run_number, row.is_stopped) >= std::pair(run.run_number, true);
+  });
+}
+
 bool has_more_uploads(const UsedArchive& source, SqlArchive& target) {
   DailyUploadCounts target_counts = target.count_daily_uploads();
   return std::ranges::any_of(SqlArchive(source.location, {}).count_daily_uploads(), [&](const auto& item) {
     return count_epoch_minutes(item.first.second) >= source.comparison_start_minute &&
            item.second > target_counts[item.first];
   });
+}
+
+/// Returns the log files in `source` that may have grown since `target` was copied from it, after `marker_minute`.
+std::vector<std::pair<GatewayId, MinuteRange>> list_later_uploads(SqlArchive& source, SqlArchive& target,
+                                                                  Minute marker_minute) {
+  std::vector<std::pair<GatewayId, MinuteRange>> uploads;
+  const ProgressByGateway progress = target.read_progress();
+  for (const auto& [id, segment_range] : source.read_segment_ranges()) {
+    const Minute start = progress.contains(id) ? std::min(marker_minute, progress.at(id).end_minute) : marker_minute;
+    for (const auto& [segment_id, watermark] : source.read_watermarks(id)) {
+      if (watermark.minutes.end >= start) uploads.emplace_back(id, watermark.minutes);
+    }
+  }
+  return uploads;
 }
 
 bool is_copy_needed(const UsedArchive& source, std::uint64_t marker_id, const std::string& target_location,
@@ -154,11 +177,20 @@ Duration ArchiveMigration::run_step() {
   return delay;
 }
 
+void ArchiveMigration::run_final_step() {
+  next_marker_time_ = Timestamp::min();
+  if (is_postgres_uri(config_.archive)) std::ignore = run_step();
+}
+
 bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
   if (!is_postgres_uri(source.location) || is_cancelled_()) return false;
   if (is_list_deleted()) return true;
-  // A failed database may be replaced by an empty one, or by the previous SQLite file.
-  return !progress_ && (!source.has_older_history || has_recent_marker(*connect_archive(), pending_.marker_id, source));
+  if (progress_ || source.is_copy_started) return false;
+  // A failed database may be replaced by an empty one, by a standby, or by the previous SQLite file.
+  if (!source.is_shared && !source.has_older_history) return true;
+  if (source.is_shared && !is_postgres_uri(config_.archive)) return false;
+  const std::shared_ptr<SqlArchive> target = connect_archive();
+  return has_recent_marker(*target, pending_.marker_id, source) && has_stopped_runs(*target, source);
 }
 
 void ArchiveMigration::migrate_last_archive() {
@@ -184,13 +216,16 @@ void ArchiveMigration::migrate_last_archive() {
 
 bool ArchiveMigration::copy_batch(UsedArchive& source) {
   std::shared_ptr<SqlArchive> target = connect_archive();
-  if (!progress_ && !is_copy_needed(source, pending_.marker_id, config_.archive, [&] { return target; })) return false;
+  if (progress_ ? progress_->later_uploads.has_value()
+                : !is_copy_needed(source, pending_.marker_id, config_.archive, [&] { return target; })) {
+    return is_postgres_uri(source.location) && copy_later_uploads(source, *target);
+  }
   if (source.comparison_start_minute) {
     source.comparison_start_minute.reset();  // The list is saved first, because a partial copy changes the counts.
     return true;
   }
   SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
-  if (!progress_) progress_ = CopyProgress{archive.read_markers()};
+  if (!progress_) progress_ = CopyProgress{archive.read_markers(), archive.read_progress()};
   // These come first, so that the target never has a late handover without the key that excludes it.
   if (target->copy_expired_keys(archive, progress_->last_expired_key)) return true;
   if (const MinuteRowBatch batch = archive.read_minute_rows(progress_->last_minute_key); batch.last_key) {
@@ -203,8 +238,41 @@ bool ArchiveMigration::copy_batch(UsedArchive& source) {
     throw ArchiveError(
         fmt::format("{} of its rows are damaged, and all others are copied", progress_->damaged_row_count));
   }
-  target->write_markers(progress_->markers);  // Other gateways of a shared source then need no copy.
+  finish_copy(*progress_, *target);
   return false;
+}
+
+bool ArchiveMigration::copy_later_uploads(UsedArchive& source, SqlArchive& target) {
+  SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
+  if (!progress_) {
+    if (!archive.had_schema() || archive.read_identity() == target.read_identity()) return false;
+    CopyProgress progress{archive.read_markers(), archive.read_progress()};
+    HistoryMarkers target_markers = target.read_markers();
+    // The gateway of a new marker may have copied an archive of its own, which no watermark covers.
+    std::erase_if(progress.markers, [&](const auto& item) { return !target_markers.contains(item.first); });
+    progress.later_uploads = list_later_uploads(archive, target, target_markers[pending_.marker_id]);
+    progress_ = std::move(progress);
+    source.is_copy_started = true;
+    return true;
+  }
+  auto& uploads = progress_->later_uploads.value();
+  if (uploads.empty()) {
+    finish_copy(*progress_, target);
+    return false;
+  }
+  const auto [uploader_id, minutes] = uploads.back();
+  const std::vector<LedgerEntry> entries = archive.read_uploaded_entries(uploader_id, minutes);
+  target.write_batch(uploader_id, entries, {});
+  uploads.pop_back();
+  return true;
+}
+
+void ArchiveMigration::finish_copy(const CopyProgress& progress, SqlArchive& target) const {
+  // A gateway that is down cannot record its progress in the target.
+  for (const auto& [id, row] : progress.upload_progress) {
+    if (id != config_.gateway_id && row.end_minute > Minute{}) target.add_copied_progress(id, row);
+  }
+  target.write_markers(progress.markers);  // Other gateways of a shared source then need no whole copy.
 }
 
 void ArchiveMigration::write_marker() {
@@ -215,9 +283,16 @@ void ArchiveMigration::write_marker() {
   if (!has_pending_copy()) archive->write_markers({{pending_.marker_id, floor_to_minute(wall_time)}});
   if (is_postgres_uri(config_.archive)) {
     const Minute log_start = floor_to_minute(wall_time + (2 * kMarkerInterval) - config_.log_retention);
+    const ProgressByGateway progress = archive->read_progress();
     current_ = {.location = config_.archive,
                 .log_start_minute = count_epoch_minutes(log_start),
-                .has_older_history = archive->has_upload_before(config_.gateway_id.value(), log_start)};
+                .has_older_history = archive->has_upload_before(config_.gateway_id.value(), log_start),
+                .is_shared = archive->read_markers().size() > 1 ||
+                             std::ranges::any_of(archive->read_segment_ranges(),
+                                                 [&](const auto& item) { return item.first != config_.gateway_id; })};
+    for (const auto& [id, row] : progress) {
+      if (row.is_stopped && id != config_.gateway_id) current_->stopped_runs.push_back({id, row.run_number});
+    }
   }
   next_marker_time_ = now + kMarkerInterval;
 }
@@ -242,7 +317,8 @@ void check_archive_migration(const MigrationConfig& config) {
   }
   for (const UsedArchive& source : list.archives) {
     if (source.location == normalize_archive_location(config.archive) ||
-        !is_copy_needed(source, list.marker_id, config.archive, connect_target)) {
+        (!source.is_copy_started && !is_copy_needed(source, list.marker_id, config.archive, connect_target) &&
+         (source.stopped_runs.empty() || has_stopped_runs(*connect_target(), source)))) {
       continue;
     }
     throw ArchiveError(fmt::format(

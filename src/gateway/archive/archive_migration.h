@@ -3,14 +3,16 @@
 // An archive holds history that has expired from the log. The data directory therefore lists the archives that its
 // gateway has used, and after a change of `archive` the gateway copies them into the new one.
 //
-// A new URI often names the same database, a promoted standby or a restored dump, none of which needs a copy. The
-// gateway recognizes them by its marker: a row with a random id and a minute, up to which the archive has its history.
+// A new URI often names the same database, a promoted standby or a restored dump, none of which needs a whole copy.
+// The gateway recognizes them by its marker: a row with a random id and a minute, up to which the archive has its
+// history. It copies only the later uploads, whose gateways may have been retired since.
 
 #include <atomic>
 #include <filesystem>
 
 #include "core/ledger/error_tracker.h"
 #include "gateway/archive/archive_discovery.h"
+#include "gateway/archive/ledger_store.h"
 
 namespace vuora {
 
@@ -31,6 +33,9 @@ struct UsedArchive {
   /// Set for a file from discover_sqlite_archives, which may be a mere backup. Earlier history has expired.
   std::optional<std::int64_t> comparison_start_minute;
   bool has_older_history = false;  // Whether the gateway has uploaded an entry before `log_start_minute`.
+  bool is_shared = false;          // Whether it has records of another gateway, which may have been retired since.
+  bool is_copy_started = false;    // Of the uploads after the target's marker.
+  std::vector<GatewayRun> stopped_runs;  // Of other gateways, which may never upload their log again.
 
   bool operator==(const UsedArchive&) const = default;
 };
@@ -51,6 +56,8 @@ class ArchiveMigration {
 
   /// Copies one batch, renews the marker and saves the list, as far as needed. Returns the delay until the next call.
   [[nodiscard]] Duration run_step();
+  /// Saves the current state of the archive in the list, because the next process may find it unreachable.
+  void run_final_step();
   /// These three are thread-safe. Every writer of the ledger's tables must connect this way, because the first
   /// connection compares the archive with ArchiveList::unlocated_archive.
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const;
@@ -61,10 +68,13 @@ class ArchiveMigration {
   enum class SearchState : std::uint8_t { unchecked, missing, complete };
 
   struct CopyProgress {
-    HistoryMarkers markers;  // Of the source when the copy started.
+    HistoryMarkers markers;  // Of the source when the copy started, as is the next.
+    ProgressByGateway upload_progress;
     std::optional<ConnectionKey> last_expired_key;
     std::optional<MinuteRowKey> last_minute_key;
     std::size_t damaged_row_count = 0;
+    /// Set if the target lacks only these uploads.
+    std::optional<std::vector<std::pair<GatewayId, MinuteRange>>> later_uploads;
   };
 
   [[nodiscard]] bool is_list_deleted() const;
@@ -73,6 +83,8 @@ class ArchiveMigration {
   void migrate_last_archive();
   /// Returns false if nothing remains to be copied.
   bool copy_batch(UsedArchive& source);
+  bool copy_later_uploads(UsedArchive& source, SqlArchive& target);
+  void finish_copy(const CopyProgress& progress, SqlArchive& target) const;
   void write_marker();
   void save_list();
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "gateway/archive/upload_progress.h"
+
 namespace vuora {
 namespace {
 
@@ -44,34 +46,20 @@ std::map<GatewayId, WatermarkSizes> ArchiveReader::read_watermark_sizes() {
 }
 
 bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes, std::uint64_t run_number, WallTime now) {
-  const ProgressByGateway progress_by_gateway = read_upload_progress(*connection_, schema_);
+  const ProgressByGateway progress_by_gateway = read_upload_progress(*connection_, schema_, gateway_id);
   if (!progress_by_gateway.contains(gateway_id)) {
     // Releases up to 0.2.0 upload without recording their progress, and announce no run.
     return run_number == 0 && read_watermark_sizes().contains(gateway_id) &&
-           !has_unfinished_connection(gateway_id, minutes);
+           !has_unfinished_connection(*connection_, gateway_id, minutes);
   }
   const UploadProgress& progress = progress_by_gateway.at(gateway_id);
   // A gateway whose clock was ahead may have logged earlier minutes after its correction.
   if (minutes.end <= progress.end_minute && progress.end_minute <= floor_to_minute(now) + kMaxProgressClockLead)
     return true;
+  if (!progress.is_stopped || progress.run_number < run_number) return false;
   // A gateway may also have run again without reaching this archive or a peer.
-  return progress.is_stopped && progress.run_number >= run_number &&
-         !has_unfinished_connection(gateway_id, {std::max(minutes.start, progress.end_minute), minutes.end});
-}
-
-bool ArchiveReader::has_unfinished_connection(GatewayId gateway_id, MinuteRange minutes) {
-  bool is_open = false;
-  std::set<ConnectionKey> handover_keys;
-  select_matching_rows(kConnectionColumns, {.gateway_id = gateway_id, .minutes = minutes}, {}, [&](const SqlRow& row) {
-    const LedgerEntry entry = decode_connection(row);
-    is_open = is_open || (entry.gateway && entry.gateway->origin == RecordOrigin::live);
-    if (entry.is_handover()) handover_keys.insert(entry.get_key());
-  });
-  if (is_open || handover_keys.empty()) return is_open;
-  connection_->execute_statement("SELECT session_id, connection_id FROM ledger_uploads WHERE uploader_id = ?",
-                                 encode_row(gateway_id),
-                                 [&](const SqlRow& row) { handover_keys.erase(decode_connection_key(row, 0)); });
-  return !handover_keys.empty();
+  const std::uint64_t digest = compute_unfinished_digest(*connection_, gateway_id, progress.end_minute);
+  return digest == 0 || digest == progress.unfinished_digest;
 }
 
 void ArchiveReader::select_matching_rows(std::string_view columns, const LedgerFilter& filter,

@@ -41,8 +41,6 @@ class ArchiveReader {
   void verify_minute_bounds(std::span<const ConnectionKey> keys);
   /// Adds every archived entry to each of `contents`, merges those before `start`, and visits the result.
   void visit_all_minutes(LedgerContents contents, Minute start, const HistoryVisitor& visit_history);
-  /// Returns whether a connection of `gateway_id` within `minutes` is open, or is known only from other gateways.
-  [[nodiscard]] bool has_unfinished_connection(GatewayId gateway_id, MinuteRange minutes);
 
   std::unique_ptr<SqlConnection> connection_;
   ArchiveSchema schema_;

@@ -45,10 +45,12 @@ constexpr std::array kIndexes{
 };
 
 /// `ledger_expired` has the keys of deleted connections, with the retention's limit at that time.
-/// `ledger_stops` has the run in which a gateway last stopped, and `ledger_markers` the markers of ArchiveMigration.
+/// `ledger_stops` has the state at each gateway's last stop, and `ledger_markers` the markers of ArchiveMigration.
 constexpr std::array kAddedTables{
-    "ledger_progress (uploader_id BIGINT PRIMARY KEY, end_minute BIGINT NOT NULL, is_stopped BIGINT NOT NULL)",
-    "ledger_stops (uploader_id BIGINT PRIMARY KEY, run_number BIGINT NOT NULL)",
+    R"(ledger_progress (
+         uploader_id BIGINT PRIMARY KEY, end_minute BIGINT NOT NULL, is_stopped BIGINT NOT NULL,
+         run_number BIGINT NOT NULL))",
+    "ledger_stops (uploader_id BIGINT PRIMARY KEY, unfinished_digest BIGINT NOT NULL, uploaded_size BIGINT NOT NULL)",
     "ledger_markers (marker_id BIGINT PRIMARY KEY, minute BIGINT NOT NULL)",
     R"(ledger_expired (
          session_id BIGINT, connection_id BIGINT, expiry_minute BIGINT NOT NULL,
@@ -165,19 +167,6 @@ void create_archive_schema(SqlConnection& connection) {
   }
   for (const char* index : kAddedIndexes) execute_sql(fmt::format("CREATE INDEX IF NOT EXISTS {}", index));
   execute_sql("COMMIT");
-}
-
-ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema) {
-  ProgressByGateway progress;
-  if (schema != ArchiveSchema::current) return progress;
-  connection.execute_statement(
-      R"(SELECT uploader_id, end_minute, is_stopped, COALESCE(run_number, 0)
-         FROM ledger_progress LEFT JOIN ledger_stops USING (uploader_id))",
-      {}, [&](const SqlRow& row) {
-        progress[static_cast<GatewayId>(row.get_integer(0))] = {decode_minute(row, 1), row.get_integer(2) != 0,
-                                                                static_cast<std::uint64_t>(row.get_integer(3))};
-      });
-  return progress;
 }
 
 std::string repeat_list_item(std::string_view item, std::size_t count) {

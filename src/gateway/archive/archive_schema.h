@@ -2,8 +2,6 @@
 
 // The archive's tables, and the encoding of their columns.
 
-#include <map>
-
 #include "core/ledger/ledger_entry.h"
 #include "gateway/archive/sql_connection.h"
 
@@ -18,22 +16,11 @@ inline constexpr std::size_t kRecordTrailerSize = 5;
 /// It is `restricted` for a writer that may neither create nor write those tables, and does without them.
 enum class ArchiveSchema : std::uint8_t { absent, initial, restricted, current };
 
-/// A row of `ledger_progress`. The archive has all of the gateway's entries before `end_minute`, and the rest too if
-/// the gateway `is_stopped` and has had no run after `run_number`.
-struct UploadProgress {
-  Minute end_minute;
-  bool is_stopped = false;
-  std::uint64_t run_number = 0;  // In `ledger_stops`.
-};
-
-using ProgressByGateway = std::map<GatewayId, UploadProgress>;
-
 /// Both throw ArchiveError if a later release created the tables.
 [[nodiscard]] ArchiveSchema read_archive_schema(SqlConnection& connection, bool is_writer = false);
 [[nodiscard]] bool has_archive_schema(SqlConnection& connection);
 /// Creates the missing tables. Several gateways may call this at once.
 void create_archive_schema(SqlConnection& connection);
-[[nodiscard]] ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema);
 
 [[nodiscard]] inline SqlValue encode_column(ByteVector bytes) { return bytes; }
 /// Ids of 2^63 and above are stored as negative numbers.

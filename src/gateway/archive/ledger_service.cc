@@ -247,6 +247,7 @@ LedgerService::~LedgerService() {
   }
   components_->progress_thread = {};
   components_->write_progress(true);
+  components_->migration.run_final_step();
   components_->clock_thread = {};
   components_->save_state(components_->clock.read_time());
   components_->log_health_changes(get_monotonic_time());

@@ -27,6 +27,16 @@ SqlValues encode_connection_row(const LedgerEntry& latest, Minute first_minute) 
                     latest.get_minute(), encode_record_with_account(latest), latest.client);
 }
 
+SqlValues encode_progress_row(GatewayId uploader_id, const UploadProgress& progress) {
+  return encode_row(uploader_id, progress.end_minute, progress.is_stopped ? 1U : 0U, progress.run_number);
+}
+
+std::string format_progress_update(std::string_view end_minute_table) {
+  return fmt::format(R"((uploader_id) DO UPDATE SET
+                        end_minute = {}.end_minute, is_stopped = excluded.is_stopped, run_number = excluded.run_number)",
+                     end_minute_table);
+}
+
 }  // namespace
 
 SqlArchive::SqlArchive(const std::string& location, const SqlOptions& options)
@@ -65,18 +75,36 @@ Watermarks SqlArchive::read_watermarks(GatewayId uploader_id) {
   return watermarks;
 }
 
-void SqlArchive::write_progress(GatewayId uploader_id, std::optional<UploadProgress> progress) {
+void SqlArchive::write_progress(GatewayId uploader_id, UploadProgress progress) {
   if (is_restricted()) return;
   connection_->begin_write_transaction();
-  const UploadProgress row = progress.value_or(UploadProgress{});
-  insert_rows("ledger_progress", {encode_row(uploader_id, row.end_minute, row.is_stopped ? 1U : 0U)},
-              fmt::format("(uploader_id) DO UPDATE SET end_minute = {}.end_minute, is_stopped = excluded.is_stopped",
-                          progress ? "excluded" : "existing"));
-  if (row.is_stopped) {
-    insert_rows("ledger_stops", {encode_row(uploader_id, row.run_number)},
-                "(uploader_id) DO UPDATE SET run_number = excluded.run_number");
+  insert_rows("ledger_progress", {encode_progress_row(uploader_id, progress)},
+              format_progress_update(progress.end_minute == Minute{} ? "existing" : "excluded"));
+  if (progress.is_stopped) {
+    progress.unfinished_digest = compute_unfinished_digest(*connection_, uploader_id, progress.end_minute);
+    write_stop(uploader_id, progress);
   }
   execute_sql("COMMIT");
+}
+
+void SqlArchive::add_copied_progress(GatewayId uploader_id, const UploadProgress& progress) {
+  if (is_restricted()) return;
+  connection_->begin_write_transaction();
+  const std::string conflict_action = format_progress_update("excluded") + R"(
+      WHERE (excluded.run_number, excluded.is_stopped, excluded.end_minute) >
+            (existing.run_number, existing.is_stopped, existing.end_minute) RETURNING uploader_id)";
+  bool is_written = false;
+  insert_rows("ledger_progress", {encode_progress_row(uploader_id, progress)}, conflict_action,
+              [&](const SqlRow&) { is_written = true; });
+  if (is_written && progress.is_stopped) write_stop(uploader_id, progress);
+  execute_sql("COMMIT");
+}
+
+void SqlArchive::write_stop(GatewayId uploader_id, const UploadProgress& progress) {
+  const std::uint64_t uploaded_size = read_uploaded_size(*connection_, uploader_id);
+  insert_rows("ledger_stops", {encode_row(uploader_id, progress.unfinished_digest, uploaded_size)},
+              R"((uploader_id) DO UPDATE SET
+                 unfinished_digest = excluded.unfinished_digest, uploaded_size = excluded.uploaded_size)");
 }
 
 std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
@@ -113,7 +141,7 @@ void SqlArchive::write_dependent_batch(GatewayId uploader_id, const std::vector<
   lock_watermarks(uploader_id, required_sizes);
   // After a wipe, watermarks without this row would read as those of release 0.2.0, which records no progress.
   if (!is_restricted() && std::ranges::any_of(required_sizes, [](const auto& item) { return item.second == 0; })) {
-    insert_rows("ledger_progress", {encode_row(uploader_id, Minute{}, 0U)}, "DO NOTHING");
+    insert_rows("ledger_progress", {encode_progress_row(uploader_id, {})}, "DO NOTHING");
   }
   for (const auto& [id, watermark] : watermarks) {
     const auto segment_id = static_cast<std::uint64_t>(id.time_since_epoch().count());

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/ledger/archive.h"
-#include "gateway/archive/archive_schema.h"
+#include "gateway/archive/upload_progress.h"
 
 namespace vuora {
 
@@ -43,8 +43,10 @@ class SqlArchive final : public Archive {
   /// See SqlConnection::read_identity.
   [[nodiscard]] std::string read_identity() { return connection_->read_identity(); }
   [[nodiscard]] ProgressByGateway read_progress() { return read_upload_progress(*connection_, schema_); }
-  /// Without `progress`, it keeps the previous `end_minute` and clears `is_stopped`.
-  void write_progress(GatewayId uploader_id, std::optional<UploadProgress> progress);
+  /// The default `progress.end_minute` keeps the previous one.
+  void write_progress(GatewayId uploader_id, UploadProgress progress);
+  /// Adds the progress that another archive had before all of its rows were copied, unless this one's is later.
+  void add_copied_progress(GatewayId uploader_id, const UploadProgress& progress);
 
   /// Deletes a bounded number of the ended connections whose last entry is before `end`. Returns false if there were
   /// none. The optional `visit_keys` gets their keys before the deletion.
@@ -75,6 +77,7 @@ class SqlArchive final : public Archive {
   /// Locks the watermarks until the transaction ends. Throws ArchiveError if one is smaller than required.
   void lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes);
   [[nodiscard]] std::vector<ConnectionKey> find_ended_connections(Minute end);
+  void write_stop(GatewayId uploader_id, const UploadProgress& progress);
   void insert_expired_keys(std::span<const ConnectionKey> keys, Minute end);
   void write_connections(const LedgerContents& contents);
   void write_minutes(GatewayId uploader_id, const LedgerContents& contents);

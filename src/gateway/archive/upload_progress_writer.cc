@@ -21,13 +21,13 @@ Duration draw_progress_delay(Duration mean) { return (mean / 2) + generate_rando
 Duration UploadProgressWriter::write_progress(Minute current_minute, const LedgerHealth& health, bool has_pending_copy,
                                               bool is_stopping) {
   const bool is_upload_pending =
-      !health.archive.current_error.empty() || (has_written_ && health.archive_backlog_bytes > 0);
+      has_written_ && (!health.archive.current_error.empty() || health.archive_backlog_bytes > 0);
   if (is_upload_pending && !is_stopping) return draw_progress_delay(kProgressRetryInterval);
   try {
     const std::shared_ptr<SqlArchive> archive = connect_archive_();
     // Reading the log can block, and the previous process's stop must not outlast that.
     if (!has_written_ && !is_stopping) {
-      archive->write_progress(gateway_id_, std::nullopt);
+      archive->write_progress(gateway_id_, {.run_number = run_number_});
       if (archive->is_restricted()) {
         spdlog::warn(
             "the archive's role lacks CREATE on its schema or INSERT on a ledger table, so ledger queries will fail "
@@ -36,9 +36,8 @@ Duration UploadProgressWriter::write_progress(Minute current_minute, const Ledge
     } else {
       const bool is_complete = !has_pending_copy && health.unsaved_entry_count == 0 &&
                                health.archive.current_error.empty() && is_log_archived(*archive);
-      archive->write_progress(gateway_id_, is_complete
-                                               ? std::optional(UploadProgress{current_minute, is_stopping, run_number_})
-                                               : std::nullopt);
+      archive->write_progress(gateway_id_, is_complete ? UploadProgress{current_minute, is_stopping, run_number_}
+                                                       : UploadProgress{.run_number = run_number_});
     }
     has_written_ = true;
     std::string identity = is_stopping ? "" : archive->read_identity();

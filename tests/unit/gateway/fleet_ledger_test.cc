@@ -382,6 +382,39 @@ TEST(FleetLedgerTest, KnownBugRunThatReachedNeitherTheArchiveNorAPeerIsOmitted) 
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError), "throws nothing");
 }
 
+// Release 0.2.0 neither clears the stop nor announces its run.
+TEST(FleetLedgerTest, UploadAfterARollbackInvalidatesTheStop) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute, true});
+  fleet.write_log(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, true);
+  EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError);
+  EXPECT_NO_THROW(std::ignore = fleet.query_sent(0, {.minutes = {.end = kFirstMinute}}));
+}
+
+TEST(FleetLedgerTest, OpenConnectionOfAnUnreachableLegacyPeerIsAGapInLaterRanges) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  fleet.write_log(1, make_steady_entries(1), true);
+  EXPECT_THROW(std::ignore = fleet.query_sent(0, {.minutes = {kFirstMinute + 1min}}), StorageError);
+  EXPECT_NO_THROW(std::ignore = fleet.query_sent(0, {.minutes = {.end = kFirstMinute}}));
+}
+
+TEST(FleetLedgerTest, StopCoversTheConnectionsThatAnEarlierRunLeftUnfinished) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  const auto upload_handover = [&](ConnectionId id) {
+    const GatewayRecord record = make_closed_record(5, {.connection_id = id, .session_id = 8, .gateway_id = 1});
+    fleet.write_log(2, {make_entry(record, RecordOrigin::handover)}, true);
+  };
+  fleet.write_log(1, make_steady_entries(1), true);
+  upload_handover(1);
+  fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute, true});
+  EXPECT_EQ(fleet.query_sent(0), make_traffic(6));
+  upload_handover(2);
+  EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError);
+}
+
 TEST(FleetLedgerTest, PartlyRefilledArchiveDoesNotCoverAGateway) {
   StoredFleet fleet({0, 0, 0});
   fleet.get_host(1).is_reachable = false;
@@ -415,7 +448,7 @@ TEST(FleetLedgerTest, UnreachableGatewayIsAGapUnlessTheArchiveCoversIt) {
 
   fleet.connect_writer(1).write_progress(1, UploadProgress{kFirstMinute + 1min, true});
   EXPECT_EQ(fleet.query_sent(0), make_traffic(10));
-  fleet.connect_writer(1).write_progress(1, std::nullopt);
+  fleet.connect_writer(1).write_progress(1, {});
   EXPECT_EQ(fleet.query_sent(0, {.minutes = {.end = kFirstMinute + 1min}}), make_traffic(10));
   expect_gap({.minutes = {.end = kFirstMinute + 2min}});
 

@@ -30,6 +30,9 @@ class PeerChannelTest : public testing::Test {
   void expect_wrong_callee(const SocketAddress& address, const PeerRequest& request) {
     EXPECT_THAT([&] { call_peer(create_member(0, address), keys, request); },
                 testing::ThrowsMessage<std::runtime_error>("gateway 3 answers at the peer address of gateway 0"));
+    // That error would mean that gateway 0 is running.
+    EXPECT_THAT([&] { call_peer(create_member(0, address), keys, request); },
+                testing::Not(testing::Throws<PeerReplyError>()));
   }
 
   TemporaryDirectory directory;

@@ -129,6 +129,22 @@ TEST_F(ArchiveMigrationTest, StopDuringTheCopyDoesNotCoverTheGateway) {
   }
 }
 
+TEST_F(ArchiveMigrationTest, CopyCoversOnlyTheGatewaysThatHaveNotRunSinceTheirStop) {
+  SqlArchive source(source_, {});
+  for (const GatewayId id : {1, 2, 3, 4}) {
+    source.write_batch(id, {}, {{SegmentId{1s}, {.size = 5}}});
+    source.write_progress(id, UploadProgress{kFirstMinute, true, 7});
+  }
+  source.write_batch(3, {}, {{SegmentId{2s}, {.size = 5}}});
+  SqlArchive(target_, {.is_writer = true}).write_progress(4, {.run_number = 8});
+  for (const int step_count : {1, 10}) {
+    run_migration(target_, step_count);
+    for (const GatewayId id : {1, 2, 3, 4}) {
+      EXPECT_EQ(ArchiveReader(target_, {}).covers_gateway(id, {}, 7, kFirstMinute), id == 2 && step_count == 10) << id;
+    }
+  }
+}
+
 TEST_F(ArchiveMigrationTest, CopiesAFileThatOnlyAnEarlierReleaseHasUsed) {
   remove(list_path_);
   run_migration(target_, 2);
@@ -226,6 +242,44 @@ TEST_F(ArchiveMigrationTest, MistypedUriAndAnotherUriOfTheDatabaseNeedNoCopy) {
   // A dump that is older than the log does need one.
   open_sql_connection(other_uri, {})->execute_statement("UPDATE ledger_markers SET minute = minute - 50000", {}, {});
   expect_refusal(postgres.get_uri());
+}
+
+TEST_F(ArchiveMigrationTest, CopiesWhatARetiredGatewayUploadedAfterTheDatabaseWasCopied) {
+  const TestPostgres postgres;
+  std::filesystem::remove(source_);
+  ASSERT_EQ(run_migration(postgres.get_uri()), "");
+  SqlArchive(postgres.get_uri(), {}).write_progress(2, UploadProgress{kFirstMinute, false, 7});
+  open_sql_connection(postgres.get_uri(), {})->execute_statement("CREATE DATABASE copy TEMPLATE postgres", {}, {});
+  const std::string copy_uri = postgres.get_uri() + "&dbname=copy";
+  SqlArchive source(postgres.get_uri(), {});
+  source.write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final)},
+                     {{SegmentId{1s}, {5, {kFirstMinute, kFirstMinute + 1min}}}});
+  source.write_progress(2, UploadProgress{kFirstMinute, true, 7});
+  start_migration(postgres.get_uri()).run_final_step();
+
+  const auto administrator = open_sql_connection(copy_uri, {});
+  administrator->execute_statement("ALTER DATABASE postgres ALLOW_CONNECTIONS false", {}, {});
+  EXPECT_THAT(run_migration(copy_uri, 1), testing::HasSubstr("cannot copy"));
+  expect_refusal(copy_uri);
+  administrator->execute_statement("ALTER DATABASE postgres ALLOW_CONNECTIONS true", {}, {});
+  EXPECT_EQ(run_migration(copy_uri, 1), "");
+  expect_refusal(copy_uri);
+  EXPECT_EQ(run_migration(copy_uri), "");
+  EXPECT_NO_THROW(check_archive_migration(create_config(copy_uri)));
+  EXPECT_EQ(sum_contents(read_stopped_ledgers({copy_uri})).sent, make_traffic(10));
+  EXPECT_TRUE(ArchiveReader(copy_uri, {}).covers_gateway(2, {}, 7, kFirstMinute));
+}
+
+TEST_F(ArchiveMigrationTest, FailedDatabaseIsNeededIfAnotherGatewayHasUsedIt) {
+  std::filesystem::remove(source_);
+  {
+    const TestPostgres postgres;
+    SqlArchive(postgres.get_uri(), {.is_writer = true})
+        .write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
+    ASSERT_EQ(run_migration(postgres.get_uri()), "");
+  }
+  EXPECT_THAT(run_migration(target_), testing::HasSubstr("cannot copy"));
+  expect_refusal(target_);
 }
 
 TEST_F(ArchiveMigrationTest, FailedDatabaseWithNothingOlderThanTheLogIsNotNeeded) {

@@ -1,0 +1,76 @@
+#include "gateway/archive/upload_progress.h"
+
+#include <fmt/core.h>
+#include <xxhash.h>
+
+#include <set>
+
+namespace vuora {
+namespace {
+
+/// An open connection counts if its last entry is from `open_start` on.
+std::set<ConnectionKey> find_unfinished_connections(SqlConnection& connection, GatewayId gateway_id,
+                                                    MinuteRange minutes, Minute open_start) {
+  std::set<ConnectionKey> open_keys;
+  std::set<ConnectionKey> handover_keys;
+  connection.execute_statement(
+      R"(SELECT last_minute, gateway_record, client_record, account FROM ledger_connections
+         WHERE gateway_id = ? AND last_minute >= ? AND first_minute < ?)",
+      encode_row(gateway_id, open_start, minutes.end), [&](const SqlRow& row) {
+        const LedgerEntry entry = decode_entry(row, view_as_text(row.get_bytes(3)));
+        if (entry.gateway && entry.gateway->origin == RecordOrigin::live) open_keys.insert(entry.get_key());
+        if (entry.is_handover() && entry.get_minute() >= minutes.start) handover_keys.insert(entry.get_key());
+      });
+  if (!handover_keys.empty()) {
+    connection.execute_statement(
+        "SELECT session_id, connection_id FROM ledger_uploads WHERE uploader_id = ?", encode_row(gateway_id),
+        [&](const SqlRow& row) { handover_keys.erase({row.get_integer(0), row.get_integer(1)}); });
+  }
+  open_keys.merge(handover_keys);
+  return open_keys;
+}
+
+}  // namespace
+
+ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema,
+                                       std::optional<GatewayId> gateway_id) {
+  ProgressByGateway progress;
+  if (schema != ArchiveSchema::current) return progress;
+  std::map<GatewayId, std::uint64_t> sizes_at_stop;
+  connection.execute_statement(fmt::format(R"(SELECT uploader_id, end_minute, is_stopped, run_number,
+                            COALESCE(unfinished_digest, 0), COALESCE(uploaded_size, 0)
+                     FROM ledger_progress LEFT JOIN ledger_stops USING (uploader_id) WHERE {})",
+                                           gateway_id ? "uploader_id = ?" : "TRUE"),
+                               gateway_id ? encode_row(*gateway_id) : SqlValues{}, [&](const SqlRow& row) {
+                                 const auto id = static_cast<GatewayId>(row.get_integer(0));
+                                 progress[id] = {.end_minute = decode_minute(row, 1),
+                                                 .run_number = static_cast<std::uint64_t>(row.get_integer(3)),
+                                                 .unfinished_digest = static_cast<std::uint64_t>(row.get_integer(4))};
+                                 if (row.get_integer(2) != 0)
+                                   sizes_at_stop[id] = static_cast<std::uint64_t>(row.get_integer(5));
+                               });
+  for (const auto& [id, size] : sizes_at_stop) progress.at(id).is_stopped = read_uploaded_size(connection, id) == size;
+  return progress;
+}
+
+std::uint64_t read_uploaded_size(SqlConnection& connection, GatewayId gateway_id) {
+  std::uint64_t size = 0;
+  connection.execute_statement("SELECT size FROM ledger_watermarks WHERE uploader_id = ?", encode_row(gateway_id),
+                               [&](const SqlRow& row) { size += static_cast<std::uint64_t>(row.get_integer(0)); });
+  return size;
+}
+
+bool has_unfinished_connection(SqlConnection& connection, GatewayId gateway_id, MinuteRange minutes) {
+  return !find_unfinished_connections(connection, gateway_id, minutes, Minute::min()).empty();
+}
+
+std::uint64_t compute_unfinished_digest(SqlConnection& connection, GatewayId gateway_id, Minute start) {
+  std::uint64_t digest = 0;
+  for (const auto& [session_id, connection_id] : find_unfinished_connections(connection, gateway_id, {start}, start)) {
+    const std::string text = fmt::format("{} {}", session_id, connection_id);
+    digest = XXH64(text.data(), text.size(), digest);
+  }
+  return digest;
+}
+
+}  // namespace vuora

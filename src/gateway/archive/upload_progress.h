@@ -1,0 +1,34 @@
+#pragma once
+
+// What an archive shows about a gateway that a query cannot reach.
+
+#include "core/ledger/connection_history.h"
+#include "gateway/archive/archive_schema.h"
+
+namespace vuora {
+
+/// A row of `ledger_progress`. The archive has all of the gateway's entries before `end_minute`, and the rest too if
+/// the gateway `is_stopped` and has had no run after `run_number`.
+struct UploadProgress {
+  Minute end_minute;
+  bool is_stopped = false;
+  std::uint64_t run_number = 0;
+  /// Of the connections from `end_minute` on that were unfinished at the stop, because an earlier run lost its records.
+  std::uint64_t unfinished_digest = 0;  // In `ledger_stops`.
+};
+
+using ProgressByGateway = std::map<GatewayId, UploadProgress>;
+
+/// Clears `is_stopped` if the gateway has uploaded since, as it does after a rollback to release 0.2.0.
+[[nodiscard]] ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema,
+                                                     std::optional<GatewayId> gateway_id = {});
+/// Returns the sum of the gateway's watermarks.
+[[nodiscard]] std::uint64_t read_uploaded_size(SqlConnection& connection, GatewayId gateway_id);
+
+/// Returns whether a connection of `gateway_id` is open and may have continued into `minutes`, or is within `minutes`
+/// and known only from other gateways.
+[[nodiscard]] bool has_unfinished_connection(SqlConnection& connection, GatewayId gateway_id, MinuteRange minutes);
+/// Returns UploadProgress::unfinished_digest as of now. It is 0 if there is no such connection.
+[[nodiscard]] std::uint64_t compute_unfinished_digest(SqlConnection& connection, GatewayId gateway_id, Minute start);
+
+}  // namespace vuora
