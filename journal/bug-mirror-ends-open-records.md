@@ -1,10 +1,16 @@
-# A mirror that is cut off archives running connections as ended (open)
+# A mirror that was cut off archived running connections as ended
 
 - **Found by:** an independent test of the ledger's mirror.
-- **Symptom:** After the mirror was unreachable for 3 s, `vuora ledger --archive` shows a running connection as `may_lack_tail`,
-  with its datagrams in flight as dropped. By the code, this lasts until the gateway's next upload, within 80 s. The default query is right.
-- **Cause:** `RecordMirror::take_orphaned_entries` marks its copies `interrupted` after 2 s of silence, and they outrank the
+- **Symptom:** After the mirror was unreachable for 3 s, `vuora ledger --archive` showed a running connection as `may_lack_tail`,
+  with its datagrams in flight as dropped, until the gateway's next upload, within 80 s. The default query was right.
+- **Cause:** `RecordMirror::take_orphaned_entries` marks its copies `interrupted` after 2 s of silence, and they outranked the
   gateway's older `live` entries.
-- **Fix:** None, and none was tried. A copy that stays `live` would show a lost host's connections as open for 3 minutes, and
-  retention would never delete it.
-- **Test:** `PeerLedgerTest.KnownBugConnectionStaysOpenAfterItsMirrorWasCutOff`, which is expected to fail.
+- **Fix:** A gateway notices the loss of its mirror after 1 s. It then logs and uploads a new entry of each open connection, as soon as
+  its record differs from every copy that the mirror can have.
+- **Cost:** One entry for each open connection after a mirror's failure, at most every 5 s.
+- **Rejected:** A copy that stays `live` would show a lost host's connections as open for 3 minutes, and retention would never
+  delete it.
+- **Limits:** While a gateway reaches neither its mirror nor the archive, the archive cannot tell it from a lost host. A second
+  failure within 5 s shows until that interval ends.
+- **Tests:** `PeerLedgerTest.ArchivedConnectionStaysOpenAfterItsMirrorWasCutOff`, `.RepeatedMirrorInterruptionsAddOneEntryEveryFiveSeconds`
+  and `LedgerCopiesTest.AnotherGatewayReplacesAFailedMirror`.

@@ -11,18 +11,22 @@ namespace {
 
 /// After every candidate has failed.
 constexpr Duration kMirrorRetryInterval = 500ms;
+/// Half the time after which a mirror logs its entries.
+constexpr Duration kMaxMirrorUpdateGap = 1s;
 
 }  // namespace
 
-MirrorSender::MirrorSender(const Fleet& fleet, const PolicyStore& policy, SlotReader read_slot_entries, MirrorHost host)
+MirrorSender::MirrorSender(const Fleet& fleet, const PolicyStore& policy, SlotReader read_slot_entries,
+                           std::function<void()> handle_interruption, MirrorHost host)
     : fleet_(fleet),
       policy_(policy),
       read_slot_entries_(std::move(read_slot_entries)),
+      handle_interruption_(std::move(handle_interruption)),
       host_(host),
       is_enabled_(host == MirrorHost::other),
-      local_sender_(host == MirrorHost::other
-                        ? std::make_unique<MirrorSender>(fleet, policy, read_slot_entries_, MirrorHost::local)
-                        : nullptr),
+      local_sender_(host == MirrorHost::other ? std::make_unique<MirrorSender>(fleet, policy, read_slot_entries_,
+                                                                               handle_interruption_, MirrorHost::local)
+                                              : nullptr),
       source_(generate_random<std::uint64_t>()),
       thread_("ledger-mirror", [this] {
         const Timestamp next_time = send_update(get_monotonic_time());
@@ -35,8 +39,16 @@ Timestamp MirrorSender::handle_missing_mirror(Timestamp now) {
   return now + kMirrorRetryInterval;
 }
 
+void MirrorSender::report_interruption() {
+  if (std::exchange(update_time_, std::nullopt)) handle_interruption_();
+}
+
 Timestamp MirrorSender::send_update(Timestamp now) {
   if (!is_enabled_) return now + 1h;
+  if (update_time_ && now - *update_time_ >= kMaxMirrorUpdateGap) {
+    report_interruption();
+    source_.request_full_update();
+  }
   std::optional<MirrorUpdate> update;
   if (connection_ || fleet_.get_member_count() > 1) update = source_.create_update(read_slot_entries_(), now);
   if (update && candidates_.empty()) {
@@ -48,6 +60,7 @@ Timestamp MirrorSender::send_update(Timestamp now) {
   }
   if (!update) {
     connection_ = {};
+    update_time_.reset();
     candidates_.clear();
     return now + kMirrorUpdateInterval;
   }
@@ -55,12 +68,14 @@ Timestamp MirrorSender::send_update(Timestamp now) {
   try {
     if (!was_connected) connection_ = open_peer_connection(candidates_.back(), policy_);
     connection_(std::move(*update));
+    update_time_ = now;
     return now + kMirrorUpdateInterval;
   } catch (const std::exception& error) {
     spdlog::debug("cannot mirror the ledger to gateway {}: {}", candidates_.back().addresses.gateway_id, error.what());
     connection_ = {};
     source_.request_full_update();
-    // A healthy peer also closes the connection, to have it authenticated again.
+    report_interruption();
+    // A healthy peer also closes the connection, after a pause of this gateway or a change of the key file.
     if (was_connected && dynamic_cast<const PeerTimeoutError*>(&error) == nullptr) return now;
   }
   candidates_.pop_back();

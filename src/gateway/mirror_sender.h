@@ -14,19 +14,22 @@ class MirrorSender {
 
   enum class MirrorHost : std::uint8_t { other, local };
 
-  /// `read_slot_entries` must be thread-safe.
+  /// Calls `handle_interruption` when a mirror may take this gateway for lost. Both callbacks must be thread-safe.
   MirrorSender(const Fleet& fleet, const PolicyStore& policy, SlotReader read_slot_entries,
-               MirrorHost host = MirrorHost::other);
+               std::function<void()> handle_interruption, MirrorHost host = MirrorHost::other);
 
  private:
   /// Enables `local_sender_`, and returns when to try the candidates again.
   Timestamp handle_missing_mirror(Timestamp now);
+  /// Does nothing unless a mirror has received an update since the last call.
+  void report_interruption();
   /// Returns when to call it again.
   Timestamp send_update(Timestamp now);
 
   const Fleet& fleet_;
   const PolicyStore& policy_;
   SlotReader read_slot_entries_;
+  std::function<void()> handle_interruption_;
   MirrorHost host_;
   std::atomic<bool> is_enabled_;
   // It has its own thread, which a silent host cannot delay. It is never disabled, because its mirror would then log
@@ -35,6 +38,7 @@ class MirrorSender {
   MirrorSource source_;
   std::vector<FleetMember> candidates_;  // The last one is the mirror.
   PeerConnection connection_;
+  std::optional<Timestamp> update_time_;  // Of the last update that `connection_` took.
   PeriodicTask thread_;
 };
 

@@ -83,6 +83,8 @@ void Ledger::store_mirror_update(MirrorUpdate update, Timestamp now) {
   components_->mirror.apply_update(update, now);
 }
 
+void Ledger::handle_mirror_interruption() { components_->collector.request_fresh_entries(); }
+
 std::vector<LedgerEntry> Ledger::read_slot_entries() const { return components_->collector.read_slot_entries(); }
 
 Timestamp Ledger::run_task(LedgerTask task, LedgerTime now) {

@@ -36,6 +36,8 @@ class Ledger {
   [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries, Timestamp now);
   /// Keeps another gateway's entries in memory, and queues them if its updates stop.
   void store_mirror_update(MirrorUpdate update, Timestamp now);
+  /// Replaces the `interrupted` entries that this gateway's mirror logs after its updates have stopped.
+  void handle_mirror_interruption();
   /// Returns the input of MirrorSource::create_update.
   [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
 

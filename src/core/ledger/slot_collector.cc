@@ -10,6 +10,8 @@ namespace {
 /// desktop fails with the gateway.
 constexpr Duration kOpenSnapshotInterval = 1s;
 constexpr std::size_t kCorrectableEntriesPerSlot = 2;
+/// Bounds the growth of the log while mirrors keep failing.
+constexpr Duration kMinEntryRefreshInterval = 5s;
 
 }  // namespace
 
@@ -138,6 +140,7 @@ void SlotCollector::collect_records(LedgerTime now, bool forces_snapshot) {
     handover_record_counts_.clear();
     handed_over_ids_.clear();
   }
+  queue_fresh_entries(now.monotonic);
   if (forces_snapshot || now.monotonic >= next_snapshot_time_) {
     announce_opened_slots(now.monotonic);
     backlog_.set_open_snapshot(read_unretired_entries());
@@ -197,6 +200,23 @@ void SlotCollector::announce_opened_slots(Timestamp now) {
     if (is_announced_[index] || states_[index] != SlotState::open) continue;
     is_announced_[index] = true;
     entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value());
+  }
+  backlog_.append_batch(BatchKind::opened, std::move(entries), now);
+}
+
+void SlotCollector::queue_fresh_entries(Timestamp now) {
+  const bool is_requested = now >= next_refresh_time_ && needs_fresh_entries_.exchange(false);
+  if (!is_requested && stale_versions_.empty()) return;
+  if (is_requested) next_refresh_time_ = now + kMinEntryRefreshInterval;
+  const auto previous_versions = std::exchange(stale_versions_, {});
+  std::vector<LedgerEntry> entries;
+  for (LedgerEntry& entry : read_unretired_entries()) {
+    const GatewayRecord& record = entry.gateway.value().record;
+    const auto previous = previous_versions.find(record.identity.connection_id);
+    const bool is_pending = previous != previous_versions.end();
+    const bool has_changed = is_pending && previous->second != record.version;
+    if (is_requested || (is_pending && !has_changed)) stale_versions_[record.identity.connection_id] = record.version;
+    if (has_changed) entries.push_back(std::move(entry));
   }
   backlog_.append_batch(BatchKind::opened, std::move(entries), now);
 }

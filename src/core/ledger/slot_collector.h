@@ -31,6 +31,9 @@ class SlotCollector final : public LedgerSink {
   /// Queues closed records and the snapshots that are due, and frees the slots whose records are saved.
   void collect_records(LedgerTime now, bool forces_snapshot);
 
+  /// Queues another entry of each open connection once its record has changed, which outranks every copy made so far.
+  void request_fresh_entries() { needs_fresh_entries_ = true; }
+
   /// Returns the entries of the slots that have requested an upload since the last call.
   [[nodiscard]] std::vector<LedgerEntry> take_urgent_entries();
   /// Returns the entry of every used slot.
@@ -60,6 +63,7 @@ class SlotCollector final : public LedgerSink {
   void start_minute(Minute minute);
   /// Queues a first entry of each new connection, without which the archive would call its account's total complete.
   void announce_opened_slots(Timestamp now);
+  void queue_fresh_entries(Timestamp now);
   /// Returns false if the session has exceeded its limit.
   [[nodiscard]] bool charge_handover(SessionId session_id, std::size_t record_count);
   [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
@@ -73,6 +77,7 @@ class SlotCollector final : public LedgerSink {
   std::vector<std::atomic<SlotState>> states_;
   std::vector<std::atomic<bool>> is_upload_requested_;
   std::atomic<bool> has_upload_request_ = false;
+  std::atomic<bool> needs_fresh_entries_ = false;
   std::function<void()> handle_upload_request_;
   decltype(LedgerConfig::copy_urgent_entries) copy_entries_;
   BacklogPreserver preserve_backlog_;
@@ -90,6 +95,8 @@ class SlotCollector final : public LedgerSink {
   std::vector<bool> is_announced_;
   ProcessTotals totals_{0};
   Timestamp next_snapshot_time_;
+  std::map<ConnectionId, std::uint64_t> stale_versions_;  // Of the records that await a fresh entry.
+  Timestamp next_refresh_time_ = Timestamp::min();
 };
 
 }  // namespace vuora

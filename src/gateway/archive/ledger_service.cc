@@ -265,6 +265,8 @@ void LedgerService::store_mirror_update(MirrorUpdate update) {
   components_->ledger.store_mirror_update(std::move(update), get_monotonic_time());
 }
 
+void LedgerService::handle_mirror_interruption() { components_->ledger.handle_mirror_interruption(); }
+
 std::vector<LedgerEntry> LedgerService::read_slot_entries() const { return components_->ledger.read_slot_entries(); }
 
 LedgerTotals LedgerService::get_totals() const { return components_->ledger.get_totals(); }

@@ -41,9 +41,10 @@ class LedgerService {
   ~LedgerService();
 
   [[nodiscard]] LedgerSink& get_sink();
-  /// These three are as in Ledger.
+  /// These four are as in Ledger.
   [[nodiscard]] bool store_peer_entries(std::vector<LedgerEntry> entries);
   void store_mirror_update(MirrorUpdate update);
+  void handle_mirror_interruption();
   [[nodiscard]] std::vector<LedgerEntry> read_slot_entries() const;
   /// Returns the current sum over the connections that this process opened. Performs no I/O, nor does get_health.
   [[nodiscard]] LedgerTotals get_totals() const;

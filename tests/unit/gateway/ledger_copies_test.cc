@@ -18,6 +18,7 @@ class LedgerCopiesTest : public testing::Test {
   struct Peer {
     std::atomic<bool> is_failing = false;
     std::atomic<int> failure_count = 0;
+    std::atomic<int> request_count = 0;
     std::atomic<std::size_t> entry_count = 0;
     std::optional<PeerServer> server;
 
@@ -26,6 +27,7 @@ class LedgerCopiesTest : public testing::Test {
         ++failure_count;
         return {.error = "injected failure"};
       }
+      ++request_count;
       const auto* update = std::get_if<MirrorUpdate>(&request);
       entry_count += (update != nullptr ? update->entries : std::get<LedgerPush>(request).entries).size();
       return {};
@@ -43,6 +45,8 @@ class LedgerCopiesTest : public testing::Test {
     }
     fleet_.set_members(members);
   }
+
+  static std::vector<LedgerEntry> create_entries() { return {make_entry(make_gateway_record(1), RecordOrigin::live)}; }
 
   TemporaryDirectory directory_;
   std::optional<PolicyStore> policy_;
@@ -62,12 +66,13 @@ TEST_F(LedgerCopiesTest, ClientRecordIsReturnedOnceItsGatewayAnswers) {
 }
 
 TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAFailedMirror) {
-  const MirrorSender sender(fleet_, *policy_,
-                            [] { return std::vector{make_entry(make_gateway_record(1), RecordOrigin::live)}; });
-  ASSERT_TRUE(wait_until([&] { return peers_[0].entry_count + peers_[1].entry_count > 0; }));
-  const std::size_t mirror_index = peers_[0].entry_count > 0 ? 0 : 1;
+  std::atomic<bool> is_interrupted = false;
+  const MirrorSender sender(fleet_, *policy_, create_entries, [&] { is_interrupted = true; });
+  ASSERT_TRUE(wait_until([&] { return peers_[0].request_count > 1 || peers_[1].request_count > 1; }));
+  const std::size_t mirror_index = peers_[0].request_count > 1 ? 0 : 1;
   peers_[mirror_index].server.reset();
   EXPECT_TRUE(wait_until([&] { return peers_[1 - mirror_index].entry_count > 0; }));
+  EXPECT_TRUE(wait_until([&] { return is_interrupted.load(); }));
 }
 
 /// Gateways 0 and 1 share the host of gateway 2. Gateway 3 is on another.
@@ -81,15 +86,13 @@ class TwoHostLedgerCopiesTest : public LedgerCopiesTest {
     two_host_fleet_.set_members(members);
   }
 
-  static std::vector<LedgerEntry> create_entries() { return {make_entry(make_gateway_record(1), RecordOrigin::live)}; }
-
   Peer remote_peer_;
   Fleet two_host_fleet_{FleetMember{{.gateway_id = 2}, "127.0.0.1:1"}};
 };
 
 TEST_F(TwoHostLedgerCopiesTest, OtherHostBecomesAMirrorOnceItAnswers) {
   remote_peer_.is_failing = true;
-  const MirrorSender sender(two_host_fleet_, *policy_, create_entries);
+  const MirrorSender sender(two_host_fleet_, *policy_, create_entries, [] {});
   ASSERT_TRUE(wait_until([&] { return peers_[0].entry_count + peers_[1].entry_count > 0; }));
   remote_peer_.is_failing = false;
   EXPECT_TRUE(wait_until([&] { return remote_peer_.entry_count > 0; }));

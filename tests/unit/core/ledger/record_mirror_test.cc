@@ -1,7 +1,5 @@
 #include "core/ledger/record_mirror.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "core/ledger/entry_backlog.h"
 #include "core/ledger/ledger_fixture.h"
 
@@ -85,18 +83,32 @@ TEST_F(PeerLedgerTest, MirrorThatStopsAfterAHostLossSavesAConnectionThatHadJustC
   EXPECT_EQ(sum_contents(read_peer_log()).sent, make_traffic(100));
 }
 
-// Known issue: the mirror cannot tell a partition from a host loss, and its `interrupted` copy outranks a `live` one.
-TEST_F(PeerLedgerTest, KnownBugConnectionStaysOpenAfterItsMirrorWasCutOff) {
+TEST_F(PeerLedgerTest, ArchivedConnectionStaysOpenAfterItsMirrorWasCutOff) {
   open_connection(100);
-  run_both_gateways(1s);
-  is_host_lost_ = true;
   run_both_gateways(3s);
-  is_host_lost_ = false;
-  run_both_gateways(12s);
-  LedgerContents contents = read_peer_log();
-  for (const LedgerEntry& entry : ledger_->read_slot_entries()) contents[entry.get_key()].add_entry(entry);
-  const LedgerTotals totals = derive_totals(contents.at({7, 1}).get_latest_entry(now_.wall));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(totals.incomplete_record_count, 0), "incomplete_record_count");
+  is_host_lost_ = true;
+  run_both_gateways(1s);
+  ledger_->handle_mirror_interruption();
+  run_both_gateways(3s);
+  set_sent_count(101);
+  run_both_gateways(2s);
+  ConnectionHistory history = peer_archive_.get_contents().at({7, 1});
+  history.add_history(archive_.get_contents().at({7, 1}));
+  const LedgerTotals totals = derive_totals(history.get_latest_entry(now_.wall));
+  EXPECT_EQ(totals.incomplete_record_count, 0);
+  EXPECT_EQ(totals.open_record_count, 1);
+}
+
+TEST_F(PeerLedgerTest, RepeatedMirrorInterruptionsAddOneEntryEveryFiveSeconds) {
+  open_connection(1);
+  for (std::int64_t sent_count = 2; sent_count < 200; ++sent_count) {
+    if (sent_count < 80) ledger_->handle_mirror_interruption();
+    set_sent_count(sent_count);
+    advance_time(100ms);
+  }
+  int entry_count = 0;
+  visit_gateway_entries({.storage = storage_, .is_running = true}, {}, [&](const LedgerEntry&) { ++entry_count; });
+  EXPECT_EQ(entry_count, 1 + 3);  // The first entry, and one each at 0, 5 and 10 s.
 }
 
 TEST_F(PeerLedgerTest, HealthyGatewaySendsOnlyChangesAndItsMirrorLogsNothing) {
