@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
+#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "core/protocol/codec.h"
@@ -24,8 +25,8 @@ constexpr Duration kLedgerReplyTimeout = 2min;
 constexpr std::size_t kMaxConcurrentLedgerQueries = 4;
 /// Further calls run on the acceptor's thread.
 constexpr std::size_t kMaxCallThreadCount = 512;
-/// Limits how long a removed key stays in use.
-constexpr Duration kMaxPeerConnectionAge = 5s;
+/// Keeps the rate of updates up to a round trip of 450 ms, and bounds their queue on a slow link.
+constexpr int kMaxUnansweredUpdateCount = 5;
 /// Zero bytes after a received message, which stand for the fields that its sender's release lacks.
 constexpr std::size_t kMessagePaddingSize = 256;
 
@@ -51,6 +52,12 @@ bool has_operation(const PeerRequest& request, GatewayOperation operation) {
 
 ClusterKey derive_peer_key(const ClusterKey& key) { return {key.key_id, derive_secret(key.secret, "vuora peer", {})}; }
 
+std::optional<ClusterKey> find_peer_key(const PolicyStore& policy, std::uint32_t key_id) {
+  const std::vector<ClusterKey> keys = list_file_keys(policy);
+  const auto key = std::ranges::find(keys, key_id, &ClusterKey::key_id);
+  return key != keys.end() ? std::optional(derive_peer_key(*key)) : std::nullopt;
+}
+
 /// Blocking messages over a record stream. It throws after kPeerTimeout without progress.
 class PeerMessageStream {
  public:
@@ -63,17 +70,22 @@ class PeerMessageStream {
     for (stream_.flush_output(); stream_.get_unsent_size() > 0; stream_.flush_output()) wait_for_event(POLLOUT);
   }
 
+  /// Does not block.
+  [[nodiscard]] bool has_message() {
+    if (!records_.empty()) return true;
+    std::array<std::uint8_t, 65'536> scratch;
+    stream_.receive_records(scratch, [this](StreamRecord record) { records_.push_back(std::move(record)); });
+    if (records_.empty() && stream_.has_failed()) throw std::runtime_error("the peer closed the connection");
+    return !records_.empty();
+  }
+
   template <typename Message>
   Message receive_message(Duration timeout = kPeerTimeout) {
-    std::array<std::uint8_t, 65'536> scratch;
-    std::optional<StreamRecord> record;
-    while (!record) {
-      if (stream_.has_failed()) throw std::runtime_error("the peer closed the connection");
-      wait_for_event(POLLIN, timeout);
-      stream_.receive_records(scratch, [&](StreamRecord received) { record = std::move(received); });
-    }
-    ByteVector bytes(record->body.get_bytes().size() + kMessagePaddingSize);
-    std::ranges::copy(record->body.get_bytes(), bytes.begin());
+    while (!has_message()) wait_for_event(POLLIN, timeout);
+    const ByteView body = records_.front().body.get_bytes();
+    ByteVector bytes(body.size() + kMessagePaddingSize);
+    std::ranges::copy(body, bytes.begin());
+    records_.pop_front();
     std::optional<Message> message = Decoder(bytes).decode_value<Message>();
     if (!message) throw std::runtime_error("the peer sent a message that this release cannot decode");
     return std::move(*message);
@@ -88,6 +100,7 @@ class PeerMessageStream {
 
   BufferPool pool_;
   RecordStream stream_;
+  std::deque<StreamRecord> records_;
 };
 
 void check_peer_route(int connect_error, const char* message) {
@@ -153,9 +166,8 @@ Duration choose_reply_timeout(const PeerRequest& request) {
   return std::min(ledger_request->round->archive_timeout + kPeerTimeout, kLedgerReplyTimeout);
 }
 
-PeerReply send_peer_request(PeerMessageStream& stream, GatewayId peer_id, const PeerRequest& request) {
-  stream.send_message(request);
-  auto reply = stream.receive_message<PeerReply>(choose_reply_timeout(request));
+PeerReply receive_peer_reply(PeerMessageStream& stream, GatewayId peer_id, Duration timeout) {
+  auto reply = stream.receive_message<PeerReply>(timeout);
   if (reply.gateway_id && *reply.gateway_id != peer_id) {
     throw std::runtime_error(describe_wrong_callee(peer_id, *reply.gateway_id));
   }
@@ -168,7 +180,8 @@ PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey>
   const Duration timeout = std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout : kPeerTimeout;
   TlsConnection connection = connect_to_peer(peer, file_keys, timeout);
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
-  return send_peer_request(stream, peer.addresses.gateway_id, request);
+  stream.send_message(request);
+  return receive_peer_reply(stream, peer.addresses.gateway_id, choose_reply_timeout(request));
 }
 
 /// Release 0.2.0 names itself only in its status documents.
@@ -196,46 +209,51 @@ PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_ke
 PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy) {
   TlsConnection connection = connect_to_peer(peer, list_file_keys(policy), kPeerTimeout);
   const auto stream = std::make_shared<PeerMessageStream>(std::move(connection.socket), connection.secrets);
-  return [stream, id = peer.addresses.gateway_id](const PeerRequest& request) {
-    return send_peer_request(*stream, id, request);
+  return [stream, id = peer.addresses.gateway_id, unanswered_count = 0,
+          max_unanswered_count = 0](MirrorUpdate update) mutable {
+    stream->send_message(PeerRequest{std::move(update)});
+    for (++unanswered_count; unanswered_count > max_unanswered_count || stream->has_message(); --unanswered_count) {
+      receive_peer_reply(*stream, id, kPeerTimeout - (max_unanswered_count * kMirrorUpdateInterval));
+    }
+    max_unanswered_count = kMaxUnansweredUpdateCount;
   };
 }
 
 PeerServer::PeerServer(const std::string& bind_address, GatewayId gateway_id, const PolicyStore& policy,
                        RequestHandler handle_request)
     : gateway_id_(gateway_id),
+      policy_(policy),
       handle_request_(std::move(handle_request)),
       calls_(kMaxCallThreadCount),
       acceptor_(
           resolve_address(bind_address), TokenClaims{}.role,
-          [&policy](std::uint32_t key_id) {
-            const std::vector<ClusterKey> keys = list_file_keys(policy);
-            const auto key = std::ranges::find(keys, key_id, &ClusterKey::key_id);
-            return key != keys.end() ? std::optional(derive_peer_key(*key)) : std::nullopt;
-          },
+          [&policy](std::uint32_t key_id) { return find_peer_key(policy, key_id); },
           [this](AcceptedConnection connection) { start_call(std::move(connection)); }) {}
 
 void PeerServer::start_call(AcceptedConnection connection) {
+  const Secret key_secret = find_peer_key(policy_, connection.claims.key_id).value_or(ClusterKey{}).secret;
   const auto shared = std::make_shared<AcceptedConnection>(std::move(connection));
-  if (!calls_.try_start_task([this, shared] { serve_connection(std::move(*shared), true); })) {
-    serve_connection(std::move(*shared), false);
+  if (!calls_.try_start_task([this, shared, key_secret] { serve_connection(std::move(*shared), key_secret, true); })) {
+    serve_connection(std::move(*shared), key_secret, false);
   }
 }
 
-void PeerServer::serve_connection(AcceptedConnection connection, bool has_own_thread) {
+void PeerServer::serve_connection(AcceptedConnection connection, const Secret& key_secret, bool has_own_thread) {
   try {
     PeerMessageStream stream(std::move(connection.socket), connection.secrets);
     const SessionId callee_id = connection.claims.session_id;
-    const Timestamp close_time = get_monotonic_time() + kMaxPeerConnectionAge;
-    for (bool is_open = true; is_open;) {
+    for (bool is_open = true, is_first_request = true; is_open; is_first_request = false) {
       const auto request = stream.receive_message<PeerRequest>();
+      if (!is_first_request) {
+        const std::optional<ClusterKey> key = find_peer_key(policy_, connection.claims.key_id);
+        if (!key || key->secret != key_secret) throw std::runtime_error("key_file no longer has the connection's key");
+      }
       PeerReply reply = callee_id == 0 || callee_id == encode_callee_id(gateway_id_)
                             ? dispatch_request(request, has_own_thread)
                             : PeerReply{.error = describe_wrong_callee(callee_id - 1, gateway_id_)};
       reply.gateway_id = gateway_id_;
       stream.send_message(reply);
-      is_open = has_own_thread && std::holds_alternative<MirrorUpdate>(request) && !is_stopping_ &&
-                get_monotonic_time() < close_time;
+      is_open = has_own_thread && std::holds_alternative<MirrorUpdate>(request) && !is_stopping_;
     }
   } catch (const std::exception& error) {
     spdlog::debug("cannot reply to the peer {}: {}", format_address(connection.peer_address), error.what());

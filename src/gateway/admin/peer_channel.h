@@ -100,8 +100,9 @@ PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const Pe
 /// The same, with the keys of the key file, of which the peer must have one.
 PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request);
 
-/// Makes one call. Both it and open_peer_connection block and throw as call_peer does.
-using PeerConnection = std::function<PeerReply(const PeerRequest&)>;
+/// Sends one update. Only the first waits for its reply, so that the round trip does not limit their rate, and a later
+/// one throws for an earlier one's failure. Otherwise, both it and open_peer_connection behave as call_peer does.
+using PeerConnection = std::function<void(MirrorUpdate)>;
 [[nodiscard]] PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy);
 
 /// Answers each call on a thread of its own. Ledger queries have their own limit, so that blocked storage
@@ -119,10 +120,11 @@ class PeerServer {
 
  private:
   void start_call(AcceptedConnection connection);
-  void serve_connection(AcceptedConnection connection, bool has_own_thread);
+  void serve_connection(AcceptedConnection connection, const Secret& key_secret, bool has_own_thread);
   PeerReply dispatch_request(const PeerRequest& request, bool has_own_thread);
 
   GatewayId gateway_id_;
+  const PolicyStore& policy_;
   RequestHandler handle_request_;
   std::atomic<std::size_t> ledger_query_count_ = 0;
   std::atomic<bool> is_stopping_ = false;

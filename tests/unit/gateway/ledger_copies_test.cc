@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/ledger/error_tracker.h"
 #include "core/ledger/test_records.h"
 #include "gateway/ledger_pusher.h"
 #include "gateway/mirror_sender.h"
@@ -73,6 +74,42 @@ TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAFailedMirror) {
   peers_[mirror_index].server.reset();
   EXPECT_TRUE(wait_until([&] { return peers_[1 - mirror_index].entry_count > 0; }));
   EXPECT_TRUE(wait_until([&] { return is_interrupted.load(); }));
+}
+
+TEST_F(LedgerCopiesTest, MirrorUpdateDoesNotWaitForThePreviousReply) {
+  std::atomic<bool> delays_replies = false;
+  const PeerServer server("127.0.0.1:0", 5, *policy_, [&](const PeerRequest&) {
+    std::ignore = wait_until([&] { return !delays_replies; });
+    return PeerReply{};
+  });
+  // A stall of this process can time out a connection, and then takes another attempt.
+  EXPECT_TRUE(wait_until([&, has_succeeded = false]() mutable {
+    has_succeeded = has_succeeded || ErrorTracker<std::runtime_error>().run_attempt([&] {
+      const PeerConnection send_update =
+          open_peer_connection({{.gateway_id = 5}, format_address(server.get_address())}, *policy_);
+      send_update(MirrorUpdate{});
+      delays_replies = true;
+      for (int index = 0; index < 4; ++index) send_update(MirrorUpdate{});
+    });
+    delays_replies = false;
+    return has_succeeded;
+  }));
+}
+
+TEST_F(LedgerCopiesTest, MirrorConnectionEndsWithItsKey) {
+  PeerConnection send_update;
+  ASSERT_TRUE(wait_until([&] {
+    return send_update || ErrorTracker<std::runtime_error>().run_attempt([&] {
+      const PeerConnection connection = open_peer_connection(fleet_.sample_peers().front(), *policy_);
+      connection(MirrorUpdate{});
+      send_update = connection;
+    });
+  }));
+  write_key_file(directory_.get_path() / "other.key", std::vector{generate_cluster_key(1)});
+  policy_->load_key_file(directory_.get_path() / "other.key");
+  EXPECT_THROW(for (int index = 0; index < 100; ++index) send_update(MirrorUpdate{.entries = create_entries()}),
+               std::runtime_error);
+  EXPECT_EQ(peers_[0].entry_count + peers_[1].entry_count, 0);
 }
 
 /// Gateways 0 and 1 share the host of gateway 2. Gateway 3 is on another.
