@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "core/base/error.h"
+#include "platform/io/file.h"
 
 namespace vuora {
 namespace {
@@ -51,7 +52,9 @@ std::string_view get_state_name(vuora_state state) {
 }  // namespace
 
 MediaSession::MediaSession(SessionOptions options)
-    : options_(std::move(options)), token_(read_token(options_.token_path)) {
+    : options_(std::move(options)),
+      token_(read_token(options_.token_path)),
+      secret_(options_.secret_path ? read_secret_file(*options_.secret_path) : "") {
   for (const std::string& address : options_.gateway_addresses) addresses_.push_back(address.c_str());
   std::signal(SIGINT, handle_stop_signal);
   std::signal(SIGTERM, handle_stop_signal);
@@ -71,12 +74,14 @@ bool MediaSession::sleep_until(Timestamp time) const {
 
 void MediaSession::open_session(vuora_desktop_config config) {
   config.session = create_config();
-  check_status(vuora_open_desktop(&config, &handle_));
+  check_status(secret_.empty() ? vuora_open_desktop(&config, &handle_)
+                               : vuora_open_desktop_with_secret(&config, secret_.data(), secret_.size(), &handle_));
 }
 
 void MediaSession::open_session(vuora_client_config config) {
   config.session = create_config();
-  check_status(vuora_open_client(&config, &handle_));
+  check_status(secret_.empty() ? vuora_open_client(&config, &handle_)
+                               : vuora_open_client_with_secret(&config, secret_.data(), secret_.size(), &handle_));
 }
 
 void MediaSession::stop_session() {

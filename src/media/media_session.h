@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ namespace vuora {
 struct SessionOptions {
   std::vector<std::string> gateway_addresses;
   std::string token_path;
+  std::optional<std::string> secret_path;
   std::string state_path;
 };
 
@@ -70,6 +72,7 @@ class MediaSession {
   SessionOptions options_;
   std::vector<const char*> addresses_;
   std::string token_;
+  std::string secret_;  // Replaces the token's broker secret, unless it is empty.
   vuora_session* handle_ = nullptr;
   std::atomic<const char*> close_cause_ = nullptr;
   const char* cause_before_stop_ = nullptr;

@@ -99,6 +99,20 @@ def test_every_frame_of_a_file_reaches_a_pipe(session, tmp_path, name, options):
     assert find_source_indexes(tmp_path / "output", source_path) == list(range(2 * FRAME_RATE))
 
 
+def test_only_a_receiver_with_the_senders_secret_gets_frames(session, tmp_path):
+    (tmp_path / "secret").write_text("0123456789abcdef\n")
+    option = f"--secret-file={tmp_path / 'secret'}"
+    source_path = encode_clip(tmp_path / "clip.h264", H264_OPTIONS, duration_s=5)
+    output_path = tmp_path / "output.h264"
+    session.start_end("desktop", "send", "--input", source_path, option)
+    receiver = session.start_end("client", "receive", "--output", output_path)
+    wait_until(lambda: "secret_mismatch" in (tmp_path / "client.log").read_text())
+    receiver.kill()
+    receiver.wait()
+    session.start_end("client", "receive", "--output", output_path, option)
+    wait_until(lambda: output_path.exists() and output_path.stat().st_size > 0)
+
+
 def test_open_gop_hevc_from_a_pipe_resumes_after_a_gateway_kill(session, tmp_path):
     source_path = encode_clip(tmp_path / "clip.hevc", HEVC_OPTIONS, duration_s=4)
     output_path = tmp_path / "output.hevc"

@@ -28,6 +28,8 @@ std::shared_ptr<Options> define_session_options(CLI::App& command, const std::st
       .add_option("--token-file", options->session.token_path,
                   "File with the " + role + " token; read again to renew it")
       ->required();
+  command.add_option("--secret-file", options->session.secret_path,
+                     "File with the session's broker secret on one line; by default, the token's secret applies");
   command.add_option(
       "--state-file", options->session.state_path,
       "File that keeps this end's ledger records across a crash; by default, one in $XDG_STATE_HOME/vuora");
