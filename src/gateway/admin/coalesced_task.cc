@@ -1,6 +1,7 @@
 #include "gateway/admin/coalesced_task.h"
 
 #include "platform/io/clock.h"
+#include "platform/io/running_timeout.h"
 
 namespace vuora {
 
@@ -25,7 +26,9 @@ std::optional<std::string> CoalescedTask::wait_for_run(std::uint64_t ticket, Dur
   std::unique_lock lock(mutex_);
   const Timestamp now = get_monotonic_time();
   if (std::max(failure_duration_, now - run_start_time_.value_or(now)) < timeout) {
-    run_end_condition_.wait_for(lock, timeout, [&] { return finished_ticket_ >= ticket; });
+    RunningTimeout(timeout).wait_for_event([&](Timestamp deadline) {
+      return run_end_condition_.wait_until(lock, deadline, [&] { return finished_ticket_ >= ticket; });
+    });
   }
   if (succeeded_ticket_ >= ticket) return std::nullopt;
   return finished_ticket_ >= ticket ? error_ : timeout_error_;

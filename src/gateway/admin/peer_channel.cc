@@ -11,6 +11,7 @@
 #include "platform/io/blocking_resolver.h"
 #include "platform/io/clock.h"
 #include "platform/io/record_stream.h"
+#include "platform/io/running_timeout.h"
 #include "platform/io/tcp_socket.h"
 #include "platform/io/tls_handshake.h"
 
@@ -93,7 +94,7 @@ class PeerMessageStream {
 
  private:
   void wait_for_event(short event, Duration timeout = kPeerTimeout) const {
-    if (!wait_for_socket(stream_.get_socket(), event, get_monotonic_time() + timeout)) {
+    if (!RunningTimeout(timeout).wait_for_event(std::bind_front(wait_for_socket, stream_.get_socket(), event))) {
       throw PeerReplyTimeoutError("the call to the peer timed out");
     }
   }

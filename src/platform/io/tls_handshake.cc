@@ -5,7 +5,7 @@
 #include <openssl/ssl.h>
 
 #include "platform/io/address.h"
-#include "platform/io/clock.h"
+#include "platform/io/running_timeout.h"
 #include "platform/io/socket_option.h"
 #include "platform/io/tcp_socket.h"
 
@@ -175,13 +175,14 @@ ConnectionSecrets TlsHandshake::export_secrets() const {
 
 TlsConnection connect_tls(const SocketAddress& address, const Token& token, Duration timeout,
                           std::string_view protocol_name) {
-  const Timestamp deadline = get_monotonic_time() + timeout;
+  RunningTimeout handshake_timeout(timeout);
   FileDescriptor socket = start_tcp_connect(address);
   TlsHandshake handshake(socket.get(), token, protocol_name);
   HandshakeStatus status = HandshakeStatus::in_progress;
   int connect_error = 0;
-  for (short events = POLLOUT;
-       status == HandshakeStatus::in_progress && wait_for_socket(socket.get(), events, deadline); events = POLLIN) {
+  for (short events = POLLOUT; status == HandshakeStatus::in_progress &&
+                               handshake_timeout.wait_for_event(std::bind_front(wait_for_socket, socket.get(), events));
+       events = POLLIN) {
     if (events == POLLOUT) connect_error = get_socket_option<int>(socket.get(), SOL_SOCKET, SO_ERROR);
     status = connect_error == 0 ? handshake.advance_handshake() : HandshakeStatus::connection_closed;
   }
