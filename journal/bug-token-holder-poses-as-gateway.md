@@ -8,7 +8,8 @@
   can verify with the token, another holder can compute, or replay from its own connection to a true gateway.
 - **Why no token allows one in a rolling upgrade:** a gateway of 0.2.0 uses only the PSK in its handshake, so the holder can imitate
   it exactly. An endpoint that refuses the holder therefore refuses every gateway that is not yet upgraded, or is rolled back.
-- **Designs, not built:** both need a gateway's signature of the TLS exporter. A public key in a new token format cannot be parsed by release
-  0.2.0. Its hash in place of the token's salt can, but a 0.2.0 gateway then refuses to renew the token.
+- **Attempts:** a fix needs a gateway's signature in the handshake, and its public key in the token. Two such tokens were tried on
+  the programs of 0.2.0. With 32 appended bytes, its library fails to open the session. With a key's hash as the salt, the session
+  runs, but its gateway answers the renewal with 403, against 200 with the original salt. The signature was therefore not built.
 - **Promises:** docs/security.md states this power of a token's holder, whereas a fix would break the promised upgrade and rollback.
 - **Test, expected to fail:** `TlsTest.ClientRefusesServerThatHasOnlyItsToken`.

@@ -109,6 +109,16 @@ class Gateway:
         expected_code = -signal.SIGKILL if signal_number == signal.SIGKILL else 0
         assert self.process.wait(60) == expected_code, self.log_file.read_text()
 
+    @contextlib.contextmanager
+    def pause_process(self):
+        """Enters once every thread has stopped."""
+        self.process.send_signal(signal.SIGSTOP)
+        try:
+            os.waitpid(self.process.pid, os.WUNTRACED)
+            yield
+        finally:
+            self.process.send_signal(signal.SIGCONT)
+
     def wipe_data(self):
         shutil.rmtree(self.data_directory)
 

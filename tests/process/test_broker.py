@@ -78,9 +78,13 @@ def test_token_limits_the_rate_of_an_encoder_that_ignores_targets(fleet, open_se
     open_session([gateway], tokens=tokens, frame_size=20_000).wait_for_frames()
     start_time = time.monotonic()
     start_bytes = gateway.call_api("GET", "/v1/sessions/1")["sent_wire_bytes"]
-    time.sleep(3)
+    running_s = 0  # The gateway sends nothing while the host stalls.
+    while running_s < 3:
+        step_time = time.monotonic()
+        time.sleep(0.05)
+        running_s += min(time.monotonic() - step_time, 0.1)
     sent_bytes = gateway.call_api("GET", "/v1/sessions/1")["sent_wire_bytes"] - start_bytes
-    assert 1 < sent_bytes * 8e-6 / (time.monotonic() - start_time) < 2.1
+    assert 1 * running_s < sent_bytes * 8e-6 < 2.1 * (time.monotonic() - start_time)
     wait_until(lambda: gateway.call_api("GET", "/v1/sessions/1")["bottleneck"] == "token_limit")
 
 

@@ -115,7 +115,8 @@ def test_majority_of_empty_disks_waits_for_the_last_copy(request, fleet, uses_et
 def test_only_gateway_restarts_without_its_archive_only_on_a_current_disk(postgres, fleet, is_restored):
     (gateway,) = fleet.start_gateways(1, archive=postgres.urls[0])
     policy_directory = gateway.data_directory / "policy"
-    snapshot_directory = shutil.copytree(policy_directory, fleet.directory / "snapshot")
+    with gateway.pause_process():
+        snapshot_directory = shutil.copytree(policy_directory, fleet.directory / "snapshot")
     token = revoke_session(gateway)
     kill_gateways([gateway])
     postgres.apply_action("stop")

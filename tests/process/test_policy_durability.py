@@ -54,6 +54,32 @@ def run_sql(url, statements):
     run_program("psql", "--set=ON_ERROR_STOP=1", url, input=statements)
 
 
+def store_policy_tables(gateways):
+    wait_until(lambda: all(gateway.call_api("POST", "/v1/sessions/1/end")["archived"] for gateway in gateways))
+
+
+@pytest.mark.parametrize(
+    "is_last",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a former writer's row stays valid"))],
+)
+def test_archive_that_the_missing_gateways_do_not_use_has_no_vote(postgres, fleet, is_last):
+    """`absent` is the first gateway to move to PostgreSQL, or the last to leave it."""
+    absent, *holders = fleet.start_gateways(3, archive=postgres.urls[0]) if is_last else fleet.start_hosts(3)
+    store_policy_tables(fleet.gateways)
+    for gateway in holders if is_last else [absent]:
+        gateway.stop_process()
+        gateway.settings["archive"] = f"archive-{gateway.gateway_id}.sqlite" if is_last else postgres.urls[0]
+        gateway.write_config(fleet.gateways)
+        gateway.start_process()
+        wait_until(gateway.is_serving)
+    store_policy_tables([absent])
+    absent.stop_process()
+    token = revoke_session(holders[0])
+    kill_gateways(holders)
+    absent.start_process()
+    assert request_renewal(absent, token)[0] == 503
+
+
 def test_last_host_in_etcd_does_not_pass_for_the_whole_fleet(etcd, fleet):
     last, stopped = fleet.start_hosts(2, etcd_endpoints=etcd.urls)
 
@@ -282,8 +308,8 @@ def test_gateway_with_a_blocked_disk_applies_changes(fleet):
     log_file = blocked.data_directory / "policy/issue_times.v1"
     blocked.call_api("POST", "/v1/tokens", session_id=1)
     wait_until(log_file.exists)
-    log_file.unlink()
-    os.mkfifo(log_file)
+    os.mkfifo(fleet.directory / "fifo")
+    (fleet.directory / "fifo").replace(log_file)
     blocked.call_api("POST", "/v1/tokens", session_id=2)
     origin.call_api("POST", "/v1/sessions/1/end")
     token = revoke_session(origin)
@@ -358,7 +384,7 @@ def test_end_applies_to_an_unseen_offline_token_from_a_fast_clock(fleet):
 def test_running_archive_without_a_confirmed_revocation_has_no_vote(postgres, fleet):
     run_sql(postgres.urls[0], "CREATE DATABASE vuora")
     *holders, absent = fleet.start_gateways(3, archive=postgres.urls[0].replace("/postgres?", "/vuora?"))
-    wait_until(lambda: absent.call_api("POST", "/v1/sessions/1/end")["archived"])
+    store_policy_tables(fleet.gateways)
     kill_gateways([absent])
     run_sql(postgres.urls[0], "ALTER DATABASE vuora ALLOW_CONNECTIONS false")
     run_sql(postgres.urls[0], "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE datname = 'vuora'")

@@ -40,6 +40,8 @@ def test_side_without_a_majority_does_not_admit_and_a_minority_confirms_nothing(
     token = issue_token(running[0])["token"]
     with pause_gateways(fleet.gateways[running_count:]):
         wait_until(lambda: {request_renewal(gateway, token)[0] for gateway in running} == {503})
+        silent_ids = " ".join(str(gateway.gateway_id) for gateway in fleet.gateways[running_count:])
+        wait_until(lambda: running[0].get_status()["awaited_gateways"] == silent_ids)
         assert running[0].send_request("POST", "/v1/sessions/8/revoke")[0] == status_code
         assert running[0].send_request("POST", "/v1/keys/rotate")[0] == status_code
         running[1].call_api("POST", "/v1/policy/accept")

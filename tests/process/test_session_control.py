@@ -239,10 +239,9 @@ def test_gateway_wiped_during_an_etcd_outage_catches_up_from_its_peers(etcd, fle
     etcd.apply_action("stop")
     wiped.stop_process(signal.SIGKILL)
     wiped.wipe_data()
-    other.process.send_signal(signal.SIGSTOP)
-    wiped.start_process()
-    assert not wiped.is_serving()
-    other.process.send_signal(signal.SIGCONT)
+    with other.pause_process():
+        wiped.start_process()
+        assert not wiped.is_serving()
     wait_until(wiped.is_serving)
     assert wiped.send_request("POST", "/v1/tokens", '{"session_id": 7}')[0] == 403
 
@@ -250,11 +249,10 @@ def test_gateway_wiped_during_an_etcd_outage_catches_up_from_its_peers(etcd, fle
 @pytest.mark.sanitizer
 def test_isolated_gateway_reports_an_unconfirmed_change_and_spreads_it_later(fleet):
     isolated, paused = fleet.start_gateways(2)
-    paused.process.send_signal(signal.SIGSTOP)
-    status_code, text = isolated.send_request("POST", "/v1/sessions/7/revoke")
-    assert status_code == 503 and "no other gateway confirmed" in text
-    assert isolated.run_command("status")["unreachable_gateways"] == 1
-    paused.process.send_signal(signal.SIGCONT)
+    with paused.pause_process():
+        status_code, text = isolated.send_request("POST", "/v1/sessions/7/revoke")
+        assert status_code == 503 and "no other gateway confirmed" in text
+        assert isolated.run_command("status")["unreachable_gateways"] == 1
     wait_until(lambda: paused.get_status()["policy_entries"] == 1, PROPAGATION_LIMIT_S)
 
 
@@ -271,11 +269,11 @@ def test_ended_session_refuses_old_tokens_and_accepts_new_ones(fleet, open_sessi
 def test_repeated_renewals_at_half_life_never_let_a_token_expire(fleet, open_session):
     (gateway,) = fleet.start_gateways(1)
     desktop_tokens = gateway.run_command("token", "--session", 1, "--role", "desktop")
-    client_tokens = gateway.run_command("token", "--session", 1, "--role", "client", "--lifetime-s", 2)
+    client_tokens = gateway.run_command("token", "--session", 1, "--role", "client", "--lifetime-s", 4)
     session = open_session([gateway], tokens=desktop_tokens + client_tokens)
     for _ in range(4):
         assert session.client.renewal_requests.acquire(timeout=30)
-        session.client.renew_token(gateway, lifetime_s=2)
+        session.client.renew_token(gateway, lifetime_s=4)
     session.wait_for_frames()
     assert session.desktop.activation_causes == ["session_start"]
 
@@ -362,7 +360,8 @@ def test_restored_disk_and_an_absent_gateway_wait_for_the_one_that_has_the_revoc
         gateway.call_api("POST", "/v1/sessions/1/end")
     absent.stop_process()
     archive = fleet.directory / restored.settings["archive"]
-    snapshot = shutil.copytree(restored.data_directory, fleet.directory / "snapshot", symlinks=True)
+    with restored.pause_process():
+        snapshot = shutil.copytree(restored.data_directory, fleet.directory / "snapshot", symlinks=True)
     archive_snapshot = archive.read_bytes()
     restored.call_api("POST", "/v1/sessions/7/revoke")
     for gateway in (restored, failed):

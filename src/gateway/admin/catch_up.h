@@ -20,8 +20,10 @@ struct CatchUpProgress {
   std::map<GatewayId, bool> is_disk_empty;
   /// The archive has a whole table under this gateway's keys, or none at all.
   bool has_archive_answered = false;
-  /// All gateways share the archive, and it cannot have been restored since it last had a synchronized table.
+  /// The archive is PostgreSQL, and cannot have been restored since it last had a synchronized table.
   bool is_archive_current = false;
+  /// The gateways that have stored their table in it. During a change of `archive`, the others may use another one.
+  std::set<GatewayId> archive_writer_ids;
   /// The gateways of this host and those that left while it ran, if a HostChangeRecord shows that the table has their
   /// changes.
   std::set<GatewayId> covered_ids;

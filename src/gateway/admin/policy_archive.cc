@@ -313,6 +313,15 @@ ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore
   return is_postgres_uri(location) ? result : std::min(result, ArchivedPolicy::complete);
 }
 
+std::set<GatewayId> list_policy_writers(const std::string& location) {
+  const auto connection = open_sql_connection(location, {.is_writer = true, .timeout = kPolicyArchiveTimeout});
+  std::set<GatewayId> ids;
+  connection->execute_statement(
+      "SELECT bucket_index FROM policy_buckets WHERE bucket_index >= ?", SqlValues{kFirstWriterRowIndex},
+      [&](const SqlRow& row) { ids.insert(static_cast<GatewayId>(row.get_integer(0) - kFirstWriterRowIndex)); });
+  return ids;
+}
+
 std::set<GatewayId> list_sqlite_archive_writers(const std::string& location) {
   const auto connection = open_sql_connection(location, {});
   std::set<GatewayId> ids;

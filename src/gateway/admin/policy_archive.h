@@ -20,6 +20,9 @@ enum class ArchivedPolicy : std::uint8_t {
 ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id,
                                         bool is_only_writer = false);
 
+/// Returns the gateways that have stored a policy table. Call it after reconcile_policy_archive.
+[[nodiscard]] std::set<GatewayId> list_policy_writers(const std::string& location);
+
 /// Returns the gateways that have stored a policy table or a part of their ledger in the SQLite archive.
 [[nodiscard]] std::set<GatewayId> list_sqlite_archive_writers(const std::string& location);
 

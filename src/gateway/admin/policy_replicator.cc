@@ -339,6 +339,10 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
 std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
   std::set<GatewayId> peer_ids = list_silent_former_peers();
   peer_ids.merge(fleet_.get_peer_ids());
+  {
+    const std::scoped_lock lock(holders_mutex_);
+    std::erase_if(peer_ids, [this](GatewayId id) { return answering_peer_ids_.contains(id); });
+  }
   const std::scoped_lock lock(progress_mutex_);
   if (policy_.is_serving()) return {};
   return policy_.is_synchronized() ? peer_ids : progress_.list_missing_peers();
@@ -424,6 +428,7 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
   // A peer that refuses the connection is not running, so it confirms no change.
   std::set<GatewayId> silent_ids;
   std::set<GatewayId> remotely_accepted_ids;
+  std::set<GatewayId> answering_ids;
   const std::size_t answer_count = call_members(peers, [&](const FleetMember& peer) {
     const auto record_silent_peer = [&, id = peer.addresses.gateway_id] {
       const std::scoped_lock result_lock(holders_mutex_);
@@ -436,6 +441,7 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
       const std::vector<GatewayId> ids = reconcile_with_peer(peer);
       const std::scoped_lock result_lock(holders_mutex_);
       remotely_accepted_ids.insert(ids.begin(), ids.end());
+      answering_ids.insert(peer.addresses.gateway_id);
     } catch (const PeerTimeoutError&) {
       record_silent_peer();
       throw;
@@ -448,6 +454,8 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
   if (answer_count < peers.size()) has_missed_peer_ = true;
   if (is_census) silent_ids.merge(list_silent_former_peers());
   lock.lock();
+  std::erase_if(answering_peer_ids_, [&](GatewayId id) { return is_census || listed_ids.contains(id); });
+  answering_peer_ids_.merge(answering_ids);
   if (acceptance_time) {
     for (const GatewayId id : acceptable_peer_ids_) accepted_peer_ids_.insert(silent_ids.extract(id));
   }
@@ -553,7 +561,12 @@ bool PolicyReplicator::catch_up_table() {
       return policy_.is_synchronized() || (!tries_every_peer && answer_count >= kCatchUpSampleSize);
     };
     if (has_round_ended()) return;
-    reconcile_with_peer(peer);
+    // The peer may be the next to restart, and an acceptance is only in memory.
+    for (const GatewayId id : reconcile_with_peer(peer)) {
+      const bool is_gone = id != fleet_.get_local_id() && !contacts_.list_peers().contains(id);
+      const std::scoped_lock lock(holders_mutex_);
+      if (is_gone) accepted_peer_ids_.insert(id);
+    }
     ++answer_count;
     if (!has_round_ended()) throw std::runtime_error("it is catching up too");
   });
@@ -639,7 +652,10 @@ void PolicyReplicator::reconcile_with_archive() {
     const ArchivedPolicy state =
         reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id(), fleet_.is_alone());
     if (is_postgres_uri(archive_location_)) shared_archive_time_ = archive_attempt_time_;
+    std::set<GatewayId> writer_ids;
+    if (!is_synchronized && state == ArchivedPolicy::current) writer_ids = list_policy_writers(archive_location_);
     const std::scoped_lock lock(progress_mutex_);
+    progress_.archive_writer_ids = std::move(writer_ids);
     is_archive_incomplete_ = state == ArchivedPolicy::incomplete;
     progress_.has_archive_answered = !is_archive_incomplete_;
     progress_.is_archive_current = state == ArchivedPolicy::current;

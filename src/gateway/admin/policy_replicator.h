@@ -122,6 +122,7 @@ class PolicyReplicator {
   std::optional<Timestamp> acceptance_time_;  // Of end_catch_up, until a later census has found the silent peers.
   std::set<GatewayId> acceptable_peer_ids_;   // The peers at that time. It covers no gateway that joins later.
   std::set<GatewayId> accepted_peer_ids_;     // Taken as gone by an operator, until they answer.
+  std::set<GatewayId> answering_peer_ids_;    // Those whose last reconciliation succeeded.
   mutable std::mutex progress_mutex_;
   CatchUpProgress progress_;
   bool is_archive_incomplete_ = false;
