@@ -16,7 +16,7 @@
 | Lead | Result |
 | --- | --- |
 | A clock step puts traffic in the wrong minute (K14). | True, and no rule avoids it. A right clock that steps by an hour, and a wrong one that is corrected by an hour, give a gateway the same readings, but their true minutes differ. Totals stay exact. |
-| A lost host with its own SQLite archive leaves each connection's earlier traffic in one minute (K14). | True. It needs every minute stored on a second host, which is what PostgreSQL does. That was not tried for SQLite. |
+| A lost host with its own SQLite archive leaves each connection's earlier traffic in one minute (K14). | True. It needs every minute stored on a second host, which is what PostgreSQL does. That was not built for SQLite: a push of each minute to two peers would triple every archive, and retention never deletes a peer's `live` copy, which would be billed again once its owner had deleted the connection (`PeerLedgerTest.KnownBugLossOfAHostWithItsOwnArchiveMergesEarlierMinutes`). |
 | Retention deletes an open connection after a long archive outage. | True. It skips `live` records (`ArchiveRetentionTest.KeepsOpenRecordsAndDeletesTheClosedOnesAmongThem`), so one whose host and endpoints were all lost stays for good. |
 | A damaged file that cannot be removed is copied in each round. | True, and fixed (`FaultyFileTest.DamagedSegmentThatCannotBeRemovedIsCopiedOnce`). |
 | A reused session id and a fixed `state_file` book old records to another account. | The records were inherited. The file holds a checksum of its account, and another account discards them (`StateFileTest.AnotherAccountInheritsNoRecords`). |
@@ -24,3 +24,5 @@
 | `--from` accepts an offset of 25 hours. | True, and fixed. |
 | `--validate` refuses a damaged SQLite archive with which a gateway starts. | Intended, and documented: streams must not depend on the archive. |
 | An endpoint removes state files by their age on its wall clock. | True, and [fixed](bug-clock-step-removes-state-files.md). |
+| In a fleet that mixed 0.2.0 with this release, adjacent ranges did not add up. | Reproduced only with the `vuora ledger` of 0.2.0, in two of six runs of 170 s with two gateways of each release, about 165 sessions, kills and pauses. Both runs had SQLite archives and UDP outages. This release's command gave the same minutes on all four gateways after each run. The first report did not record which command it used. |
+| A total exceeded the captured bytes by 218. | Reproduced with a cut of 0.7 s toward one client, and not without it. They match [two path challenges in the TCP tunnel](ledger-tails.md#the-audits-counts), which a count of UDP omits. In three of the runs above, which had no UDP outage, each gateway's total equalled that count. |

@@ -36,6 +36,24 @@ TEST_F(KnownLedgerLossTest, LongOutageOfDiskAndArchiveKeepsEveryMinute) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(backlog.append_batch(BatchKind::minute, {entry}, {})), "append_batch");
 }
 
+TEST_F(KnownLedgerLossTest, TrafficAfterAClockStepKeepsItsMinute) {
+  now_.wall += 1h;
+  advance_time(1s);
+  add_closed_connection(100);
+  advance_time(3s);
+  const Minute minute = archive_.get_contents().at({7, 1}).get_latest_entry().get_minute();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ((minute - kFirstMinute).count(), 0), "Which is: 60");
+}
+
+TEST_F(KnownLedgerLossTest, FalseTailFromAnEndpointIsNotBooked) {
+  open_connection(100);
+  advance_time(5s);
+  restart_ledger(Failure::disk);
+  ASSERT_TRUE(store_handover(make_gateway_record(999, {}, {1, 7, 1, 1})));
+  advance_time(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_archive_totals().sent.datagram_count, 100), "Which is: 999");
+}
+
 TEST_F(KnownLedgerLossTest, DecoderOfTheFirstReleaseReadsANewEntry) {
   LedgerEntry entry = make_entry(make_closed_record(100), RecordOrigin::final);
   entry.gateway.value().record.transport.video.value = make_traffic(100);

@@ -1,5 +1,7 @@
 #include "core/ledger/record_mirror.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "core/ledger/entry_backlog.h"
 #include "core/ledger/ledger_fixture.h"
 
@@ -70,6 +72,17 @@ TEST_F(PeerLedgerTest, HostLossKeepsTheMinuteThatWasNotUploaded) {
   is_host_lost_ = true;
   run_both_gateways(3s);
   EXPECT_EQ(read_peer_minutes(), (std::vector<std::int64_t>{100, 30}));
+}
+
+TEST_F(PeerLedgerTest, KnownBugLossOfAHostWithItsOwnArchiveMergesEarlierMinutes) {
+  open_connection(1);
+  for (const std::int64_t sent_count : {100, 130, 135}) {
+    set_sent_count(sent_count);
+    run_both_gateways(sent_count < 135 ? 61s : 1s);
+  }
+  is_host_lost_ = true;
+  run_both_gateways(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_peer_minutes(), (std::vector<std::int64_t>{100, 30, 5})), "{ 130, 5 }");
 }
 
 TEST_F(PeerLedgerTest, MirrorThatStopsAfterAHostLossSavesAConnectionThatHadJustClosed) {
