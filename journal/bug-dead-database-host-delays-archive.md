@@ -8,3 +8,11 @@
   host that has died.
 - **Cost:** a command is a new process, so `vuora ledger` still waits 3 s once.
 - **Tests:** `PostgresConnectionTest.TriesASilentFirstHostOnlyOnce`.
+
+The reproducer also expects a default query to succeed while the killed gateway is listed, which now fails. With `--archive` and
+the survivor's data directory, it finds every byte. Trusting the gateway's mirror instead would be unsound:
+
+- A refused connection does not show that the disk is gone. With a kill during the stream, the slots held 3,305,823 bytes, and
+  the archive and the mirror 3,299,055.
+- A connection or a handover of the last 75 ms would be missing without a `may_lack_tail` row.
+- A mirror cannot tell a kill from a gateway that chose another mirror and died later.

@@ -18,3 +18,7 @@ again every 30 s.
 **Test.** `FleetLedgerTest.StopOfAnEarlierRunThanAnyGatewayKnowsCoversNoLaterMinute` and
 `test_orderly_stop_does_not_cover_a_later_run_without_the_shared_archive`.
 `FleetLedgerTest.KnownBugRunThatReachedNeitherTheArchiveNorAPeerIsOmitted` is expected to fail.
+
+**Why the rest stays.** In both cases, every store that the query can read has the same content, so it must answer both alike.
+Failing both would fail every query after a scale-down. Serving only after a witness has stored the run would let a blocked peer
+and archive stop frames.

@@ -32,7 +32,11 @@ ArchiveList load_archive_list(const MigrationConfig& config) {
     const std::filesystem::path original = std::exchange(stored_list->data_directory, list.data_directory);
     std::error_code error;
     const bool is_copy = original != list.data_directory && (exists(original / kArchiveListName, error) || error);
-    return is_copy && !is_postgres_uri(config.archive) ? list : *stored_list;
+    // It may also be a move to another disk, which must not lose the history that has expired from the log.
+    const bool may_lack_history =
+        is_copy && config.gateway_id &&
+        infer_unlocated_archive(*config.gateway_id, config.data_directory, config.log_retention);
+    return is_copy && !may_lack_history && !is_postgres_uri(config.archive) ? list : *stored_list;
   }
   if (!config.gateway_id) return list;
   const std::int64_t start_minute =
@@ -216,6 +220,11 @@ void ArchiveMigration::migrate_last_archive() {
 
 bool ArchiveMigration::copy_batch(UsedArchive& source) {
   std::shared_ptr<SqlArchive> target = connect_archive();
+  // A database that was recreated, restored or replaced by its standby may lack the earlier batches.
+  if (std::string identity = target->read_identity(); identity != target_identity_) {
+    target_identity_ = std::move(identity);
+    progress_.reset();
+  }
   if (progress_ ? progress_->later_uploads.has_value()
                 : !is_copy_needed(source, pending_.marker_id, config_.archive, [&] { return target; })) {
     return is_postgres_uri(source.location) && copy_later_uploads(source, *target);

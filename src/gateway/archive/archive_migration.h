@@ -95,6 +95,7 @@ class ArchiveMigration {
   std::optional<UsedArchive> current_;  // Unset for a URI until it has worked, because it may be mistyped.
   std::optional<ArchiveList> saved_list_;
   std::optional<CopyProgress> progress_;  // Of the last of `pending_`.
+  std::string target_identity_;           // At the last batch.
   Timestamp next_marker_time_ = Timestamp::min();
   std::atomic<bool> has_pending_copy_;
   ErrorTracker<ArchiveError> errors_;

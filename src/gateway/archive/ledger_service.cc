@@ -306,6 +306,7 @@ SessionHistory LedgerService::read_session_history(
   if (create_peer_reader) query.sources.read_peers = create_peer_reader(query.sources);
   LedgerGroups groups;
   try {
+    check_archive_migration({components_->config.data_directory, components_->config.archive});
     groups = run_ledger_query(query);
   } catch (const ArchiveError& error) {
     history.archive_error = error.what();

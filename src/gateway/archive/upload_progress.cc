@@ -49,7 +49,12 @@ ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema 
                                  if (row.get_integer(2) != 0)
                                    sizes_at_stop[id] = static_cast<std::uint64_t>(row.get_integer(5));
                                });
-  for (const auto& [id, size] : sizes_at_stop) progress.at(id).is_stopped = read_uploaded_size(connection, id) == size;
+  for (const auto& [id, size_at_stop] : sizes_at_stop) {
+    const std::uint64_t size = read_uploaded_size(connection, id);
+    progress.at(id).is_stopped = size == size_at_stop;
+    // The restore of an earlier release's dump replaces the uploads, and not this row.
+    if (size < size_at_stop) progress.at(id).end_minute = {};
+  }
   return progress;
 }
 

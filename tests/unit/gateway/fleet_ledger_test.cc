@@ -415,6 +415,16 @@ TEST(FleetLedgerTest, StopCoversTheConnectionsThatAnEarlierRunLeftUnfinished) {
   EXPECT_THROW(std::ignore = fleet.query_sent(0), StorageError);
 }
 
+TEST(FleetLedgerTest, StopThatOutlastsARestoreCoversNoRange) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  SqlArchive archive = fleet.connect_writer(1);
+  archive.write_batch(1, {}, {{SegmentId{1s}, {.size = 9}}});
+  archive.write_progress(1, UploadProgress{kFirstMinute, true});
+  archive.write_batch(1, {}, {{SegmentId{1s}, {.size = 5}}});
+  EXPECT_THROW(std::ignore = fleet.query_sent(0, {.minutes = {.end = kFirstMinute}}), StorageError);
+}
+
 TEST(FleetLedgerTest, PartlyRefilledArchiveDoesNotCoverAGateway) {
   StoredFleet fleet({0, 0, 0});
   fleet.get_host(1).is_reachable = false;

@@ -91,6 +91,23 @@ TEST_F(ArchiveMigrationTest, CopiesEveryMinuteDespiteAnOutageAndARestart) {
   expect_whole_history(target_);
 }
 
+TEST_F(ArchiveMigrationTest, CopyRestartsIfTheTargetIsReplaced) {
+  ArchiveMigration migration = start_migration(target_);
+  ASSERT_EQ(migration.run_step(), 0s);
+  std::filesystem::rename(target_, target_ + ".failed");
+  while (migration.run_step() == 0s) {
+  }
+  expect_whole_history(target_);
+}
+
+TEST_F(ArchiveMigrationTest, CopiedDataDirectoryKeepsHistoryThatMayHaveExpiredFromItsLog) {
+  write_value_file(data_directory_ / "retention_clock.v1", RetentionClock{.running_duration = 1'000h});
+  const std::filesystem::path original = std::exchange(data_directory_, directory_.get_path() / "copy");
+  std::filesystem::copy(original, data_directory_, std::filesystem::copy_options::recursive);
+  EXPECT_EQ(run_migration(target_), "");
+  expect_whole_history(target_);
+}
+
 TEST_F(ArchiveMigrationTest, DamagedSourceFailsUntilItIsRemoved) {
   write_file_atomically(source_, std::string(4'096, 'x'));
   EXPECT_THAT(run_migration(target_), testing::HasSubstr("not a database"));

@@ -6,9 +6,12 @@
 #include "core/ledger/archive.h"
 #include "core/ledger/test_records.h"
 #include "core/protocol/codec.h"
+#include "gateway/archive/archive_migration.h"
 #include "gateway/archive/archive_schema.h"
+#include "gateway/archive/gateway_run_list.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/ledger_service.h"
+#include "gateway/archive/value_file.h"
 #include "support/temporary_directory.h"
 
 namespace vuora {
@@ -36,6 +39,14 @@ TEST_P(LedgerFixtureTest, GatewayCompletesTheArchiveFromTheLog) {
 
 INSTANTIATE_TEST_SUITE_P(FormatVersions, LedgerFixtureTest, testing::Values(1, 2));
 static_assert(kRecordFormatVersion == 3, "record the new format in tests/fixtures with record_fixture.py");
+
+TEST(StoredFormatTest, ListsOfArchivesAndRunsOpenWhole) {
+  const std::filesystem::path directory = "tests/fixtures/fleet-0.3.0/gateway-0";
+  const ArchiveList list = read_value_file<ArchiveList>(directory / "used_archives.v1").value();
+  const std::string location = std::filesystem::path(list.data_directory).replace_filename("archive.sqlite");
+  EXPECT_EQ(list, (ArchiveList{list.data_directory, list.marker_id, {{.location = location}}}));
+  EXPECT_EQ(read_gateway_runs(directory).size(), 2);
+}
 
 VUORA_ENUM(OldCause, first, second);
 VUORA_ENUM(NewCause, first, second, third);
