@@ -18,10 +18,14 @@ constexpr Duration kMinRoundDuration = 40ms;
 constexpr Duration kAcknowledgmentSlack = 30ms;
 // A slightly longer route looks like a queue, so the queue is drained and the path measured again at this interval.
 constexpr Duration kPathMeasurementInterval = 10s;
+// A segment can wait in the gateway for as long as video fills the link, which says nothing about the next segment.
+constexpr Duration kMaxSegmentRoundTrip = 1s;
 // A transfer after a longer pause starts with slow start.
 constexpr Duration kSegmentRateLifetime = 1s;
 
 }  // namespace
+
+Duration ChannelPacer::get_round_trip() const { return std::min(round_trip_, kMaxSegmentRoundTrip); }
 
 bool ChannelPacer::is_window_open(std::size_t in_flight_count) const {
   const double window = (segment_rate_ * to_seconds(round_trip_ - queue_delay_ + kAcknowledgmentSlack)) +
@@ -30,7 +34,7 @@ bool ChannelPacer::is_window_open(std::size_t in_flight_count) const {
 }
 
 Duration ChannelPacer::record_send(std::size_t in_flight_count, Timestamp now) {
-  if (in_flight_count == 0 && last_send_time_ < now - round_trip_ - kSegmentRateLifetime) {
+  if (in_flight_count == 0 && last_send_time_ < now - get_round_trip() - kSegmentRateLifetime) {
     *this = ChannelPacer(profile_, round_trip_ - queue_delay_);
   }
   last_send_time_ = now;
@@ -41,7 +45,8 @@ Duration ChannelPacer::record_send(std::size_t in_flight_count, Timestamp now) {
     path_measurement_time_ = now;
   }
   // Slow start doubles its window in each round trip, so it sends one in half of that time.
-  const double interval_s = slow_start_window_ ? to_seconds(round_trip_) / *slow_start_window_ / 2 : 1 / segment_rate_;
+  const double interval_s =
+      slow_start_window_ ? to_seconds(get_round_trip()) / *slow_start_window_ / 2 : 1 / segment_rate_;
   return from_seconds(std::max(interval_s, 1 / kMaxSegmentRate));
 }
 

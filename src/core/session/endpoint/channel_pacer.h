@@ -44,8 +44,8 @@ class ChannelPacer {
   [[nodiscard]] bool is_window_open(std::size_t in_flight_count) const;
   /// Records a segment that joins `in_flight_count` others, and returns the pacing interval until the next one.
   [[nodiscard]] Duration record_send(std::size_t in_flight_count, Timestamp now);
-  /// Returns the newest round trip, including the receiver's delay.
-  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  /// Returns the newest round trip, including the receiver's delay, up to a bound.
+  [[nodiscard]] Duration get_round_trip() const;
 
  private:
   struct Round {

@@ -149,6 +149,22 @@ TEST_F(ReliableChannelsTest, JitterDoesNotEndSlowStart) {
   }
 }
 
+TEST_F(ReliableChannelsTest, RepairsLossSoonAfterVideoHasStarvedTheChannel) {
+  writer_.get_sender() = ChannelSender(ChannelPacer::kDownstreamProfile);
+  capacity_ = WireRate::from_mbps(0.8);
+  queue_end_time_ = now_ + 15s;
+  write_bytes(0, 10'000);
+  run_for(15s + 200ms);
+  ASSERT_FALSE(writer_.has_unacknowledged_bytes());
+
+  loss_percent_ = 100;
+  write_bytes(0, 100);
+  run_for(100ms);
+  loss_percent_ = 0;
+  run_for(1500ms);
+  EXPECT_EQ(read_[0].size(), written_[0].size());
+}
+
 TEST_F(ReliableChannelsTest, UnreadChannelStopsItsWriterAndNoOtherChannel) {
   for (int step = 0; step < 5; ++step) {
     write_bytes(2, kChannelBufferSize);
