@@ -7,7 +7,11 @@
 namespace vuora {
 
 GatewayCore::GatewayCore(const GatewayCoreConfig& config, const AccessPolicy& policy, LedgerSink& ledger, Timestamp now)
-    : uplink_(config.scheduler, config.shard_count, now), config_(config), policy_(policy), ledger_(ledger) {}
+    : uplink_(config.scheduler, config.shard_count, now),
+      config_(config),
+      policy_(policy),
+      ledger_(ledger),
+      start_time_(now) {}
 
 void GatewayCore::set_membership(std::vector<GatewayAddresses> gateways) {
   if (gateways.empty()) return;

@@ -48,6 +48,7 @@ class GatewayCore {
   [[nodiscard]] Membership get_membership(Role role) const;
 
   [[nodiscard]] const GatewayCoreConfig& get_config() const { return config_; }
+  [[nodiscard]] Timestamp get_start_time() const { return start_time_; }
   [[nodiscard]] const AccessPolicy& get_policy() const { return policy_; }
   [[nodiscard]] LedgerSink& get_ledger() { return ledger_; }
   [[nodiscard]] SharedUplink& get_uplink() { return uplink_; }
@@ -57,6 +58,7 @@ class GatewayCore {
   GatewayCoreConfig config_;
   const AccessPolicy& policy_;
   LedgerSink& ledger_;
+  Timestamp start_time_;
   std::atomic<std::size_t> active_session_count_ = 0;
   std::atomic<bool> is_draining_ = false;
   HealthMonitor health_;

@@ -19,9 +19,12 @@ constexpr PayloadBytes kMaxMoveKeyframeBudget{80'000};
 
 ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uint32_t weight, Timestamp now) {
   expire_reservation(kNever);
-  // When all gateways stall alike, one of them is the first to become degraded.
-  const bool is_healthy = !core_.get_health().is_degraded(now) &&
-                          core_.get_uplink().get_health().stall_fraction < kDegradedStallFraction * 2 / 3;
+  // When all gateways stall alike, one of them is the first to become degraded. One that has just started has observed
+  // only a part of kHealthWindow, and needs a margin that is wider by the same factor.
+  const double observed_fraction = std::min(to_seconds(now - core_.get_start_time()) / to_seconds(kHealthWindow), 1.0);
+  const double max_stall_fraction = kDegradedStallFraction * 2 / 3 * observed_fraction * observed_fraction;
+  const bool is_healthy =
+      !core_.get_health().is_degraded(now) && core_.get_uplink().get_health().stall_fraction <= max_stall_fraction;
   if (!is_healthy && request.cause != MoveCause::drain) return {};
   if (is_balancing_move(request.cause) && core_.get_health().is_on_probation(now)) return {};
   const UplinkLoad load = core_.get_load();
