@@ -292,8 +292,13 @@ def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_se
     wait_until(lambda: first.get_status()["active_sessions"] == 2)
     second.start_process()
     first.run_command("session", "weight", 1, 2)
+    # An idle gateway would take one of the two sessions within seconds, and they would no longer share an uplink.
+    second.stop_process()
+    wait_until(lambda: first.get_status()["active_sessions"] == 2)
     wait_until(lambda: measure_byte_ratio(first) == pytest.approx(2, rel=0.15))
 
+    second.start_process()
+    wait_until(second.is_serving)
     first.stop_process(signal.SIGKILL)
     wait_until(lambda: second.get_status()["active_sessions"] == 2)
     assert [session["weight"] for session in second.get_status()["sessions"]] == [2, 1]
