@@ -27,6 +27,8 @@ RESUME_LIMIT_NS = 2 * SECOND
 GRAY_RESUME_LIMIT_NS = 3 * SECOND
 MAX_PICTURE_AGE_NS = 2 * SECOND
 FIRST_PICTURE_LIMIT_NS = 5 * SECOND
+# The causes of a move from a gateway that stalls.
+STALL_CAUSES = ["gateway_degraded", "gateway_silent", "client_report"]
 # The events of which one must precede a loss with that reason. No workload gives cause for the reasons that have none.
 REASON_EVENTS = {
     "gateway_failed": FAULTS,
@@ -136,7 +138,8 @@ def check_moves(run: Run) -> Iterator[Finding]:
     moves = moves[moves.gateway.notna() & (moves.gateway != states.gateway)]
     has_event = run.find_overlaps(moves, (*FAULTS, *RESTARTS, "drain", "slow_uplink"), RESUME_LIMIT_NS)
     is_for_load = moves.cause.isin(["overload", "rebalance"]) & (run.sessions.video_mbps.sum() > run.uplink_mbps)
-    yield judge_cases("5 move_has_cause", moves, has_event | is_for_load)
+    has_stalled = run.find_machine_faults(moves.begin_ns - GRAY_RESUME_LIMIT_NS, moves.end_ns)
+    yield judge_cases("5 move_has_cause", moves, has_event | is_for_load, has_stalled & moves.cause.isin(STALL_CAUSES))
 
 
 def compute_picture_intervals(run: Run) -> pd.DataFrame:

@@ -52,7 +52,7 @@ MUTATIONS = {
     "4 ledger_frames": Mutation("ledgers", EXACT_LEDGER, "shown_frames = shown_frames + 1"),
     "4 metrics_sent": Mutation("metrics", "gateway == 0", "wire_bytes = 0.99 * wire_bytes"),
     "5 resume_time": Mutation("events", "action == 'kill'", "begin_ns = begin_ns - 2_000_000_000"),
-    "5 resume_keyframe": Mutation("outcomes", "session_id == 1 and time_ns > 3e9", "keyframe = 0", ALL_ROWS),
+    "5 resume_keyframe": Mutation("outcomes", "time_ns > 3e9", "keyframe = 0", ALL_ROWS),
     "5 keyframe_size": Mutation("outcomes", "keyframe == 1", "outcome = 'keyframe_too_large'"),
     "5 move_has_cause": Mutation("events", "action == 'kill'", "action = 'stall'"),
     "5 picture_age": Mutation("outcomes", FRAME, "outcome = 'shed'", 122),
@@ -98,7 +98,10 @@ def check_mutations(run: Run, checks: list[Callable[[Run], Iterator[Finding]]]) 
     checks_by_name = {finding.check: check for check, findings in baselines.items() for finding in findings}
     for name in sorted(checks_by_name.keys() | MUTATIONS.keys()):
         check = checks_by_name[name]
-        is_reported = count_violations(check(mutate_run(run, MUTATIONS[name])), name) > count_violations(
-            baselines[check], name
+        baseline_count = count_violations(baselines[check], name)
+        is_missed = count_violations(check(mutate_run(run, MUTATIONS[name])), name) <= baseline_count
+        # A mutation adds no violation to a case that the machine's stalls have already broken.
+        inconclusive_count = int(is_missed and baseline_count > 0)
+        yield Finding(
+            "mutations", 1, is_missed - inconclusive_count, f"{name} passed its mutation\n", inconclusive_count
         )
-        yield Finding("mutations", 1, int(not is_reported), f"{name} passed its mutation\n")

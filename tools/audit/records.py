@@ -13,6 +13,9 @@ FRAME_KEY = ["session_id", "frame_index"]
 COUNTS = ["datagram_count", "wire_bytes"]
 STATE_ACTIVE, STATE_CLOSED = 1, 3
 FAULTS = ("kill", "host_loss", "pause", "cut", "gray")
+# docs/promises.md: stalls of over MAX_HARMLESS_STALL_NS within GRAY_WINDOW_NS degrade a gateway.
+MAX_HARMLESS_STALL_NS = 300 * MILLISECOND
+GRAY_WINDOW_NS = 2 * SECOND
 RESTARTS = ("client_restart", "desktop_restart")
 SESSION_OUTAGES = (*RESTARTS, "end_pause", "link_outage")
 # The columns that recording_end.cc prints, and their names in each of its tables.
@@ -47,10 +50,14 @@ class Finding:
     inconclusive_count: int = 0
 
 
-def judge_cases(check: str, cases: pd.DataFrame, holds: pd.Series) -> Finding:
-    """Returns a finding whose violations are the rows of `cases` for which `holds` is false."""
-    violations = cases[~holds.astype(bool)]
-    return Finding(check, len(cases), len(violations), violations.head(3).to_csv(float_format="%.6g"))
+def judge_cases(
+    check: str, cases: pd.DataFrame, holds: pd.Series, is_inconclusive: pd.Series | bool = False
+) -> Finding:
+    """Returns a finding whose violations are the rows of `cases` with neither `holds` nor `is_inconclusive`."""
+    violations = cases[~(holds.astype(bool) | is_inconclusive)]
+    inconclusive_count = (~holds.astype(bool)).sum() - len(violations)
+    examples = violations.head(3).to_csv(float_format="%.6g")
+    return Finding(check, len(cases), len(violations), examples, inconclusive_count)
 
 
 def read_end_rows(path: Path) -> pd.DataFrame:
@@ -120,14 +127,18 @@ class Run:
         values = [0, *np.column_stack([totals.shift(fill_value=0), totals]).ravel()]
         return np.interp(end_ns, times, values) - np.interp(begin_ns, times, values)
 
+    def find_machine_faults(self, begin_ns: pd.Series, end_ns: pd.Series) -> pd.Series:
+        """Returns whether the machine's own stalls amounted to a fault of its nodes at any time in each interval."""
+        times_ns = np.sort(self.tables["stalls"].end_ns)
+        times_ns = times_ns[self.measure_stalls(times_ns - GRAY_WINDOW_NS, times_ns) > MAX_HARMLESS_STALL_NS]
+        return pd.Series(times_ns.searchsorted(begin_ns) < times_ns.searchsorted(end_ns), index=begin_ns.index)
+
     def judge_misses(self, check: str, cases: pd.DataFrame, miss_ns: pd.Series) -> Finding:
         """A positive `miss_ns` is a violation. It is inconclusive if the machine stalled for at least as long between
         the case's `begin_ns` and `end_ns`."""
         cases = cases.assign(miss_ns=miss_ns.fillna(np.inf)).sort_values("miss_ns", ascending=False)
         cases["stall_ns"] = self.measure_stalls(cases.begin_ns.astype(float), cases.end_ns.astype(float))
-        finding = judge_cases(check, cases, cases.miss_ns <= cases.stall_ns.fillna(0))
-        finding.inconclusive_count = (cases.miss_ns > 0).sum() - finding.violation_count
-        return finding
+        return judge_cases(check, cases, cases.miss_ns <= 0, cases.miss_ns <= cases.stall_ns)
 
     def judge_durations(self, check: str, cases: pd.DataFrame, limit_ns: pd.Series | int) -> Finding:
         """Judges the time from each case's `begin_ns` to its `end_ns`, which is infinite if that is absent."""

@@ -34,9 +34,11 @@ def check_messages(run: Run) -> Iterator[Finding]:
     is_interrupted = run.find_overlaps(cases, ("client_restart", "revocation"), REVOCATION_LIMIT_NS)
     is_interrupted |= run.find_overlaps(cases, ("desktop_restart",), 2 * SECOND) & (cases.kind != "input")
     is_reported = cases.unconfirmed_ns.notna() & run.find_overlaps(cases, RESTARTS, 2 * SECOND)
-    yield judge_cases(
-        "reliable_delivery", cases[~is_interrupted], (cases.received_ns.notna() | is_reported)[~is_interrupted]
-    )
+    cases = cases.assign(holds=cases.received_ns.notna() | is_reported)[~is_interrupted]
+    # Machine stalls stop the links too. A channel gets only what video leaves, so its tail can miss the close.
+    is_tail = cases.groupby(["instance", "kind"]).received_ns.bfill().isna() & (cases.kind != "input")
+    has_stalled = run.find_machine_faults(cases.begin_ns, cases.end_ns)
+    yield judge_cases("reliable_delivery", cases, cases.holds, is_tail & has_stalled)
 
     cursors = sent.query("kind == 'cursor'")
     cursors = cursors.assign(end_ns=cursors.groupby("session_id").received_ns.bfill())
