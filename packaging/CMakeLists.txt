@@ -4,7 +4,7 @@ install(FILES gateway.toml DESTINATION /etc/vuora COMPONENT gateway EXCLUDE_FROM
 install(FILES vuora-gateway.service DESTINATION lib/systemd/system COMPONENT gateway)
 install(FILES 60-vuora-gateway.conf DESTINATION lib/sysctl.d COMPONENT gateway)
 install(DIRECTORY monitoring DESTINATION share/vuora COMPONENT gateway)
-install(DIRECTORY ../docs/ DESTINATION share/doc/vuora-gateway COMPONENT gateway)
+install(SCRIPT install_documents.cmake COMPONENT gateway)
 install(TARGETS vuora-lab COMPONENT lab)
 install(DIRECTORY ../data/traces DESTINATION share/vuora COMPONENT lab)
 

@@ -43,6 +43,14 @@ def test_packaged_configuration_and_unit_are_valid(root):
     run_program("systemd-analyze", "security", "--offline=true", "--threshold=20", unit)
 
 
+def test_relative_links_of_the_documents_lead_to_installed_files(packages, root):
+    run_program("dpkg-deb", "--extract", packages["vuora-lab"], root)
+    links = [(page, link) for page in root.rglob("*.md") for link in re.findall(r"]\(([^#:)]+)[#)]", page.read_text())]
+
+    assert [(page.name, link) for page, link in links if not (page.parent / link).exists()] == []
+    assert {("promises.md", "README.md"), ("README.md", "promises.md")} <= {(page.name, link) for page, link in links}
+
+
 def test_lab_command_names_the_missing_package(root):
     result = run_program(root / "usr/bin/vuora", "simulate", "--help", check=False)
     assert result.returncode == 3 and "package vuora-lab" in result.stderr
