@@ -64,7 +64,8 @@ void StreamSocket::flush_output() {
   if (is_finishing_ && !has_output()) ::shutdown(get_descriptor(), SHUT_WR);
 }
 
-std::size_t StreamSocket::write_burst(const Burst& burst) {
+std::size_t StreamSocket::write_burst(const Burst& burst, Timestamp now) {
+  congestion_control_.update_algorithm(get_descriptor(), now);
   records_.flush_output();
   if (has_output()) return 0;
   const std::size_t datagram_count = count_segments(burst.bytes.size(), burst.segment_size);

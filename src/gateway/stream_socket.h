@@ -4,6 +4,7 @@
 #include "core/base/token_bucket.h"
 #include "core/session/gateway/ingest_queue.h"
 #include "core/transport/path_sender.h"
+#include "gateway/tunnel_congestion_control.h"
 #include "platform/io/record_stream.h"
 #include "platform/io/tls_acceptor.h"
 
@@ -41,7 +42,7 @@ class StreamSocket {
   [[nodiscard]] bool has_overflowed() const { return has_overflowed_; }
 
   /// Tunnels a burst, and returns how many of its leading datagrams the kernel took, the last one perhaps in part.
-  [[nodiscard]] std::size_t write_burst(const Burst& burst);
+  [[nodiscard]] std::size_t write_burst(const Burst& burst, Timestamp now);
   [[nodiscard]] bool is_writable() const;
   /// Ignores further input, and sends FIN once the output is flushed.
   void finish_output() { is_finishing_ = true; }
@@ -62,6 +63,7 @@ class StreamSocket {
   bool has_overflowed_ = false;
   bool is_finishing_ = false;
   SocketAddress peer_address_;
+  TunnelCongestionControl congestion_control_;
   PrefetchList key_memory_;
 };
 

@@ -300,8 +300,8 @@ Timestamp Worker::send_bursts(std::span<OutgoingBurst> bursts) {
   udp_sender_.send_batch(udp_socket_.get(), udp_batch_);
   auto udp_result = udp_batch_.begin();
   for (auto& [burst, stream_id, accepted_count] : bursts) {
-    accepted_count =
-        burst.route.is_tunnelled ? find_stream(stream_id)->socket.write_burst(burst) : (udp_result++)->accepted_count;
+    accepted_count = burst.route.is_tunnelled ? find_stream(stream_id)->socket.write_burst(burst, get_monotonic_time())
+                                              : (udp_result++)->accepted_count;
   }
   return get_monotonic_time();
 }

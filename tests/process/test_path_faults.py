@@ -5,6 +5,7 @@ import re
 import signal
 import socketserver
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -95,6 +96,16 @@ def test_gateway_streams_use_unpaced_congestion_control(network):
     start_session(network)
     (description,) = list_sockets("-i", "sport = :443")
     assert "cubic" in description.split()
+
+
+def test_lossy_tunnel_changes_to_bbr(network):
+    if "bbr" not in Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text().split():
+        pytest.skip("the kernel lacks BBR")
+    network.start_gateways(1)
+    network.add_firewall_rule("udp dport 443 drop")
+    start_session(network)
+    network.add_firewall_rule("tcp sport 443 numgen inc mod 20 == 0 drop", hook="input")
+    wait_until(lambda: any("bbr" in line.split() for line in list_sockets("-i", "sport = :443")))
 
 
 def test_name_connects_although_another_server_answers_first(network):

@@ -17,15 +17,21 @@ FileDescriptor open_tcp_socket(int family) {
 
 }  // namespace
 
+bool select_congestion_control([[maybe_unused]] int socket, [[maybe_unused]] std::string_view name) {
+#ifdef __linux__
+  return ::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+#else
+  return false;
+#endif
+}
+
 /// Where BBR is the system's default, it paces each frame and so delays it (journal/endpoint-loop.md).
 /// It also stops a tunnel for 200 ms every 10 s, to measure the round trip.
 /// An unprivileged process may select CUBIC only if the system allows it, but Reno always.
-void select_unpaced_congestion_control([[maybe_unused]] int socket) {
-#ifdef __linux__
+void select_unpaced_congestion_control(int socket) {
   for (const std::string_view name : {"cubic", "reno"}) {
-    if (::setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+    if (select_congestion_control(socket, name)) return;
   }
-#endif
 }
 
 FileDescriptor open_tcp_listener(const SocketAddress& address) {

@@ -14,6 +14,8 @@ inline constexpr int kMinTcpSegmentSize = 536;
 
 /// Returns a socket that is not connected yet.
 [[nodiscard]] FileDescriptor open_outgoing_tcp_socket(int family);
+/// Returns false if the kernel lacks the algorithm `name` or does not allow it. Always false on Windows.
+[[nodiscard]] bool select_congestion_control(int socket, std::string_view name);
 /// Call for each accepted socket, because the congestion control of its route overrides that of the listener.
 void select_unpaced_congestion_control(int socket);
 

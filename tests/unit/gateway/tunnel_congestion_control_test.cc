@@ -1,0 +1,38 @@
+#include "gateway/tunnel_congestion_control.h"
+
+#include <gtest/gtest.h>
+#include <linux/inet_diag.h>
+#include <netinet/tcp.h>
+
+#include <thread>
+
+#include "platform/io/address.h"
+#include "platform/io/socket_option.h"
+#include "platform/io/tcp_socket.h"
+
+namespace vuora {
+namespace {
+
+TEST(TunnelCongestionControlTest, RestartsBbrBeforeItsMinimumRoundTripExpires) {
+  const FileDescriptor listener = open_tcp_listener(resolve_address("127.0.0.1:0"));
+  if (!select_congestion_control(listener.get(), "bbr")) GTEST_SKIP() << "the kernel refuses BBR";
+  const FileDescriptor sender = start_tcp_connect(get_local_address(listener.get()));
+  ASSERT_TRUE(wait_for_socket(sender.get(), POLLOUT, kNever));
+  const auto has_bandwidth_sample = [&] {
+    const auto info = get_socket_option<tcp_bbr_info>(sender.get(), IPPROTO_TCP, TCP_CC_INFO);
+    return info.bbr_bw_lo > 0 || info.bbr_bw_hi > 0;
+  };
+  TunnelCongestionControl control(0);
+  control.update_algorithm(sender.get(), Timestamp{10s});
+  const std::string payload(1'000, 'x');
+  ASSERT_EQ(::send(sender.get(), payload.data(), payload.size(), 0), std::ssize(payload));
+  while (has_unacknowledged_segments(sender.get())) std::this_thread::sleep_for(1ms);
+
+  control.update_algorithm(sender.get(), Timestamp{11s});
+  EXPECT_TRUE(has_bandwidth_sample());
+  control.update_algorithm(sender.get(), Timestamp{14'500ms});
+  EXPECT_FALSE(has_bandwidth_sample());
+}
+
+}  // namespace
+}  // namespace vuora
