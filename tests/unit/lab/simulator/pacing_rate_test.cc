@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -61,6 +62,13 @@ TEST(PacingRateTest, FollowsUplinkThatHalvesAndRecovers) {
   EXPECT_THAT(read_pacing_mbps(run, 4s, 8s), match_rates_between(45, 53));
   EXPECT_THAT(read_pacing_mbps(run, 13s, 14s), match_rates_between(96, 96));
   EXPECT_LE(read_pacing_summary(run)["frame_delay"][0]["p99_ms"].get<double>(), 5);
+}
+
+TEST(PacingRateTest, KnownBugProbesOfFallenUplinkDelayLightFlows) {
+  const SimulatedRun run =
+      simulate_full_uplink(8, R"({ at_s = 2, action = "set_uplink", gateway = 0, capacity_mbps = 40 })");
+  const auto p99_ms = read_pacing_summary(run)["frame_delay"][0]["p99_ms"].get<double>();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(p99_ms, 5), "p99_ms");
 }
 
 TEST(PacingRateTest, FollowsUplinkThatDropsWithoutQueueing) {

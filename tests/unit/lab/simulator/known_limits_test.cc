@@ -1,0 +1,89 @@
+// Expected failures. journal/open-rate-limits.md has their causes.
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "support/simulated_run.h"
+
+namespace vuora {
+namespace {
+
+/// Returns a figure of the first group of a scenario that keeps every promise.
+double simulate_figure(std::string_view scenario_text, const std::string& table_name, const std::string& column_name) {
+  const SimulatedRun run(scenario_text);
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+  return summary.at(table_name).at(0).at(column_name).get<double>();
+}
+
+TEST(KnownLimitsTest, KnownBugDownloadInDeepBufferFreezesPicture) {
+  const double freeze_ms = simulate_figure(R"(
+    duration_s = 20
+    [[groups]]
+    name = "agents"
+    session_count = 1
+    trace = "traces/call_center.csv"
+    link = { capacity_mbps = 20, delay_ms = 20, queue_ms = 300, cross_traffic_flows = 1 })",
+                                           "picture", "worst_freeze_ms");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze_ms, 2'000), "freeze_ms");
+}
+
+TEST(KnownLimitsTest, KnownBugSessionsOfSharedLinkGetUnequalRates) {
+  const double jain_index = simulate_figure(R"(
+    duration_s = 10
+    warmup_s = 5
+    [[groups]]
+    name = "office"
+    session_count = 8
+    trace = "traces/video.csv"
+    ramp_s = 2
+    link = { capacity_mbps = 48, delay_ms = 15, sessions_per_link = 8 })",
+                                            "traffic", "jain_index");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(jain_index, 0.95), "jain_index");
+}
+
+TEST(KnownLimitsTest, KnownBugBurstsOfLossDelayLightFlowsByARoundTrip) {
+  const double p99_ms = simulate_figure(R"(
+    duration_s = 15
+    [[groups]]
+    name = "agents"
+    session_count = 3
+    trace = "traces/call_center.csv"
+    link = { delay_ms = 25, loss_percent = 2, loss_burst_length = 2 })",
+                                        "frame_delay", "p99_ms");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p99_ms, 10), "p99_ms");
+}
+
+TEST(KnownLimitsTest, KnownBugLargeFixedKeyframeCannotResumeAtSmallShare) {
+  const SimulatedRun run(R"(
+    duration_s = 6
+    cluster = { gateway_count = 2, uplink_mbps = 20 }
+    events = [{ at_s = 3, action = "kill_gateway", gateway = 0 }]
+    [[groups]]
+    name = "users"
+    session_count = 4
+    trace = "traces/video.csv"
+    adaptive = false
+    keyframe_bytes = 300000)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_failures(), testing::IsEmpty()), "resume_time: broken");
+}
+
+TEST(KnownLimitsTest, KnownBugKeyframeOf20KilobytesNeverCrossesSlowLink) {
+  const SimulatedRun run(R"(
+    duration_s = 10
+    [[groups]]
+    name = "agents"
+    session_count = 1
+    trace = "traces/call_center.csv"
+    size_scale = 0.3
+    adaptive = false
+    keyframe_bytes = 20000
+    link = { capacity_mbps = 0.6 })");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_failures(), testing::IsEmpty()), "keyframe_size: broken");
+}
+
+}  // namespace
+}  // namespace vuora
