@@ -3,9 +3,9 @@
 import os
 import re
 import signal
+import socket
 import socketserver
 import threading
-from pathlib import Path
 
 import pytest
 
@@ -99,8 +99,11 @@ def test_gateway_streams_use_unpaced_congestion_control(network):
 
 
 def test_lossy_tunnel_changes_to_bbr(network):
-    if "bbr" not in Path("/proc/sys/net/ipv4/tcp_available_congestion_control").read_text().split():
-        pytest.skip("the kernel lacks BBR")
+    with socket.socket() as stream:
+        try:
+            stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        except (FileNotFoundError, PermissionError):
+            pytest.skip("the kernel lacks BBR or does not allow it")
     network.start_gateways(1)
     network.add_firewall_rule("udp dport 443 drop")
     start_session(network)
