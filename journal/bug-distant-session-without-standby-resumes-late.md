@@ -7,3 +7,5 @@
 - **Not fixed:** The client already keeps two standbys, and runs two handshakes at once. A third standby only moves the limit, so a fix
   needs a handshake with fewer round trips.
 - **Test:** `tests/process/test_failover.py`, `test_distant_lossy_sessions_resume_without_any_standby`, expected to fail.
+  Its first version failed for another reason: the second seed reused the first one's directory. It now expects a failed assertion,
+  and gets one from a resume after 2.31 s.

@@ -8,4 +8,5 @@
 - **Cost:** That desktop does not get the small keyframe budget of a degraded gateway. A gateway with a single stream
   still blames itself, because its own loss would give the same samples, and promise 5 needs that verdict.
 - **Test:** `HealthMonitorTest.AttributesOneStreamsLossToItsDesktop` and `ReportsOneLossyStreamOnlyToItsOwnDesktop`.
-  `DoesNotBlameItselfForTheLossOfItsOnlyDesktop` is expected to fail.
+  `DoesNotBlameItselfForTheLossOfItsOnlyDesktop` is expected to fail, as is
+  `KnownBugTwoLossyDesktopsAmongFourDegradeTheirGateway`: the mean leaves out only one session.

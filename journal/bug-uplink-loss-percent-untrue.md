@@ -7,4 +7,5 @@
 - **Fix:** `UplinkLossMeter` reports the probes' excess loss. The two cases read 15.5 and at most 0.5.
 - **Cost:** none. Under 4% of loss, or with one gateway, no comparison runs, and the clients' common loss counts as the
   uplink's.
-- **Tests:** `UplinkLossMeterTest`.
+- **Tests:** `UplinkLossMeterTest`. `HealthMonitorTest.KnownBugClientsOwnLossCountsAsUplinkLossWithoutSecondGateway` shows what
+  remains.

@@ -33,6 +33,14 @@ def simulate_text(directory, text, tolerated_clause=None):
     return summary
 
 
+def simulate_seeds(directory, text, seed_count=20):
+    """Yields the summary of each seed from 1 to `seed_count`, and requires every promise."""
+    for seed in range(1, seed_count + 1):
+        seed_directory = directory / f"seed-{seed}"
+        seed_directory.mkdir()
+        yield simulate_text(seed_directory, f"seed = {seed}\n{text}")
+
+
 def get_row(summary, table, **columns):
     (row,) = (row for row in summary[table] if columns.items() <= row.items())
     return row

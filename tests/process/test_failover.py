@@ -4,7 +4,15 @@ from functools import partial
 
 import pytest
 
-from failover_cases import count_moves, format_event, format_group, format_scenario, get_row, simulate_text
+from failover_cases import (
+    count_moves,
+    format_event,
+    format_group,
+    format_scenario,
+    get_row,
+    simulate_seeds,
+    simulate_text,
+)
 from lab import GATEWAY_FAULTS, PROJECT_ROOT
 
 # The worst link that promise 5 covers without extra round trips.
@@ -119,13 +127,13 @@ def test_distant_sessions_resume_without_any_standby(simulate_scenario):
     assert get_row(summary, "faults", target="gateway 0")["worst_resume_ms"] <= 2000
 
 
-@pytest.mark.xfail(strict=True, reason="a new connection's four round trips leave no time to repeat a lost packet")
-def test_distant_lossy_sessions_resume_without_any_standby(simulate_scenario):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a new connection's four round trips leave no time for a retransmission"
+)
+def test_distant_lossy_sessions_resume_without_any_standby(tmp_path):
     events = [format_event(GATEWAY_FAULTS["silent_kill"], 6, gateway) for gateway in range(4)]
     text = format_scenario(DISTANT_GROUP, *events, cluster="gateway_count = 5")
-    for seed in range(1, 21):
-        summary = simulate_scenario(f"seed = {seed}\n{text}")
-
+    for summary in simulate_seeds(tmp_path, text):
         assert get_row(summary, "faults", target="gateway 0")["worst_resume_ms"] <= 2000
 
 

@@ -13,6 +13,7 @@ from failover_cases import (
     format_link_change,
     format_scenario,
     get_row,
+    simulate_seeds,
     simulate_text,
 )
 from lab import GATEWAY_FAULTS, wait_until
@@ -60,6 +61,24 @@ def test_uplink_loss_is_found_behind_distant_lossy_links(tmp_path, session_count
 
     assert recovery["moved"] == session_count
     assert recovery["worst_resume_ms"] <= 3000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="20 kbps of probes give too few samples within 3 s")
+@pytest.mark.parametrize("link", ["", "capacity_mbps = 4, loss_percent = 2, delay_ms = 150"])
+def test_only_static_screen_leaves_uplink_loss_in_time_with_every_seed(tmp_path, link):
+    group = format_group(f"gateway = 0\nlink = {{ {link} }}", 1, "static")
+    text = format_scenario(group, format_event(GRAY_FAILURES["uplink_loss_10"]))
+    for summary in simulate_seeds(tmp_path, text, seed_count=100):
+        assert get_row(summary, "faults")["worst_resume_ms"] <= 3000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TCP hides a tunnel's losses from the health monitor")
+@pytest.mark.parametrize("failure", ["uplink_loss_10", "flapping_clients_in", "flapping_clients_out"])
+def test_tunnelled_sessions_leave_a_gray_failure(tmp_path, failure):
+    group = format_group("gateway = 0\nlink.block_udp = true", 3)
+    summary = simulate_text(tmp_path, format_scenario(group, format_event(GRAY_FAILURES[failure])))
+
+    assert count_moves(summary) == 3
 
 
 @pytest.mark.parametrize("failure", ["uplink_loss_10", "ingest_loss_10"])

@@ -128,6 +128,13 @@ TEST(HealthMonitorTest, AttributesOneStreamsLossToItsDesktop) {
   EXPECT_EQ(judge_four_sessions(good_sample, bad_sample, 4), DegradationCause::ingest_stalls);
 }
 
+TEST(HealthMonitorTest, KnownBugTwoLossyDesktopsAmongFourDegradeTheirGateway) {
+  const HealthSample good_sample{.stream = {2, 0, false, 40ms}, .segments = {{{0, 2}, {0, 2}}}};
+  const HealthSample bad_sample{.stream = {2, 8, true, 40ms}, .segments = {{{2, 20}, {1, 20}}}};
+  const bool is_degraded = judge_four_sessions(good_sample, bad_sample, 2).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_degraded), "is_degraded");
+}
+
 TEST(HealthMonitorTest, AttributesOneClientsExcessLossToItsLink) {
   const auto create_sample = [](std::uint32_t received_count) {
     HealthSample sample;
@@ -137,6 +144,19 @@ TEST(HealthMonitorTest, AttributesOneClientsExcessLossToItsLink) {
   };
   EXPECT_EQ(judge_four_sessions(create_sample(10), create_sample(5), 1), std::nullopt);
   EXPECT_EQ(judge_four_sessions(create_sample(10), create_sample(9), 4), DegradationCause::uplink_loss);
+}
+
+/// Clients that reach no second gateway report no comparison, so their own links' loss cannot be subtracted.
+TEST(HealthMonitorTest, KnownBugClientsOwnLossCountsAsUplinkLossWithoutSecondGateway) {
+  HealthMonitor monitor;
+  monitor.add_session_count(true, 4);
+  for (int index = 0; index < 300; ++index) {
+    HealthSample sample{.source_id = static_cast<SampleSourceId>(index % 4)};
+    sample.path.datagrams[PathDirection::downstream] = {25, 23};
+    monitor.add_sample(sample, 0, Timestamp{index * 10ms});
+  }
+  const double uplink_loss = monitor.estimate_uplink_loss(0.08, Timestamp{3s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(uplink_loss, 0.01), "uplink_loss");
 }
 
 TEST(HealthMonitorTest, IgnoresShortOverflowOfItsOnlyClientsQueue) {
