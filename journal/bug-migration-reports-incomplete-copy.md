@@ -13,4 +13,4 @@
 first one's history. An SQLite target that is overwritten in place during the copy keeps its identity, and is not noticed.
 
 **Test.** `ArchiveMigrationTest.CopyRestartsIfTheTargetIsReplaced`, `CopiedDataDirectoryKeepsHistoryThatMayHaveExpiredFromItsLog`
-and `FleetLedgerTest.StopThatOutlastsARestoreCoversNoRange`. Only the tester's script shows the status.
+and `FleetLedgerTest.StopThatOutlastsARestoreCoversNoRange`. No test shows the status.

@@ -14,4 +14,4 @@ failure.
 
 **Cost.** A client that keeps the earlier recipe still loops, as with release 0.2.0.
 
-**Test.** The tester's program with the new recipe, run by hand. No code changed.
+**Test.** None in the repository. The program that showed the loop was run again with the new recipe. No code changed.

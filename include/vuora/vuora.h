@@ -43,7 +43,7 @@ typedef enum vuora_status {
   VUORA_ERROR_QUEUE_FULL = 2,
   VUORA_ERROR_CLOSED = 3, /**< The session has closed, or is closing and sends nothing new. */
   VUORA_ERROR_SYSTEM = 4,
-  VUORA_ERROR_CHANNEL_RESET = 5 /**< The other end restarted. The next call starts a new byte stream. */
+  VUORA_ERROR_CHANNEL_RESET = 5 /**< The other end restarted or was replaced. The next call starts a new stream. */
 } vuora_status;
 
 typedef enum vuora_state {
@@ -183,8 +183,9 @@ VUORA_API vuora_status vuora_send_input(vuora_session* session, const void* data
 VUORA_API vuora_status vuora_send_audio(vuora_session* session, const void* data, size_t size);
 
 /* Reliable channels are ordered two-way byte streams that use the capacity that video leaves. Each byte arrives exactly
- * once, also across a failover. If the other end restarts, a channel that was in use fails once in each used direction
- * with VUORA_ERROR_CHANNEL_RESET: a write at once, and a read after the last byte of the old stream. */
+ * once, also across a failover. If the other end restarts or another device takes over, a channel that was in use fails
+ * once in each used direction with VUORA_ERROR_CHANNEL_RESET: a write at once, and a read after the last byte of the
+ * old stream. */
 
 /** Accepts the first `*written_size` bytes. Fails with VUORA_ERROR_QUEUE_FULL if it can accept none. If `written_size`
  *  is NULL, it accepts all bytes or none. */

@@ -87,7 +87,7 @@ groups:
         expr: max_over_time(vuora_availability{state="degraded"}[5m]) == 1
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} stalls or loses traffic, so its sessions move away and it takes no new ones."
+          summary: "{{ $labels.instance }} stalls or loses traffic, so its sessions move away and new ones avoid it."
           action: Check the host's CPU steal, interface errors and switch port. Run `vuora drain` until it is repaired.
       - alert: VuoraUplinkReduced
         expr: vuora_uplink_effective_bytes_per_second < 0.9 * vuora_uplink_capacity_bytes_per_second

@@ -72,7 +72,7 @@ class MediaSession {
   SessionOptions options_;
   std::vector<const char*> addresses_;
   std::string token_;
-  std::string secret_;  // Replaces the token's broker secret, unless it is empty.
+  std::string secret_;  // The broker secret; empty if the session has none.
   vuora_session* handle_ = nullptr;
   std::atomic<const char*> close_cause_ = nullptr;
   const char* cause_before_stop_ = nullptr;

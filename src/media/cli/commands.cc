@@ -29,7 +29,7 @@ std::shared_ptr<Options> define_session_options(CLI::App& command, const std::st
                   "File with the " + role + " token; read again to renew it")
       ->required();
   command.add_option("--secret-file", options->session.secret_path,
-                     "File with the session's broker secret on one line; by default, the token's secret applies");
+                     "File with the session's broker secret on one line; the same at both ends");
   command.add_option(
       "--state-file", options->session.state_path,
       "File that keeps this end's ledger records across a crash; by default, one in $XDG_STATE_HOME/vuora");

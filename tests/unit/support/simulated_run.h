@@ -10,7 +10,7 @@
 namespace vuora {
 
 /// Simulates and checks an inline scenario, in which the recorded traces are "traces/NAME.csv".
-/// Tests that use it belong in tests/unit/lab_simulator.
+/// Tests that use it belong in tests/unit/lab/simulator.
 class SimulatedRun {
  public:
   explicit SimulatedRun(std::string_view scenario_text, const SimulationOptions& options = {}) {
