@@ -1,6 +1,6 @@
 # Deleting a corrupt policy file undid its revocations
 
-- **Found by:** independent tests of session control and of the operator's procedures.
+- **Found by:** independent tests of session control and of the operator's procedures (`deleted-bucket-counts-as-current`).
 - **Symptom:** After the deletion that the error message advises, a fleet of one served the revoked session while its archive was
   down.
 - **Cause:** The record in `/dev/shm` had only the last entry of the last push, which proves nothing about the other 61 files.

@@ -1,6 +1,6 @@
 # `vuora-media` ignored a close while a pipe was idle
 
-**Found by.** Independent tests of the clients and of third-party libraries.
+**Found by.** Independent tests of the clients and of third-party libraries (also as `media-send-hangs-on-idle-pipe`).
 
 **How it showed.** With an idle input pipe or a stopped reader, neither SIGTERM nor the other end's close ended the process.
 

@@ -1,6 +1,6 @@
 # Adjacent ranges both counted a handed-over connection
 
-- Found by: an independent test of the ledger.
+- Found by: an independent test of the ledger (also as `late-handover-doubles-sent-bytes`).
 - Symptom: With an SQLite archive on each host, frames and bytes doubled after a handover in a later minute.
 - Cause: Each archive applied the filter alone, so the handover had no baseline.
 - Fix: A query first collects the keys of the matching connections from all stores, then merges every copy of them, and

@@ -1,6 +1,6 @@
 # A start deleted counter slots that held the only copy of records
 
-- **Found by:** independent tests of the ledger's storage (an unmounted disk) and of the operator's tools (containers).
+- **Found by:** independent tests of the ledger's storage (an unmounted disk) and of the operator's tools (`containers-delete-slots`).
 - **Symptom:** Three closed sessions vanished after a start without the data disk. A crashed gateway lost its slots when one
   in another container started.
 - **Cause:** A slot file counted as stale if the path in its header did not lead back to it.

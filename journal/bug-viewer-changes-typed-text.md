@@ -1,6 +1,6 @@
 # The viewer dropped AltGr, dead keys and non-Latin letters
 
-**Found by.** Independent tests of the clients and of input.
+**Found by.** Independent tests of the clients (`view-drops-keys`) and of input.
 
 **How it showed.** With a German layout, `a@b` arrived as `aqb`. Cyrillic letters, Print, Pause, Menu and the horizontal
 wheel never arrived.
