@@ -7,11 +7,12 @@ constexpr Duration kFullMirrorUpdateInterval = 2s;
 /// A connection that updates omit for this long has closed, and its record has left the source's host by other means.
 constexpr Duration kMirrorRetention = 5s;
 
-/// Returns a number that rises with each change of a slot's entry.
-std::uint64_t compute_entry_version(const LedgerEntry& entry) {
+/// Returns a value that differs after each change of a slot's entry. A record's version can fall when `sent` grows.
+std::pair<WireBytes, std::uint64_t> compute_entry_version(const LedgerEntry& entry) {
   const GatewayCopy& gateway = entry.gateway.value();
-  return gateway.record.version + static_cast<std::uint64_t>(gateway.origin) +
-         (entry.client ? entry.client->version : 0);
+  const std::uint64_t client_version = entry.client ? entry.client->version : 0;
+  return {gateway.record.transport.sent.wire_bytes,
+          gateway.record.version + static_cast<std::uint64_t>(gateway.origin) + client_version};
 }
 
 }  // namespace
@@ -24,7 +25,7 @@ std::optional<MirrorUpdate> MirrorSource::create_update(std::vector<LedgerEntry>
     full_update_time_ = now + kFullMirrorUpdateInterval;
   }
   std::erase_if(slot_entries, [&](const LedgerEntry& entry) {
-    const std::uint64_t version = compute_entry_version(entry);
+    const auto version = compute_entry_version(entry);
     const auto [position, is_new] = sent_versions_.try_emplace(entry.get_identity().connection_id, version);
     return !is_new && std::exchange(position->second, version) == version;
   });

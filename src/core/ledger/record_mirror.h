@@ -31,7 +31,7 @@ class MirrorSource {
 
  private:
   std::uint64_t source_id_;
-  std::unordered_map<ConnectionId, std::uint64_t> sent_versions_;  // Since the last full update.
+  std::unordered_map<ConnectionId, std::pair<WireBytes, std::uint64_t>> sent_versions_;  // Since the last full update.
   Timestamp full_update_time_ = Timestamp::min();
   Timestamp idle_time_ = Timestamp::min();
 };

@@ -72,6 +72,7 @@ SlotCollector::SlotCollector(MutableByteView region, EntryBacklog& backlog, cons
       preserve_backlog_(config.preserve_backlog),
       collect_time_(now.monotonic),
       is_announced_(states_.size()),
+      version_offsets_(states_.size()),
       next_snapshot_time_(now.monotonic) {
   free_indexes_.reserve(states_.size());
   for (std::size_t index = states_.size(); index-- > 0;) {
@@ -186,6 +187,7 @@ void SlotCollector::free_saved_slots() {
       VUORA_CHECK_INVARIANT(states_[index] == SlotState::retired);
       table_.get_slots()[index].release_slot();
       is_announced_[index] = false;
+      version_offsets_[index] = {};
       states_[index] = SlotState::free;
       const std::scoped_lock lock(sink_mutex_);
       free_indexes_.push_back(index);
@@ -199,26 +201,32 @@ void SlotCollector::announce_opened_slots(Timestamp now) {
   for (std::size_t index = 0; index < states_.size(); ++index) {
     if (is_announced_[index] || states_[index] != SlotState::open) continue;
     is_announced_[index] = true;
-    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value());
+    entries.push_back(read_live_entry(index));
   }
   backlog_.append_batch(BatchKind::opened, std::move(entries), now);
 }
 
 void SlotCollector::queue_fresh_entries(Timestamp now) {
-  const bool is_requested = now >= next_refresh_time_ && needs_fresh_entries_.exchange(false);
-  if (!is_requested && stale_versions_.empty()) return;
-  if (is_requested) next_refresh_time_ = now + kMinEntryRefreshInterval;
-  const auto previous_versions = std::exchange(stale_versions_, {});
+  if (now < next_refresh_time_ || !needs_fresh_entries_.exchange(false)) return;
+  next_refresh_time_ = now + kMinEntryRefreshInterval;
   std::vector<LedgerEntry> entries;
-  for (LedgerEntry& entry : read_unretired_entries()) {
-    const GatewayRecord& record = entry.gateway.value().record;
-    const auto previous = previous_versions.find(record.identity.connection_id);
-    const bool is_pending = previous != previous_versions.end();
-    const bool has_changed = is_pending && previous->second != record.version;
-    if (is_requested || (is_pending && !has_changed)) stale_versions_[record.identity.connection_id] = record.version;
-    if (has_changed) entries.push_back(std::move(entry));
+  for (std::size_t index = 0; index < states_.size(); ++index) {
+    if (states_[index] != SlotState::open) continue;
+    GatewayRecord& record = entries.emplace_back(read_live_entry(index)).gateway.value().record;
+    VersionOffset& offset = version_offsets_[index];
+    if (offset.sent_size != record.transport.sent.wire_bytes) offset = {record.transport.sent.wire_bytes};
+    ++offset.amount;
+    ++record.version;
   }
   backlog_.append_batch(BatchKind::opened, std::move(entries), now);
+}
+
+LedgerEntry SlotCollector::read_live_entry(std::size_t index) const {
+  LedgerEntry entry = table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value();
+  GatewayRecord& record = entry.gateway.value().record;
+  const VersionOffset& offset = version_offsets_[index];
+  if (record.transport.sent.wire_bytes == offset.sent_size) record.version += offset.amount;
+  return entry;
 }
 
 std::vector<LedgerEntry> SlotCollector::read_unretired_entries() const {
@@ -227,7 +235,7 @@ std::vector<LedgerEntry> SlotCollector::read_unretired_entries() const {
   for (std::size_t index = 0; index < states_.size(); ++index) {
     const SlotState state = states_[index];
     if (state != SlotState::open && state != SlotState::closed) continue;
-    entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::live).value());
+    entries.push_back(read_live_entry(index));
   }
   return entries;
 }
@@ -253,8 +261,9 @@ std::vector<LedgerEntry> SlotCollector::read_slot_entries() const {
 void SlotCollector::append_slot_entry(std::size_t index, std::vector<LedgerEntry>& entries) const {
   const SlotState state = states_[index];
   if (state == SlotState::free) return;
-  const RecordOrigin origin = state == SlotState::open ? RecordOrigin::live : RecordOrigin::final;
-  entries.push_back(table_.get_slots()[index].read_entry(table_.get_minute(), origin).value());
+  entries.push_back(state == SlotState::open
+                        ? read_live_entry(index)
+                        : table_.get_slots()[index].read_entry(table_.get_minute(), RecordOrigin::final).value());
 }
 
 std::size_t SlotCollector::count_used_slots() const {

@@ -31,7 +31,7 @@ class SlotCollector final : public LedgerSink {
   /// Queues closed records and the snapshots that are due, and frees the slots whose records are saved.
   void collect_records(LedgerTime now, bool forces_snapshot);
 
-  /// Queues another entry of each open connection once its record has changed, which outranks every copy made so far.
+  /// Queues another entry of each open connection, with a version that outranks every copy made so far.
   void request_fresh_entries() { needs_fresh_entries_ = true; }
 
   /// Returns the entries of the slots that have requested an upload since the last call.
@@ -53,6 +53,11 @@ class SlotCollector final : public LedgerSink {
     std::uint64_t batch_sequence = 0;
     std::vector<std::size_t> indexes;
   };
+  /// Raises the version of a slot's `live` entries for as long as they have `sent_size`, which ranks before it.
+  struct VersionOffset {
+    WireBytes sent_size;
+    std::uint64_t amount = 0;
+  };
 
   void retire_closed_slots(Timestamp now);
   /// Adds each handed-over client record to the totals of the gateway that had its connection.
@@ -67,6 +72,7 @@ class SlotCollector final : public LedgerSink {
   /// Returns false if the session has exceeded its limit.
   [[nodiscard]] bool charge_handover(SessionId session_id, std::size_t record_count);
   [[nodiscard]] std::vector<LedgerEntry> read_unretired_entries() const;
+  [[nodiscard]] LedgerEntry read_live_entry(std::size_t index) const;
   /// Does nothing if the slot is free.
   void append_slot_entry(std::size_t index, std::vector<LedgerEntry>& entries) const;
   [[nodiscard]] std::size_t count_used_slots() const;
@@ -93,9 +99,9 @@ class SlotCollector final : public LedgerSink {
   mutable std::mutex collect_mutex_;
   std::deque<RetiredSlots> retired_slots_;
   std::vector<bool> is_announced_;
+  std::vector<VersionOffset> version_offsets_;
   ProcessTotals totals_{0};
   Timestamp next_snapshot_time_;
-  std::map<ConnectionId, std::uint64_t> stale_versions_;  // Of the records that await a fresh entry.
   Timestamp next_refresh_time_ = Timestamp::min();
 };
 

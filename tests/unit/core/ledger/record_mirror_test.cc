@@ -16,6 +16,8 @@ class PeerLedgerTest : public LedgerFixture {
       advance_time(kMirrorUpdateInterval, kMirrorUpdateInterval);
       last_update_ = source_.create_update(ledger_->read_slot_entries(), now_.monotonic);
       if (last_update_ && !is_host_lost_) peer_.store_mirror_update(*last_update_, now_.monotonic);
+      // MirrorSender reports the first update that fails after one has succeeded.
+      if (!std::exchange(was_host_lost_, is_host_lost_) && is_host_lost_) ledger_->handle_mirror_interruption();
       peer_.run_tasks(now_);
     }
   }
@@ -29,6 +31,13 @@ class PeerLedgerTest : public LedgerFixture {
     LedgerContents contents;
     read_gateway_ledger({peer_storage_, {}}, contents);
     return contents;
+  }
+
+  /// Merges the first connection of both archives.
+  [[nodiscard]] LedgerTotals read_archived_totals() const {
+    ConnectionHistory history = peer_archive_.get_contents().at({7, 1});
+    history.add_history(archive_.get_contents().at({7, 1}));
+    return derive_totals(history.get_latest_entry(now_.wall));
   }
 
   /// Returns the datagrams of the first connection in each minute of the peer's log.
@@ -47,6 +56,7 @@ class PeerLedgerTest : public LedgerFixture {
   MirrorSource source_{1};
   std::optional<MirrorUpdate> last_update_;
   bool is_host_lost_ = false;
+  bool was_host_lost_ = false;
 };
 
 TEST_F(PeerLedgerTest, HostLossTogetherWithBothEndpointsKeepsCountsOver100MillisecondsOld) {
@@ -96,18 +106,44 @@ TEST_F(PeerLedgerTest, MirrorThatStopsAfterAHostLossSavesAConnectionThatHadJustC
   EXPECT_EQ(sum_contents(read_peer_log()).sent, make_traffic(100));
 }
 
+TEST_F(PeerLedgerTest, ConnectionStaysOpenAfterItsMirrorWasCutOff) {
+  open_connection(100);
+  run_both_gateways(1s);
+  is_host_lost_ = true;
+  run_both_gateways(3s);
+  is_host_lost_ = false;
+  run_both_gateways(12s);
+  LedgerContents contents = read_peer_log();
+  for (const LedgerEntry& entry : ledger_->read_slot_entries()) contents[entry.get_key()].add_entry(entry);
+  const LedgerTotals totals = derive_totals(contents.at({7, 1}).get_latest_entry(now_.wall));
+  EXPECT_EQ(totals.incomplete_record_count, 0);
+  EXPECT_EQ(read_archived_totals().open_record_count, 1);
+}
+
+TEST_F(PeerLedgerTest, HostLossAfterAMirrorInterruptionEndsTheConnectionWithItsLastCount) {
+  open_connection(100);
+  for (const bool sends_datagram : {true, false}) {
+    ledger_->handle_mirror_interruption();
+    run_both_gateways(7s);
+    if (sends_datagram) set_sent_count(101);
+    run_both_gateways(75ms);
+    for (int step_index = 0; step_index < 50; ++step_index) {
+      now_ = {now_.monotonic + 100ms, now_.wall + 100ms};
+      peer_.run_tasks(now_);
+    }
+    EXPECT_EQ(read_archived_totals().incomplete_record_count, 1);
+    EXPECT_EQ(read_archived_totals().sent, make_traffic(101));
+  }
+}
+
 TEST_F(PeerLedgerTest, ArchivedConnectionStaysOpenAfterItsMirrorWasCutOff) {
   open_connection(100);
   run_both_gateways(3s);
   is_host_lost_ = true;
-  run_both_gateways(1s);
-  ledger_->handle_mirror_interruption();
-  run_both_gateways(3s);
+  run_both_gateways(4s);
   set_sent_count(101);
   run_both_gateways(2s);
-  ConnectionHistory history = peer_archive_.get_contents().at({7, 1});
-  history.add_history(archive_.get_contents().at({7, 1}));
-  const LedgerTotals totals = derive_totals(history.get_latest_entry(now_.wall));
+  const LedgerTotals totals = read_archived_totals();
   EXPECT_EQ(totals.incomplete_record_count, 0);
   EXPECT_EQ(totals.open_record_count, 1);
 }
