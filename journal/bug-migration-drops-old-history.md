@@ -18,11 +18,13 @@ wiped archive. But a wiped archive lacks the same history. The first connection 
 that the archive has an upload of this gateway. If not, and the log may have expired a file, queries fail until the gateway has
 started with the previous archive, which lists it for the copy, or until the operator deletes the list.
 
-The check cannot see a change if the new archive already has uploads of this gateway id, or if the log is empty and another
-gateway has created the new tables. In the second case, that gateway fails the queries if it is as old.
+That check first missed a new archive that had older uploads of this gateway id, and one whose tables another gateway had created
+if the log was empty. The archive must now have the watermark of a file that the log had at the upgrade. For an empty log, it must
+have uploads of this gateway and no watermarks, which only a gateway that used it until its last file expired leaves.
 
 **Cost.** A restart repeats an unfinished copy. After a move from PostgreSQL to SQLite, each host has the whole fleet's history.
 One more archive write an hour. The age of a data directory is known only as a lower bound, so the refusal starts at half of
-`log_retention_days`.
+`log_retention_days`. It also hits an old gateway that never had a session, or has been idle for the log's whole retention while
+`archive_retention_days` keeps its watermarks: neither data directory shows that the archive is unchanged.
 
 **Test.** `ArchiveMigrationTest`, `UnlocatedArchiveTest` and `test_move_to_postgres_keeps_history_that_only_sqlite_has`.

@@ -98,3 +98,18 @@ def test_unsaved_entries_keep_their_minute(postgres, fleet, open_session):
         assert earlier["sent_video_bytes"] == total["sent_video_bytes"] > 0
         gateway.start_process()
         gateway.stop_process()
+
+
+def test_session_status_warns_until_the_previous_archive_is_copied(fleet):
+    (gateway,) = fleet.start_gateways(1)
+    gateway.stop_process()
+    previous_archive = fleet.directory / gateway.settings["archive"]
+    previous_archive.write_bytes(b"x" * 4_096)
+    gateway.settings["archive"] = "new.sqlite"
+    gateway.write_config([gateway])
+    gateway.start_process()
+    command = ("status", "--session", 1, "--format", "csv", "--config", gateway.config_file)
+    result = run_vuora(*command, check=False)
+    assert result.returncode == 3 and "has yet to copy its previous archive" in result.stderr
+    previous_archive.unlink()
+    wait_until(lambda: "history_warning" not in gateway.call_api("GET", "/v1/sessions/1"))

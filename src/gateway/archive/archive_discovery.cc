@@ -36,9 +36,7 @@ bool looks_like_sqlite_archive(const std::filesystem::path& path) {
 }
 
 /// Segment ids are unique, and an archive keeps a segment's watermark for as long as the log has the segment.
-bool is_archive_of_log(const std::filesystem::path& path, GatewayId gateway_id,
-                       const std::set<SegmentId>& segment_ids) {
-  SqlArchive archive(path, {.timeout = 2s});
+bool is_archive_of_log(SqlArchive& archive, GatewayId gateway_id, const std::set<SegmentId>& segment_ids) {
   const Watermarks watermarks = archive.read_watermarks(gateway_id);
   if (segment_ids.empty()) return watermarks.empty() && !archive.count_daily_uploads(gateway_id).empty();
   return std::ranges::any_of(segment_ids, [&](SegmentId id) { return watermarks.contains(id); });
@@ -79,7 +77,8 @@ std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const st
       if (!is_regular_file(path, error) || equivalent(path, archive, error) || !looks_like_sqlite_archive(path))
         continue;
       ErrorTracker<ArchiveError>().run_attempt([&] {
-        if (is_archive_of_log(path, gateway_id, segment_ids)) paths.insert(resolve_storage_path(path));
+        SqlArchive candidate(path, {.timeout = 2s});
+        if (is_archive_of_log(candidate, gateway_id, segment_ids)) paths.insert(resolve_storage_path(path));
       });
     }
   }
@@ -87,11 +86,9 @@ std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const st
 }
 
 bool UnlocatedArchive::matches_archive(SqlArchive& archive) const {
-  if (!archive.had_schema()) return false;
-  const bool has_upload =
-      !archive.read_watermarks(gateway_id).empty() || archive.has_upload_before(gateway_id, Minute::max());
   // Only this release adds a progress row with its uploads.
-  return is_missing ? has_upload && !archive.read_progress().contains(gateway_id) : has_upload || was_log_empty;
+  return archive.had_schema() && is_archive_of_log(archive, gateway_id, {segment_ids.begin(), segment_ids.end()}) &&
+         !(is_missing && archive.read_progress().contains(gateway_id));
 }
 
 std::optional<UnlocatedArchive> infer_unlocated_archive(GatewayId gateway_id,
@@ -106,7 +103,9 @@ std::optional<UnlocatedArchive> infer_unlocated_archive(GatewayId gateway_id,
   });
   // Both are lower bounds: an idle gateway writes no segment, and release 0.1.0 has no retention clock.
   if (age <= log_retention / 2) return std::nullopt;
-  return UnlocatedArchive{gateway_id, segment_ids.empty()};
+  // A Decoder refuses later times.
+  return UnlocatedArchive{gateway_id,
+                          {segment_ids.begin(), segment_ids.upper_bound(clamp_entry_time(WallTime::max()))}};
 }
 
 }  // namespace vuora

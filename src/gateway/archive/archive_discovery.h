@@ -20,7 +20,7 @@ namespace vuora {
 /// The archive that an earlier release used, until the gateway has connected to it. Its encoding is a disk format.
 struct UnlocatedArchive {
   GatewayId gateway_id = 0;
-  bool was_log_empty = false;
+  std::vector<SegmentId> segment_ids;  // Of the log at the upgrade.
   bool is_missing = false;  // The gateway has connected to another archive, and may have uploaded its log there.
 
   /// Unless `is_missing` is set, this process must not have written to `archive`.

@@ -17,6 +17,8 @@ constexpr std::string_view kArchiveListName = "used_archives.v1";
 constexpr Duration kMigrationRetryInterval = 2s;
 constexpr Duration kMarkerInterval = 1h;
 constexpr Duration kMarkerRetryInterval = 10s;
+/// A running gateway records its progress at least every 90 s, unless it has an upload pending.
+constexpr Duration kMaxActiveProgressAge = 10min;
 
 std::int64_t count_epoch_minutes(WallTime time) { return floor_to_minute(time).time_since_epoch().count(); }
 
@@ -71,13 +73,42 @@ bool has_recent_marker(SqlArchive& target, std::uint64_t marker_id, const UsedAr
   return markers.contains(marker_id) && count_epoch_minutes(markers.at(marker_id)) >= source.log_start_minute;
 }
 
-/// Returns whether `target` has the stop or a later run of each gateway that had stopped in `source`.
-bool has_stopped_runs(SqlArchive& target, const UsedArchive& source) {
+/// Returns whether `target` shows that it has, or will get, what other gateways have uploaded to the database `source`.
+/// No gateway has recorded progress beyond `copy_minute` in `source` before it was copied to `target`.
+bool has_other_uploads(SqlArchive& target, const UsedArchive& source, Minute copy_minute) {
   ProgressByGateway progress = target.read_progress();
-  return std::ranges::all_of(source.stopped_runs, [&](const GatewayRun& run) {
+  const auto has_ended = [&](const GatewayRun& run) {
     const UploadProgress& row = progress[run.gateway_id];
     return std::pair(row.run_number, row.is_stopped) >= std::pair(run.run_number, true);
-  });
+  };
+  const auto has_used_target = [&](const GatewayRun& run) {
+    return has_ended(run) || progress[run.gateway_id].end_minute > copy_minute;
+  };
+  const auto has_upload = [&](const NewestUpload& upload) {
+    return target.read_watermarks(upload.uploader_id)[upload.segment_id].size >= upload.size;
+  };
+  return std::ranges::all_of(source.stopped_runs, has_ended) &&
+         std::ranges::all_of(source.active_runs, has_used_target) &&
+         std::ranges::all_of(source.newest_uploads, has_upload);
+}
+
+/// Adds what has_other_uploads needs to `used_archive`.
+void record_other_uploads(UsedArchive& used_archive, SqlArchive& archive, GatewayId local_id, WallTime now) {
+  ProgressByGateway progress = archive.read_progress();
+  progress.erase(local_id);
+  for (const auto& [id, row] : progress) {
+    if (row.is_stopped) {
+      used_archive.stopped_runs.push_back({id, row.run_number});
+    } else if (row.end_minute >= floor_to_minute(now - kMaxActiveProgressAge)) {
+      used_archive.active_runs.push_back({id, row.run_number});
+    }
+  }
+  for (const NewestUpload& upload : archive.read_newest_uploads()) {
+    const bool is_decodable = upload.segment_id == clamp_entry_time(upload.segment_id);
+    if (is_decodable && upload.uploader_id != local_id && !progress[upload.uploader_id].is_stopped) {
+      used_archive.newest_uploads.push_back(upload);
+    }
+  }
 }
 
 bool has_more_uploads(const UsedArchive& source, SqlArchive& target) {
@@ -117,7 +148,8 @@ ArchiveMigration::ArchiveMigration(MigrationConfig config, SqlArchiveConnector c
     : config_(std::move(config)),
       connect_archive_(std::move(connect_archive)),
       is_cancelled_(std::move(is_cancelled)),
-      pending_(load_archive_list(config_)) {
+      pending_(load_archive_list(config_)),
+      start_minute_(floor_to_minute(get_wall_time())) {
   const std::string location = normalize_archive_location(config_.archive);
   if (const auto position = std::ranges::find(pending_.archives, location, &UsedArchive::location);
       position != pending_.archives.end()) {
@@ -194,7 +226,7 @@ bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
   if (!source.is_shared && !source.has_older_history) return true;
   if (source.is_shared && !is_postgres_uri(config_.archive)) return false;
   const std::shared_ptr<SqlArchive> target = connect_archive();
-  return has_recent_marker(*target, pending_.marker_id, source) && has_stopped_runs(*target, source);
+  return has_recent_marker(*target, pending_.marker_id, source) && has_other_uploads(*target, source, start_minute_);
 }
 
 void ArchiveMigration::migrate_last_archive() {
@@ -235,6 +267,7 @@ bool ArchiveMigration::copy_batch(UsedArchive& source) {
   }
   SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
   if (!progress_) progress_ = CopyProgress{archive.read_markers(), archive.read_progress()};
+  if (!record_copy_step(*target, false)) return true;
   // These come first, so that the target never has a late handover without the key that excludes it.
   if (target->copy_expired_keys(archive, progress_->last_expired_key)) return true;
   if (const MinuteRowBatch batch = archive.read_minute_rows(progress_->last_minute_key); batch.last_key) {
@@ -247,8 +280,7 @@ bool ArchiveMigration::copy_batch(UsedArchive& source) {
     throw ArchiveError(
         fmt::format("{} of its rows are damaged, and all others are copied", progress_->damaged_row_count));
   }
-  finish_copy(*progress_, *target);
-  return false;
+  return !finish_copy(*progress_, *target);
 }
 
 bool ArchiveMigration::copy_later_uploads(UsedArchive& source, SqlArchive& target) {
@@ -265,10 +297,8 @@ bool ArchiveMigration::copy_later_uploads(UsedArchive& source, SqlArchive& targe
     return true;
   }
   auto& uploads = progress_->later_uploads.value();
-  if (uploads.empty()) {
-    finish_copy(*progress_, target);
-    return false;
-  }
+  if (uploads.empty()) return !finish_copy(*progress_, target);
+  if (!record_copy_step(target, false)) return true;
   const auto [uploader_id, minutes] = uploads.back();
   const std::vector<LedgerEntry> entries = archive.read_uploaded_entries(uploader_id, minutes);
   target.write_batch(uploader_id, entries, {});
@@ -276,12 +306,28 @@ bool ArchiveMigration::copy_later_uploads(UsedArchive& source, SqlArchive& targe
   return true;
 }
 
-void ArchiveMigration::finish_copy(const CopyProgress& progress, SqlArchive& target) const {
+bool ArchiveMigration::record_copy_step(SqlArchive& target, bool is_last_step) {
+  if (target.is_restricted()) return true;
+  std::optional<Minute>& counter = progress_.value().step_counter;
+  const std::optional<Minute> next_counter =
+      is_last_step ? std::nullopt : std::optional(counter.value_or(Minute{}) + 1min);
+  const std::optional<Minute> stored_counter = target.exchange_marker(get_step_marker_id(), next_counter);
+  if (counter && stored_counter != counter) {
+    progress_.reset();
+    return false;
+  }
+  counter = next_counter;
+  return true;
+}
+
+bool ArchiveMigration::finish_copy(const CopyProgress& progress, SqlArchive& target) {
+  if (!record_copy_step(target, true)) return false;
   // A gateway that is down cannot record its progress in the target.
   for (const auto& [id, row] : progress.upload_progress) {
     if (id != config_.gateway_id && row.end_minute > Minute{}) target.add_copied_progress(id, row);
   }
   target.write_markers(progress.markers);  // Other gateways of a shared source then need no whole copy.
+  return true;
 }
 
 void ArchiveMigration::write_marker() {
@@ -292,16 +338,17 @@ void ArchiveMigration::write_marker() {
   if (!has_pending_copy()) archive->write_markers({{pending_.marker_id, floor_to_minute(wall_time)}});
   if (is_postgres_uri(config_.archive)) {
     const Minute log_start = floor_to_minute(wall_time + (2 * kMarkerInterval) - config_.log_retention);
-    const ProgressByGateway progress = archive->read_progress();
-    current_ = {.location = config_.archive,
-                .log_start_minute = count_epoch_minutes(log_start),
-                .has_older_history = archive->has_upload_before(config_.gateway_id.value(), log_start),
-                .is_shared = archive->read_markers().size() > 1 ||
-                             std::ranges::any_of(archive->read_segment_ranges(),
-                                                 [&](const auto& item) { return item.first != config_.gateway_id; })};
-    for (const auto& [id, row] : progress) {
-      if (row.is_stopped && id != config_.gateway_id) current_->stopped_runs.push_back({id, row.run_number});
-    }
+    HistoryMarkers markers = archive->read_markers();
+    markers.erase(get_step_marker_id());
+    UsedArchive used_archive{
+        .location = config_.archive,
+        .log_start_minute = count_epoch_minutes(log_start),
+        .has_older_history = archive->has_upload_before(config_.gateway_id.value(), log_start),
+        .is_shared = markers.size() > 1 || std::ranges::any_of(archive->read_segment_ranges(), [&](const auto& item) {
+                       return item.first != config_.gateway_id;
+                     })};
+    record_other_uploads(used_archive, *archive, config_.gateway_id.value(), wall_time);
+    current_ = std::move(used_archive);
   }
   next_marker_time_ = now + kMarkerInterval;
 }
@@ -327,7 +374,7 @@ void check_archive_migration(const MigrationConfig& config) {
   for (const UsedArchive& source : list.archives) {
     if (source.location == normalize_archive_location(config.archive) ||
         (!source.is_copy_started && !is_copy_needed(source, list.marker_id, config.archive, connect_target) &&
-         (source.stopped_runs.empty() || has_stopped_runs(*connect_target(), source)))) {
+         (!is_postgres_uri(source.location) || has_other_uploads(*connect_target(), source, Minute::max())))) {
       continue;
     }
     throw ArchiveError(fmt::format(

@@ -35,7 +35,9 @@ struct UsedArchive {
   bool has_older_history = false;  // Whether the gateway has uploaded an entry before `log_start_minute`.
   bool is_shared = false;          // Whether it has records of another gateway, which may have been retired since.
   bool is_copy_started = false;    // Of the uploads after the target's marker.
-  std::vector<GatewayRun> stopped_runs;  // Of other gateways, which may never upload their log again.
+  std::vector<GatewayRun> stopped_runs;      // Of other gateways, which may never upload their log again.
+  std::vector<GatewayRun> active_runs;       // Of other gateways, which may have uploaded more since.
+  std::vector<NewestUpload> newest_uploads;  // Of the other gateways that have not stopped.
 
   bool operator==(const UsedArchive&) const = default;
 };
@@ -75,6 +77,7 @@ class ArchiveMigration {
     std::size_t damaged_row_count = 0;
     /// Set if the target lacks only these uploads.
     std::optional<std::vector<std::pair<GatewayId, MinuteRange>>> later_uploads;
+    std::optional<Minute> step_counter;  // The value of the target's step marker, once this copy has written it.
   };
 
   [[nodiscard]] bool is_list_deleted() const;
@@ -84,7 +87,12 @@ class ArchiveMigration {
   /// Returns false if nothing remains to be copied.
   bool copy_batch(UsedArchive& source);
   bool copy_later_uploads(UsedArchive& source, SqlArchive& target);
-  void finish_copy(const CopyProgress& progress, SqlArchive& target) const;
+  /// Counts a step of the copy in a second marker, which the last step deletes. If the target lacks the previous count,
+  /// it was overwritten or restored, so this resets `progress_` and returns false.
+  [[nodiscard]] bool record_copy_step(SqlArchive& target, bool is_last_step);
+  [[nodiscard]] std::uint64_t get_step_marker_id() const { return ~pending_.marker_id; }
+  /// Returns false if the copy must restart.
+  [[nodiscard]] bool finish_copy(const CopyProgress& progress, SqlArchive& target);
   void write_marker();
   void save_list();
 
@@ -96,6 +104,7 @@ class ArchiveMigration {
   std::optional<ArchiveList> saved_list_;
   std::optional<CopyProgress> progress_;  // Of the last of `pending_`.
   std::string target_identity_;           // At the last batch.
+  Minute start_minute_;
   Timestamp next_marker_time_ = Timestamp::min();
   std::atomic<bool> has_pending_copy_;
   ErrorTracker<ArchiveError> errors_;

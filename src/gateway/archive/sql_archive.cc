@@ -117,6 +117,17 @@ std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
   return ranges;
 }
 
+std::vector<NewestUpload> SqlArchive::read_newest_uploads() {
+  std::vector<NewestUpload> uploads;
+  execute_sql(R"(SELECT uploader_id, segment_id, size FROM ledger_watermarks WHERE (uploader_id, segment_id) IN (
+                   SELECT uploader_id, MAX(segment_id) FROM ledger_watermarks GROUP BY uploader_id) ORDER BY 1)",
+              {}, [&](const SqlRow& row) {
+                uploads.push_back({static_cast<GatewayId>(row.get_integer(0)), SegmentId{Duration{row.get_integer(1)}},
+                                   static_cast<std::size_t>(row.get_integer(2))});
+              });
+  return uploads;
+}
+
 void SqlArchive::lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes) {
   for (const auto& [id, size] : required_sizes) {
     if (size == 0) continue;
@@ -363,6 +374,16 @@ void SqlArchive::write_markers(const HistoryMarkers& markers) {
               fmt::format("(marker_id) DO UPDATE SET minute = {}(existing.minute, excluded.minute)",
                           connection_->get_dialect().greatest));
   execute_sql("COMMIT");
+}
+
+std::optional<Minute> SqlArchive::exchange_marker(std::uint64_t marker_id, std::optional<Minute> minute) {
+  std::optional<Minute> previous_minute;
+  connection_->begin_write_transaction();
+  execute_sql("DELETE FROM ledger_markers WHERE marker_id = ? RETURNING minute", encode_row(marker_id),
+              [&](const SqlRow& row) { previous_minute = decode_minute(row, 0); });
+  if (minute) execute_sql("INSERT INTO ledger_markers VALUES (?, ?)", encode_row(marker_id, *minute));
+  execute_sql("COMMIT");
+  return previous_minute;
 }
 
 }  // namespace vuora

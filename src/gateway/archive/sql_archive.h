@@ -10,6 +10,15 @@ struct SegmentRange {
   SegmentId newest_id;
 };
 
+/// The watermark of an uploader's newest segment. Its encoding is a disk format.
+struct NewestUpload {
+  GatewayId uploader_id = 0;
+  SegmentId segment_id;
+  std::size_t size = 0;
+
+  bool operator==(const NewestUpload&) const = default;
+};
+
 /// The primary key of `ledger_minutes`.
 using MinuteRowKey = std::array<std::int64_t, 3>;
 
@@ -40,6 +49,7 @@ class SqlArchive final : public Archive {
   [[nodiscard]] bool had_schema() const { return had_schema_; }
   /// Returns the range of each uploader's watermarks.
   [[nodiscard]] std::map<GatewayId, SegmentRange> read_segment_ranges();
+  [[nodiscard]] std::vector<NewestUpload> read_newest_uploads();
   /// See SqlConnection::read_identity.
   [[nodiscard]] std::string read_identity() { return connection_->read_identity(); }
   [[nodiscard]] ProgressByGateway read_progress() { return read_upload_progress(*connection_, schema_); }
@@ -68,6 +78,8 @@ class SqlArchive final : public Archive {
   [[nodiscard]] HistoryMarkers read_markers();
   /// A marker keeps its later minute.
   void write_markers(const HistoryMarkers& markers);
+  /// Sets a marker to `minute`, or deletes it. Returns its previous minute.
+  std::optional<Minute> exchange_marker(std::uint64_t marker_id, std::optional<Minute> minute);
 
  private:
   void execute_sql(std::string_view sql, const SqlValues& parameters = {}, const SqlRowVisitor& visit_row = {});

@@ -1,6 +1,7 @@
 #include "gateway/archive/archive_migration.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "core/ledger/history_log.h"
 #include "core/ledger/retention_clock.h"
@@ -11,6 +12,7 @@
 #include "gateway/archive/test_postgres.h"
 #include "gateway/archive/upload_progress_writer.h"
 #include "gateway/archive/value_file.h"
+#include "platform/io/clock.h"
 
 namespace vuora {
 namespace {
@@ -98,6 +100,23 @@ TEST_F(ArchiveMigrationTest, CopyRestartsIfTheTargetIsReplaced) {
   while (migration.run_step() == 0s) {
   }
   expect_whole_history(target_);
+}
+
+TEST_F(ArchiveMigrationTest, CopyRestartsIfTheTargetIsOverwrittenInPlace) {
+  std::ignore = SqlArchive(target_, {.is_writer = true});
+  const std::string list = read_file(list_path_);
+  const std::string backup = target_ + ".backup";
+  std::filesystem::copy_file(target_, backup);
+  for (const int step_count : {1, 2}) {
+    write_file_atomically(list_path_, list);
+    ArchiveMigration migration = start_migration(target_);
+    for (int index = 0; index < step_count; ++index) ASSERT_EQ(migration.run_step(), 0s);
+    std::filesystem::copy_file(backup, target_, std::filesystem::copy_options::overwrite_existing);
+    while (migration.run_step() == 0s) {
+    }
+    expect_whole_history(target_);
+    EXPECT_EQ(SqlArchive(target_, {}).read_markers().size(), 1);
+  }
 }
 
 TEST_F(ArchiveMigrationTest, CopiedDataDirectoryKeepsHistoryThatMayHaveExpiredFromItsLog) {
@@ -218,6 +237,32 @@ TEST_F(UnlocatedArchiveTest, IsMissedEvenIfTheWholeLogHasExpired) {
   expect_missing_archive();
 }
 
+TEST_F(UnlocatedArchiveTest, IsMissedIfTheLogHasExpiredAndAnotherGatewayHasCreatedTheTables) {
+  storage_.remove_file(list_segments(storage_).front().get_name());
+  SqlArchive(target_, {.is_writer = true})
+      .write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
+  expect_missing_archive();
+}
+
+TEST_F(UnlocatedArchiveTest, IsNotAnArchiveThatTheGatewayLeftBeforeItsLogBegins) {
+  SqlArchive(target_, {.is_writer = true})
+      .write_batch(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
+  expect_missing_archive();
+  expect_missing_archive();
+  remove(list_path_);
+  storage_.remove_file(list_segments(storage_).front().get_name());
+  expect_missing_archive();
+}
+
+TEST_F(UnlocatedArchiveTest, UpgradeWithTheSameArchiveFailsNoQueryAfterTheWholeLogHasExpired) {
+  const SegmentFile segment = list_segments(storage_).front();
+  storage_.remove_file(segment.get_name());
+  SqlArchive(previous_archive_, {}).write_batch(1, {}, {{segment.id, {}}});
+  EXPECT_NO_THROW(check_archive_migration(create_config(previous_archive_)));
+  EXPECT_EQ(run_migration(previous_archive_), "");
+  EXPECT_FALSE(has_pending_copy_);
+}
+
 TEST_F(UnlocatedArchiveTest, UpgradeWithTheSameArchiveFailsNoQuery) {
   EXPECT_NO_THROW(check_archive_migration(create_config(previous_archive_)));
   for (const bool is_available : {false, true}) {
@@ -285,6 +330,85 @@ TEST_F(ArchiveMigrationTest, CopiesWhatARetiredGatewayUploadedAfterTheDatabaseWa
   EXPECT_NO_THROW(check_archive_migration(create_config(copy_uri)));
   EXPECT_EQ(sum_contents(read_stopped_ledgers({copy_uri})).sent, make_traffic(10));
   EXPECT_TRUE(ArchiveReader(copy_uri, {}).covers_gateway(2, {}, 7, kFirstMinute));
+}
+
+/// The fleet moves to a copy of its database, which is then unreachable.
+class CopiedDatabaseTest : public ArchiveMigrationTest {
+ protected:
+  CopiedDatabaseTest() {
+    std::filesystem::remove(source_);
+    run_migration(postgres_.get_uri());
+    upload_log(postgres_.get_uri(), 5);
+  }
+
+  static void upload_log(const std::string& archive, std::size_t size) {
+    SqlArchive(archive, {}).write_batch(2, {}, {{SegmentId{1s}, {.size = 9}}, {SegmentId{2s}, {.size = size}}});
+  }
+
+  static void write_progress(const std::string& archive, UploadProgress progress) {
+    SqlArchive(archive, {}).write_progress(2, progress);
+  }
+
+  void copy_database() const {
+    open_sql_connection(postgres_.get_uri(), {})->execute_statement("CREATE DATABASE copy TEMPLATE postgres", {}, {});
+  }
+
+  void stop_gateway() const { start_migration(postgres_.get_uri()).run_final_step(); }
+
+  void stop_database() const {
+    open_sql_connection(copy_uri_, {})->execute_statement("ALTER DATABASE postgres ALLOW_CONNECTIONS false", {}, {});
+  }
+
+  void expect_database_is_needed(bool is_needed) {
+    EXPECT_EQ(run_migration(copy_uri_, 1).starts_with("cannot copy"), is_needed);
+    if (is_needed) {
+      expect_refusal(copy_uri_);
+    } else {
+      EXPECT_NO_THROW(check_archive_migration(create_config(copy_uri_)));
+    }
+  }
+
+  TestPostgres postgres_;
+  std::string copy_uri_ = postgres_.get_uri() + "&dbname=copy";
+  Minute current_minute_ = floor_to_minute(get_wall_time());
+};
+
+TEST_F(CopiedDatabaseTest, IsNeededUntilTheCopyHasTheLastUploadOfACrashedGateway) {
+  write_progress(postgres_.get_uri(), {current_minute_ - 24h, false, 7});
+  copy_database();
+  upload_log(postgres_.get_uri(), 6);
+  stop_gateway();
+  stop_database();
+  expect_database_is_needed(true);
+  upload_log(copy_uri_, 6);
+  expect_database_is_needed(false);
+}
+
+TEST_F(CopiedDatabaseTest, IsNeededUntilEachRunningGatewayHasUsedTheCopy) {
+  write_progress(postgres_.get_uri(), {current_minute_, false, 7});
+  stop_gateway();
+  copy_database();
+  upload_log(postgres_.get_uri(), 6);
+  stop_database();
+  expect_database_is_needed(true);
+  const std::string list = read_file(list_path_);
+  for (const UploadProgress& progress :
+       {UploadProgress{current_minute_, false, 8}, UploadProgress{current_minute_, true, 7},
+        UploadProgress{current_minute_ + 5min, false, 7}}) {
+    write_file_atomically(list_path_, list);
+    write_progress(copy_uri_, progress);
+    expect_database_is_needed(false);
+  }
+}
+
+// The list and the copy have the same content as after a failover to a standby that lacks nothing.
+TEST_F(CopiedDatabaseTest, KnownBugUploadOfAGatewayThatStartedUnseenIsOmitted) {
+  stop_gateway();
+  copy_database();
+  write_progress(postgres_.get_uri(), {current_minute_, false, 7});
+  upload_log(postgres_.get_uri(), 6);
+  stop_database();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run_migration(copy_uri_, 1), testing::HasSubstr("cannot copy")), "cannot copy");
 }
 
 TEST_F(ArchiveMigrationTest, FailedDatabaseIsNeededIfAnotherGatewayHasUsedIt) {
