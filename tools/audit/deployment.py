@@ -47,7 +47,9 @@ class Deployment:
         self.sessions: list[Session] = []
         self.end_count = 0
         self.network = KernelNetwork(program_directory / "delay_line", directory / "delay_line.csv")
-        for core in os.sched_getaffinity(0):
+        cores = sorted(os.sched_getaffinity(0))
+        pd.DataFrame({"core": cores}).to_csv(directory / "cores.csv", index=False)
+        for core in cores:
             with (directory / "stalls.csv").open("a") as output:
                 command = ["taskset", "-c", core, "chrt", "--fifo", 20, program_directory / "stall_monitor"]
                 self.network.router.start_process(*command, stdout=output)

@@ -10,6 +10,7 @@ from ledger_promises import count_link_traffic
 from records import (
     FAULTS,
     FRAME_KEY,
+    GRAY_WINDOW_NS,
     MILLISECOND,
     RESTARTS,
     SECOND,
@@ -139,6 +140,8 @@ def check_moves(run: Run) -> Iterator[Finding]:
     has_event = run.find_overlaps(moves, (*FAULTS, *RESTARTS, "drain", "slow_uplink"), RESUME_LIMIT_NS)
     is_for_load = moves.cause.isin(["overload", "rebalance"]) & (run.sessions.video_mbps.sum() > run.uplink_mbps)
     has_stalled = run.find_machine_faults(moves.begin_ns - GRAY_RESUME_LIMIT_NS, moves.end_ns)
+    # Sessions must stay on a degraded gateway if the others are degraded alike.
+    has_stalled &= ~(run.find_common_faults(moves.end_ns, GRAY_WINDOW_NS) & (moves.cause == "gateway_degraded"))
     yield judge_cases("5 move_has_cause", moves, has_event | is_for_load, has_stalled & moves.cause.isin(STALL_CAUSES))
 
 

@@ -89,8 +89,10 @@ def mutate_run(run: Run, mutation: Mutation) -> Run:
     return mutated
 
 
-def count_violations(findings: Iterable[Finding], name: str) -> int:
-    return sum(finding.violation_count for finding in findings if finding.check == name)
+def summarize_violations(findings: Iterable[Finding], name: str) -> tuple[int, list[int]]:
+    """Returns the count and the hashes of the violations of the check `name`."""
+    selected = [finding for finding in findings if finding.check == name]
+    return sum(finding.violation_count for finding in selected), [finding.violation_hash for finding in selected]
 
 
 def check_mutations(run: Run, checks: list[Callable[[Run], Iterator[Finding]]]) -> Iterator[Finding]:
@@ -98,10 +100,11 @@ def check_mutations(run: Run, checks: list[Callable[[Run], Iterator[Finding]]]) 
     checks_by_name = {finding.check: check for check, findings in baselines.items() for finding in findings}
     for name in sorted(checks_by_name.keys() | MUTATIONS.keys()):
         check = checks_by_name[name]
-        baseline_count = count_violations(baselines[check], name)
-        is_missed = count_violations(check(mutate_run(run, MUTATIONS[name])), name) <= baseline_count
-        # A mutation adds no violation to a case that the machine's stalls have already broken.
-        inconclusive_count = int(is_missed and baseline_count > 0)
+        baseline_count, baseline_hashes = summarize_violations(baselines[check], name)
+        mutated_count, mutated_hashes = summarize_violations(check(mutate_run(run, MUTATIONS[name])), name)
+        is_missed = mutated_count <= baseline_count
+        # A mutation of a case that the machine's stalls have already broken changes a violation, and adds none.
+        inconclusive_count = int(is_missed and mutated_hashes != baseline_hashes)
         yield Finding(
             "mutations", 1, is_missed - inconclusive_count, f"{name} passed its mutation\n", inconclusive_count
         )

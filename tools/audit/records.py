@@ -28,6 +28,7 @@ END_TABLES = {
 }
 FILE_TABLES = [
     "sessions",
+    "cores",
     "events",
     "exits",
     "metrics",
@@ -48,6 +49,7 @@ class Finding:
     violation_count: int
     examples: str
     inconclusive_count: int = 0
+    violation_hash: int = 0
 
 
 def judge_cases(
@@ -57,7 +59,8 @@ def judge_cases(
     violations = cases[~(holds.astype(bool) | is_inconclusive)]
     inconclusive_count = (~holds.astype(bool)).sum() - len(violations)
     examples = violations.head(3).to_csv(float_format="%.6g")
-    return Finding(check, len(cases), len(violations), examples, inconclusive_count)
+    violation_hash = hash(tuple(pd.util.hash_pandas_object(violations)))
+    return Finding(check, len(cases), len(violations), examples, inconclusive_count, violation_hash)
 
 
 def read_end_rows(path: Path) -> pd.DataFrame:
@@ -78,7 +81,7 @@ class Run:
         )
         lines = [line for path in directory.glob("gateway-*.log") for line in path.read_text().splitlines()]
         self.tables["log"] = pd.DataFrame({"line": lines})
-        self.tables["stalls"] = pd.read_csv(directory / "stalls.csv", names=["begin_ns", "end_ns"], dtype=int)
+        self.tables["stalls"] = pd.read_csv(directory / "stalls.csv", names=["begin_ns", "end_ns", "core"], dtype=int)
         # Every time counts from the first row of an end.
         for table in self.tables.values():
             for column in table.columns.intersection(["time_ns", "capture_ns", "start_ns", "begin_ns", "end_ns"]):
@@ -117,9 +120,10 @@ class Run:
             has_overlap |= is_affected & (cases.end_ns >= event.begin_ns) & (cases.begin_ns <= event.end_ns + margin_ns)
         return has_overlap
 
-    def measure_stalls(self, begin_ns: Any, end_ns: Any) -> Any:
-        """Returns the time within each interval for which the machine withheld any of the run's cores."""
+    def measure_stalls(self, begin_ns: Any, end_ns: Any, core: int | None = None) -> Any:
+        """Returns the time within each interval for which the machine withheld `core`, or any of the run's cores."""
         stalls = self.tables["stalls"].sort_values("begin_ns")
+        stalls = stalls if core is None else stalls[stalls.core == core]
         ends = stalls.end_ns.cummax()
         begins = np.fmax(stalls.begin_ns, ends.shift())
         totals = (ends - begins).cumsum()
@@ -132,6 +136,15 @@ class Run:
         times_ns = np.sort(self.tables["stalls"].end_ns)
         times_ns = times_ns[self.measure_stalls(times_ns - GRAY_WINDOW_NS, times_ns) > MAX_HARMLESS_STALL_NS]
         return pd.Series(times_ns.searchsorted(begin_ns) < times_ns.searchsorted(end_ns), index=begin_ns.index)
+
+    def find_common_faults(self, end_ns: pd.Series, duration_ns: int) -> pd.Series:
+        """Returns whether every core stalled for twice the harmless time throughout the `duration_ns` before each
+        `end_ns`. No gateway was then healthier than another."""
+        times_ns = np.subtract.outer(end_ns.to_numpy(), np.arange(0, duration_ns, 10 * MILLISECOND))
+        stalls_ns = [
+            self.measure_stalls(times_ns - GRAY_WINDOW_NS, times_ns, core) for core in self.tables["cores"].core
+        ]
+        return pd.Series(np.min(stalls_ns, axis=(0, 2)) > 2 * MAX_HARMLESS_STALL_NS, index=end_ns.index)
 
     def judge_misses(self, check: str, cases: pd.DataFrame, miss_ns: pd.Series) -> Finding:
         """A positive `miss_ns` is a violation. It is inconclusive if the machine stalled for at least as long between

@@ -2,10 +2,13 @@
 
 from collections.abc import Iterator
 
+import numpy as np
+
 from records import FAULTS, MILLISECOND, RESTARTS, SECOND, SESSION_OUTAGES, STATE_CLOSED, Finding, Run, judge_cases
 
 MESSAGE_KEY = ["session_id", "kind", "message_index"]
 MAX_FREEZE_NS = 167 * MILLISECOND
+MAX_CHANNEL_IDLE_NS = 2 * SECOND
 # docs/operations.md: a revocation spreads within about 2 s, and a gateway closes the session within another second.
 REVOCATION_LIMIT_NS = 3 * SECOND
 
@@ -38,7 +41,13 @@ def check_messages(run: Run) -> Iterator[Finding]:
     # Machine stalls stop the links too. A channel gets only what video leaves, so its tail can miss the close.
     is_tail = cases.groupby(["instance", "kind"]).received_ns.bfill().isna() & (cases.kind != "input")
     has_stalled = run.find_machine_faults(cases.begin_ns, cases.end_ns)
-    yield judge_cases("reliable_delivery", cases, cases.holds, is_tail & has_stalled)
+    # Once video has ended, the channel must make progress until the close, except during those stalls.
+    (idle_event,) = run.list_events("idle")
+    close_ns = cases.session_id.map(run.tables["states"].groupby("session_id").time_ns.max())
+    progress_ns = np.fmax(idle_event.begin_ns, cases.groupby(["instance", "kind"]).received_ns.transform("max"))
+    cases["idle_ns"] = close_ns - progress_ns - run.measure_stalls(progress_ns, close_ns)
+    is_progressing = cases.idle_ns < MAX_CHANNEL_IDLE_NS
+    yield judge_cases("reliable_delivery", cases, cases.holds, is_tail & has_stalled & is_progressing)
 
     cursors = sent.query("kind == 'cursor'")
     cursors = cursors.assign(end_ns=cursors.groupby("session_id").received_ns.bfill())
