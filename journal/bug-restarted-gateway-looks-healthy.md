@@ -8,11 +8,12 @@ Sessions should stay when gateways are degraded alike.
 **Cause.** A gateway divides its stalls by 2 s, even if it has run for 0.4 s.
 
 **Fix.** In its first 2 s, a gateway accepts an optional move only below a threshold that grows with the square of its running
-time.
+time. In its first 0.5 s, it accepts no move from a degraded gateway: with every core stalled for 42% of the time, the
+narrowed audit still found two such moves in each of two runs, the first 0.1 s after the restart.
 
 **Failed attempt.** A linear threshold still let one of four sessions move at 0.38 s, because an idle worker measures only a
 part of its first stalls.
 
-**Cost.** A gateway that stalls while it starts refuses such moves for up to 2 s.
+**Cost.** A gateway that stalls while it starts refuses such moves for up to 2 s, and a sound one for 0.5 s.
 
-**Test.** `ResumeTest.StaysWhenRestartedGatewayStallsAlike`
+**Test.** `ResumeTest.StaysWhenRestartedGatewayStallsAlike`, `ResumeTest.StaysUntilRestartedGatewayHasObservedItsHost`

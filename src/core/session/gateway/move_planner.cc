@@ -12,6 +12,8 @@ constexpr int kMinLimitedSecondCount = 4;
 /// A session that has left a loaded or degraded gateway is not balanced for this long, so it cannot move back and
 /// forth.
 constexpr Duration kBalancingInterval = 31s;
+/// Before this part of kHealthWindow has passed since its start, a gateway may not have met any of its host's stalls.
+constexpr double kMinObservedFraction = 0.25;
 /// The sessions of a draining gateway arrive within one second.
 constexpr PayloadBytes kMaxMoveKeyframeBudget{80'000};
 
@@ -26,6 +28,7 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   const bool is_healthy =
       !core_.get_health().is_degraded(now) && core_.get_uplink().get_health().stall_fraction <= max_stall_fraction;
   if (!is_healthy && request.cause != MoveCause::drain) return {};
+  if (request.cause == MoveCause::gateway_degraded && observed_fraction < kMinObservedFraction) return {};
   if (is_balancing_move(request.cause) && core_.get_health().is_on_probation(now)) return {};
   const UplinkLoad load = core_.get_load();
   if (is_balancing_move(request.cause) && !core_.get_balancer().admit_move(request, weight, load, now)) return {};

@@ -96,6 +96,14 @@ TEST(ResumeTest, StaysWhenRestartedGatewayStallsAlike) {
   EXPECT_EQ(std::ranges::count(run.read_rows<SendRow>(), 0, &SendRow::gateway), 0);
 }
 
+TEST(ResumeTest, StaysUntilRestartedGatewayHasObservedItsHost) {
+  const SimulatedRun run("cluster.gateway_count = 2\n" + format_resume_scenario("gateway = 1", R"(
+    {at_s = 1, action = 'kill_gateway', gateway = 0}, {at_s = 6, action = 'start_gateway', gateway = 0},
+    {at_s = 3.05, action = 'pause_gateway', gateway = 1, duration_s = 0.03, repeat_every_s = 0.1, repeat_count = 69},
+    {at_s = 6.4, action = 'pause_gateway', gateway = 0, duration_s = 0.04, repeat_every_s = 0.1, repeat_count = 35})"));
+  EXPECT_EQ(std::ranges::count(run.read_rows<SendRow>(), 0, &SendRow::gateway), 0);
+}
+
 TEST(ResumeTest, StaysOnItsGatewayWhenUdpBecomesBlocked) {
   const SimulatedRun run("cluster.gateway_count = 4\n" +
                          format_resume_scenario("link.delay_ms = 80",
