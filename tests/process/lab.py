@@ -20,6 +20,8 @@ GATEWAY_FAULTS = {
     for side in ("clients", "desktops")
     for direction in ("in", "out", "both")
 }
+# While the host stalls, a session's true bottleneck is `gateway_cpu`. A test of another one waits for their end.
+QUIET_HOST_TIMEOUT_S = 180
 
 
 def run_program(*command, check=True, **options):
