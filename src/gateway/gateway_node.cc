@@ -36,6 +36,7 @@ DataPlaneConfig create_data_plane_config(const GatewayConfig& config, const Trac
                                          SessionEventSink& event_sink) {
   GatewayCoreConfig core = config.core;
   core.event_sink = &event_sink;
+  core.read_wall_time = get_wall_time;
   if (core.shard_count == 0) core.shard_count = choose_shard_count(core.scheduler.uplink_rate, core.max_sessions);
   return {.core = core,
           .desktop_bind_address = resolve_address(config.desktop.bind_address),

@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMaxUnopenedFrameCount = 256;
 // After SessionEnd, the primary has this long to send its last frames and close.
 constexpr Duration kEndTimeout = 800ms;
+// A desktop that has reopened since its FinalOutcomes may be at other gateways, where promise 5 finds it in this time.
+constexpr Duration kReopenSearchTimeout = 2s;
 
 class ClientStateMachine final : public SessionBase<ClientSession, ClientSideConnection>,
                                  private FrameSequencer::Observer {
@@ -230,7 +232,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       connection.set_desktop_id(share->instance_id);
       connection.set_desktop_start(std::nullopt);
       if (const auto start = decoder.decode_value<DesktopStart>()) {
-        connection.set_desktop_start({{get_instance_age(now) - start->instance_age, start->wall_time}});
+        connection.set_desktop_start(
+            {{get_instance_age(now) - start->instance_age, start->wall_time, start->gateway_wall_time}});
       }
     }
     if (!std::holds_alternative<SealedMessage>(*message) && refuse_replaced_desktop(connection)) return;
@@ -247,7 +250,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
                           [&](const GrantAnswer& answer) {
                             if (&connection == primary_) sequencer_.record_grant(answer.first_index);
                           },
-                          [&](const FinalOutcomes& outcomes) { handle_final_outcomes(outcomes, now); },
+                          [&](const FinalOutcomes& outcomes) { receive_final_outcomes(connection, outcomes, now); },
                           [&](const SessionEnd& end) { handle_session_end(end, now); }},
                *message);
     send_input_batches(now);
@@ -271,11 +274,36 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
     }
   }
 
+  /// Returns whether `outcomes` are from the selected desktop, or from a successor that never met this client.
+  [[nodiscard]] bool are_outcomes_current(const FinalOutcomes& outcomes) {
+    if (outcomes.desktop_instance_id == get_cipher().get_selected_id()) return true;
+    return desktop_start_ && outcomes.restart_time > desktop_start_->wall_time &&
+           outcomes.end_index >= get_next_frame_index();
+  }
+
+  void receive_final_outcomes(ClientSideConnection& connection, const FinalOutcomes& outcomes, Timestamp now) {
+    if (!are_outcomes_current(outcomes)) return;
+    // Before a Welcome, a Close follows the message, but a closing client does not wait for it.
+    const bool is_refused = connection.get_phase() == ConnectionPhase::dialling;
+    if (is_refused) connection.record_close_reason(CloseReason::replaced);
+    if (is_refused || is_closing() || outcomes.is_replaced ||
+        connection.get_desktop_id() == outcomes.desktop_instance_id) {
+      handle_final_outcomes(outcomes, now);
+      return;
+    }
+    if (!pending_outcomes_) reopen_deadline_ = now + kReopenSearchTimeout;
+    pending_outcomes_ = outcomes;
+  }
+
+  void apply_pending_outcomes(Timestamp now) {
+    if (const auto outcomes = std::exchange(pending_outcomes_, std::nullopt)) handle_final_outcomes(*outcomes, now);
+  }
+
   void handle_final_outcomes(const FinalOutcomes& outcomes, Timestamp now) {
-    if (end_ || has_final_notices_ || outcomes.desktop_instance_id != get_cipher().get_selected_id()) return;
+    if (end_ || has_final_notices_ || !are_outcomes_current(outcomes)) return;
     final_losses_.emplace();
     for (const LossNotice& notice : outcomes.notices) final_losses_->add_notice(notice);
-    end_ = {outcomes.end_index, LossReason::session_closed};
+    end_ = {outcomes.end_index, outcomes.restart_time ? LossReason::desktop_restarted : LossReason::session_closed};
     end_deadline_ = now + kEndTimeout;
     request_close(outcomes.is_replaced ? CloseReason::replaced : CloseReason::session_closed, now);
     if (primary_ == nullptr) settle_frames(now);
@@ -348,7 +376,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   [[nodiscard]] LossReason explain_missing_frame(FrameIndex index, Timestamp now) const override {
-    if (final_losses_) return final_losses_->find_reason(index).value_or(LossReason::session_closed);
+    if (final_losses_) return final_losses_->find_reason(index).value_or(end_.value().interruption_reason);
     // A primary that has lost its desktop never had the session's last frames.
     const bool is_interrupted = primary_ == nullptr || (end_ && !primary_->is_desktop_attached());
     return is_interrupted ? end_.value_or(SessionEnd{}).interruption_reason
@@ -433,6 +461,9 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   void update_connections(Timestamp now) override {
     replacer_.redial_streams(now);
     search_.choose_gateways(has_working_primary(), now);
+    if (now >= reopen_deadline_ && connections_.find_connection(&ClientSideConnection::reaches_peer) == nullptr) {
+      apply_pending_outcomes(now);
+    }
   }
 
   void hand_over_records(ClientSideConnection& connection, Timestamp now) {
@@ -479,6 +510,7 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
 
   bool settle_session(CloseReason reason, Timestamp now) override {
     flush_channel_acknowledgment(now);
+    apply_pending_outcomes(now);
     if (!announced_end_ && (!end_ || get_next_frame_index() >= end_->end_index)) announce_end();
     if (primary_ != nullptr) {
       if (!end_) primary_->start_close(reason, now);
@@ -542,6 +574,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       early_sender_ids_;  // Of a KeyConfirmation that has overtaken its epoch's echo.
   std::vector<PooledBuffer> unopened_frames_;
   std::optional<ClientSideConnection::DesktopStartTimes> desktop_start_;  // Of the selected instance.
+  std::optional<FinalOutcomes> pending_outcomes_;                         // Until `reopen_deadline_`.
+  Timestamp reopen_deadline_ = kNever;
   std::optional<SessionEnd> end_;
   std::optional<LossMap> final_losses_;      // From FinalOutcomes.
   std::optional<ClientRecord> last_record_;  // The last primary's, which counts those if no record is open.

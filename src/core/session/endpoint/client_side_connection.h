@@ -20,13 +20,16 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
     std::vector<PooledBuffer> frame_bodies;
   };
 
-  /// When a desktop instance started, on two independent clocks.
+  /// When a desktop instance started, on three independent clocks.
   struct DesktopStartTimes {
     Duration client_age{};  // Too high by the delay of the desktop's message.
     WallTime wall_time;     // Of the desktop's host.
+    std::optional<WallTime> gateway_wall_time;
 
+    /// Returns whether the client's clock and one other agree on that order.
     [[nodiscard]] bool is_before(const DesktopStartTimes& other) const {
-      return client_age < other.client_age && wall_time < other.wall_time;
+      return client_age < other.client_age &&
+             (wall_time < other.wall_time || (gateway_wall_time && gateway_wall_time < other.gateway_wall_time));
     }
   };
 

@@ -130,11 +130,20 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     start_sealed_traffic(now);
   }
 
+  /// Returns the predecessor's client, unless that has ended or another one has appeared. Requires `epoch_` to be 0.
+  [[nodiscard]] std::optional<std::uint64_t> find_inherited_client() const {
+    const std::optional<std::uint64_t> client_id = frames_.find_stored_client();
+    const auto& client = epochs_.get_client();
+    return !client || (client->id == client_id && !client->has_ended) ? client_id : std::nullopt;
+  }
+
   /// Leaves the last outcomes of the last activated client with every gateway, unless it has confirmed its end.
   void defer_final_outcomes(bool is_replaced, FrameIndex end_index) {
-    const std::optional<std::uint64_t> client_id = std::exchange(activated_client_id_, std::nullopt);
+    const std::optional<std::uint64_t> client_id =
+        epoch_ == 0 ? find_inherited_client() : std::exchange(activated_client_id_, std::nullopt);
     if (!client_id) return;
-    const FinalOutcomes outcomes{get_instance_id(), is_replaced, end_index, frames_.get_losses().list_notices()};
+    const FinalOutcomes outcomes{get_instance_id(), is_replaced, end_index, frames_.get_losses().list_notices(),
+                                 epoch_ == 0 ? std::optional(start_wall_time_) : std::nullopt};
     for (DesktopSideConnection& connection : connections_) connection.defer_outcomes(*client_id, outcomes);
   }
 
@@ -288,8 +297,9 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
           std::min(now + kClientSearchTimeout, get_close_request_time() + kMaxClientSearchDuration);
     }
     // A restarted desktop may have a client that it has not met yet.
-    const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended
-                                                 : epochs_.get_move_cause() == MoveCause::desktop_restarted;
+    const bool is_restarted = epochs_.get_move_cause() == MoveCause::desktop_restarted ||
+                              (frames_.find_stored_client() && now < get_close_request_time() + kClientSearchTimeout);
+    const bool has_client = epochs_.get_client() ? !epochs_.get_client()->has_ended : is_restarted;
     const bool has_end = is_end_delivered_ && (primary_ == nullptr || end_repeat_count_ >= kEndRepeatCount);
     return has_client && now < *client_search_deadline_ &&
            (!(is_client_absent || has_end) || frames_.has_unacknowledged_frames());

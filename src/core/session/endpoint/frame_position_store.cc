@@ -15,6 +15,7 @@ bool FramePositionStore::is_skipped(FrameIndex index) const {
 
 void FramePositionStore::save_frame(FrameIndex index, bool is_skipped) {
   if (std::exchange(position_.next_index, index + 1) != index) position_.skipped_bits = {};
+  position_.has_unconfirmed_end = 0;
   std::uint8_t& bits = position_.skipped_bits[index % kHistoryLength / 8];
   const unsigned mask = 1U << (index % 8);
   bits = static_cast<std::uint8_t>(is_skipped ? bits | mask : bits & ~mask);

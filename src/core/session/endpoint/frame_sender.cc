@@ -191,8 +191,14 @@ void FrameSender::acknowledge_outcomes(FrameIndex index) {
   reporter_.confirm_outcomes(*client_next_index_);
 }
 
+std::optional<std::uint64_t> FrameSender::find_stored_client() const {
+  if (store_.get_client_id() == 0 || take_predecessor_region_ || store_.has_unconfirmed_end()) return std::nullopt;
+  return store_.get_client_id();
+}
+
 void FrameSender::save_end(bool has_client_ended) {
-  store_.save_end(store_.get_client_id() != 0 && !has_client_ended && has_unacknowledged_frames());
+  if (has_client_ended) store_.save_client_id(0);
+  store_.save_end(store_.get_client_id() != 0 && has_unacknowledged_frames());
 }
 
 SessionStatistics FrameSender::get_statistics() const {

@@ -52,6 +52,8 @@ class FrameSender {
   void handle_client_change(Timestamp now);
   [[nodiscard]] std::optional<FrameIndex> get_client_next_index() const { return client_next_index_; }
   [[nodiscard]] bool has_unacknowledged_frames() const { return client_next_index_.value_or(0) < next_index_; }
+  /// Returns the client that the state file names, unless a predecessor still runs, or has closed since the last frame.
+  [[nodiscard]] std::optional<std::uint64_t> find_stored_client() const;
   /// Records whether the state file must outlast the close, for a client that may return to a successor.
   void save_end(bool has_client_ended);
   [[nodiscard]] const LossMap& get_losses() const { return losses_; }

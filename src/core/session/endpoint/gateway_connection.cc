@@ -94,8 +94,8 @@ void GatewayConnection::mark_stream_failed() {
 
 void GatewayConnection::record_close_reason(CloseReason reason) {
   received_close_reason_ = reason;
-  if (phase_ == ConnectionPhase::dialling ? is_access_refusal(reason) : is_orderly_close(reason))
-    close_reason_ = reason;
+  const bool is_orderly_refusal = is_access_refusal(reason) || reason == CloseReason::replaced;
+  if (phase_ == ConnectionPhase::dialling ? is_orderly_refusal : is_orderly_close(reason)) close_reason_ = reason;
 }
 
 void GatewayConnection::restrict_to_handovers() {

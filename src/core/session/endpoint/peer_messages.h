@@ -19,6 +19,7 @@ struct KeyShare {
 struct DesktopStart {
   Duration instance_age{};
   WallTime wall_time;
+  std::optional<WallTime> gateway_wall_time;  // The same instant. The gateway sets it, unless it runs release 0.2.0.
 };
 
 /// A SealedContent, sealed by PeerCipher.
@@ -81,6 +82,9 @@ struct FinalOutcomes {
   bool is_replaced = false;
   FrameIndex end_index = 0;
   std::vector<LossNotice> notices;
+  /// DesktopStart::wall_time, if the desktop knows the client only from its state file. A frame without a notice is
+  /// then lost as `desktop_restarted`.
+  std::optional<WallTime> restart_time;
 };
 
 // An end ignores an alternative that it does not know.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "core/protocol/types.h"
 #include "core/scheduler/scheduler_config.h"
 #include "core/transport/transport_config.h"
@@ -16,7 +18,8 @@ struct GatewayCoreConfig {
   std::size_t shard_count = 1;
   SchedulerConfig scheduler;
   TransportConfig transport;
-  SessionEventSink* event_sink = nullptr;  // Optional.
+  SessionEventSink* event_sink = nullptr;              // Optional.
+  std::function<WallTime()> read_wall_time = nullptr;  // Optional, for DesktopStart. It must be thread-safe.
 
   /// Returns the limit on client connections, and so on ledger slots: primaries, standbys and closing connections.
   [[nodiscard]] std::size_t get_max_connections() const { return (max_sessions * 4) + 1'024; }

@@ -149,7 +149,7 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
   maintenance_time_ = now;
   if (std::exchange(peer.state, PeerState::closing) == PeerState::closing) return;
   peer.stream.report_event({.kind = SessionEventKind::connection_closed, .close_reason = reason});
-  if (&peer == client_ || &peer == desktop_) {
+  if (&peer == client_ || &peer == desktop_ || reason == CloseReason::replaced) {
     peer.accepts_handovers = is_orderly_close(reason);
   } else if (is_access_refusal(reason)) {
     peer.accepts_handovers = context_.core.get_policy().check_claims(peer.stream.get_claims()).accepts_handovers;

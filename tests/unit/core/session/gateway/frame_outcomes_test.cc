@@ -140,7 +140,7 @@ class FrameOutcomesTest : public testing::Test {
   std::set<FrameIndex> reported_indexes_;                     // Those of a client that was not killed.
   std::set<FrameIndex> submitted_indexes_;
   ClientRecord totals_;
-  const FleetClient* late_client_ = nullptr;  // It returned after its replacement, and could report nothing.
+  const FleetClient* late_client_ = nullptr;  // It returned too late to report anything to the desktop.
   bool has_overlapping_faults_ = false;       // A second fault may keep the client's reason from the desktop.
 };
 
@@ -449,14 +449,107 @@ TEST_F(FrameOutcomesTest, DesktopThatReopensDuringOutageOfItsClientRepeatsNoInde
   EXPECT_FALSE(FramePositionStore(1, region_).has_unconfirmed_end());
 }
 
-TEST_F(FrameOutcomesTest, KnownBugClientMissesCloseOfDesktopThatItNeverMet) {
+TEST_F(FrameOutcomesTest, ClientGetsTheCloseOfDesktopThatItNeverMet) {
   start_session();
   get_desktop().kill_process();
-  start_desktop().session->close_session(fleet_.get_time());
-  fleet_.run_for(12s);
+  const FrameIndex index = start_desktop().submit_frame(1'000, fleet_.get_time());
+  get_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(3s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_client().session->is_closed()), "is_closed");
+  EXPECT_TRUE(get_client().session->is_closed());
+  EXPECT_THAT(get_client().loss_reasons, Contains(testing::Pair(index, LossReason::no_gateway)));
+  finish_session();
+  EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
 }
+
+TEST_F(FrameOutcomesTest, OfflineClientGetsTheCloseOfDesktopThatItNeverMet) {
+  frame_sizes_ = {1'000, 0};
+  start_session();
+  get_client().is_link_down = true;
+  fleet_.run_for(12s);
+  get_desktop().kill_process();
+  start_desktop().submit_frame(1'000, fleet_.get_time());
+  get_desktop().session->close_session(fleet_.get_time());
+  run_fault(get_client().is_link_down, 6s);
+  fleet_.run_for(6s);
+
+  EXPECT_TRUE(get_client().session->is_closed());
+  finish_session();
+  EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
+  EXPECT_THAT(list_reasons(), testing::ElementsAre("desktop_restarted", "encoder_skipped", "no_gateway"));
+}
+
+TEST_F(FrameOutcomesTest, CloseOfDesktopThatTheClientNeverMetDoesNotOutlastItsSuccessor) {
+  start_session();
+  get_client().is_link_down = true;
+  get_desktop().kill_process();
+  fleet_.run_for(12s);
+  start_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(5s);
+  get_desktop().kill_process();
+  start_desktop().frame_sizes.clear();
+  run_fault(get_client().is_link_down, 1s);
+  fleet_.run_for(4s);
+  get_desktop().kill_process();
+  fleet_.run_for(6s);
+
+  EXPECT_FALSE(get_client().session->is_closed());
+}
+
+TEST_F(FrameOutcomesTest, DesktopThatClosesBeforeAnyContactLeavesItsRunningPredecessorActive) {
+  start_session();
+  start_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(4s);
+
+  EXPECT_EQ(fleet_.desktops.front().last_event.state, SessionState::active);
+  EXPECT_EQ(get_client().last_event.state, SessionState::active);
+}
+
+TEST_F(FrameOutcomesTest, ClientThatReturnsJustAfterItsDesktopHasReopenedStaysOpen) {
+  start_session();
+  get_client().is_link_down = true;
+  fleet_.run_for(12s);
+  get_desktop().session->close_session(fleet_.get_time());
+  run_fault(get_client().is_link_down, 5s);
+  get_desktop().kill_process();
+  run_fault(start_desktop().is_link_down, 1s);
+  fleet_.run_for(5s);
+
+  EXPECT_EQ(get_client().last_event.state, SessionState::active);
+}
+
+TEST_F(FrameOutcomesTest, ClientThatClosesWhileItAwaitsAReopenedDesktopGetsEveryOutcome) {
+  start_session();
+  get_client().is_link_down = true;
+  fleet_.run_for(12s);
+  get_desktop().session->close_session(fleet_.get_time());
+  run_fault(get_client().is_link_down, 5s);
+  fleet_.run_for(1s);
+  get_client().session->close_session(fleet_.get_time());
+  late_client_ = &get_client();
+  finish_session();
+
+  EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
+}
+
+/// The parameter is the number of seconds from the desktop's close to the client's return.
+class ClientReturnTest : public FrameOutcomesTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ClientReturnTest, ClientGetsEveryOutcomeAndTheClose) {
+  start_session();
+  get_client().is_link_down = true;
+  fleet_.run_for(1s);
+  get_desktop().session->close_session(fleet_.get_time());
+  run_fault(get_client().is_link_down, GetParam() * 1s);
+  if (get_desktop().session->is_closed()) late_client_ = &get_client();
+  fleet_.run_for(6s);
+
+  EXPECT_TRUE(get_client().session->is_closed());
+  finish_session();
+  EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, ClientReturnTest, testing::Values(3, 5, 7, 8, 9, 12));
 
 TEST_F(FrameOutcomesTest, ClientThatMissedTheCloseStaysWithTheNextDesktop) {
   start_session();
@@ -487,8 +580,7 @@ TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfKilledClient) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown_count, get_client().session->get_statistics().frame_count), "shown_count");
 }
 
-// A gateway takes no record from a client that it has already replaced.
-TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfClientThatReturnsAfterItsReplacement) {
+TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatReturnsAfterItsReplacement) {
   start_session();
   FleetClient& old_client = get_client();
   old_client.is_link_down = true;
@@ -501,9 +593,8 @@ TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfClientThatReturnsAfterI
     lost_count += record.lost_frame_counts[LossReason::session_closed];
   }
 
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(lost_count, old_client.session->get_statistics().lost_frame_counts[LossReason::session_closed]),
-      "lost_count");
+  EXPECT_GT(lost_count, 0);
+  EXPECT_EQ(lost_count, old_client.session->get_statistics().lost_frame_counts[LossReason::session_closed]);
 }
 
 /// The parameters are whether the old client is paused or offline, and the milliseconds of that before and after the

@@ -391,8 +391,8 @@ TEST(DesktopOrderTest, OlderDesktopThatAttachesBeforeTheClientCannotTakeOver) {
   EXPECT_GT(client.session->get_statistics().frame_count, shown_count);
 }
 
-TEST(DesktopOrderTest, KnownBugOlderDesktopTakesOverIfWallClocksReverseTheOrder) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_picture_after_older_desktop(-1h)), "has_picture_after_older_desktop");
+TEST(DesktopOrderTest, OlderDesktopCannotTakeOverIfWallClocksReverseTheOrder) {
+  EXPECT_TRUE(has_picture_after_older_desktop(-1h));
 }
 
 TEST(DistantEndTest, ClosingClientCausesNoMove) {
