@@ -70,13 +70,6 @@ void add_fleet_checksum(std::uint8_t* region, std::uint32_t checksum) {
   }
 }
 
-std::vector<std::string> list_gateway_addresses(const std::vector<GatewayAddresses>& gateways, Role role) {
-  std::vector<std::string> addresses(gateways.size());
-  std::ranges::transform(gateways, addresses.begin(),
-                         role == Role::client ? &GatewayAddresses::client_address : &GatewayAddresses::desktop_address);
-  return addresses;
-}
-
 bool has_fleet_checksum(ByteVector region, const std::string& account, const std::vector<std::string>& names) {
   return std::ranges::any_of(names, [&](const std::string& name) {
     return std::ranges::count(get_fleet_checksums(region.data()), compute_fleet_checksum(account, name),
@@ -112,14 +105,20 @@ std::filesystem::path create_state_directory() {
   return directory;
 }
 
-void remove_abandoned_state_files(const std::filesystem::path& directory, WallTime issue_time) {
+void remove_abandoned_state_files(const std::filesystem::path& directory, WallTime issue_time,
+                                  std::size_t min_kept_count) {
   const auto min_time = std::chrono::floor<std::chrono::seconds>(
       std::min<WallTime>(std::chrono::system_clock::now(), issue_time) - kStateFileRetention);
+  std::multimap<std::filesystem::file_time_type, std::filesystem::path, std::greater<>> paths;
   for (const std::filesystem::directory_entry& file : std::filesystem::directory_iterator(directory)) {
     if (file.path().extension() != kStateFileExtension) continue;
     std::error_code error;  // Another process may have just removed the file.
-    const bool is_old = file.last_write_time(error) < std::chrono::file_clock::from_sys(min_time) && !error;
-    if (is_old && read_issue_time(file.path()) < min_time) remove(file.path(), error);
+    if (const auto write_time = file.last_write_time(error); !error) paths.emplace(write_time, file.path());
+  }
+  for (std::size_t file_count = 0; const auto& [write_time, path] : paths) {
+    const bool is_old = ++file_count > min_kept_count && write_time < std::chrono::file_clock::from_sys(min_time);
+    std::error_code ignored_error;
+    if (is_old && read_issue_time(path) < min_time) remove(path, ignored_error);
   }
 }
 
@@ -161,8 +160,8 @@ void record_fleet_checksums(EndpointConfig& config) {
   }
   add_name("");
   std::ranges::for_each(list_fleet_names(config), add_name);
-  config.handle_gateways = [add_name, role = config.token.claims.role](const std::vector<GatewayAddresses>& gateways) {
-    std::ranges::for_each(list_gateway_addresses(gateways, role), add_name);
+  config.handle_fleet_names = [add_name](const std::vector<std::string>& names) {
+    std::ranges::for_each(names, add_name);
     return std::vector<EndpointRecord>{};
   };
   if (IssueHour* hour = find_issue_hour(config.record_region.get())) {
@@ -175,13 +174,12 @@ void adopt_other_state_files(const std::filesystem::path& own_path, EndpointConf
   // They are read here, because a blocked disk must not stop a running session.
   std::map<std::filesystem::path, ByteVector> regions;
   for (const std::filesystem::path& path : list_other_state_files(own_path)) regions[path] = read_state_region(path);
-  config.handle_gateways =
-      [regions = std::move(regions), claims = config.token.claims, handle_gateways = config.handle_gateways,
-       handle_adopted_file = std::move(handle_adopted_file)](const std::vector<GatewayAddresses>& gateways) mutable {
-        std::vector<EndpointRecord> records = handle_gateways(gateways);
+  config.handle_fleet_names =
+      [regions = std::move(regions), claims = config.token.claims, handle_fleet_names = config.handle_fleet_names,
+       handle_adopted_file = std::move(handle_adopted_file)](const std::vector<std::string>& names) mutable {
+        std::vector<EndpointRecord> records = handle_fleet_names(names);
         std::erase_if(regions, [&](const auto& item) {
-          if (!has_fleet_checksum(item.second, claims.account, list_gateway_addresses(gateways, claims.role)))
-            return false;
+          if (!has_fleet_checksum(item.second, claims.account, names)) return false;
           const auto region = std::make_shared<ByteVector>(item.second);
           std::ranges::copy(RecordStore({region, region->data()}).load_records(claims.session_id),
                             std::back_inserter(records));

@@ -13,8 +13,10 @@ namespace vuora {
 [[nodiscard]] std::filesystem::path create_state_directory();
 
 /// Removes the state files in `directory` that no endpoint has written for 30 days, both by this host's clock and by
-/// the fleet's. `issue_time` is that of a current token.
-void remove_abandoned_state_files(const std::filesystem::path& directory, WallTime issue_time);
+/// the fleet's. `issue_time` is that of a current token. Both clocks may be wrong together, so the newest
+/// `min_kept_count` files always stay. The default is 32 MiB of them.
+void remove_abandoned_state_files(const std::filesystem::path& directory, WallTime issue_time,
+                                  std::size_t min_kept_count = 1'024);
 
 /// Returns a name that a restart of the endpoint repeats. The account and the seed addresses distinguish fleets.
 [[nodiscard]] std::string format_state_file_name(const EndpointConfig& config);
@@ -29,8 +31,8 @@ void remove_abandoned_state_files(const std::filesystem::path& directory, WallTi
 /// Also keeps the token's issue time. Clears a region that belongs to another account.
 void record_fleet_checksums(EndpointConfig& config);
 
-/// Extends `config.handle_gateways` to return the records of the session's other default state files beside
-/// `own_path`, once a list of gateways shows that a file is of the same fleet. It then calls `handle_adopted_file`.
+/// Extends `config.handle_fleet_names` to return the records of the session's other default state files beside
+/// `own_path`, once a name shows that a file is of the same fleet. It then calls `handle_adopted_file`.
 void adopt_other_state_files(const std::filesystem::path& own_path, EndpointConfig& config,
                              std::function<void(const std::filesystem::path&)> handle_adopted_file);
 

@@ -1,6 +1,7 @@
 #include "endpoint/state_file_writer.h"
 
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <thread>
 
@@ -21,11 +22,12 @@ constexpr int kFlushTimeDivisor = 4;
 constexpr std::size_t kStatePageSize = 4'096;
 constexpr Duration kPredecessorPollInterval = 10ms;
 constexpr int kPredecessorPollCount = 6'000;
+/// A predecessor that has just found no ReplacementMarker saves that frame within this time.
+constexpr Duration kLastFrameDelay = 5ms;
 
 struct PredecessorCopy {
   std::mutex mutex;
   MappedRegion region;
-  bool is_taken = false;
 };
 
 }  // namespace
@@ -72,7 +74,7 @@ struct StateFileWriter::State {
 
 StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId session_id,
                                  const FileAccessFactory& access_file)
-    : state_(std::make_shared<State>()) {
+    : state_(std::make_shared<State>()), predecessor_marker_(path, session_id) {
   const StateBackup inherited_backup(path);
   // Until the file has been read, `snapshot` is empty, and a failure must leave the file in place.
   MappedRegion mapping = take_over_file(
@@ -88,6 +90,8 @@ StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId se
   inherited_backup.remove_file();
   state_->backup = StateBackup(path);
   state_->backup.remove_file();  // That of a deleted file.
+  own_marker_ = {path, session_id};
+  own_marker_.remove_file();
   file.read_bytes(state_->region);
   state_->snapshot = state_->region;
   start_detached_thread([state = state_, file = std::move(file)]() mutable {
@@ -101,6 +105,8 @@ StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId se
 }
 
 StateFileWriter::~StateFileWriter() {
+  own_marker_.remove_file();
+  predecessor_marker_.remove_file();
   save_changes();
   std::unique_lock lock(state_->mutex);
   state_->is_closing = true;
@@ -110,28 +116,35 @@ StateFileWriter::~StateFileWriter() {
 
 std::shared_ptr<std::uint8_t> StateFileWriter::get_region() const { return {state_, state_->region.data()}; }
 
-std::function<MappedRegion()> StateFileWriter::watch_predecessor(SessionId session_id) const {
+std::function<MappedRegion()> StateFileWriter::watch_predecessor(SessionId session_id, Timestamp start_time) const {
   const auto copy = std::make_shared<PredecessorCopy>();
-  const auto update_copy = [weak_copy = std::weak_ptr(copy), read_bytes = held_file_, session_id] {
+  const auto update_copy = [copy, read_bytes = held_file_, session_id] {
     const auto bytes = std::make_shared<ByteVector>(RecordStore::kRegionSize);
     read_bytes(*bytes);
-    const std::shared_ptr<PredecessorCopy> target = weak_copy.lock();
-    if (!target) return false;
     const MappedRegion region(bytes, bytes->data());
-    const std::scoped_lock lock(target->mutex);
-    // A read that overlaps the predecessor's write fails the checksum.
-    if (FramePositionStore(session_id, region).get_next_index() > 0) target->region = region;
-    return !target->is_taken;
-  };
-  std::ignore = update_copy();
-  start_detached_thread([update_copy] {
-    for (int count = 0; count < kPredecessorPollCount && update_copy(); ++count) {
-      std::this_thread::sleep_for(kPredecessorPollInterval);
-    }
-  });
-  return [copy] {
     const std::scoped_lock lock(copy->mutex);
-    copy->is_taken = true;
+    // A read that overlaps the predecessor's write fails the checksum.
+    if (FramePositionStore(session_id, region).get_next_index() > 0) copy->region = region;
+  };
+  update_copy();
+  const auto takeover = std::make_shared<std::promise<void>>();  // Its destruction ends the thread too.
+  const auto last_read = std::make_shared<std::promise<void>>();
+  start_detached_thread([update_copy, last_read, request = takeover->get_future().share()] {
+    for (int count = 0; count < kPredecessorPollCount; ++count) {
+      if (request.wait_for(kPredecessorPollInterval) == std::future_status::ready) break;
+      update_copy();
+    }
+    request.wait();
+    std::this_thread::sleep_for(kLastFrameDelay);
+    update_copy();
+    last_read->set_value();
+  });
+  return [copy, takeover, last_read, marker = predecessor_marker_, start_time] {
+    marker.write_start_time(start_time);
+    const std::future<void> result = last_read->get_future();
+    takeover->set_value();
+    std::ignore = result.wait_for(kMaxFlushDuration);
+    const std::scoped_lock lock(copy->mutex);
     return copy->region;
   };
 }

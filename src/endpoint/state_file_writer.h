@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/protocol/types.h"
+#include "endpoint/replacement_marker.h"
 #include "platform/io/os.h"
 
 namespace vuora {
@@ -27,9 +28,12 @@ class StateFileWriter {
   [[nodiscard]] std::shared_ptr<std::uint8_t> get_region() const;
   /// Returns whether another instance had the file open at the start.
   [[nodiscard]] bool was_file_held() const { return held_file_ != nullptr; }
-  /// Polls that instance's file on another thread, for up to a minute. The result ends the polling, and returns the
-  /// newest content with a frame position of `session_id`, or null. Requires was_file_held.
-  [[nodiscard]] std::function<MappedRegion()> watch_predecessor(SessionId session_id) const;
+  /// Polls that instance's file on another thread, for up to a minute. The result tells that instance of its
+  /// replacement by one that started at `start_time`, waits up to 50 ms for a last read, and returns the newest content
+  /// with a frame position of `session_id`, or null. Requires was_file_held.
+  [[nodiscard]] std::function<MappedRegion()> watch_predecessor(SessionId session_id, Timestamp start_time) const;
+  /// Returns whether a desktop that started after `start_time` has taken over the file and the session.
+  [[nodiscard]] bool is_replaced(Timestamp start_time) const { return own_marker_.read_start_time() > start_time; }
   /// Starts a write if the region has changed. Call it from the thread that changes the region. It never blocks.
   void save_changes();
   /// As save_changes, and waits until a crash of the process would lose no change. It waits at most 50 ms for one
@@ -42,6 +46,8 @@ class StateFileWriter {
   struct State;
   std::shared_ptr<State> state_;
   HeldFileReader held_file_;
+  ReplacementMarker predecessor_marker_;
+  ReplacementMarker own_marker_ = predecessor_marker_;  // They differ only if was_file_held.
 };
 
 }  // namespace vuora

@@ -124,8 +124,10 @@ def test_records_of_crashed_endpoints_reach_another_host(fleet):
     wait_until(lambda: read_video_bytes(gateways[0]) == read_video_bytes(gateways[1]) >= 60_000)
 
 
-def test_restart_with_new_tokens_and_addresses_hands_over_the_state_files(fleet, open_session):
-    gateways = fleet.start_hosts(2)
+# A single gateway sends no list of addresses, so only its key identifies the fleet.
+@pytest.mark.parametrize("host_count", [1, 2])
+def test_restart_with_new_tokens_and_addresses_hands_over_the_state_files(fleet, open_session, host_count):
+    gateways = fleet.start_hosts(host_count)
     stream_and_kill_endpoints(gateways)
     old_paths = list(Path(os.environ["XDG_STATE_HOME"]).glob("vuora/*.state"))
     for gateway in gateways:

@@ -36,6 +36,12 @@ struct Welcome {
   ConnectionId connection_id = 0;  // 0 for a desktop.
 };
 
+/// May follow a gateway's Welcome or TokenRenewal in its record, where release 0.2.0 ignores it. Each value is derived
+/// from the session id and one cluster key, and so names the fleet whatever its addresses.
+struct KeyFingerprints {
+  std::vector<std::string> values;
+};
+
 struct GatewayAddresses {
   GatewayId gateway_id = 0;
   std::string desktop_address;  // host:port, TCP.

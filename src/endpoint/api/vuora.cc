@@ -19,6 +19,7 @@ static_assert(VUORA_MAX_FRAME_SIZE == kMaxFrameSize.count && VUORA_MAX_MESSAGE_S
 static_assert(VUORA_CHANNEL_COUNT == kChannelCount && VUORA_CHANNEL_BUFFER_SIZE == kChannelBufferSize);
 
 struct vuora_session {  // NOLINT(readability-identifier-naming): the C API names it.
+  Timestamp start_time;
   std::optional<StateFileWriter> state_file;
   std::unique_ptr<EndpointObserver> observer;
   std::variant<DesktopSession*, ClientSession*> endpoint;  // The loop owns it, so only a task may use it.
@@ -76,7 +77,7 @@ Token convert_token(const char* text) {
 std::filesystem::path choose_state_path(const EndpointConfig& config) {
   const std::filesystem::path directory = create_state_directory();
   static std::once_flag cleanup_flag;
-  std::call_once(cleanup_flag, remove_abandoned_state_files, directory, config.token.claims.issue_time);
+  std::call_once(cleanup_flag, [&] { remove_abandoned_state_files(directory, config.token.claims.issue_time); });
   return prepare_default_state_file(directory, config);
 }
 
@@ -124,7 +125,7 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
   StateFileWriter& file = session.state_file.emplace(state_path, result.token.claims.session_id);
   result.record_region = file.get_region();
   if (role == Role::desktop && file.was_file_held()) {
-    result.take_predecessor_region = file.watch_predecessor(result.token.claims.session_id);
+    result.take_predecessor_region = file.watch_predecessor(result.token.claims.session_id, session.start_time);
   }
   record_fleet_checksums(result);
   if (config.state_file == nullptr) {
@@ -168,6 +169,19 @@ vuora_status call_sender(vuora_session* session, const Function& function) {
                        });
 }
 
+/// Stores the frame's index in `*index`, unless that is null, once a restart would find it.
+void submit_desktop_frame(vuora_session& session, DesktopSession& desktop, const EncodedFrame& frame,
+                          std::uint64_t* index, Timestamp now) {
+  StateFileWriter& file = session.state_file.value();
+  if (file.is_replaced(session.start_time)) {
+    desktop.handle_replacement(now);
+    throw StatusError(VUORA_ERROR_CLOSED, "another desktop has taken over the session");
+  }
+  const FrameIndex frame_index = desktop.submit_frame(frame, now);
+  file.flush_changes();
+  if (index != nullptr) *index = frame_index;
+}
+
 /// Runs `task` where it may use the session's channels. Returns false if they have closed.
 bool access_channels(vuora_session* session, const std::function<void(Timestamp now)>& task) {
   bool is_open = false;
@@ -203,6 +217,7 @@ vuora_status open_session(const auto* config, vuora_session** handle, const auto
     if constexpr (std::same_as<Observer, ClientCallbackObserver>) options.proxy = read_proxy_environment();
     loop.add_endpoint(
         [&](EndpointIo& io, Timestamp now) {
+          session->start_time = now;
           auto endpoint = create_endpoint(io, loop.get_pool(), *observer, now);
           session->endpoint = endpoint.get();
           session->channels = endpoint->get_channels();
@@ -289,17 +304,13 @@ vuora_status vuora_submit_frame(vuora_session* session, const vuora_frame* frame
                                .capture_time = capture_time,
                                .is_keyframe = frame->is_keyframe};
     if (frame->has_reference) encoded_frame.reference_index = frame->reference_index;
-    const FrameIndex frame_index = desktop.submit_frame(encoded_frame, now);
-    session->state_file.value().flush_changes();
-    if (index != nullptr) *index = frame_index;
+    submit_desktop_frame(*session, desktop, encoded_frame, index, now);
   });
 }
 
 vuora_status vuora_drop_frame(vuora_session* session, uint64_t* index) {
   return call_sender(session, [&](DesktopSession& desktop, Timestamp now) {
-    const FrameIndex frame_index = desktop.submit_frame({.capture_time = now, .is_dropped = true}, now);
-    session->state_file.value().flush_changes();
-    if (index != nullptr) *index = frame_index;
+    submit_desktop_frame(*session, desktop, {.capture_time = now, .is_dropped = true}, index, now);
   });
 }
 

@@ -87,6 +87,13 @@ std::optional<ClusterKey> PolicyStore::find_key(std::uint32_t key_id) const {
   return state != nullptr ? std::optional(state->key) : std::nullopt;
 }
 
+std::vector<ClusterKey> PolicyStore::list_keys() const {
+  const std::shared_lock lock(mutex_);
+  std::vector<ClusterKey> keys(key_states_.size());
+  std::ranges::transform(key_states_, keys.begin(), &KeyState::key);
+  return keys;
+}
+
 AccessDecision PolicyStore::check_claims(const TokenClaims& claims) const {
   // A desktop closes for good when it learns of an end or a revocation, so a session that resumes has been told of
   // none. Serving it is then as safe as on a gateway that lost contact with the fleet without a restart.

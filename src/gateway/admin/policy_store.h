@@ -19,6 +19,7 @@ class PolicyStore final : public AccessPolicy {
   PolicyStore(const std::filesystem::path& key_file, std::filesystem::path directory);
 
   [[nodiscard]] std::optional<ClusterKey> find_key(std::uint32_t key_id) const override;
+  [[nodiscard]] std::vector<ClusterKey> list_keys() const override;
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override;
 
   /// Returns false until mark_synchronized, because any disk may be old. Until then, only resumption tokens pass.

@@ -1,7 +1,6 @@
 #include "endpoint/state_file.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -58,7 +57,7 @@ TEST_F(StateFileTest, CleanupRemovesOnlyOldStateFiles) {
                     std::filesystem::file_time_type::clock::now() - std::chrono::days{31});
   }
   write_file_atomically(path_, "");
-  remove_abandoned_state_files(directory_.get_path(), get_wall_time());
+  remove_abandoned_state_files(directory_.get_path(), get_wall_time(), 0);
   EXPECT_FALSE(exists(directory_.get_path() / "old.state"));
   EXPECT_TRUE(exists(directory_.get_path() / "old.txt"));
   EXPECT_TRUE(exists(path_));
@@ -72,7 +71,7 @@ TEST_F(StateFileTest, CleanupRemovesNothingOnTheEvidenceOfOneClock) {
                           .record_region = open_state_file(path_, kOwnSessionId)};
     record_fleet_checksums(config);
     last_write_time(path_, std::filesystem::file_time_type::clock::now() - file_age);
-    remove_abandoned_state_files(directory_.get_path(), new_issue_time);
+    remove_abandoned_state_files(directory_.get_path(), new_issue_time, 0);
     return exists(path_);
   };
   const WallTime now = get_wall_time();
@@ -81,6 +80,34 @@ TEST_F(StateFileTest, CleanupRemovesNothingOnTheEvidenceOfOneClock) {
   EXPECT_TRUE(is_kept(now, 0s, now + kClockError)) << "the issuer's clock is ahead";
   EXPECT_TRUE(is_kept(now - kClockError, 0s, now)) << "the issuer's clock was behind";
   EXPECT_FALSE(is_kept(now - kClockError, kClockError, now));
+}
+
+TEST_F(StateFileTest, CleanupKeepsTheNewestFilesIfBothClocksHaveStepped) {
+  const std::filesystem::path older_path = directory_.get_path() / "older.state";
+  for (const auto& [path, day_count] : {std::pair{path_, 400}, {older_path, 401}}) {
+    Instance(path).store.save_record(create_record(1));
+    last_write_time(path, std::filesystem::file_time_type::clock::now() - std::chrono::days{day_count});
+  }
+  remove_abandoned_state_files(directory_.get_path(), get_wall_time());
+  EXPECT_TRUE(exists(older_path));
+  remove_abandoned_state_files(directory_.get_path(), get_wall_time(), 1);
+  EXPECT_FALSE(exists(older_path));
+  EXPECT_TRUE(exists(path_));
+}
+
+TEST_F(StateFileTest, PredecessorIsReplacedOnceAYoungerDesktopOfItsSessionTakesItsPosition) {
+  const Timestamp start_time{1h};
+  const StateFileWriter predecessor(path_, kOwnSessionId);
+  const StateFileWriter successor(path_, kOwnSessionId);
+  const auto take_region = successor.watch_predecessor(kOwnSessionId, start_time + 1s);
+  EXPECT_FALSE(predecessor.is_replaced(start_time));
+  std::ignore = take_region();
+  EXPECT_TRUE(predecessor.is_replaced(start_time));
+  EXPECT_FALSE(predecessor.is_replaced(start_time + 2s));
+
+  const StateFileWriter other_session(path_, kOwnSessionId + 1);
+  std::ignore = other_session.watch_predecessor(kOwnSessionId + 1, start_time + 2s)();
+  EXPECT_FALSE(successor.is_replaced(start_time + 1s));
 }
 
 TEST_F(StateFileTest, SuccessorHasTheChangesThatABlockedDiskLacks) {
@@ -116,7 +143,7 @@ TEST_F(StateFileTest, RestartWithNewTokenAndAddressAdoptsTheRecordsOnceItKnowsTh
     return config;
   };
   std::optional<StateFileWriter> writer;
-  start_endpoint(writer, "a:1", WallTime{}).handle_gateways({{.client_address = "b:1"}});
+  start_endpoint(writer, "a:1", WallTime{}).handle_fleet_names({"b:1"});
   RecordStore store(writer->get_region());
   EXPECT_THAT(store.load_records(kOwnSessionId), testing::IsEmpty());
   store.save_record(create_record(1));
@@ -126,9 +153,9 @@ TEST_F(StateFileTest, RestartWithNewTokenAndAddressAdoptsTheRecordsOnceItKnowsTh
       [&] { return read_file(path_) == view_as_text({writer->get_region().get(), RecordStore::kRegionSize}); }));
 
   const EndpointConfig config = start_endpoint(writer, "c:1", WallTime{1h});
-  EXPECT_THAT(config.handle_gateways({{.client_address = "c:1"}}), testing::IsEmpty());
-  EXPECT_THAT(config.handle_gateways({{.client_address = "b:1"}}), testing::ElementsAre(create_record(1)));
-  EXPECT_THAT(config.handle_gateways({{.client_address = "b:1"}}), testing::IsEmpty());
+  EXPECT_THAT(config.handle_fleet_names({"c:1"}), testing::IsEmpty());
+  EXPECT_THAT(config.handle_fleet_names({"b:1"}), testing::ElementsAre(create_record(1)));
+  EXPECT_THAT(config.handle_fleet_names({"b:1"}), testing::IsEmpty());
   EXPECT_TRUE(exists(old_path));
   writer->save_changes();
   EXPECT_TRUE(wait_until([&] { return !exists(old_path); }));
@@ -175,7 +202,7 @@ TEST_F(StateFileTest, SuccessorReadsFramesThatItsPredecessorSavesAfterTheTakeove
   predecessor.reset();
 
   EXPECT_TRUE(wait_until([&] {
-    return FramePositionStore(kOwnSessionId, successor.watch_predecessor(kOwnSessionId)()).get_next_index() == 6;
+    return FramePositionStore(kOwnSessionId, successor.watch_predecessor(kOwnSessionId, {})()).get_next_index() == 6;
   }));
 }
 
@@ -197,7 +224,7 @@ TEST_F(StateFileTest, RestartFindsItByTheTokenOrAnyAddressOfItsFleet) {
   const std::filesystem::path path = prepare_default_state_file(directory_.get_path(), config);
   config.record_region = open_state_file(path, kOwnSessionId);
   record_fleet_checksums(config);
-  config.handle_gateways({{.desktop_address = "b:0", .client_address = "b:1"}});
+  config.handle_fleet_names({"b:1"});
   const auto find_file = [&](const TokenClaims& other_claims, const std::string& address) {
     return prepare_default_state_file(directory_.get_path(),
                                       {.token = {.claims = other_claims}, .seed_addresses = {address}});
@@ -205,8 +232,7 @@ TEST_F(StateFileTest, RestartFindsItByTheTokenOrAnyAddressOfItsFleet) {
   const TokenClaims renewed_claims{.session_id = kOwnSessionId, .account = "acme", .issue_time = WallTime{1h}};
   EXPECT_EQ(find_file(renewed_claims, "b:1"), path);
   EXPECT_EQ(find_file(claims, "c:1"), path);
-  // Expected to fail: the same fleet with a new token and only new addresses cannot be told from another fleet.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_file(renewed_claims, "c:1"), path), "c:1");
+  EXPECT_NE(find_file(renewed_claims, "c:1"), path) << "only a gateway's names can show that it is the same fleet";
   EXPECT_NE(find_file({.session_id = kOwnSessionId, .account = "other"}, "b:1"), path);
   EXPECT_NE(find_file({.session_id = 70, .account = "acme"}, "b:1"), path);
 }

@@ -51,6 +51,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
     return index;
   }
   [[nodiscard]] FrameIndex get_next_frame_index() const override { return frames_.get_next_index(); }
+  void handle_replacement(Timestamp now) override { request_close(CloseReason::replaced, now); }
 
   void send_cursor(ByteView payload, Timestamp now) override {
     check_message_size(payload);

@@ -34,6 +34,8 @@ class DesktopSession : public Endpoint {
   /// Gives the frame the next index and returns it. A frame that cannot be sent is reported lost at both ends.
   virtual FrameIndex submit_frame(const EncodedFrame& frame, Timestamp now) = 0;
   [[nodiscard]] virtual FrameIndex get_next_frame_index() const = 0;
+  /// Closes as `replaced`, for a driver that has learned of an active successor before any gateway has reported it.
+  virtual void handle_replacement(Timestamp now) = 0;
 
   /// The newest update is delivered, also across a failover. Throws InputError over kMaxApplicationMessageSize.
   virtual void send_cursor(ByteView payload, Timestamp now) = 0;

@@ -22,10 +22,11 @@ struct EndpointConfig {
   /// The memory of a RecordStore. It keeps promise 4 when this process crashes together with a gateway's host.
   std::shared_ptr<std::uint8_t> record_region;
   /// Set if `record_region` is a copy of the state of a desktop that still runs. Returns that desktop's current state,
-  /// or null. It is called once, and must not block.
+  /// or null. It is called once, at the first activation, and must not wait long.
   std::function<std::shared_ptr<std::uint8_t>()> take_predecessor_region = nullptr;
-  /// Called with each new list of the fleet's gateways. Returns further records of a predecessor, to be handed over.
-  std::function<std::vector<EndpointRecord>(const std::vector<GatewayAddresses>&)> handle_gateways = [](const auto&) {
+  /// Called with each new list of the fleet's addresses for this role, and with its KeyFingerprints. Returns further
+  /// records of a predecessor, to be handed over.
+  std::function<std::vector<EndpointRecord>(const std::vector<std::string>&)> handle_fleet_names = [](const auto&) {
     return std::vector<EndpointRecord>{};
   };
   /// The same at both ends, and unknown to the gateways. Without one, an active gateway could pose as the other end.

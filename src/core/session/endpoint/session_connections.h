@@ -50,7 +50,11 @@ class SessionConnections : public Interface {
   void handle_stream_message(ConnectionHandle connection_handle, ByteView bytes, Timestamp now) final {
     Connection* connection = find_connection(connection_handle);
     if (connection == nullptr) return;
-    if (const auto message = Decoder(bytes).decode_value<typename Connection::Incoming>()) {
+    Decoder decoder(bytes);
+    if (const auto message = decoder.decode_value<typename Connection::Incoming>()) {
+      if (std::holds_alternative<Welcome>(*message) || std::holds_alternative<TokenRenewal>(*message)) {
+        if (const auto fingerprints = decoder.decode_value<KeyFingerprints>()) add_fleet_names(fingerprints->values);
+      }
       if (connection->get_phase() == ConnectionPhase::lingering && !std::holds_alternative<LedgerReceipt>(*message)) {
         if (const auto* peer_message = std::get_if<PeerMessage>(&*message)) handle_late_message(*peer_message, now);
         return;
@@ -131,7 +135,7 @@ class SessionConnections : public Interface {
         token_(config.token, now - config.token_age),
         state_(observer),
         connections_(config, io, token_.get_token()),
-        handle_gateways_(config.handle_gateways),
+        handle_fleet_names_(config.handle_fleet_names),
         handovers_(config.token.claims.session_id, config.record_region) {
     if (config.gateways.empty() && config.seed_addresses.empty()) {
       throw InputError("a session needs at least one gateway address");
@@ -311,7 +315,15 @@ class SessionConnections : public Interface {
   void handle_membership(const Membership& membership) {
     if (std::exchange(membership_digest_, membership.digest) == membership.digest) return;
     connections_.set_gateways(membership.gateways);
-    for (const EndpointRecord& record : handle_gateways_(membership.gateways)) handovers_.add_record(record);
+    std::vector<std::string> addresses(membership.gateways.size());
+    std::ranges::transform(
+        membership.gateways, addresses.begin(),
+        Connection::kRole == Role::client ? &GatewayAddresses::client_address : &GatewayAddresses::desktop_address);
+    add_fleet_names(addresses);
+  }
+
+  void add_fleet_names(const std::vector<std::string>& names) {
+    for (const EndpointRecord& record : handle_fleet_names_(names)) handovers_.add_record(record);
   }
 
   /// Returns whether to hand over records on `connection`, whose token the gateway has refused.
@@ -465,7 +477,7 @@ class SessionConnections : public Interface {
   ConnectionSet<Connection> connections_;
   Connection* primary_ = nullptr;
   Epoch epoch_ = 0;
-  decltype(EndpointConfig::handle_gateways) handle_gateways_;
+  decltype(EndpointConfig::handle_fleet_names) handle_fleet_names_;
   HandoverQueue handovers_;
 };
 

@@ -27,6 +27,8 @@ class AccessPolicy {
   virtual ~AccessPolicy() = default;
 
   [[nodiscard]] virtual std::optional<ClusterKey> find_key(std::uint32_t key_id) const = 0;
+  /// Returns the keys by which endpoints recognize the fleet, the newest first. Only state files need them.
+  [[nodiscard]] virtual std::vector<ClusterKey> list_keys() const { return {}; }
   [[nodiscard]] virtual AccessDecision check_claims(const TokenClaims& claims) const = 0;
 };
 

@@ -1,5 +1,6 @@
 #include "core/session/gateway/peer_stream.h"
 
+#include "core/protocol/hex.h"
 #include "core/session/gateway/policy_version.h"
 
 namespace vuora {
@@ -13,6 +14,8 @@ constexpr Duration kResumptionTokenInterval = 1min;
 constexpr Duration kIdleTimeout = 10s;
 constexpr Duration kReceiptPollInterval = 25ms;
 constexpr std::size_t kMaxPendingReceiptCount = 8;
+constexpr std::size_t kMaxFingerprintCount = 4;
+constexpr std::size_t kFingerprintSize = 8;
 
 }  // namespace
 
@@ -35,6 +38,17 @@ void PeerStream::send_message(const GatewayToDesktop& message) {
 
 void PeerStream::send_message(const GatewayToClient& message) {
   if (is_open_) context_.io.send_stream_message(stream_id_, context_.encoder.encode_message(message));
+}
+
+void PeerStream::append_fingerprints(ByteVector& record) const {
+  KeyFingerprints fingerprints;
+  for (const ClusterKey& key : context_.core.get_policy().list_keys()) {
+    const Secret digest =
+        derive_secret(key.secret, "vuora key fingerprint", context_.encoder.encode_message(claims_.session_id));
+    fingerprints.values.push_back(format_hex(ByteView(digest).first(kFingerprintSize)));
+    if (fingerprints.values.size() == kMaxFingerprintCount) break;
+  }
+  if (!fingerprints.values.empty()) encode_value(fingerprints, record);
 }
 
 void PeerStream::report_event(SessionEvent event) const {
@@ -183,7 +197,7 @@ bool PeerStream::may_join_peer(const PeerStream& other) const {
 
 void PeerStream::send_token(std::optional<WallTime> admission_time) {
   claims_.admission_time = admission_time;
-  if (key_) send_common_message(TokenRenewal{format_token(issue_token(*key_, claims_))});
+  if (key_) send_with_fingerprints(TokenRenewal{format_token(issue_token(*key_, claims_))});
 }
 
 }  // namespace vuora

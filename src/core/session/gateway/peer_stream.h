@@ -26,6 +26,18 @@ class PeerStream {
   }
   void send_message(const GatewayToDesktop& message);
   void send_message(const GatewayToClient& message);
+  /// As send_common_message, and appends the fleet's KeyFingerprints.
+  template <typename Message>
+  void send_with_fingerprints(Message message) {
+    ByteVector record;
+    if (claims_.role == Role::desktop) {
+      encode_value(GatewayToDesktop{std::move(message)}, record);
+    } else {
+      encode_value(GatewayToClient{std::move(message)}, record);
+    }
+    append_fingerprints(record);
+    if (is_open_) context_.io.send_stream_message(stream_id_, record);
+  }
 
   void handle_hello(const Hello& hello, Timestamp now);
   void handle_renewal(const TokenRenewal& renewal);
@@ -74,6 +86,7 @@ class PeerStream {
   [[nodiscard]] Timestamp get_instance_start_time() const { return instance_start_time_; }
 
  private:
+  void append_fingerprints(ByteVector& record) const;
   /// Sends a resumption token, or without `admission_time` the broker's token, which replaces it.
   void send_token(std::optional<WallTime> admission_time);
   /// Takes or refuses `pending_renewal_`, unless the policy cannot judge it yet.

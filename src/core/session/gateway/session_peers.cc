@@ -76,7 +76,7 @@ void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp 
   if (!is_desktop && !open_connection(peer, now)) return;
   (is_desktop ? desktop_ : client_) = &peer;
   peer.state = PeerState::attached;
-  peer.stream.send_common_message(
+  peer.stream.send_with_fingerprints(
       Welcome{.gateway_id = context_.core.get_config().gateway_id,
               .connection_id = is_desktop ? 0 : connection_->get_gateway_record().identity.connection_id});
   peer.stream.send_membership();

@@ -255,7 +255,7 @@ TEST_F(FrameOutcomesTest, LastFrameOfRunningPredecessorIsNoIdleTick) {
   EXPECT_THAT(get_client().loss_reasons, Not(Contains(idle_tick)));
 }
 
-// No one but the predecessor knows which of the skipped indexes it took after its successor's activation.
+// Without a ReplacementMarker, as on Windows, a predecessor takes further indexes after its successor's activation.
 TEST_F(FrameOutcomesTest, KnownBugLastFramesOfRunningPredecessorCountAsIdleTicks) {
   start_session();
   FleetDesktop& predecessor = get_desktop();
