@@ -1,9 +1,11 @@
 """A second desktop process on the same host."""
 
 import contextlib
+import os
 import socket
 import types
 from ctypes import byref, c_uint64
+from pathlib import Path
 
 from lab import wait_until
 from live_session import ClientConfig, DesktopConfig, Endpoint, Frame, FrameHandler, load_library
@@ -28,6 +30,10 @@ def test_offline_predecessor_takes_no_index_after_its_successors_activation(flee
         silent_gateway = types.SimpleNamespace(settings={"desktop_bind": f"127.0.0.1:{port}"})
         open_endpoint("client", client_token, gateways, ClientConfig(handle_frame=FrameHandler(lambda *_: None)))
         predecessor = open_endpoint("desktop", desktop_token, [silent_gateway], DesktopConfig())
+        assert submit_frame(predecessor) == 0
+        # The successor finds the file by the checksums in its last page.
+        (path,) = Path(os.environ["XDG_STATE_HOME"]).glob("vuora/desktop-*.state")
+        wait_until(lambda: any(path.read_bytes()))
         successor = open_endpoint("desktop", desktop_token, gateways, DesktopConfig())
         assert submit_frame(successor) is not None
         wait_until(lambda: successor.activation_causes)

@@ -166,7 +166,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   bool refuse_replaced_desktop(ClientSideConnection& connection) {
     const std::optional<std::uint64_t> desktop_id = connection.get_desktop_id();
     const auto& start = connection.get_desktop_start();
-    const bool is_older = start && desktop_start_ && start->is_before(*desktop_start_);
+    const bool is_older =
+        desktop_id != get_cipher().get_selected_id() && start && desktop_start_ && start->is_before(*desktop_start_);
     if (!desktop_id || !(is_older || get_cipher().is_retired(*desktop_id))) return false;
     connection.send_reliable_message(DesktopReplaced{*desktop_id});
     return true;

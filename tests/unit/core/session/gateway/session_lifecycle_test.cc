@@ -395,6 +395,20 @@ TEST(DesktopOrderTest, OlderDesktopCannotTakeOverIfWallClocksReverseTheOrder) {
   EXPECT_TRUE(has_picture_after_older_desktop(-1h));
 }
 
+TEST(DesktopOrderTest, DesktopIsNeverOlderThanItself) {
+  TestFleet fleet(1);
+  fleet.client_delay = 30ms;
+  const FleetDesktop& desktop = fleet.start_desktop();
+  fleet.start_client();
+  fleet.run_for(1s);
+  fleet.client_delay = 10ms;
+  fleet.gateway_clock_error = -1s;
+  fleet.reset_streams(0);
+  fleet.run_for(3s);
+
+  EXPECT_EQ(desktop.last_event.state, SessionState::active);
+}
+
 TEST(DistantEndTest, ClosingClientCausesNoMove) {
   TestFleet fleet(3);
   fleet.client_delay = 300ms;

@@ -75,7 +75,7 @@ TestFleet::TestFleet(GatewayId gateway_count) {
   for (GatewayId gateway_id = 0; gateway_id < gateway_count; ++gateway_id) {
     Host& host = hosts_.emplace_back(GatewayCoreConfig{
         .gateway_id = gateway_id, .scheduler = {.uplink_rate = WireRate::from_mbps(100)}, .read_wall_time = [this] {
-          return WallTime{48h + get_time().time_since_epoch()};
+          return WallTime{48h + get_time().time_since_epoch() + gateway_clock_error};
         }});
     host.gateway.route_packet = [this, &host](TestPacket packet) {
       Link& link = host.links.at(packet.stream_id);

@@ -111,7 +111,8 @@ class TestFleet {
 
   ByteVector broker_secret;     // Of the next end that starts.
   Duration wall_clock_error{};  // Of the same.
-  Duration desktop_delay{};     // One way.
+  Duration gateway_clock_error{};
+  Duration desktop_delay{};  // One way.
   Duration client_delay{};
 
  private:
