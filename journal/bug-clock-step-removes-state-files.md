@@ -8,3 +8,6 @@
   and its write time is 30 days before the earlier of the present and the new token's issue time.
 - **Cost:** Four spare bytes, in which release 0.2.0 has zeros. A token that the same host signs is no second clock.
 - **Test:** `StateFileTest.CleanupRemovesNothingOnTheEvidenceOfOneClock`.
+- **Second fix:** For that case, the newest 1,024 files now always stay. That costs up to 32 MiB, and a kept file can be handed
+  over after the ledger has [forgotten its expired connection](bug-expired-connection-is-billed-again.md).
+  The test is `StateFileTest.CleanupKeepsTheNewestFilesIfBothClocksHaveStepped`.

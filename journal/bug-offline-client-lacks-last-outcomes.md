@@ -7,11 +7,16 @@
 - **Fix:** The desktop leaves `FinalOutcomes` with its gateways, which send it to that client instance when it returns. A client that
   finds or has met a later desktop does not close.
 - **Cost:** A worker keeps up to 1,024 messages, usually of under 100 bytes and at most 16 KB, and loses them in a restart. Desktop,
-  gateway and client must be newer than 0.2.0. A gateway takes no record from a client that it has already replaced, so the ledger lacks those
-  frames of a takeover (`KnownBugLedgerLacksLastFramesOfClientThatReturnsAfterItsReplacement`).
+  gateway and client must be newer than 0.2.0.
 - **Test:** `FrameOutcomesTest.ClientThatReturnsAfterTheDesktopsCloseGetsEveryOutcome` and `ClientTakeoverTest`.
 - **Failed attempts:** Starting the successor of a silent client at its own start. The desktop cannot tell an offline predecessor from
   a paused one, which has those frames in its socket, so 32 frames had two outcomes. If the predecessor never returns, its frames therefore
   have an outcome only at the desktop (`KnownBugSuccessorOfOfflineClientLacksItsFirstOutcomes`).
-- **Open:** A restarted desktop that closes before it has met the client leaves it `CONNECTING`
-  (`KnownBugClientMissesCloseOfDesktopThatItNeverMet`). The client cannot tell that desktop's message from one that a later desktop has outdated.
+
+| Remainder | Cause | Fix | Cost | Test in `FrameOutcomesTest` |
+| --- | --- | --- | --- | --- |
+| The ledger lacked a replaced client's last frames. | A gateway closed the stream of a refused client at once. | It accepts handovers there. | The stream stays for 900 ms. | `LedgerHasLastFramesOfClientThatReturnsAfterItsReplacement` |
+| A client missed the close of a desktop that it never met. | That desktop did not search, and the client ignored its `FinalOutcomes`. | It searches for the client in its state file, and the message carries its start time. | Such a close takes up to 3 s more. | `ClientGetsTheCloseOfDesktopThatItNeverMet` |
+| A client closed just after its desktop had reopened. | The first gateway without the new desktop sent the old one's close. | The client first searches for 2 s. | It closes 2 s later. | `ClientThatReturnsJustAfterItsDesktopHasReopenedStaysOpen` |
+
+A desktop that closes during its client's outage reports the last few shown frames as `session_closed`, since their confirmation was lost.

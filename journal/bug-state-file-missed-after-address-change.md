@@ -10,5 +10,7 @@
 - **Cost:** Up to two directory listings for each new session.
 - **Test:** `StateFileTest.RestartFindsItByTheTokenOrAnyAddressOfItsFleet` and
   `.RestartWithNewTokenAndAddressAdoptsTheRecordsOnceItKnowsTheFleet`.
-- **Remains:** A new token after every address of the fleet has changed. Neither a token nor a message of `vuora/2` names its
-  fleet, so the restart sees the same as in another fleet with that account and session id, which must not get the records.
+- **Second fix:** A new token after every address had changed still missed the file, as did any new address of a single gateway.
+  A gateway now appends `KeyFingerprints` to its `Welcome` and resumption tokens, and they count as the addresses do. That costs up
+  to 69 bytes each. `test_restart_with_new_tokens_and_addresses_hands_over_the_state_files` shows it with one host.
+- **Remains:** Every address and key changes between two runs, or the gateway runs 0.2.0. Two fleets that share a key count as one.
