@@ -65,7 +65,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | K37 | No real run on several hosts has passed. | Open, no attempt. [fleet-on-many-hosts.md](fleet-on-many-hosts.md) has the last runs. |
 | K38 | A full gateway on 2 to 4 cores breaks `fair_share`. | Open, no attempt |
 | K39 | The soak breaks `fair_share`. | Open, no attempt |
-| K40 | 4 of 14 random storms break `fair_share`. | Open, no attempt |
+| K40 | 4 of 14 random storms break `fair_share`. | [Open, no attempt](open-rate-limits.md) |
 | K41 | 29 of 10,000 and 127 of 20,000 seeds break a promise. | [Partly fixed](rate-fix-seeds.md) |
 | K42 | A stall breaks `fair_share` on a small gateway. | Open, no attempt. Seeds 173, 717, 700888, 4020849 and 41013266 fail. |
 | K43 | A link-limited flow misses `fair_share`. | Open. Seeds 4019020 and 1004001269 fail, and 87001900 passes. |
@@ -73,7 +73,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | K45 | The full audit fails 3 of 20 scenarios. | Open. No later run of the full form is recorded. |
 | K46 | A client behind a standing queue shows late frames. | [Fixed except for its first connection](bug-standing-queue-shows-late-frames.md) |
 | K47 | A download in a deep buffer freezes the picture. | [Open](open-rate-limits.md) |
-| K48 | Pictures are over 2 s old on difficult links. | [Partly fixed](bug-start-behind-download-freezes-picture.md). Seed 2000092001620 passes, and 2000092000138 and 2000092002375 fail. |
+| K48 | Pictures are over 2 s old on difficult links. | [Partly fixed](bug-start-behind-download-freezes-picture.md). Seed 2000092001620 passes, and 2000092000138 and 2000092002375 [fail](bug-messages-fill-slow-link.md). |
 | K49 | Ingest loss on every gateway freezes pictures. | [Open](open-rate-limits.md) |
 | K50 | Tunnels and static screens miss a gray failure. | Open for [tunnels](bug-tunnelled-sessions-stay-in-gray-failure.md) and [static screens](bug-static-screen-leaves-lossy-uplink-late.md) |
 | K51 | A distant session without a standby resumes late. | [Open](bug-distant-session-without-standby-resumes-late.md) |

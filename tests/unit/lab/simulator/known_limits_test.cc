@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "support/link_estimates.h"
 #include "support/simulated_run.h"
 
 namespace vuora {
@@ -29,6 +31,49 @@ TEST(KnownLimitsTest, KnownBugDownloadInDeepBufferFreezesPicture) {
     link = { capacity_mbps = 20, delay_ms = 20, queue_ms = 300, cross_traffic_flows = 1 })",
                                            "picture", "worst_freeze_ms");
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(freeze_ms, 2'000), "freeze_ms");
+}
+
+TEST(KnownLimitsTest, KnownBugJitterHidesCapacityFromLightFlow) {
+  const SimulatedRun run(R"(
+    duration_s = 8
+    [[groups]]
+    name = "agents"
+    session_count = 1
+    trace = "traces/call_center.csv"
+    link = { capacity_mbps = 200, delay_ms = 10, jitter_ms = 10 })");
+  const float estimate_mbps = read_final_estimates_mbps(run).at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(estimate_mbps, 100), "estimate_mbps");
+}
+
+TEST(KnownLimitsTest, KnownBugSomeEstimatesStayLowAfterDipThroughJitter) {
+  const SimulatedRun run(R"(
+    duration_s = 13
+    events = [{ at_s = 3, action = "set_link", group = "users", capacity_mbps = 2 },
+              { at_s = 6, action = "set_link", group = "users", capacity_mbps = 50 }]
+    [[groups]]
+    name = "users"
+    session_count = 12
+    trace = "traces/video.csv"
+    link = { capacity_mbps = 50, delay_ms = 10, jitter_ms = 10 })");
+  const std::vector<float> estimates_mbps = read_final_estimates_mbps(run);
+  ASSERT_THAT(estimates_mbps, testing::SizeIs(12));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(std::ranges::min(estimates_mbps), 20), "estimates_mbps");
+}
+
+TEST(KnownLimitsTest, KnownBugRepeatedLargeKeyframesBreakFairShare) {
+  const SimulatedRun run(R"(
+    duration_s = 4
+    cluster = { uplink_mbps = 96 }
+    [[groups]]
+    name = "adaptive"
+    session_count = 8
+    trace = "traces/video.csv"
+    [[groups]]
+    name = "storm"
+    session_count = 4
+    trace = "traces/window_drag.csv"
+    adaptive = false)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_failures(), testing::IsEmpty()), "fair_share: broken");
 }
 
 TEST(KnownLimitsTest, KnownBugSessionsOfSharedLinkGetUnequalRates) {
