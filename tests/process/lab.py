@@ -20,7 +20,7 @@ GATEWAY_FAULTS = {
     for side in ("clients", "desktops")
     for direction in ("in", "out", "both")
 }
-# While the host stalls, a session's true bottleneck is `gateway_cpu`. A test of another one waits for their end.
+# While the host stalls, every gateway is unhealthy, and is its sessions' bottleneck. Some tests wait for that to end.
 QUIET_HOST_TIMEOUT_S = 180
 
 
