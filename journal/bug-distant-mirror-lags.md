@@ -8,4 +8,4 @@
 - **Cost:** One key derivation for each update.
 - **Limits:** A new connection takes about three round trips, which includes an idle gateway's first session. An update whose
   TCP segment was lost needs its host for the retransmission.
-- **Tests:** `LedgerCopiesTest.MirrorUpdateDoesNotWaitForThePreviousReply` and `.MirrorConnectionEndsWithItsKey`.
+- **Tests:** `LedgerCopiesTest.MirrorUpdateDoesNotWaitForThePreviousReply` and `MirrorKeyTest`.

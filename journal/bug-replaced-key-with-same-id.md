@@ -5,6 +5,6 @@
   tokens of the new key.
 - **Cause:** A connection remembered only its key's id.
 - **Fix:** `PeerStream` keeps the key, signs only with it, and closes as `key_retired` once the id has another secret. A handshake
-  that spans the reload fails. A reload in the instant between a handshake's end and its worker's first look-up is not detected.
+  that spans the reload fails. A reload just after a handshake was [fixed later](bug-open-connection-outlives-its-key.md).
 - **Cost:** One more key look-up for each connection and second.
 - **Test:** `AdmissionTest.ClosesTheSessionsOfAKeyWhoseIdHasANewSecret`.

@@ -145,7 +145,7 @@ void SimulatedWorker::handle_stream_data(const ReceivedPacket& packet) {
       break;
     case StreamContent::finished:
       stream.is_open = true;
-      shard_.handle_stream_opened(stream_id, handshakes_.extract(stream_id).mapped(),
+      shard_.handle_stream_opened(stream_id, handshakes_.extract(stream_id).mapped(), context_.cluster_key.secret,
                                   context_.network.derive_secrets(stream.header), now);
       break;
     case StreamContent::message:

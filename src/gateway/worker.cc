@@ -155,6 +155,7 @@ void Worker::open_stream(AcceptedConnection connection) {
   const auto descriptor = static_cast<std::uint32_t>(connection.socket.get());
   const StreamId stream_id = (StreamId{++stream_serial_} << 32) | descriptor;
   const TokenClaims claims = connection.claims;
+  const Secret key_secret = connection.key_secret;
   const ChannelSecrets datagram_secrets = connection.secrets.datagram;
   auto stream = std::make_unique<Stream>(Stream{.id = stream_id, .socket = {std::move(connection), pool_}});
   stream->local_address = get_local_address(stream->socket.get_descriptor());
@@ -162,7 +163,7 @@ void Worker::open_stream(AcceptedConnection connection) {
   get_epoll(*stream).change_interest(EPOLL_CTL_ADD, stream->socket.get_descriptor(), kStreamEvents);
   if (descriptor >= streams_.size()) streams_.resize(descriptor + 1);
   streams_[descriptor] = std::move(stream);
-  shard_.handle_stream_opened(stream_id, claims, datagram_secrets, get_monotonic_time());
+  shard_.handle_stream_opened(stream_id, claims, key_secret, datagram_secrets, get_monotonic_time());
 }
 
 void Worker::read_datagrams() {

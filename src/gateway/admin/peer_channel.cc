@@ -59,6 +59,16 @@ std::optional<ClusterKey> find_peer_key(const PolicyStore& policy, std::uint32_t
   return key != keys.end() ? std::optional(derive_peer_key(*key)) : std::nullopt;
 }
 
+void check_peer_key(const PolicyStore& policy, const ClusterKey& peer_key) {
+  const std::optional<ClusterKey> key = find_peer_key(policy, peer_key.key_id);
+  if (!key || key->secret != peer_key.secret) throw std::runtime_error("key_file no longer has the connection's key");
+}
+
+struct OutgoingPeerConnection {
+  TlsConnection tls;
+  ClusterKey peer_key;  // The one that authenticated the peer.
+};
+
 /// Blocking messages over a record stream. It throws after kPeerTimeout without progress.
 class PeerMessageStream {
  public:
@@ -108,12 +118,13 @@ void check_peer_route(int connect_error, const char* message) {
   if (connect_error == EHOSTUNREACH || connect_error == ENETUNREACH) throw PeerUnreachableError(message);
 }
 
-TlsConnection connect_to_address(const FleetMember& peer, const SocketAddress& address,
-                                 std::span<const ClusterKey> file_keys) {
+OutgoingPeerConnection connect_to_address(const FleetMember& peer, const SocketAddress& address,
+                                          std::span<const ClusterKey> file_keys) {
   for (const ClusterKey& key : file_keys) {
-    const Token token = issue_token(derive_peer_key(key), {.session_id = encode_callee_id(peer.addresses.gateway_id)});
+    const ClusterKey peer_key = derive_peer_key(key);
+    const Token token = issue_token(peer_key, {.session_id = encode_callee_id(peer.addresses.gateway_id)});
     try {
-      return connect_tls(address, token, kPeerTimeout);
+      return {connect_tls(address, token, kPeerTimeout), peer_key};
     } catch (const HandshakeError& error) {
       if (error.status == HandshakeStatus::in_progress) throw PeerTimeoutError(error.what());
       check_peer_route(error.connect_error, error.what());
@@ -128,7 +139,8 @@ TlsConnection connect_to_address(const FleetMember& peer, const SocketAddress& a
 }
 
 /// Tries each address of the peer's host, starting with the one that last answered.
-TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, Duration lookup_timeout) {
+OutgoingPeerConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys,
+                                       Duration lookup_timeout) {
   static std::mutex mutex;
   static std::map<std::string, SocketAddress> last_addresses;
   const auto [host_name, port] = split_address(peer.peer_address);
@@ -144,7 +156,7 @@ TlsConnection connect_to_peer(const FleetMember& peer, std::span<const ClusterKe
   std::exception_ptr route_error;
   for (const SocketAddress& address : host.addresses) {
     try {
-      TlsConnection connection = connect_to_address(peer, address, file_keys);
+      OutgoingPeerConnection connection = connect_to_address(peer, address, file_keys);
       lock.lock();
       last_addresses[peer.peer_address] = address;
       return connection;
@@ -179,7 +191,7 @@ PeerReply receive_peer_reply(PeerMessageStream& stream, GatewayId peer_id, Durat
 PeerReply exchange_messages(const FleetMember& peer, std::span<const ClusterKey> file_keys,
                             const PeerRequest& request) {
   const Duration timeout = std::holds_alternative<LedgerRequest>(request) ? kLedgerReplyTimeout : kPeerTimeout;
-  TlsConnection connection = connect_to_peer(peer, file_keys, timeout);
+  TlsConnection connection = connect_to_peer(peer, file_keys, timeout).tls;
   PeerMessageStream stream(std::move(connection.socket), connection.secrets);
   stream.send_message(request);
   return receive_peer_reply(stream, peer.addresses.gateway_id, choose_reply_timeout(request));
@@ -208,10 +220,11 @@ PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_ke
 }
 
 PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy) {
-  TlsConnection connection = connect_to_peer(peer, list_file_keys(policy), kPeerTimeout);
+  auto [connection, peer_key] = connect_to_peer(peer, list_file_keys(policy), kPeerTimeout);
   const auto stream = std::make_shared<PeerMessageStream>(std::move(connection.socket), connection.secrets);
-  return [stream, id = peer.addresses.gateway_id, unanswered_count = 0,
+  return [stream, &policy, key = peer_key, id = peer.addresses.gateway_id, unanswered_count = 0,
           max_unanswered_count = 0](MirrorUpdate update) mutable {
+    check_peer_key(policy, key);
     stream->send_message(PeerRequest{std::move(update)});
     for (++unanswered_count; unanswered_count > max_unanswered_count || stream->has_message(); --unanswered_count) {
       receive_peer_reply(*stream, id, kPeerTimeout - (max_unanswered_count * kMirrorUpdateInterval));
@@ -232,23 +245,19 @@ PeerServer::PeerServer(const std::string& bind_address, GatewayId gateway_id, co
           [this](AcceptedConnection connection) { start_call(std::move(connection)); }) {}
 
 void PeerServer::start_call(AcceptedConnection connection) {
-  const Secret key_secret = find_peer_key(policy_, connection.claims.key_id).value_or(ClusterKey{}).secret;
   const auto shared = std::make_shared<AcceptedConnection>(std::move(connection));
-  if (!calls_.try_start_task([this, shared, key_secret] { serve_connection(std::move(*shared), key_secret, true); })) {
-    serve_connection(std::move(*shared), key_secret, false);
+  if (!calls_.try_start_task([this, shared] { serve_connection(std::move(*shared), true); })) {
+    serve_connection(std::move(*shared), false);
   }
 }
 
-void PeerServer::serve_connection(AcceptedConnection connection, const Secret& key_secret, bool has_own_thread) {
+void PeerServer::serve_connection(AcceptedConnection connection, bool has_own_thread) {
   try {
     PeerMessageStream stream(std::move(connection.socket), connection.secrets);
     const SessionId callee_id = connection.claims.session_id;
-    for (bool is_open = true, is_first_request = true; is_open; is_first_request = false) {
+    for (bool is_open = true; is_open;) {
       const auto request = stream.receive_message<PeerRequest>();
-      if (!is_first_request) {
-        const std::optional<ClusterKey> key = find_peer_key(policy_, connection.claims.key_id);
-        if (!key || key->secret != key_secret) throw std::runtime_error("key_file no longer has the connection's key");
-      }
+      check_peer_key(policy_, {connection.claims.key_id, connection.key_secret});
       PeerReply reply = callee_id == 0 || callee_id == encode_callee_id(gateway_id_)
                             ? dispatch_request(request, has_own_thread)
                             : PeerReply{.error = describe_wrong_callee(callee_id - 1, gateway_id_)};

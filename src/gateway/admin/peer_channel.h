@@ -101,7 +101,8 @@ PeerReply call_peer(const FleetMember& peer, const PolicyStore& policy, const Pe
 PeerReply call_peer(const FleetMember& peer, std::span<const ClusterKey> file_keys, const PeerRequest& request);
 
 /// Sends one update. Only the first waits for its reply, so that the round trip does not limit their rate, and a later
-/// one throws for an earlier one's failure. Otherwise, both it and open_peer_connection behave as call_peer does.
+/// one throws for an earlier one's failure. It also throws once `policy`, which must outlive it, has lost the
+/// connection's key. Otherwise, both it and open_peer_connection behave as call_peer does.
 using PeerConnection = std::function<void(MirrorUpdate)>;
 [[nodiscard]] PeerConnection open_peer_connection(const FleetMember& peer, const PolicyStore& policy);
 
@@ -120,7 +121,7 @@ class PeerServer {
 
  private:
   void start_call(AcceptedConnection connection);
-  void serve_connection(AcceptedConnection connection, const Secret& key_secret, bool has_own_thread);
+  void serve_connection(AcceptedConnection connection, bool has_own_thread);
   PeerReply dispatch_request(const PeerRequest& request, bool has_own_thread);
 
   GatewayId gateway_id_;

@@ -138,7 +138,8 @@ class TlsAcceptor::Listener {
       handle_connection_({.socket = FileDescriptor(handshake.socket.release()),
                           .peer_address = handshake.peer_address,
                           .claims = handshake.tls->get_claims(),
-                          .secrets = handshake.tls->export_secrets()});
+                          .secrets = handshake.tls->export_secrets(),
+                          .key_secret = handshake.key_secret});
     } else {
       ++failed_count_;
     }

@@ -14,6 +14,7 @@ struct AcceptedConnection {
   SocketAddress peer_address;
   TokenClaims claims;
   ConnectionSecrets secrets;
+  Secret key_secret{};  // Of the key that authenticated `claims`. A reload may give its id to another secret.
 };
 
 struct HandshakeCounters {

@@ -96,21 +96,32 @@ TEST_F(LedgerCopiesTest, MirrorUpdateDoesNotWaitForThePreviousReply) {
   }));
 }
 
-TEST_F(LedgerCopiesTest, MirrorConnectionEndsWithItsKey) {
+/// The parameters: whether the sender or the mirror loses the key, and the number of updates before that.
+class MirrorKeyTest : public LedgerCopiesTest, public testing::WithParamInterface<std::tuple<bool, int>> {};
+
+TEST_P(MirrorKeyTest, ConnectionEndsWithItsKey) {
+  const bool is_sender_reloaded = std::get<0>(GetParam());
+  const int update_count = std::get<1>(GetParam());
+  const FleetMember mirror = fleet_.sample_peers().front();
+  PolicyStore sender_policy(directory_.get_path() / "cluster.key", directory_.get_path() / "sender");
+  write_key_file(directory_.get_path() / "other.key", std::vector{generate_cluster_key(1)});
   PeerConnection send_update;
   ASSERT_TRUE(wait_until([&] {
     return send_update || ErrorTracker<std::runtime_error>().run_attempt([&] {
-      const PeerConnection connection = open_peer_connection(fleet_.sample_peers().front(), *policy_);
-      connection(MirrorUpdate{});
+      const PeerConnection connection = open_peer_connection(mirror, sender_policy);
+      for (int index = 0; index < update_count; ++index) connection(MirrorUpdate{});
+      // The mirror completes handshakes in order, so this reply shows that it has completed the first.
+      open_peer_connection(mirror, sender_policy)(MirrorUpdate{});
       send_update = connection;
     });
   }));
-  write_key_file(directory_.get_path() / "other.key", std::vector{generate_cluster_key(1)});
-  policy_->load_key_file(directory_.get_path() / "other.key");
+  (is_sender_reloaded ? sender_policy : *policy_).load_key_file(directory_.get_path() / "other.key");
   EXPECT_THROW(for (int index = 0; index < 100; ++index) send_update(MirrorUpdate{.entries = create_entries()}),
                std::runtime_error);
   EXPECT_EQ(peers_[0].entry_count + peers_[1].entry_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Reloads, MirrorKeyTest, testing::Combine(testing::Bool(), testing::Values(0, 1)));
 
 /// Gateways 0 and 1 share the host of gateway 2. Gateway 3 is on another.
 class TwoHostLedgerCopiesTest : public LedgerCopiesTest {

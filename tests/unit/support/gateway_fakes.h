@@ -30,12 +30,13 @@ class FakePolicy final : public AccessPolicy {
   }
 
   [[nodiscard]] AccessDecision check_claims(const TokenClaims& claims) const override {
-    if (claims.expiry_time <= kNow)
+    if (claims.expiry_time <= wall_time)
       return {.refusal = CloseReason::token_expired, .accepts_handovers = accepts_handovers};
     return {.weight = claims.weight,
             .remaining_key_lifetime = claims.key_id == kKey.key_id ? remaining_key_lifetime : std::nullopt};
   }
 
+  WallTime wall_time = kNow;
   bool accepts_handovers = false;
   std::vector<ClusterKey> keys{kKey};
   std::optional<Duration> remaining_key_lifetime;  // Of kKey.

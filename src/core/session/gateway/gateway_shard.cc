@@ -70,7 +70,7 @@ GatewaySession& GatewayShard::modify_session(FlowId flow_id) {
   return *slot.session;
 }
 
-void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& claims,
+void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const Secret& key_secret,
                                         const ChannelSecrets& datagram_secrets, Timestamp now) {
   worker_meter_.record_opened_stream();
   if (now >= connection_count_reset_time_) {
@@ -87,7 +87,7 @@ void GatewayShard::handle_stream_opened(StreamId stream_id, const TokenClaims& c
   }
   modify_session(find_or_create_session(claims.session_id, now))
       .get_peers()
-      .handle_stream_opened(stream_id, claims, datagram_secrets, now);
+      .handle_stream_opened(stream_id, claims, key_secret, datagram_secrets, now);
 }
 
 void GatewayShard::prefetch_stream_slot(StreamId stream_id) const {

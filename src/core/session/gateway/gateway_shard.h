@@ -19,9 +19,9 @@ class GatewayShard {
                std::uint64_t seed, Timestamp now);
   ~GatewayShard();
 
-  /// Adds a connection whose handshake proved `claims`.
-  void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& datagram_secrets,
-                            Timestamp now);
+  /// Adds a connection whose handshake proved `claims` under the key with `key_secret`.
+  void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const Secret& key_secret,
+                            const ChannelSecrets& datagram_secrets, Timestamp now);
   /// Optional. Starts loading what prepare_stream_input reads, so that the misses of several streams overlap.
   void prefetch_stream_slot(StreamId stream_id) const;
   /// Optional. Starts loading the session's state, so that its cache misses overlap the caller's read.

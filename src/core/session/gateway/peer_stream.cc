@@ -19,12 +19,13 @@ constexpr std::size_t kFingerprintSize = 8;
 
 }  // namespace
 
-PeerStream::PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims, Timestamp now)
+PeerStream::PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims,
+                       const Secret& key_secret, Timestamp now)
     : context_(context),
       stream_id_(stream_id),
       activity_time_(now),
       claims_(std::move(claims)),
-      key_(context.core.get_policy().find_key(claims_.key_id)),
+      key_(ClusterKey{claims_.key_id, key_secret}),
       peer_address_(context.io.get_peer_address(stream_id)),
       message_limits_(kEnumSize<PeerChannel>, TokenBucket(kMessageRateLimit, kMessageLimitDepth, now)) {
   context_.stream_flow_ids[stream_id] = flow_id;

@@ -10,7 +10,8 @@ namespace vuora {
 /// handover and message rate limits.
 class PeerStream {
  public:
-  PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims, Timestamp now);
+  PeerStream(ShardContext& context, StreamId stream_id, FlowId flow_id, TokenClaims claims, const Secret& key_secret,
+             Timestamp now);
   PeerStream(const PeerStream&) = delete;
   PeerStream& operator=(const PeerStream&) = delete;
   ~PeerStream();

@@ -17,8 +17,8 @@ SessionPeer& SessionPeers::get_peer(StreamId stream_id) {
   return **std::ranges::find(peers_, stream_id, [](const auto& peer) { return peer->stream.get_id(); });
 }
 
-void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& secrets,
-                                        Timestamp now) {
+void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const Secret& key_secret,
+                                        const ChannelSecrets& secrets, Timestamp now) {
   maintenance_time_ = now;
   // Refused connections stay open for their handovers, and must not lock out the next session with this id.
   const auto refused = std::ranges::find_if(
@@ -32,8 +32,8 @@ void SessionPeers::handle_stream_opened(StreamId stream_id, const TokenClaims& c
     context_.io.close_stream(stream_id);
     return;
   }
-  SessionPeer& peer =
-      *peers_.emplace_back(new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, now}, .secrets = secrets});
+  SessionPeer& peer = *peers_.emplace_back(
+      new SessionPeer{.stream = {context_, stream_id, flow_id_, claims, key_secret, now}, .secrets = secrets});
   peer.stream.report_event({.kind = SessionEventKind::connection_opened});
   if (const std::optional<CloseReason> refusal = peer.stream.check_access(now)) close_peer(peer, *refusal, now);
   close_ended_peers(now);

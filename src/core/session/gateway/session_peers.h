@@ -39,8 +39,8 @@ class SessionPeers {
   SessionPeers(ShardContext& context, Observer& observer, SessionId session_id, FlowId flow_id, Timestamp now)
       : maintenance_time_(now), context_(context), observer_(observer), session_id_(session_id), flow_id_(flow_id) {}
 
-  void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const ChannelSecrets& secrets,
-                            Timestamp now);
+  void handle_stream_opened(StreamId stream_id, const TokenClaims& claims, const Secret& key_secret,
+                            const ChannelSecrets& secrets, Timestamp now);
   void handle_stream_closed(StreamId stream_id, Timestamp now);
   void attach_peer(SessionPeer& peer, const Hello& hello, Timestamp now);
   /// A desktop that closes an active session stays attached until its frames have their outcomes.

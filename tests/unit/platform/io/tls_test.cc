@@ -51,6 +51,7 @@ TEST(TlsTest, ExportsMatchingSecretsThatDifferByChannelDirectionAndConnection) {
     const TlsConnection client = connect_tls(acceptor.get_address(), issue_test_token(), kTestTimeout);
     const AcceptedConnection server = acceptor.wait_for_connection();
     EXPECT_EQ(server.claims, issue_test_token().claims);
+    EXPECT_EQ(server.key_secret, kTestKey.secret);
     EXPECT_EQ(server.peer_address, get_local_address(client.socket.get()));
     for (const auto channel : {&ConnectionSecrets::stream, &ConnectionSecrets::datagram}) {
       const auto& [send, receive] = client.secrets.*channel;

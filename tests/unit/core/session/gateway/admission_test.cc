@@ -92,6 +92,42 @@ TEST_F(AdmissionTest, ClosesTheSessionsOfAKeyWhoseIdHasANewSecret) {
   EXPECT_GT(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
 }
 
+TEST_F(AdmissionTest, RefusesAConnectionWhoseKeyWasReplacedJustAfterItsHandshake) {
+  TestSession& session = gateway_.add_endpoints({create_token(Role::desktop, "acme", kFirstVersion)});
+  session.desktop->handle_timeout(gateway_.get_time());  // Dials.
+  gateway_.get_policy().keys.front().secret = {8};
+  gateway_.run_step(1ms);
+  EXPECT_EQ(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 1U);
+}
+
+TEST_F(AdmissionTest, RepeatedRenewalsAtHalfLifeNeverLetATokenExpire) {
+  constexpr Duration kLifetime = 2s;
+  WallTime& wall_time = gateway_.get_policy().wall_time;
+  TokenClaims claims = create_token(Role::client, "acme", kFirstVersion).claims;
+  const auto issue_client_token = [&] {
+    claims.issue_time = wall_time;
+    claims.expiry_time = wall_time + kLifetime;
+    return issue_token(FakePolicy::kKey, claims);
+  };
+  TestSession& session =
+      gateway_.add_endpoints({create_token(Role::desktop, "acme", kFirstVersion), issue_client_token()});
+  const auto run_step = [&] {
+    wall_time += 1ms;
+    gateway_.run_step(1ms);
+  };
+  for (int renewal_count = 0; renewal_count < 4; ++renewal_count) {
+    while (session.client_peer.renewal_request_count == renewal_count && wall_time < claims.expiry_time) run_step();
+    ASSERT_LE(abs(wall_time - (claims.issue_time + (kLifetime / 2))), 200ms) << renewal_count;
+    const Token token = issue_client_token();
+    constexpr Duration kDeliveryTime = 20ms;
+    while (wall_time < claims.issue_time + kDeliveryTime) run_step();
+    session.client->renew_token(token, kDeliveryTime, gateway_.get_time());
+  }
+  EXPECT_GT(count_shown_frames(session, session), 0U);
+  EXPECT_EQ(session.desktop_peer.last_event.cause, "session_start");
+  EXPECT_EQ(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
+}
+
 TEST_F(AdmissionTest, RequestsRenewalsUntilItHasATokenOfTheNewKey) {
   constexpr ClusterKey kRotatedKey{.key_id = 2, .secret = {8}};
   TestSession& session = start_session("acme", kFirstVersion);

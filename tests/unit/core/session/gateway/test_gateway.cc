@@ -48,12 +48,14 @@ void TestPeer::open_connection(ConnectionHandle connection_handle, const std::st
   stream_id = stream_ids_[connection_handle] = gateway_.connections_.size();
   const auto serial = static_cast<std::uint8_t>(stream_id);
   const ChannelSecrets secrets{.send = {1, serial}, .receive = {2, serial}};
-  gateway_.connections_.push_back({.peer = this,
-                                   .connection_handle = connection_handle,
-                                   .claims = token.claims,
-                                   .secrets = secrets,
-                                   .uplink_cipher = {secrets.send, kDatagramKeyUpdateShift},
-                                   .downconnection_cipher = {secrets.receive, kDatagramKeyUpdateShift}});
+  gateway_.connections_.push_back(
+      {.peer = this,
+       .connection_handle = connection_handle,
+       .claims = token.claims,
+       .key_secret = gateway_.policy_.find_key(token.claims.key_id).value_or(ClusterKey{}).secret,
+       .secrets = secrets,
+       .uplink_cipher = {secrets.send, kDatagramKeyUpdateShift},
+       .downconnection_cipher = {secrets.receive, kDatagramKeyUpdateShift}});
 }
 
 void TestPeer::close_connection(ConnectionHandle connection_handle) {
@@ -155,7 +157,7 @@ GatewayStatus TestGateway::get_status() const {
 void TestGateway::accept_connections() {
   for (; accepted_count_ < connections_.size(); ++accepted_count_) {
     const Connection& connection = connections_[accepted_count_];
-    shard_.handle_stream_opened(accepted_count_, connection.claims,
+    shard_.handle_stream_opened(accepted_count_, connection.claims, connection.key_secret,
                                 {connection.secrets.receive, connection.secrets.send}, now_);
     if (connection.is_open_at_endpoint) {
       connection.peer->endpoint->handle_connection_opened(connection.connection_handle, connection.secrets, now_);

@@ -116,6 +116,7 @@ class TestGateway final : private GatewayIo {
     TestPeer* peer = nullptr;
     ConnectionHandle connection_handle = 0;
     TokenClaims claims;
+    Secret key_secret{};     // At the time of the dial.
     ChannelSecrets secrets;  // The endpoint's.
     AeadCipher uplink_cipher;
     AeadCipher downconnection_cipher;
