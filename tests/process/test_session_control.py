@@ -272,7 +272,12 @@ def test_repeated_renewals_at_half_life_never_let_a_token_expire(fleet, open_ses
     client_tokens = gateway.run_command("token", "--session", 1, "--role", "client", "--lifetime-s", 4)
     session = open_session([gateway], tokens=desktop_tokens + client_tokens)
     for _ in range(4):
-        assert session.client.renewal_requests.acquire(timeout=30)
+        running_s = 0  # Excludes the host's stalls.
+        step_time = time.monotonic()
+        while not session.client.renewal_requests.acquire(timeout=0.05):
+            running_s += min(time.monotonic() - step_time, 0.1)
+            step_time = time.monotonic()
+            assert running_s < 2.8, "the renewal request is 0.8 s later than the token's half-life"
         session.client.renew_token(gateway, lifetime_s=4)
     session.wait_for_frames()
     assert session.desktop.activation_causes == ["session_start"]
