@@ -1,4 +1,4 @@
-# A gateway started without a revocation during a change of `archive` (partly open)
+# A gateway started without a revocation during a change of `archive`
 
 **Found by.** An independent test of the operator's tools
 
@@ -14,8 +14,18 @@ start from a new database.
 **Cost.** A start beside two missing gateways that have never written to the database needs `vuora policy accept`. A catch-up
 from it opens one more connection.
 
-**Test.** `test_archive_that_the_missing_gateways_do_not_use_has_no_vote`.
+**Two more cases.** The last gateway on a previous PostgreSQL database still trusted it, because the rows of those that left
+stayed valid. So did the first gateway on a restored dump, which has the rows of all the others.
 
-**Open.** The last gateway on a previous PostgreSQL database still trusts it, because the rows of those that left stay valid.
-That is the test's expected failure. A gateway could delete its row when it leaves a database, once the migration's marker
-shows that the new URI names another one. That has not been tried.
+**Their fix.** Before a gateway copies a previous database, it marks its own row there as withdrawn, and in the new database each
+row whose stamp is not original. It skips both if the two URIs name one database. A gateway stamps its row again when it uses
+the database. A deletion, the first idea, would lose the row's list of latest changes, by which a deleted bucket is detected.
+
+**Rejected.** Counting only original stamps needs no mark. But after each restart of PostgreSQL, two gateways that are down for
+long would cost the archive its vote.
+
+**Limits.** A gateway cannot withdraw from a database that is read-only or that it cannot reach, or after its disk was wiped. That database
+is then [one that missed a change](leads-policy.md#open). The mark is written in the background, as the uploads are.
+
+**Tests.** `test_archive_that_the_missing_gateways_do_not_use_has_no_vote` and
+`test_database_keeps_its_vote_under_another_uri_and_regains_it_after_a_return`.

@@ -7,6 +7,7 @@
 #include "core/base/overloaded.h"
 #include "core/protocol/hex.h"
 #include "gateway/admin/fleet_ledger.h"
+#include "gateway/admin/policy_archive.h"
 #include "gateway/archive/sql_connection.h"
 #include "platform/io/address.h"
 #include "platform/io/clock.h"
@@ -28,6 +29,9 @@ LedgerServiceConfig create_ledger_config(const GatewayConfig& config, LedgerPush
                              .log_retention = std::chrono::days{config.log_retention_days},
                              .client_address = config.client.get_advertised_address(),
                              .copy_urgent_entries = std::bind_front(&LedgerPusher::queue_entries, &pusher)};
+  ledger.leave_database = [location = config.archive, id = ledger.gateway_id](const std::string& previous_location) {
+    withdraw_policy_writers(previous_location, location, id);
+  };
   if (config.archive_retention_days > 0) ledger.archive_retention = std::chrono::days{config.archive_retention_days};
   return ledger;
 }

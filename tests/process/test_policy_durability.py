@@ -58,26 +58,49 @@ def store_policy_tables(gateways):
     wait_until(lambda: all(gateway.call_api("POST", "/v1/sessions/1/end")["archived"] for gateway in gateways))
 
 
-@pytest.mark.parametrize(
-    "is_last",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="a former writer's row stays valid"))],
-)
-def test_archive_that_the_missing_gateways_do_not_use_has_no_vote(postgres, fleet, is_last):
-    """`absent` is the first gateway to move to PostgreSQL, or the last to leave it."""
-    absent, *holders = fleet.start_gateways(3, archive=postgres.urls[0]) if is_last else fleet.start_hosts(3)
+@pytest.mark.parametrize("case", ["first_on_empty_database", "first_on_copied_database", "last_on_database"])
+def test_archive_that_the_missing_gateways_do_not_use_has_no_vote(postgres, fleet, case):
+    """`absent` is the first gateway to move to a PostgreSQL database, or the last to leave it."""
+    url = postgres.urls[0]
+    is_last = case == "last_on_database"
+    absent, *holders = (
+        fleet.start_hosts(3) if case == "first_on_empty_database" else fleet.start_gateways(3, archive=url)
+    )
     store_policy_tables(fleet.gateways)
+    if case == "first_on_copied_database":
+        run_sql(url, "CREATE DATABASE copy")
+        url = url.replace("/postgres?", "/copy?")
+        run_sql(url, run_program("pg_dump", postgres.urls[0]).stdout)
     for gateway in holders if is_last else [absent]:
         gateway.stop_process()
-        gateway.settings["archive"] = f"archive-{gateway.gateway_id}.sqlite" if is_last else postgres.urls[0]
+        gateway.settings["archive"] = f"archive-{gateway.gateway_id}.sqlite" if is_last else url
         gateway.write_config(fleet.gateways)
         gateway.start_process()
         wait_until(gateway.is_serving)
+        wait_until(lambda gateway=gateway: "holds all history" in gateway.log_file.read_text())
     store_policy_tables([absent])
     absent.stop_process()
     token = revoke_session(holders[0])
     kill_gateways(holders)
     absent.start_process()
     assert request_renewal(absent, token)[0] == 503
+
+
+def test_database_keeps_its_vote_under_another_uri_and_regains_it_after_a_return(postgres, fleet):
+    gateways = fleet.start_gateways(3, archive=postgres.urls[0])
+    token = revoke_session(gateways[0])
+    for archive in ("other.sqlite", postgres.urls[0], postgres.urls[0] + "&connect_timeout=9"):
+        store_policy_tables(gateways)
+        for gateway in gateways[1:]:
+            gateway.stop_process()
+            gateway.log_file.write_text("")
+            gateway.settings["archive"] = archive
+            gateway.write_config(gateways)
+            gateway.start_process()
+            wait_until(lambda gateway=gateway: "holds all history" in gateway.log_file.read_text())
+    kill_gateways(gateways)
+    gateways[0].start_process()
+    assert_revoked(gateways[:1], token)
 
 
 def test_last_host_in_etcd_does_not_pass_for_the_whole_fleet(etcd, fleet):

@@ -24,6 +24,8 @@ constexpr int kMaxBucketWriteAttempts = 8;
 constexpr std::int64_t kFirstWriterRowIndex = PolicyTable::kBucketCount;
 /// Replaces the stamps under a key once a gateway without that key has stored the table.
 constexpr std::int64_t kOutdatedStamp = -1;
+/// Replaces the stamps of a gateway that may use another archive.
+constexpr std::int64_t kWithdrawnStamp = -2;
 
 struct SealedBucket {
   Secret salt{};
@@ -49,6 +51,7 @@ class ArchivedTable {
       state_ = std::max(state_, ArchivedPolicy::incomplete);
       if (row.get_integer(1) == kOutdatedStamp) return;
       const bool is_original = row.get_integer(1) == row.get_integer(2);
+      if (is_original) original_stamp_indexes_.insert(row.get_integer(0));
       state_ = std::max(state_, is_original ? ArchivedPolicy::current : ArchivedPolicy::complete);
     };
     connection_.execute_statement(
@@ -63,8 +66,7 @@ class ArchivedTable {
     for (std::int64_t index = 0; index < kFirstWriterRowIndex; ++index) reconcile_bucket(index);
     const std::int64_t writer_index = kFirstWriterRowIndex + local_id;
     if (!was_synchronized) return has_writers_changes() ? state_ : ArchivedPolicy::incomplete;
-    if (has_written_ || state_ != ArchivedPolicy::current || !digest_tags_.contains(writer_index))
-      write_stamp(writer_index, changes);
+    if (has_written_ || !original_stamp_indexes_.contains(writer_index)) write_stamp(writer_index, changes);
     return state_;
   }
 
@@ -192,6 +194,7 @@ class ArchivedTable {
   Secret secret_;
   std::int64_t key_tag_;
   std::map<std::int64_t, std::int64_t> digest_tags_;
+  std::set<std::int64_t> original_stamp_indexes_;
   ArchivedPolicy state_ = ArchivedPolicy::unused;
   bool has_written_ = false;
 };
@@ -202,6 +205,13 @@ bool has_table(SqlConnection& connection, std::string_view table) {
     is_found = is_found || view_as_text(row.get_bytes(0)) == table;
   });
   return is_found;
+}
+
+void withdraw_stamps(SqlConnection& connection, const std::string& condition) {
+  connection.execute_statement(fmt::format("UPDATE policy_buckets SET digest_tag = ? WHERE bucket_index >= ? AND "
+                                           "digest_tag NOT IN (?, ?) AND {} RETURNING {}",
+                                           condition, connection.get_dialect().write_settings),
+                               SqlValues{kWithdrawnStamp, kFirstWriterRowIndex, kWithdrawnStamp, kOutdatedStamp}, {});
 }
 
 /// The rows under keys that a gateway lacks.
@@ -317,9 +327,31 @@ std::set<GatewayId> list_policy_writers(const std::string& location) {
   const auto connection = open_sql_connection(location, {.is_writer = true, .timeout = kPolicyArchiveTimeout});
   std::set<GatewayId> ids;
   connection->execute_statement(
-      "SELECT bucket_index FROM policy_buckets WHERE bucket_index >= ?", SqlValues{kFirstWriterRowIndex},
+      R"(SELECT bucket_index FROM policy_buckets WHERE bucket_index >= ?
+         EXCEPT SELECT bucket_index FROM policy_buckets WHERE digest_tag = ?)",
+      SqlValues{kFirstWriterRowIndex, kWithdrawnStamp},
       [&](const SqlRow& row) { ids.insert(static_cast<GatewayId>(row.get_integer(0) - kFirstWriterRowIndex)); });
   return ids;
+}
+
+void withdraw_policy_writers(const std::string& previous_location, const std::string& location, GatewayId local_id) {
+  std::exception_ptr error;
+  const auto connect_database = [&](const std::string& uri) -> std::unique_ptr<SqlConnection> {
+    try {
+      auto connection = open_sql_connection(uri, {.is_writer = true, .timeout = kPolicyArchiveTimeout});
+      if (has_table(*connection, "policy_buckets")) return connection;
+    } catch (const ArchiveError&) {
+      error = std::current_exception();
+    }
+    return nullptr;
+  };
+  const auto previous = connect_database(previous_location);
+  const auto current = is_postgres_uri(location) ? connect_database(location) : nullptr;
+  // If only one URI of a single database works, the gateways' next reconciliations restore the stamps.
+  if (previous && current && previous->read_identity() == current->read_identity()) return;
+  if (current) withdraw_stamps(*current, fmt::format("digest_tag <> {}", current->get_dialect().expected_stamp));
+  if (previous) withdraw_stamps(*previous, fmt::format("bucket_index = {}", kFirstWriterRowIndex + local_id));
+  if (error) std::rethrow_exception(error);
 }
 
 std::set<GatewayId> list_sqlite_archive_writers(const std::string& location) {

@@ -20,8 +20,13 @@ enum class ArchivedPolicy : std::uint8_t {
 ArchivedPolicy reconcile_policy_archive(const std::string& location, PolicyStore& policy, GatewayId local_id,
                                         bool is_only_writer = false);
 
-/// Returns the gateways that have stored a policy table. Call it after reconcile_policy_archive.
+/// Returns the gateways that have stored a policy table and are not withdrawn. Call it after reconcile_policy_archive.
 [[nodiscard]] std::set<GatewayId> list_policy_writers(const std::string& location);
+
+/// Call it after a move from the PostgreSQL database `previous_location` to `location`. Unless both name the same one,
+/// it withdraws this gateway from the first, and from the second those whose rows may be copies. A gateway's next
+/// reconciliation with a database undoes its withdrawal. Throws ArchiveError, after it has changed what it can.
+void withdraw_policy_writers(const std::string& previous_location, const std::string& location, GatewayId local_id);
 
 /// Returns the gateways that have stored a policy table or a part of their ledger in the SQLite archive.
 [[nodiscard]] std::set<GatewayId> list_sqlite_archive_writers(const std::string& location);

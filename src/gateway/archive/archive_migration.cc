@@ -231,6 +231,11 @@ bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
 
 void ArchiveMigration::migrate_last_archive() {
   UsedArchive& source = pending_.archives.back();
+  // A read-only database can still be copied.
+  if (is_postgres_uri(source.location) && source.location != left_location_ && !is_cancelled_() &&
+      ErrorTracker<ArchiveError>().run_attempt([&] { config_.leave_database(source.location); })) {
+    left_location_ = source.location;
+  }
   if (is_removed_archive(source.location)) {
     spdlog::warn("the previous archive {} does not exist, so its history is not copied", source.location);
   } else {

@@ -23,6 +23,8 @@ struct MigrationConfig {
   std::optional<GatewayId> gateway_id;
   Duration log_retention{};
   Duration archive_retention{};  // 0 if the archive deletes nothing.
+  /// Called with a previous PostgreSQL URI before each step of its copy, until it throws no ArchiveError.
+  std::function<void(const std::string&)> leave_database = [](const std::string&) {};
 };
 
 /// The encoding of this and of ArchiveList is a disk format.
@@ -105,6 +107,7 @@ class ArchiveMigration {
   std::optional<CopyProgress> progress_;  // Of the last of `pending_`.
   std::string target_identity_;           // At the last batch.
   Minute start_minute_;
+  std::string left_location_;             // Of the last leave_database that succeeded.
   Timestamp next_marker_time_ = Timestamp::min();
   std::atomic<bool> has_pending_copy_;
   ErrorTracker<ArchiveError> errors_;

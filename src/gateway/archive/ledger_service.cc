@@ -82,7 +82,7 @@ struct LedgerService::Components {
         backlog_time_file(config.data_directory / "archive_backlog_time.v1", clock.read_time()),
         migration(
             {config.data_directory, config.archive, config.gateway_id, config.log_retention,
-             config.archive_retention.value_or(0s)},
+             config.archive_retention.value_or(0s), config.leave_database},
             [this] { return open_archive_connection(); }, [this] { return is_past_stop_deadline(); }),
         runs(config.data_directory, config.gateway_id, clock.read_time().wall),
         storage(get_ledger_directory(config.data_directory)),

@@ -23,6 +23,7 @@ struct LedgerServiceConfig {
   std::optional<Duration> archive_retention;
   std::string client_address;  // As advertised. It distinguishes gateways of different fleets on one host.
   decltype(LedgerConfig::copy_urgent_entries) copy_urgent_entries = LedgerConfig{}.copy_urgent_entries;
+  std::function<void(const std::string&)> leave_database = [](const std::string&) {};  // See MigrationConfig.
 };
 
 struct SessionHistory {
