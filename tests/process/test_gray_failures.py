@@ -16,7 +16,7 @@ from failover_cases import (
     simulate_seeds,
     simulate_text,
 )
-from lab import QUIET_HOST_TIMEOUT_S, GATEWAY_FAULTS, wait_until
+from lab import GATEWAY_FAULTS, QUIET_HOST_TIMEOUT_S, wait_until
 
 
 @pytest.mark.parametrize("failure", GRAY_FAILURES)
