@@ -17,5 +17,4 @@
 - **Failed attempt:** With the account in the claims, the endpoint would discard resumption tokens, whose claims must equal its own.
 - **Rejected:** "The gateway's own entry decides" depends on the merge order, because a merged entry has no field for the origin
   of its account. "A name always wins" would move a connection to the desktop's account at each ordinary close.
-- **Limits:** A connection that a client opens with a token without an account has none. A gateway of release 0.2.0 still
-  overwrites the account in a shared archive.
+- **Limits:** A gateway of release 0.2.0 still overwrites the account in a shared archive.

@@ -97,7 +97,8 @@ CommandAction define_options(CLI::App& command) {
                                .archive = config->archive,
                                .gateway_id = config->core.gateway_id,
                                .log_retention = std::chrono::days{config->log_retention_days},
-                               .archive_retention = std::chrono::days{config->archive_retention_days}});
+                               .archive_retention = std::chrono::days{config->archive_retention_days}},
+                              create_peer_lister([&] { return list_ledger_peers(*config); }));
       query.sources.archive = config->archive;
       if (has_ledger_directory(config->data_directory)) query.sources.data_directories = {config->data_directory};
     }

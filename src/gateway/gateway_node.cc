@@ -85,6 +85,8 @@ GatewayNode::GatewayNode(const GatewayConfig& config, const TracerFactory& creat
       return kMemberSaveInterval;
     });
   }
+  peer_lister_guard_ = {nullptr, [this](void*) { ledger_.set_peer_lister({}); }};
+  ledger_.set_peer_lister(create_peer_lister([this] { return GatewayNode::list_ledger_peers(); }));
   // A restarted or wiped gateway learns the revocations before it accepts a session.
   replicator_.emplace(policy_, fleet_, !directory_.has_value(), config.archive,
                       [this](std::optional<SessionId> session_id) { data_plane_->check_access(session_id); });

@@ -60,6 +60,7 @@ class GatewayNode final : public ManagedGateway {
   MirrorSender mirror_sender_{fleet_, policy_, [this] { return ledger_.read_slot_entries(); },
                               [this] { ledger_.handle_mirror_interruption(); }};
   std::optional<LedgerPeerList> ledger_peers_;  // Only with etcd.
+  std::shared_ptr<void> peer_lister_guard_;     // Ends the ledger's calls of list_ledger_peers.
   std::optional<PolicyReplicator> replicator_;
   std::optional<DataPlane> data_plane_;
   std::optional<EtcdDirectory> directory_;

@@ -21,6 +21,7 @@ class LedgerSlot {
   virtual void write_intent(Traffic traffic) = 0;
   virtual void write_gateway_record(const GatewayRecord& record) = 0;
   virtual void write_client_record(const ClientRecord& record) = 0;
+  virtual void write_account(std::string_view account) = 0;
   /// Asks for the records to go to the archive at once, because neither endpoint has confirmed a copy of them.
   virtual void request_upload() = 0;
   virtual void list_hot_memory(PrefetchList& list) const = 0;

@@ -43,6 +43,7 @@ class SlotCollector::SlotHandle final : public LedgerSlot {
     client_rank_ = rank;
     slot_.write_client_record(record);
   }
+  void write_account(std::string_view account) override { slot_.write_account(account); }
   void request_upload() override {
     collector_.is_upload_requested_[index_] = true;
     if (!collector_.has_upload_request_.exchange(true)) collector_.handle_upload_request_();

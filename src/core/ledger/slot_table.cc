@@ -25,10 +25,14 @@ bool is_current_layout(std::uint64_t layout_id) { return layout_id == 0 || layou
 
 }  // namespace
 
-void SharedSlot::open_slot(const ConnectionIdentity& identity, std::string_view account) {
+void SharedSlot::write_account(std::string_view account) {
   SlotAccount stored_account;
   stored_account.size = account.copy(stored_account.characters.data(), kMaxAccountSize);
   account_.write_value(stored_account);
+}
+
+void SharedSlot::open_slot(const ConnectionIdentity& identity, std::string_view account) {
+  write_account(account);
   gateway_record_.write_value({.identity = identity});
   client_record_.write_value(std::nullopt);
   ++generation_;

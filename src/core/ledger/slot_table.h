@@ -12,6 +12,7 @@ class SharedSlot {
   void open_slot(const ConnectionIdentity& identity, std::string_view account);
   void release_slot();
 
+  void write_account(std::string_view account);
   void write_intent(Traffic traffic);
   void list_hot_memory(PrefetchList& list) const { list.add_object(gateway_record_); }
   void write_gateway_record(const GatewayRecord& record) { gateway_record_.write_value(record); }

@@ -273,6 +273,18 @@ PeerReply answer_ledger_request(const LedgerSources& sources, const std::string&
   }
 }
 
+PeerLister create_peer_lister(std::function<std::vector<FleetMember>()> list_peers) {
+  return [list_peers = std::move(list_peers)]() -> std::optional<std::set<GatewayId>> {
+    try {
+      std::set<GatewayId> ids;
+      for (const FleetMember& peer : list_peers()) ids.insert(peer.addresses.gateway_id);
+      return ids;
+    } catch (const std::runtime_error&) {
+      return std::nullopt;  // Queries fail with the same error.
+    }
+  };
+}
+
 StoreReader create_peer_reader(const LedgerSources& sources, std::vector<FleetMember> peers,
                                LedgerPeerCall call_ledger_peer) {
   return PeerReader(sources, std::move(peers), std::move(call_ledger_peer));

@@ -17,8 +17,9 @@ constexpr std::string_view kArchiveListName = "used_archives.v1";
 constexpr Duration kMigrationRetryInterval = 2s;
 constexpr Duration kMarkerInterval = 1h;
 constexpr Duration kMarkerRetryInterval = 10s;
-/// A running gateway records its progress at least every 90 s, unless it has an upload pending.
-constexpr Duration kMaxActiveProgressAge = 10min;
+/// While a copied archive has remaining gateways, for the list of peers and for that archive.
+constexpr Duration kPeerListCheckInterval = 1s;
+constexpr Duration kCopiedArchivePollInterval = 1min;
 
 std::int64_t count_epoch_minutes(WallTime time) { return floor_to_minute(time).time_since_epoch().count(); }
 
@@ -99,7 +100,7 @@ void record_other_uploads(UsedArchive& used_archive, SqlArchive& archive, Gatewa
   for (const auto& [id, row] : progress) {
     if (row.is_stopped) {
       used_archive.stopped_runs.push_back({id, row.run_number});
-    } else if (row.end_minute >= floor_to_minute(now - kMaxActiveProgressAge)) {
+    } else if (is_active_progress(row, now)) {
       used_archive.active_runs.push_back({id, row.run_number});
     }
   }
@@ -156,6 +157,7 @@ ArchiveMigration::ArchiveMigration(MigrationConfig config, SqlArchiveConnector c
     current_ = *position;
     pending_.archives.erase(position);
   }
+  std::erase_if(pending_.copied_archives, [&](const UsedArchive& archive) { return archive.location == location; });
   if (!is_postgres_uri(location)) current_ = {location};
   has_pending_copy_ = !pending_.archives.empty();
   if (pending_.unlocated_archive) {
@@ -192,6 +194,10 @@ bool ArchiveMigration::is_list_deleted() const {
 
 Duration ArchiveMigration::run_step() {
   Duration delay = kMarkerInterval;
+  if (pending_.archives.empty() && !pending_.copied_archives.empty()) {
+    check_copied_archives();
+    delay = kPeerListCheckInterval;
+  }
   if (!pending_.archives.empty()) {
     delay = errors_.run_attempt([this] { migrate_last_archive(); }) ? 0s : kMigrationRetryInterval;
     has_pending_copy_ = !pending_.archives.empty();
@@ -218,6 +224,59 @@ void ArchiveMigration::run_final_step() {
   if (is_postgres_uri(config_.archive)) std::ignore = run_step();
 }
 
+void ArchiveMigration::set_peer_lister(PeerLister list_peers) {
+  const std::scoped_lock lock(peer_lister_mutex_);
+  list_peers_ = std::move(list_peers);
+}
+
+std::optional<std::set<GatewayId>> ArchiveMigration::list_peer_ids() const {
+  const std::scoped_lock lock(peer_lister_mutex_);
+  return list_peers_ ? list_peers_() : std::nullopt;
+}
+
+void ArchiveMigration::check_copied_archives() {
+  if (is_list_deleted()) pending_.copied_archives.clear();
+  const bool is_poll_due = get_monotonic_time() >= next_poll_time_;
+  std::vector<UsedArchive> copied_archives;
+  for (UsedArchive& source : pending_.copied_archives) {
+    // A database that is down gets no uploads. It is needed only once queries cease to ask one of its gateways.
+    ErrorTracker<ArchiveError>().run_attempt(
+        [&] { source.is_copy_started = update_remaining_gateways(source, is_poll_due); });
+    if (source.remaining_gateways.empty() || is_removed_archive(source.location)) continue;
+    (source.is_copy_started ? pending_.archives : copied_archives).push_back(std::move(source));
+  }
+  pending_.copied_archives = std::move(copied_archives);
+  if (is_poll_due) next_poll_time_ = get_monotonic_time() + kCopiedArchivePollInterval;
+  has_pending_copy_ = !pending_.archives.empty();
+  ErrorTracker<std::runtime_error>().run_attempt([this] { save_list(); });  // Queries must fail before the copy blocks.
+}
+
+bool ArchiveMigration::update_remaining_gateways(UsedArchive& source, bool is_poll_due) {
+  std::vector<RemainingGateway>& gateways = source.remaining_gateways;
+  const auto is_removed = [peer_ids = list_peer_ids()](const RemainingGateway& gateway) {
+    return gateway.is_removed(peer_ids);
+  };
+  if (!is_poll_due && std::ranges::none_of(gateways, is_removed)) return false;
+  ProgressByGateway target_progress = connect_archive()->read_progress();
+  if (is_postgres_uri(source.location) && !is_postgres_uri(config_.archive)) {
+    // A gateway on another host moves to its own file, so only its announcement shows that.
+    for (const GatewayRun& run : read_gateway_runs(config_.data_directory)) {
+      UploadProgress& row = target_progress[run.gateway_id];
+      row.run_number = std::max(row.run_number, run.run_number);
+    }
+  }
+  const WallTime now = get_wall_time();
+  const bool is_copy_old = source.copy_minute < count_epoch_minutes(now - config_.log_retention);
+  std::erase_if(gateways, [&](const RemainingGateway& gateway) {
+    return gateway.has_moved(target_progress) || (is_copy_old && !gateway.was_listed);
+  });
+  if (gateways.empty() || std::ranges::any_of(gateways, is_removed)) return !gateways.empty();
+  ProgressByGateway progress = SqlArchive(source.location, {.is_cancelled = is_cancelled_}).read_progress();
+  return std::ranges::any_of(gateways, [&](const RemainingGateway& gateway) {
+    return gateway.has_retired(progress[gateway.run.gateway_id], now);
+  });
+}
+
 bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
   if (!is_postgres_uri(source.location) || is_cancelled_()) return false;
   if (is_list_deleted()) return true;
@@ -242,6 +301,7 @@ void ArchiveMigration::migrate_last_archive() {
     try {
       if (copy_batch(source)) return;
       spdlog::info("the archive holds all history of the previous archive {}", source.location);
+      if (progress_ && !source.remaining_gateways.empty()) pending_.copied_archives.push_back(source);
     } catch (const ArchiveError& copy_error) {
       if (!can_discard_archive(source)) {
         throw ArchiveError(fmt::format("cannot copy the previous archive {}: {}", source.location, copy_error.what()));
@@ -253,6 +313,16 @@ void ArchiveMigration::migrate_last_archive() {
   pending_.archives.pop_back();
   progress_.reset();
   next_marker_time_ = Timestamp::min();
+}
+
+ArchiveMigration::CopyProgress ArchiveMigration::start_copy(SqlArchive& source) const {
+  CopyProgress progress{get_wall_time(), source.read_markers(), source.read_progress()};
+  if (source.had_schema()) {
+    // Release 0.2.0 uploads without recording its progress.
+    for (const auto& [id, segment_range] : source.read_segment_ranges()) progress.upload_progress.try_emplace(id);
+  }
+  progress.upload_progress.erase(config_.gateway_id.value());
+  return progress;
 }
 
 bool ArchiveMigration::copy_batch(UsedArchive& source) {
@@ -271,7 +341,7 @@ bool ArchiveMigration::copy_batch(UsedArchive& source) {
     return true;
   }
   SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
-  if (!progress_) progress_ = CopyProgress{archive.read_markers(), archive.read_progress()};
+  if (!progress_) progress_ = start_copy(archive);
   if (!record_copy_step(*target, false)) return true;
   // These come first, so that the target never has a late handover without the key that excludes it.
   if (target->copy_expired_keys(archive, progress_->last_expired_key)) return true;
@@ -285,24 +355,27 @@ bool ArchiveMigration::copy_batch(UsedArchive& source) {
     throw ArchiveError(
         fmt::format("{} of its rows are damaged, and all others are copied", progress_->damaged_row_count));
   }
-  return !finish_copy(*progress_, *target);
+  return !finish_copy(source, *progress_, *target);
 }
 
 bool ArchiveMigration::copy_later_uploads(UsedArchive& source, SqlArchive& target) {
   SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
   if (!progress_) {
     if (!archive.had_schema() || archive.read_identity() == target.read_identity()) return false;
-    CopyProgress progress{archive.read_markers(), archive.read_progress()};
+    CopyProgress progress = start_copy(archive);
     HistoryMarkers target_markers = target.read_markers();
-    // The gateway of a new marker may have copied an archive of its own, which no watermark covers.
-    std::erase_if(progress.markers, [&](const auto& item) { return !target_markers.contains(item.first); });
-    progress.later_uploads = list_later_uploads(archive, target, target_markers[pending_.marker_id]);
+    // The gateway of a new marker may have copied an archive of its own, which only a whole copy includes.
+    if (std::ranges::all_of(progress.markers, [&](const auto& item) { return target_markers.contains(item.first); })) {
+      Minute start = target_markers[pending_.marker_id];
+      if (source.copy_minute) start = std::min(start, Minute{std::chrono::minutes{*source.copy_minute}});
+      progress.later_uploads = list_later_uploads(archive, target, start);
+    }
     progress_ = std::move(progress);
     source.is_copy_started = true;
     return true;
   }
   auto& uploads = progress_->later_uploads.value();
-  if (uploads.empty()) return !finish_copy(*progress_, target);
+  if (uploads.empty()) return !finish_copy(source, *progress_, target);
   if (!record_copy_step(target, false)) return true;
   const auto [uploader_id, minutes] = uploads.back();
   const std::vector<LedgerEntry> entries = archive.read_uploaded_entries(uploader_id, minutes);
@@ -325,13 +398,17 @@ bool ArchiveMigration::record_copy_step(SqlArchive& target, bool is_last_step) {
   return true;
 }
 
-bool ArchiveMigration::finish_copy(const CopyProgress& progress, SqlArchive& target) {
+bool ArchiveMigration::finish_copy(UsedArchive& source, const CopyProgress& progress, SqlArchive& target) {
   if (!record_copy_step(target, true)) return false;
   // A gateway that is down cannot record its progress in the target.
   for (const auto& [id, row] : progress.upload_progress) {
-    if (id != config_.gateway_id && row.end_minute > Minute{}) target.add_copied_progress(id, row);
+    if (row.end_minute > Minute{}) target.add_copied_progress(id, row);
   }
   target.write_markers(progress.markers);  // Other gateways of a shared source then need no whole copy.
+  source.remaining_gateways =
+      list_remaining_gateways(progress.upload_progress, target.read_progress(), list_peer_ids(), progress.start_time);
+  source.copy_minute = count_epoch_minutes(progress.start_time);
+  source.is_copy_started = false;
   return true;
 }
 
@@ -369,12 +446,20 @@ void ArchiveMigration::save_list() {
   saved_list_ = std::move(list);
 }
 
-void check_archive_migration(const MigrationConfig& config) {
-  const ArchiveList list = load_archive_list(config);
+void check_archive_migration(const MigrationConfig& config, const PeerLister& list_peers) {
+  ArchiveList list = load_archive_list(config);
   const auto connect_target = [&] { return std::make_shared<SqlArchive>(config.archive, SqlOptions{.timeout = 2s}); };
   if (list.unlocated_archive &&
       (list.unlocated_archive->is_missing || !list.unlocated_archive->matches_archive(*connect_target()))) {
     throw ArchiveError(describe_missing_archive(config));
+  }
+  for (UsedArchive& source : list.copied_archives) {
+    if (!list_peers || is_removed_archive(source.location)) continue;
+    const std::optional<std::set<GatewayId>> peer_ids = list_peers();
+    source.is_copy_started = std::ranges::any_of(source.remaining_gateways, [&](const RemainingGateway& gateway) {
+      return gateway.is_removed(peer_ids) && !gateway.has_moved(connect_target()->read_progress());
+    });
+    if (source.is_copy_started) list.archives.push_back(source);
   }
   for (const UsedArchive& source : list.archives) {
     if (source.location == normalize_archive_location(config.archive) ||

@@ -12,7 +12,7 @@
 
 #include "core/ledger/error_tracker.h"
 #include "gateway/archive/archive_discovery.h"
-#include "gateway/archive/ledger_store.h"
+#include "gateway/archive/remaining_gateways.h"
 
 namespace vuora {
 
@@ -40,6 +40,9 @@ struct UsedArchive {
   std::vector<GatewayRun> stopped_runs;      // Of other gateways, which may never upload their log again.
   std::vector<GatewayRun> active_runs;       // Of other gateways, which may have uploaded more since.
   std::vector<NewestUpload> newest_uploads;  // Of the other gateways that have not stopped.
+  /// These two are set by a complete copy, as of its start.
+  std::optional<std::int64_t> copy_minute;
+  std::vector<RemainingGateway> remaining_gateways;
 
   bool operator==(const UsedArchive&) const = default;
 };
@@ -49,6 +52,7 @@ struct ArchiveList {
   std::uint64_t marker_id = 0;
   std::vector<UsedArchive> archives;
   std::optional<UnlocatedArchive> unlocated_archive;
+  std::vector<UsedArchive> copied_archives;  // Those that have remaining gateways.
 
   bool operator==(const ArchiveList&) const = default;
 };
@@ -62,6 +66,8 @@ class ArchiveMigration {
   [[nodiscard]] Duration run_step();
   /// Saves the current state of the archive in the list, because the next process may find it unreachable.
   void run_final_step();
+  /// Thread-safe. The previous lister is not called after this returns.
+  void set_peer_lister(PeerLister list_peers);
   /// These three are thread-safe. Every writer of the ledger's tables must connect this way, because the first
   /// connection compares the archive with ArchiveList::unlocated_archive.
   [[nodiscard]] std::shared_ptr<SqlArchive> connect_archive() const;
@@ -72,6 +78,7 @@ class ArchiveMigration {
   enum class SearchState : std::uint8_t { unchecked, missing, complete };
 
   struct CopyProgress {
+    WallTime start_time;
     HistoryMarkers markers;  // Of the source when the copy started, as is the next.
     ProgressByGateway upload_progress;
     std::optional<ConnectionKey> last_expired_key;
@@ -82,6 +89,12 @@ class ArchiveMigration {
     std::optional<Minute> step_counter;  // The value of the target's step marker, once this copy has written it.
   };
 
+  [[nodiscard]] CopyProgress start_copy(SqlArchive& source) const;
+  [[nodiscard]] std::optional<std::set<GatewayId>> list_peer_ids() const;
+  /// Makes each copied archive pending again once one of its remaining gateways has left without moving.
+  void check_copied_archives();
+  /// Removes the gateways of `source` that have moved. Returns whether one of the others has left.
+  [[nodiscard]] bool update_remaining_gateways(UsedArchive& source, bool is_poll_due);
   [[nodiscard]] bool is_list_deleted() const;
   /// Returns whether the operator has deleted the list, or an unreadable `source` has no history that the log lacks.
   [[nodiscard]] bool can_discard_archive(const UsedArchive& source) const;
@@ -94,7 +107,7 @@ class ArchiveMigration {
   [[nodiscard]] bool record_copy_step(SqlArchive& target, bool is_last_step);
   [[nodiscard]] std::uint64_t get_step_marker_id() const { return ~pending_.marker_id; }
   /// Returns false if the copy must restart.
-  [[nodiscard]] bool finish_copy(const CopyProgress& progress, SqlArchive& target);
+  [[nodiscard]] bool finish_copy(UsedArchive& source, const CopyProgress& progress, SqlArchive& target);
   void write_marker();
   void save_list();
 
@@ -109,6 +122,9 @@ class ArchiveMigration {
   Minute start_minute_;
   std::string left_location_;             // Of the last leave_database that succeeded.
   Timestamp next_marker_time_ = Timestamp::min();
+  Timestamp next_poll_time_ = Timestamp::min();  // Of `pending_.copied_archives`.
+  mutable std::mutex peer_lister_mutex_;
+  PeerLister list_peers_;
   std::atomic<bool> has_pending_copy_;
   ErrorTracker<ArchiveError> errors_;
   mutable std::mutex first_connection_mutex_;
@@ -117,6 +133,7 @@ class ArchiveMigration {
 };
 
 /// Throws ArchiveError if `config.archive` still lacks the history in an earlier archive of the gateway.
-void check_archive_migration(const MigrationConfig& config);
+/// `list_peers` is for a caller whose list of peers may be newer than the gateway's.
+void check_archive_migration(const MigrationConfig& config, const PeerLister& list_peers = {});
 
 }  // namespace vuora

@@ -45,12 +45,15 @@ constexpr std::array kIndexes{
 };
 
 /// `ledger_expired` has the keys of deleted connections, with the retention's limit at that time.
-/// `ledger_stops` has the state at each gateway's last stop, and `ledger_markers` the markers of ArchiveMigration.
+/// `ledger_stops` has the state at each gateway's last progress or stop, and `ledger_markers` ArchiveMigration's
+/// markers.
 constexpr std::array kAddedTables{
     R"(ledger_progress (
          uploader_id BIGINT PRIMARY KEY, end_minute BIGINT NOT NULL, is_stopped BIGINT NOT NULL,
          run_number BIGINT NOT NULL))",
-    "ledger_stops (uploader_id BIGINT PRIMARY KEY, unfinished_digest BIGINT NOT NULL, uploaded_size BIGINT NOT NULL)",
+    R"(ledger_stops (
+         uploader_id BIGINT PRIMARY KEY, unfinished_digest BIGINT NOT NULL, uploaded_size BIGINT NOT NULL,
+         oldest_segment_id BIGINT NOT NULL))",
     "ledger_markers (marker_id BIGINT PRIMARY KEY, minute BIGINT NOT NULL)",
     R"(ledger_expired (
          session_id BIGINT, connection_id BIGINT, expiry_minute BIGINT NOT NULL,

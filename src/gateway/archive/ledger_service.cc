@@ -280,6 +280,10 @@ void LedgerService::add_peer_run(GatewayRun run) {
   components_->clock_thread->request_iteration();
 }
 
+void LedgerService::set_peer_lister(PeerLister list_peers) {
+  components_->migration.set_peer_lister(std::move(list_peers));
+}
+
 std::string LedgerService::get_archive_identity() const { return components_->progress_writer.get_archive_identity(); }
 
 std::vector<LedgerEntry> LedgerService::read_session_entries(SessionId session_id, WallTime start_time) const {

@@ -8,6 +8,7 @@
 #include "core/ledger/ledger_sink.h"
 #include "core/ledger/record_mirror.h"
 #include "gateway/archive/ledger_sources.h"
+#include "gateway/archive/remaining_gateways.h"
 
 namespace vuora {
 
@@ -54,6 +55,8 @@ class LedgerService {
   /// See GatewayRunList. Neither performs I/O.
   [[nodiscard]] GatewayRun get_local_run() const;
   void add_peer_run(GatewayRun run);
+  /// See ArchiveMigration.
+  void set_peer_lister(PeerLister list_peers);
   /// See UploadProgressWriter.
   [[nodiscard]] std::string get_archive_identity() const;
 

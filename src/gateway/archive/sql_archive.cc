@@ -82,8 +82,8 @@ void SqlArchive::write_progress(GatewayId uploader_id, UploadProgress progress) 
               format_progress_update(progress.end_minute == Minute{} ? "existing" : "excluded"));
   if (progress.is_stopped) {
     progress.unfinished_digest = compute_unfinished_digest(*connection_, uploader_id, progress.end_minute);
-    write_stop(uploader_id, progress);
   }
+  if (progress.is_stopped || progress.end_minute != Minute{}) write_stop(uploader_id, progress);
   execute_sql("COMMIT");
 }
 
@@ -96,15 +96,18 @@ void SqlArchive::add_copied_progress(GatewayId uploader_id, const UploadProgress
   bool is_written = false;
   insert_rows("ledger_progress", {encode_progress_row(uploader_id, progress)}, conflict_action,
               [&](const SqlRow&) { is_written = true; });
-  if (is_written && progress.is_stopped) write_stop(uploader_id, progress);
+  if (is_written) write_stop(uploader_id, progress);
   execute_sql("COMMIT");
 }
 
 void SqlArchive::write_stop(GatewayId uploader_id, const UploadProgress& progress) {
-  const std::uint64_t uploaded_size = read_uploaded_size(*connection_, uploader_id);
-  insert_rows("ledger_stops", {encode_row(uploader_id, progress.unfinished_digest, uploaded_size)},
-              R"((uploader_id) DO UPDATE SET
-                 unfinished_digest = excluded.unfinished_digest, uploaded_size = excluded.uploaded_size)");
+  // An older dump can have expired segments, which must not make up for those that it lacks.
+  execute_sql(R"(INSERT INTO ledger_stops
+                 SELECT CAST(? AS BIGINT), CAST(? AS BIGINT), COALESCE(SUM(size), 0), COALESCE(MIN(segment_id), 0)
+                 FROM ledger_watermarks WHERE uploader_id = ?
+                 ON CONFLICT (uploader_id) DO UPDATE SET unfinished_digest = excluded.unfinished_digest,
+                   uploaded_size = excluded.uploaded_size, oldest_segment_id = excluded.oldest_segment_id)",
+              encode_row(uploader_id, progress.unfinished_digest, uploader_id));
 }
 
 std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {

@@ -89,6 +89,7 @@ class SqlArchive final : public Archive {
   /// Locks the watermarks until the transaction ends. Throws ArchiveError if one is smaller than required.
   void lock_watermarks(GatewayId uploader_id, const WatermarkSizes& required_sizes);
   [[nodiscard]] std::vector<ConnectionKey> find_ended_connections(Minute end);
+  /// Stores what read_upload_progress compares with the watermarks.
   void write_stop(GatewayId uploader_id, const UploadProgress& progress);
   void insert_expired_keys(std::span<const ConnectionKey> keys, Minute end);
   void write_connections(const LedgerContents& contents);

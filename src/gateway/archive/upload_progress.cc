@@ -36,33 +36,24 @@ ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema 
                                        std::optional<GatewayId> gateway_id) {
   ProgressByGateway progress;
   if (schema != ArchiveSchema::current) return progress;
-  std::map<GatewayId, std::uint64_t> sizes_at_stop;
-  connection.execute_statement(fmt::format(R"(SELECT uploader_id, end_minute, is_stopped, run_number,
-                            COALESCE(unfinished_digest, 0), COALESCE(uploaded_size, 0)
-                     FROM ledger_progress LEFT JOIN ledger_stops USING (uploader_id) WHERE {})",
-                                           gateway_id ? "uploader_id = ?" : "TRUE"),
-                               gateway_id ? encode_row(*gateway_id) : SqlValues{}, [&](const SqlRow& row) {
-                                 const auto id = static_cast<GatewayId>(row.get_integer(0));
-                                 progress[id] = {.end_minute = decode_minute(row, 1),
-                                                 .run_number = static_cast<std::uint64_t>(row.get_integer(3)),
-                                                 .unfinished_digest = static_cast<std::uint64_t>(row.get_integer(4))};
-                                 if (row.get_integer(2) != 0)
-                                   sizes_at_stop[id] = static_cast<std::uint64_t>(row.get_integer(5));
-                               });
-  for (const auto& [id, size_at_stop] : sizes_at_stop) {
-    const std::uint64_t size = read_uploaded_size(connection, id);
-    progress.at(id).is_stopped = size == size_at_stop;
+  const auto add_row = [&](const SqlRow& row) {
+    const std::int64_t added_size = row.get_integer(5);
     // The restore of an earlier release's dump replaces the uploads, and not this row.
-    if (size < size_at_stop) progress.at(id).end_minute = {};
-  }
+    progress[static_cast<GatewayId>(row.get_integer(0))] = {
+        .end_minute = added_size < 0 ? Minute{} : decode_minute(row, 1),
+        .is_stopped = row.get_integer(2) != 0 && added_size == 0,
+        .run_number = static_cast<std::uint64_t>(row.get_integer(3)),
+        .unfinished_digest = static_cast<std::uint64_t>(row.get_integer(4))};
+  };
+  connection.execute_statement(
+      fmt::format(R"(SELECT uploader_id, end_minute, is_stopped, run_number, COALESCE(unfinished_digest, 0),
+                            (SELECT CAST(COALESCE(SUM(size), 0) AS BIGINT) FROM ledger_watermarks AS w
+                             WHERE w.uploader_id = p.uploader_id AND segment_id >= COALESCE(oldest_segment_id, 0))
+                            - COALESCE(uploaded_size, 0)
+                     FROM ledger_progress AS p LEFT JOIN ledger_stops USING (uploader_id) WHERE {})",
+                  gateway_id ? "uploader_id = ?" : "TRUE"),
+      gateway_id ? encode_row(*gateway_id) : SqlValues{}, add_row);
   return progress;
-}
-
-std::uint64_t read_uploaded_size(SqlConnection& connection, GatewayId gateway_id) {
-  std::uint64_t size = 0;
-  connection.execute_statement("SELECT size FROM ledger_watermarks WHERE uploader_id = ?", encode_row(gateway_id),
-                               [&](const SqlRow& row) { size += static_cast<std::uint64_t>(row.get_integer(0)); });
-  return size;
 }
 
 bool has_unfinished_connection(SqlConnection& connection, GatewayId gateway_id, MinuteRange minutes) {

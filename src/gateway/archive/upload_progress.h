@@ -19,11 +19,10 @@ struct UploadProgress {
 
 using ProgressByGateway = std::map<GatewayId, UploadProgress>;
 
-/// Clears `is_stopped` if the gateway has uploaded since, as it does after a rollback to release 0.2.0.
+/// Clears `is_stopped` if the gateway has uploaded since, as it does after a rollback to release 0.2.0, and
+/// `end_minute` if the archive has lost one of its uploads.
 [[nodiscard]] ProgressByGateway read_upload_progress(SqlConnection& connection, ArchiveSchema schema,
                                                      std::optional<GatewayId> gateway_id = {});
-/// Returns the sum of the gateway's watermarks.
-[[nodiscard]] std::uint64_t read_uploaded_size(SqlConnection& connection, GatewayId gateway_id);
 
 /// Returns whether a connection of `gateway_id` is open and may have continued into `minutes`, or is within `minutes`
 /// and known only from other gateways.

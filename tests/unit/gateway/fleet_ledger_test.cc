@@ -425,6 +425,20 @@ TEST(FleetLedgerTest, StopThatOutlastsARestoreCoversNoRange) {
   EXPECT_THROW(std::ignore = fleet.query_sent(0, {.minutes = {.end = kFirstMinute}}), StorageError);
 }
 
+TEST(FleetLedgerTest, ProgressOfACrashedGatewayThatOutlastsARestoreCoversNoRange) {
+  StoredFleet fleet({0, 0, 0});
+  fleet.get_host(1).is_reachable = false;
+  const LedgerFilter filter{.minutes = {.end = kFirstMinute}};
+  SqlArchive archive = fleet.connect_writer(1);
+  archive.write_batch(1, {}, {{SegmentId{2s}, {.size = 9}}});
+  archive.write_progress(1, UploadProgress{kFirstMinute});
+  archive.write_batch(1, {}, {{SegmentId{2s}, {.size = 10}}});
+  EXPECT_NO_THROW(std::ignore = fleet.query_sent(0, filter));
+  archive.write_batch(1, {}, {{SegmentId{1s}, {.size = 50}}, {SegmentId{2s}, {.size = 5}}});
+  archive.write_progress(1, {.run_number = 1});
+  EXPECT_THROW(std::ignore = fleet.query_sent(0, filter), StorageError);
+}
+
 TEST(FleetLedgerTest, PartlyRefilledArchiveDoesNotCoverAGateway) {
   StoredFleet fleet({0, 0, 0});
   fleet.get_host(1).is_reachable = false;

@@ -52,6 +52,10 @@ struct FakeLedger final : LedgerSink {
       if (std::exchange(epoch, record.identity.epoch) != record.identity.epoch) ledger.store_record({record.identity});
     }
     void write_client_record(const ClientRecord& record) override { ledger.store_record(record); }
+    void write_account(std::string_view account) override {
+      const std::scoped_lock lock(ledger.mutex);
+      ledger.written_accounts.emplace_back(account);
+    }
     void request_upload() override {}
     void list_hot_memory(PrefetchList& /*list*/) const override {}
 
@@ -84,6 +88,7 @@ struct FakeLedger final : LedgerSink {
   std::atomic<std::size_t> slot_count = 0;
   std::mutex mutex;
   std::map<ConnectionId, ClientRecord> client_records;
+  std::vector<std::string> written_accounts;  // After the opening of a slot.
 };
 
 }  // namespace vuora

@@ -43,6 +43,12 @@ void ClientConnection::activate_connection(const Activate& request, PathSender::
   send_echo(now);
 }
 
+void ClientConnection::adopt_account(const std::string& account) {
+  if (account.empty() || std::exchange(has_ledger_account_, true)) return;
+  slot_->write_account(account);
+  publish_record();
+}
+
 void ClientConnection::set_desktop_attached(bool is_attached, Timestamp now) {
   desktop_heartbeat_time_ = is_attached ? std::optional(now) : std::nullopt;
   if (!is_attached) client_checkpoint_time_ = now;

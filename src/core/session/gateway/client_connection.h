@@ -14,6 +14,8 @@ class ClientConnection final : private PathSender::Observer {
 
   /// `frame_observer` gets the path's released frames, and must live for as long as the path holds any.
   void activate_connection(const Activate& request, PathSender::Observer& frame_observer, Timestamp now);
+  /// Books the connection to `account`, unless it has one.
+  void adopt_account(const std::string& account);
   void set_desktop_attached(bool is_attached, Timestamp now);
   void handle_desktop_heartbeat(const DesktopHeartbeat& heartbeat, Timestamp now);
   /// Closes the gateway's record. No datagram is sent afterwards.
@@ -90,6 +92,7 @@ class ClientConnection final : private PathSender::Observer {
   std::uint64_t checkpoint_version_ = 0;
   Timestamp status_arrival_time_;
   FrameIndex first_frame_index_ = 0;
+  bool has_ledger_account_ = !account_.empty();
   bool has_status_ = false;
   bool is_echo_held_ = false;  // By the replication window.
   Timestamp client_checkpoint_time_ = kNever;

@@ -81,6 +81,7 @@ void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp 
               .connection_id = is_desktop ? 0 : connection_->get_gateway_record().identity.connection_id});
   peer.stream.send_membership();
   if (connection_ != nullptr) connection_->set_desktop_attached(desktop_ != nullptr, now);
+  if (connection_ != nullptr && desktop_ != nullptr) connection_->adopt_account(desktop_->stream.get_account());
   if (desktop_ == nullptr) send_deferred_message(peer);
   if (!is_desktop) return;
   // The previous desktop's exit closed its client's connection, whose final record may have reached neither end.

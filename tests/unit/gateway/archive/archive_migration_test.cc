@@ -200,6 +200,70 @@ TEST_F(ArchiveMigrationTest, UpgradeIgnoresABackupAndAnotherInstallationsFile) {
   expect_whole_history(source_);
 }
 
+/// Gateway 2 still uses the previous archive when the local gateway has copied it.
+class RemainingGatewayTest : public ArchiveMigrationTest {
+ protected:
+  RemainingGatewayTest() {
+    std::filesystem::remove(source_);
+    SqlArchive(source_, {.is_writer = true}).write_progress(2, {current_minute_, false, 7});
+    run_listed_migration();
+    SqlArchive(source_, {}).write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final)}, {});
+  }
+
+  void run_listed_migration(int step_count = 10) const {
+    ArchiveMigration migration = start_migration(target_);
+    migration.set_peer_lister([this] { return peer_ids_; });
+    while (step_count-- > 0) std::ignore = migration.run_step();
+  }
+
+  void check_query() const {
+    check_archive_migration(create_config(target_), [this] { return peer_ids_; });
+  }
+
+  [[nodiscard]] Traffic query_sent() const {
+    check_query();
+    return sum_contents(read_stopped_ledgers({target_})).sent;
+  }
+
+  std::set<GatewayId> peer_ids_{2};
+  Minute current_minute_ = floor_to_minute(get_wall_time());
+};
+
+TEST_F(RemainingGatewayTest, QueriesFailFromItsRemovalUntilItsUploadsAreCopied) {
+  run_listed_migration();
+  EXPECT_NO_THROW(check_query());
+  peer_ids_.clear();
+  EXPECT_THROW(check_query(), ArchiveError);
+  run_listed_migration(1);
+  expect_refusal(target_);
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(10));
+
+  // It still ran after its removal.
+  SqlArchive(source_, {}).write_batch(2, {make_entry(make_closed_record(11), RecordOrigin::final)}, {});
+  SqlArchive(source_, {}).write_progress(2, {current_minute_, true, 7});
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(11));
+  EXPECT_THAT(read_value_file<ArchiveList>(list_path_).value().copied_archives, testing::IsEmpty());
+}
+
+TEST_F(RemainingGatewayTest, UploadsAreCopiedAfterAStopWithoutARestart) {
+  SqlArchive(source_, {}).write_progress(2, {current_minute_ - 2min, true, 7});
+  run_listed_migration();
+  EXPECT_EQ(query_sent(), make_traffic(10));
+  EXPECT_TRUE(ArchiveReader(target_, {}).covers_gateway(2, {}, 7, get_wall_time()));
+}
+
+TEST_F(RemainingGatewayTest, PreviousArchiveIsNotNeededOnceItHasMoved) {
+  SqlArchive(target_, {}).write_progress(2, {.run_number = 8});
+  write_file_atomically(source_, std::string(4'096, 'x'));
+  peer_ids_.clear();
+  EXPECT_NO_THROW(check_query());
+  run_listed_migration();
+  EXPECT_NO_THROW(check_query());
+  EXPECT_THAT(read_value_file<ArchiveList>(list_path_).value().copied_archives, testing::IsEmpty());
+}
+
 /// Release 0.2.0 has run for longer than the log's retention, with an archive that no search finds.
 class UnlocatedArchiveTest : public ArchiveMigrationTest {
  protected:
@@ -399,6 +463,15 @@ TEST_F(CopiedDatabaseTest, IsNeededUntilEachRunningGatewayHasUsedTheCopy) {
     write_progress(copy_uri_, progress);
     expect_database_is_needed(false);
   }
+}
+
+TEST_F(CopiedDatabaseTest, HistoryThatALaterGatewayBroughtIsCopied) {
+  copy_database();
+  SqlArchive source(postgres_.get_uri(), {});
+  source.write_batch(3, {make_entry(make_closed_record(10), RecordOrigin::final)}, {});
+  source.write_markers({{3, current_minute_}});
+  EXPECT_EQ(run_migration(copy_uri_), "");
+  EXPECT_EQ(sum_contents(read_stopped_ledgers({copy_uri_})).sent, make_traffic(10));
 }
 
 // The list and the copy have the same content as after a failover to a standby that lacks nothing.

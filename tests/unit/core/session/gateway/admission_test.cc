@@ -177,6 +177,13 @@ TEST_F(AdmissionTest, AcceptsRenewalThatAddsOrOmitsTheAccount) {
   EXPECT_EQ(gateway_.get_status().counters.rejection_counts[Rejection::access_denied], 0U);
 }
 
+TEST_F(AdmissionTest, ConnectionOfAClientWithoutAnAccountIsBookedToTheDesktops) {
+  TestSession& session = gateway_.add_endpoints(
+      {create_token(Role::desktop, "acme", kFirstVersion), create_token(Role::client, "", kFirstVersion)});
+  EXPECT_GT(count_shown_frames(session, session), 0U);
+  EXPECT_EQ(gateway_.get_ledger().written_accounts, std::vector<std::string>{"acme"});
+}
+
 TEST_F(AdmissionTest, ConnectionKeepsTheAccountThatARenewalOmits) {
   TestSession& session = start_session("acme", kFirstVersion);
   session.desktop->renew_token(create_token(Role::desktop, "", kFirstVersion), gateway_.get_time());

@@ -1,0 +1,23 @@
+# A change of the database omitted what the last hosts on the previous one uploaded
+
+**Found by.** Independent test of the operator's tools.
+
+**How it showed.** Two gateways had moved, and the third was lost and removed from the list. Both databases were up. A time range fell
+from 1,075 to 137 shown frames, with exit code 0.
+
+**Cause.** Only a gateway that moved later copied the later uploads, and the last one has no successor.
+
+**Fix.** A complete copy records the gateways that had not stopped in its source. The copy is repeated when one of them is removed from
+the list of peers, or has been stopped for 2 minutes, without having used the new archive. Queries fail from the removal until then. While it is
+listed, they ask it, so nothing is copied.
+
+**Rejected.** Copying each new upload at once makes every moved gateway copy the log of every other one, and still leaves a delay.
+
+**Cost.** Until the last gateway has moved, each other one reads both archives' progress once a minute. The previous archive must
+outlast the removal of a gateway that never moved. A repeated copy is whole unless both are PostgreSQL.
+
+**Limits.** The gateway notices a removal within 1 s, and only the local `vuora ledger` at once. What a gateway uploads after its
+removal is copied within a minute of its stop, or 11 minutes of its crash. A gateway that had stopped before the copy, and starts again with the
+previous archive, is covered only if it moves, or another one moves after it.
+
+**Test.** `RemainingGatewayTest`.
