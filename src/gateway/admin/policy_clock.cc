@@ -16,7 +16,13 @@ struct MergeHour {
   std::int64_t min_entry_time_ns = 0;
 };
 
-/// The file has a checksum, and then this.
+struct RotationMerge {
+  std::uint64_t key_id = 0;
+  std::int64_t monotonic_time_ns = 0;
+  Duration age{};
+};
+
+/// The file has a checksum, then this, and then any vector of RotationMerge.
 struct PolicyClockState {
   std::string boot_id;
   std::int64_t wall_offset_ns = 0;
@@ -26,9 +32,10 @@ struct PolicyClockState {
 
 }  // namespace
 
-PolicyClock::PolicyClock(std::filesystem::path path, WallTime wall_time, Timestamp now)
+PolicyClock::PolicyClock(std::filesystem::path path, WallTime wall_time, Timestamp now,
+                         const std::filesystem::path& boot_id_path)
     : path_(std::move(path)),
-      boot_id_(read_file("/proc/sys/kernel/random/boot_id")),
+      boot_id_(read_file(boot_id_path)),
       start_time_(now),
       origin_time_(now),
       wall_offset_(wall_time.time_since_epoch() - now.time_since_epoch()) {
@@ -43,6 +50,12 @@ PolicyClock::PolicyClock(std::filesystem::path path, WallTime wall_time, Timesta
   origin_time_ -= state->run_time;
   for (const MergeHour& hour : state->merge_hours) {
     min_entry_times_[std::chrono::ceil<std::chrono::hours>(hour.run_time)] = WallTime{Duration{hour.min_entry_time_ns}};
+  }
+  for (const RotationMerge& rotation :
+       decoder.decode_value<std::vector<RotationMerge>>().value_or(std::vector<RotationMerge>{})) {
+    rotation_times_[rotation.key_id] = state->boot_id == boot_id_
+                                           ? std::min(Timestamp{Duration{rotation.monotonic_time_ns}}, now)
+                                           : now - rotation.age;
   }
 }
 
@@ -68,16 +81,36 @@ std::optional<Timestamp> PolicyClock::find_merge_time(WallTime entry_time) const
   return std::nullopt;
 }
 
+void PolicyClock::record_rotation(std::uint64_t key_id, Timestamp now) {
+  const std::scoped_lock lock(mutex_);
+  rotation_times_[key_id] = now;
+}
+
+std::optional<Timestamp> PolicyClock::find_rotation_time(std::uint64_t key_id) const {
+  const std::scoped_lock lock(mutex_);
+  const auto item = rotation_times_.find(key_id);
+  return item != rotation_times_.end() ? std::optional(item->second) : std::nullopt;
+}
+
 void PolicyClock::save_state(Timestamp now) {
   PolicyClockState state{.boot_id = boot_id_, .wall_offset_ns = wall_offset_.count()};
+  std::vector<RotationMerge> rotations;
   {
     const std::scoped_lock lock(mutex_);
     for (const auto& [hour, min_time] : min_entry_times_)
       state.merge_hours.push_back({hour, min_time.time_since_epoch().count()});
+    // No overlap lasts that long.
+    std::erase_if(rotation_times_,
+                  [&](const auto& item) { return now - item.second > PolicyTable::kSessionRetention; });
+    for (const auto& [key_id, time] : rotation_times_) {
+      const Duration age = std::chrono::floor<std::chrono::minutes>(std::max(now - time, Duration{}));
+      rotations.push_back({key_id, time.time_since_epoch().count(), age});
+    }
   }
   if (!state.merge_hours.empty()) state.run_time = std::chrono::floor<std::chrono::minutes>(now - origin_time_);
   ByteVector bytes;
   encode_value(state, bytes);
+  encode_value(rotations, bytes);
   std::string content(view_as_text(Encoder().encode_message(std::uint64_t{XXH3_64bits(bytes.data(), bytes.size())})));
   content += view_as_text(bytes);
   if (content == saved_content_) return;

@@ -211,6 +211,7 @@ bool PolicyStore::merge_entry(const PolicyEntry& entry, std::optional<Timestamp>
   const std::scoped_lock lock(mutex_);  // Per entry, so that a large merge stalls no worker.
   if (!table_.merge_entry(entry, merge_time.value_or(now))) return false;
   if (entry.is_session_entry() && !merge_time) clock_.record_merge(entry.get_time(), now);
+  if (entry.kind == PolicyKind::key_rotation && !merge_time) clock_.record_rotation(entry.subject_id, now);
   if (entry.is_session_entry() || entry.kind == PolicyKind::key_rotation) {
     latest_changes_[PolicyTable::get_bucket_index(entry.kind, entry.subject_id)] = entry;
   }
@@ -356,8 +357,14 @@ void PolicyStore::load_bucket(std::size_t bucket_index) {
     throw InputError(path.string() + " is corrupt and may hold revocations; delete it to restore it from the fleet");
   }
   std::ranges::sort(file->entries, {}, &PolicyEntry::time_ns);
-  for (const PolicyEntry& entry : file->entries)
-    merge_entry(entry, entry.is_session_entry() ? clock_.find_merge_time(entry.get_time()) : std::nullopt);
+  for (const PolicyEntry& entry : file->entries) {
+    std::optional<Timestamp> merge_time;
+    if (entry.is_session_entry()) merge_time = clock_.find_merge_time(entry.get_time());
+    // The fallback keeps an old rotation out of the clock's file.
+    if (entry.kind == PolicyKind::key_rotation)
+      merge_time = clock_.find_rotation_time(entry.subject_id).value_or(get_monotonic_time());
+    merge_entry(entry, merge_time);
+  }
   saved_digests_[bucket_index] = file->digest;
 }
 

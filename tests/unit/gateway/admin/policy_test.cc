@@ -290,6 +290,22 @@ TEST_F(PolicyStoreTest, ClockThatWasAheadAtTheStartEndsNoOverlapWithoutPeersCloc
   EXPECT_TRUE(store.find_entry(PolicyKind::overlap_end, 9));
 }
 
+TEST(PolicyClockTest, KeepsARotationsAgeAcrossARestartAndItsRunningTimeAcrossAReboot) {
+  const TemporaryDirectory directory;
+  const auto start_clock = [&](Timestamp now, std::string_view boot_id) {
+    write_file_atomically(directory.get_path() / "boot_id", boot_id);
+    return std::make_unique<PolicyClock>(directory.get_path() / "clock.v1", kStartTime, now,
+                                         directory.get_path() / "boot_id");
+  };
+  const auto clock = start_clock(Timestamp{5h}, "first");
+  clock->record_rotation(9, Timestamp{6h});
+  clock->save_state(Timestamp{8h});
+  EXPECT_EQ(start_clock(Timestamp{9h}, "first")->find_rotation_time(9), Timestamp{6h});
+  start_clock(Timestamp{1h}, "second")->save_state(Timestamp{2h});
+  EXPECT_EQ(start_clock(Timestamp{3h}, "second")->find_rotation_time(9), Timestamp{-1h});
+  EXPECT_EQ(start_clock(Timestamp{7h}, "third")->find_rotation_time(9), Timestamp{4h});
+}
+
 TEST_F(PolicyStoreTest, DeletesAnEntryThatSeveralProcessesHaveHeldForItsRetention) {
   const std::array entries = {create_entry(PolicyKind::session_end, 1, get_wall_time() - 200h),
                               create_entry(PolicyKind::session_end, 2, get_wall_time() - 100h)};
