@@ -13,7 +13,7 @@ import pytest
 
 from fleet import allocate_address
 from kernel_network import enter_network_namespace, run_ip
-from lab import run_etcdctl, wait_until
+from lab import run_etcdctl, run_program, wait_until
 from test_catch_up import kill_gateways, request_renewal, revoke_session
 from test_clock_steps import SteppedGateway
 from test_policy_durability import assert_starts_catching_up, issue_token, partition_fleet, pause_gateways
@@ -100,6 +100,18 @@ def test_peers_without_a_route_count_as_silent(fleet):
         wait_until(lambda: not isolated.is_serving())
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="creating a network namespace needs root")
+def test_peers_that_a_firewall_rejects_with_icmp_count_as_silent(fleet):
+    with enter_network_namespace():
+        isolated, *others = fleet.start_hosts(3)
+        ports = ", ".join(gateway.settings["peer_bind"].split(":")[1] for gateway in others)
+        chain = f"type filter hook input priority 0; tcp dport {{ {ports} }} reject;"
+        run_program("nft", f"table inet firewall {{ chain on_input {{ {chain} }}; }}")
+        wait_until(lambda: not isolated.is_serving())
+        run_program("nft", "flush ruleset")
+        wait_until(isolated.is_serving)
+
+
 def test_acceptance_that_precedes_the_isolation_lasts(fleet):
     survivor, *lost = fleet.start_hosts(3)
     survivor.stop_process()
@@ -179,10 +191,7 @@ def test_rotation_on_a_slow_clock_keeps_its_overlap(fleet, peer_count):
     assert {request_renewal(gateway, token)[0] for gateway in fleet.gateways} == {200}
 
 
-@pytest.mark.parametrize(
-    "peer_count",
-    [1, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="no other clock shows that the step was right"))],
-)
+@pytest.mark.parametrize("peer_count", [0, 1])
 def test_rotation_on_a_corrected_clock_keeps_its_retirement_time_across_a_restart(fleet, peer_count):
     host, _ = start_with_stepped_gateway(fleet, peer_count)
     host.gateway.stop_process()

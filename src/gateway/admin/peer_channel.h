@@ -84,7 +84,8 @@ struct PeerReplyTimeoutError : PeerTimeoutError {
   using PeerTimeoutError::PeerTimeoutError;
 };
 
-/// There is no route to the peer's host, so it too may still be running.
+/// There is no route to the peer's host, or a firewall rejects the call with an ICMP error, so it too may still be
+/// running.
 struct PeerUnreachableError : std::runtime_error {
   using std::runtime_error::runtime_error;
 };

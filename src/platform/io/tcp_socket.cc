@@ -15,6 +15,14 @@ FileDescriptor open_tcp_socket(int family) {
   return socket;
 }
 
+void set_icmp_error_reporting([[maybe_unused]] int socket, [[maybe_unused]] int family,
+                              [[maybe_unused]] bool is_enabled) {
+#ifdef __linux__
+  const bool is_ipv6 = family == AF_INET6;
+  set_socket_option<int>(socket, is_ipv6 ? IPPROTO_IPV6 : IPPROTO_IP, is_ipv6 ? IPV6_RECVERR : IP_RECVERR, is_enabled);
+#endif
+}
+
 }  // namespace
 
 bool select_congestion_control([[maybe_unused]] int socket, [[maybe_unused]] std::string_view name) {
@@ -83,14 +91,26 @@ bool has_unacknowledged_segments([[maybe_unused]] int socket) {
 #endif
 }
 
-FileDescriptor start_tcp_connect(const SocketAddress& address) {
+FileDescriptor start_tcp_connect(const SocketAddress& address, bool reports_icmp_errors) {
   sockaddr_storage storage{};
   const socklen_t length = encode_sockaddr(address, storage);
   FileDescriptor socket = open_outgoing_tcp_socket(storage.ss_family);
+  if (reports_icmp_errors) set_icmp_error_reporting(socket.get(), storage.ss_family, true);
   const std::string operation = "connect to " + format_address(address);
   const int result = ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&storage), length);
   if (result < 0 && errno != EINPROGRESS) check_system_call(result, operation);
   return socket;
+}
+
+int finish_tcp_connect(int socket, const SocketAddress& address) {
+  int error = get_socket_option<int>(socket, SOL_SOCKET, SO_ERROR);
+#ifdef __linux__
+  if (msghdr message{}; ::recvmsg(socket, &message, MSG_ERRQUEUE) >= 0) error = EHOSTUNREACH;
+#endif
+  sockaddr_storage storage{};
+  encode_sockaddr(address, storage);
+  set_icmp_error_reporting(socket, storage.ss_family, false);  // A transient error would close the connection.
+  return error;
 }
 
 bool wait_for_socket(int socket, short events, Timestamp deadline) {

@@ -30,7 +30,11 @@ void select_min_segment_size(int socket);
 [[nodiscard]] bool has_unacknowledged_segments(int socket);
 
 /// The socket becomes writable when the attempt ends. If it failed, the first send fails.
-[[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address);
+/// With `reports_icmp_errors`, call finish_tcp_connect before any other use of the socket.
+[[nodiscard]] FileDescriptor start_tcp_connect(const SocketAddress& address, bool reports_icmp_errors = false);
+/// Returns the error number of the attempt that has ended, or 0. On Linux, a firewall's ICMP error gives EHOSTUNREACH,
+/// so that ECONNREFUSED means a reset.
+[[nodiscard]] int finish_tcp_connect(int socket, const SocketAddress& address);
 
 /// Blocks until `socket` reports one of the poll `events` or an error. Returns false if `deadline` comes first.
 [[nodiscard]] bool wait_for_socket(int socket, short events, Timestamp deadline);

@@ -6,7 +6,6 @@
 
 #include "platform/io/address.h"
 #include "platform/io/running_timeout.h"
-#include "platform/io/socket_option.h"
 #include "platform/io/tcp_socket.h"
 
 namespace vuora {
@@ -176,14 +175,14 @@ ConnectionSecrets TlsHandshake::export_secrets() const {
 TlsConnection connect_tls(const SocketAddress& address, const Token& token, Duration timeout,
                           std::string_view protocol_name) {
   RunningTimeout handshake_timeout(timeout);
-  FileDescriptor socket = start_tcp_connect(address);
+  FileDescriptor socket = start_tcp_connect(address, true);
   TlsHandshake handshake(socket.get(), token, protocol_name);
   HandshakeStatus status = HandshakeStatus::in_progress;
   int connect_error = 0;
   for (short events = POLLOUT; status == HandshakeStatus::in_progress &&
                                handshake_timeout.wait_for_event(std::bind_front(wait_for_socket, socket.get(), events));
        events = POLLIN) {
-    if (events == POLLOUT) connect_error = get_socket_option<int>(socket.get(), SOL_SOCKET, SO_ERROR);
+    if (events == POLLOUT) connect_error = finish_tcp_connect(socket.get(), address);
     status = connect_error == 0 ? handshake.advance_handshake() : HandshakeStatus::connection_closed;
   }
   if (status == HandshakeStatus::complete) return {.socket = std::move(socket), .secrets = handshake.export_secrets()};
