@@ -8,5 +8,5 @@
   waits up to 200 ms for its audit line, and not at all once the output is that far behind.
 - **Cost:** one thread. Lines are still dropped and counted once 1 GB (about 5 million lines) waits, or if the disk
   fails too: with finite storage, the only alternative is to block revocations.
-- **Tests:** `LogQueueTest`,
+- **Tests:** `LogQueueTest`, whose `KnownBugDropsLinesBeyondTheBacklogsLimit` is expected to fail, and
   `test_blocked_resources.py::test_blocked_standard_error_stops_no_request_and_loses_no_audit_line`.

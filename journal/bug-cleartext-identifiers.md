@@ -5,4 +5,4 @@
   id to open the rest. Each client datagram also carries the session id, by which the kernel steers it to a worker. Hiding it
   needs an id for each connection, and so a new protocol version. That was not tried.
 - **Proxy credentials:** basic authentication on an `http://` proxy is cleartext by definition. TLS to the proxy is not supported.
-- **Test, expected to fail:** `TlsTest.ClientHelloHidesSessionId`.
+- **Tests, expected to fail:** `TlsTest.ClientHelloHidesSessionId` and `HttpProxyTest.KnownBugCredentialsCannotUseTlsToTheProxy`.

@@ -21,11 +21,16 @@ stayed valid. So did the first gateway on a restored dump, which has the rows of
 row whose stamp is not original. It skips both if the two URIs name one database. A gateway stamps its row again when it uses
 the database. A deletion, the first idea, would lose the row's list of latest changes, by which a deleted bucket is detected.
 
+**A last case.** An independent test of the operator's tools found the restored dump too, and a pair of hosts with etcd. There the last
+running host confirms a change with its own database, so one missing gateway can have the only copy. With etcd, every missing
+gateway must therefore use the database. The cost is one `vuora policy accept` if a host was lost before it first wrote to a new or wiped database.
+
 **Rejected.** Counting only original stamps needs no mark. But after each restart of PostgreSQL, two gateways that are down for
 long would cost the archive its vote.
 
 **Limits.** A gateway cannot withdraw from a database that is read-only or that it cannot reach, or after its disk was wiped. That database
 is then [one that missed a change](leads-policy.md#open). The mark is written in the background, as the uploads are.
 
-**Tests.** `test_archive_that_the_missing_gateways_do_not_use_has_no_vote` and
+**Tests.** `test_archive_that_the_missing_gateways_do_not_use_has_no_vote`,
+`test_database_has_no_vote_beside_one_missing_gateway_that_can_confirm_with_another` and
 `test_database_keeps_its_vote_under_another_uri_and_regains_it_after_a_return`.

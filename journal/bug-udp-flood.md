@@ -10,5 +10,6 @@
   forged datagrams a second on loopback, the worker read 2% of them instead of 37%, and its buffer held at most 15 KB instead of 14 MB.
 - **Cost:** one token bucket update for each datagram, and ten system calls a second for each busy worker; not measured. In a flood, a
   client whose address changes is heard again after about 64 datagrams.
-- **Remains:** no gateway can help once a flood fills the link or the kernel's CPU time.
+- **Remains:** no gateway can help once a flood fills the link or the kernel's CPU time. Those datagrams are lost before any code of the
+  gateway runs, so a test of it could never pass, and there is none.
 - **Tests:** `BadPeerTest.RejectsValidDatagramsBeyondTheRateLimit`, `ForgedDatagramsDoNotUseUpTheRateLimit` and `UdpFloodTest`.

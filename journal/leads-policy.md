@@ -29,8 +29,8 @@
 The first four have expected failures in `tests/process/test_policy_durability.py`. In each, a gateway has the same inputs in two
 histories for which the documents require opposite answers, so no gateway code satisfies both.
 
-- **A partition whose calls are refused leaves both sides serving.** A side sees what it would see if the others had stopped, and
-  must then serve. The same holds for any partition's first seconds, unless each admission waits for a majority, and for a majority
+- **A partition whose calls are [reset](bug-rejecting-firewall-hides-partition.md) leaves both sides serving.** A side sees what it would see if the others had stopped, and
+  must then serve. The same holds for any partition's [first seconds](bug-cut-off-gateway-serves-revoked-session.md), unless each admission waits for a majority, and for a majority
   without PostgreSQL, which looks like its outage beside two dead hosts.
 - **A running PostgreSQL server that missed a change still counts as current.** If both gateways with a change that is not
   `archived` die, a third starts without it. It sees exactly what it would see if they had died before the change. A change must not

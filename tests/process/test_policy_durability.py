@@ -1,10 +1,13 @@
 """A confirmed change is on two hosts, follows every earlier one, and outlasts restores and key changes."""
 
 import contextlib
+import functools
+import itertools
 import json
 import os
 import shutil
 import signal
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -12,6 +15,7 @@ import pytest
 
 from fleet import allocate_address
 from lab import run_etcdctl, run_program, run_vuora, wait_until
+from test_broker import parse_address
 from test_catch_up import assert_revoked, kill_gateways, request_renewal, revoke_session, wipe_host
 from test_clock_steps import SteppedGateway
 from test_session_control import wait_for_resumption_tokens
@@ -29,16 +33,23 @@ def reload_gateway(gateway):
     wait_until(lambda: gateway.log_file.read_text().count("reloaded ") > reload_count)
 
 
-def partition_fleet(fleet, *sides):
-    """Gives each gateway a closed port as the peer address of those on other sides."""
+def partition_fleet(fleet, *sides, keys=("peer_bind",), create_address=allocate_address):
+    """Gives each gateway other addresses, by default closed ports, for the `keys` of those on other sides."""
     for side in sides:
         for gateway in side:
             gateway.write_config(fleet.gateways)
             text = gateway.config_file.read_text()
-            for other in set(fleet.gateways) - set(side):
-                text = text.replace(other.settings["peer_bind"], allocate_address())
+            for other, key in itertools.product(set(fleet.gateways) - set(side), keys):
+                text = text.replace(other.settings[key], create_address())
             gateway.config_file.write_text(text)
             reload_gateway(gateway)
+
+
+def open_silent_listener(exit_stack):
+    """Returns an address at which calls time out."""
+    address = allocate_address()
+    exit_stack.enter_context(socket.create_server(parse_address(address)))
+    return address
 
 
 def replace_key_file(fleet):
@@ -82,6 +93,23 @@ def test_archive_that_the_missing_gateways_do_not_use_has_no_vote(postgres, flee
     absent.stop_process()
     token = revoke_session(holders[0])
     kill_gateways(holders)
+    absent.start_process()
+    assert request_renewal(absent, token)[0] == 503
+
+
+def test_database_has_no_vote_beside_one_missing_gateway_that_can_confirm_with_another(etcd, postgres, fleet):
+    run_sql(postgres.urls[0], "CREATE DATABASE other")
+    absent, last = gateways = [
+        fleet.add_gateway(archive=url, etcd_endpoints=etcd.urls)
+        for url in (postgres.urls[0], postgres.urls[0].replace("/postgres?", "/other?"))
+    ]
+    fleet.start_together(gateways)
+    wait_until(lambda: absent.get_member_ids() == last.get_member_ids() == [0, 1])
+    store_policy_tables(gateways)
+    absent.stop_process()
+    wait_until(lambda: last.get_member_ids() == [1])
+    token = revoke_session(last)
+    kill_gateways([last])
     absent.start_process()
     assert request_renewal(absent, token)[0] == 503
 
@@ -378,11 +406,39 @@ def test_isolated_gateway_keeps_its_sessions_and_admits_no_others(fleet, open_se
         gateway.process.send_signal(signal.SIGCONT)
 
 
-@pytest.mark.xfail(strict=True, reason="a firewall that refuses the peers' calls looks like stopped gateways")
+@pytest.mark.xfail(strict=True, reason="a firewall that resets the peers' calls looks like stopped gateways")
 def test_two_gateways_that_are_cut_off_from_a_revocation_refuse_its_token(fleet):
     isolated, neighbor, *others = fleet.start_hosts(4)
     partition_fleet(fleet, [isolated, neighbor], others)
     assert request_renewal(isolated, revoke_session(others[0]))[0] != 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="until their calls time out, the peers may only be slow")
+def test_gateway_refuses_a_revoked_token_in_the_first_seconds_of_a_partition(fleet):
+    isolated, *others = fleet.start_hosts(3)
+    # A stall can use up those seconds, so only a refusal in each attempt counts.
+    for session_id in range(3):
+        token = isolated.call_api("POST", "/v1/tokens", session_id=session_id)[0]["token"]
+        with contextlib.ExitStack() as stack:
+            partition_fleet(fleet, others)
+            partition_fleet(fleet, [isolated], create_address=functools.partial(open_silent_listener, stack))
+            others[0].call_api("POST", f"/v1/sessions/{session_id}/revoke")
+            assert request_renewal(isolated, token)[0] != 200
+        partition_fleet(fleet, fleet.gateways)
+        wait_until(isolated.is_serving)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other gateways may have died before any revocation")
+def test_gateway_that_is_cut_off_from_a_revocation_refuses_its_resumption_tokens(fleet, open_session):
+    isolated, *others = fleet.start_hosts(3)
+    partition_fleet(fleet, [isolated], others, keys=("peer_bind", "desktop_bind", "client_bind"))
+    session = open_session([isolated], 7)
+    wait_for_resumption_tokens(session)
+    revoke_session(others[0])
+    kill_gateways([isolated])
+    isolated.start_process()
+    wait_until(lambda: session.desktop.refusal_cause or isolated.get_status()["active_sessions"])
+    assert isolated.get_status()["active_sessions"] == 0
 
 
 @pytest.mark.xfail(strict=True, reason="a missing host may have the only copy of a revocation")

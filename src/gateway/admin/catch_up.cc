@@ -15,7 +15,7 @@ bool CatchUpProgress::is_sufficient() const {
   const std::set<GatewayId> missing_ids = list_missing_peers();
   const std::size_t unarchived_count =
       std::ranges::count_if(missing_ids, [this](GatewayId id) { return !archive_writer_ids.contains(id); });
-  if (is_archive_current && unarchived_count < kConfirmedDiskCount) return true;
+  if (is_archive_current && unarchived_count < (can_peer_confirm_alone ? 1 : kConfirmedDiskCount)) return true;
   // Each disk that has answered may be wiped or restored, so a single missing peer may have the only copy of a change.
   if (!missing_ids.empty()) return std::ranges::includes(covered_ids, missing_ids);
   const std::size_t empty_count = std::ranges::count_if(is_disk_empty, [](const auto& disk) { return disk.second; });

@@ -24,6 +24,8 @@ struct CatchUpProgress {
   bool is_archive_current = false;
   /// The gateways that have stored their table in it. During a change of `archive`, the others may use another one.
   std::set<GatewayId> archive_writer_ids;
+  /// With etcd, the last running gateway confirms a change with its own PostgreSQL database as the second disk.
+  bool can_peer_confirm_alone = false;
   /// The gateways of this host and those that left while it ran, if a HostChangeRecord shows that the table has their
   /// changes.
   std::set<GatewayId> covered_ids;

@@ -82,6 +82,7 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
                        .apply_entries = std::bind_front(&PolicyReplicator::apply_entries, this)}),
       revocation_broadcaster_(fleet, std::bind_front(&PolicyReplicator::push_entries, this),
                               std::bind_front(&PolicyReplicator::merge_entries, this)) {
+  progress_.can_peer_confirm_alone = !is_membership_static_;
   record_disk(fleet_.get_local_id(), list_previous_peers(policy_));
   holders_.former_peer_ids = progress_.previous_member_ids;
   holders_.former_peer_ids.merge(fleet_.get_policy_holders());

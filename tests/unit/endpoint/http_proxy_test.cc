@@ -1,5 +1,6 @@
 #include "endpoint/http_proxy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "core/base/error.h"
@@ -59,6 +60,10 @@ TEST(HttpProxyTest, FormatsRequest) {
             "CONNECT [2001:db8::1]:443 HTTP/1.1\r\nHost: [2001:db8::1]:443\r\n"
             "Proxy-Authorization: Basic YW5uOnB3Cg==\r\n\r\n");
   EXPECT_THROW(std::ignore = split_address("[gateway\r\nHeader: x]:443"), InputError);
+}
+
+TEST(HttpProxyTest, KnownBugCredentialsCannotUseTlsToTheProxy) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(parse_proxy_url("https://ann:pw@proxy.test").has_value()), "has_value");
 }
 
 TEST(HttpProxyTest, ParsesResponse) {

@@ -1,6 +1,7 @@
 #include "platform/io/log_queue.h"
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "platform/io/file.h"
@@ -82,6 +83,15 @@ TEST_F(LogQueueTest, RefusesLinesOnceTheBacklogIsFull) {
   for (int index = 0; index < 100; ++index) accepted_count += queue_next_line(queue) ? 1 : 0;
   EXPECT_GE(accepted_count, 20);
   EXPECT_LE(accepted_count, 40);
+  expect_all_lines();
+}
+
+TEST_F(LogQueueTest, KnownBugDropsLinesBeyondTheBacklogsLimit) {
+  LogQueue queue(write_end.get(), backlog_directory,
+                 {.file_line_count = 10, .max_memory_line_count = 20, .max_backlog_bytes = 0});
+  int dropped_count = 0;
+  for (int index = 0; index < 100; ++index) dropped_count += queue_next_line(queue) ? 0 : 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
   expect_all_lines();
 }
 
