@@ -1,11 +1,11 @@
-# A client that takes over misses the close
+# A client that took over missed the close
 
-**Found by.** Independent test of the C API, in 3 of 3 runs
-
-**How it showed.** A client that took over just before the desktop closed was still `CONNECTING` 12 s later.
-
-**Cause,** from reading the code. The replaced client's `ClientEnd` stops the desktop's search for a client.
-
-**Fix.** None has been tried.
-
-**Test.** None yet.
+- **Found by:** an independent test of the C API, in 3 of 3 runs.
+- **Symptom:** A client that took over just before the desktop closed was still `CONNECTING` 12 s later.
+- **Cause:** The replaced client's `ClientEnd` stopped the desktop's search, and a gateway names a client to the desktop only once
+  its path is validated.
+- **Fix:** A gateway that replaces a client sends `ClientAdmitted` to the desktop, whose close waits for that client.
+- **Cost:** A close takes up to 3 s more if the new client dies. The fault remains if the gateway or the desktop runs 0.2.0.
+- **Test:** `CloseAfterTakeoverTest`.
+- **Rejected:** The client's key share as the signal, because it arrives a round trip after the replacement. Closing the standbys as
+  `session_closed`, because their client may belong to a later desktop.

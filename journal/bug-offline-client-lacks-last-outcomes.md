@@ -19,4 +19,4 @@
 | A client missed the close of a desktop that it never met. | That desktop did not search, and the client ignored its `FinalOutcomes`. | It searches for the client in its state file, and the message carries its start time. | Such a close takes up to 3 s more. | `ClientGetsTheCloseOfDesktopThatItNeverMet` |
 | A client closed just after its desktop had reopened. | The first gateway without the new desktop sent the old one's close. | The client first searches for 2 s. | It closes 2 s later. | `ClientThatReturnsJustAfterItsDesktopHasReopenedStaysOpen` |
 
-A desktop that closes during its client's outage reports the last few shown frames as `session_closed`, since their confirmation was lost.
+A desktop that closes during its client's outage [reports the last few shown frames as lost](bug-close-in-outage-reports-shown-frames.md).

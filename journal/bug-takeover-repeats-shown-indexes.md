@@ -1,11 +1,10 @@
-# A successor desktop repeats shown indexes
+# A successor desktop repeated shown indexes
 
-**Found by.** Independent test of the C API, in 3 of 3 runs
-
-**How it showed.** A successor desktop with the state file repeated indexes that had been shown, when its first client was new.
-
-**Cause,** from reading the code. `FrameSender::start_epoch` never raises `next_index_` to the predecessor's position.
-
-**Fix.** None has been tried.
-
-**Test.** None yet.
+- **Found by:** an independent test of the C API, in 3 of 3 runs.
+- **Symptom:** A successor desktop with the state file repeated indexes that had been shown, when its first client was new. If the
+  predecessor was offline, its last frames had no outcome or the successor's.
+- **Cause:** The successor read its running predecessor's position at its activation, but only a client's report raised its index.
+- **Fix:** It adopts that position, with its idle ticks and its client.
+- **Cost:** None. Windows cannot read a predecessor's file, so the fault remains there.
+- **Test:** `FrameOutcomesTest.SuccessorContinuesAfterItsRunningPredecessorIfItsFirstClientIsNew` and
+  `SuccessorReportsTheFramesAndIdleTicksOfItsOfflinePredecessor`.

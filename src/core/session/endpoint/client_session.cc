@@ -121,6 +121,11 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
       reset_peer_state(now);
       cursor_index_.reset();
     }
+    // A predecessor's delayed state may have displaced this one before the activation.
+    if (const std::optional<DesktopState> state = primary_->get_desktop_state();
+        state && state->instance_id == sender_id) {
+      handle_desktop_state(*primary_, *state, now);
+    }
     report_state(SessionState::active, "", now);
     for (PooledBuffer& body : std::exchange(unopened_frames_, {})) handle_frame_body(*primary_, std::move(body), now);
   }
@@ -258,7 +263,8 @@ class ClientStateMachine final : public SessionBase<ClientSession, ClientSideCon
   }
 
   void handle_desktop_state(ClientSideConnection& connection, const DesktopState& state, Timestamp now) {
-    if (!search_.handle_desktop_state(state, now)) return;
+    connection.set_desktop_state(state);
+    if (!search_.handle_desktop_state(state, epoch_, now)) return;
     adopt_input_stream(state.instance_id, state.input_stream_id, now);
     if (epoch_ > 0 && !has_working_primary())
       send_heartbeat(connection, now);  // A restarted desktop awaits the report.

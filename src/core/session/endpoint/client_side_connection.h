@@ -69,6 +69,9 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   [[nodiscard]] std::optional<std::uint64_t> get_desktop_id() const { return desktop_id_; }
   void set_desktop_start(const std::optional<DesktopStartTimes>& start) { desktop_start_ = start; }
   [[nodiscard]] const std::optional<DesktopStartTimes>& get_desktop_start() const { return desktop_start_; }
+  void set_desktop_state(const DesktopState& state) { desktop_state_ = state; }
+  /// Returns the last one from this gateway.
+  [[nodiscard]] std::optional<DesktopState> get_desktop_state() const { return desktop_state_; }
   [[nodiscard]] bool reaches_peer() const { return is_responsive() && is_desktop_attached_; }
   /// Returns whether the desktop should stop using this connection.
   [[nodiscard]] bool has_failed(Timestamp now) const;
@@ -146,6 +149,7 @@ class ClientSideConnection final : public GatewayConnection, private PathReceive
   bool is_desktop_attached_ = false;
   std::optional<std::uint64_t> desktop_id_;
   std::optional<DesktopStartTimes> desktop_start_;
+  std::optional<DesktopState> desktop_state_;
   std::optional<Timestamp> cut_time_;  // The start of a silence after which no echo has shown a desktop.
   std::uint64_t next_cursor_index_ = 0;
   std::optional<Traffic> final_sent_;

@@ -31,9 +31,11 @@ Duration get_min_request_interval(const ClientSideConnection& connection) {
 
 }  // namespace
 
-bool DesktopSearch::handle_desktop_state(const DesktopState& state, Timestamp now) {
+bool DesktopSearch::handle_desktop_state(const DesktopState& state, Epoch client_epoch, Timestamp now) {
   const bool is_same_instance = state.instance_id == desktop_.instance_id;
-  if (is_same_instance ? state.version <= desktop_.version : state.epoch < desktop_.epoch) return false;
+  // A successor continues from `client_epoch`, so it never learns of a later epoch that the client has missed.
+  const Epoch min_epoch = std::min(desktop_.epoch, client_epoch);
+  if (is_same_instance ? state.version <= desktop_.version : state.epoch < min_epoch) return false;
   for (const GatewayId gateway_id : state.candidates) {
     const bool is_new = std::ranges::count(desktop_.candidates, gateway_id) == 0;
     if (is_new) connections_.get_ranking().clear_failures({.gateway_id = gateway_id}, now);

@@ -13,7 +13,7 @@ class DesktopSearch {
       : connections_(connections), has_been_active_(has_been_active) {}
 
   /// Returns false, and changes nothing, if a newer state has already arrived through another gateway.
-  bool handle_desktop_state(const DesktopState& state, Timestamp now);
+  bool handle_desktop_state(const DesktopState& state, Epoch client_epoch, Timestamp now);
   /// Returns whether the echo is newer than every earlier one on `connection`.
   bool handle_echo(ClientSideConnection& connection, const ClientEcho& echo, Timestamp arrival_time, Timestamp now);
   /// Dials and marks the connections that the client needs.

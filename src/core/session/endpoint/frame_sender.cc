@@ -56,6 +56,20 @@ void FrameSender::mark_predecessor_frames() {
   losses_ = std::move(losses);
 }
 
+void FrameSender::adopt_predecessor_position(const FramePositionStore& position) {
+  const FrameIndex end_index = position.get_next_index();
+  if (end_index == 0) return;
+  store_.save_client_id(position.get_client_id());
+  if (end_index <= next_index_) return;
+  last_encoded_index_.reset();
+  next_index_ = std::max(next_index_, end_index - std::min(end_index, FramePositionStore::kHistoryLength));
+  for (; next_index_ < end_index; ++next_index_) {
+    const bool is_skipped = position.is_skipped(next_index_);
+    if (is_skipped) losses_.add_range(next_index_, next_index_ + 1, LossReason::encoder_skipped);
+    store_.save_frame(next_index_, is_skipped);
+  }
+}
+
 FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
   if (std::exchange(has_running_predecessor_, false) && (!undelivered_index_ || is_awaiting_position())) {
     skip_predecessor_indexes();
@@ -87,7 +101,8 @@ FrameIndex FrameSender::submit_frame(const EncodedFrame& frame, Timestamp now) {
 void FrameSender::start_epoch(DesktopSideConnection& connection, Activate activation, Timestamp client_start_time,
                               LossReason interruption_reason) {
   if (take_predecessor_region_) {
-    predecessor_position_.emplace(session_id_, std::exchange(take_predecessor_region_, nullptr)());
+    adopt_predecessor_position(
+        predecessor_position_.emplace(session_id_, std::exchange(take_predecessor_region_, nullptr)()));
     mark_predecessor_frames();
   }
   const AttachedClient& client = connection.get_attachment().value().client;

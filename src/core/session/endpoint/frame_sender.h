@@ -75,6 +75,8 @@ class FrameSender {
   void skip_predecessor_indexes();
   /// Marks those of the skipped indexes as lost that `predecessor_position_` shows to be frames.
   void mark_predecessor_frames();
+  /// Continues after the indexes that a running predecessor has taken since this desktop copied its state file.
+  void adopt_predecessor_position(const FramePositionStore& position);
   /// Returns where the outcomes of a client that has had none begin: at its start, unless a predecessor got further.
   [[nodiscard]] FrameIndex find_first_index(Timestamp client_start_time) const;
   [[nodiscard]] std::optional<LossReason> find_loss_reason(const EncodedFrame& frame,

@@ -87,10 +87,15 @@ struct FinalOutcomes {
   std::optional<WallTime> restart_time;
 };
 
+/// From a gateway that has replaced a client by this one. SessionUpdate names it only once its path is validated.
+struct ClientAdmitted {
+  std::uint64_t instance_id = 0;
+};
+
 // An end ignores an alternative that it does not know.
 using DesktopToClient =
     std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate, GrantAnswer, FinalOutcomes>;
 using ClientToDesktop =
-    std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced>;
+    std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced, ClientAdmitted>;
 
 }  // namespace vuora

@@ -1,5 +1,6 @@
 #include "core/session/gateway/session_peers.h"
 
+#include "core/session/endpoint/peer_messages.h"
 #include "core/session/gateway/policy_version.h"
 #include "core/session/gateway/video_flow.h"
 
@@ -111,6 +112,10 @@ bool SessionPeers::replace_peer(SessionPeer& current, SessionPeer& peer, Timesta
   } else if (peer.stream.get_hello_age() < current.stream.get_hello_age()) {
     close_peer(peer, reason, now);  // TCP has retransmitted the Hello of a stream that the instance abandoned.
     return false;
+  }
+  if (reason == CloseReason::replaced && &current == client_ && desktop_ != nullptr) {
+    const ClientToDesktop admission = ClientAdmitted{peer.stream.get_instance_id()};
+    desktop_->stream.send_common_message(PeerMessage{PeerChannel::reliable, Encoder().encode_message(admission)});
   }
   close_peer(current, reason, now);
   return true;

@@ -52,6 +52,14 @@ class FrameOutcomesTest : public testing::Test {
     is_faulty = false;
   }
 
+  /// Starts an outage of the client's link at a time when the desktop knows of every shown frame.
+  void cut_client_after_its_confirmation() {
+    get_desktop().frame_sizes.clear();
+    fleet_.run_for(500ms);
+    get_client().is_link_down = true;
+    get_desktop().frame_sizes = frame_sizes_;
+  }
+
   /// Closes both ends, and checks their reports and the ledger against each other.
   void finish_session() {
     get_desktop().session->close_session(fleet_.get_time());
@@ -140,7 +148,7 @@ class FrameOutcomesTest : public testing::Test {
   std::set<FrameIndex> reported_indexes_;                     // Those of a client that was not killed.
   std::set<FrameIndex> submitted_indexes_;
   ClientRecord totals_;
-  const FleetClient* late_client_ = nullptr;  // It returned too late to report anything to the desktop.
+  const FleetClient* late_client_ = nullptr;  // It returned after its replacement, and could report nothing.
   bool has_overlapping_faults_ = false;       // A second fault may keep the client's reason from the desktop.
 };
 
@@ -242,6 +250,34 @@ TEST_F(FrameOutcomesTest, DesktopThatAwaitsItsGrantBesideRunningPredecessorSkips
 
   EXPECT_THAT(get_client().loss_reasons, Not(Contains(testing::Pair(testing::_, LossReason::encoder_skipped))));
   EXPECT_FALSE(get_desktop().submitted_sizes.empty());
+}
+
+TEST_F(FrameOutcomesTest, SuccessorContinuesAfterItsRunningPredecessorIfItsFirstClientIsNew) {
+  frame_sizes_ = {1'000, 0};
+  start_session();
+  FleetDesktop& predecessor = get_desktop();
+  run_fault(start_desktop().is_paused, 500ms);
+  predecessor.frame_sizes.clear();
+  get_client().session->close_session(fleet_.get_time());
+  fleet_.run_for(2s);
+  fleet_.start_client();
+  fleet_.run_for(2s);
+  finish_session();
+
+  EXPECT_EQ(get_desktop().submitted_sizes.begin()->first, predecessor.session->get_next_frame_index());
+}
+
+TEST_F(FrameOutcomesTest, SuccessorReportsTheFramesAndIdleTicksOfItsOfflinePredecessor) {
+  frame_sizes_ = {1'000, 0};
+  start_session();
+  FleetDesktop& predecessor = get_desktop();
+  predecessor.is_link_down = true;
+  run_fault(start_desktop().is_paused, 500ms);
+  predecessor.kill_process();
+  fleet_.run_for(3s);
+  finish_session();
+
+  EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
 }
 
 TEST_F(FrameOutcomesTest, LastFrameOfRunningPredecessorIsNoIdleTick) {
@@ -520,16 +556,27 @@ TEST_F(FrameOutcomesTest, ClientThatReturnsJustAfterItsDesktopHasReopenedStaysOp
 
 TEST_F(FrameOutcomesTest, ClientThatClosesWhileItAwaitsAReopenedDesktopGetsEveryOutcome) {
   start_session();
-  get_client().is_link_down = true;
+  cut_client_after_its_confirmation();
   fleet_.run_for(12s);
   get_desktop().session->close_session(fleet_.get_time());
   run_fault(get_client().is_link_down, 5s);
   fleet_.run_for(1s);
   get_client().session->close_session(fleet_.get_time());
-  late_client_ = &get_client();
   finish_session();
 
   EXPECT_EQ(outcomes_.size(), submitted_indexes_.size());
+}
+
+// The desktop sees the same whether the outage lost a frame or only its confirmation.
+TEST_F(FrameOutcomesTest, KnownBugDesktopThatClosesDuringOutageOfItsClientReportsShownFramesAsLost) {
+  start_session();
+  get_client().is_link_down = true;
+  const FrameIndex last_shown_index = get_client().loss_reasons.rbegin()->first;
+  ASSERT_EQ(get_client().loss_reasons.rbegin()->second, std::nullopt);
+  get_desktop().session->close_session(fleet_.get_time());
+  fleet_.run_for(10s);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_desktop().loss_reasons.contains(last_shown_index)), "last_shown_index");
 }
 
 /// The parameter is the number of seconds from the desktop's close to the client's return.
@@ -537,11 +584,10 @@ class ClientReturnTest : public FrameOutcomesTest, public testing::WithParamInte
 
 TEST_P(ClientReturnTest, ClientGetsEveryOutcomeAndTheClose) {
   start_session();
-  get_client().is_link_down = true;
+  cut_client_after_its_confirmation();
   fleet_.run_for(1s);
   get_desktop().session->close_session(fleet_.get_time());
   run_fault(get_client().is_link_down, GetParam() * 1s);
-  if (get_desktop().session->is_closed()) late_client_ = &get_client();
   fleet_.run_for(6s);
 
   EXPECT_TRUE(get_client().session->is_closed());

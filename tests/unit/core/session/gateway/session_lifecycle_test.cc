@@ -199,6 +199,61 @@ TEST_F(SessionLifecycleTest, AppliesInputAfterLongOutageWhileTheStreamIsStillSta
   EXPECT_THAT(desktop_.inputs, ElementsAre("reset", "first", "second"));
 }
 
+TEST_F(SessionLifecycleTest, AppliesInputIfTheDesktopRestartsBeforeItActivatesANewClient) {
+  leave_best_ranked_gateway();
+  client_.kill_process();
+  FleetClient& client = fleet_.start_client();
+  while (desktop_.session->get_statistics().epoch < 3) fleet_.run_for(1ms);
+  desktop_.kill_process();
+  // The activation's echo is lost, so the client has the desktop's state and no epoch.
+  for (const GatewayId gateway_id : {0U, 1U}) {
+    fleet_.get_gateway(gateway_id).filter_packet = [this, end_time = fleet_.get_time() + 200ms](TestPacket& packet) {
+      return !packet.is_datagram || fleet_.get_time() > end_time;
+    };
+  }
+  fleet_.run_for(1s);
+  ASSERT_EQ(client.session->get_statistics().epoch, 0);
+  const FleetDesktop& desktop = fleet_.start_desktop();
+  fleet_.run_for(3s);
+  ASSERT_TRUE(client.session->send_input(view_as_bytes("key"), fleet_.get_time()));
+  fleet_.run_for(1s);
+
+  EXPECT_EQ(client.last_event.state, SessionState::active);
+  EXPECT_THAT(desktop.inputs, ElementsAre("key"));
+}
+
+/// The parameter is the number of milliseconds from the old client's replacement to the desktop's close.
+class CloseAfterTakeoverTest : public SessionLifecycleTest, public testing::WithParamInterface<int> {
+ protected:
+  FleetClient& replace_client() {
+    fleet_.client_delay = 100ms;
+    FleetClient& client = fleet_.start_client();
+    while (!client_.session->is_closing()) fleet_.run_for(1ms);
+    fleet_.run_for(GetParam() * 1ms);
+    return client;
+  }
+};
+
+TEST_P(CloseAfterTakeoverTest, NewClientGetsTheClose) {
+  const FleetClient& client = replace_client();
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(4s);
+
+  EXPECT_EQ(describe_state(client_.last_event), "closed replaced");
+  EXPECT_EQ(describe_state(client.last_event), "closed session_closed");
+  EXPECT_TRUE(desktop_.session->is_closed());
+}
+
+TEST_P(CloseAfterTakeoverTest, DesktopClosesIfTheNewClientDies) {
+  replace_client().kill_process();
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(5s);
+
+  EXPECT_TRUE(desktop_.session->is_closed());
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, CloseAfterTakeoverTest, testing::Values(0, 150, 300, 600));
+
 TEST_F(SessionLifecycleTest, KeyframeInTransitDoesNotAnswerRequest) {
   fleet_.client_delay = 10ms;
   const FleetClient& client = fleet_.start_client();
