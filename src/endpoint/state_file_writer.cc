@@ -30,6 +30,18 @@ struct PredecessorCopy {
   MappedRegion region;
 };
 
+/// Undoes the takeover of an instance that no gateway has admitted, if its predecessor has continued since. Returns the
+/// name that the predecessor's file had meanwhile.
+std::filesystem::path restore_held_file(const std::filesystem::path& path) {
+  std::filesystem::path held_path = get_held_file_path(path);
+  std::error_code ignored_error;  // A missing file has the lowest time.
+  if (last_write_time(held_path, ignored_error) > last_write_time(path, ignored_error)) {
+    rename(held_path, path, ignored_error);
+  }
+  remove(held_path, ignored_error);
+  return held_path;
+}
+
 }  // namespace
 
 struct StateFileWriter::State {
@@ -74,7 +86,7 @@ struct StateFileWriter::State {
 
 StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId session_id,
                                  const FileAccessFactory& access_file)
-    : state_(std::make_shared<State>()), predecessor_marker_(path, session_id) {
+    : state_(std::make_shared<State>()), held_path_(restore_held_file(path)), predecessor_marker_(path, session_id) {
   const StateBackup inherited_backup(path);
   // Until the file has been read, `snapshot` is empty, and a failure must leave the file in place.
   MappedRegion mapping = take_over_file(
@@ -172,6 +184,10 @@ void StateFileWriter::flush_changes() {
   if (state_->has_flush_timed_out) state_->backup.write_bytes(state_->snapshot);
   state_->flush_end_time = get_monotonic_time();
   state_->flush_budget = std::max(timeout - (state_->flush_end_time - start_time), Duration{});
+}
+
+void StateFileWriter::confirm_takeover() {
+  if (was_file_held() && !held_path_.empty()) schedule_removal(std::exchange(held_path_, {}));
 }
 
 void StateFileWriter::schedule_removal(const std::filesystem::path& path) { state_->adopted_paths.push_back(path); }

@@ -34,6 +34,8 @@ class StateFileWriter {
   [[nodiscard]] std::function<MappedRegion()> watch_predecessor(SessionId session_id, Timestamp start_time) const;
   /// Returns whether a desktop that started after `start_time` has taken over the file and the session.
   [[nodiscard]] bool is_replaced(Timestamp start_time) const { return own_marker_.read_start_time() > start_time; }
+  /// Call when a gateway admits this instance. Until then, a restart returns to the file of a running predecessor.
+  void confirm_takeover();
   /// Starts a write if the region has changed. Call it from the thread that changes the region. It never blocks.
   void save_changes();
   /// As save_changes, and waits until a crash of the process would lose no change. It waits at most 50 ms for one
@@ -46,6 +48,7 @@ class StateFileWriter {
   struct State;
   std::shared_ptr<State> state_;
   HeldFileReader held_file_;
+  std::filesystem::path held_path_;  // Until confirm_takeover.
   ReplacementMarker predecessor_marker_;
   ReplacementMarker own_marker_ = predecessor_marker_;  // They differ only if was_file_held.
 };

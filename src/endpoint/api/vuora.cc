@@ -127,6 +127,7 @@ EndpointConfig convert_config(vuora_session& session, const vuora_session_config
   if (role == Role::desktop && file.was_file_held()) {
     result.take_predecessor_region = file.watch_predecessor(result.token.claims.session_id, session.start_time);
   }
+  result.handle_admission = [&file] { file.confirm_takeover(); };
   record_fleet_checksums(result);
   if (config.state_file == nullptr) {
     adopt_other_state_files(state_path, result, std::bind_front(&StateFileWriter::schedule_removal, &file));

@@ -72,6 +72,11 @@ using MappedRegion = std::shared_ptr<std::uint8_t>;
 /// Reads from offset 0 of the file that another mapping has kept. Leaves `bytes` unchanged on failure, and on Windows.
 using HeldFileReader = std::function<void(MutableByteView bytes)>;
 
+/// Returns the second name that take_over_file gives to the held file when it sets `*held_file`, except on Windows.
+[[nodiscard]] inline std::filesystem::path get_held_file_path(const std::filesystem::path& path) {
+  return absolute(path).replace_extension("held") += path.extension();
+}
+
 /// Maps `path` for writing, shared. A missing or empty file gets `size` zero bytes. If another mapping holds the file,
 /// that one keeps it, and `path` becomes a copy. When the result is released, the file is removed if `is_disposable`
 /// returns true and no later call has taken it over. `*held_file`, unless null, is set if a copy was made.

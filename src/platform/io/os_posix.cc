@@ -120,6 +120,8 @@ MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
     const auto file =
         std::make_shared<FileDescriptor>(open_file(path, O_RDONLY | O_NOFOLLOW, "cannot read " + path.string()));
     *held_file = [file](MutableByteView bytes) { std::ignore = ::pread(file->get(), bytes.data(), bytes.size(), 0); };
+    std::error_code ignored_error;
+    create_hard_link(path, get_held_file_path(path), ignored_error);
   }
   for (; !region; region = map_file(path, size)) write_file_atomically(path, read_file(path));
   return {region.get(), [region, is_disposable = std::move(is_disposable), own_path = absolute(path),

@@ -195,6 +195,30 @@ TEST_F(StateFileTest, WriterKnowsWhetherAnotherInstanceHoldsTheFile) {
   EXPECT_TRUE(StateFileWriter(path_, kOwnSessionId).was_file_held());
 }
 
+TEST_F(StateFileTest, RestartContinuesFromTheInstanceThatWasAdmittedLast) {
+  for (const bool is_successor_admitted : {false, true}) {
+    const std::filesystem::path path = directory_.get_path() / std::to_string(static_cast<int>(is_successor_admitted));
+    const auto save_position = [&](StateFileWriter& writer, FrameIndex index, const std::filesystem::path& own_path) {
+      FramePositionStore(kOwnSessionId, writer.get_region()).save_frame(index, false);
+      writer.save_changes();
+      return wait_until(
+          [&] { return read_file(own_path) == view_as_text({writer.get_region().get(), RecordStore::kRegionSize}); });
+    };
+    StateFileWriter predecessor(path, kOwnSessionId);
+    const std::filesystem::path predecessor_path = path.string() + "-link";
+    create_hard_link(path, predecessor_path);
+    StateFileWriter successor(path, kOwnSessionId);
+    if (is_successor_admitted) successor.confirm_takeover();
+    ASSERT_TRUE(save_position(successor, 600, path));
+    ASSERT_TRUE(wait_until([&] { return !is_successor_admitted || hard_link_count(predecessor_path) == 1; }));
+    last_write_time(path, last_write_time(path) - 1s);
+    ASSERT_TRUE(save_position(predecessor, 100, predecessor_path));
+
+    EXPECT_EQ(FramePositionStore(kOwnSessionId, StateFileWriter(path, kOwnSessionId).get_region()).get_next_index(),
+              is_successor_admitted ? 601 : 101);
+  }
+}
+
 TEST_F(StateFileTest, SuccessorReadsFramesThatItsPredecessorSavesAfterTheTakeover) {
   std::optional<StateFileWriter> predecessor(std::in_place, path_, kOwnSessionId);
   const StateFileWriter successor(path_, kOwnSessionId);

@@ -29,6 +29,8 @@ struct EndpointConfig {
   std::function<std::vector<EndpointRecord>(const std::vector<std::string>&)> handle_fleet_names = [](const auto&) {
     return std::vector<EndpointRecord>{};
   };
+  /// Called with each Welcome.
+  std::function<void()> handle_admission = [] {};
   /// The same at both ends, and unknown to the gateways. Without one, an active gateway could pose as the other end.
   ByteVector broker_secret;
   /// Returns the sum of a time daemon's corrections to the clock that supplies `now`. See UnslewedClock.

@@ -75,6 +75,9 @@ class GatewayConnection {
   [[nodiscard]] Duration get_handshake_duration() const { return hello_time_ - parameters_.dial_time; }
   /// Returns true once, when the connection's first Hello is due.
   [[nodiscard]] bool poll_hello(Timestamp now);
+  [[nodiscard]] bool has_sent_hello_since(const GatewayConnection& other) const {
+    return has_sent_hello_ && hello_time_ >= other.hello_time_;
+  }
   void handle_welcome(const Welcome& welcome, Timestamp now);
   /// Returns whether the echo is newer than every earlier one.
   bool handle_echo(const ClockOffset::Sample& sample, Timestamp now);

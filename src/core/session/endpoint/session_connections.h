@@ -136,6 +136,7 @@ class SessionConnections : public Interface {
         state_(observer),
         connections_(config, io, token_.get_token()),
         handle_fleet_names_(config.handle_fleet_names),
+        handle_admission_(config.handle_admission),
         handovers_(config.token.claims.session_id, config.record_region) {
     if (config.gateways.empty() && config.seed_addresses.empty()) {
       throw InputError("a session needs at least one gateway address");
@@ -294,15 +295,19 @@ class SessionConnections : public Interface {
       return;
     }
     connection.handle_welcome(welcome, now);
+    handle_admission_();
     connections_.record_answer(connection, now);
     if (handover_deadline_) {
       connection.restrict_to_handovers();
       return;
     }
-    // A seed address may name the same gateway, where a second Hello would replace this connection.
+    // A seed address may name the same gateway, where a second Hello would replace this connection. One that has
+    // been sent does so in any case, and its connection must stay.
     for (Connection& other : connections_) {
       const GatewayId other_id = other.get_parameters().target.gateway_id.value_or(welcome.gateway_id);
-      if (&other != &connection && other_id == welcome.gateway_id) other.set_finished();
+      if (&other != &connection && other_id == welcome.gateway_id && !other.has_sent_hello_since(connection)) {
+        other.set_finished();
+      }
     }
     if (token_renewal_time_ >= connection.get_parameters().dial_time || token_.is_using_previous_token()) {
       connection.send_common_message(TokenRenewal{format_token(token_.get_latest_token())});
@@ -478,6 +483,7 @@ class SessionConnections : public Interface {
   Connection* primary_ = nullptr;
   Epoch epoch_ = 0;
   decltype(EndpointConfig::handle_fleet_names) handle_fleet_names_;
+  std::function<void()> handle_admission_;
   HandoverQueue handovers_;
 };
 

@@ -1,5 +1,6 @@
 #include "core/session/endpoint/loss_map.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -41,6 +42,15 @@ TEST(LossMapTest, KeepsEveryIndexWhenFull) {
   EXPECT_EQ(losses.list_notices().size(), LossMap::kMaxRangeCount);
   EXPECT_EQ(losses.find_reason(0), LossReason::unknown);
   EXPECT_EQ(losses.find_reason(4'999), LossReason::encoder_skipped);
+}
+
+TEST(LossMapTest, KnownBugForgetsTheOldestReasonsWhenFull) {
+  LossMap losses;
+  for (FrameIndex index = 0; index <= LossMap::kMaxRangeCount; ++index) {
+    losses.add_range(index, index + 1, index % 2 == 0 ? LossReason::no_gateway : LossReason::encoder_skipped);
+  }
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses.find_reason(0), LossReason::no_gateway), "find_reason");
 }
 
 }  // namespace

@@ -464,6 +464,24 @@ TEST(DesktopOrderTest, DesktopIsNeverOlderThanItself) {
   EXPECT_EQ(desktop.last_event.state, SessionState::active);
 }
 
+TEST(DistantEndTest, ClientResumesIfItDialsOneGatewayByItsIdAndByASeedAddress) {
+  for (const char* address : {"0", "00"}) {
+    SCOPED_TRACE(address);
+    TestFleet fleet(1);
+    fleet.client_delay = 100ms;
+    const FleetDesktop& desktop = fleet.start_desktop();
+    fleet.seed_addresses = {address};
+    const FleetClient& client = fleet.start_client();
+    fleet.run_for(4s);
+    const Epoch epoch = desktop.last_event.epoch;
+    fleet.reset_streams(0);
+    fleet.run_for(2s);
+
+    EXPECT_EQ(client.last_event.state, SessionState::active);
+    EXPECT_EQ(client.last_event.epoch, epoch + 1);
+  }
+}
+
 TEST(DistantEndTest, ClosingClientCausesNoMove) {
   TestFleet fleet(3);
   fleet.client_delay = 300ms;

@@ -91,6 +91,7 @@ EndpointConfig TestFleet::create_config(Role role, const FleetEnd& end) const {
                         .start_wall_time = WallTime{24h + get_time().time_since_epoch() + wall_clock_error},
                         .broker_secret = broker_secret,
                         .read_suspended_duration = [&end] { return end.suspended_duration; }};
+  config.seed_addresses = seed_addresses;
   for (GatewayId gateway_id = 0; gateway_id < hosts_.size(); ++gateway_id) {
     config.gateways.push_back({gateway_id, std::to_string(gateway_id), std::to_string(gateway_id)});
   }

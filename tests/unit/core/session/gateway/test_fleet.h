@@ -109,8 +109,9 @@ class TestFleet {
   /// Returns the newest ClientRecord of each connection in any gateway's ledger.
   [[nodiscard]] std::map<ConnectionId, ClientRecord> merge_client_records() const;
 
-  ByteVector broker_secret;     // Of the next end that starts.
-  Duration wall_clock_error{};  // Of the same.
+  std::vector<std::string> seed_addresses;  // Of the next end that starts.
+  ByteVector broker_secret;                 // Of the same.
+  Duration wall_clock_error{};              // Of the same.
   Duration gateway_clock_error{};
   Duration desktop_delay{};  // One way.
   Duration client_delay{};
