@@ -120,7 +120,7 @@ class ArchiveMigration {
   std::optional<CopyProgress> progress_;  // Of the last of `pending_`.
   std::string target_identity_;           // At the last batch.
   Minute start_minute_;
-  std::string left_location_;             // Of the last leave_database that succeeded.
+  std::string left_location_;  // Of the last leave_database that succeeded.
   Timestamp next_marker_time_ = Timestamp::min();
   Timestamp next_poll_time_ = Timestamp::min();  // Of `pending_.copied_archives`.
   mutable std::mutex peer_lister_mutex_;
