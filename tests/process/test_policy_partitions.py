@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import re
+import signal
 import socket
 import time
 from datetime import datetime
@@ -210,11 +211,14 @@ def test_rotation_on_a_corrected_clock_keeps_its_retirement_time_across_a_restar
     assert datetime.fromisoformat(retirement_time).timestamp() < rotation_time + 601
 
 
+CRASH_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a listed member may only be cut off")
+
+
 @pytest.mark.parametrize(
-    "uses_etcd",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="a listed member may only be cut off"))],
+    ("uses_etcd", "signal_number"),
+    [(True, signal.SIGTERM), (False, signal.SIGTERM), pytest.param(False, signal.SIGKILL, marks=CRASH_XFAIL)],
 )
-def test_end_does_not_take_the_time_of_a_stopped_fast_clock(etcd, fleet, uses_etcd):
+def test_end_does_not_take_the_time_of_a_stopped_fast_clock(etcd, fleet, uses_etcd, signal_number):
     settings = {"etcd_endpoints": etcd.urls} if uses_etcd else {}
     host, (origin, _) = start_with_stepped_gateway(fleet, 2, **settings)
     wait_until(lambda: origin.get_member_ids() == host.gateway.get_member_ids() == [0, 1, 2])
@@ -226,7 +230,7 @@ def test_end_does_not_take_the_time_of_a_stopped_fast_clock(etcd, fleet, uses_et
         return datetime.fromisoformat(end["time"]).timestamp() > time.time() + 300
 
     origin.call_api("POST", "/v1/sessions/0/end")  # The replies report the clocks.
-    host.gateway.stop_process()
+    host.gateway.stop_process(signal_number)
     wait_until(lambda: not uses_etcd or (origin.get_member_ids() == [1, 2] and not is_end_postdated()))
     assert not all(is_end_postdated() for _ in range(10))
 

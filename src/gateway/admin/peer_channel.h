@@ -28,6 +28,8 @@ struct PolicyPush {
   std::vector<PolicyEntry> proposed_entries;
   std::vector<PolicyEntry> queried_entries;  // Sent instead of `entries`, for `entry_ages`.
   Duration disk_timeout{};                   // Extends the wait for the peer's disk.
+  /// Sent instead of `entries` by a gateway that takes no more changes, and whose table the peer has.
+  std::optional<GatewayId> stopping_gateway_id;
 };
 
 /// The peer replies with its digests, and with the entries of each bucket whose digest differs.

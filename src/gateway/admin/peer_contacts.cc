@@ -7,6 +7,32 @@ void PeerContacts::record_answer(GatewayId gateway_id, std::optional<WallTime> w
   contacts_[gateway_id] = {now, wall_time};
 }
 
+void PeerContacts::record_stop(GatewayId gateway_id, Timestamp now) {
+  const std::scoped_lock lock(mutex_);
+  stop_times_[gateway_id] = now;
+}
+
+void PeerContacts::clear_stop(GatewayId gateway_id, Timestamp call_time) {
+  const std::scoped_lock lock(mutex_);
+  if (stop_times_.contains(gateway_id) && stop_times_.at(gateway_id) < call_time) stop_times_.erase(gateway_id);
+}
+
+bool PeerContacts::has_stopped(GatewayId gateway_id) const {
+  const std::scoped_lock lock(mutex_);
+  return stop_times_.contains(gateway_id);
+}
+
+bool PeerContacts::have_clocks_reached(WallTime wall_time, Timestamp now) const {
+  const std::scoped_lock lock(mutex_);
+  bool has_clock = false;
+  for (const auto& [id, contact] : contacts_) {
+    if (!contact.wall_time) continue;
+    if (*contact.wall_time + (now - contact.answer_time) < wall_time) return false;
+    has_clock = true;
+  }
+  return has_clock;
+}
+
 void PeerContacts::erase_former_members(const std::set<GatewayId>& member_ids, Timestamp now) {
   const std::scoped_lock lock(mutex_);
   std::erase_if(contacts_, [&](const auto& item) {

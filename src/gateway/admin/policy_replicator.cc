@@ -42,6 +42,8 @@ constexpr std::size_t kMaxEnforcedEntryCount = 64;
 constexpr Duration kRequiredCopyTimeout = 10s;
 /// How long it waits for the archive otherwise, and how long a peer's first push waits for the disk.
 constexpr Duration kOptionalCopyTimeout = 1s;
+/// A clock that is less far ahead postdates a change too little to delay a stop.
+constexpr Duration kMinAnnouncedClockLead = 1s;
 constexpr const char* kArchiveOperationName = "reconciling the policy table with the archive";
 
 Duration compute_upload_interval(const Fleet& fleet) {
@@ -112,7 +114,18 @@ PolicyReplicator::PolicyReplicator(PolicyStore& policy, const Fleet& fleet, bool
 
 PolicyReplicator::~PolicyReplicator() {
   task_.reset();
+  announce_stop();
   std::ignore = disk_task_->wait_for_run(disk_task_->request_run(), kRequiredCopyTimeout);
+}
+
+void PolicyReplicator::announce_stop() {
+  const Timestamp now = get_monotonic_time();
+  if (!is_membership_static_ || contacts_.have_clocks_reached(get_wall_time() - kMinAnnouncedClockLead, now)) return;
+  call_members(fleet_.get_serving_members(), [&](const FleetMember& peer) {
+    if (peer.addresses.gateway_id == fleet_.get_local_id() || get_monotonic_time() > now + kIsolationTimeout) return;
+    reconcile_with_peer(peer);
+    send_request(peer, PolicyPush{.stopping_gateway_id = fleet_.get_local_id()});
+  });
 }
 
 CommitResult PolicyReplicator::commit_entry(PolicyEntry entry) {
@@ -261,9 +274,16 @@ WallTime PolicyReplicator::estimate_min_time(std::span<const FleetMember> answer
     std::ignore = archive_task_->wait_for_run(archive_task_->request_run(), kOptionalCopyTimeout);
   // This change will not be confirmed, and must not override its repetition on another gateway.
   if (!has_reply) return get_wall_time();
-  // A single peer that has stopped and left the fleet does not set the time. reorder_changes covers its return.
-  if (has_quorum(answering_peers) && answering_peers.size() + 1 == fleet_.get_serving_members().size() &&
-      policy_.is_synchronized() && fleet_.get_silent_peer_ids().empty()) {
+  // A single peer that has left the fleet or announced its stop does not set the time. reorder_changes covers its
+  // return.
+  std::vector<FleetMember> missing_peers = fleet_.get_serving_members();
+  std::erase_if(missing_peers, [&](const FleetMember& member) {
+    const GatewayId id = member.addresses.gateway_id;
+    const auto has_id = [id](const FleetMember& peer) { return peer.addresses.gateway_id == id; };
+    return id == fleet_.get_local_id() || contacts_.has_stopped(id) || std::ranges::any_of(answering_peers, has_id);
+  });
+  if (has_quorum(answering_peers) && missing_peers.empty() && policy_.is_synchronized() &&
+      fleet_.get_silent_peer_ids().empty()) {
     return get_wall_time();
   }
   // Even one silent peer may have an unconfirmed change, with the time of any gateway's clock.
@@ -291,7 +311,9 @@ std::vector<PolicyEntry> PolicyReplicator::apply_entries(std::vector<PolicyEntry
 }
 
 PeerReply PolicyReplicator::send_request(const FleetMember& peer, const PeerRequest& request) {
+  const Timestamp call_time = get_monotonic_time();
   PeerReply reply = call_peer(peer, policy_, request);
+  contacts_.clear_stop(peer.addresses.gateway_id, call_time);
   contacts_.record_answer(
       peer.addresses.gateway_id,
       reply.wall_time_ns != 0 ? std::optional(WallTime{Duration{reply.wall_time_ns}}) : std::nullopt,
@@ -302,6 +324,10 @@ PeerReply PolicyReplicator::send_request(const FleetMember& peer, const PeerRequ
 }
 
 PeerReply PolicyReplicator::handle_push(const PolicyPush& push) {
+  if (push.stopping_gateway_id) {
+    contacts_.record_stop(*push.stopping_gateway_id, get_monotonic_time());
+    return {.wall_time_ns = get_wall_time().time_since_epoch().count()};
+  }
   if (!push.proposed_entries.empty()) {
     const bool is_synchronized = policy_.is_synchronized();  // Read before the entries that it vouches for.
     return {.entries = policy_.raise_entries(push.proposed_entries),

@@ -77,6 +77,8 @@ class PolicyReplicator {
   /// Returns the silent peers on other hosts that have left etcd, unless PostgreSQL would have their changes, or an
   /// operator has taken them as gone.
   [[nodiscard]] std::set<GatewayId> list_silent_former_peers() const;
+  /// With a fast clock, gives the peers this gateway's changes, so that theirs need not take its time while it is down.
+  void announce_stop();
   /// Restores the changes that an earlier one with a later time has overridden.
   void reorder_changes();
   /// Calls `peer`, and records the contact.
