@@ -33,8 +33,12 @@ MirrorSender::MirrorSender(const Fleet& fleet, const PolicyStore& policy, SlotRe
         return next_time - get_monotonic_time();
       }) {}
 
-Timestamp MirrorSender::handle_missing_mirror(Timestamp now) {
+void MirrorSender::enable_local_sender() {
   if (local_sender_ && !local_sender_->is_enabled_.exchange(true)) local_sender_->thread_.request_iteration();
+}
+
+Timestamp MirrorSender::handle_missing_mirror(Timestamp now) {
+  enable_local_sender();
   source_.request_full_update();
   return now + kMirrorRetryInterval;
 }
@@ -43,19 +47,38 @@ void MirrorSender::report_interruption() {
   if (std::exchange(update_time_, std::nullopt)) handle_interruption_();
 }
 
+std::vector<FleetMember> MirrorSender::sample_candidates() const {
+  std::vector<FleetMember> candidates = fleet_.sample_peers();
+  std::erase_if(candidates, [this](const FleetMember& peer) {
+    return has_other_host_address(fleet_, peer) != (host_ == MirrorHost::other);
+  });
+  return candidates;
+}
+
+void MirrorSender::replace_removed_mirror() {
+  if (candidates_.empty() || fleet_.get_peer_ids().contains(candidates_.back().addresses.gateway_id)) return;
+  std::vector<FleetMember> candidates = sample_candidates();
+  if (candidates.empty()) {
+    enable_local_sender();
+    return;
+  }
+  candidates_ = std::move(candidates);
+  connection_ = {};
+  source_.request_full_update();
+  report_interruption();
+}
+
 Timestamp MirrorSender::send_update(Timestamp now) {
   if (!is_enabled_) return now + 1h;
   if (update_time_ && now - *update_time_ >= kMaxMirrorUpdateGap) {
     report_interruption();
     source_.request_full_update();
   }
+  replace_removed_mirror();
   std::optional<MirrorUpdate> update;
   if (connection_ || fleet_.get_member_count() > 1) update = source_.create_update(read_slot_entries_(), now);
   if (update && candidates_.empty()) {
-    candidates_ = fleet_.sample_peers();
-    std::erase_if(candidates_, [this](const FleetMember& peer) {
-      return has_other_host_address(fleet_, peer) != (host_ == MirrorHost::other);
-    });
+    candidates_ = sample_candidates();
     if (candidates_.empty()) return handle_missing_mirror(now);
   }
   if (!update) {

@@ -19,8 +19,12 @@ class MirrorSender {
                std::function<void()> handle_interruption, MirrorHost host = MirrorHost::other);
 
  private:
+  void enable_local_sender();
   /// Enables `local_sender_`, and returns when to try the candidates again.
   Timestamp handle_missing_mirror(Timestamp now);
+  [[nodiscard]] std::vector<FleetMember> sample_candidates() const;
+  /// No query reads a gateway that has left the fleet, so it stays the mirror only until there is another candidate.
+  void replace_removed_mirror();
   /// Does nothing unless a mirror has received an update since the last call.
   void report_interruption();
   /// Returns when to call it again.

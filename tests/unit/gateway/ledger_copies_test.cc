@@ -76,6 +76,16 @@ TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAFailedMirror) {
   EXPECT_TRUE(wait_until([&] { return is_interrupted.load(); }));
 }
 
+TEST_F(LedgerCopiesTest, AnotherGatewayReplacesAMirrorThatLeftTheFleet) {
+  const MirrorSender sender(fleet_, *policy_, create_entries, [] {});
+  ASSERT_TRUE(wait_until([&] { return peers_[0].request_count > 1 || peers_[1].request_count > 1; }));
+  const GatewayId mirror_id = peers_[0].request_count > 1 ? 0 : 1;
+  std::vector<FleetMember> members = fleet_.get_members();
+  std::erase_if(members, [&](const FleetMember& member) { return member.addresses.gateway_id == mirror_id; });
+  fleet_.set_members(members);
+  EXPECT_TRUE(wait_until([&] { return peers_[1 - mirror_id].entry_count > 0; }));
+}
+
 TEST_F(LedgerCopiesTest, MirrorUpdateDoesNotWaitForThePreviousReply) {
   std::atomic<bool> delays_replies = false;
   const PeerServer server("127.0.0.1:0", 5, *policy_, [&](const PeerRequest&) {
