@@ -229,7 +229,14 @@ class PeerReader {
         return reply;
       }
     } catch (const PeerReplyError& error) {
-      if (!shares_archive || !is_legacy_entry_limit_error(error)) throw;
+      if (!is_legacy_entry_limit_error(error) || (!shares_archive && request.round != StoreRound::keys)) throw;
+      if (!shares_archive) {
+        StoreReply reply{.entries = read_legacy_range(call_legacy_peer, request.filter, request.max_entry_count),
+                         .has_all_entries = request.filter.minutes == MinuteRange{}};
+        reply.needs_boundaries_round = !reply.has_all_entries;
+        entry_count += reply.entries.size();
+        return reply;
+      }
     }
     return {.entries = read_legacy_log(call_legacy_peer, request.filter), .has_all_entries = true};
   }

@@ -14,6 +14,31 @@ bool is_legacy_entry_limit_error(const std::exception& error) {
   return std::string_view(error.what()).find("entries match") != std::string_view::npos;
 }
 
+std::vector<LedgerEntry> read_legacy_range(const LegacyLedgerCall& call_peer, LedgerFilter filter,
+                                           std::size_t max_entry_count) {
+  std::map<std::pair<ConnectionKey, Minute>, LedgerEntry> merged_entries;
+  for (std::vector ranges{filter.minutes}; !ranges.empty();) {
+    filter.minutes = ranges.back();
+    ranges.pop_back();
+    try {
+      for (const LedgerEntry& entry : call_peer(filter)) {
+        merge_entry(merged_entries.try_emplace({entry.get_key(), entry.get_minute()}, entry).first->second, entry);
+      }
+    } catch (const std::runtime_error& error) {
+      const Minute start = std::max(filter.minutes.start, Minute{});
+      const Minute end = std::min(filter.minutes.end, floor_to_minute(clamp_entry_time(WallTime::max())) + 1min);
+      if (!is_legacy_entry_limit_error(error) || end <= start + 1min) throw;
+      const Minute middle = start + ((end - start) / 2);
+      ranges.insert(ranges.end(), {{middle, filter.minutes.end}, {filter.minutes.start, middle}});
+    }
+    if (merged_entries.size() > max_entry_count) throw EntryLimitError(max_entry_count);
+  }
+  std::vector<LedgerEntry> entries;
+  entries.reserve(merged_entries.size());
+  for (auto& [key, entry] : merged_entries) entries.push_back(std::move(entry));
+  return entries;
+}
+
 std::vector<LedgerEntry> read_legacy_log(const LegacyLedgerCall& call_peer, LedgerFilter filter) {
   // No archived connection matches a range after every entry. The log adds each connection's first and last entry.
   const MinuteRange minutes =
@@ -36,9 +61,9 @@ std::vector<LedgerEntry> read_legacy_log(const LegacyLedgerCall& call_peer, Ledg
 std::vector<LedgerEntry> read_legacy_boundaries(const LegacyLedgerCall& call_peer, const StoreRequest& request) {
   std::vector<LedgerEntry> entries;
   const auto add_entries = [&](const LedgerFilter& filter) {
-    std::ranges::copy_if(call_peer(filter), std::back_inserter(entries), [&](const LedgerEntry& entry) {
-      return std::ranges::binary_search(request.keys, entry.get_key());
-    });
+    std::ranges::copy_if(
+        read_legacy_range(call_peer, filter, request.max_entry_count), std::back_inserter(entries),
+        [&](const LedgerEntry& entry) { return std::ranges::binary_search(request.keys, entry.get_key()); });
     if (entries.size() > request.max_entry_count) throw EntryLimitError(request.max_entry_count);
   };
   const auto [start, end] = request.filter.minutes;

@@ -13,6 +13,11 @@ using LegacyLedgerCall = std::function<std::vector<LedgerEntry>(const LedgerFilt
 
 [[nodiscard]] bool is_legacy_entry_limit_error(const std::exception& error);
 
+/// Returns the entries of `filter`, and halves its time range while the peer refuses it. Throws EntryLimitError beyond
+/// `max_entry_count` entries, and the peer's error if one minute has too many.
+[[nodiscard]] std::vector<LedgerEntry> read_legacy_range(const LegacyLedgerCall& call_peer, LedgerFilter filter,
+                                                         std::size_t max_entry_count);
+
 /// Returns what the peer's log adds to an archive that it shares with the caller.
 [[nodiscard]] std::vector<LedgerEntry> read_legacy_log(const LegacyLedgerCall& call_peer, LedgerFilter filter);
 

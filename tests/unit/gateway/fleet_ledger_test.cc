@@ -32,6 +32,7 @@ class StoredFleet {
     bool is_reachable = true;
     bool is_legacy = false;
     std::string reply_error;
+    std::function<PeerReply(const LedgerRequest&)> answer_request;  // Optional. Replaces its stores.
   };
 
   static constexpr GatewayId kHostCount = 3;
@@ -73,6 +74,7 @@ class StoredFleet {
       const Host& host = hosts_[peer.addresses.gateway_id];
       if (!host.is_reachable) throw std::runtime_error("unreachable");
       if (!host.reply_error.empty()) throw PeerReplyError(host.reply_error);
+      if (host.answer_request) return host.answer_request(request);
       if (host.is_legacy) request.round.reset();
       try {
         return transfer_message(answer_ledger_request(host.sources, "", transfer_message(request),
@@ -264,16 +266,60 @@ TEST(FleetLedgerTest, EntriesAfterTheRangeDoNotCountTowardTheLimit) {
   }
 }
 
-// A peer of release 0.2.0 returns every entry within some minutes of the range's boundaries.
-TEST(FleetLedgerTest, KnownBugLegacyEntriesNearTheRangeCountTowardTheLimit) {
+/// Selects archived entries as SqlArchive::visit_histories of release 0.2.0 does, and refuses more than 5.
+PeerReply answer_as_release_0_2(const LedgerContents& contents, const LedgerRequest& request) {
+  const MinuteRange range{Minute{std::chrono::minutes{request.start_minute}},
+                          Minute{std::chrono::minutes{request.end_minute}}};
+  PeerReply reply;
+  for (const auto& [key, history] : contents) {
+    const auto& entries = history.get_entries();
+    if (request.session_id.value_or(key.first) != key.first || entries.rbegin()->first < range.start ||
+        entries.begin()->first >= range.end)
+      continue;
+    for (auto position = entries.begin(); std::next(position) != entries.end(); ++position) {
+      const auto is_within = [&](Minute first, Minute last) {
+        return std::next(position)->first >= first && position->first <= last;
+      };
+      if (request.needs_every_minute
+              ? is_within(range.start, range.end)
+              : !history.is_within(range) && (is_within(range.start, range.start) || is_within(range.end, range.end)))
+        reply.ledger_entries.push_back(position->second);
+    }
+    reply.ledger_entries.push_back(entries.rbegin()->second);
+  }
+  if (reply.ledger_entries.size() > 5) throw PeerReplyError("more than 5 of its entries match; add a filter");
+  return reply;
+}
+
+TEST(FleetLedgerTest, RangeThatALegacyPeerRefusesIsReadInParts) {
   StoredFleet fleet({0, 1, 2});
-  fleet.get_host(1).is_legacy = true;
-  fleet.write_log(1, make_steady_entries(20), true);
-  fleet.legacy_entry_limit = 5;
-  const auto run_query = [&] {
-    std::ignore = fleet.run_query(0, {.minutes = {kFirstMinute, kFirstMinute + 1min}}, {}, 5);
-  };
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(run_query()), "throws");
+  LedgerContents contents;
+  for (const LedgerEntry& entry : make_steady_entries(20)) contents[entry.get_key()].add_entry(entry);
+  fleet.get_host(1).answer_request = std::bind_front(answer_as_release_0_2, std::cref(contents));
+  EXPECT_EQ(fleet.run_query(0, {.minutes = {kFirstMinute, kFirstMinute + 1min}}, {}, 5)[{}].sent, make_traffic(1));
+
+  for (SessionId id = 100; id < 120; ++id) {
+    const LedgerEntry entry =
+        make_entry(make_closed_record(1, {.session_id = id}), RecordOrigin::final, kFirstMinute + (id * 1min));
+    contents[entry.get_key()].add_entry(entry);
+  }
+  for (const MinuteRange minutes : {MinuteRange{}, MinuteRange{kFirstMinute + 3min, kFirstMinute + 110min}}) {
+    EXPECT_TRUE(fleet.run_query(0, {.minutes = minutes}) == sum_model_minutes(contents, {.minutes = minutes}, false));
+    EXPECT_TRUE(fleet.run_query(0, {.minutes = minutes}, {GroupColumn::minute}) ==
+                sum_model_minutes(contents, {.minutes = minutes}, true));
+  }
+}
+
+// Release 0.2.0 has no filter that divides the connections of one minute.
+TEST(FleetLedgerTest, KnownBugMinuteWithTooManyEntriesOnALegacyPeerIsRefused) {
+  StoredFleet fleet({0, 1, 2});
+  LedgerContents contents;
+  for (SessionId id = 0; id < 6; ++id) {
+    const LedgerEntry entry = make_entry(make_closed_record(1, {.session_id = id}), RecordOrigin::final);
+    contents[entry.get_key()].add_entry(entry);
+  }
+  fleet.get_host(1).answer_request = std::bind_front(answer_as_release_0_2, std::cref(contents));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(std::ignore = fleet.query_sent(0)), "throws");
 }
 
 // Each store has long runs of entries, of which it omits those that only the other stores' entries make relevant.
