@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kMaxFullHistoriesPerStatement = 16;
 constexpr std::chrono::minutes kMaxProgressClockLead{2};
 constexpr const char* kDamagedMinuteMessage = "archive: a record's minute is damaged";
+constexpr const char* kHiddenRowMessage = "archive: a damaged key or index hides a connection from the filter";
 constexpr std::string_view kConnectionColumns = "last_minute, gateway_record, client_record, account, first_minute";
 
 ConnectionKey decode_connection_key(const SqlRow& row, int column) {
@@ -20,6 +21,57 @@ ConnectionKey decode_connection_key(const SqlRow& row, int column) {
 }
 
 LedgerEntry decode_connection(const SqlRow& row) { return decode_entry(row, view_as_text(row.get_bytes(3))); }
+
+struct SqlCondition {
+  std::string text = "TRUE";
+  SqlValues parameters;
+
+  template <typename Value>
+  void add_term(std::string_view term, const Value& value) {
+    text.append(" AND ").append(term);
+    parameters.push_back(encode_column(value));
+  }
+};
+
+SqlCondition create_connection_condition(const LedgerFilter& filter) {
+  SqlCondition condition;
+  if (filter.session_id) condition.add_term("session_id = ?", *filter.session_id);
+  if (filter.account) condition.add_term("account = ?", *filter.account);
+  if (filter.gateway_id) condition.add_term("gateway_id = ?", *filter.gateway_id);
+  if (filter.minutes.start != Minute::min()) condition.add_term("last_minute >= ?", filter.minutes.start);
+  if (filter.minutes.end != Minute::max()) condition.add_term("first_minute < ?", filter.minutes.end);
+  return condition;
+}
+
+/// Returns another table than `ledger_connections`, and a condition that selects about the keys of `filter` from it.
+/// Returns nothing if the filter hides no row, or that table is unavailable.
+std::optional<std::pair<std::string_view, SqlCondition>> select_redundant_table(SqlConnection& connection,
+                                                                                const LedgerFilter& filter,
+                                                                                ArchiveSchema schema) {
+  if (schema == ArchiveSchema::absent) return std::nullopt;
+  SqlCondition condition;
+  if (filter.session_id) {
+    condition.add_term("session_id = ?", *filter.session_id);
+    if (filter.minutes.start != Minute::min()) condition.add_term("minute >= ?", filter.minutes.start);
+    return std::pair("ledger_minutes", condition);
+  }
+  const auto [start, end] = filter.minutes;
+  if (start != Minute::min()) condition.add_term("day_start_minute >= ?", floor_to_day(start));
+  if (end != Minute::max()) condition.add_term("day_start_minute < ?", end);
+  if (filter.account) {
+    bool is_readable = false;
+    if (schema == ArchiveSchema::current) {
+      connection.execute_statement(std::string(connection.get_dialect().can_read_accounts), {},
+                                   [&](const SqlRow& row) { is_readable = row.get_integer(0) != 0; });
+    }
+    if (!is_readable) return std::nullopt;
+    condition.add_term("account = ?", *filter.account);
+    return std::pair("ledger_accounts", condition);
+  }
+  if (filter.gateway_id) condition.add_term("uploader_id = ?", *filter.gateway_id);
+  if (condition.parameters.empty()) return std::nullopt;
+  return std::pair("ledger_uploads", condition);
+}
 
 std::vector<ConnectionKey> list_first_keys(const LedgerContents& contents, std::size_t max_count = SIZE_MAX) {
   std::vector<ConnectionKey> keys;
@@ -65,22 +117,45 @@ bool ArchiveReader::covers_gateway(GatewayId gateway_id, MinuteRange minutes, st
 void ArchiveReader::select_matching_rows(std::string_view columns, const LedgerFilter& filter,
                                          ConnectionPartition partition, const SqlRowVisitor& visit_row) {
   if (schema_ == ArchiveSchema::absent) return;
-  std::string conditions = "TRUE";
-  SqlValues parameters;
-  const auto add_condition = [&](std::string_view condition, const auto& value) {
-    conditions.append(" AND ").append(condition);
-    parameters.push_back(encode_column(value));
-  };
-  if (partition.count > 1) add_condition(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
-  if (filter.session_id) add_condition("session_id = ?", *filter.session_id);
-  if (filter.account) add_condition("account = ?", *filter.account);
-  if (filter.gateway_id) add_condition("gateway_id = ?", *filter.gateway_id);
-  if (filter.minutes.start != Minute::min()) add_condition("last_minute >= ?", filter.minutes.start);
-  if (filter.minutes.end != Minute::max()) add_condition("first_minute < ?", filter.minutes.end);
+  SqlCondition condition = create_connection_condition(filter);
+  if (partition.count > 1)
+    condition.add_term(fmt::format("(connection_id & {}) = ?", partition.count - 1), partition.index);
   connection_->execute_statement(
       fmt::format("SELECT {} FROM ledger_connections WHERE {}", columns,
-                  fmt::format(fmt::runtime(connection_->get_dialect().match_connections), conditions)),
-      parameters, visit_row);
+                  fmt::format(fmt::runtime(connection_->get_dialect().match_connections), condition.text)),
+      condition.parameters, visit_row);
+}
+
+void ArchiveReader::verify_filter(const LedgerFilter& filter) {
+  const auto redundant_table = select_redundant_table(*connection_, filter, schema_);
+  if (!redundant_table) return;
+  const SqlCondition condition = create_connection_condition(filter);
+  SqlValues parameters = redundant_table->second.parameters;
+  parameters.insert(parameters.end(), condition.parameters.begin(), condition.parameters.end());
+  std::vector<ConnectionKey> keys_outside_range;
+  const auto verify_row = [&](const SqlRow& row) {
+    if (row.get_integer(7) == 0) throw ArchiveError(kHiddenRowMessage);
+    const LedgerEntry entry = decode_connection(row);
+    if (entry.get_key() != decode_connection_key(row, 5)) throw ArchiveError(kHiddenRowMessage);
+    // The filter's column can have an earlier claim of the client.
+    if (!filter.matches_connection(entry) || (!entry.gateway && filter.gateway_id)) return;
+    if (decode_minute(row, 0) >= filter.minutes.start && decode_minute(row, 4) < filter.minutes.end)
+      throw ArchiveError(kHiddenRowMessage);
+    keys_outside_range.push_back(entry.get_key());
+  };
+  // A key that has neither a row nor minutes has expired.
+  connection_->execute_statement(
+      fmt::format(R"(SELECT COALESCE(last_minute, 0), COALESCE(gateway_record, ''), COALESCE(client_record, ''),
+                            COALESCE(account, ''), COALESCE(first_minute, 0), session_id, connection_id,
+                            CAST(CASE WHEN account IS NULL THEN 0 ELSE 1 END AS BIGINT)
+                     FROM (SELECT session_id, connection_id FROM {} WHERE {}
+                           EXCEPT SELECT session_id, connection_id FROM ledger_connections WHERE {}) AS k
+                     LEFT JOIN ledger_connections USING (session_id, connection_id)
+                     WHERE account IS NOT NULL OR EXISTS (SELECT 1 FROM ledger_minutes AS m
+                       WHERE m.session_id = k.session_id AND m.connection_id = k.connection_id))",
+                  redundant_table->first, redundant_table->second.text, condition.text),
+      parameters, verify_row);
+  verify_minute_bounds(keys_outside_range);
 }
 
 void ArchiveReader::select_rows_by_key(std::string_view columns, std::string_view table,
@@ -149,6 +224,7 @@ std::vector<ConnectionKey> ArchiveReader::find_expired_keys(std::span<const Conn
 StoreReply ArchiveReader::read_store(const StoreRequest& request) {
   StoreReply reply;
   if (request.round == StoreRound::keys) {
+    verify_filter(request.filter);
     select_matching_rows("session_id, connection_id", request.filter, {},
                          [&](const SqlRow& row) { reply.keys.push_back(decode_connection_key(row, 0)); });
     if (request.filter.account.value_or("").empty() || request.filter.minutes == MinuteRange{}) return reply;
@@ -179,6 +255,7 @@ StoreReply ArchiveReader::read_store(const StoreRequest& request) {
 
 void ArchiveReader::visit_histories(const LedgerFilter& filter, ConnectionPartition partition,
                                     LedgerContents other_contents, const HistoryVisitor& visit_history) {
+  if (partition.index == 0) verify_filter(filter);
   LedgerContents partial_contents;
   const auto visit_connection = [&](const LedgerEntry& entry, Minute first_minute) {
     const auto other = other_contents.extract(entry.get_key());

@@ -34,6 +34,8 @@ class ArchiveReader {
 
   void select_matching_rows(std::string_view columns, const LedgerFilter& filter, ConnectionPartition partition,
                             const SqlRowVisitor& visit_row);
+  /// Throws ArchiveError if damage hides a connection from `filter`, although another table names it.
+  void verify_filter(const LedgerFilter& filter);
   void select_rows_by_key(std::string_view columns, std::string_view table, std::span<const ConnectionKey> keys,
                           const SqlRowVisitor& visit_row);
   void visit_connections(std::span<const ConnectionKey> keys, const ConnectionVisitor& visit_connection);

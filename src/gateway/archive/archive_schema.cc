@@ -44,6 +44,7 @@ constexpr std::array kIndexes{
     "ledger_connections_by_time ON ledger_connections (last_minute, first_minute)",
 };
 
+/// `ledger_accounts` names the connections of each account and day a second time, which reveals a damaged index.
 /// `ledger_expired` has the keys of deleted connections, with the retention's limit at that time.
 /// `ledger_stops` has the state at each gateway's last progress or stop, and `ledger_markers` ArchiveMigration's
 /// markers.
@@ -53,14 +54,17 @@ constexpr std::array kAddedTables{
          run_number BIGINT NOT NULL))",
     R"(ledger_stops (
          uploader_id BIGINT PRIMARY KEY, unfinished_digest BIGINT NOT NULL, uploaded_size BIGINT NOT NULL,
-         oldest_segment_id BIGINT NOT NULL))",
-    "ledger_markers (marker_id BIGINT PRIMARY KEY, minute BIGINT NOT NULL)",
+         oldest_segment_id BIGINT NOT NULL))",    "ledger_markers (marker_id BIGINT PRIMARY KEY, minute BIGINT NOT NULL)",
+    R"(ledger_accounts (
+         account BYTEA, day_start_minute BIGINT, session_id BIGINT, connection_id BIGINT,
+         PRIMARY KEY (account, day_start_minute, session_id, connection_id)))",
     R"(ledger_expired (
          session_id BIGINT, connection_id BIGINT, expiry_minute BIGINT NOT NULL,
          PRIMARY KEY (session_id, connection_id)))",
 };
 
-constexpr std::array kAddedIndexes{"ledger_expired_by_time ON ledger_expired (expiry_minute)"};
+constexpr std::array kAddedIndexes{"ledger_expired_by_time ON ledger_expired (expiry_minute)",
+                                   "ledger_accounts_by_time ON ledger_accounts (day_start_minute)"};
 
 /// Each number is its byte count, then its significant bytes in big-endian order. That preserves the order of ranks.
 void append_rank(const RecordRank& rank, ByteVector& output) {

@@ -45,6 +45,7 @@ template <typename... Value>
 /// Returns `count` copies of `item`, separated by commas.
 [[nodiscard]] std::string repeat_list_item(std::string_view item, std::size_t count);
 
+[[nodiscard]] inline Minute floor_to_day(Minute minute) { return std::chrono::floor<std::chrono::days>(minute); }
 [[nodiscard]] Minute decode_minute(const SqlRow& row, int column);
 /// Decodes a row that starts with a minute, a gateway record and a client record. `account` is its connection's.
 [[nodiscard]] LedgerEntry decode_entry(const SqlRow& row, std::string_view account);

@@ -142,6 +142,7 @@ class PostgresConnection final : public SqlConnection {
             FROM pg_class WHERE relkind IN ('r', 'p')
               AND relnamespace IN (SELECT oid FROM pg_namespace WHERE nspname = ANY (current_schemas(false))))",
         .match_connections = "{}",
+        .can_read_accounts = "SELECT has_table_privilege('ledger_accounts', 'SELECT')::INT::BIGINT",
         .table_options = "",
         .least = "LEAST",
         .greatest = "GREATEST",

@@ -13,8 +13,6 @@ namespace {
 constexpr std::chrono::days kExpiredKeyRetention{400};
 constexpr std::size_t kCopyBatchRowCount = 4'096;
 
-Minute floor_to_day(Minute minute) { return std::chrono::floor<std::chrono::days>(minute); }
-
 std::string format_record_merge(const SqlDialect& dialect) {
   return fmt::format(R"(gateway_record = {0}(existing.gateway_record, excluded.gateway_record),
                         client_record = {0}(existing.client_record, excluded.client_record))",
@@ -208,15 +206,21 @@ void SqlArchive::write_connections(const LedgerContents& contents) {
 void SqlArchive::write_minutes(GatewayId uploader_id, const LedgerContents& contents) {
   std::vector<SqlValues> minute_rows;
   std::vector<SqlValues> upload_rows;
+  std::vector<SqlValues> account_rows;
   for (const auto& [key, history] : contents) {
+    std::optional<Minute> day;
+    const std::string account = history.get_latest_entry().account;
     for (const auto& [minute, entry] : history.get_entries()) {
       minute_rows.push_back(encode_row(key.first, key.second, minute, entry.gateway, entry.client));
+      if (std::exchange(day, floor_to_day(minute)) == floor_to_day(minute)) continue;
       upload_rows.push_back(encode_row(uploader_id, floor_to_day(minute), key.first, key.second));
+      account_rows.push_back(encode_row(account, floor_to_day(minute), key.first, key.second));
     }
   }
   insert_rows("ledger_minutes", std::move(minute_rows),
               "(session_id, connection_id, minute) DO UPDATE SET " + format_record_merge(connection_->get_dialect()));
   insert_rows("ledger_uploads", std::move(upload_rows), "DO NOTHING");
+  if (!is_restricted()) insert_rows("ledger_accounts", std::move(account_rows), "DO NOTHING");
 }
 
 std::vector<LedgerEntry> SqlArchive::read_uploaded_entries(GatewayId uploader_id, MinuteRange minutes) {
@@ -266,6 +270,11 @@ bool SqlArchive::delete_connections(GatewayId uploader_id, Minute end,
   execute_sql(R"(DELETE FROM ledger_uploads AS u WHERE uploader_id = ? AND day_start_minute < ? AND NOT EXISTS (
                    SELECT 1 FROM ledger_connections WHERE session_id = u.session_id AND connection_id = u.connection_id))",
               encode_row(uploader_id, end));
+  if (keys.empty() && !is_restricted()) {
+    execute_sql(R"(DELETE FROM ledger_accounts AS a WHERE day_start_minute < ? AND NOT EXISTS (
+                     SELECT 1 FROM ledger_connections WHERE session_id = a.session_id AND connection_id = a.connection_id))",
+                encode_row(end));
+  }
   execute_sql("COMMIT");
   return !keys.empty();
 }

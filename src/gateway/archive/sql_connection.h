@@ -33,6 +33,7 @@ struct SqlDialect {
   /// Returns the name of each table, whether this role may insert into it, and whether it may create tables.
   std::string_view list_tables;
   std::string_view match_connections;  // A condition on ledger_connections that is equivalent to the one in `{}`.
+  std::string_view can_read_accounts = "SELECT 1";  // Returns whether this role may read ledger_accounts.
   std::string_view table_options;
   std::string_view least;
   std::string_view greatest;

@@ -11,6 +11,7 @@
 #include "core/ledger/random_entries.h"
 #include "gateway/archive/ledger_query.h"
 #include "gateway/archive/test_postgres.h"
+#include "platform/io/file.h"
 
 namespace vuora {
 namespace {
@@ -169,11 +170,59 @@ TEST_P(SqlArchiveTest, ChangedMinuteIsDetected) {
   }
 }
 
-TEST_P(SqlArchiveTest, KnownBugFilterSkipsARowWithAChangedAccount) {
+TEST_P(SqlArchiveTest, FilterDetectsARowWithAChangedAccount) {
   write_connection(kIdentity, "acme");
+  execute_sql("UPDATE ledger_connections SET account = 'acmd'");
+  EXPECT_THROW(std::ignore = query_totals({.account = "acme"}), ArchiveError);
+}
+
+TEST_P(SqlArchiveTest, FilterDetectsARowWithAChangedSessionGatewayOrMinute) {
+  write_connection(kIdentity, "acme");
+  const MinuteRange minutes{kFirstMinute + 2min, kFirstMinute + 4min};
+  for (const auto& [column, offset, filter] : std::vector<std::tuple<std::string, int, LedgerFilter>>{
+           {"session_id", 64, {.session_id = kIdentity.session_id}},
+           {"gateway_id", 64, {.gateway_id = kIdentity.gateway_id}},
+           {"first_minute", 64, {.minutes = minutes}},
+           {"last_minute", -64, {.account = "acme", .minutes = minutes}}}) {
+    execute_sql(fmt::format("UPDATE ledger_connections SET {0} = {0} + {1}", column, offset));
+    EXPECT_THROW(std::ignore = query_totals(filter), ArchiveError) << column;
+    execute_sql(fmt::format("UPDATE ledger_connections SET {0} = {0} + {1}", column, -offset));
+    EXPECT_NE(query_totals(filter), LedgerTotals{});
+  }
+}
+
+TEST_P(SqlArchiveTest, ExpiredConnectionIsNotTakenForDamageAndLeavesNoAccountRow) {
+  write_connection(kIdentity, "acme");
+  ASSERT_TRUE(connect_writer().delete_connections(2, kFirstMinute + 48h));
+  EXPECT_EQ(query_totals({.account = "acme"}), LedgerTotals{});
+  EXPECT_EQ(query_totals({.minutes = {kFirstMinute}}), LedgerTotals{});
+  ASSERT_FALSE(connect_writer().delete_connections(2, kFirstMinute + 48h));
+  open_sql_connection(location_, {})->execute_statement("SELECT 1 FROM ledger_accounts", {}, [](const SqlRow&) {
+    ADD_FAILURE() << "ledger_accounts has a row";
+  });
+}
+
+TEST_P(SqlArchiveTest, KnownBugFilterSkipsAChangedRowOfAnEarlierRelease) {
+  write_connection(kIdentity, "acme");
+  execute_sql("DELETE FROM ledger_accounts");
   execute_sql("UPDATE ledger_connections SET account = 'acmd'");
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(std::ignore = query_totals({.account = "acme"}), ArchiveError),
                           "throws nothing");
+}
+
+TEST(SqliteArchiveTest, FilterDetectsADamagedIndex) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "archive.db";
+  SqlArchive(path, {.is_writer = true}).write_batch(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, {});
+  std::size_t page_offset = 0;
+  open_sql_connection(path, {})->execute_statement(
+      R"(SELECT (rootpage - 1) * page_size FROM sqlite_schema, pragma_page_size
+         WHERE name = 'ledger_connections_by_account')",
+      {}, [&](const SqlRow& row) { page_offset = static_cast<std::size_t>(row.get_integer(0)); });
+  std::string content = read_file(path);
+  content.at(content.find("acme", page_offset)) ^= 2;
+  write_file_atomically(path, content);
+  EXPECT_THROW(std::ignore = run_ledger_query({{path}, {.account = "acme"}}), ArchiveError);
 }
 
 TEST_P(SqlArchiveTest, HandoverCannotOverwriteAnotherSessionsRecord) {
@@ -318,13 +367,16 @@ TEST(PostgresConnectionTest, RoleWithOnlyThePrivilegesThatAnEarlierReleaseNeeded
   std::int64_t sent_count = 0;
   for (const std::string sql : {"REVOKE ALL ON {} FROM restricted", "DROP TABLE {}"}) {
     administrator->execute_statement(
-        fmt::format(fmt::runtime(sql), "ledger_progress, ledger_stops, ledger_markers, ledger_expired"), {}, {});
+        fmt::format(fmt::runtime(sql),
+                    "ledger_progress, ledger_stops, ledger_markers, ledger_accounts, ledger_expired"),
+        {}, {});
     SqlArchive archive(postgres.get_uri() + "&options=-crole%3Drestricted", {.is_writer = true});
     archive.write_dependent_batch(1, {make_entry(make_closed_record(++sent_count), RecordOrigin::final)}, {},
                                   {{SegmentId{1s}, 0}});
     archive.write_progress(1, UploadProgress{kFirstMinute, true});
     archive.write_markers({{1, kFirstMinute}});
     EXPECT_EQ(sum_contents(read_stopped_ledgers({postgres.get_uri()})).sent, make_traffic(sent_count));
+    EXPECT_EQ(run_ledger_query({{postgres.get_uri() + "&options=-crole%3Drestricted"}, {.account = "acme"}}).size(), 1);
     EXPECT_TRUE(archive.delete_connections(1, kFirstMinute + 1min));
   }
 }
