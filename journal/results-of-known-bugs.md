@@ -10,7 +10,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | --- | --- | --- |
 | K1, K2 | A host that is lost together with both endpoints loses over 100 ms of counts. | [Fixed](bug-host-lost-with-both-endpoints.md) if another host mirrors it, and otherwise [open](leads-ledger-storage.md#still-open). |
 | K3 | A killed client's frame counts lack its last second. | [Partly fixed](bug-killed-client-lacks-frame-counts.md) |
-| K4 | A restart with other addresses misses its state file. | [Partly fixed](bug-state-file-missed-after-address-change.md) |
+| K4 | A restart with other addresses misses its state file. | [Fixed](bug-state-file-missed-after-address-change.md) unless every key changes too |
 | K5 | Retention deletes entries from a backward clock step in the first 24 hours. | [Fixed](bug-clock-step-at-calibration-deletes-archive.md) |
 | K6 | An outage of disk and archive loses history's minutes. | [Fixed](bug-storage-outage-loses-minutes.md) unless the peers' storage fails too |
 | K7 | Unacknowledged channel bytes are lost at a close or restart. | [The writer is told](bug-unacknowledged-bytes-at-close.md). |
@@ -25,7 +25,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | K11 | False `keyframe_too_large` and `no_gateway` | The first is [fixed](bug-false-keyframe-too-large.md). The second [was not reproduced](leads-endpoints.md). |
 | K12, K13 | Drops have no cause, or a wrong one. | [Partly fixed](bug-drops-without-a-cause.md). K13's excess of `network_loss` on a saturated host was not examined. |
 | K14 | Traffic lands in the wrong minute, or a recent range omits it. | [Late corrections and recent ranges are fixed](leads-ledger-queries.md). Clock steps and lost hosts are [open](leads-ledger-storage.md#other-leads). |
-| K15 | Link estimates are wrong under jitter and policers. | [Open](leads-link-rates.md) |
+| K15 | Link estimates are wrong under jitter and policers. | [Open](open-rate-limits.md) |
 | K16 | An office in an MTU black hole halves the uplink's estimate. A gateway with few client networks cannot detect a slow uplink. | Open. [A related cause is fixed](bug-uplink-estimate-stays-low.md), but seed 2000005105795 still breaks `gateway_rate`. |
 | K17 | The published figures are from earlier commits, on quiet hosts. | Open. Only [`full_gateway.toml` and two queries](cost-of-correctness-fixes.md) were measured again, on commit cdb6a78. |
 | K18 | The simulator's dips and ingest loss are milder than real ones. | No attempt. docs/access-links.md and docs/lab.md give both differences. |
@@ -35,7 +35,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 
 | ID | Fault | Result |
 | --- | --- | --- |
-| K20 | A gateway with 1,000 sessions collapses at 37% steal time, or on two cores. | Open, no attempt. [cpu-batching.md](cpu-batching.md) has the cause. |
+| K20 | A gateway with 1,000 sessions collapses at 37% steal time, or on two cores. | [Open, with no attempt and no test](open-rate-limits.md) |
 | K21 | A truncated state file kills the application. | [Fixed](bug-state-file-stall-stops-session.md) |
 | K22 | A wholly restarted fleet waits for a missing host. | [Open: serving could undo a revocation](leads-policy.md#open). |
 | K23 | The benchmark script fails on an infinite quantile. | [Fixed](bug-benchmark-hides-infinite-quantile.md) |
@@ -49,7 +49,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | --- | --- | --- |
 | K27 | A UDP flood harms a worker's sessions. | [Fixed](bug-udp-flood.md) unless it fills the link or the kernel's CPU time |
 | K28 | A connection flood evicts handshakes. | [Fixed](bug-flood-evicts-handshake.md) unless it has the client's address, or 2,048 addresses |
-| K29 | A gateway that is cut off admits a revoked token. | [Partly fixed](bug-isolated-gateway-admits-revoked-token.md) |
+| K29 | A gateway that is cut off admits a revoked token. | [Partly fixed](bug-isolated-gateway-admits-revoked-token.md), also [behind a firewall that rejects calls](bug-rejecting-firewall-hides-partition.md). The first seconds and resumption tokens are [open](bug-cut-off-gateway-serves-revoked-session.md). |
 | K30 | An edited archive row or a restored memory snapshot undoes a revocation. | [The first is fixed, and the second is open](leads-policy.md). |
 | K31 | A gateway can pose as an end. | [Open](bug-gateway-poses-as-end.md) |
 | K32 | A token's holder can pose as a gateway. A removed key opens rotated keys. | The first is [open](bug-token-holder-poses-as-gateway.md), and the second is [fixed](bug-removed-key-opens-rotated-keys.md). |
@@ -63,7 +63,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | ID | Fault | Result |
 | --- | --- | --- |
 | K37 | No real run on several hosts has passed. | Open, no attempt. [fleet-on-many-hosts.md](fleet-on-many-hosts.md) has the last runs. |
-| K38 | A full gateway on 2 to 4 cores breaks `fair_share`. | Open, no attempt |
+| K38 | A full gateway on 2 to 4 cores breaks `fair_share`. | [Open, with no attempt and no test](open-rate-limits.md) |
 | K39 | The soak breaks `fair_share`. | Open, no attempt |
 | K40 | 4 of 14 random storms break `fair_share`. | [Open, no attempt](open-rate-limits.md) |
 | K41 | 29 of 10,000 and 127 of 20,000 seeds break a promise. | [Partly fixed](rate-fix-seeds.md) |
@@ -102,7 +102,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | K65, K68 | Failing seeds were skipped, and a test tolerated `picture_age`. | [Both are expected failures](bug-known-failures-reported-as-skipped.md). |
 | K66 | The short audit breaks `flow_burst` now and then. | [Partly fixed](bug-small-bucket-raises-peak-rate.md) |
 | K67 | Only sanitizer builds test a starved thread, with a low limit. | Unchanged. [starved-threads.md](starved-threads.md#what-failed) has the attempt in a release build. |
-| K69 | Some process tests ignore the verdict of `check`, and others fail if the host stalls. | The first is unchanged. Several of the others were fixed, such as [the weight test](bug-weight-test-races-with-balancing.md). |
+| K69 | Some process tests ignore the verdict of `check`, and others fail if the host stalls. | The first is unchanged. [Several of the others](bug-tests-mistake-host-stalls.md) were fixed. |
 | K70 | The Wine proxy test hung once in six runs. | No attempt. [The earlier fix](windows.md) remains unproven. |
 | K71 | Tests are skipped without root, namespaces or certain hardware. | Unchanged |
 | K72 | Nothing has run on a physical network card, a radio, real Windows or arm64 hardware. | Unchanged. `max_pixels` has no test. A compaction of etcd has `test_watch_continues_without_a_listing_unless_the_history_is_gone`. |
