@@ -8,4 +8,5 @@
 - **Cost:** One 32 KiB file replacement in memory for each change meanwhile. After such a crash without a restart, the file stays
   until the host restarts.
 - **Test:** `StateFileTest.SuccessorHasTheChangesThatABlockedDiskLacks`.
-- **Remains:** Windows frees shared memory with its last handle, so it has no such copy.
+- **Remains:** Windows frees shared memory with its last handle, so it has no such copy
+  (`StateFileTest.KnownBugSuccessorWithoutABackupLacksTheChangesThatABlockedDiskLacks`).

@@ -6,8 +6,10 @@
 - **Fix:** The client [replaces the primary's stream](bug-tunnel-moves-on-own-outage.md), and then those of its standbys.
 - **Cost:** A handshake for each standby.
 - **Open:** A falling MTU stops the picture for 1.1 s at 20 ms one way, 1.8 s at 80 ms and 2.5 s at 150 ms.
-  If UDP becomes blocked on such a path, it stops for 1.7, 4.1 and 4.8 s, and frames can be `gateway_failed` from 150 ms on. The first
-  new stream is then probably dialled before the tunnel has stalled. No test shows this, because only a real kernel has these timings.
+  If UDP becomes blocked on such a path, it stops for 1.7, 4.1 and 4.8 s, and frames can be `gateway_failed` from 150 ms on. The new
+  stream's handshake then ends after the failure report is due, and until then the gateway looks dead. Withholding the report would
+  delay each distant tunnel's failover beyond promise 5's 2 s.
+  `DistantTunnelTest.KnownBugStalledStreamBlamesItsGatewayIfTheHandshakeOutlastsTheFailureReport` shows it.
 - **Test:** `StreamReplacementTest.TunnelResumesAtItsGatewayIfOnlyItsStreamStalls` and
   `StandbysGetNewStreamsAfterOnlyThePrimarysTunnelStalled`. The segment size itself is checked by
   `test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls` in `tests/process/test_path_faults.py`.

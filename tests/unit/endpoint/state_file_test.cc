@@ -1,6 +1,7 @@
 #include "endpoint/state_file.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <future>
 
@@ -110,26 +111,41 @@ TEST_F(StateFileTest, PredecessorIsReplacedOnceAYoungerDesktopOfItsSessionTakesI
   EXPECT_FALSE(successor.is_replaced(start_time + 1s));
 }
 
-TEST_F(StateFileTest, SuccessorHasTheChangesThatABlockedDiskLacks) {
+/// Returns the records that a successor finds at `path` after `records` were saved on a blocked disk.
+std::vector<EndpointRecord> restart_on_blocked_disk(const std::filesystem::path& path, SessionId session_id,
+                                                    const std::vector<EndpointRecord>& records, bool has_backup) {
   std::promise<void> disk_recovery;
-  const auto access_blocked_file = [&](const std::filesystem::path& path, MappedRegion region) {
-    MappedFileAccess file = access_mapped_file(path, std::move(region));
+  const auto access_blocked_file = [&](const std::filesystem::path& file_path, MappedRegion region) {
+    MappedFileAccess file = access_mapped_file(file_path, std::move(region));
     file.write_bytes = [file, recovery = disk_recovery.get_future().share()](std::size_t offset, ByteView bytes) {
       recovery.wait();
       file.write_bytes(offset, bytes);
     };
     return file;
   };
-  StateFileWriter predecessor(path_, kOwnSessionId, access_blocked_file);
+  StateFileWriter predecessor(path, session_id, access_blocked_file);
   RecordStore store(predecessor.get_region());
-  EXPECT_THAT(store.load_records(kOwnSessionId), testing::IsEmpty());
-  for (const std::uint64_t version : {1, 2}) {
-    store.save_record(create_record(version));
+  EXPECT_THAT(store.load_records(session_id), testing::IsEmpty());
+  for (const EndpointRecord& record : records) {
+    store.save_record(record);
     predecessor.flush_changes();
   }
-  const StateFileWriter successor(path_, kOwnSessionId);
-  EXPECT_THAT(RecordStore(successor.get_region()).load_records(kOwnSessionId), testing::ElementsAre(create_record(2)));
+  if (!has_backup) StateBackup(path).remove_file();
+  const StateFileWriter successor(path, session_id);
   disk_recovery.set_value();
+  return RecordStore(successor.get_region()).load_records(session_id);
+}
+
+TEST_F(StateFileTest, SuccessorHasTheChangesThatABlockedDiskLacks) {
+  EXPECT_THAT(restart_on_blocked_disk(path_, kOwnSessionId, {create_record(1), create_record(2)}, true),
+              testing::ElementsAre(create_record(2)));
+}
+
+// Windows has no StateBackup.
+TEST_F(StateFileTest, KnownBugSuccessorWithoutABackupLacksTheChangesThatABlockedDiskLacks) {
+  const std::vector<EndpointRecord> records = restart_on_blocked_disk(path_, kOwnSessionId, {create_record(1)}, false);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(records, testing::ElementsAre(create_record(1))), "records");
 }
 
 TEST_F(StateFileTest, RestartWithNewTokenAndAddressAdoptsTheRecordsOnceItKnowsTheFleet) {

@@ -88,6 +88,7 @@ void DesktopControl::poll_update(Timestamp now) {
 }
 
 void DesktopControl::handle_desktop_detached() {
+  if (moves_.has_kept_slot()) moves_.expire_reservation(kNever);
   heartbeat_.reset();
   answered_epoch_ = 0;
   flow_end_reason_.reset();
@@ -102,13 +103,19 @@ void DesktopControl::handle_client_detaching(CloseReason reason, Role closing_ro
     peers_.get_client()->stream.send_common_message(notice);
   }
   flow_.reset();
-  context_.core.release_session_slot();
+  if (closing_role == Role::client && (reason == CloseReason::peer_detached || reason == CloseReason::replaced)) {
+    moves_.keep_slot(now);
+  } else {
+    context_.core.release_session_slot();
+  }
 }
 
 Availability DesktopControl::get_availability(Timestamp now) const {
   const Availability availability = context_.core.get_availability(now, peers_.get_desktop()->stream.get_weight());
+  const bool is_refusal = availability == Availability::full || availability == Availability::draining;
+  if (is_refusal && moves_.has_kept_slot()) return Availability::congested;
   if (availability != Availability::degraded) return availability;
-  if (!flow_) return context_.core.has_session_slot() ? availability : Availability::full;
+  if (!flow_) return context_.core.has_session_slot() || moves_.has_kept_slot() ? availability : Availability::full;
   // An active session has no reason to leave once the fault has ended.
   return context_.core.get_health().is_fault_current(now) ? availability : Availability::available;
 }

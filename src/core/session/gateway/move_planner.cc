@@ -16,6 +16,8 @@ constexpr Duration kBalancingInterval = 31s;
 constexpr double kMinObservedFraction = 0.25;
 /// The sessions of a draining gateway arrive within one second.
 constexpr PayloadBytes kMaxMoveKeyframeBudget{80'000};
+/// A client at a round trip of 300 ms notices a reset and is activated again within this time, also in a tunnel.
+constexpr Duration kClientReturnTimeout = 3s;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ ReservationAnswer MovePlanner::reserve_slot(const MoveRequest& request, std::uin
   if (is_balancing_move(request.cause) && !core_.get_balancer().admit_move(request, weight, load, now)) return {};
   if (!core_.acquire_session_slot()) return {};
   reservation_expiry_time_ = now + kReservationLifetime;
+  is_slot_kept_ = false;
   const WireBytes size = core_.get_uplink().get_service_rate(weight) * kMoveKeyframeDuration;
   return {std::min(PayloadBytes{size.count}, kMaxMoveKeyframeBudget)};
 }
@@ -42,6 +45,11 @@ void MovePlanner::expire_reservation(Timestamp now) {
   if (!reservation_expiry_time_ || now < *reservation_expiry_time_) return;
   reservation_expiry_time_.reset();
   core_.release_session_slot();
+}
+
+void MovePlanner::keep_slot(Timestamp now) {
+  reservation_expiry_time_ = now + kClientReturnTimeout;
+  is_slot_kept_ = true;
 }
 
 bool MovePlanner::acquire_slot(MoveCause cause, Timestamp now) {

@@ -15,6 +15,9 @@ class MovePlanner {
 
   [[nodiscard]] ReservationAnswer reserve_slot(const MoveRequest& request, std::uint32_t weight, Timestamp now);
   void expire_reservation(Timestamp now);
+  /// Turns the active session's slot into a reservation for the return of its client.
+  void keep_slot(Timestamp now);
+  [[nodiscard]] bool has_kept_slot() const { return reservation_expiry_time_ && is_slot_kept_; }
   /// Takes the reserved slot or a free one for an activation, and returns whether there was one. The caller releases
   /// it.
   [[nodiscard]] bool acquire_slot(MoveCause cause, Timestamp now);
@@ -28,6 +31,7 @@ class MovePlanner {
  private:
   GatewayCore& core_;
   std::optional<Timestamp> reservation_expiry_time_;
+  bool is_slot_kept_ = false;  // The reservation is from keep_slot.
   Timestamp request_expiry_time_ = Timestamp::min();
   Timestamp earliest_balancing_time_;
   int limited_second_count_ = 0;  // Rises in each second in which the uplink limits the session, and otherwise falls.

@@ -1,6 +1,7 @@
 // A fault of a client's TCP stream blames no gateway and moves no session.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -192,6 +193,84 @@ TEST(DistantTunnelTest, RedialsInTimeForHandshakeBeforeTheFailureReport) {
   fleet.run_for(500ms);
 
   EXPECT_GT(client.get_connection_count(), connection_count);
+}
+
+// Until the new stream's handshake completes, an MTU black hole looks like a failed gateway.
+TEST(DistantTunnelTest, KnownBugStalledStreamBlamesItsGatewayIfTheHandshakeOutlastsTheFailureReport) {
+  TestFleet fleet(2);
+  fleet.client_delay = 250ms;
+  const FleetDesktop& desktop = fleet.start_desktop();
+  FleetClient& client = fleet.start_client();
+  client.is_tunnelled = true;
+  fleet.run_for(8s);
+  const std::size_t connection_count = client.get_connection_count();
+  client.unreachable_gateway_id = desktop.last_event.gateway_id;
+  client.stall_streams(desktop.last_event.gateway_id, 1h);
+  while (client.get_connection_count() == connection_count) fleet.run_for(1ms);
+  fleet.run_for(4 * fleet.client_delay);  // TCP and TLS.
+  client.unreachable_gateway_id.reset();
+  fleet.run_for(5s);
+  const std::uint64_t failed_count = client.session->get_statistics().lost_frame_counts[LossReason::gateway_failed];
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0), "failed_count");
+}
+
+class LastSlotTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    fleet_.client_delay = 100ms;
+    fleet_.run_for(3s);
+    ASSERT_EQ(client_.last_event.epoch, 1);
+  }
+
+  /// Runs for `duration`, while another session takes the slot if it becomes free. Returns whether that happened.
+  bool compete_for_slot(Duration duration) {
+    for (const Timestamp end_time = fleet_.get_time() + duration; fleet_.get_time() < end_time; fleet_.run_for(1ms)) {
+      if (core_.acquire_session_slot()) return true;
+    }
+    return false;
+  }
+
+  TestFleet fleet_{1, 1};
+  GatewayCore& core_ = fleet_.get_gateway(0).get_core();
+  FleetDesktop& desktop_ = fleet_.start_desktop();
+  FleetClient& client_ = fleet_.start_client();
+};
+
+TEST_F(LastSlotTest, StaysWithItsSessionThroughAResetAndATakeover) {
+  client_.reset_streams(0);
+  EXPECT_FALSE(compete_for_slot(5s));
+  EXPECT_EQ(client_.last_event.epoch, 2);
+
+  const FleetClient& successor = fleet_.start_client();
+  EXPECT_FALSE(compete_for_slot(5s));
+  EXPECT_EQ(successor.last_event.state, SessionState::active);
+}
+
+TEST_F(LastSlotTest, StaysWithItsSessionThroughAResetDuringADrain) {
+  core_.start_drain();
+  client_.reset_streams(0);
+  fleet_.run_for(3s);
+
+  EXPECT_EQ(client_.last_event.state, SessionState::active);
+  EXPECT_EQ(client_.last_event.epoch, 2);
+}
+
+TEST_F(LastSlotTest, IsFreedIfTheClientDoesNotReturn) {
+  client_.kill_process();
+  EXPECT_TRUE(compete_for_slot(5s));
+}
+
+TEST_F(LastSlotTest, IsFreedAtOnceIfBothEndsLeave) {
+  client_.kill_process();
+  fleet_.run_for(200ms);
+  desktop_.kill_process();
+  EXPECT_TRUE(compete_for_slot(100ms));
+}
+
+TEST_F(LastSlotTest, IsFreedAtOnceIfTheClientCloses) {
+  client_.session->close_session(fleet_.get_time());
+  EXPECT_TRUE(compete_for_slot(200ms));
 }
 
 INSTANTIATE_TEST_SUITE_P(Delays, StreamReplacementTest, testing::Values(1, 30, 100));

@@ -71,12 +71,13 @@ void FleetDesktop::handle_frames_lost(const LossNotice& notice, Timestamp now) {
   if (answers_losses && !session->is_closing()) submit_frame(1'000, now);
 }
 
-TestFleet::TestFleet(GatewayId gateway_count) {
+TestFleet::TestFleet(GatewayId gateway_count, std::size_t max_sessions) {
   for (GatewayId gateway_id = 0; gateway_id < gateway_count; ++gateway_id) {
     Host& host = hosts_.emplace_back(GatewayCoreConfig{
-        .gateway_id = gateway_id, .scheduler = {.uplink_rate = WireRate::from_mbps(100)}, .read_wall_time = [this] {
-          return WallTime{48h + get_time().time_since_epoch() + gateway_clock_error};
-        }});
+        .gateway_id = gateway_id,
+        .max_sessions = max_sessions,
+        .scheduler = {.uplink_rate = WireRate::from_mbps(100)},
+        .read_wall_time = [this] { return WallTime{48h + get_time().time_since_epoch() + gateway_clock_error}; }});
     host.gateway.route_packet = [this, &host](TestPacket packet) {
       Link& link = host.links.at(packet.stream_id);
       if (packet.is_datagram && !link.peer.is_tunnelled && is_blocked(host, link.end)) return;

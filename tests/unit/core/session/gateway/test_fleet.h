@@ -94,7 +94,7 @@ struct FleetClient final : FleetEnd, RecordingClient {
 
 class TestFleet {
  public:
-  explicit TestFleet(GatewayId gateway_count);
+  explicit TestFleet(GatewayId gateway_count, std::size_t max_sessions = GatewayCoreConfig{}.max_sessions);
 
   /// `region` is the memory of its state file, if it has one.
   FleetDesktop& start_desktop(std::shared_ptr<std::uint8_t> region = nullptr);

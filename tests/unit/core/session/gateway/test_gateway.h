@@ -94,7 +94,7 @@ class TestGateway final : private GatewayIo {
   void reset_stream(StreamId stream_id) { closing_stream_ids_.push_back(stream_id); }
 
   [[nodiscard]] Timestamp get_time() const { return now_; }
-  [[nodiscard]] const GatewayCore& get_core() const { return core_; }
+  [[nodiscard]] GatewayCore& get_core() { return core_; }
   [[nodiscard]] GatewayShard& get_shard() { return shard_; }
   [[nodiscard]] FakePolicy& get_policy() { return policy_; }
   [[nodiscard]] const FakeLedger& get_ledger() const { return ledger_; }
