@@ -9,7 +9,8 @@ from 1,075 to 137 shown frames, with exit code 0.
 
 **Fix.** A complete copy records the gateways that had not stopped in its source. The copy is repeated when one of them is removed from
 the list of peers, or has been stopped for 2 minutes, without having used the new archive. Queries fail from the removal until then. While it is
-listed, they ask it, so nothing is copied.
+listed, they ask it, so nothing is copied. A gateway of release 0.2.0 gets an empty progress row, so that the watermarks in a dump do
+not cover it while it is down.
 
 **Rejected.** Copying each new upload at once makes every moved gateway copy the log of every other one, and still leaves a delay.
 
@@ -20,4 +21,4 @@ outlast the removal of a gateway that never moved. A repeated copy is whole unle
 removal is copied within a minute of its stop, or 11 minutes of its crash. A gateway that had stopped before the copy, and starts again with the
 previous archive, is covered only if it moves, or another one moves after it.
 
-**Test.** `RemainingGatewayTest`.
+**Test.** `RemainingGatewayTest` and `ArchiveMigrationTest.DumpDoesNotCoverAGatewayOfAnEarlierReleaseThatHasNotMoved`.

@@ -22,6 +22,13 @@ That check first missed a new archive that had older uploads of this gateway id,
 if the log was empty. The archive must now have the watermark of a file that the log had at the upgrade. For an empty log, it must
 have uploads of this gateway and no watermarks, which only a gateway that used it until its last file expired leaves.
 
+The result is saved before the first upload, after which a crash would have hidden it. A previous database is no longer discarded
+because the new archive is down. A reader of the code found both.
+
+**Limits.** A gateway that is younger than half of `log_retention_days` makes no check, so the records of retired gateways stay in
+the previous archive unnoticed (`KnownBugIsNotMissedByAYoungGateway`). Its data directory equals that of a gateway that never reached
+its archive. Refusing both was not tried.
+
 **Cost.** A restart repeats an unfinished copy. After a move from PostgreSQL to SQLite, each host has the whole fleet's history.
 One more archive write an hour. The age of a data directory is known only as a lower bound, so the refusal starts at half of
 `log_retention_days`. It also hits an old gateway that never had a session, or has been idle for the log's whole retention while

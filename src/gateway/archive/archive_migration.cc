@@ -177,6 +177,13 @@ std::shared_ptr<SqlArchive> ArchiveMigration::connect_archive() const {
   search_state_ =
       pending_.unlocated_archive.value().matches_archive(*archive) ? SearchState::complete : SearchState::missing;
   needs_comparison_ = false;
+  // After the caller's upload, the archive would pass the next process's comparison.
+  ErrorTracker<std::runtime_error>().run_attempt([this] {
+    const std::filesystem::path path = config_.data_directory / kArchiveListName;
+    std::optional<ArchiveList> list = read_value_file<ArchiveList>(path);
+    if (search_state_ != SearchState::missing || !list || !list->unlocated_archive) return;
+    if (!std::exchange(list->unlocated_archive->is_missing, true)) write_value_file(path, *list, kQueryFileMode);
+  });
   return archive;
 }
 
@@ -281,10 +288,10 @@ bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
   if (!is_postgres_uri(source.location) || is_cancelled_()) return false;
   if (is_list_deleted()) return true;
   if (progress_ || source.is_copy_started) return false;
+  const std::shared_ptr<SqlArchive> target = connect_archive();  // The failure may have been the target's.
   // A failed database may be replaced by an empty one, by a standby, or by the previous SQLite file.
   if (!source.is_shared && !source.has_older_history) return true;
   if (source.is_shared && !is_postgres_uri(config_.archive)) return false;
-  const std::shared_ptr<SqlArchive> target = connect_archive();
   return has_recent_marker(*target, pending_.marker_id, source) && has_other_uploads(*target, source, start_minute_);
 }
 
@@ -402,7 +409,8 @@ bool ArchiveMigration::finish_copy(UsedArchive& source, const CopyProgress& prog
   if (!record_copy_step(target, true)) return false;
   // A gateway that is down cannot record its progress in the target.
   for (const auto& [id, row] : progress.upload_progress) {
-    if (row.end_minute > Minute{}) target.add_copied_progress(id, row);
+    // Without a row, a dump's watermarks would cover a gateway of release 0.2.0 that still writes to the source.
+    if (row.end_minute > Minute{} || row.run_number == 0) target.add_copied_progress(id, row);
   }
   target.write_markers(progress.markers);  // Other gateways of a shared source then need no whole copy.
   source.remaining_gateways =
@@ -436,6 +444,8 @@ void ArchiveMigration::write_marker() {
 }
 
 void ArchiveMigration::save_list() {
+  std::unique_lock lock(first_connection_mutex_, std::defer_lock);
+  if (search_state_ != SearchState::complete) lock.lock();  // connect_archive may write the list too.
   ArchiveList list = pending_;
   if (current_) list.archives.push_back(*current_);
   if (search_state_ == SearchState::complete) list.unlocated_archive.reset();

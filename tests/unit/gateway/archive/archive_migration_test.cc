@@ -181,6 +181,14 @@ TEST_F(ArchiveMigrationTest, CopyCoversOnlyTheGatewaysThatHaveNotRunSinceTheirSt
   }
 }
 
+TEST_F(ArchiveMigrationTest, DumpDoesNotCoverAGatewayOfAnEarlierReleaseThatHasNotMoved) {
+  for (const std::string& archive : {source_, target_}) {
+    SqlArchive(archive, {.is_writer = true}).write_batch(2, {}, {{SegmentId{1s}, {.size = 5}}});
+  }
+  ASSERT_EQ(run_migration(target_), "");
+  EXPECT_FALSE(ArchiveReader(target_, {}).covers_gateway(2, {}, 0, kFirstMinute));
+}
+
 TEST_F(ArchiveMigrationTest, CopiesAFileThatOnlyAnEarlierReleaseHasUsed) {
   remove(list_path_);
   run_migration(target_, 2);
@@ -294,6 +302,22 @@ TEST_F(UnlocatedArchiveTest, QueriesFailUntilItIsCopied) {
   EXPECT_EQ(run_migration(previous_archive_), "");
   EXPECT_EQ(run_migration(target_), "");
   expect_whole_history(target_);
+}
+
+TEST_F(UnlocatedArchiveTest, StaysMissingAfterACrashThatFollowsTheFirstUpload) {
+  const SegmentFile segment = list_segments(storage_).front();
+  start_migration(target_).connect_archive()->write_dependent_batch(1, {}, {{segment.id, {segment.size}}},
+                                                                    {{segment.id, 0}});
+  expect_missing_archive();
+}
+
+// The log has all of its own history, but a retired gateway's is only in the previous archive.
+TEST_F(UnlocatedArchiveTest, KnownBugIsNotMissedByAYoungGateway) {
+  remove(data_directory_ / "retention_clock.v1");
+  storage_.remove_file(list_segments(storage_).front().get_name());
+  std::ignore =
+      HistoryLog(storage_, 1).write_segment({make_entry(make_closed_record(1), RecordOrigin::final)}, get_wall_time());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(target_), ""), "run_migration");
 }
 
 TEST_F(UnlocatedArchiveTest, IsMissedEvenIfTheWholeLogHasExpired) {
@@ -499,6 +523,9 @@ TEST_F(ArchiveMigrationTest, FailedDatabaseIsNeededIfAnotherGatewayHasUsedIt) {
 TEST_F(ArchiveMigrationTest, FailedDatabaseWithNothingOlderThanTheLogIsNotNeeded) {
   std::filesystem::remove(source_);
   ASSERT_EQ(run_migration(TestPostgres().get_uri()), "");
+  is_target_available_ = false;
+  EXPECT_NE(run_migration(target_), "");
+  is_target_available_ = true;
   EXPECT_EQ(run_migration(target_), "");
   EXPECT_NO_THROW(check_archive_migration(create_config(target_)));
 }
