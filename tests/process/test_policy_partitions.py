@@ -17,7 +17,13 @@ from kernel_network import enter_network_namespace, run_ip
 from lab import run_etcdctl, run_program, wait_until
 from test_catch_up import kill_gateways, request_renewal, revoke_session
 from test_clock_steps import SteppedGateway
-from test_policy_durability import assert_starts_catching_up, issue_token, partition_fleet, pause_gateways
+from test_policy_durability import (
+    assert_starts_catching_up,
+    issue_token,
+    partition_fleet,
+    pause_gateways,
+    store_policy_tables,
+)
 
 
 def start_with_stepped_gateway(fleet, peer_count, **settings):
@@ -111,6 +117,17 @@ def test_peers_that_a_firewall_rejects_with_icmp_count_as_silent(fleet):
         wait_until(lambda: not isolated.is_serving())
         run_program("nft", "flush ruleset")
         wait_until(isolated.is_serving)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_minority_admits_only_with_a_database_that_the_silent_peers_use(postgres, fleet, is_shared):
+    archives = postgres.urls[:1] * 3 if is_shared else [postgres.urls[0], "first.sqlite", "second.sqlite"]
+    isolated, *others = gateways = [fleet.add_gateway(archive=archive) for archive in archives]
+    fleet.start_together(gateways)
+    store_policy_tables(gateways)
+    with pause_gateways(others):
+        wait_until(lambda: read_reconciliation_age(isolated) > 6)
+        wait_until(lambda: isolated.is_serving() == is_shared)
 
 
 def test_acceptance_that_precedes_the_isolation_lasts(fleet):

@@ -363,13 +363,16 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
           .host_record_id = host_record_.get_id()};
 }
 
-std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
+std::set<GatewayId> PolicyReplicator::list_unanswering_peers() const {
   std::set<GatewayId> peer_ids = list_silent_former_peers();
   peer_ids.merge(fleet_.get_peer_ids());
-  {
-    const std::scoped_lock lock(holders_mutex_);
-    std::erase_if(peer_ids, [this](GatewayId id) { return answering_peer_ids_.contains(id); });
-  }
+  const std::scoped_lock lock(holders_mutex_);
+  std::erase_if(peer_ids, [this](GatewayId id) { return answering_peer_ids_.contains(id); });
+  return peer_ids;
+}
+
+std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
+  const std::set<GatewayId> peer_ids = list_unanswering_peers();
   const std::scoped_lock lock(progress_mutex_);
   if (policy_.is_serving()) return {};
   return policy_.is_synchronized() ? peer_ids : progress_.list_missing_peers();
@@ -678,7 +681,8 @@ void PolicyReplicator::reconcile_with_archive() {
   try {
     const ArchivedPolicy state =
         reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id(), fleet_.is_alone());
-    if (is_postgres_uri(archive_location_)) shared_archive_time_ = archive_attempt_time_;
+    if (is_postgres_uri(archive_location_) && !may_peers_use_other_archive())
+      shared_archive_time_ = archive_attempt_time_;
     std::set<GatewayId> writer_ids;
     if (!is_synchronized && state == ArchivedPolicy::current) writer_ids = list_policy_writers(archive_location_);
     const std::scoped_lock lock(progress_mutex_);
@@ -695,6 +699,14 @@ void PolicyReplicator::reconcile_with_archive() {
   } else {
     delay_retry();
   }
+}
+
+bool PolicyReplicator::may_peers_use_other_archive() const {
+  if (!policy_.is_synchronized() || get_reconciliation_age() <= kIsolationTimeout) return false;
+  std::set<GatewayId> ids = list_unanswering_peers();
+  if (ids.size() < 2) return false;
+  for (const GatewayId id : list_policy_writers(archive_location_)) ids.erase(id);
+  return ids.size() >= 2;
 }
 
 void PolicyReplicator::merge_entries(std::span<const PolicyEntry> entries) {

@@ -77,6 +77,7 @@ class PolicyReplicator {
   /// Returns the silent peers on other hosts that have left etcd, unless PostgreSQL would have their changes, or an
   /// operator has taken them as gone.
   [[nodiscard]] std::set<GatewayId> list_silent_former_peers() const;
+  [[nodiscard]] std::set<GatewayId> list_unanswering_peers() const;
   /// With a fast clock, gives the peers this gateway's changes, so that theirs need not take its time while it is down.
   void announce_stop();
   /// Restores the changes that an earlier one with a later time has overridden.
@@ -105,6 +106,9 @@ class PolicyReplicator {
   void save_table();
   [[nodiscard]] bool is_archive_due() const;
   void reconcile_with_archive();
+  /// Returns whether two peers that do not answer may confirm a change without this PostgreSQL archive. Throws on
+  /// failure.
+  [[nodiscard]] bool may_peers_use_other_archive() const;
   void merge_entries(std::span<const PolicyEntry> entries);
   void enforce_entries(std::span<const PolicyEntry> entries) const;
   [[nodiscard]] std::vector<PolicyEntry> copy_differing_buckets(const PolicyTable::Digests& peer_digests) const;
