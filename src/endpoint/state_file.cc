@@ -154,9 +154,12 @@ void record_fleet_checksums(EndpointConfig& config) {
   };
   // The first checksum is of the account alone. A gateway books a handover to the account of the current token.
   const std::span<FleetChecksum> checksums = get_fleet_checksums(config.record_region.get());
-  if (!checksums.empty() && checksums.front().value() != 0 &&
-      checksums.front().value() != compute_fleet_checksum(config.token.claims.account, "")) {
-    std::fill_n(config.record_region.get(), RecordStore::kRegionSize, 0);
+  if (!checksums.empty() && !config.token.claims.account.empty()) {  // A token without an account matches any.
+    const std::uint32_t own_checksum = compute_fleet_checksum(config.token.claims.account, "");
+    if (checksums.front().value() == compute_fleet_checksum("", "")) checksums.front() = own_checksum;
+    if (checksums.front().value() != 0 && checksums.front().value() != own_checksum) {
+      std::fill_n(config.record_region.get(), RecordStore::kRegionSize, 0);
+    }
   }
   add_name("");
   std::ranges::for_each(list_fleet_names(config), add_name);

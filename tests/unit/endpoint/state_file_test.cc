@@ -31,6 +31,13 @@ class StateFileTest : public testing::Test {
     return ClientRecord{.identity = {.connection_id = 1, .session_id = kOwnSessionId}, .version = version};
   }
 
+  [[nodiscard]] std::size_t count_inherited_records(const std::string& account) const {
+    EndpointConfig config{.token = {.claims = {.account = account}},
+                          .record_region = open_state_file(path_, kOwnSessionId)};
+    record_fleet_checksums(config);
+    return RecordStore(config.record_region).load_records(kOwnSessionId).size();
+  }
+
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "client.state";
 };
@@ -285,13 +292,17 @@ TEST_F(StateFileTest, DefaultFileThatIsPartlyTruncatedKeepsItsFirstRecords) {
               testing::ElementsAre(create_record(1)));
 }
 
+TEST_F(StateFileTest, TokenThatAddsOrOmitsTheAccountInheritsTheRecords) {
+  Instance(path_).store.save_record(create_record(1));
+  for (const auto& [account, record_count] : {std::pair{"", 1}, {"acme", 1}, {"", 1}, {"other", 0}}) {
+    EXPECT_EQ(count_inherited_records(account), record_count) << account;
+  }
+}
+
 TEST_F(StateFileTest, AnotherAccountInheritsNoRecords) {
   Instance(path_).store.save_record(create_record(1));
   for (const auto& [account, record_count] : {std::pair{"acme", 1}, {"acme", 1}, {"other", 0}}) {
-    EndpointConfig config{.token = {.claims = {.account = account}},
-                          .record_region = open_state_file(path_, kOwnSessionId)};
-    record_fleet_checksums(config);
-    EXPECT_EQ(RecordStore(config.record_region).load_records(kOwnSessionId).size(), record_count);
+    EXPECT_EQ(count_inherited_records(account), record_count);
   }
 }
 

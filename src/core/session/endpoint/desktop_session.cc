@@ -214,9 +214,8 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
                           [&](const DesktopReplaced& replaced) {
                             if (replaced.instance_id == get_instance_id()) request_close(CloseReason::replaced, now);
                           },
-                          [&](const ClientAdmitted& admission) {
-                            admitted_client_id_ = admission.instance_id;
-                            admission_deadline_ = now + kClientSearchTimeout;
+                          [&](const ClientReplaced& replaced) {
+                            epochs_.handle_client_replacement(replaced.instance_id, now);
                           }},
                *message);
   }
@@ -301,8 +300,7 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
       client_search_deadline_ =
           std::min(now + kClientSearchTimeout, get_close_request_time() + kMaxClientSearchDuration);
     }
-    const bool has_met_admitted_client = epochs_.get_client() && epochs_.get_client()->id == admitted_client_id_;
-    if (!has_met_admitted_client && now < admission_deadline_ && now < client_search_deadline_) return true;
+    if (epochs_.get_replacement_time() > now - kClientSearchTimeout && now < client_search_deadline_) return true;
     // A restarted desktop may have a client that it has not met yet.
     const bool is_restarted = epochs_.get_move_cause() == MoveCause::desktop_restarted ||
                               (frames_.find_stored_client() && now < get_close_request_time() + kClientSearchTimeout);
@@ -392,8 +390,6 @@ class DesktopStateMachine final : public SessionBase<DesktopSession, DesktopSide
   std::optional<Timestamp> end_repeat_time_;
   int end_repeat_count_ = 0;
   std::optional<Timestamp> client_search_deadline_;
-  std::uint64_t admitted_client_id_ = 0;  // Of the last ClientAdmitted. A close awaits it until `admission_deadline_`.
-  std::optional<Timestamp> admission_deadline_;
   std::optional<GrantAnswer> grant_answer_;  // For the newest grant, until the next keyframe.
   Timestamp grant_time_;
   Timestamp keyframe_capture_time_ = Timestamp::min();

@@ -47,6 +47,10 @@ void EpochController::handle_client_end(std::uint64_t instance_id) {
   if (client_ && client_->id == instance_id) client_->has_ended = true;
 }
 
+void EpochController::handle_client_replacement(std::uint64_t instance_id, Timestamp now) {
+  if (std::ranges::count(replaced_client_ids_, instance_id) == 0) replacement_time_ = now;
+}
+
 LossReason EpochController::get_interruption_reason() const {
   switch (move_cause_) {
     case MoveCause::session_start:
@@ -115,7 +119,10 @@ void EpochController::handle_update(DesktopSideConnection& connection, const Ses
 
 void EpochController::identify_client(DesktopSideConnection& connection, const ClientInstance& instance,
                                       Timestamp now) {
-  if (!client_) client_ = instance;
+  if (!client_) {
+    client_ = instance;
+    replacement_time_.reset();
+  }
   if (instance.id == client_->id) {
     client_->start_time = std::min(client_->start_time, instance.start_time);
   } else if (instance.start_time < client_->start_time || std::ranges::count(replaced_client_ids_, instance.id) > 0) {
@@ -124,6 +131,7 @@ void EpochController::identify_client(DesktopSideConnection& connection, const C
     for (DesktopSideConnection& other : connections_) other.detach_client(client_->id);
     replaced_client_ids_.push_back(client_->id);
     client_ = instance;
+    replacement_time_.reset();
     observer_.handle_client_change(now);
     if (epoch_ > 0) end_epoch(MoveCause::client_changed, now);
   }

@@ -38,6 +38,7 @@ class EpochController {
   void handle_gateway_message(DesktopSideConnection& connection, const GatewayToDesktop& message, Timestamp now);
   void handle_failure_report(const FailureReport& report, Timestamp now);
   void handle_client_end(std::uint64_t instance_id);
+  void handle_client_replacement(std::uint64_t instance_id, Timestamp now);
   /// Call before a keyframe is sent. It completes a planned move that was waiting for one.
   void handle_keyframe(Timestamp now);
   void handle_keyframe_grant(Timestamp now) { placement_.handle_keyframe_grant(now); }
@@ -56,6 +57,8 @@ class EpochController {
   /// Returns the loss reason of the frames that were in transit when the last epoch ended.
   [[nodiscard]] LossReason get_interruption_reason() const;
   [[nodiscard]] const std::optional<ClientInstance>& get_client() const { return client_; }
+  /// Returns when a client was replaced by one that has not appeared yet.
+  [[nodiscard]] std::optional<Timestamp> get_replacement_time() const { return replacement_time_; }
 
  private:
   struct PendingMove {
@@ -105,6 +108,7 @@ class EpochController {
   ConnectionId active_connection_id_ = 0;
   std::optional<ClientInstance> client_;
   std::vector<std::uint64_t> replaced_client_ids_;
+  std::optional<Timestamp> replacement_time_;
   Epoch highest_client_epoch_ = 0;
   std::optional<Timestamp> path_wait_deadline_;
   bool is_awaiting_slot_ = false;

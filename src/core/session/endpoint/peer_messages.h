@@ -87,8 +87,9 @@ struct FinalOutcomes {
   std::optional<WallTime> restart_time;
 };
 
-/// From a gateway that has replaced a client by this one. SessionUpdate names it only once its path is validated.
-struct ClientAdmitted {
+/// From a gateway that this client leaves as `replaced`. SessionUpdate names its successor only once that has
+/// validated a path.
+struct ClientReplaced {
   std::uint64_t instance_id = 0;
 };
 
@@ -96,6 +97,6 @@ struct ClientAdmitted {
 using DesktopToClient =
     std::variant<KeyShare, SealedMessage, DesktopState, LossList, SessionEnd, PathEstimate, GrantAnswer, FinalOutcomes>;
 using ClientToDesktop =
-    std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced, ClientAdmitted>;
+    std::variant<KeyShare, SealedMessage, FailureReport, ClientEnd, InterruptedFrames, DesktopReplaced, ClientReplaced>;
 
 }  // namespace vuora

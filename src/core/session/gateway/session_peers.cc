@@ -113,10 +113,6 @@ bool SessionPeers::replace_peer(SessionPeer& current, SessionPeer& peer, Timesta
     close_peer(peer, reason, now);  // TCP has retransmitted the Hello of a stream that the instance abandoned.
     return false;
   }
-  if (reason == CloseReason::replaced && &current == client_ && desktop_ != nullptr) {
-    const ClientToDesktop admission = ClientAdmitted{peer.stream.get_instance_id()};
-    desktop_->stream.send_common_message(PeerMessage{PeerChannel::reliable, Encoder().encode_message(admission)});
-  }
   close_peer(current, reason, now);
   return true;
 }
@@ -163,6 +159,10 @@ void SessionPeers::close_peer(SessionPeer& peer, CloseReason reason, Timestamp n
   if (&peer == client_) {
     peer.has_left_session = reason == CloseReason::session_closed || reason == CloseReason::replaced;
     if (reason == CloseReason::replaced) send_deferred_message(peer);
+    if (reason == CloseReason::replaced && desktop_ != nullptr) {
+      const ClientToDesktop notice = ClientReplaced{peer.stream.get_instance_id()};
+      desktop_->stream.send_common_message(PeerMessage{PeerChannel::reliable, Encoder().encode_message(notice)});
+    }
     detach_client(reason, Role::client, now);
     return;
   }

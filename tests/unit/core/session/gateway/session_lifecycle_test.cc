@@ -244,6 +244,24 @@ TEST_P(CloseAfterTakeoverTest, NewClientGetsTheClose) {
   EXPECT_TRUE(desktop_.session->is_closed());
 }
 
+TEST_P(CloseAfterTakeoverTest, NewClientGetsTheCloseIfItTookOverAtAGatewayWithoutTheDesktop) {
+  const GatewayId primary = desktop_.last_event.gateway_id;
+  desktop_.unreachable_gateway_id = 1 - primary;
+  fleet_.get_gateway(1 - primary).reset_stream(0);
+  fleet_.run_for(100ms);
+  fleet_.client_delay = 100ms;
+  FleetClient& client = fleet_.start_client();
+  client.unreachable_gateway_id = primary;
+  while (!client_.session->is_closing()) fleet_.run_for(1ms);
+  client.unreachable_gateway_id.reset();
+  fleet_.run_for((GetParam() + 10) * 1ms);
+  desktop_.session->close_session(fleet_.get_time());
+  fleet_.run_for(4s);
+
+  EXPECT_EQ(describe_state(client_.last_event), "closed replaced");
+  EXPECT_EQ(describe_state(client.last_event), "closed session_closed");
+}
+
 TEST_P(CloseAfterTakeoverTest, DesktopClosesIfTheNewClientDies) {
   replace_client().kill_process();
   desktop_.session->close_session(fleet_.get_time());

@@ -256,6 +256,11 @@ TEST_F(LastSlotTest, StaysWithItsSessionThroughAResetDuringADrain) {
   EXPECT_EQ(client_.last_event.epoch, 2);
 }
 
+TEST_F(LastSlotTest, KnownBugGoesToAnotherSessionAfterAResetOfTheDesktopsStream) {
+  desktop_.reset_streams(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(compete_for_slot(5s)), "compete_for_slot");
+}
+
 TEST_F(LastSlotTest, IsFreedIfTheClientDoesNotReturn) {
   client_.kill_process();
   EXPECT_TRUE(compete_for_slot(5s));
