@@ -9,6 +9,11 @@
 - **Cost:** A path's first reordered datagram counts as `network_loss` if an overflow drops it and nothing arrives afterwards.
 - **Test:** `ReceiveHistoryTest.LastGapSettlesInSilenceUnlessThePathReorders`.
 
+On a path that reorders, the client now reads its socket's overflow counter at an orderly close, if the socket is empty. That settles gaps
+as a later arrival would. In three simulations of 60 sessions with 5% loss, 10% reordering and a drain, `unknown` fell from 78 to 27 of
+27,453 lost datagrams, and `ledger_delivery` held. It costs two system calls, and works only on Linux. The test is
+`ReceiveHistoryTest.FinalSilenceSettlesTheLastGapOfAPathThatReorders`, with `DatagramBacklogTest.OnlyAnEmptySocketReportsItsFinalOverflow`.
+
 ## Still open
 
 `sent` is exact in each case. `ConnectionHistoryTest.LossAtTheEndOfAConnectionHasACause` is expected to fail.
@@ -16,5 +21,5 @@
 | Case | Reason |
 | --- | --- |
 | Datagrams after the last one that the client read are `unknown`. | Take a client that dies just after a datagram was due. In one run the network lost it, and in another it waited unread in the socket. Every survivor has the same evidence in both, so any other cause is false in one. [Keeping a closing link open](ledger-storage.md#gaps-that-nothing-settled) did not help. |
-| The last gaps of a path that reorders, or that has tried the tunnel, are `unknown`. | They need the socket's counter at the close, and the tunnel's remaining bytes. That was not tried. |
+| The last gaps of a path that has tried the tunnel are `unknown`, and those of one that reorders if its gateway fails, or if they are younger than its reordering at the close. | The datagram may still be on the other route or behind a stalled link when the socket closes. The client then has the same evidence as after a loss. |
 | A network loss beside an overflow counts as `client_socket_overflow`. | The kernel's counter rises by one for a dropped GRO batch of any length. A gap of five with a rise of one is five overflows in one run, and two overflows and three network losses in another. [Matching gaps to the count](fault-search.md) did not help. |

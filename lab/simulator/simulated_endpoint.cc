@@ -83,6 +83,12 @@ std::size_t SimulatedEndpoint::get_unsent_size(ConnectionHandle connection_handl
   return connection == nullptr ? 0 : network_.get_unsent_size(connection->header);
 }
 
+std::optional<std::uint32_t> SimulatedEndpoint::read_final_drop_count(ConnectionHandle connection_handle) const {
+  const Connection* connection = find_connection(connection_handle);
+  if (connection == nullptr || process_.has_buffered_packets()) return std::nullopt;
+  return process_.get_drop_count(connection->header);
+}
+
 void SimulatedEndpoint::send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) {
   const Connection* connection = find_connection(connection_handle);
   if (connection == nullptr) return;

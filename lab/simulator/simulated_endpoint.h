@@ -28,6 +28,7 @@ class SimulatedEndpoint final : private EndpointIo {
   void close_connection(ConnectionHandle connection_handle) override;
   void send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
+  [[nodiscard]] std::optional<std::uint32_t> read_final_drop_count(ConnectionHandle connection_handle) const override;
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
   [[nodiscard]] const Connection* find_connection(ConnectionHandle connection_handle) const;

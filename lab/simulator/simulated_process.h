@@ -38,6 +38,8 @@ class SimulatedProcess {
   /// Reads everything that the sockets hold before any timer fires.
   void resume_process();
 
+  [[nodiscard]] std::uint32_t get_drop_count(const PacketHeader& header) const;
+  [[nodiscard]] bool has_buffered_packets() const { return !buffered_packets_.empty(); }
   [[nodiscard]] bool is_paused() const { return is_paused_; }
   [[nodiscard]] SimulationContext& get_context() const { return context_; }
   [[nodiscard]] Timestamp get_local_time() const { return context_.clock.get_time() + clock_offset_; }
@@ -65,7 +67,6 @@ class SimulatedProcess {
     PooledBuffer storage;
   };
 
-  [[nodiscard]] std::uint32_t get_drop_count(const PacketHeader& header) const;
   bool reserve_udp_buffer(const PacketHeader& header, std::size_t size);
   void read_packet(const ReceivedPacket& packet);
 

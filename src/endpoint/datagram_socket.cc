@@ -64,6 +64,15 @@ std::uint32_t DatagramSocket::get_drop_count() const {
   return full_buffer_count_;
 }
 
+std::optional<std::uint32_t> DatagramSocket::read_final_drop_count() const {
+#ifdef __linux__
+  std::uint8_t byte = 0;
+  if (has_drop_counter_ && ::recv(socket_.get(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN)
+    return get_drop_count();
+#endif
+  return std::nullopt;
+}
+
 std::size_t DatagramSocket::receive_batch([[maybe_unused]] const Handler& handle_datagram) const {
 #ifdef __linux__
   thread_local UdpReceiver receiver(kReadBatchSize);

@@ -24,6 +24,8 @@ class DatagramSocket {
   void receive_datagrams(const Handler& handle_datagram);
   /// Returns the cumulative overflow counter. If the platform has none, it rises whenever a read finds the buffer full.
   [[nodiscard]] std::uint32_t get_drop_count() const;
+  /// Returns that counter if the platform has one and no datagram is queued.
+  [[nodiscard]] std::optional<std::uint32_t> read_final_drop_count() const;
 
  private:
   /// These return the least buffer space that they freed, or 0 if the socket is empty.

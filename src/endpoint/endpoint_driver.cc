@@ -81,6 +81,11 @@ std::size_t EndpointDriver::get_unsent_size(ConnectionHandle connection_handle) 
   return connection != nullptr ? connection->get_unsent_size() : 0;
 }
 
+std::optional<std::uint32_t> EndpointDriver::read_final_drop_count(ConnectionHandle connection_handle) const {
+  const SocketConnection* connection = find_connection(connection_handle);
+  return connection != nullptr ? connection->read_final_drop_count() : std::nullopt;
+}
+
 Duration EndpointDriver::get_stream_silence(ConnectionHandle connection_handle) const {
   const SocketConnection* connection = find_connection(connection_handle);
   return connection != nullptr ? connection->get_stream_silence() : Duration{};

@@ -33,6 +33,7 @@ class EndpointDriver final : public EndpointIo, public ConnectionOwner {
   [[nodiscard]] std::optional<ConnectionError> get_dial_error(ConnectionHandle connection_handle) const override;
   [[nodiscard]] std::size_t get_unsent_size(ConnectionHandle connection_handle) const override;
   [[nodiscard]] Duration get_stream_silence(ConnectionHandle connection_handle) const override;
+  [[nodiscard]] std::optional<std::uint32_t> read_final_drop_count(ConnectionHandle connection_handle) const override;
   void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) override;
 
   [[nodiscard]] Endpoint& get_endpoint() override { return *endpoint_; }

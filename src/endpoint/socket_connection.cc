@@ -75,6 +75,10 @@ class AsioConnection final : public SocketConnection,
 
   [[nodiscard]] std::size_t get_unsent_size() const override { return stream_ ? stream_->get_unsent_size() : 0; }
 
+  [[nodiscard]] std::optional<std::uint32_t> read_final_drop_count() const override {
+    return datagram_socket_ ? datagram_socket_->read_final_drop_count() : std::nullopt;
+  }
+
   [[nodiscard]] Duration get_stream_silence() const override {
     return stream_ ? get_tcp_silence(stream_->get_socket()) : Duration{};
   }

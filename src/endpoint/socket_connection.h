@@ -39,6 +39,7 @@ class SocketConnection {
   virtual void send_datagram(ByteView datagram, bool is_tunnelled) = 0;
   [[nodiscard]] virtual std::size_t get_unsent_size() const = 0;
   [[nodiscard]] virtual Duration get_stream_silence() const = 0;
+  [[nodiscard]] virtual std::optional<std::uint32_t> read_final_drop_count() const = 0;
   [[nodiscard]] virtual std::optional<ConnectionError> get_dial_error() const = 0;
   [[nodiscard]] virtual const std::string& get_address() const = 0;
   /// Returns whether the stream is stalled as it would be if its path dropped large segments without ICMP.

@@ -49,6 +49,10 @@ class PathReceiver {
 
   /// The stream has delivered the gateway's Close, which follows its last tunnelled datagram.
   void record_tunnel_end() { history_.record_tunnel_end(); }
+  void record_final_silence(std::uint32_t socket_drop_count, Timestamp now) {
+    history_.record_final_silence(static_cast<std::int32_t>(socket_drop_count - socket_drop_count_) > 0, now);
+    socket_drop_count_ = socket_drop_count;
+  }
   [[nodiscard]] const ReceiveCounters& get_counters() const { return history_.get_counters(); }
   /// Asks the gateway to send no more pass-through fragments. A modified fragment is then repaired like a lost one.
   void require_full_seal() { is_full_seal_required_ = true; }

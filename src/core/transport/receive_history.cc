@@ -75,6 +75,12 @@ void ReceiveHistory::record_tunnel_end() {
   update_unsettled_traffic();
 }
 
+void ReceiveHistory::record_final_silence(bool follows_overflow, Timestamp now) {
+  if (follows_overflow) record_overflow(now);
+  last_arrival_time_ = now;
+  update_unsettled_traffic();
+}
+
 bool ReceiveHistory::may_be_in_tunnel(const Gap& gap) const {
   return gap.may_be_tunnelled && gap.end_sequence > tunnel_end_sequence_ &&
          gap.detection_time + kMaxTunnelDelay >= last_arrival_time_;

@@ -28,6 +28,9 @@ class ReceiveHistory {
   /// The tunnel has delivered all of its datagrams.
   void record_tunnel_end();
 
+  /// The gateway has stopped sending, and the socket is empty. It settles gaps as an arrival at `now` does.
+  void record_final_silence(bool follows_overflow, Timestamp now);
+
   /// Returns when a loss or a full arrival list needs a report; kNever if neither does.
   [[nodiscard]] Timestamp get_report_time() const { return report_time_; }
   [[nodiscard]] Feedback build_feedback(Timestamp now);

@@ -244,6 +244,16 @@ TEST_F(DatagramBacklogTest, TunnelledDatagramReportsPrecedingOverflow) {
   EXPECT_EQ(std::ranges::count(events, "udp ping") + socket_drop_count, kEchoCount);
 }
 
+TEST_F(DatagramBacklogTest, OnlyAnEmptySocketReportsItsFinalOverflow) {
+  options_.receive_buffer_bytes = 20'000;
+  std::vector<std::optional<std::uint32_t>> drop_counts;
+  reactions["udp ping"] = [&] { drop_counts.push_back(io_->read_final_drop_count(kConnection)); };
+  run_connection(address_);
+  ASSERT_FALSE(drop_counts.empty());
+  EXPECT_EQ(drop_counts.front(), std::nullopt);
+  EXPECT_EQ(drop_counts.back(), kEchoCount - drop_counts.size());
+}
+
 TEST_F(DatagramBacklogTest, PortablePathInfersAnOverflowOnlyFromAFullBuffer) {
   options_.use_fast_path = false;
   run_connection(address_);

@@ -231,6 +231,10 @@ bool ClientSideConnection::is_record_due(Timestamp now) const {
 
 ClientRecord& ClientSideConnection::update_record(Timestamp now) {
   record_time_ = now;
+  if (get_phase() == ConnectionPhase::finished && is_drained()) {
+    if (const auto drop_count = get_parameters().io.read_final_drop_count(get_parameters().id))
+      receiver_->record_final_silence(*drop_count, now);
+  }
   return update_counters();
 }
 

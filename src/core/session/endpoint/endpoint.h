@@ -38,6 +38,11 @@ class EndpointIo {
   [[nodiscard]] virtual std::size_t get_unsent_size(ConnectionHandle connection_handle) const = 0;
   /// Returns for how long the peer's TCP has acknowledged nothing, not even a keepalive; 0 if that is unknown.
   [[nodiscard]] virtual Duration get_stream_silence(ConnectionHandle /*connection_handle*/) const { return {}; }
+  /// Returns the UDP socket's overflow counter, or nothing if the socket has none or holds a datagram.
+  [[nodiscard]] virtual std::optional<std::uint32_t> read_final_drop_count(
+      ConnectionHandle /*connection_handle*/) const {
+    return {};
+  }
   virtual void send_datagram(ConnectionHandle connection_handle, ByteView datagram, bool is_tunnelled) = 0;
 };
 

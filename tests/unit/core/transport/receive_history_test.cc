@@ -67,6 +67,20 @@ TEST(ReceiveHistoryTest, ReorderedRepairDoesNotHideTheOverflowOfAFrame) {
   EXPECT_EQ(history.explain_range(11, 13), LossReason::network_loss);
 }
 
+TEST(ReceiveHistoryTest, FinalSilenceSettlesTheLastGapOfAPathThatReorders) {
+  for (const bool follows_overflow : {false, true}) {
+    ReceiveHistory history;
+    record_sequence(history, 1, 0ms);
+    record_sequence(history, 0, 0ms);
+    record_sequence(history, 3, 1s);
+    history.record_final_silence(false, Timestamp{1'005ms});
+    EXPECT_EQ(history.get_counters().unsettled.value.datagram_count, 1);
+    history.record_final_silence(follows_overflow, Timestamp{1'020ms});
+    EXPECT_EQ(history.get_counters().unsettled.value.datagram_count, 0);
+    EXPECT_EQ(history.get_counters().overflowed.datagram_count, follows_overflow ? 1 : 0);
+  }
+}
+
 TEST(ReceiveHistoryTest, LastGapSettlesInSilenceUnlessThePathReorders) {
   for (const bool reorders : {false, true}) {
     ReceiveHistory history;
