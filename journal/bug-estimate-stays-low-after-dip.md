@@ -17,3 +17,16 @@
   about 4 Mbps, and one real session in six stayed there. Growth during congestion loss broke `link_rate` behind a
   policer. The first version, in commit 5b6c620, broke `flow_burst` in 2 of 3 short audits and was undone. It made
   unproven growth common, which [other faults](bug-small-bucket-raises-peak-rate.md) then took for proven.
+
+## With 10 ms of jitter
+
+- **Symptom:** Six seconds after a 50 Mbps link's dip to 2 Mbps had ended, six simulated estimates were 2.3 to 3.9 Mbps.
+- **Cause:** Such jitter hides the delay of a frame, so only the growth of 10% a second remained. With 25 ms, a datagram with
+  little jitter also confirmed a false shaper, whose rate never rose.
+- **Fix:** `RiseTester` measures with a continuous train. Five of those estimates are now 26 to 40 Mbps, and one is 12.
+  A burst confirms a shaper only if it is larger than the base delay's sample, and its delay is within a sixteenth of its transmission time.
+- **Cost:** Padding at up to the link's rate for seconds after a dip. After a lasting fall, a test of 80 ms or 64 KB or more every 1 to 30 s.
+- **Test:** `RateControlTest.EstimateReturnsAfterDipThroughJitter`.
+- **Failed attempt:** Testing light flows at any timing error doubled their padding, and failed two tests of its limits.
+- **What remains:** Shared, shaped and volatile links and unresponsive flows get no test, and a failover forgets the earlier rate.
+  A flow of 2 Mbps still estimated 14 Mbps six seconds after its link had fallen to 3.

@@ -61,3 +61,20 @@ Ten of the 33 seeds of the first comparison still fail: 97005253, 97006106, 2000
 2000097006818, 2000097008892, 2000097009780, 2000097012973 and 2000097019451. Most of the others pass by changed timing, not by a fix.
 
 On seeds that no fix had seen, 19 of 10,000 from 53,000,000 and 132 of 20,000 from 2,000,053,000,000 failed.
+
+## The rise test, and the evidence for shapers
+
+| Cause | Fix | Regression seeds |
+| --- | --- | --- |
+| Deliveries of trains whose end had no arrival time were not counted. A bucket of 89 KB seemed to have 27, and its tokens looked like a rise. | `DeliverySample::untimed_size` | 2000097019451 |
+| Other traffic imitated a shaper, whose apparent rise restarted the probing at 60 Mbps. | Stricter confirmation, and no restart on a link that was never near the line's rate | 97006106, 2000097004579 |
+| A cancelled bucket test was not repeated. | It is, unless the peak rate has fallen. | 2000097005678 |
+| The first congestion loss only shortened the bursts, even if they had one datagram. | Under 8 Mbps, it cuts the limit. | 2000097013276, 2000097013494 |
+
+A build with the first two fixes and the first version of the [rise test](bug-estimate-stays-low-after-dip.md) failed 21 of the
+10,000 seeds and 98 of the 20,000, against 22 and 107 on 1277be1d, with the same checker. It broke 2000097004844 (`gateway_rate`),
+and 2000097006167, 2000097010376 and 2000097018800 (`pacing_rate`), which were not traced.
+
+Ignoring the delay that small datagrams also have did not keep seed 2000097012474's shaper after a longer route, and was removed.
+The largest remaining group is that of [shapers behind a busy, slow uplink](burst-bound.md). Others are falls beside a download
+or a static screen, and shares of unresponsive flows after a stall.

@@ -34,12 +34,14 @@ bool BucketTester::is_due(Timestamp now) const {
 WireBytes BucketTester::start_test(WireRate peak_rate, Timestamp now) {
   const WireBytes size = std::min(kBucketTestSize, peak_rate * kMaxBucketTestDuration);
   due_time_ = kNever;
+  missing_size_ = size / 2;
   late_time_ = line_rate_ < kFastLineRate ? now + size / (line_rate_ / kContendedTestRatio) : kNever;
   return size;
 }
 
 void BucketTester::finish_test(Duration round_trip, Timestamp now) {
-  if (now - round_trip > std::exchange(late_time_, kNever)) schedule_test(line_rate_, deadline_, now);
+  const bool was_cancelled = std::exchange(missing_size_, {}) > WireBytes{};
+  if (now - round_trip > std::exchange(late_time_, kNever) || was_cancelled) schedule_test(line_rate_, deadline_, now);
 }
 
 }  // namespace vuora

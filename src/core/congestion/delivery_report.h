@@ -18,12 +18,14 @@ struct DeliverySample {
   std::uint32_t train_id = 0;
   bool follows_loss = false;  // A datagram since the previous sample is missing.
   bool is_probe = false;
-  WireBytes size;             // Of those that arrived.
-  WireBytes burst_size;       // What arrived of the last datagram's burst, up to and including that datagram.
-  Timestamp first_send_time;  // Before the send call of the first datagram.
-  Timestamp send_time;        // Before the send call of the last.
-  Timestamp return_time;      // After that call.
-  Timestamp arrival_time;     // On the client's clock.
+  WireBytes size;               // Of those that arrived.
+  WireBytes burst_size;         // What arrived of the last datagram's burst, up to and including that datagram.
+  Timestamp first_send_time;    // Before the send call of the first datagram.
+  Timestamp send_time;          // Before the send call of the last.
+  Timestamp return_time;        // After that call.
+  Timestamp arrival_time;       // On the client's clock.
+  WireBytes untimed_size;       // What arrived since the previous sample in trains whose end has no arrival time.
+  Timestamp untimed_send_time;  // Of the first of those datagrams.
 };
 
 /// What one feedback datagram adds.

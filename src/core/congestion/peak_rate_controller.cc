@@ -35,6 +35,18 @@ constexpr double kMeasuredFallRatio = 0.9;
 constexpr double kMeasuredRiseRatio = 1 / 0.95;
 /// After a missed cycle of holds, the peak rate approaches this multiple of the delivery rate.
 constexpr double kHeldRateGain = 1.3;
+/// A dip has ended at this fraction of the earlier rate, which may have been too high.
+constexpr double kRegainedFraction = 0.8;
+/// Limits the padding of a rise test.
+constexpr WireRate kMaxRiseTestRate = WireRate::from_mbps(100);
+/// With a smaller timing error, frames show a rise.
+constexpr Duration kMinHidingError = 250us;
+/// With less jitter, the short trains of PeakRateVerifier show it to a light flow at a lower cost.
+constexpr Duration kMinLightHidingJitter = 2ms;
+
+bool has_other_flows(const DelayEstimator& delays) {
+  return delays.get_timing_error() > kMinDetectableQueue / 2 + 2 * delays.get_jitter();
+}
 
 }  // namespace
 
@@ -81,11 +93,15 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
   const WireRate max_shaper_rate = compute_max_shaper_rate();
   for (const DeliverySample& sample : report.samples) shaper_.add_sample(sample, delays, max_shaper_rate);
   if (is_shaped()) filter_.set_rate(shaper_.compute_trial_rate());
-  if (shaper_.poll_rate_rise()) {
+  // On a link that was never as fast as the line, other traffic has imitated the shaper, and the capacity has not
+  // risen.
+  const bool was_line_slow = prober_.get_proven_rate() > WireRate{} && prober_.get_line_rate() < min_line_rate_ / 2;
+  if (shaper_.poll_rate_rise() && !was_line_slow) {
     previous_rate_ = get_rate();
     first_train_size_ = start_probing(now);
   }
   if (is_probing_) return;
+  bucket_tester_.add_covered_bytes(report.covered_size);
   if (report.ends_probe) bucket_tester_.finish_test(delays.get_min_round_trip(), now);
   covered_rate_.add_bytes(report.covered_size, report.samples.back().send_time);
   max_rate_.add_sample(get_rate(), now);
@@ -93,6 +109,19 @@ void PeakRateController::add_report(const DeliveryReport& report, const DelayEst
   if (has_fallen_ || get_rate() > previous_rate * kMeasuredRiseRatio) unproven_gain_ = 1;
   // A smaller fall takes the unproven part first.
   if (get_rate() < previous_rate) unproven_gain_ = std::max(unproven_gain_ * (get_rate() / previous_rate), 1.0);
+  if (has_fallen_) {
+    bucket_tester_.handle_fall();
+    rise_tester_.handle_fall(now);
+  }
+  if (const WireRate tested_rate = rise_tester_.add_report(report, delays, now);
+      tested_rate > get_rate() / unproven_gain_) {
+    filter_.set_rate(std::max(get_rate(), tested_rate));
+    unproven_gain_ = get_rate() / tested_rate;
+  }
+  highest_rate_ = std::max(highest_rate_, get_rate() / unproven_gain_);
+  for (const DeliverySample& sample : report.samples) {
+    if (!sample.is_probe && sample.size >= kMinTimedSize) frame_time_ = now;
+  }
 }
 
 WireBytes PeakRateController::continue_probing(const DeliveryReport& report, const DelayEstimator& delays,
@@ -167,6 +196,11 @@ WireBytes PeakRateController::poll_train_size(const DelayEstimator& delays, cons
   const bool is_quiet = delays.get_timing_error() + delays.get_foreign_queue_delay() < kMinDetectableQueue / 2 &&
                         decision.max_random_loss_rate >= 1 && rate < budget.share_limit * kLimitedFraction;
   const bool is_unshared = (budget.share_limit > get_rate() || is_quiet) && !budget.is_congested;
+  if (is_unshared && decision.max_random_loss_rate >= 1 && needs_rise_test(delays, budget)) {
+    const WireBytes size = rise_tester_.poll_train_size(get_rate() / unproven_gain_, delays, now);
+    if (size > WireBytes{}) return size;
+  }
+  rise_tester_.stop_test(now);
   if (is_shaped()) return is_unshared ? shaper_.poll_train_size(delays.get_min_round_trip(), now) : WireBytes{};
   if (bucket_tester_.is_due(now) && needs_bucket_test(delays, is_unshared)) {
     return bucket_tester_.start_test(get_rate(), now);
@@ -188,8 +222,18 @@ bool PeakRateController::needs_bucket_test(const DelayEstimator& delays, bool is
   if (filter_.get_upper_bound() < min_line_rate_ || shaper_.get_saturated_rate() > WireRate{}) return false;
   if (min_line_rate_ < kFastLineRate && get_rate() >= min_line_rate_ / kMaxTrainSlowdown) return is_unshared;
   // On a shared link, the tests of many sessions would overload it.
-  const bool has_other_flows = delays.get_timing_error() > kMinDetectableQueue / 2 + 2 * delays.get_jitter();
-  return is_unshared && !has_other_flows && get_rate() >= kInitialCapacity;
+  return is_unshared && !has_other_flows(delays) && get_rate() >= kInitialCapacity;
+}
+
+bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const BudgetStatus& budget) const {
+  if (is_shaped() || budget.is_unresponsive || budget.is_volatile || report_time_ > frame_time_ + 1s) return false;
+  const WireRate max_rate = std::min({highest_rate_ * kRegainedFraction, budget.share_limit, kMaxRiseTestRate});
+  if (get_rate() / unproven_gain_ >= max_rate) return false;
+  if (rise_tester_.is_testing()) return true;
+  const bool is_light = budget.delivery_rate * 4 < get_rate();
+  const bool is_rise_hidden = is_light ? delays.get_jitter() > kMinLightHidingJitter && get_rate() * 2 < highest_rate_
+                                       : delays.get_timing_error() > kMinHidingError;
+  return is_rise_hidden && delays.get_jitter() < kMaxTargetJitter && !has_other_flows(delays);
 }
 
 void PeakRateController::revert_unproven_growth(WireRate delivery_rate) {

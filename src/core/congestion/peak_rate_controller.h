@@ -7,6 +7,7 @@
 #include "core/congestion/pacing_limits.h"
 #include "core/congestion/peak_rate_verifier.h"
 #include "core/congestion/rate_meter.h"
+#include "core/congestion/rise_tester.h"
 #include "core/congestion/shaper_model.h"
 #include "core/congestion/startup_prober.h"
 
@@ -35,6 +36,7 @@ struct BudgetStatus {
   bool is_limited_by_loss = false;  // At the latest cut of the share limit, the link was dropping datagrams.
   bool is_congested = false;        // Other traffic's queue is above its target.
   bool is_competing = false;        // That queue belongs to a loss-based flow.
+  bool is_volatile = false;         // The capacity keeps falling.
 };
 
 /// Decides the peak rate of one path, the trains that measure it, and the pacing within a frame.
@@ -74,6 +76,7 @@ class PeakRateController {
                        Duration own_delay) const;
 
   [[nodiscard]] bool is_probing() const { return is_probing_; }
+  [[nodiscard]] bool is_testing_rise() const { return rise_tester_.is_testing(); }
   /// Returns the rate that video may fill while is_probing, or 0.
   [[nodiscard]] WireRate get_proven_rate() const;
   [[nodiscard]] WireRate get_rate() const { return filter_.get_rate(); }
@@ -94,6 +97,7 @@ class PeakRateController {
   /// Returns whether the rate is under a quarter of its recent maximum.
   [[nodiscard]] bool may_follow_dip() const { return get_rate() * 4 < get_max_rate(); }
   [[nodiscard]] bool needs_bucket_test(const DelayEstimator& delays, bool is_unshared) const;
+  [[nodiscard]] bool needs_rise_test(const DelayEstimator& delays, const BudgetStatus& budget) const;
   /// See ShaperModel::add_sample.
   [[nodiscard]] WireRate compute_max_shaper_rate() const;
   [[nodiscard]] WireRate compute_pacing_rate(const BudgetStatus& budget, const RateDecision& decision,
@@ -103,12 +107,15 @@ class PeakRateController {
   ShaperModel shaper_;
   StartupProber prober_;
   BucketTester bucket_tester_;
+  RiseTester rise_tester_;
   PeakRateVerifier verifier_;
   WindowedExtremum<WireRate, std::greater<>> max_rate_;
   RateMeter covered_rate_{2 * kReactionDelay};  // Of the reported datagrams, whether they arrived or not.
   WireRate min_line_rate_ = kFastLineRate;      // A link that seems this fast may hide a shaper.
   WireRate previous_rate_;                      // Of a shaper that is probed again.
+  WireRate highest_rate_;                       // That the path has ever had.
   Timestamp report_time_;
+  Timestamp frame_time_ = Timestamp::min();  // When a large datagram other than padding was last reported.
   Timestamp probing_deadline_ = Timestamp::min();
   WireBytes first_train_size_;         // Of a repeated probing, until it is requested.
   double unproven_gain_ = 1;           // By which the rate has grown without a measurement.

@@ -48,6 +48,8 @@ constexpr Duration kEncoderBufferDuration = 100ms;
 constexpr Duration kMaxSmoothDelay = 140ms;
 /// A queue that overflows at a shorter delay cannot absorb whole frames.
 constexpr Duration kShortQueue = 7ms;
+/// At a lower peak rate, a burst of the pacer has only a datagram or two.
+constexpr WireRate kMinBurstyRate = WireRate::from_mbps(8);
 /// Spans the cycle of a loss-based flow on a short path.
 constexpr Duration kStandingDelayWindow = 750ms;
 /// Other flows' frames stretch a train, but only a longer queue shows that a shared link has less than this multiple
@@ -152,7 +154,8 @@ BudgetStatus RateController::get_budget_status() const {
           .is_unresponsive = is_unresponsive_,
           .is_limited_by_loss = share_.is_limited_by_loss(),
           .is_congested = share_.get_state() != ShareLimiter::State::growing,
-          .is_competing = is_competing()};
+          .is_competing = is_competing(),
+          .is_volatile = volatility_ > kMinVolatility};
 }
 
 bool RateController::has_foreign_queue() const {
@@ -254,7 +257,8 @@ ProbeRequest RateController::update_share_limit(const DeliveryReport& report, Ti
   if (own_delay > 2 * kLongOwnQueue && foreign_delay < kShortQueue) share_.hold_limit();
   if (verdict == LossVerdict::congestion || verdict == LossVerdict::overload) {
     const bool may_be_policed = !has_foreign_queue() && !is_link_shared() && !is_competing();
-    if (may_be_policed && !had_congestion_loss && previous_limit > peak_.get_rate()) {
+    if (may_be_policed && !had_congestion_loss && peak_.get_rate() > kMinBurstyRate &&
+        previous_limit > peak_.get_rate()) {
       // The pacer first tries shorter bursts, which is all that a buffer of a few datagrams needs.
       share_.hold_limit();
     } else if (may_be_policed || verdict == LossVerdict::overload) {
@@ -280,6 +284,8 @@ void RateController::apply_holds(const DeliverySample& sample) {
 }
 
 WireRate RateController::compute_budget(Duration excess_delay) const {
+  // The padding of the test must not leave a debt for which frames would wait.
+  if (peak_.is_testing_rise()) return std::max(peak_.get_rate() * kTrialBudgetGain, kMinBudget);
   const bool is_draining = report_time_.time_since_epoch() % kDrainPeriod < kDeliveryRateWindow;
   const double trial_gain = decision_.max_random_loss_rate < 1 ? 1 / kUtilization : kTrialBudgetGain;
   const double max_gain = std::lerp(kBudgetGain, is_draining ? 1 / kTrialBudgetGain : trial_gain,

@@ -51,6 +51,7 @@ void ShaperModel::add_sample(const DeliverySample& sample, const DelayEstimator&
   const Duration timing_error = delays.get_timing_error();
   const Duration jitter = delays.get_jitter();
   const Duration idle_time = sample.first_send_time - std::exchange(departure_time_, sample.send_time + excess_delay);
+  if (sample.untimed_size > WireBytes{}) envelope_.add_bytes(sample.untimed_size, sample.untimed_send_time);
   envelope_.add_bytes(sample.size, sample.first_send_time);
   update_line_run(sample, jitter);
   if (idle_time > 0ns) first_delay_ = excess_delay - 2 * jitter;
@@ -60,7 +61,7 @@ void ShaperModel::add_sample(const DeliverySample& sample, const DelayEstimator&
   }
   if (bucket_size_ > WireBytes{}) {
     charge_tokens(sample, excess_delay, timing_error);
-    if (sample.size >= kMinTimedSize) classify_burst(sample, excess_delay, idle_time, jitter);
+    if (sample.size >= kMinTimedSize) classify_burst(sample, excess_delay, idle_time, delays);
   }
   const auto measurement = meter_.add_sample(sample, excess_delay, jitter);
   if (!measurement || measurement->min_rate >= min_line_rate_) return;
@@ -108,7 +109,8 @@ void ShaperModel::charge_tokens(const DeliverySample& sample, Duration excess_de
 }
 
 void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_delay, Duration idle_time,
-                                 Duration jitter) {
+                                 const DelayEstimator& delays) {
+  const Duration jitter = delays.get_jitter();
   const Duration duration = sample.burst_size / rate_;
   const Duration line_duration = sample.burst_size / min_line_rate_;
   // No bucket explains a larger excess, so `rate_` was a share of the link and not a shaper's rate.
@@ -120,9 +122,12 @@ void ShaperModel::classify_burst(const DeliverySample& sample, Duration excess_d
     forget_bucket();
   } else if (2 * excess_delay < duration + line_duration * 3 / 4) {
     slow_start_count_ = 0;
+    // A larger allowance for jitter would also cover the transmission on a link whose dip has ended.
+    const Duration tolerance = std::min(jitter / 8, duration / 16);
+    // The base delay hides the transmission of its own sample.
+    const bool is_instant = excess_delay < line_duration + tolerance && sample.burst_size > delays.get_base_size();
     // Even a link without a shaper may pass two datagrams at once.
-    if (excess_delay < line_duration + jitter / 8 && (!was_unshaped_ || line_run_.size > kMinShaperBucketSize))
-      is_shaped_ = true;
+    if (is_instant && (!was_unshaped_ || line_run_.size > kMinShaperBucketSize)) is_shaped_ = true;
   } else if (excess_delay < duration + line_duration + jitter && (idle_time > duration || has_gained_no_tokens)) {
     // Jitter also delays most bursts that pass a bucket.
     slow_start_count_ += to_seconds(duration) / to_seconds(duration + 4 * jitter);

@@ -52,7 +52,8 @@ class ShaperModel {
   void update_line_run(const DeliverySample& sample, Duration jitter);
   void charge_tokens(const DeliverySample& sample, Duration excess_delay, Duration timing_error);
   /// `idle_time` is the time for which the link had nothing to send before `sample`.
-  void classify_burst(const DeliverySample& sample, Duration excess_delay, Duration idle_time, Duration jitter);
+  void classify_burst(const DeliverySample& sample, Duration excess_delay, Duration idle_time,
+                      const DelayEstimator& delays);
   void detect_bucket(const SaturationMeter::Measurement& measurement, WireRate max_shaper_rate,
                      const DelayEstimator& delays);
   void update_rate(const SaturationMeter::Measurement& measurement, Duration timing_error);

@@ -78,7 +78,11 @@ class SentHistory::SampleBuilder {
   void add_delivery(const SentBurst& datagrams) {
     // The end of a probe that arrived together with a later train still counts, as part of that train.
     if (std::exchange(sample_.train_id, datagrams.train_id) != datagrams.train_id && !sample_.is_probe) {
-      sample_ = {.train_id = datagrams.train_id, .follows_loss = sample_.follows_loss};
+      sample_ = {.train_id = datagrams.train_id,
+                 .follows_loss = sample_.follows_loss,
+                 .untimed_size = sample_.untimed_size + sample_.size,
+                 .untimed_send_time =
+                     sample_.untimed_size > WireBytes{} ? sample_.untimed_send_time : sample_.first_send_time};
     }
     if (datagrams.send_time != sample_.send_time) sample_.burst_size = {};
     sample_.send_time = datagrams.send_time;
@@ -92,7 +96,7 @@ class SentHistory::SampleBuilder {
       extend_sample(datagrams.get_slice(sequence, end_sequence));
       sample_.arrival_time = feedback_.report_time - std::chrono::microseconds{arrivals_.front().age_us};
       digest_.samples.push_back(sample_);
-      sample_.size = {};
+      sample_.size = sample_.untimed_size = {};
       sample_.follows_loss = sample_.is_probe = false;
       sequence = end_sequence;
     }

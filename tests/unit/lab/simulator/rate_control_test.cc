@@ -48,6 +48,24 @@ INSTANTIATE_TEST_SUITE_P(
                     LinkTarget{"RandomLoss", "video", 1, "capacity_mbps = 20, loss_percent = 7", 9, 1.45}),
     [](const testing::TestParamInfo<LinkTarget>& info) { return std::string(info.param.name); });
 
+TEST(RateControlTest, EstimateReturnsAfterDipThroughJitter) {
+  const SimulatedRun run(R"(
+    duration_s = 13
+    events = [{ at_s = 3, action = "set_link", group = "users", capacity_mbps = 2 },
+              { at_s = 6, action = "set_link", group = "users", capacity_mbps = 50 }]
+    [[groups]]
+    name = "users"
+    session_count = 2
+    trace = "traces/video.csv"
+    link = { capacity_mbps = 50, delay_ms = 10, jitter_ms = 10 })");
+  EXPECT_THAT(run.get_failures(), testing::IsEmpty());
+  std::vector<float> estimates_mbps(2);
+  for (const SendRow& row : run.read_rows<SendRow>()) {
+    if (!row.is_discarded) estimates_mbps.at(row.session_id) = row.estimate_mbps;
+  }
+  EXPECT_THAT(estimates_mbps, testing::Each(testing::AllOf(testing::Gt(20), testing::Lt(52))));
+}
+
 TEST(RateControlTest, EvenFramesRegainTheLinkAfterADipThroughJitter) {
   const TemporaryDirectory directory;
   const std::filesystem::path trace_path = directory.get_path() / "even.csv";
