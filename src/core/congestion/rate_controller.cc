@@ -254,7 +254,9 @@ ProbeRequest RateController::update_share_limit(const DeliveryReport& report, Ti
   share_.add_observation(observe_link(now));
   apply_holds(report.samples.front());
   // The losses of a flow's own overflow are reported until after its queue has drained.
-  if (own_delay > 2 * kLongOwnQueue && foreign_delay < kShortQueue) share_.hold_limit();
+  // Jitter can leave the peak rate too high after a fall, and part of that queue then seems foreign.
+  const bool is_queue_own = foreign_delay < kShortQueue || (has_capacity_fallen_ && !has_foreign_queue());
+  if (own_delay > 2 * kLongOwnQueue && is_queue_own) share_.hold_limit();
   if (verdict == LossVerdict::congestion || verdict == LossVerdict::overload) {
     const bool may_be_policed = !has_foreign_queue() && !is_link_shared() && !is_competing();
     if (may_be_policed && !had_congestion_loss && peak_.get_rate() > kMinBurstyRate &&
