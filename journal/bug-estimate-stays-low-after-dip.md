@@ -23,10 +23,15 @@
 - **Symptom:** Six seconds after a 50 Mbps link's dip to 2 Mbps had ended, six simulated estimates were 2.3 to 3.9 Mbps.
 - **Cause:** Such jitter hides the delay of a frame, so only the growth of 10% a second remained. With 25 ms, a datagram with
   little jitter also confirmed a false shaper, whose rate never rose.
-- **Fix:** `RiseTester` measures with a continuous train. Five of those estimates are now 26 to 40 Mbps, and one is 12.
+- **Fix:** `RiseTester` measures with a continuous train. Of 16 sessions, 13 then had 26 to 42 Mbps, and three had 7 to 12.
   A burst confirms a shaper only if it is larger than the base delay's sample, and its delay is within a sixteenth of its transmission time.
+- **Second cause:** Jitter left those three estimates 10 to 15% too high in the dip. The model of the flow's own queue then drained
+  too fast, took 34 of 567 ms for another flow's, and the share limit fell to 6 Mbps. After a fall of the capacity, the limit now holds while
+  under a fifth of a long queue seems foreign. Two of the three then have 27 and 40 Mbps.
 - **Cost:** Padding at up to the link's rate for seconds after a dip. After a lasting fall, a test of 80 ms or 64 KB or more every 1 to 30 s.
 - **Test:** `RateControlTest.EstimateReturnsAfterDipThroughJitter`.
 - **Failed attempt:** Testing light flows at any timing error doubled their padding, and failed two tests of its limits.
 - **What remains:** Shared, shaped and volatile links and unresponsive flows get no test, and a failover forgets the earlier rate.
-  A flow of 2 Mbps still estimated 14 Mbps six seconds after its link had fallen to 3.
+  The last of the 16 takes half of a later queue of 48 ms for another flow's, and needs 11 s:
+  `KnownLimitsTest.KnownBugSomeEstimatesStayLowAfterDipThroughJitter`. In `TestPath`, a flow of 2 Mbps still estimated 14 Mbps six seconds
+  after its link had fallen to 3. Four simulated light sessions found such a fall within 2 s.

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "support/link_estimates.h"
 #include "support/simulated_run.h"
 
 namespace vuora {
@@ -59,11 +60,8 @@ TEST(RateControlTest, EstimateReturnsAfterDipThroughJitter) {
     trace = "traces/video.csv"
     link = { capacity_mbps = 50, delay_ms = 10, jitter_ms = 10 })");
   EXPECT_THAT(run.get_failures(), testing::IsEmpty());
-  std::vector<float> estimates_mbps(2);
-  for (const SendRow& row : run.read_rows<SendRow>()) {
-    if (!row.is_discarded) estimates_mbps.at(row.session_id) = row.estimate_mbps;
-  }
-  EXPECT_THAT(estimates_mbps, testing::Each(testing::AllOf(testing::Gt(20), testing::Lt(52))));
+  const auto is_regained = testing::AllOf(testing::Gt(20), testing::Lt(52));
+  EXPECT_THAT(read_final_estimates_mbps(run), testing::ElementsAre(is_regained, is_regained));
 }
 
 TEST(RateControlTest, EvenFramesRegainTheLinkAfterADipThroughJitter) {
