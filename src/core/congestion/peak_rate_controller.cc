@@ -227,8 +227,9 @@ bool PeakRateController::needs_bucket_test(const DelayEstimator& delays, bool is
 
 bool PeakRateController::needs_rise_test(const DelayEstimator& delays, const BudgetStatus& budget) const {
   if (is_shaped() || budget.is_unresponsive || budget.is_volatile || report_time_ > frame_time_ + 1s) return false;
-  const WireRate max_rate = std::min({highest_rate_ * kRegainedFraction, budget.share_limit, kMaxRiseTestRate});
-  if (get_rate() / unproven_gain_ >= max_rate) return false;
+  // Jitter also hides other flows' frames, so a share limit may be the only sign of flows that a test would displace.
+  if (budget.share_limit < kMaxCapacity) return false;
+  if (get_rate() / unproven_gain_ >= std::min(highest_rate_ * kRegainedFraction, kMaxRiseTestRate)) return false;
   if (rise_tester_.is_testing()) return true;
   const bool is_light = budget.delivery_rate * 4 < get_rate();
   const bool is_rise_hidden = is_light ? delays.get_jitter() > kMinLightHidingJitter && get_rate() * 2 < highest_rate_

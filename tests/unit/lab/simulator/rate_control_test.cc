@@ -64,6 +64,21 @@ TEST(RateControlTest, EstimateReturnsAfterDipThroughJitter) {
   EXPECT_THAT(read_final_estimates_mbps(run), testing::ElementsAre(is_regained, is_regained));
 }
 
+TEST(RateControlTest, RiseTestDisplacesNoFlowOfSharedLink) {
+  const SimulatedRun run(R"(
+    seed = 1
+    duration_s = 25
+    warmup_s = 7
+    events = [{ at_s = 3, action = "set_link", group = "office", capacity_mbps = 20 }]
+    [[groups]]
+    name = "office"
+    session_count = 6
+    trace = "traces/video.csv"
+    link = { capacity_mbps = 100, delay_ms = 10, jitter_ms = 5, sessions_per_link = 6 })");
+  const auto summary = nlohmann::json::parse(std::ifstream(run.get_run_directory() / "summary.json"));
+  EXPECT_GE(summary["traffic"][0]["jain_index"].get<double>(), 0.85);
+}
+
 TEST(RateControlTest, EvenFramesRegainTheLinkAfterADipThroughJitter) {
   const TemporaryDirectory directory;
   const std::filesystem::path trace_path = directory.get_path() / "even.csv";
