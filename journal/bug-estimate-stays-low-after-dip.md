@@ -29,12 +29,15 @@
   too fast, took 34 of 567 ms for another flow's, and the share limit fell to 6 Mbps. After a fall of the capacity, the limit now holds while
   under a fifth of a long queue seems foreign. Two of the three then have 27 and 39 Mbps.
 - **Cost:** Padding at up to the link's rate for seconds after a dip. After a lasting fall, a test of 80 ms or 64 KB or more every 1 to 30 s.
-  In its first 37 s, that added 0.05 to 0.13 Mbps on links of 3 to 6 Mbps, and moved the p99 delay by -14 to +23 ms.
+  In its first 37 s, that added 0.04 to 0.14 Mbps to video on links of 3 to 6 Mbps, and 1 to 13 ms to its p99 delay.
 - **Tests:** `EstimateReturnsAfterDipThroughJitter` and `RiseTestDisplacesNoFlowOfSharedLink` of `RateControlTest`.
 - **Failed attempts:** Testing up to the share limit let one flow displace the others of a link that had fallen. The mean Jain's index of
   16 runs with six sessions and 5 ms of jitter fell from 0.93 to 0.87. With no test under any share limit, it is 0.95.
   Testing light flows at any timing error doubled their padding, and failed two tests of its limits.
-- **What remains:** Shared, shaped and volatile links and unresponsive flows get no test, and a failover forgets the earlier rate.
+- **Real processes:** Five sessions on 30 Mbps, after 8 s at 2 Mbps, all had over 20 Mbps within 8 s. One of them had taken its link
+  for a shaper, and took longest. In two other runs, one such session still had 2 Mbps after 10 s.
+- **What remains:** A light flow notices a fall late, so it usually gets a share limit: five of six stayed at 2 Mbps for 12 s.
+  Shared, shaped and volatile links and unresponsive flows get no test, and a failover forgets the earlier rate.
   The last of the 16 takes half of a later queue of 48 ms for another flow's, and stays at 12 Mbps:
   `KnownLimitsTest.KnownBugSomeEstimatesStayLowAfterDipThroughJitter`. In `TestPath`, a flow of 2 Mbps still estimated 14 Mbps six seconds
   after its link had fallen to 3. Four simulated light sessions found such a fall within 2 s.
