@@ -71,9 +71,17 @@ On seeds that no fix had seen, 19 of 10,000 from 53,000,000 and 132 of 20,000 fr
 | A cancelled bucket test was not repeated. | It is, unless the peak rate has fallen. | 2000097005678 |
 | The first congestion loss only shortened the bursts, even if they had one datagram. | Under 8 Mbps, it cuts the limit. | 2000097013276, 2000097013494 |
 
-A build with the first two fixes and the first version of the [rise test](bug-estimate-stays-low-after-dip.md) failed 21 of the
-10,000 seeds and 98 of the 20,000, against 22 and 107 on 1277be1d, with the same checker. It broke 2000097004844 (`gateway_rate`),
-and 2000097006167, 2000097010376 and 2000097018800 (`pacing_rate`), which were not traced.
+These fixes and the [rise test](bug-estimate-stays-low-after-dip.md) were swept together, against a2d99be8, with the same checker.
+The second build also had some fixes of the endpoints and the ledger. Later ones were in neither.
+
+| Seeds | Failed before | Failed after | Now pass | Now fail |
+| --- | --- | --- | --- | --- |
+| 10,000 from 97000000 | 22 | 21 | 1 | 0 |
+| 20,000 from 2000097000000 | 106 | 88 | 22 | 4 |
+
+The seeds that now fail are 2000097006167 and 2000097010376 (`pacing_rate`), 2000097010418 (`fair_share`) and 2000097017121
+(`link_rate`). Seed 2000097002164, which broke `fair_share`, also breaks `true_reason`. None was traced.
+The fixes were found on these ranges, and no unseen range was swept.
 
 Ignoring the delay that small datagrams also have did not keep seed 2000097012474's shaper after a longer route, and was removed.
 The largest remaining group is that of [shapers behind a busy, slow uplink](burst-bound.md). Others are falls beside a download
