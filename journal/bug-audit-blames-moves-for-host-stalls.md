@@ -19,8 +19,9 @@ threshold of `vuora check`. The same holds for the undelivered end of a channel,
 inconclusive if the check already fails without it once the stalls are left out. The keyframe mutation covers all sessions.
 
 An independent review found these three rules too wide, and they were narrowed. A `gateway_degraded` move is a violation if
-every core stalled for over 600 ms in each 2 s window of the 2 s before it. A channel's end is a violation after 3.75 s without
-progress beyond stalls, which is two retransmission timeouts (a first limit of 2 s failed one run at 40% of stalls). A missed mutation is a violation if it leaves the check's violations unchanged.
+every core stalled for over 600 ms in each 2 s window of the 2 s before it. A channel's end is a violation after 2 s without
+progress, beyond stalls. That failed one run at 40% of stalls. A limit of 3.75 s was tried and reverted, because it exceeds the
+idle phase. A missed mutation is a violation if it leaves the check's violations unchanged.
 
 **Failed attempt.** Stalling each core separately reproduced nothing in six runs, because the kernel moves the nodes to
 another core. A hypervisor's stall gives it no such chance.

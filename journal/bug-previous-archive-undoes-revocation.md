@@ -34,3 +34,6 @@ is then [one that missed a change](leads-policy.md#open). The mark is written in
 **Tests.** `test_archive_that_the_missing_gateways_do_not_use_has_no_vote`,
 `test_database_has_no_vote_beside_one_missing_gateway_that_can_confirm_with_another` and
 `test_database_keeps_its_vote_under_another_uri_and_regains_it_after_a_return`.
+
+**Independent review.** The test waits for each gateway's migration before the fault, because the withdrawal runs in the background.
+Until it has run, the previous database is one that has missed a change, which stays a known issue.

@@ -8,7 +8,8 @@
 **Cause.** The product's answers were true. From 5% of stalls, the bottleneck is `gateway_cpu`, and `vuora check` lists a long
 stall of the host as a fault.
 
-**Fix.** Those that wait now do so for up to 180 s, and then make the same assertions. The third reads the row of its own fault.
+**Fix.** Those that wait count only the time without stalls towards their 30 s, for up to 180 s in all. A plain timeout of 180 s
+was tried first, and an independent review rejected it as weaker. The third reads the row of its own fault.
 
 **Still open.** Stalls that last longer still fail them. Under the same load, these tests have each failed at least once:
 `test_scenario_clip_is_bit_identical_through_loss_and_a_failover`, whose clip ran out after repeated skips to a keyframe,

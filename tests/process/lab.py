@@ -20,8 +20,6 @@ GATEWAY_FAULTS = {
     for side in ("clients", "desktops")
     for direction in ("in", "out", "both")
 }
-# While the host stalls, every gateway is unhealthy, and is its sessions' bottleneck. Some tests wait for that to end.
-QUIET_HOST_TIMEOUT_S = 180
 
 
 def run_program(*command, check=True, **options):

@@ -8,7 +8,8 @@ import socket
 import time
 
 from fleet import allocate_address
-from lab import QUIET_HOST_TIMEOUT_S, run_vuora, wait_until
+from host_stalls import wait_until_on_quiet_host
+from lab import run_vuora, wait_until
 
 ACCOUNT = 'a&b=%41 "c"\n+ä'
 
@@ -85,7 +86,7 @@ def test_token_limits_the_rate_of_an_encoder_that_ignores_targets(fleet, open_se
         running_s += min(time.monotonic() - step_time, 0.1)
     sent_bytes = gateway.call_api("GET", "/v1/sessions/1")["sent_wire_bytes"] - start_bytes
     assert 1 * running_s < sent_bytes * 8e-6 < 2.1 * (time.monotonic() - start_time)
-    wait_until(lambda: gateway.call_api("GET", "/v1/sessions/1")["bottleneck"] == "token_limit", QUIET_HOST_TIMEOUT_S)
+    wait_until_on_quiet_host(lambda: gateway.call_api("GET", "/v1/sessions/1")["bottleneck"] == "token_limit")
 
 
 def test_handshake_does_not_reveal_the_account(fleet, open_session):

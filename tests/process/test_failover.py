@@ -181,7 +181,8 @@ def test_returning_gateway_process_disturbs_no_session(run_scenario):
         events = [{ at_s = 2, action = "pause_gateway", gateway = 0, duration_s = 4 }]
     """)
 
-    # A stall of the host is listed as another fault.
+    # A stall of the host is listed as another pause.
+    assert {fault["action"] for fault in run.summary["faults"]} == {"pause_gateway"}
     assert min(run.summary["faults"], key=lambda fault: abs(fault["time_s"] - 2))["moved"] == 4
     for name in ("one_outcome", "frame_order", "reference_chain", "input_order", "ledger_sent", "resume_keyframe"):
         clause = get_row(run.summary, "clauses", clause=name)

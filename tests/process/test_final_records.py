@@ -4,7 +4,8 @@ import signal
 
 import pytest
 
-from lab import QUIET_HOST_TIMEOUT_S, query_ledger, wait_until
+from host_stalls import wait_until_on_quiet_host
+from lab import query_ledger, wait_until
 
 
 @pytest.mark.parametrize("reason", ["session_ended", "session_revoked", "replaced", "token_expired", "key_retired"])
@@ -49,7 +50,7 @@ def test_session_that_is_closed_without_a_standby_hands_its_record_to_another_ga
         standbys = {gateways[row["gateway_id"]] for row in rows} - {primary}
         return len(standbys) == 1 and standbys.pop()
 
-    standby = wait_until(find_only_standby, QUIET_HOST_TIMEOUT_S)
+    standby = wait_until_on_quiet_host(find_only_standby)
     (other,) = set(gateways) - {primary, standby}
     standby.process.send_signal(signal.SIGSTOP)
     other.call_api("POST", f"/v1/sessions/1/{action}")

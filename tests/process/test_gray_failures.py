@@ -16,7 +16,8 @@ from failover_cases import (
     simulate_seeds,
     simulate_text,
 )
-from lab import GATEWAY_FAULTS, QUIET_HOST_TIMEOUT_S, wait_until
+from host_stalls import wait_until_on_quiet_host
+from lab import GATEWAY_FAULTS
 
 
 @pytest.mark.parametrize("failure", GRAY_FAILURES)
@@ -186,7 +187,7 @@ def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, op
         time.sleep(0.15)
         return session.desktop.gateway_id != stalling.gateway_id and stalling.get_status()["state"] == "degraded"
 
-    wait_until(stall_gateway, QUIET_HOST_TIMEOUT_S)
+    wait_until_on_quiet_host(stall_gateway)
     assert stalling.get_status()["degradation_cause"] == "process_stalls"
     session.wait_for_frames()
     assert session.desktop.activation_causes == ["session_start", "gateway_degraded"]
@@ -195,4 +196,4 @@ def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, op
         new_session = open_session(gateways, session_id)
         new_session.wait_for_frames()
         assert new_session.desktop.gateway_id != stalling.gateway_id
-    wait_until(lambda: stalling.get_status()["state"] == "available", QUIET_HOST_TIMEOUT_S)
+    wait_until_on_quiet_host(lambda: stalling.get_status()["state"] == "available")

@@ -9,7 +9,8 @@ import time
 import urllib.parse
 
 from fleet import allocate_address, is_listening, send_request
-from lab import PROJECT_ROOT, QUIET_HOST_TIMEOUT_S, run_program, run_vuora, wait_until
+from host_stalls import wait_until_on_quiet_host
+from lab import PROJECT_ROOT, run_program, run_vuora, wait_until
 
 ALERT_FILE = PROJECT_ROOT / "packaging/monitoring/alerts.yml"
 DASHBOARD_FILE = PROJECT_ROOT / "packaging/monitoring/dashboard.json"
@@ -70,8 +71,8 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
     def read_status_text():
         return run_vuora("status", "--config", gateway.config_file, "--session", 1).stdout
 
-    wait_until(lambda: (True, "uplink_share") in get_bottlenecks(), QUIET_HOST_TIMEOUT_S)
-    wait_until(lambda: "share of the gateway's uplink limits the picture" in read_status_text(), QUIET_HOST_TIMEOUT_S)
+    wait_until_on_quiet_host(lambda: (True, "uplink_share") in get_bottlenecks())
+    wait_until_on_quiet_host(lambda: "share of the gateway's uplink limits the picture" in read_status_text())
     session.wait_for_frames(30)
 
     def count_limited_seconds():
@@ -79,7 +80,7 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
         return max(row.get("uplink_share_s", 0) - row.get("gateway_cpu_s", 0) for row in rows)
 
     # The first and last seconds can have another cause, and a minute is named after most of its seconds.
-    wait_until(lambda: count_limited_seconds() >= 5, QUIET_HOST_TIMEOUT_S)
+    wait_until_on_quiet_host(lambda: count_limited_seconds() >= 5)
     session.close()
     wait_until(lambda: "not active" in gateway.run_command("status", "--session", 1)["explanation"])
     wait_until(lambda: (False, "uplink_share") in get_bottlenecks())

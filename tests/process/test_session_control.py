@@ -297,7 +297,8 @@ def test_weight_change_divides_the_uplink_and_survives_a_failover(fleet, open_se
     wait_until(lambda: first.get_status()["active_sessions"] == 2)
     second.start_process()
     first.run_command("session", "weight", 1, 2)
-    wait_until(lambda: second.call_api("POST", "/v1/tokens/renew", token=sessions[0].client.token)["weight"] == 2)
+    wait_until(second.is_serving)
+    wait_until(lambda: json.loads(request_renewal(second, sessions[0].client.token)[1]).get("weight") == 2)
     # An idle gateway would take one of the two sessions within seconds, and they would no longer share an uplink.
     second.stop_process()
     wait_until(lambda: first.get_status()["active_sessions"] == 2)

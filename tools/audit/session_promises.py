@@ -8,8 +8,7 @@ from records import FAULTS, MILLISECOND, RESTARTS, SECOND, SESSION_OUTAGES, STAT
 
 MESSAGE_KEY = ["session_id", "kind", "message_index"]
 MAX_FREEZE_NS = 167 * MILLISECOND
-# The longest first and second retransmission timeouts of a channel, together.
-MAX_CHANNEL_IDLE_NS = 3_750 * MILLISECOND
+MAX_CHANNEL_IDLE_NS = 2 * SECOND
 # docs/operations.md: a revocation spreads within about 2 s, and a gateway closes the session within another second.
 REVOCATION_LIMIT_NS = 3 * SECOND
 
