@@ -6,5 +6,13 @@
 - **Fix:** It counts only if at most one peer that does not answer [may use another archive](bug-previous-archive-undoes-revocation.md).
 - **Cost:** One more connection for each poll of an isolated gateway. If half of the hosts lose power before they first write to a new or
   wiped database, new sessions need `vuora policy accept`, as without PostgreSQL.
-- **Limit:** Peers that have left etcd do not count as silent for a gateway on PostgreSQL. So a minority that keeps etcd still admits.
 - **Test:** `test_minority_admits_only_with_a_database_that_the_silent_peers_use`.
+
+## With etcd
+
+- **Symptom:** The minority admitted again once the silent peers' leases had ended.
+- **Cause:** Peers that had left etcd never counted as silent for a gateway on PostgreSQL.
+- **Fix:** They count while the last read of the database showed that two missing gateways do not use it. A departure makes the next read due.
+- **Cost:** One more connection for each reconciliation while a departed peer is silent, and the same `vuora policy accept` as above.
+- **Limit:** If the database is unreachable from before the partition, departed peers still do not count, so that an outage of it refuses no session.
+- **Test:** `test_minority_that_keeps_etcd_admits_only_with_a_database_that_the_former_peers_use`.

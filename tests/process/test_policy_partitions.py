@@ -130,6 +130,25 @@ def test_minority_admits_only_with_a_database_that_the_silent_peers_use(postgres
         wait_until(lambda: isolated.is_serving() == is_shared)
 
 
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_minority_that_keeps_etcd_admits_only_with_a_database_that_the_former_peers_use(
+    etcd, postgres, fleet, is_shared
+):
+    archives = postgres.urls[:1] * 3 if is_shared else [postgres.urls[0], "first.sqlite", "second.sqlite"]
+    gateways = [fleet.add_gateway(archive=archive, etcd_endpoints=etcd.urls) for archive in archives]
+    isolated, *others = fleet.start_together(gateways)
+    wait_until(lambda: isolated.get_member_ids() == [0, 1, 2])
+    store_policy_tables(gateways)
+    token = issue_token(isolated)["token"]
+    with pause_gateways(others):
+        wait_until(lambda: isolated.get_member_ids() == [0])
+        departure_time = time.monotonic()
+        wait_until(lambda: time.monotonic() > departure_time + 5)  # The admission timeout is 4 s.
+        wait_until(lambda: request_renewal(isolated, token)[0] == (200 if is_shared else 503))
+        isolated.call_api("POST", "/v1/policy/accept")
+        wait_until(lambda: request_renewal(isolated, token)[0] == 200)
+
+
 def test_acceptance_that_precedes_the_isolation_lasts(fleet):
     survivor, *lost = fleet.start_hosts(3)
     survivor.stop_process()

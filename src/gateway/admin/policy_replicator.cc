@@ -363,8 +363,8 @@ PeerReply PolicyReplicator::handle_pull(const PolicyPull& pull) const {
           .host_record_id = host_record_.get_id()};
 }
 
-std::set<GatewayId> PolicyReplicator::list_unanswering_peers() const {
-  std::set<GatewayId> peer_ids = list_silent_former_peers();
+std::set<GatewayId> PolicyReplicator::list_unanswering_peers(std::set<GatewayId> former_ids) const {
+  std::set<GatewayId> peer_ids = std::move(former_ids);
   peer_ids.merge(fleet_.get_peer_ids());
   const std::scoped_lock lock(holders_mutex_);
   std::erase_if(peer_ids, [this](GatewayId id) { return answering_peer_ids_.contains(id); });
@@ -372,7 +372,7 @@ std::set<GatewayId> PolicyReplicator::list_unanswering_peers() const {
 }
 
 std::set<GatewayId> PolicyReplicator::list_awaited_peers() const {
-  const std::set<GatewayId> peer_ids = list_unanswering_peers();
+  const std::set<GatewayId> peer_ids = list_unanswering_peers(list_silent_former_peers());
   const std::scoped_lock lock(progress_mutex_);
   if (policy_.is_serving()) return {};
   return policy_.is_synchronized() ? peer_ids : progress_.list_missing_peers();
@@ -463,7 +463,7 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
     const auto record_silent_peer = [&, id = peer.addresses.gateway_id] {
       const std::scoped_lock result_lock(holders_mutex_);
       if (listed_ids.contains(id) && !holders_.same_host_ids.contains(id) && !accepted_peer_ids_.contains(id) &&
-          (holders_.peer_ids.contains(id) || !is_postgres_uri(archive_location_))) {
+          (holders_.peer_ids.contains(id) || !is_archive_shared())) {
         silent_ids.insert(id);
       }
     };
@@ -481,7 +481,8 @@ void PolicyReplicator::reconcile_with_peers(Timestamp now) {
     }
   });
   has_attempt_failed_ = answer_count == 0;
-  if (answer_count < peers.size()) has_missed_peer_ = true;
+  const std::set<GatewayId> previous_former_ids = std::exchange(silent_former_ids_, fleet_.get_silent_peer_ids());
+  if (answer_count < peers.size() || silent_former_ids_ != previous_former_ids) has_missed_peer_ = true;
   if (is_census) silent_ids.merge(list_silent_former_peers());
   lock.lock();
   std::erase_if(answering_peer_ids_, [&](GatewayId id) { return is_census || listed_ids.contains(id); });
@@ -511,9 +512,15 @@ bool PolicyReplicator::has_accepted_members() const {
          2;
 }
 
+bool PolicyReplicator::is_archive_shared() const {
+  return is_postgres_uri(archive_location_) && !may_peers_use_other_archive_;
+}
+
 std::set<GatewayId> PolicyReplicator::list_silent_former_peers() const {
-  if (is_postgres_uri(archive_location_)) return {};
-  std::set<GatewayId> ids = fleet_.get_silent_peer_ids();
+  return is_archive_shared() ? std::set<GatewayId>{} : exclude_exempt_peers(fleet_.get_silent_peer_ids());
+}
+
+std::set<GatewayId> PolicyReplicator::exclude_exempt_peers(std::set<GatewayId> ids) const {
   const std::scoped_lock lock(holders_mutex_);
   std::erase_if(
       ids, [this](GatewayId id) { return holders_.same_host_ids.contains(id) || accepted_peer_ids_.contains(id); });
@@ -681,8 +688,8 @@ void PolicyReplicator::reconcile_with_archive() {
   try {
     const ArchivedPolicy state =
         reconcile_policy_archive(archive_location_, policy_, fleet_.get_local_id(), fleet_.is_alone());
-    if (is_postgres_uri(archive_location_) && !may_peers_use_other_archive())
-      shared_archive_time_ = archive_attempt_time_;
+    may_peers_use_other_archive_ = is_postgres_uri(archive_location_) && may_peers_use_other_archive();
+    if (is_archive_shared()) shared_archive_time_ = archive_attempt_time_;
     std::set<GatewayId> writer_ids;
     if (!is_synchronized && state == ArchivedPolicy::current) writer_ids = list_policy_writers(archive_location_);
     const std::scoped_lock lock(progress_mutex_);
@@ -702,8 +709,11 @@ void PolicyReplicator::reconcile_with_archive() {
 }
 
 bool PolicyReplicator::may_peers_use_other_archive() const {
-  if (!policy_.is_synchronized() || get_reconciliation_age() <= kIsolationTimeout) return false;
-  std::set<GatewayId> ids = list_unanswering_peers();
+  std::set<GatewayId> ids = fleet_.get_silent_peer_ids();
+  for (const FleetMember& peer : fleet_.get_unregistered_peers()) ids.insert(peer.addresses.gateway_id);
+  ids = exclude_exempt_peers(std::move(ids));
+  if (!policy_.is_synchronized() || (ids.empty() && get_reconciliation_age() <= kIsolationTimeout)) return false;
+  ids = list_unanswering_peers(std::move(ids));
   if (ids.size() < 2) return false;
   for (const GatewayId id : list_policy_writers(archive_location_)) ids.erase(id);
   return ids.size() >= 2;

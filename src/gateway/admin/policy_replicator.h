@@ -77,7 +77,12 @@ class PolicyReplicator {
   /// Returns the silent peers on other hosts that have left etcd, unless PostgreSQL would have their changes, or an
   /// operator has taken them as gone.
   [[nodiscard]] std::set<GatewayId> list_silent_former_peers() const;
-  [[nodiscard]] std::set<GatewayId> list_unanswering_peers() const;
+  /// Returns `ids` without the gateways on this host, and those that an operator has taken as gone.
+  [[nodiscard]] std::set<GatewayId> exclude_exempt_peers(std::set<GatewayId> ids) const;
+  /// Returns those of `former_ids` and of the current peers whose last reconciliation did not succeed.
+  [[nodiscard]] std::set<GatewayId> list_unanswering_peers(std::set<GatewayId> former_ids) const;
+  /// Returns whether the archive is PostgreSQL and, when last read, all unanswering peers but one used it.
+  [[nodiscard]] bool is_archive_shared() const;
   /// With a fast clock, gives the peers this gateway's changes, so that theirs need not take its time while it is down.
   void announce_stop();
   /// Restores the changes that an earlier one with a later time has overridden.
@@ -135,13 +140,15 @@ class PolicyReplicator {
   bool has_reported_loss_ = false;
   std::atomic<Timestamp> reconciliation_time_;
   std::atomic<Timestamp> shared_archive_time_;  // Of the last reconciliation with PostgreSQL.
+  std::atomic<bool> may_peers_use_other_archive_ = false;
   std::atomic<bool> is_in_minority_ = false;
   std::atomic<Timestamp> fast_mode_end_time_;
   std::atomic<bool> has_missed_peer_ = false;  // Since the archive was last read.
-  Timestamp attempt_time_;                     // Only the task uses this and the next five.
+  Timestamp attempt_time_;                     // Only the task uses this and the next six.
   Timestamp catch_up_time_;
   Timestamp census_time_;
   MemberCensus census_;
+  std::set<GatewayId> silent_former_ids_;
   bool needs_census_ = false;
   bool has_attempt_failed_ = false;
   Timestamp archive_attempt_time_;  // Only the archive task uses this and the next three.
