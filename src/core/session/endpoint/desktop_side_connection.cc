@@ -22,6 +22,8 @@ constexpr PayloadBytes kLossyStreamKeyframeBudget{8'000};
 constexpr Duration kMaxTestProbeInterval = 100ms;
 // This much of a round trip may be time in the hosts, which need not be symmetric.
 constexpr Duration kMaxLocalRoundTrip = 5ms;
+// A gateway closes a stream that has been silent for this long.
+constexpr Duration kMaxHeartbeatGap = 10s;
 
 struct FramePrefix {
   DesktopToGateway header;
@@ -47,6 +49,7 @@ std::optional<GatewayRecord> DesktopSideConnection::handle_update(const SessionU
     stream_tester_.record_echo(*update.echoed_desktop_time, max_delay, now);
   }
   if (update.echoed_desktop_time) {
+    if (update.echoed_desktop_time >= heartbeat_gap_end_time_) heartbeat_gap_end_time_.reset();
     first_echo_time_ = std::min(first_echo_time_, now);
     has_independent_echo_ = *update.echoed_desktop_time > first_echo_time_ + kMaxLoneStall;
   }
@@ -71,6 +74,10 @@ void DesktopSideConnection::handle_failure_report(const FailureReport& report, T
   if (attachment_ && std::ranges::count(report.connection_ids, attachment_->get_connection_id()) > 0) {
     attachment_->failure_report_time = now;
   }
+}
+
+bool DesktopSideConnection::has_exceeded_idle_timeout(Timestamp now) const {
+  return heartbeat_gap_end_time_ || (get_echoes().has_echoed() && last_heartbeat_time_ < now - kMaxHeartbeatGap);
 }
 
 bool DesktopSideConnection::has_connection(ConnectionId connection_id) const {
@@ -226,6 +233,7 @@ DesktopHeartbeat DesktopSideConnection::create_heartbeat(Duration max_echo_delay
   // A backlog in the stream is a stall, so the round trip is the lowest known, not a recent one.
   get_echoes().record_heartbeat(get_clock().get_min_round_trip() + max_echo_delay, now);
   get_parameters().local_clock.record_slew(now);
+  if (!heartbeat_gap_end_time_ && has_exceeded_idle_timeout(now)) heartbeat_gap_end_time_ = now;
   last_heartbeat_time_ = now;
   if (max_echo_delay <= kCheckpointInterval) last_probe_time_ = now;
   acknowledgment_time_ = kNever;

@@ -38,6 +38,8 @@ class DesktopSideConnection final : public GatewayConnection {
   void handle_stream_failure(Timestamp /*now*/) { mark_stream_failed(); }
   void handle_failure_report(const FailureReport& report, Timestamp now);
 
+  /// Returns whether this process was paused for so long that a healthy gateway has closed the stream.
+  [[nodiscard]] bool has_exceeded_idle_timeout(Timestamp now) const;
   [[nodiscard]] std::optional<Attachment>& get_attachment() { return attachment_; }
   [[nodiscard]] bool has_connection(ConnectionId connection_id) const;
   /// Returns whether the gateway is responsive and has a connection of the current client, which may be silent.
@@ -131,6 +133,7 @@ class DesktopSideConnection final : public GatewayConnection {
   GatewayHealth health_;
   Reservation reservation_;
   Timestamp last_heartbeat_time_ = Timestamp::min();
+  std::optional<Timestamp> heartbeat_gap_end_time_;  // Until a later heartbeat is echoed.
   Timestamp last_probe_time_ = Timestamp::min();
   Timestamp acknowledgment_time_ = kNever;
   bool has_standby_ = false;

@@ -170,7 +170,9 @@ void EpochController::retire_connection(DesktopSideConnection& connection, Times
     return;
   }
   const std::optional<CloseReason> close_reason = connection.get_received_close_reason();
-  if (close_reason || connections_.has_replacement(connection)) is_gateway_fault_excluded_ = true;
+  if (close_reason || connections_.has_replacement(connection) || connection.has_exceeded_idle_timeout(now)) {
+    is_gateway_fault_excluded_ = true;
+  }
   end_epoch(close_reason == CloseReason::gateway_stopping ? MoveCause::drain : MoveCause::connection_closed, now);
   if (connections_.has_replacement(connection)) placement_.rejoin_gateway(connection.get_gateway_id(), now);
 }

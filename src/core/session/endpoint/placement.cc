@@ -21,6 +21,14 @@ constexpr Duration kMaxStandbyDialSpread = 3s;
 constexpr Duration kMinCongestionDuration = 1s;
 constexpr std::size_t kInitialSearchWidth = 2;
 constexpr std::size_t kUrgentSearchWidth = 4;
+// A client may reach none of the top-ranked gateways. A desktop without a client therefore dials as many as the client
+// does, but only briefly, because most such desktops just wait for their user.
+constexpr Duration kFirstSweepDelay = 8s;
+constexpr Duration kSweepDelaySpread = 4s;
+constexpr Duration kSweepInterval = 30s;
+constexpr Duration kSweepDuration = 1s;
+// A session without a slot stays connected to this many full gateways, which report a free slot at once.
+constexpr std::size_t kMaxWatchedGatewayCount = 8;
 // A session that has met this many degraded, congested or refusing gateways assumes that the whole fleet is alike.
 constexpr std::size_t kMaxImpairedGatewayCount = 3;
 
@@ -130,7 +138,16 @@ Placement::Decision Placement::choose_gateways(const DesktopSideConnection* prim
   const bool is_fleet_full = top_connection == nullptr &&
                              connections_.find_connection(&DesktopSideConnection::is_responsive) != nullptr &&
                              connections_.find_connection(has_session_slot) == nullptr;
+  if (is_fleet_full && primary == nullptr) watch_full_gateways(now);
   return {.has_standby = has_standby, .is_fleet_full = is_fleet_full && primary == nullptr};
+}
+
+void Placement::watch_full_gateways(Timestamp now) {
+  std::size_t watched_count = 0;
+  for (DesktopSideConnection& connection : connections_) {
+    const bool is_full = connection.is_responsive() && connection.get_availability() == Availability::full;
+    if (is_full && ++watched_count <= kMaxWatchedGatewayCount) connection.mark_needed(now);
+  }
 }
 
 void Placement::handle_keyframe_grant(Timestamp now) {
@@ -180,6 +197,11 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
   }
   const Duration duration = now - *search_start_time_;
   if (move_cause == MoveCause::session_start && duration < kFirstDialTimeout) return 1;
+  const Duration sweep_time = duration - kFirstSweepDelay - from_seconds(to_seconds(kSweepDelaySpread) * dial_order_);
+  if (sweep_time >= 0ns && sweep_time % kSweepInterval < kSweepDuration &&
+      connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr) {
+    return ConnectionSet<DesktopSideConnection>::kMaxConnectionCount;
+  }
   // The desktop cannot see which gateways the client can reach, so none of them counts as failed.
   if (move_cause == MoveCause::client_report && duration >= kUrgentReadyTimeout) return 2 * kUrgentSearchWidth;
   if (get_wait_timeout(*move_cause) == Duration{}) return kUrgentSearchWidth;

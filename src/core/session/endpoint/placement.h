@@ -61,6 +61,7 @@ class Placement {
                                                     std::optional<MoveCause> move_cause, Timestamp now) const;
   /// Returns how many gateways to try at once.
   [[nodiscard]] std::size_t update_search(std::optional<MoveCause> move_cause, bool has_standby, Timestamp now);
+  void watch_full_gateways(Timestamp now);
   void mark_usable_connections(Timestamp now);
   /// Returns whether `connection` is ready, or can be expected to be ready soon.
   [[nodiscard]] bool is_viable(const DesktopSideConnection& connection, std::optional<MoveCause> move_cause,

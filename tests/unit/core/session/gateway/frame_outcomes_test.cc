@@ -424,6 +424,19 @@ TEST_F(FrameOutcomesTest, BlamesNoGatewayForOutageOfTheDesktopsLink) {
   EXPECT_THAT(list_reasons(), testing::AllOf(Contains("connection_lost"), Not(Contains("gateway_failed"))));
 }
 
+TEST_F(FrameOutcomesTest, BlamesNoGatewayForResetAfterLongPauseOfTheDesktop) {
+  fleet_.desktop_delay = 30ms;
+  start_session();
+  const GatewayId primary = get_primary();
+  run_fault(get_desktop().is_paused, 12s);
+  get_desktop().submit_frame(1'000, fleet_.get_time());
+  get_desktop().reset_streams(primary);  // It overtakes the gateway's Close.
+  fleet_.run_for(3s);
+  finish_session();
+
+  EXPECT_THAT(list_reasons(), Not(Contains("gateway_failed")));
+}
+
 TEST_F(FrameOutcomesTest, StoppingGatewayCausesDrain) {
   start_session();
   for (int count = 0; count < 4; ++count) {

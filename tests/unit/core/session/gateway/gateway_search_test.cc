@@ -1,0 +1,75 @@
+// The ends of a session find a gateway that both can use, however low it ranks.
+
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <ranges>
+
+#include "core/session/endpoint/gateway_ranking.h"
+#include "core/session/gateway/test_fleet.h"
+
+namespace vuora {
+namespace {
+
+GatewayId find_lowest_ranked_gateway(GatewayId gateway_count) {
+  return std::ranges::min(std::views::iota(GatewayId{0}, gateway_count), {},
+                          std::bind_front(compute_rendezvous_score, 1));
+}
+
+/// Returns the longest time that a session in a full fleet takes to use a slot of its lowest-ranked gateway.
+Duration measure_free_slot_delay(GatewayId gateway_count) {
+  Duration max_delay{};
+  for (const Duration wait_duration : {3s, 8s}) {
+    TestFleet fleet(gateway_count, 1);
+    for (GatewayId gateway_id = 0; gateway_id < gateway_count; ++gateway_id) {
+      EXPECT_TRUE(fleet.get_gateway(gateway_id).get_core().acquire_session_slot());
+    }
+    fleet.start_desktop();
+    const FleetClient& client = fleet.start_client();
+    fleet.run_for(wait_duration);
+    fleet.get_gateway(find_lowest_ranked_gateway(gateway_count)).get_core().release_session_slot();
+    const Timestamp start_time = fleet.get_time();
+    while (client.last_event.state != SessionState::active && fleet.get_time() < start_time + 15s) fleet.run_for(10ms);
+    max_delay = std::max(max_delay, fleet.get_time() - start_time);
+  }
+  return max_delay;
+}
+
+TEST(GatewaySearchTest, WaitingSessionUsesAFreeSlotAtOnce) { EXPECT_LT(measure_free_slot_delay(8), 2s); }
+
+TEST(GatewaySearchTest, KnownBugWaitingSessionUsesAFreeSlotOfALargeFleetLate) {
+  const Duration delay = measure_free_slot_delay(12);
+
+  EXPECT_LT(delay, 12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 2s), "delay");
+}
+
+/// Returns the time from a client's start to its activation, if only its lowest-ranked gateway of eight passes its
+/// datagrams. The desktop starts `client_delay` earlier.
+Duration measure_meeting_delay(Duration client_delay) {
+  constexpr GatewayId kGatewayCount = 8;
+  TestFleet fleet(kGatewayCount);
+  for (GatewayId gateway_id = 0; gateway_id < kGatewayCount; ++gateway_id) {
+    if (gateway_id == find_lowest_ranked_gateway(kGatewayCount)) continue;
+    fleet.get_gateway(gateway_id).filter_packet = [](const TestPacket& packet) { return !packet.is_datagram; };
+  }
+  const FleetDesktop& desktop = fleet.start_desktop();
+  fleet.run_for(client_delay);
+  EXPECT_LE(desktop.get_connection_count(), 4);
+  const FleetClient& client = fleet.start_client();
+  const Timestamp start_time = fleet.get_time();
+  while (client.last_event.state != SessionState::active && fleet.get_time() < start_time + 1min) fleet.run_for(10ms);
+  return fleet.get_time() - start_time;
+}
+
+TEST(GatewaySearchTest, EndsMeetIfTheClientReachesNoTopRankedGateway) { EXPECT_LT(measure_meeting_delay(20s), 31s); }
+
+TEST(GatewaySearchTest, KnownBugEndsMeetLateIfTheClientReachesNoTopRankedGateway) {
+  const Duration delay = measure_meeting_delay(0s);
+
+  EXPECT_LT(delay, 15s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 5s), "delay");
+}
+
+}  // namespace
+}  // namespace vuora
