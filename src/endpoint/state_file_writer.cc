@@ -30,14 +30,12 @@ struct PredecessorCopy {
   MappedRegion region;
 };
 
-/// Undoes the takeover of an instance that no gateway has admitted, if its predecessor has continued since. Returns the
-/// name that the predecessor's file had meanwhile.
+/// Undoes the takeover of an instance that no gateway has admitted. Returns the name that its predecessor's file had
+/// meanwhile.
 std::filesystem::path restore_held_file(const std::filesystem::path& path) {
   std::filesystem::path held_path = get_held_file_path(path);
-  std::error_code ignored_error;  // A missing file has the lowest time.
-  if (last_write_time(held_path, ignored_error) > last_write_time(path, ignored_error)) {
-    rename(held_path, path, ignored_error);
-  }
+  std::error_code ignored_error;
+  rename(held_path, path, ignored_error);  // It keeps both names if they are links to one file.
   remove(held_path, ignored_error);
   return held_path;
 }

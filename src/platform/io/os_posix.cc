@@ -126,7 +126,10 @@ MappedRegion take_over_file(const std::filesystem::path& path, std::size_t size,
   for (; !region; region = map_file(path, size)) write_file_atomically(path, read_file(path));
   return {region.get(), [region, is_disposable = std::move(is_disposable), own_path = absolute(path),
                          inode = get_inode(path)](void* /*start*/) {
-            if (is_disposable(region) && get_inode(own_path) == inode) ::unlink(own_path.c_str());
+            if (!is_disposable(region)) return;
+            for (const std::filesystem::path& name : {own_path, get_held_file_path(own_path)}) {
+              if (get_inode(name) == inode) ::unlink(name.c_str());
+            }
           }};
 }
 

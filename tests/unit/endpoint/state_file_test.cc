@@ -232,14 +232,21 @@ TEST_F(StateFileTest, RestartContinuesFromTheInstanceThatWasAdmittedLast) {
     create_hard_link(path, predecessor_path);
     StateFileWriter successor(path, kOwnSessionId);
     if (is_successor_admitted) successor.confirm_takeover();
+    ASSERT_TRUE(save_position(predecessor, 100, predecessor_path));
     ASSERT_TRUE(save_position(successor, 600, path));
     ASSERT_TRUE(wait_until([&] { return !is_successor_admitted || hard_link_count(predecessor_path) == 1; }));
-    last_write_time(path, last_write_time(path) - 1s);
-    ASSERT_TRUE(save_position(predecessor, 100, predecessor_path));
 
     EXPECT_EQ(FramePositionStore(kOwnSessionId, StateFileWriter(path, kOwnSessionId).get_region()).get_next_index(),
               is_successor_admitted ? 601 : 101);
   }
+}
+
+TEST_F(StateFileTest, CloseAfterARefusedOpenLeavesNoFile) {
+  std::optional<StateFileWriter> predecessor(std::in_place, path_, kOwnSessionId);
+  EXPECT_TRUE(StateFileWriter(path_, kOwnSessionId).was_file_held());
+  predecessor.reset();
+
+  EXPECT_TRUE(wait_until([&] { return is_empty(directory_.get_path()); }));
 }
 
 TEST_F(StateFileTest, SuccessorReadsFramesThatItsPredecessorSavesAfterTheTakeover) {
