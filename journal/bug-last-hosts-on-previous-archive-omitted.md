@@ -12,13 +12,19 @@ the list of peers, or has been stopped for 2 minutes, without having used the ne
 listed, they ask it, so nothing is copied. A gateway of release 0.2.0 gets an empty progress row, so that the watermarks in a dump do
 not cover it while it is down.
 
+An independent test of that fix found two faults. After a move to B and back, B's copied progress rows counted as gateways that still used
+it, so a later retirement failed every query once B was dropped. Any later progress in the new archive now counts as a move. And a gateway that
+started with the previous database after the copies was omitted. Between two PostgreSQL databases, the check now continues for
+`log_retention_days` or until the previous one is down, also at each change of the peers, and adds each gateway with a later run there.
+
 **Rejected.** Copying each new upload at once makes every moved gateway copy the log of every other one, and still leaves a delay.
 
-**Cost.** Until the last gateway has moved, each other one reads both archives' progress once a minute. The previous archive must
+**Cost.** While the check continues, each gateway reads both archives' progress once a minute. The previous archive must
 outlast the removal of a gateway that never moved. A repeated copy is whole unless both are PostgreSQL.
 
 **Limits.** The gateway notices a removal within 1 s, and only the local `vuora ledger` at once. What a gateway uploads after its
-removal is copied within a minute of its stop, or 11 minutes of its crash. A gateway that had stopped before the copy, and starts again with the
-previous archive, is covered only if it moves, or another one moves after it.
+removal is copied within a minute of its stop, or 11 minutes of its crash. If either archive is an SQLite file, a gateway that starts
+with the previous one after the copy is covered only if it moves, or another one moves after it. A restricted role repeats no copy.
 
-**Test.** `RemainingGatewayTest` and `ArchiveMigrationTest.DumpDoesNotCoverAGatewayOfAnEarlierReleaseThatHasNotMoved`.
+**Test.** `RemainingGatewayTest`, `CopiedDatabaseTest.UploadsOfAGatewayThatStartsWithItAfterTheCopyAreCopied` and
+ `ArchiveMigrationTest.DumpDoesNotCoverAGatewayOfAnEarlierReleaseThatHasNotMoved`.

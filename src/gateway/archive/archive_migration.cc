@@ -243,27 +243,31 @@ std::optional<std::set<GatewayId>> ArchiveMigration::list_peer_ids() const {
 
 void ArchiveMigration::check_copied_archives() {
   if (is_list_deleted()) pending_.copied_archives.clear();
-  const bool is_poll_due = get_monotonic_time() >= next_poll_time_;
+  std::optional<std::set<GatewayId>> peer_ids = list_peer_ids();
+  if (get_monotonic_time() < next_poll_time_ && peer_ids == polled_peer_ids_) return;
+  polled_peer_ids_ = std::move(peer_ids);
+  bool has_read_target = true;
   std::vector<UsedArchive> copied_archives;
   for (UsedArchive& source : pending_.copied_archives) {
-    // A database that is down gets no uploads. It is needed only once queries cease to ask one of its gateways.
-    ErrorTracker<ArchiveError>().run_attempt(
-        [&] { source.is_copy_started = update_remaining_gateways(source, is_poll_due); });
-    if (source.remaining_gateways.empty() || is_removed_archive(source.location)) continue;
-    (source.is_copy_started ? pending_.archives : copied_archives).push_back(std::move(source));
+    bool is_needed = !is_removed_archive(source.location);
+    if (is_needed &&
+        !ErrorTracker<ArchiveError>().run_attempt([&] { is_needed = update_remaining_gateways(source); })) {
+      has_read_target = false;
+    }
+    if (is_needed) (source.is_copy_started ? pending_.archives : copied_archives).push_back(std::move(source));
   }
   pending_.copied_archives = std::move(copied_archives);
-  if (is_poll_due) next_poll_time_ = get_monotonic_time() + kCopiedArchivePollInterval;
+  next_poll_time_ = get_monotonic_time() + (has_read_target ? kCopiedArchivePollInterval : kMigrationRetryInterval);
   has_pending_copy_ = !pending_.archives.empty();
   ErrorTracker<std::runtime_error>().run_attempt([this] { save_list(); });  // Queries must fail before the copy blocks.
 }
 
-bool ArchiveMigration::update_remaining_gateways(UsedArchive& source, bool is_poll_due) {
+bool ArchiveMigration::can_detect_late_gateways(const UsedArchive& source) const {
+  return is_postgres_uri(source.location) && is_postgres_uri(config_.archive);
+}
+
+bool ArchiveMigration::update_remaining_gateways(UsedArchive& source) {
   std::vector<RemainingGateway>& gateways = source.remaining_gateways;
-  const auto is_removed = [peer_ids = list_peer_ids()](const RemainingGateway& gateway) {
-    return gateway.is_removed(peer_ids);
-  };
-  if (!is_poll_due && std::ranges::none_of(gateways, is_removed)) return false;
   ProgressByGateway target_progress = connect_archive()->read_progress();
   if (is_postgres_uri(source.location) && !is_postgres_uri(config_.archive)) {
     // A gateway on another host moves to its own file, so only its announcement shows that.
@@ -272,16 +276,23 @@ bool ArchiveMigration::update_remaining_gateways(UsedArchive& source, bool is_po
       row.run_number = std::max(row.run_number, run.run_number);
     }
   }
+  // A database that is down gets no uploads. It is needed only once queries cease to ask one of its gateways.
+  ProgressByGateway progress;
+  const bool is_reachable = ErrorTracker<ArchiveError>().run_attempt(
+      [&] { progress = SqlArchive(source.location, {.is_cancelled = is_cancelled_}).read_progress(); });
+  progress.erase(config_.gateway_id.value());
+  if (can_detect_late_gateways(source))
+    refresh_remaining_gateways(gateways, progress, target_progress, polled_peer_ids_);
   const WallTime now = get_wall_time();
   const bool is_copy_old = source.copy_minute < count_epoch_minutes(now - config_.log_retention);
   std::erase_if(gateways, [&](const RemainingGateway& gateway) {
     return gateway.has_moved(target_progress) || (is_copy_old && !gateway.was_listed);
   });
-  if (gateways.empty() || std::ranges::any_of(gateways, is_removed)) return !gateways.empty();
-  ProgressByGateway progress = SqlArchive(source.location, {.is_cancelled = is_cancelled_}).read_progress();
-  return std::ranges::any_of(gateways, [&](const RemainingGateway& gateway) {
-    return gateway.has_retired(progress[gateway.run.gateway_id], now);
+  source.is_copy_started = std::ranges::any_of(gateways, [&](const RemainingGateway& gateway) {
+    return gateway.is_removed(polled_peer_ids_) ||
+           (is_reachable && gateway.has_retired(progress[gateway.run.gateway_id], now));
   });
+  return !gateways.empty() || (is_reachable && !is_copy_old && can_detect_late_gateways(source));
 }
 
 bool ArchiveMigration::can_discard_archive(const UsedArchive& source) const {
@@ -308,7 +319,6 @@ void ArchiveMigration::migrate_last_archive() {
     try {
       if (copy_batch(source)) return;
       spdlog::info("the archive holds all history of the previous archive {}", source.location);
-      if (progress_ && !source.remaining_gateways.empty()) pending_.copied_archives.push_back(source);
     } catch (const ArchiveError& copy_error) {
       if (!can_discard_archive(source)) {
         throw ArchiveError(fmt::format("cannot copy the previous archive {}: {}", source.location, copy_error.what()));
@@ -417,6 +427,10 @@ bool ArchiveMigration::finish_copy(UsedArchive& source, const CopyProgress& prog
       list_remaining_gateways(progress.upload_progress, target.read_progress(), list_peer_ids(), progress.start_time);
   source.copy_minute = count_epoch_minutes(progress.start_time);
   source.is_copy_started = false;
+  // With a restricted role, the target cannot show that a gateway has moved.
+  if (!target.is_restricted() && (!source.remaining_gateways.empty() || can_detect_late_gateways(source))) {
+    pending_.copied_archives.push_back(source);
+  }
   return true;
 }
 
@@ -464,7 +478,7 @@ void check_archive_migration(const MigrationConfig& config, const PeerLister& li
     throw ArchiveError(describe_missing_archive(config));
   }
   for (UsedArchive& source : list.copied_archives) {
-    if (!list_peers || is_removed_archive(source.location)) continue;
+    if (!list_peers || source.remaining_gateways.empty() || is_removed_archive(source.location)) continue;
     const std::optional<std::set<GatewayId>> peer_ids = list_peers();
     source.is_copy_started = std::ranges::any_of(source.remaining_gateways, [&](const RemainingGateway& gateway) {
       return gateway.is_removed(peer_ids) && !gateway.has_moved(connect_target()->read_progress());

@@ -52,7 +52,7 @@ struct ArchiveList {
   std::uint64_t marker_id = 0;
   std::vector<UsedArchive> archives;
   std::optional<UnlocatedArchive> unlocated_archive;
-  std::vector<UsedArchive> copied_archives;  // Those that have remaining gateways.
+  std::vector<UsedArchive> copied_archives;  // Those that other gateways may still write to.
 
   bool operator==(const ArchiveList&) const = default;
 };
@@ -93,8 +93,10 @@ class ArchiveMigration {
   [[nodiscard]] std::optional<std::set<GatewayId>> list_peer_ids() const;
   /// Makes each copied archive pending again once one of its remaining gateways has left without moving.
   void check_copied_archives();
-  /// Removes the gateways of `source` that have moved. Returns whether one of the others has left.
-  [[nodiscard]] bool update_remaining_gateways(UsedArchive& source, bool is_poll_due);
+  /// Sets `source.is_copy_started` if one has. Returns false if `source` needs no further check.
+  [[nodiscard]] bool update_remaining_gateways(UsedArchive& source);
+  /// Returns whether a gateway that starts with `source` later can be told from one that has moved.
+  [[nodiscard]] bool can_detect_late_gateways(const UsedArchive& source) const;
   [[nodiscard]] bool is_list_deleted() const;
   /// Returns whether the operator has deleted the list, or an unreadable `source` has no history that the log lacks.
   [[nodiscard]] bool can_discard_archive(const UsedArchive& source) const;
@@ -123,6 +125,7 @@ class ArchiveMigration {
   std::string left_location_;  // Of the last leave_database that succeeded.
   Timestamp next_marker_time_ = Timestamp::min();
   Timestamp next_poll_time_ = Timestamp::min();  // Of `pending_.copied_archives`.
+  std::optional<std::set<GatewayId>> polled_peer_ids_;
   mutable std::mutex peer_lister_mutex_;
   PeerLister list_peers_;
   std::atomic<bool> has_pending_copy_;

@@ -16,8 +16,11 @@ using PeerLister = std::function<std::optional<std::set<GatewayId>>()>;
 /// A gateway that had not stopped when the copy of its archive started. Its encoding is a disk format.
 struct RemainingGateway {
   GatewayRun run;
-  bool was_listed = false;  // Whether queries asked it, and so did not depend on the copy.
+  bool was_listed = false;      // Whether queries asked it, and so did not depend on the copy.
+  std::int64_t end_minute = 0;  // Of its progress in the previous archive.
 
+  /// Returns whether `target_progress` is beyond its progress in the previous archive. That is also true of a gateway
+  /// whose row there was only copied from the target.
   [[nodiscard]] bool has_moved(const ProgressByGateway& target_progress) const;
   /// Returns whether queries have ceased to ask it.
   [[nodiscard]] bool is_removed(const std::optional<std::set<GatewayId>>& peer_ids) const {
@@ -30,6 +33,11 @@ struct RemainingGateway {
 
 /// Returns whether the gateway of `row` was running shortly before `now`.
 [[nodiscard]] bool is_active_progress(const UploadProgress& row, WallTime now);
+
+/// Adds the gateways that have started with the previous archive since its copy, and updates the others' progress.
+void refresh_remaining_gateways(std::vector<RemainingGateway>& gateways, const ProgressByGateway& source_progress,
+                                const ProgressByGateway& target_progress,
+                                const std::optional<std::set<GatewayId>>& peer_ids);
 
 /// `source_progress` is from `copy_time`, and has a row for each uploader other than the local gateway.
 [[nodiscard]] std::vector<RemainingGateway> list_remaining_gateways(const ProgressByGateway& source_progress,

@@ -262,6 +262,19 @@ TEST_F(RemainingGatewayTest, UploadsAreCopiedAfterAStopWithoutARestart) {
   EXPECT_TRUE(ArchiveReader(target_, {}).covers_gateway(2, {}, 7, get_wall_time()));
 }
 
+TEST_F(RemainingGatewayTest, AbortedMoveIsNotNeededByAGatewayThatNeverLeft) {
+  write_file_atomically(source_, std::string(4'096, 'x'));
+  const std::string list = read_file(list_path_);
+  peer_ids_.clear();
+  for (const bool is_stopped : {false, true}) {
+    write_file_atomically(list_path_, list);
+    SqlArchive(target_, {}).write_progress(2, {current_minute_ + (is_stopped ? 0min : 1min), is_stopped, 7});
+    EXPECT_NO_THROW(check_query());
+    run_listed_migration();
+    EXPECT_NO_THROW(check_query());
+  }
+}
+
 TEST_F(RemainingGatewayTest, PreviousArchiveIsNotNeededOnceItHasMoved) {
   SqlArchive(target_, {}).write_progress(2, {.run_number = 8});
   write_file_atomically(source_, std::string(4'096, 'x'));
@@ -487,6 +500,24 @@ TEST_F(CopiedDatabaseTest, IsNeededUntilEachRunningGatewayHasUsedTheCopy) {
     write_progress(copy_uri_, progress);
     expect_database_is_needed(false);
   }
+}
+
+TEST_F(CopiedDatabaseTest, UploadsOfAGatewayThatStartsWithItAfterTheCopyAreCopied) {
+  copy_database();
+  ArchiveMigration migration = start_migration(copy_uri_);
+  std::set<GatewayId> peer_ids{3};
+  migration.set_peer_lister([&] { return peer_ids; });
+  while (migration.run_step() == 0s) {
+  }
+  SqlArchive source(postgres_.get_uri(), {});
+  source.write_batch(3, {make_entry(make_closed_record(10), RecordOrigin::final, current_minute_)},
+                     {{SegmentId{1s}, {5, {current_minute_, current_minute_ + 5min}}}});
+  source.write_progress(3, {current_minute_, true, 1});
+  peer_ids.clear();
+  while (migration.run_step() == 0s) {
+  }
+  EXPECT_FALSE(migration.has_pending_copy());
+  EXPECT_EQ(sum_contents(read_stopped_ledgers({copy_uri_})).sent, make_traffic(10));
 }
 
 TEST_F(CopiedDatabaseTest, HistoryThatALaterGatewayBroughtIsCopied) {
