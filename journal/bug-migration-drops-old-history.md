@@ -21,6 +21,8 @@ started with the previous archive, which lists it for the copy, or until the ope
 That check first missed a new archive that had older uploads of this gateway id, and one whose tables another gateway had created
 if the log was empty. The archive must now have the watermark of a file that the log had at the upgrade. For an empty log, it must
 have uploads of this gateway and no watermarks, which only a gateway that used it until its last file expired leaves.
+That refused the plain upgrade of a gateway that never had a session, as an independent test showed. An archive without any connection
+therefore passes too, unless the table `ledger_origin` shows that this release created it. An empty one of another 0.2.0 gateway passes wrongly.
 
 The result is saved before the first upload, after which a crash would have hidden it. A previous database is no longer discarded
 because the new archive is down. A reader of the code found both.
@@ -31,7 +33,7 @@ its archive. Refusing both was not tried.
 
 **Cost.** A restart repeats an unfinished copy. After a move from PostgreSQL to SQLite, each host has the whole fleet's history.
 One more archive write an hour. The age of a data directory is known only as a lower bound, so the refusal starts at half of
-`log_retention_days`. It also hits an old gateway that never had a session, or has been idle for the log's whole retention while
+`log_retention_days`. It also hits an old gateway that never had a session while others had, or has been idle for the log's whole retention while
 `archive_retention_days` keeps its watermarks: neither data directory shows that the archive is unchanged.
 
 **Test.** `ArchiveMigrationTest`, `UnlocatedArchiveTest` and `test_move_to_postgres_keeps_history_that_only_sqlite_has`.

@@ -87,8 +87,9 @@ std::vector<std::string> discover_sqlite_archives(GatewayId gateway_id, const st
 
 bool UnlocatedArchive::matches_archive(SqlArchive& archive) const {
   // Only this release adds a progress row with its uploads.
-  return archive.had_schema() && is_archive_of_log(archive, gateway_id, {segment_ids.begin(), segment_ids.end()}) &&
-         !(is_missing && archive.read_progress().contains(gateway_id));
+  if (!archive.had_schema() || (is_missing && archive.read_progress().contains(gateway_id))) return false;
+  return is_archive_of_log(archive, gateway_id, {segment_ids.begin(), segment_ids.end()}) ||
+         (segment_ids.empty() && archive.is_empty_legacy_archive());
 }
 
 std::optional<UnlocatedArchive> infer_unlocated_archive(GatewayId gateway_id,

@@ -108,6 +108,12 @@ void SqlArchive::write_stop(GatewayId uploader_id, const UploadProgress& progres
               encode_row(uploader_id, progress.unfinished_digest, uploader_id));
 }
 
+bool SqlArchive::is_empty_legacy_archive() {
+  bool has_connection = false;
+  execute_sql("SELECT 1 FROM ledger_connections LIMIT 1", {}, [&](const SqlRow&) { has_connection = true; });
+  return !has_connection && !has_origin_table(*connection_);
+}
+
 std::map<GatewayId, SegmentRange> SqlArchive::read_segment_ranges() {
   std::map<GatewayId, SegmentRange> ranges;
   execute_sql("SELECT uploader_id, MIN(segment_id), MAX(segment_id) FROM ledger_watermarks GROUP BY uploader_id", {},

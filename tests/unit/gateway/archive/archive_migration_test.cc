@@ -345,6 +345,16 @@ TEST_F(UnlocatedArchiveTest, IsMissedIfTheLogHasExpiredAndAnotherGatewayHasCreat
   expect_missing_archive();
 }
 
+TEST_F(UnlocatedArchiveTest, IdleGatewayAcceptsAnEmptyArchiveOnlyIfAnEarlierReleaseCreatedIt) {
+  storage_.remove_file(list_segments(storage_).front().get_name());
+  std::ignore = SqlArchive(target_, {.is_writer = true});
+  expect_missing_archive();
+  remove(list_path_);
+  open_sql_connection(target_, {})->execute_statement("DROP TABLE ledger_origin", {}, {});
+  EXPECT_EQ(run_migration(target_), "");
+  EXPECT_NO_THROW(check_archive_migration(create_config(target_)));
+}
+
 TEST_F(UnlocatedArchiveTest, IsNotAnArchiveThatTheGatewayLeftBeforeItsLogBegins) {
   SqlArchive(target_, {.is_writer = true})
       .write_batch(1, {make_entry(make_closed_record(10), RecordOrigin::final)}, {{SegmentId{1s}, {.size = 5}}});
