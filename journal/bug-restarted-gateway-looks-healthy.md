@@ -14,6 +14,7 @@ narrowed audit still found two such moves in each of two runs, the first 0.1 s a
 **Failed attempt.** A linear threshold still let one of four sessions move at 0.38 s, because an idle worker measures only a
 part of its first stalls.
 
-**Cost.** A gateway that stalls while it starts refuses such moves for up to 2 s, and a sound one for 0.5 s.
+**Cost.** A gateway that stalls while it starts refuses such moves for up to 2 s, and a sound one for 0.5 s. A refused
+session tries again after 2 s, so an independent test saw a move 2.5 s after the restart, against 0.4 to 0.7 s before.
 
 **Test.** `ResumeTest.StaysWhenRestartedGatewayStallsAlike`, `ResumeTest.StaysUntilRestartedGatewayHasObservedItsHost`
