@@ -5,7 +5,7 @@ Unless a row names another test, its expected failure is in `KnownLimitsTest`. T
 | Bug | Shown by | Why it stays |
 | --- | --- | --- |
 | K15, `link_mbps` under jitter | A light flow's estimate is 36 Mbps on a link of 200 | Its trains are shorter than the jitter of 10 ms. A train that measures the link would need hundreds of kilobytes of padding. No new attempt was made. |
-| K20 and K38, shares on a gateway that lacks CPU time | `scripts/benchmark core_limits`. **It has no test.** | It depends on the host's speed, so a real run is no strict expected failure. None of 36 simulated scenarios with `gateway_core_count` of 1 or 2 broke a promise. [cpu-batching.md](cpu-batching.md) has the attempts. |
+| K20 and K38, shares on a gateway that lacks CPU time | `scripts/benchmark core_limits`. Simulated, 16 workers on one core miss a share by 24%. | The same load keeps the shares within 6% if the uplink limits it to the same rate instead. The collapse of K20 has no test. [cpu-batching.md](cpu-batching.md) has the attempts. |
 | K40, shares in a storm | A flow that repeats keyframes of 300 KB gets 19% less than its share of 7.7 Mbps | Each keyframe expires partly sent, as in K52. Whether the 14 random storms had this cause is not known. No fix was tried. |
 | K47, a download in a 300 ms buffer | A freeze of 11.7 s | While a FIFO queue exceeds 250 ms, every frame is late whatever its size, and promise 2 forbids showing it. The flow could end that only by [overflowing the queue on purpose](repeated-recovery.md). |
 | K49, 10% ingest loss on every gateway | `test_sessions_stay_when_every_gateway_loses_on_ingest` | TCP's timeouts stall the stream on any gateway. [Three designs failed](sequential-loss-tests.md). It needs another ingest transport. |

@@ -63,7 +63,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | ID | Fault | Result |
 | --- | --- | --- |
 | K37 | No real run on several hosts has passed. | Open, no attempt. [fleet-on-many-hosts.md](fleet-on-many-hosts.md) has the last runs. |
-| K38 | A full gateway on 2 to 4 cores breaks `fair_share`. | [Open, with no attempt and no test](open-rate-limits.md) |
+| K38 | A full gateway on 2 to 4 cores breaks `fair_share`. | [Open, with no new attempt](open-rate-limits.md) |
 | K39 | The soak breaks `fair_share`. | Open, no attempt |
 | K40 | 4 of 14 random storms break `fair_share`. | [Open, no attempt](open-rate-limits.md) |
 | K41 | 29 of 10,000 and 127 of 20,000 seeds break a promise. | [Partly fixed](rate-fix-seeds.md) |

@@ -333,6 +333,14 @@ TEST_F(UnlocatedArchiveTest, KnownBugIsNotMissedByAYoungGateway) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(target_), ""), "run_migration");
 }
 
+// Release 0.2.0 has also used `source_`, for a short time.
+TEST_F(UnlocatedArchiveTest, KnownBugIsNotMissedBesideALeftoverSqliteFile) {
+  const SegmentFile segment = list_segments(storage_).front();
+  SqlArchive(source_, {.is_writer = true})
+      .write_dependent_batch(1, {}, {{segment.id, {segment.size}}}, {{segment.id, 0}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(run_migration(target_), ""), "run_migration");
+}
+
 TEST_F(UnlocatedArchiveTest, IsMissedEvenIfTheWholeLogHasExpired) {
   storage_.remove_file(list_segments(storage_).front().get_name());
   expect_missing_archive();

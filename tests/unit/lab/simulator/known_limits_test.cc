@@ -76,6 +76,29 @@ TEST(KnownLimitsTest, KnownBugRepeatedLargeKeyframesBreakFairShare) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_failures(), testing::IsEmpty()), "fair_share: broken");
 }
 
+/// Without `gateway_core_count`, on an uplink of the 1 Gbps that this gateway sends, the shares hold.
+TEST(KnownLimitsTest, KnownBugCpuShortageBreaksFairShare) {
+  const SimulatedRun run(R"(
+    duration_s = 2
+    warmup_s = 0.5
+    cluster = { gateway_core_count = 1, thread_count = 16 }
+    [[groups]]
+    name = "designers"
+    session_count = 12
+    weight = 2
+    trace = "traces/designer.csv"
+    size_scale = 60
+    link = { capacity_mbps = 2000 }
+    [[groups]]
+    name = "storm"
+    session_count = 12
+    trace = "traces/window_drag.csv"
+    size_scale = 60
+    adaptive = false
+    link = { capacity_mbps = 2000 })");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run.get_failures(), testing::IsEmpty()), "fair_share: broken");
+}
+
 TEST(KnownLimitsTest, KnownBugSessionsOfSharedLinkGetUnequalRates) {
   const double jain_index = simulate_figure(R"(
     duration_s = 10

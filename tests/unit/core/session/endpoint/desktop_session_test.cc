@@ -64,6 +64,20 @@ class DesktopSessionTest : public testing::Test {
   std::unique_ptr<DesktopSession> session_;
 };
 
+/// journal/leads-final-tests.md has the cause.
+TEST_F(DesktopSessionTest, KnownBugUpstreamQueueFromTheFirstEchoPostdatesCaptureTime) {
+  for (GatewayId id = 0; id < kGatewayCount; ++id) fleet_.get_gateway(id).read_delay = 100ms;
+  start_session(2s);
+  const Timestamp capture_time = fleet_.get_time() + FakeFleet::kClockOffset;
+  submit_frames(1);
+  run_for(200ms);
+
+  const std::vector<FrameDescriptor>& frames = get_ranked_gateway(0).frames;
+  ASSERT_THAT(frames, SizeIs(1));
+  const double error_ms = 1'000 * to_seconds(frames[0].capture_time - capture_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, 4), "error_ms");
+}
+
 TEST_F(DesktopSessionTest, CoalescesCursorFloodAndSendsNewestUpdate) {
   start_session();
   for (int index = 0; index < 10'000; ++index) session_->send_cursor({}, fleet_.get_time());

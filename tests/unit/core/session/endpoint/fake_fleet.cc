@@ -75,14 +75,15 @@ void FakeFleet::close_connection(ConnectionHandle connection_handle) {
 }
 
 void FakeFleet::send_stream_message(ConnectionHandle connection_handle, ByteView message, ByteView payload) {
-  ByteVector& record =
-      get_gateway(find_gateway_id(connection_handle)).inbox.emplace_back(message.begin(), message.end());
+  ByteVector& record = get_gateway(find_gateway_id(connection_handle))
+                           .inbox.emplace_back(now_, ByteVector(message.begin(), message.end()))
+                           .second;
   record.insert(record.end(), payload.begin(), payload.end());
 }
 
 std::size_t FakeFleet::get_unsent_size(ConnectionHandle connection_handle) const {
   std::size_t size = 0;
-  for (const ByteVector& record : gateways_.at(find_gateway_id(connection_handle)).inbox) size += record.size();
+  for (const auto& [send_time, record] : gateways_.at(find_gateway_id(connection_handle)).inbox) size += record.size();
   return size;
 }
 
@@ -105,7 +106,10 @@ void FakeFleet::run_gateway(GatewayId gateway_id, DesktopSession& session) {
   }
   if (!std::exchange(gateway.is_handshake_complete, true))
     session.handle_connection_opened(connection_handle, {}, now_);
-  for (const ByteVector& record : std::exchange(gateway.inbox, {})) handle_record(gateway_id, record);
+  while (!gateway.inbox.empty() && gateway.inbox.front().first + gateway.read_delay <= now_) {
+    handle_record(gateway_id, gateway.inbox.front().second);
+    gateway.inbox.pop_front();
+  }
   send_key_share(gateway, session);
   for (const GatewayToDesktop& message : std::exchange(gateway.outbox, {})) {
     if (gateway.connection_handle == connection_handle)

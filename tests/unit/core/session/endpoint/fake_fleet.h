@@ -13,6 +13,7 @@ namespace vuora {
 /// One gateway as a desktop sees it, with a client attached.
 struct FakeGateway {
   bool is_paused = false;
+  Duration read_delay{};  // How long each of the desktop's records waits in `inbox`.
   std::optional<ConnectionError> connection_error;
   Availability availability = Availability::available;
   std::optional<AttachedClient> client;  // `instance_age` is the age at time 0.
@@ -31,7 +32,7 @@ struct FakeGateway {
 
   ConnectionHandle connection_handle = 0;
   bool is_handshake_complete = false;
-  std::deque<ByteVector> inbox;
+  std::deque<std::pair<Timestamp, ByteVector>> inbox;  // With their send times.
   std::optional<Timestamp> heartbeat_time;
   bool has_desktop_key_share = false;
   std::optional<std::uint64_t> key_share_instance_id;  // Of the client whose key share this connection has carried.
