@@ -16,6 +16,9 @@ An independent test of that fix found two faults. After a move to B and back, B'
 it, so a later retirement failed every query once B was dropped. Any later progress in the new archive now counts as a move. And a gateway that
 started with the previous database after the copies was omitted. Between two PostgreSQL databases, the check now continues for
 `log_retention_days` or until the previous one is down, also at each change of the peers, and adds each gateway with a later run there.
+A host with an empty disk that took over a gateway's id passed for its move. The copy is now repeated if the new database lacks the newest
+watermark of a gateway that has moved. Until the next check, for up to a minute, queries still omit those uploads, and they stay omitted if the
+previous database is down by then. The test is `CopiedDatabaseTest.UploadsOfAGatewayThatIsReplacedUnderItsIdAreCopied`.
 
 **Rejected.** Copying each new upload at once makes every moved gateway copy the log of every other one, and still leaves a delay.
 

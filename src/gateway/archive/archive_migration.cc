@@ -74,6 +74,10 @@ bool has_recent_marker(SqlArchive& target, std::uint64_t marker_id, const UsedAr
   return markers.contains(marker_id) && count_epoch_minutes(markers.at(marker_id)) >= source.log_start_minute;
 }
 
+bool has_upload(SqlArchive& archive, const NewestUpload& upload) {
+  return archive.read_watermarks(upload.uploader_id)[upload.segment_id].size >= upload.size;
+}
+
 /// Returns whether `target` shows that it has, or will get, what other gateways have uploaded to the database `source`.
 /// No gateway has recorded progress beyond `copy_minute` in `source` before it was copied to `target`.
 bool has_other_uploads(SqlArchive& target, const UsedArchive& source, Minute copy_minute) {
@@ -85,12 +89,10 @@ bool has_other_uploads(SqlArchive& target, const UsedArchive& source, Minute cop
   const auto has_used_target = [&](const GatewayRun& run) {
     return has_ended(run) || progress[run.gateway_id].end_minute > copy_minute;
   };
-  const auto has_upload = [&](const NewestUpload& upload) {
-    return target.read_watermarks(upload.uploader_id)[upload.segment_id].size >= upload.size;
-  };
   return std::ranges::all_of(source.stopped_runs, has_ended) &&
          std::ranges::all_of(source.active_runs, has_used_target) &&
-         std::ranges::all_of(source.newest_uploads, has_upload);
+         std::ranges::all_of(source.newest_uploads,
+                             [&](const NewestUpload& upload) { return has_upload(target, upload); });
 }
 
 /// Adds what has_other_uploads needs to `used_archive`.
@@ -278,11 +280,22 @@ bool ArchiveMigration::update_remaining_gateways(UsedArchive& source) {
   }
   // A database that is down gets no uploads. It is needed only once queries cease to ask one of its gateways.
   ProgressByGateway progress;
-  const bool is_reachable = ErrorTracker<ArchiveError>().run_attempt(
-      [&] { progress = SqlArchive(source.location, {.is_cancelled = is_cancelled_}).read_progress(); });
+  std::vector<NewestUpload> uploads;
+  const bool is_reachable = ErrorTracker<ArchiveError>().run_attempt([&] {
+    SqlArchive archive(source.location, {.is_cancelled = is_cancelled_});
+    progress = archive.read_progress();
+    if (can_detect_late_gateways(source)) uploads = archive.read_newest_uploads();
+  });
   progress.erase(config_.gateway_id.value());
   if (can_detect_late_gateways(source))
     refresh_remaining_gateways(gateways, progress, target_progress, polled_peer_ids_);
+  // A host that replaces a gateway under its id has a later run too, but neither its log nor its list of archives.
+  const auto is_replaced = [&](const RemainingGateway& gateway) {
+    const auto upload = std::ranges::find(uploads, gateway.run.gateway_id, &NewestUpload::uploader_id);
+    return upload != uploads.end() && gateway.has_moved(target_progress) && !has_upload(*connect_archive(), *upload);
+  };
+  source.is_copy_started = std::ranges::any_of(gateways, is_replaced);
+  if (source.is_copy_started) return true;
   const WallTime now = get_wall_time();
   const bool is_copy_old = source.copy_minute < count_epoch_minutes(now - config_.log_retention);
   std::erase_if(gateways, [&](const RemainingGateway& gateway) {

@@ -538,6 +538,29 @@ TEST_F(CopiedDatabaseTest, UploadsOfAGatewayThatStartsWithItAfterTheCopyAreCopie
   EXPECT_EQ(sum_contents(read_stopped_ledgers({copy_uri_})).sent, make_traffic(10));
 }
 
+TEST_F(CopiedDatabaseTest, UploadsOfAGatewayThatIsReplacedUnderItsIdAreCopied) {
+  write_progress(postgres_.get_uri(), {current_minute_, false, 7});
+  copy_database();
+  ASSERT_EQ(run_migration(copy_uri_), "");
+  SqlArchive(postgres_.get_uri(), {})
+      .write_batch(2, {make_entry(make_closed_record(10), RecordOrigin::final, current_minute_)},
+                   {{SegmentId{3s}, {5, {current_minute_, current_minute_ + 1min}}}});
+  write_progress(copy_uri_, {.run_number = 8});
+  EXPECT_EQ(run_migration(copy_uri_), "");
+  EXPECT_EQ(sum_contents(read_stopped_ledgers({copy_uri_})).sent, make_traffic(10));
+  EXPECT_EQ(run_migration(copy_uri_, 1), "");
+  EXPECT_FALSE(has_pending_copy_);
+}
+
+TEST_F(CopiedDatabaseTest, KnownBugQueryOmitsTheUploadsOfAReplacedGatewayUntilTheNextCheck) {
+  write_progress(postgres_.get_uri(), {current_minute_, false, 7});
+  copy_database();
+  ASSERT_EQ(run_migration(copy_uri_), "");
+  upload_log(postgres_.get_uri(), 6);
+  write_progress(copy_uri_, {.run_number = 8});
+  EXPECT_NONFATAL_FAILURE(expect_refusal(copy_uri_), "does not throw");
+}
+
 TEST_F(CopiedDatabaseTest, HistoryThatALaterGatewayBroughtIsCopied) {
   copy_database();
   SqlArchive source(postgres_.get_uri(), {});
