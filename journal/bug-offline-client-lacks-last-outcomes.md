@@ -20,3 +20,8 @@
 | A client closed just after its desktop had reopened. | The first gateway without the new desktop sent the old one's close. | The client first searches for 2 s. | It closes 2 s later. | `ClientThatReturnsJustAfterItsDesktopHasReopenedStaysOpen` |
 
 A desktop that closes during its client's outage [reports the last few shown frames as lost](bug-close-in-outage-reports-shown-frames.md).
+
+**Open**, from an independent test of these fixes: a client that is replaced while the gateway still has its connection, and returns
+over 0.9 s later, hands over no last counts. Its row says `may_lack_tail`. It reads the `Close` from a stream that the gateway has closed, and a
+replaced end dials no other. No fix has been tried: a gateway would have to take handovers from a connection that does not compete with
+the successor's (`KnownBugLedgerLacksLastFramesOfClientThatIsReplacedDuringAShortPause`).

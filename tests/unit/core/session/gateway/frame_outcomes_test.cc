@@ -673,6 +673,29 @@ TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatReturnsAfterItsReplacem
   EXPECT_EQ(lost_count, old_client.session->get_statistics().lost_frame_counts[LossReason::session_closed]);
 }
 
+// The gateway has closed the stream that carries the Close, and a replaced end dials no other.
+TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfClientThatIsReplacedDuringAShortPause) {
+  fleet_.set_gateway_cut(1, true);
+  fleet_.set_gateway_cut(2, true);
+  start_session();
+  fleet_.run_for(4s);
+  FleetClient& old_client = get_client();
+  old_client.is_paused = true;
+  fleet_.run_for(1s);
+  fleet_.start_client();
+  while (get_client().last_event.state != SessionState::active) fleet_.run_for(10ms);
+  run_fault(old_client.is_paused, 2s);
+  fleet_.run_for(5s);
+  ASSERT_EQ(old_client.last_event.cause, "replaced");
+  EnumArray<LossReason, std::uint64_t> lost_counts;
+  for (const auto& [connection_id, record] : fleet_.merge_client_records()) {
+    if (record.identity.epoch <= 1) lost_counts += record.lost_frame_counts;
+  }
+  const SessionStatistics statistics = old_client.session->get_statistics();
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values), "lost_counts");
+}
+
 /// The parameters are whether the old client is paused or offline, and the milliseconds of that before and after the
 /// new client's start.
 class ClientTakeoverTest : public FrameOutcomesTest, public testing::WithParamInterface<std::tuple<bool, int, int>> {};
