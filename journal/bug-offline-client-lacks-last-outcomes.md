@@ -21,7 +21,7 @@
 
 A desktop that closes during its client's outage [reports the last few shown frames as lost](bug-close-in-outage-reports-shown-frames.md).
 
-**Open**, from an independent test of these fixes: a client that is replaced while the gateway still has its connection, and returns
-over 0.9 s later, hands over no last counts. Its row says `may_lack_tail`. It reads the `Close` from a stream that the gateway has closed, and a
-replaced end dials no other. No fix has been tried: a gateway would have to take handovers from a connection that does not compete with
-the successor's (`KnownBugLedgerLacksLastFramesOfClientThatIsReplacedDuringAShortPause`).
+An independent test of these fixes found one more case: a client that is replaced while the gateway still has its connection, and returns
+over 0.9 s later, handed over no last counts. It read the `Close` from a stream that the gateway had closed, and a replaced end dialled no
+other. A replaced client now dials for its last handover too, and adds a minute to its age so that no gateway prefers it to its successor.
+Its close can take 1 s longer (`LedgerHasLastFramesOfClientThatIsReplacedDuringAShortPause`).

@@ -60,8 +60,8 @@ class SessionConnections : public Interface {
         return;
       }
       std::visit(Overloaded{[&](const HelloRequest& /*request*/) {
-                              if (!handover_deadline_)
-                                send_hello(*connection, now);  // A closed session must not displace its successor.
+                              // A closed session must not displace its successor.
+                              if (!handover_deadline_ || is_replaced_client()) send_hello(*connection, now);
                             },
                             [&](const Welcome& welcome) { handle_welcome(*connection, welcome, now); },
                             [&](const Close& close) { handle_close(*connection, close, now); },
@@ -228,6 +228,8 @@ class SessionConnections : public Interface {
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
   // Covers a handshake, a handover and a disk sync on a long path.
   static constexpr Duration kLastHandoverTimeout = 1s;
+  /// Makes a replaced client the older one at every gateway, even if its successor started within a round trip.
+  static constexpr Duration kReplacedAgeMargin = 60s;
   // Two gateways that work, if the ranking starts with the failed primary and standby.
   static constexpr std::size_t kLastHandoverDialCount = 4;
 
@@ -275,7 +277,8 @@ class SessionConnections : public Interface {
   }
 
   void send_hello(Connection& connection, Timestamp now) {
-    connection.send_common_message(Hello{instance_id_, get_instance_age(now), membership_digest_});
+    const Duration age = get_instance_age(now) + (is_replaced_client() ? kReplacedAgeMargin : 0s);
+    connection.send_common_message(Hello{instance_id_, age, membership_digest_});
   }
 
   void send_due_hellos(Timestamp now) {
@@ -395,6 +398,10 @@ class SessionConnections : public Interface {
     update_time_ = now + (is_urgent ? kUrgentUpdateInterval : kUpdateInterval);
   }
 
+  [[nodiscard]] bool is_replaced_client() const {
+    return close_reason_ == CloseReason::replaced && get_token().claims.role == Role::client;
+  }
+
   void remove_finished_connections(Timestamp now) {
     for (Connection& connection : connections_) {
       if (connection.get_phase() != ConnectionPhase::finished && !connection.has_expired(now)) continue;
@@ -430,8 +437,9 @@ class SessionConnections : public Interface {
     if (!handover_deadline_) {
       if (now < close_deadline_ && std::any_of(connections_.begin(), connections_.end(), is_pending)) return;
       handover_deadline_ = std::min(now + kLastHandoverTimeout, close_deadline_);
-      // The connected gateways have failed or were too few. A replaced endpoint must not compete with its successor.
-      if (now < close_deadline_ && !handovers_.is_empty() && reason != CloseReason::replaced) {
+      // The connected gateways have failed or were too few. A replaced desktop must not compete with its successor.
+      if (now < close_deadline_ && !handovers_.is_empty() &&
+          (reason != CloseReason::replaced || is_replaced_client())) {
         connections_.get_ranking().cancel_backoff();
         connections_.require_ranked_connections(
             kLastHandoverDialCount, nullptr, [](const Connection& /*connection*/) { return true; }, now);

@@ -673,8 +673,8 @@ TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatReturnsAfterItsReplacem
   EXPECT_EQ(lost_count, old_client.session->get_statistics().lost_frame_counts[LossReason::session_closed]);
 }
 
-// The gateway has closed the stream that carries the Close, and a replaced end dials no other.
-TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfClientThatIsReplacedDuringAShortPause) {
+// The gateway has closed the stream that carries the Close.
+TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatIsReplacedDuringAShortPause) {
   fleet_.set_gateway_cut(1, true);
   fleet_.set_gateway_cut(2, true);
   start_session();
@@ -693,7 +693,7 @@ TEST_F(FrameOutcomesTest, KnownBugLedgerLacksLastFramesOfClientThatIsReplacedDur
   }
   const SessionStatistics statistics = old_client.session->get_statistics();
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values), "lost_counts");
+  EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values);
 }
 
 /// The parameters are whether the old client is paused or offline, and the milliseconds of that before and after the
