@@ -105,7 +105,8 @@ FileDescriptor start_tcp_connect(const SocketAddress& address, bool reports_icmp
 int finish_tcp_connect(int socket, const SocketAddress& address) {
   int error = get_socket_option<int>(socket, SOL_SOCKET, SO_ERROR);
 #ifdef __linux__
-  if (msghdr message{}; ::recvmsg(socket, &message, MSG_ERRQUEUE) >= 0) error = EHOSTUNREACH;
+  // The buffer is not empty, because qemu-user answers an empty read with 0 instead of an error.
+  if (char byte = 0; ::recv(socket, &byte, 1, MSG_ERRQUEUE) >= 0) error = EHOSTUNREACH;
 #endif
   sockaddr_storage storage{};
   encode_sockaddr(address, storage);
