@@ -27,6 +27,9 @@ constexpr Duration kFirstSweepDelay = 8s;
 constexpr Duration kSweepDelaySpread = 4s;
 constexpr Duration kSweepInterval = 30s;
 constexpr Duration kSweepDuration = 1s;
+// Each sweep costs handshakes and audit lines, and a desktop can wait all night.
+constexpr Duration kFrequentSweepPeriod = 100s;
+constexpr Duration kLongWaitSweepInterval = 600s;
 // A session without a slot stays connected to this many full gateways, which report a free slot at once.
 constexpr std::size_t kMaxWatchedGatewayCount = 8;
 // A session that has met this many degraded, congested or refusing gateways assumes that the whole fleet is alike.
@@ -198,7 +201,8 @@ std::size_t Placement::update_search(std::optional<MoveCause> move_cause, bool h
   const Duration duration = now - *search_start_time_;
   if (move_cause == MoveCause::session_start && duration < kFirstDialTimeout) return 1;
   const Duration sweep_time = duration - kFirstSweepDelay - from_seconds(to_seconds(kSweepDelaySpread) * dial_order_);
-  if (sweep_time >= 0ns && sweep_time % kSweepInterval < kSweepDuration &&
+  const Duration sweep_interval = sweep_time < kFrequentSweepPeriod ? kSweepInterval : kLongWaitSweepInterval;
+  if (sweep_time >= 0ns && sweep_time % sweep_interval < kSweepDuration &&
       connections_.find_connection(&DesktopSideConnection::reaches_peer) == nullptr) {
     return ConnectionSet<DesktopSideConnection>::kMaxConnectionCount;
   }

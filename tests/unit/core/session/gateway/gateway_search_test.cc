@@ -64,6 +64,16 @@ Duration measure_meeting_delay(Duration client_delay) {
 
 TEST(GatewaySearchTest, EndsMeetIfTheClientReachesNoTopRankedGateway) { EXPECT_LT(measure_meeting_delay(20s), 31s); }
 
+TEST(GatewaySearchTest, DesktopThatHasLongAwaitedItsUserStaysWithFourGateways) {
+  TestFleet fleet(8);
+  const FleetDesktop& desktop = fleet.start_desktop();
+  fleet.run_for(110s);
+  for (int step_count = 0; step_count < 160; ++step_count) {
+    fleet.run_for(250ms);
+    ASSERT_LE(desktop.get_connection_count(), 4);
+  }
+}
+
 TEST(GatewaySearchTest, KnownBugEndsMeetLateIfTheClientReachesNoTopRankedGateway) {
   const Duration delay = measure_meeting_delay(0s);
 
