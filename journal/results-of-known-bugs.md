@@ -27,7 +27,7 @@ The seeds below were replayed on commit ca1c123. One that passes without a named
 | K14 | Traffic lands in the wrong minute, or a recent range omits it. | [Late corrections and recent ranges are fixed](leads-ledger-queries.md). Clock steps and lost hosts are [open](leads-ledger-storage.md#other-leads). |
 | K15 | Link estimates are wrong under jitter and policers. | [Open](open-rate-limits.md) |
 | K16 | An office in an MTU black hole halves the uplink's estimate. A gateway with few client networks cannot detect a slow uplink. | Open. [A related cause is fixed](bug-uplink-estimate-stays-low.md), but seed 2000005105795 still breaks `gateway_rate`. |
-| K17 | The published figures are from earlier commits, on quiet hosts. | Open. Only [`full_gateway.toml` and two queries](cost-of-correctness-fixes.md) were measured again, on commit cdb6a78. |
+| K17 | The published figures are from earlier commits, on quiet hosts. | Partly fixed. The README and the storm, failover and core-limit tables are of [commit 0d276d7](cost-of-correctness-fixes.md). The other figures are older. |
 | K18 | The simulator's dips and ingest loss are milder than real ones. | No attempt. docs/access-links.md and docs/lab.md give both differences. |
 | K19 | A `sends` row has too high a pacing rate. | [Open](bug-probe-raises-recorded-pacing-rate.md) |
 
