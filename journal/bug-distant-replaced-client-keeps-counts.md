@@ -9,4 +9,4 @@
 
 **Fix.** None. It was found too late for an attempt. A timeout that follows the round trip is left to try.
 
-**Test.** None in the repository.
+**Test.** `KnownBugDistant/ReplacedClientTest`, an expected failure

@@ -8,4 +8,4 @@
 
 **Fix.** None. It was found too late for an attempt. Watching while the move cause is `gateway_silent` is left to try.
 
-**Test.** None in the repository.
+**Test.** `GatewaySearchTest.KnownBugSessionOnASilentGatewayUsesAFreeSlotLate`

@@ -673,8 +673,12 @@ TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatReturnsAfterItsReplacem
   EXPECT_EQ(lost_count, old_client.session->get_statistics().lost_frame_counts[LossReason::session_closed]);
 }
 
+/// The parameter is the client's one-way delay in milliseconds.
+class ReplacedClientTest : public FrameOutcomesTest, public testing::WithParamInterface<int> {};
+
 // The gateway has closed the stream that carries the Close.
-TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatIsReplacedDuringAShortPause) {
+TEST_P(ReplacedClientTest, LedgerHasLastFramesOfClientThatIsReplacedDuringAShortPause) {
+  fleet_.client_delay = GetParam() * 1ms;
   fleet_.set_gateway_cut(1, true);
   fleet_.set_gateway_cut(2, true);
   start_session();
@@ -693,8 +697,17 @@ TEST_F(FrameOutcomesTest, LedgerHasLastFramesOfClientThatIsReplacedDuringAShortP
   }
   const SessionStatistics statistics = old_client.session->get_statistics();
 
-  EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values);
+  if (GetParam() == 0) {
+    EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values);
+  } else {
+    // The handover's round trips exceed kLastHandoverTimeout.
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values), "lost_counts");
+  }
 }
+
+INSTANTIATE_TEST_SUITE_P(Near, ReplacedClientTest, testing::Values(0));
+// A dial of TestFleet takes fewer round trips than a real one, which fails from 125 ms.
+INSTANTIATE_TEST_SUITE_P(KnownBugDistant, ReplacedClientTest, testing::Values(300));
 
 /// The parameters are whether the old client is paused or offline, and the milliseconds of that before and after the
 /// new client's start.

@@ -44,6 +44,31 @@ TEST(GatewaySearchTest, KnownBugWaitingSessionUsesAFreeSlotOfALargeFleetLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 2s), "delay");
 }
 
+TEST(GatewaySearchTest, KnownBugSessionOnASilentGatewayUsesAFreeSlotLate) {
+  constexpr GatewayId kGatewayCount = 6;
+  TestFleet fleet(kGatewayCount, 1);
+  fleet.start_desktop();
+  fleet.start_client();
+  fleet.run_for(3s);
+  for (GatewayId gateway_id = 0; gateway_id < kGatewayCount; ++gateway_id) {
+    // Only the primary has no slot left.
+    if (!fleet.get_gateway(gateway_id).get_core().acquire_session_slot()) fleet.set_gateway_cut(gateway_id, true);
+  }
+  fleet.run_for(4s);
+  GatewayCore& core = fleet.get_gateway(find_lowest_ranked_gateway(kGatewayCount)).get_core();
+  core.release_session_slot();
+  const auto is_slot_free = [&] {
+    const bool is_free = core.acquire_session_slot();
+    if (is_free) core.release_session_slot();
+    return is_free;
+  };
+
+  fleet.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_slot_free()), "is_slot_free");
+  fleet.run_for(12s);
+  EXPECT_FALSE(is_slot_free());
+}
+
 /// Returns the time from a client's start to its activation, if only its lowest-ranked gateway of eight passes its
 /// datagrams. The desktop starts `client_delay` earlier.
 Duration measure_meeting_delay(Duration client_delay) {
