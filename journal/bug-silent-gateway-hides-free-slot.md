@@ -1,11 +1,15 @@
-# A session on a silent gateway misses a free slot (open)
+# A session on a silent gateway missed a free slot
 
 **Found by.** Independent test of the rate and slot fixes
 
-**How it showed.** In a full fleet of six, it took a freed slot 5.5 to 8.2 s late, and never reported `fleet_full`.
+**How it showed.** In a full fleet of six, it took a freed slot 5.5 to 8.2 s late. So did a session whose client was cut off from its
+gateway.
 
-**Cause.** `Placement` watches full gateways only without a primary, and a silent one stays the primary.
+**Cause.** `Placement` watched full gateways only without a primary, and a failed one stays the primary until there is a destination.
 
-**Fix.** None. It was found too late for an attempt. Watching while the move cause is `gateway_silent` is left to try.
+**Fix.** It also watches them during a failover, and the failed primary's own slot does not count as a free one.
 
-**Test.** `GatewaySearchTest.KnownBugSessionOnASilentGatewayUsesAFreeSlotLate`
+**Cost.** Up to six more streams for each such desktop. It still reports `fleet_full` only once its primary's connection has ended, because
+until then it has a slot there.
+
+**Tests.** `GatewaySearchTest.SessionOnASilentGatewayUsesAFreeSlotAtOnce`, `SessionWhoseClientLosesItsGatewayUsesAFreeSlotAtOnce`

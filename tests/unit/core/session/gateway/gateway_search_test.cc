@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <ranges>
 
 #include "core/session/endpoint/gateway_ranking.h"
@@ -44,7 +45,9 @@ TEST(GatewaySearchTest, KnownBugWaitingSessionUsesAFreeSlotOfALargeFleetLate) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 2s), "delay");
 }
 
-TEST(GatewaySearchTest, KnownBugSessionOnASilentGatewayUsesAFreeSlotLate) {
+/// Returns whether a session in a full fleet has taken a slot of its lowest-ranked gateway 2 s after its release.
+/// `fail_primary` is called 4 s before the release.
+bool is_free_slot_used(const std::function<void(TestFleet&, GatewayId)>& fail_primary) {
   constexpr GatewayId kGatewayCount = 6;
   TestFleet fleet(kGatewayCount, 1);
   fleet.start_desktop();
@@ -52,21 +55,24 @@ TEST(GatewaySearchTest, KnownBugSessionOnASilentGatewayUsesAFreeSlotLate) {
   fleet.run_for(3s);
   for (GatewayId gateway_id = 0; gateway_id < kGatewayCount; ++gateway_id) {
     // Only the primary has no slot left.
-    if (!fleet.get_gateway(gateway_id).get_core().acquire_session_slot()) fleet.set_gateway_cut(gateway_id, true);
+    if (!fleet.get_gateway(gateway_id).get_core().acquire_session_slot()) fail_primary(fleet, gateway_id);
   }
   fleet.run_for(4s);
   GatewayCore& core = fleet.get_gateway(find_lowest_ranked_gateway(kGatewayCount)).get_core();
   core.release_session_slot();
-  const auto is_slot_free = [&] {
-    const bool is_free = core.acquire_session_slot();
-    if (is_free) core.release_session_slot();
-    return is_free;
-  };
-
   fleet.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_slot_free()), "is_slot_free");
-  fleet.run_for(12s);
-  EXPECT_FALSE(is_slot_free());
+  return !core.acquire_session_slot();
+}
+
+TEST(GatewaySearchTest, SessionOnASilentGatewayUsesAFreeSlotAtOnce) {
+  EXPECT_TRUE(
+      is_free_slot_used([](TestFleet& fleet, GatewayId primary_id) { fleet.set_gateway_cut(primary_id, true); }));
+}
+
+TEST(GatewaySearchTest, SessionWhoseClientLosesItsGatewayUsesAFreeSlotAtOnce) {
+  EXPECT_TRUE(is_free_slot_used([](TestFleet& fleet, GatewayId primary_id) {
+    fleet.get_gateway(primary_id).filter_packet = [](const TestPacket& packet) { return !packet.is_datagram; };
+  }));
 }
 
 /// Returns the time from a client's start to its activation, if only its lowest-ranked gateway of eight passes its
