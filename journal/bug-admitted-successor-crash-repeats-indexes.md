@@ -1,4 +1,4 @@
-# A successor's early crash makes the next desktop repeat indexes (open)
+# A successor's early crash makes the next desktop repeat indexes
 
 **Found by.** Independent test of the rate and slot fixes
 
@@ -7,6 +7,12 @@ returned 12 indexes that the client had shown.
 
 **Cause.** The link to the predecessor's state file is removed at the admission, before the predecessor's position is saved.
 
-**Fix.** None. It was found too late for an attempt. Removing the link later is left to try.
+**Fix.** A desktop keeps a second link to that file, with `.predecessor` in its name, until it has saved the position at its activation. A start
+that finds this link takes the higher of the two frame positions, and nothing else from it.
 
-**Test.** None in the repository.
+**Cost.** One more name in the state directory during a takeover. Windows has no such link.
+
+**Rejected.** Removing the first link later: the predecessor removes it when it closes, and a restart would lose the admitted successor's records.
+Taking the position at the admission: an offline predecessor numbers further frames until the activation.
+
+**Test.** `StateFileTest.RestartContinuesAfterThePredecessorOfAnAdmittedDesktopThatWasNeverActive`

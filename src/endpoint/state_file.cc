@@ -32,13 +32,6 @@ IssueHour* find_issue_hour(std::uint8_t* region) {
   return bytes.empty() ? nullptr : reinterpret_cast<IssueHour*>(bytes.last(sizeof(IssueHour)).data());
 }
 
-/// The bytes that cannot be read are 0.
-ByteVector read_state_region(const std::filesystem::path& path) {
-  ByteVector region(RecordStore::kRegionSize);
-  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(region.data()), std::ssize(region));
-  return region;
-}
-
 /// Returns the year 1970 if the file has no issue time.
 std::chrono::sys_time<std::chrono::hours> read_issue_time(const std::filesystem::path& path) {
   ByteVector region = read_state_region(path);
@@ -93,6 +86,12 @@ std::vector<std::filesystem::path> list_other_state_files(const std::filesystem:
 }
 
 }  // namespace
+
+ByteVector read_state_region(const std::filesystem::path& path) {
+  ByteVector region(RecordStore::kRegionSize);
+  std::ifstream(path, std::ios::binary).read(reinterpret_cast<char*>(region.data()), std::ssize(region));
+  return region;
+}
 
 std::filesystem::path create_state_directory() {
   std::filesystem::path directory = get_user_state_directory() / "vuora";

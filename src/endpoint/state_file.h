@@ -9,6 +9,9 @@
 
 namespace vuora {
 
+/// Returns the content of the state file at `path`. The bytes that cannot be read are 0.
+[[nodiscard]] ByteVector read_state_region(const std::filesystem::path& path);
+
 /// Creates `vuora` in get_user_state_directory, and returns it. Throws InputError if that fails.
 [[nodiscard]] std::filesystem::path create_state_directory();
 

@@ -8,6 +8,7 @@
 #include "core/session/endpoint/frame_position_store.h"
 #include "core/session/endpoint/record_store.h"
 #include "endpoint/state_backup.h"
+#include "endpoint/state_file.h"
 #include "platform/io/clock.h"
 #include "platform/io/process_settings.h"
 
@@ -38,6 +39,14 @@ std::filesystem::path restore_held_file(const std::filesystem::path& path) {
   rename(held_path, path, ignored_error);  // It keeps both names if they are links to one file.
   remove(held_path, ignored_error);
   return held_path;
+}
+
+/// Saves in `region` the frame position of the file at `predecessor_path`, if that exists and is further. Returns
+/// whether it did.
+bool adopt_position_from_file(const std::filesystem::path& predecessor_path, SessionId session_id,
+                              MappedRegion region) {
+  const auto bytes = std::make_shared<ByteVector>(read_state_region(predecessor_path));
+  return FramePositionStore(session_id, std::move(region)).adopt_later_position({session_id, {bytes, bytes->data()}});
 }
 
 }  // namespace
@@ -84,7 +93,10 @@ struct StateFileWriter::State {
 
 StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId session_id,
                                  const FileAccessFactory& access_file)
-    : state_(std::make_shared<State>()), held_path_(restore_held_file(path)), predecessor_marker_(path, session_id) {
+    : state_(std::make_shared<State>()),
+      held_path_(restore_held_file(path)),
+      predecessor_path_(absolute(path).replace_extension("predecessor") += path.extension()),
+      predecessor_marker_(path, session_id) {
   const StateBackup inherited_backup(path);
   // Until the file has been read, `snapshot` is empty, and a failure must leave the file in place.
   MappedRegion mapping = take_over_file(
@@ -103,11 +115,16 @@ StateFileWriter::StateFileWriter(const std::filesystem::path& path, SessionId se
   own_marker_ = {path, session_id};
   own_marker_.remove_file();
   file.read_bytes(state_->region);
+  if (adopt_position_from_file(predecessor_path_, session_id, get_region())) file.write_bytes(0, state_->region);
+  std::error_code ignored_error;
+  remove(predecessor_path_, ignored_error);
   state_->snapshot = state_->region;
-  start_detached_thread([state = state_, file = std::move(file)]() mutable {
+  start_detached_thread([state = state_, file = std::move(file), own_path = absolute(path),
+                         predecessor_path = predecessor_path_]() mutable {
     set_thread_name("vuora-state");
     state->write_changes(file);
     file = {};
+    if (std::error_code error; !exists(own_path, error)) remove(predecessor_path, error);
     const std::scoped_lock lock(state->mutex);
     state->is_closed = true;
     state->condition.notify_all();
@@ -127,6 +144,9 @@ StateFileWriter::~StateFileWriter() {
 std::shared_ptr<std::uint8_t> StateFileWriter::get_region() const { return {state_, state_->region.data()}; }
 
 std::function<MappedRegion()> StateFileWriter::watch_predecessor(SessionId session_id, Timestamp start_time) const {
+  // Unlike `held_path_`, this link outlasts the admission and the predecessor's close.
+  std::error_code ignored_error;
+  create_hard_link(held_path_, predecessor_path_, ignored_error);
   const auto copy = std::make_shared<PredecessorCopy>();
   const auto update_copy = [copy, read_bytes = held_file_, session_id] {
     const auto bytes = std::make_shared<ByteVector>(RecordStore::kRegionSize);
@@ -149,8 +169,10 @@ std::function<MappedRegion()> StateFileWriter::watch_predecessor(SessionId sessi
     update_copy();
     last_read->set_value();
   });
-  return [copy, takeover, last_read, marker = predecessor_marker_, start_time] {
+  return [copy, takeover, last_read, marker = predecessor_marker_, start_time, state = state_,
+          predecessor_path = predecessor_path_] {
     marker.write_start_time(start_time);
+    state->adopted_paths.push_back(predecessor_path);
     const std::future<void> result = last_read->get_future();
     takeover->set_value();
     std::ignore = result.wait_for(kMaxFlushDuration);

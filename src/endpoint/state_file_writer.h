@@ -30,7 +30,8 @@ class StateFileWriter {
   [[nodiscard]] bool was_file_held() const { return held_file_ != nullptr; }
   /// Polls that instance's file on another thread, for up to a minute. The result tells that instance of its
   /// replacement by one that started at `start_time`, waits up to 50 ms for a last read, and returns the newest content
-  /// with a frame position of `session_id`, or null. Requires was_file_held.
+  /// with a frame position of `session_id`, or null. Until that call, a restart continues from that instance's
+  /// frame position. Requires was_file_held.
   [[nodiscard]] std::function<MappedRegion()> watch_predecessor(SessionId session_id, Timestamp start_time) const;
   /// Returns whether a desktop that started after `start_time` has taken over the file and the session.
   [[nodiscard]] bool is_replaced(Timestamp start_time) const { return own_marker_.read_start_time() > start_time; }
@@ -48,7 +49,8 @@ class StateFileWriter {
   struct State;
   std::shared_ptr<State> state_;
   HeldFileReader held_file_;
-  std::filesystem::path held_path_;  // Until confirm_takeover.
+  std::filesystem::path held_path_;         // Until confirm_takeover.
+  std::filesystem::path predecessor_path_;  // A link to the held file, from watch_predecessor until its result's call.
   ReplacementMarker predecessor_marker_;
   ReplacementMarker own_marker_ = predecessor_marker_;  // They differ only if was_file_held.
 };

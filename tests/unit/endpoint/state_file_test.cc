@@ -241,6 +241,47 @@ TEST_F(StateFileTest, RestartContinuesFromTheInstanceThatWasAdmittedLast) {
   }
 }
 
+TEST_F(StateFileTest, RestartContinuesAfterThePredecessorOfAnAdmittedDesktopThatWasNeverActive) {
+  for (const bool has_predecessor_closed : {false, true}) {
+    const std::filesystem::path path = directory_.get_path() / std::to_string(static_cast<int>(has_predecessor_closed));
+    MappedRegion predecessor = open_state_file(path, kOwnSessionId);
+    StateFileWriter successor(path, kOwnSessionId);
+    const auto take_predecessor_region = successor.watch_predecessor(kOwnSessionId, {});
+    FramePositionStore(kOwnSessionId, predecessor).save_frame(100, false);
+    successor.confirm_takeover();
+    RecordStore store(successor.get_region());
+    EXPECT_THAT(store.load_records(kOwnSessionId), testing::IsEmpty());
+    store.save_record(create_record(1));
+    successor.save_changes();
+    ASSERT_TRUE(wait_until([&] { return !exists(get_held_file_path(path)); }));
+    if (has_predecessor_closed) predecessor = nullptr;
+
+    const StateFileWriter restart(path, kOwnSessionId);
+    EXPECT_EQ(FramePositionStore(kOwnSessionId, restart.get_region()).get_next_index(), 101);
+    EXPECT_THAT(RecordStore(restart.get_region()).load_records(kOwnSessionId), testing::ElementsAre(create_record(1)));
+    EXPECT_EQ(read_file(path), view_as_text({restart.get_region().get(), RecordStore::kRegionSize}));
+  }
+}
+
+TEST_F(StateFileTest, PredecessorsFileIsRemovedAfterTheActivationOrTheCloseOfItsSuccessor) {
+  for (const bool is_activated : {false, true}) {
+    std::optional<Instance> predecessor(std::in_place, path_);
+    std::optional<StateFileWriter> successor(std::in_place, path_, kOwnSessionId);
+    const auto take_predecessor_region = successor->watch_predecessor(kOwnSessionId, {});
+    predecessor.reset();
+    if (is_activated) {
+      std::ignore = take_predecessor_region();
+      FramePositionStore(kOwnSessionId, successor->get_region()).save_client_id(1);
+      successor->save_changes();
+      EXPECT_TRUE(wait_until(
+          [&] { return std::ranges::distance(std::filesystem::directory_iterator(directory_.get_path())) == 1; }));
+    }
+    successor.reset();
+
+    ASSERT_TRUE(wait_until([&] { return is_empty(directory_.get_path()); }));
+  }
+}
+
 TEST_F(StateFileTest, CloseAfterARefusedOpenLeavesNoFile) {
   std::optional<StateFileWriter> predecessor(std::in_place, path_, kOwnSessionId);
   EXPECT_TRUE(StateFileWriter(path_, kOwnSessionId).was_file_held());

@@ -27,6 +27,13 @@ void FramePositionStore::save_client_id(std::uint64_t client_id) {
   save_reserved_value(region_.get(), session_id_, position_);
 }
 
+bool FramePositionStore::adopt_later_position(const FramePositionStore& other) {
+  if (other.get_next_index() <= get_next_index()) return false;
+  position_ = other.position_;
+  save_reserved_value(region_.get(), session_id_, position_);
+  return true;
+}
+
 void FramePositionStore::save_end(bool is_unconfirmed) {
   position_.has_unconfirmed_end = is_unconfirmed ? 1 : 0;
   save_reserved_value(region_.get(), session_id_, position_);

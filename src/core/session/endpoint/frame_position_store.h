@@ -27,6 +27,8 @@ class FramePositionStore {
 
   void save_frame(FrameIndex index, bool is_skipped);
   void save_client_id(std::uint64_t client_id);
+  /// Saves the position of `other` if its next index is higher, and returns whether it did.
+  bool adopt_later_position(const FramePositionStore& other);
   /// Call when the desktop closes.
   void save_end(bool is_unconfirmed);
 
