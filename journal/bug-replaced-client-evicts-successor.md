@@ -1,4 +1,4 @@
-# A replaced client can close its successor's new connection (open)
+# A replaced client can close its successor's new connection
 
 **Found by.** Independent test of the replaced client's handover
 
@@ -7,7 +7,9 @@
 **Cause.** A gateway prefers the younger client only once it has answered. Since [a replaced client dials for its last
 handover](bug-offline-client-lacks-last-outcomes.md), it can arrive in that round trip.
 
-**Fix.** None. It was found too late for an attempt. That change stays, because the lost counts were worse. A `Hello` that asks only for a
-handover is left to try.
+**Fix.** A client that knows of its replacement sends `kReplacedInstanceAge` in its `Hello`. A gateway never attaches that connection. It
+answers with `Close`, and accepts records for 5 s. The message's format is unchanged.
 
-**Test.** None in the repository.
+**Cost.** None measured. A gateway with 0.2.0 takes that age for the oldest instance, and so still has the bug.
+
+**Test.** `ClientReplacementTest.HandoverOfReplacedClientDoesNotDelayItsSuccessor`

@@ -2,6 +2,7 @@
 
 #include "core/base/error.h"
 #include "core/base/overloaded.h"
+#include "core/protocol/instance_age.h"
 #include "core/session/endpoint/connection_set.h"
 #include "core/session/endpoint/handover_queue.h"
 #include "core/session/endpoint/state_reporter.h"
@@ -226,10 +227,10 @@ class SessionConnections : public Interface {
   static constexpr Duration kDeliveryTimeout = 3s;
   // The rest is for the connections' own close and linger timeouts.
   static constexpr Duration kSettleTimeout = kMaxCloseDuration - 2s;
-  // Covers a handshake, a handover and a disk sync on a long path.
+  // Covers a name lookup, a disk sync and a queue. The round trips come on top.
   static constexpr Duration kLastHandoverTimeout = 1s;
-  /// Makes a replaced client the older one at every gateway, even if its successor started within a round trip.
-  static constexpr Duration kReplacedAgeMargin = 60s;
+  // TCP, TLS, the Hello, its repetition and the handover.
+  static constexpr int kLastHandoverRoundTripCount = 5;
   // Two gateways that work, if the ranking starts with the failed primary and standby.
   static constexpr std::size_t kLastHandoverDialCount = 4;
 
@@ -277,7 +278,7 @@ class SessionConnections : public Interface {
   }
 
   void send_hello(Connection& connection, Timestamp now) {
-    const Duration age = get_instance_age(now) + (is_replaced_client() ? kReplacedAgeMargin : 0s);
+    const Duration age = is_replaced_client() ? kReplacedInstanceAge : get_instance_age(now);
     connection.send_common_message(Hello{instance_id_, age, membership_digest_});
   }
 
@@ -436,7 +437,8 @@ class SessionConnections : public Interface {
     };
     if (!handover_deadline_) {
       if (now < close_deadline_ && std::any_of(connections_.begin(), connections_.end(), is_pending)) return;
-      handover_deadline_ = std::min(now + kLastHandoverTimeout, close_deadline_);
+      const Duration timeout = kLastHandoverTimeout + (kLastHandoverRoundTripCount * connections_.get_round_trip());
+      handover_deadline_ = std::min(now + timeout, close_deadline_);
       // The connected gateways have failed or were too few. A replaced desktop must not compete with its successor.
       if (now < close_deadline_ && !handovers_.is_empty() &&
           (reason != CloseReason::replaced || is_replaced_client())) {

@@ -1,5 +1,6 @@
 #include "core/session/gateway/session_peers.h"
 
+#include "core/protocol/instance_age.h"
 #include "core/session/endpoint/peer_messages.h"
 #include "core/session/gateway/policy_version.h"
 #include "core/session/gateway/video_flow.h"
@@ -10,6 +11,8 @@ namespace {
 /// How long a closing desktop's frames may take to get their outcomes.
 constexpr Duration kQueueDrainTimeout = kFrameDeadline + 50ms;
 constexpr Duration kQueueDrainPollInterval = 10ms;
+/// How long a replaced client's new connection accepts its records. It covers a long round trip and a retransmission.
+constexpr Duration kReplacedHandoverTimeout = 5s;
 
 }  // namespace
 
@@ -65,6 +68,12 @@ void SessionPeers::handle_stream_closed(StreamId stream_id, Timestamp now) {
 void SessionPeers::attach_peer(SessionPeer& peer, const Hello& hello, Timestamp now) {
   peer.stream.handle_hello(hello, now);
   const bool is_desktop = peer.stream.get_claims().role == Role::desktop;
+  if (!is_desktop && hello.instance_age >= kReplacedInstanceAge) {
+    send_deferred_message(peer);
+    close_peer(peer, CloseReason::replaced, now);
+    peer.close_time = now + kReplacedHandoverTimeout;
+    return;
+  }
   if (SessionPeer* const other = is_desktop ? client_ : desktop_) {
     if (!peer.stream.may_join_peer(other->stream)) {
       close_peer(peer, CloseReason::gateway_not_ready, now);

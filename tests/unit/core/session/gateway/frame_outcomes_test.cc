@@ -697,17 +697,12 @@ TEST_P(ReplacedClientTest, LedgerHasLastFramesOfClientThatIsReplacedDuringAShort
   }
   const SessionStatistics statistics = old_client.session->get_statistics();
 
-  if (GetParam() == 0) {
-    EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values);
-  } else {
-    // The handover's round trips exceed kLastHandoverTimeout.
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values), "lost_counts");
-  }
+  EXPECT_EQ(lost_counts.values, statistics.lost_frame_counts.values);
 }
 
 INSTANTIATE_TEST_SUITE_P(Near, ReplacedClientTest, testing::Values(0));
-// A dial of TestFleet takes fewer round trips than a real one, which fails from 125 ms.
-INSTANTIATE_TEST_SUITE_P(KnownBugDistant, ReplacedClientTest, testing::Values(300));
+// A dial of TestFleet takes fewer round trips than a real one.
+INSTANTIATE_TEST_SUITE_P(Distant, ReplacedClientTest, testing::Values(300));
 
 /// The parameters are whether the old client is paused or offline, and the milliseconds of that before and after the
 /// new client's start.
