@@ -75,9 +75,13 @@ class ConnectionSet {
   void require_ranked_connections(std::size_t required_count, const Connection* primary,
                                   std::predicate<Connection&> auto is_viable, Timestamp now) {
     std::size_t unviable_count = 0;
+    bool has_skipped_gateway = false;
     for (const GatewayRanking::Entry& entry : ranking_.get_entries()) {
       if (required_count == 0) return;
+      // A full set could never dial the skipped gateway again, although the other end may be waiting only there.
+      if (has_skipped_gateway && count_needed_connections(now) + 1 >= kMaxConnectionCount) return;
       Connection* connection = find_or_dial_connection(entry, now);
+      if (connection == nullptr) has_skipped_gateway = true;
       if (connection == nullptr || connection == primary || connection->is_closing()) continue;
       if (is_viable(*connection)) {
         --required_count;
@@ -280,6 +284,11 @@ class ConnectionSet {
         connection.get_echoes().has_echoed() ? 0s : kFirstEchoRoundTripCount * connection.get_hello_delay(now);
     return connection.is_established() &&
            connection.get_stall_duration(now) >= std::max(kStalledStreamTimeout, first_echo_timeout);
+  }
+
+  [[nodiscard]] std::size_t count_needed_connections(Timestamp now) const {
+    return std::count_if(begin(), end(),
+                         [now](const Connection& connection) { return connection.get_needed_time() == now; });
   }
 
   /// Returns the oldest connection to `target`, which stands for its parallel dials.

@@ -105,6 +105,24 @@ TEST_F(InputTest, NeverAppliesEventsDelayedPastTheTimeout) {
   EXPECT_THAT(client_.unconfirmed_indexes, ElementsAre(1));
 }
 
+TEST_F(InputTest, AppliesEventsOlderThanTheTimeoutWhileAcknowledgmentsProgress) {
+  delay_ = 3s;
+  send_event("press");
+  run_for(1ms);
+  loss_percent_ = 100;
+  send_event("release");
+  run_for(3100ms);
+  sender_.handle_acknowledgment({.stream_id = receiver_.get_stream_id(), .next_index = 1}, now_);
+  run_for(4s);
+  ASSERT_THAT(desktop_.inputs, ElementsAre("press"));
+  delay_ = 10ms;
+  loss_percent_ = 0;
+  run_for(500ms);
+
+  EXPECT_THAT(desktop_.inputs, ElementsAre("press", "release"));
+  EXPECT_THAT(client_.unconfirmed_indexes, IsEmpty());
+}
+
 TEST_F(InputTest, ReleasesKeysWhenOnlyTheClientAbandonsEvents) {
   send_event("press");
   run_for(100ms);

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <numeric>
 #include <ranges>
 
 #include "core/session/endpoint/gateway_ranking.h"
@@ -94,6 +95,24 @@ Duration measure_meeting_delay(Duration client_delay) {
 }
 
 TEST(GatewaySearchTest, EndsMeetIfTheClientReachesNoTopRankedGateway) { EXPECT_LT(measure_meeting_delay(20s), 31s); }
+
+TEST(GatewaySearchTest, ClientWithManyConnectionsReturnsToTheTopRankedGateways) {
+  constexpr GatewayId kGatewayCount = 20;
+  TestFleet fleet(kGatewayCount);
+  FleetClient& client = fleet.start_client();
+  std::vector<GatewayId> ranked_ids(kGatewayCount);
+  std::iota(ranked_ids.begin(), ranked_ids.end(), GatewayId{0});
+  std::ranges::sort(ranked_ids, std::greater{}, std::bind_front(compute_rendezvous_score, 1));
+  client.refusing_gateway_ids.insert(ranked_ids.begin(), ranked_ids.begin() + 4);
+  fleet.run_for(10s);
+  ASSERT_GE(client.get_connection_count(), 14);
+
+  client.refusing_gateway_ids.clear();
+  fleet.start_desktop();
+  fleet.run_for(2s);
+
+  EXPECT_EQ(client.last_event.state, SessionState::active);
+}
 
 TEST(GatewaySearchTest, DesktopThatHasLongAwaitedItsUserStaysWithFourGateways) {
   TestFleet fleet(8);

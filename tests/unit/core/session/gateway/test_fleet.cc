@@ -157,7 +157,14 @@ bool TestFleet::is_blocked(const Host& host, const FleetEnd& end) {
 void TestFleet::run_end(FleetEnd& end) {
   if (end.is_killed() || end.is_paused) return;
   if (get_time() >= end.endpoint_->get_next_timeout()) end.endpoint_->handle_timeout(get_time());
+  if (!end.refusing_gateway_ids.empty()) {
+    for (const auto& [connection_handle, dial] : std::map(end.dials_)) {
+      if (dial.peer != nullptr || !end.refusing_gateway_ids.contains(dial.gateway_id)) continue;
+      end.endpoint_->handle_connection_failed(connection_handle, ConnectionError::connection_closed, get_time());
+    }
+  }
   for (auto& [connection_handle, dial] : end.dials_) {
+    if (end.refusing_gateway_ids.contains(dial.gateway_id)) continue;
     Host& host = hosts_[dial.gateway_id];
     if (dial.peer != nullptr || is_blocked(host, end) || dial.gateway_id == end.unreachable_gateway_id) continue;
     Link& link = host.links.emplace_back(host.gateway, end);

@@ -3,6 +3,7 @@
 // Several TestGateways and the successive instances of one session's ends, with their faults.
 
 #include <map>
+#include <set>
 
 #include "core/session/endpoint/recording_observers.h"
 #include "core/session/gateway/test_gateway.h"
@@ -32,6 +33,7 @@ class FleetEnd : public EndpointIo {
   Duration suspended_duration{};
   std::size_t max_sent_datagram_size = SIZE_MAX;    // A larger one is dropped.
   std::optional<GatewayId> unreachable_gateway_id;  // New dials to it get no answer.
+  std::set<GatewayId> refusing_gateway_ids;         // New dials to them fail at once.
 
  private:
   friend class TestFleet;
