@@ -68,6 +68,20 @@ def test_client_learns_of_close_after_nat_reset(network):
     client.wait_for_event("closed session_closed")
 
 
+def test_client_replaces_its_connection_when_its_address_changes(network):
+    def set_source_address(address):
+        run_ip(f"address add {address} dev lo", f"route replace table local local 192.0.2.10 dev lo src {address}")
+
+    network.start_gateways(1)
+    set_source_address("198.51.100.1")
+    _, client = start_session(network)
+    set_source_address("198.51.100.2")
+    run_ip("address delete 198.51.100.1/32 dev lo")
+    # A client that takes the change for its gateway's silence reports `gateway_silent` instead.
+    client.wait_for_event("connecting connection_closed")
+    client.wait_for_frames()
+
+
 def test_connection_survives_when_only_outgoing_udp_is_blocked(network):
     network.start_gateways(1)
     _, client = start_session(network)
