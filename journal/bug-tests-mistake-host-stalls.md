@@ -1,21 +1,39 @@
 # Process tests failed on a host that stalls
 
-**Found by.** The process tests, run while a real-time process took all cores for 12% of the time
+**Found by.** The process tests, run while a real-time process took all cores for 12% of the time, and while all their
+processes were stopped for 0.1 to 1 s at random times
 
-**How it showed.** Two tests waited 30 s for the bottlenecks `token_limit` and `uplink_share`. A third expected one row in
-`faults`, and got two. At 22%, two more waited in vain for a healthy gateway.
+**How it showed, and why.** In each case the product's answer was true, and the test expected that of a quiet host.
 
-**Cause.** The product's answers were true. From 5% of stalls, the bottleneck is `gateway_cpu`, and `vuora check` lists a long
-stall of the host as a fault.
+| Test | Effect of the stalls |
+| --- | --- |
+| Two that wait for the bottlenecks `token_limit` and `uplink_share` | From 5% of stalls, the bottleneck is `gateway_cpu`. |
+| The same `uplink_share` test's history | A minute is named after its longest bottleneck, so scattered quiet seconds never named one. |
+| Two that wait for a healthy gateway or a single standby | Gateways and desktops remember stalls for 10 s. |
+| `test_returning_gateway_process_disturbs_no_session` | `vuora check` lists a long stall as another fault. |
+| `test_vanished_on_link_clients_do_not_freeze_a_healthy_one` | The measured freeze was the stall itself. |
+| `test_sessions_on_several_gateway_threads_survive_a_kill` | The survivor degraded, and sessions left it for the restarted gateway. |
+| `test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls` | A degraded gateway does not get its session back after a new stream. |
+| `test_drain_moves_every_session` | A degraded gateway does not count as a reserve. |
+| `test_loss_of_paused_client_is_recorded_as_socket_overflow` | The sender stalled with the client, so the socket did not overflow. |
+| The tests that expect every frame of a clip | A frame expires after 250 ms. |
+| `test_scenario_clip_is_bit_identical_through_loss_and_a_failover` | Each grant skips to the next keyframe. Soon after a loss, the desktop issues up to four grants itself when the primary falls silent, which used up the clip. |
 
-**Fix.** Those that wait count only the time without stalls towards their 30 s, for up to 180 s in all. A plain timeout of 180 s
-was tried first, and an independent review rejected it as weaker. The third reads the row of its own fault.
+The last test also failed on the virtual clock, for 1 of about 200 seeds: the session started after 1.14 s, and the scenario
+ended four frames before the clip.
 
-**Still open.** Stalls that last longer still fail them. Under the same load, these tests have each failed at least once:
-`test_scenario_clip_is_bit_identical_through_loss_and_a_failover`, whose clip ran out after repeated skips to a keyframe,
-`test_vanished_on_link_clients_do_not_freeze_a_healthy_one`, `test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls`
-and `test_sessions_on_several_gateway_threads_survive_a_kill`. Their limits are unchanged.
+**Fix.** `tests/process/host_stalls.py` measures the stalls of each core, independently of the product. No limit, workload or
+seed has changed.
 
-**Cost.** None on a quiet host.
+- Durations and timeouts leave out the measured stall time. A frame may be lost only within 1 s of a stall of 100 ms.
+- Assertions whose expected result a stall changes are in `require_quiet_host`. They always run. If one fails after 100 ms of
+  stalls within 2 s, the test is skipped as inconclusive. It is not repeated. What must hold on any host is asserted outside:
+  intact and ordered frames, frames of every session from the survivor, and a minute that is named after its longest bottleneck.
+- The clip's failover also runs on the virtual clock, with every assertion unconditional.
 
-**Test.** The tests themselves
+**Failed attempts.** A plain timeout of 180 s, which an independent review rejected as weaker.
+
+**Cost.** None on a quiet host. On one that stalls, a real bug behind `require_quiet_host` can show as a skip. pytest prints the
+reason of each skip.
+
+**Test.** The tests themselves, and `tests/process/test_host_stalls.py` for the measurement

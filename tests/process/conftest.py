@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from fleet import Fleet
+from host_stalls import HostStallMonitor
 from lab import ExternalService, ScenarioRun
 from live_session import LiveSession
 
@@ -13,6 +14,12 @@ from live_session import LiveSession
 def state_home(tmp_path_factory, monkeypatch):
     """Keeps the endpoints' state files out of the user's home directory."""
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+
+
+@pytest.fixture
+def host_stalls():
+    with HostStallMonitor() as monitor:
+        yield monitor
 
 
 @pytest.fixture

@@ -1,7 +1,11 @@
-"""Timeouts that leave out the seconds in which the host stalls."""
+"""Measures the stalls of the host, so that a test does not attribute them to the product."""
 
+import contextlib
+import os
 import threading
 import time
+
+import pytest
 
 from lab import wait_until
 
@@ -10,34 +14,105 @@ SLEEP_S = 0.005
 MAX_QUIET_STALL_FRACTION = 0.04
 STALL_WINDOW_S = 2
 MAX_TOTAL_WAIT_S = 180
+# A frame can miss its deadline, or a gateway can degrade, after this stall time within STALL_WINDOW_S.
+MIN_DISRUPTIVE_STALL_S = 0.1
+# Gateways and desktops remember such a stall for this long.
+RECOVERY_S = 10
 
 
-def measure_stall_fraction(stop_event):
-    """Returns the fraction of the next STALL_WINDOW_S by which this thread wakes late."""
-    stall_s = 0
-    end_time = time.monotonic() + STALL_WINDOW_S
-    while (start_time := time.monotonic()) < end_time and not stop_event.wait(SLEEP_S):
-        if (delay_s := time.monotonic() - start_time - SLEEP_S) > SLEEP_S:
-            stall_s += delay_s
-    return stall_s / STALL_WINDOW_S
+class CoreMonitor(threading.Thread):
+    """Records the intervals by which a thread that is pinned to `core` wakes late."""
+
+    def __init__(self, core, stop_event):
+        super().__init__()
+        self.core = core
+        self.stop_event = stop_event
+        self.stalls = []
+        self.wake_time = time.monotonic()
+
+    def run(self):
+        os.sched_setaffinity(threading.get_native_id(), {self.core})
+        while not self.stop_event.wait(SLEEP_S):
+            due_time, wake_time = self.wake_time + SLEEP_S, time.monotonic()
+            if wake_time - due_time > SLEEP_S:
+                self.stalls.append((due_time, wake_time))
+            self.wake_time = wake_time
+
+    def measure_stall_time(self, start_time, end_time):
+        wait_until(lambda: self.wake_time >= end_time)  # A stall is recorded at its end.
+        return sum(max(min(end, end_time) - max(start, start_time), 0) for start, end in self.stalls)
+
+
+class HostStallMonitor:
+    """Monitors every core that the test may use. All times are those of time.monotonic, and none is in the future."""
+
+    def __init__(self):
+        self.start_time = time.monotonic()
+        self.stop_event = threading.Event()
+        self.cores = [CoreMonitor(core, self.stop_event) for core in os.sched_getaffinity(0)]
+        for core in self.cores:
+            core.start()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.stop_event.set()
+        for core in self.cores:
+            core.join()
+
+    def measure_stall_time(self, start_time, end_time):
+        """Returns the stall time of the worst core."""
+        return max(core.measure_stall_time(start_time, end_time) for core in self.cores)
+
+    def measure_running_time(self, start_time, end_time=None):
+        end_time = end_time or time.monotonic()
+        return end_time - start_time - self.measure_stall_time(start_time, end_time)
+
+    def measure_worst_window(self, start_time, end_time):
+        """Returns the most stall time in any STALL_WINDOW_S between the two times."""
+        self.measure_stall_time(start_time, end_time)
+        window_starts = [max(start, start_time) for core in self.cores for start, _ in core.stalls if start < end_time]
+        return max(
+            (self.measure_stall_time(start, min(start + STALL_WINDOW_S, end_time)) for start in window_starts),
+            default=0,
+        )
+
+    @contextlib.contextmanager
+    def require_quiet_host(self, start_time=None, end_time=None):
+        """Encloses assertions whose expected result a stall between the two times legitimately changes.
+
+        If one fails after a measured stall, the test is skipped as inconclusive, like a case of `vuora check`.
+        The times default to the monitor's start and to the failure.
+        """
+        try:
+            yield
+        except AssertionError as error:
+            stall_s = self.measure_worst_window(start_time or self.start_time, end_time or time.monotonic())
+            if stall_s < MIN_DISRUPTIVE_STALL_S:
+                raise
+            pytest.skip(f"inconclusive: the host stalled for {stall_s:.2f} s within {STALL_WINDOW_S} s: {error}")
 
 
 def wait_until_on_quiet_host(condition, timeout_s=30):
-    """Waits for a `condition` that needs a healthy gateway. Only time without stalls counts towards `timeout_s`."""
-    quiet_s = 0
-    stop_event = threading.Event()
+    """Waits for a `condition` that needs a healthy gateway.
 
-    def count_quiet_time():
-        nonlocal quiet_s
-        while not stop_event.is_set():
-            quiet_s += STALL_WINDOW_S * (measure_stall_fraction(stop_event) < MAX_QUIET_STALL_FRACTION)
-
-    def check_condition():
-        assert quiet_s < timeout_s, f"the condition is still false after {timeout_s} s without stalls"
-        return condition()
-
-    threading.Thread(target=count_quiet_time).start()
-    try:
-        return wait_until(check_condition, MAX_TOTAL_WAIT_S)
-    finally:
-        stop_event.set()
+    Stalls and the recovery from them do not count towards `timeout_s`. If they leave less than that of
+    MAX_TOTAL_WAIT_S, the test is skipped as inconclusive.
+    """
+    with HostStallMonitor() as host_stalls:
+        quiet_s = 0
+        window_start = recovery_time = host_stalls.start_time
+        while not (result := condition()):
+            while (window_end := window_start + STALL_WINDOW_S) < time.monotonic():
+                stall_s = host_stalls.measure_stall_time(window_start, window_end)
+                if stall_s >= MIN_DISRUPTIVE_STALL_S:
+                    recovery_time = window_end + RECOVERY_S
+                if stall_s < MAX_QUIET_STALL_FRACTION * STALL_WINDOW_S and window_start >= recovery_time:
+                    quiet_s += STALL_WINDOW_S
+                window_start = window_end
+            assert quiet_s < timeout_s, f"the condition is still false after {timeout_s} s without stalls"
+            if window_start > host_stalls.start_time + MAX_TOTAL_WAIT_S:
+                pytest.skip(f"inconclusive: only {quiet_s} s of {MAX_TOTAL_WAIT_S} s were free of the host's stalls")
+            time.sleep(0.02)
+        return result

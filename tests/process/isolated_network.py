@@ -12,6 +12,7 @@ import threading
 import time
 
 from fleet import is_listening
+from host_stalls import HostStallMonitor
 from kernel_network import enter_network_namespace, run_ip
 from lab import PROJECT_ROOT, VUORA_BINARY, run_program, wait_until
 
@@ -53,8 +54,9 @@ class DnsServer(socketserver.UDPServer):
 class StreamEnd:
     """A process of examples/stream.c. `events` holds each line of its output with the seconds since its start."""
 
-    def __init__(self, process):
+    def __init__(self, process, host_stalls):
         self.process = process
+        self.host_stalls = host_stalls
         self.events = []
         self.start_time = time.monotonic()
         self.reader = threading.Thread(target=self.read_events)
@@ -70,7 +72,9 @@ class StreamEnd:
         return [time_s for time_s, line in self.events if line.startswith(prefix)]
 
     def wait_for_event(self, prefix):
-        return wait_until(lambda: self.list_times(prefix))[0]
+        """Returns the host's running time from the process's start to the first such event."""
+        time_s = wait_until(lambda: self.list_times(prefix))[0]
+        return self.host_stalls.measure_running_time(self.start_time, self.start_time + time_s)
 
     def wait_for_frames(self, frame_count=30):
         expected_count = len(self.list_times("shown")) + frame_count
@@ -81,8 +85,9 @@ class StreamEnd:
         return [int(line.split()[1]) for _, line in self.events if line.startswith("active")]
 
     def measure_longest_freeze(self):
-        times = self.list_times("shown")
-        return max(map(float.__sub__, times[1:], times))
+        """Returns the host's longest running time between two shown frames."""
+        times = [self.start_time + time_s for time_s in self.list_times("shown")]
+        return max(map(self.host_stalls.measure_running_time, times, times[1:]))
 
     def close_session(self):
         self.process.stdin.close()
@@ -101,6 +106,7 @@ class IsolatedNetwork(contextlib.ExitStack):
         self.stream_command = None
 
     def __enter__(self):
+        self.host_stalls = self.enter_context(HostStallMonitor())
         self.enter_context(enter_network_namespace())
         (self.directory / "resolv.conf").write_text("nameserver 127.0.0.1\n")
         self.dns = self.enter_context(DnsServer())
@@ -152,7 +158,8 @@ class IsolatedNetwork(contextlib.ExitStack):
             "stdout": subprocess.PIPE,
             "group": CLIENT_GROUP_ID if role == "client" else None,
         }
-        return StreamEnd(self.start_process(*self.stream_command, role, address, environment=environment, **options))
+        process = self.start_process(*self.stream_command, role, address, environment=environment, **options)
+        return StreamEnd(process, self.host_stalls)
 
     def start_desktop(self, session_id=1, **environment):
         return self.start_end("desktop", self.fleet.gateways[0].settings["desktop_bind"], session_id, **environment)

@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 PROJECT_ROOT = Path(__file__).resolve().parents[2]
@@ -56,6 +57,12 @@ def query_run_archive(output_directory):
         return query_ledger("--archive", server.urls[0])
 
 
+def read_table(output_directory, name):
+    """Returns the rows of `vuora export`, with integer fields converted."""
+    rows = csv.DictReader(run_vuora("export", output_directory, name).stdout.splitlines())
+    return [{key: int(text) if text.lstrip("-").isdigit() else text for key, text in row.items()} for row in rows]
+
+
 def wait_until(condition, timeout_s=30):
     deadline = time.monotonic() + timeout_s
     while not (result := condition()):
@@ -72,6 +79,7 @@ class ScenarioRun:
         (directory / "traces").symlink_to(PROJECT_ROOT / "data/traces")
         (directory / "scenario.toml").write_text(text)
         self.output_directory = directory / "output"
+        self.text = text
         self.output = ""
         self.summary = None
         command = [VUORA_BINARY, "run", directory / "scenario.toml", "--output", self.output_directory, *arguments]
@@ -94,10 +102,13 @@ class ScenarioRun:
     def wait_until_started(self):
         wait_until((self.output_directory / "nodes/start_time_ns").exists)
 
+    def get_interval(self):
+        """Returns the start and the end of a finished scenario, as times of time.monotonic."""
+        start_time = int((self.output_directory / "nodes/start_time_ns").read_text()) / 1e9
+        return start_time, start_time + tomllib.loads(self.text)["duration_s"]
+
     def read_table(self, name):
-        """Returns the rows of `vuora export`, with integer fields converted."""
-        rows = csv.DictReader(run_vuora("export", self.output_directory, name).stdout.splitlines())
-        return [{key: int(text) if text.lstrip("-").isdigit() else text for key, text in row.items()} for row in rows]
+        return read_table(self.output_directory, name)
 
 
 class ExternalService:

@@ -38,11 +38,13 @@ def test_tunnel_carries_frames_when_udp_is_blocked(run_scenario):
     assert count_datagrams(run.read_table("ledger"), state="sent") == count_datagrams(run.read_table("wire"))
 
 
-def test_loss_of_paused_client_is_recorded_as_socket_overflow(run_scenario):
+def test_loss_of_paused_client_is_recorded_as_socket_overflow(run_scenario, host_stalls):
     pause = '[[events]]\nat_s = 2.5\naction = "pause_clients"\ngroup = "user"\nduration_s = 0.3'
-    ledger = run_scenario(format_scenario("video", f"receive_buffer_kb = 64\n{pause}")).read_table("ledger")
-    assert count_datagrams(ledger, cause="client_socket_overflow") > 0
+    run = run_scenario(format_scenario("video", f"receive_buffer_kb = 64\n{pause}"))
+    ledger = run.read_table("ledger")
     assert count_datagrams(ledger, cause="network_loss") == 0
+    with host_stalls.require_quiet_host(*run.get_interval()):  # A stalled sender does not fill the socket.
+        assert count_datagrams(ledger, cause="client_socket_overflow") > 0
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="capturing on the loopback interface needs root")

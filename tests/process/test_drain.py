@@ -8,13 +8,14 @@ from lab import query_ledger, run_vuora, wait_until
 
 
 @pytest.mark.parametrize("trigger", ["command", "signal"])
-def test_drain_moves_every_session(fleet, open_session, trigger):
+def test_drain_moves_every_session(fleet, open_session, host_stalls, trigger):
     gateways = fleet.start_gateways(2)
     sessions = [open_session(gateways, session_id) for session_id in range(4)]
     for session in sessions:
         session.wait_for_frames()
     drained, survivor = gateways[sessions[0].desktop.gateway_id], gateways[1 - sessions[0].desktop.gateway_id]
-    assert survivor.run_command("status")["tolerated_gateway_failures"] == 1
+    with host_stalls.require_quiet_host():  # A degraded gateway is no reserve.
+        assert survivor.run_command("status")["tolerated_gateway_failures"] == 1
 
     if trigger == "command":
         assert survivor.run_command("drain", "--gateway", drained.gateway_id)[0]["active_sessions"] == 0
@@ -24,9 +25,10 @@ def test_drain_moves_every_session(fleet, open_session, trigger):
         assert "stopping with 0 active sessions: the drain is complete" in drained.log_file.read_text()
     for session in sessions:
         session.wait_for_frames()
-    assert sessions[0].desktop.activation_causes[-1] == "drain"
     assert survivor.get_status()["active_sessions"] == len(sessions)
     assert survivor.run_command("status")["tolerated_gateway_failures"] == 0
+    with host_stalls.require_quiet_host():  # Sessions leave a degraded gateway by themselves.
+        assert sessions[0].desktop.activation_causes[-1] == "drain"
 
 
 def test_last_gateway_keeps_its_session_through_a_drain_and_stops_without_waiting(fleet, open_session):

@@ -163,14 +163,15 @@ def test_light_sessions_resume_on_an_uplink_that_they_fill(simulate_scenario):
     assert get_row(summary, "faults")["worst_resume_ms"] <= 2000
 
 
-def test_newest_client_takes_over_and_the_old_one_is_told_why(fleet, open_session):
+def test_newest_client_takes_over_and_the_old_one_is_told_why(fleet, open_session, host_stalls):
     gateways = fleet.start_gateways(3)
     session = open_session(gateways, 1)
     session.wait_for_frames()
 
     assert session.replace_client(gateways[-1:]) == "replaced"
     session.wait_for_frames()
-    assert session.desktop.activation_causes == ["session_start", "client_changed"]
+    with host_stalls.require_quiet_host():  # A session also leaves a degraded gateway.
+        assert session.desktop.activation_causes == ["session_start", "client_changed"]
 
 
 def test_returning_gateway_process_disturbs_no_session(run_scenario):

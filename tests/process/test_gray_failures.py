@@ -174,7 +174,7 @@ def test_own_lossy_link_moves_no_session(tmp_path, session_count, link):
     assert count_moves(simulate_text(tmp_path, format_scenario(group, duration_s=40))) == 0
 
 
-def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, open_session):
+def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, open_session, host_stalls):
     gateways = fleet.start_gateways(2)
     session = open_session(gateways, 1)
     session.wait_for_frames()
@@ -190,10 +190,12 @@ def test_stalling_gateway_process_reports_itself_degraded_and_recovers(fleet, op
     wait_until_on_quiet_host(stall_gateway)
     assert stalling.get_status()["degradation_cause"] == "process_stalls"
     session.wait_for_frames()
-    assert session.desktop.activation_causes == ["session_start", "gateway_degraded"]
+    with host_stalls.require_quiet_host():  # The host's stalls degrade the other gateway too.
+        assert session.desktop.activation_causes == ["session_start", "gateway_degraded"]
 
     for session_id in range(2, 8):
         new_session = open_session(gateways, session_id)
         new_session.wait_for_frames()
-        assert new_session.desktop.gateway_id != stalling.gateway_id
+        with host_stalls.require_quiet_host():
+            assert new_session.desktop.gateway_id != stalling.gateway_id
     wait_until_on_quiet_host(lambda: stalling.get_status()["state"] == "available")

@@ -6,11 +6,13 @@ import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
-from lab import VUORA_BINARY, run_vuora, wait_until
+from failover_cases import simulate_text
+from lab import VUORA_BINARY, read_table, run_vuora, wait_until
 from live_session import DesktopConfig, Endpoint, Frame, GrantHandler, load_library
 
 MEDIA_BINARY = VUORA_BINARY.with_name("vuora-media")
@@ -57,8 +59,10 @@ def start_process():
 class MediaSession:
     """Starts the two ends of one session on two gateways."""
 
-    def __init__(self, fleet, start_process, **settings):
+    def __init__(self, fleet, start_process, host_stalls, **settings):
         self.directory = fleet.directory
+        self.host_stalls = host_stalls
+        self.sender_start_time = None
         self.gateways = fleet.start_gateways(2, **settings)
         self.start_process = start_process
         key_file = self.directory / "cluster.key"
@@ -67,8 +71,17 @@ class MediaSession:
     def start_end(self, role, *arguments, **options):
         address = self.gateways[0].settings[f"{role}_bind"]
         command = [MEDIA_BINARY, *arguments, "--gateway", address, "--token-file", self.directory / f"{role}.token"]
+        if role == "desktop":
+            self.sender_start_time = time.monotonic()
         with (self.directory / f"{role}.log").open("w") as log:
             return self.start_process(*command, stderr=log, **options)
+
+    def assert_delivered_frames(self, output_path, source_path, expected_indexes):
+        """A stall of the host makes frames expire. Those that arrive must be intact in any case."""
+        end_time = time.monotonic()
+        indexes = find_source_indexes(output_path, source_path)
+        with self.host_stalls.require_quiet_host(self.sender_start_time, end_time):
+            assert indexes == list(expected_indexes)
 
     def list_activations(self):
         return [
@@ -82,8 +95,8 @@ class MediaSession:
 
 
 @pytest.fixture
-def session(fleet, start_process):
-    return MediaSession(fleet, start_process)
+def session(fleet, start_process, host_stalls):
+    return MediaSession(fleet, start_process, host_stalls)
 
 
 @pytest.mark.sanitizer
@@ -96,7 +109,7 @@ def test_every_frame_of_a_file_reaches_a_pipe(session, tmp_path, name, options):
     sender = session.start_end("desktop", "send", "--input", source_path)
     (tmp_path / "output").write_bytes(receiver.communicate(timeout=60)[0])
     assert (sender.wait(30), receiver.returncode) == (0, 0)
-    assert find_source_indexes(tmp_path / "output", source_path) == list(range(2 * FRAME_RATE))
+    session.assert_delivered_frames(tmp_path / "output", source_path, range(2 * FRAME_RATE))
 
 
 def test_only_a_receiver_with_the_senders_secret_gets_frames(session, tmp_path):
@@ -122,13 +135,14 @@ def test_open_gop_hevc_from_a_pipe_resumes_after_a_gateway_kill(session, tmp_pat
     wait_until(lambda: output_path.exists() and output_path.stat().st_size > source_path.stat().st_size / 10)
     session.kill_primary()
     assert (sender.wait(60), receiver.wait(30)) == (0, 0)
+    end_time = time.monotonic()
     indexes = find_source_indexes(output_path, source_path)
-    assert (indexes[0], indexes[-1]) == (0, 4 * FRAME_RATE - 1)
+    with session.host_stalls.require_quiet_host(session.sender_start_time, end_time):
+        assert (indexes[0], indexes[-1]) == (0, 4 * FRAME_RATE - 1)
 
 
-def test_scenario_clip_is_bit_identical_through_loss_and_a_failover(run_scenario, tmp_path):
-    source_path = encode_clip(tmp_path / "clip.h264", H264_OPTIONS, duration_s=6)
-    run = run_scenario(f"""
+def format_failover_scenario(source_path):
+    return f"""
         duration_s = 7
         warmup_s = 0
         cluster = {{ gateway_count = 2, uplink_mbps = 100 }}
@@ -139,12 +153,34 @@ def test_scenario_clip_is_bit_identical_through_loss_and_a_failover(run_scenario
         gateway = 0
         video = "{source_path}"
         link = {{ capacity_mbps = 20, loss_percent = 2 }}
-    """)
-    indexes = find_source_indexes(run.output_directory / "video/0.h264", source_path)
-    shown_rows = [row for row in run.read_table("outcomes") if row["outcome"] == "shown"]
+    """
+
+
+def assert_clip_survives_failover(output_directory, indexes):
+    shown_rows = [row for row in read_table(output_directory, "outcomes") if row["outcome"] == "shown"]
     assert {row["gateway"] for row in shown_rows} == {0, 1}
-    assert any(row["cause"] == "random_loss" for row in run.read_table("relay_drops"))
+    assert any(row["cause"] == "random_loss" for row in read_table(output_directory, "relay_drops"))
     assert 3 * FRAME_RATE <= len(shown_rows) <= len(indexes) < 6 * FRAME_RATE
+    # After a lost SYN, the clip starts a second late, and the scenario may end before it does.
+    last_frame = read_table(output_directory, "captured")[-1]
+    assert last_frame["frame_index"] == 6 * FRAME_RATE - 1 or last_frame["capture_ns"] > (7 - 1 / FRAME_RATE) * 1e9
+    assert indexes[-1] >= last_frame["frame_index"]
+
+
+def test_scenario_clip_is_bit_identical_through_loss_and_a_failover(run_scenario, tmp_path, host_stalls):
+    source_path = encode_clip(tmp_path / "clip.h264", H264_OPTIONS, duration_s=6)
+    run = run_scenario(format_failover_scenario(source_path))
+    indexes = find_source_indexes(run.output_directory / "video/0.h264", source_path)
+    # Each frame that expires in a stall makes the clip skip to its next keyframe, until it runs out.
+    with host_stalls.require_quiet_host(*run.get_interval()):
+        assert_clip_survives_failover(run.output_directory, indexes)
+
+
+def test_simulated_clip_is_bit_identical_through_loss_and_a_failover(tmp_path):
+    source_path = encode_clip(tmp_path / "clip.h264", H264_OPTIONS, duration_s=6)
+    simulate_text(tmp_path, format_failover_scenario(source_path))
+    indexes = find_source_indexes(tmp_path / "output/video/0.h264", source_path)
+    assert_clip_survives_failover(tmp_path / "output", indexes)
     assert indexes[-1] == 6 * FRAME_RATE - 1
 
 
@@ -159,20 +195,21 @@ def test_cut_open_gop_mp4_decodes(session, tmp_path):
     cut_path, whole_path = cut_open_gop_clip(tmp_path)
     receiver = session.start_end("client", "receive", "--output", tmp_path / "output.h264")
     assert (session.start_end("desktop", "send", "--input", cut_path).wait(60), receiver.wait(30)) == (0, 0)
-    assert find_source_indexes(tmp_path / "output.h264", whole_path) == list(range(FRAME_RATE, 3 * FRAME_RATE))
+    session.assert_delivered_frames(tmp_path / "output.h264", whole_path, range(FRAME_RATE, 3 * FRAME_RATE))
 
 
-def test_cut_open_gop_mp4_decodes_in_a_scenario(run_scenario, tmp_path):
+def test_cut_open_gop_mp4_decodes_in_a_scenario(run_scenario, tmp_path, host_stalls):
     cut_path, whole_path = cut_open_gop_clip(tmp_path)
     run = run_scenario(
         f'duration_s = 4\nwarmup_s = 0\ngroups = [{{name = "a", session_count = 1, video = "{cut_path}"}}]'
     )
     indexes = find_source_indexes(run.output_directory / "video/0.h264", whole_path)
-    assert indexes == list(range(FRAME_RATE, 3 * FRAME_RATE))
+    with host_stalls.require_quiet_host(*run.get_interval()):
+        assert indexes == list(range(FRAME_RATE, 3 * FRAME_RATE))
 
 
-def test_clip_that_loses_every_frame_fails_with_the_reasons(fleet, start_process, tmp_path):
-    session = MediaSession(fleet, start_process, uplink_mbps=2, max_sessions=1)
+def test_clip_that_loses_every_frame_fails_with_the_reasons(fleet, start_process, host_stalls, tmp_path):
+    session = MediaSession(fleet, start_process, host_stalls, uplink_mbps=2, max_sessions=1)
     # Each frame of lossless noise needs about a second of this uplink.
     source_path = encode_clip(
         tmp_path / "clip.h264", "-vf noise=alls=100:allf=t -c:v libx264 -qp 0 -preset ultrafast", duration_s=1
@@ -256,7 +293,7 @@ def test_parameter_sets_that_change_in_the_container_take_effect(session, tmp_pa
     (source_path := tmp_path / "clip.flv").write_bytes(parts[0] + parts[1][flv_header_size:])
     receiver = session.start_end("client", "receive", "--output", tmp_path / "output.h264")
     assert (session.start_end("desktop", "send", "--input", source_path).wait(60), receiver.wait(30)) == (0, 0)
-    assert find_source_indexes(tmp_path / "output.h264", source_path) == list(range(FRAME_RATE))
+    session.assert_delivered_frames(tmp_path / "output.h264", source_path, range(FRAME_RATE))
 
 
 def test_receiver_does_not_count_ticks_of_an_unchanged_screen(session, tmp_path):

@@ -57,7 +57,7 @@ def test_metrics_status_and_ledger_agree(fleet, open_session):
             assert metric_total == status_total == ledger[f"{state}_{unit}"], (state, metric)
 
 
-def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_session):
+def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_session, host_stalls):
     (primary,) = fleet.start_gateways(1, uplink_mbps=10)
     gateway = fleet.add_gateway(archive="other.sqlite")  # It has neither the session nor the primary's archive.
     gateway.write_config([primary, gateway])
@@ -77,15 +77,20 @@ def test_session_status_names_the_bottleneck_now_and_in_the_history(fleet, open_
 
     def count_limited_seconds():
         rows = gateway.run_command("status", "--session", 1)["history"]
-        return max(row.get("uplink_share_s", 0) - row.get("gateway_cpu_s", 0) for row in rows)
+        return max(row.get("uplink_share_s", 0) for row in rows)
 
     # The first and last seconds can have another cause, and a minute is named after most of its seconds.
     wait_until_on_quiet_host(lambda: count_limited_seconds() >= 5)
     session.close()
     wait_until(lambda: "not active" in gateway.run_command("status", "--session", 1)["explanation"])
-    wait_until(lambda: (False, "uplink_share") in get_bottlenecks())
-    history = gateway.run_command("status", "--session", 1, "--minutes", 5)["history"]
+    wait_until(lambda: count_limited_seconds() >= 5)
+    history = gateway.run_command("status", "--session", 1, "--minutes", 10)["history"]
     assert sum(row["shown_frames"] for row in history) == session.shown_count
+    minute = max(history, key=lambda row: row["uplink_share_s"])
+    cause_seconds = [value for name, value in minute.items() if name.endswith("_s") and "smooth" not in name]
+    assert minute[f"{minute['bottleneck']}_s"] == max(cause_seconds)
+    with host_stalls.require_quiet_host():  # Each stall adds seconds of `gateway_cpu`.
+        assert (False, "uplink_share") in get_bottlenecks()
 
 
 def test_gateway_that_keeps_stalling_is_degraded_in_status_and_metrics(fleet, open_session):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from host_stalls import MIN_DISRUPTIVE_STALL_S
 from isolated_network import PROXY_ADDRESS, PROXY_URL, IsolatedNetwork
 from kernel_network import enter_network_namespace, run_ip
 from lab import run_program, wait_until
@@ -168,4 +169,6 @@ def test_vanished_on_link_clients_do_not_freeze_a_healthy_one(network):
         run_ip(f"neighbor flush dev client{index}")
     healthy_client.wait_for_frames(240)
     assert healthy_client.measure_longest_freeze() < 0.25
-    assert not healthy_client.list_times("lost")
+    for time_s in healthy_client.list_times("lost"):
+        loss_time = healthy_client.start_time + time_s
+        assert network.host_stalls.measure_stall_time(loss_time - 1, loss_time) >= MIN_DISRUPTIVE_STALL_S

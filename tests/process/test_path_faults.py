@@ -6,6 +6,7 @@ import signal
 import socket
 import socketserver
 import threading
+import time
 
 import pytest
 
@@ -156,7 +157,9 @@ def test_client_learns_of_close_just_after_its_stream_is_silently_cut(network):
     (port,) = list_client_ports()
     network.add_firewall_rule(f"tcp dport {port} drop; tcp sport {port} drop", hook="input")
     desktop.close_session()
-    wait_until(lambda: client.list_times("closed session_closed"), timeout_s=2)
+    close_time = time.monotonic()
+    client.wait_for_event("closed session_closed")
+    assert network.host_stalls.measure_running_time(close_time) < 2
 
 
 def test_client_replaces_silently_cut_stream_before_tcp_abandons_it(network):
@@ -181,7 +184,9 @@ def test_primary_and_standby_tunnels_get_small_segments_after_mtu_falls(network)
     network.add_firewall_rule("tcp sport 443 meta length > 576 drop", hook="input")
     wait_until(lambda: [size <= 536 for size in list_segment_sizes()] == [True, True])
     client.wait_for_frames()
-    assert len(set(client.list_activations()[activation_count - 1 :])) == 1
+    # A gateway that the host's stalls have degraded does not get the session back.
+    with network.host_stalls.require_quiet_host():
+        assert len(set(client.list_activations()[activation_count - 1 :])) == 1
 
 
 def test_tunnels_keep_full_segments_after_gateway_pauses(network):

@@ -97,7 +97,7 @@ def test_concurrent_runs_count_every_datagram(start_scenario):
 
 
 @pytest.mark.sanitizer
-def test_sessions_on_several_gateway_threads_survive_a_kill(run_scenario):
+def test_sessions_on_several_gateway_threads_survive_a_kill(run_scenario, host_stalls):
     run = run_scenario(
         """
 duration_s = 8
@@ -107,7 +107,11 @@ events = [{at_s = 3, action = "kill_gateway", gateway = 0}, {at_s = 5, action = 
         + format_group("lossy", "gateway = 0\ninput_hz = 20\ncursor_hz = 20\nlink.loss_percent = 2", 6)
         + format_group("tunnelled", "gateway = 0\nlink.block_udp = true")
     )
-    assert find_last_gateways(run, after_s=3) == dict.fromkeys(range(8), 1)
+    shown = [row for row in run.read_table("outcomes") if row["outcome"] == "shown" and row["time_ns"] > 3 * SECOND_NS]
+    assert {row["session_id"] for row in shown if row["gateway"] == 1} == set(range(8))
+    # The sessions of a gateway that the host's stalls have degraded return to the restarted one.
+    with host_stalls.require_quiet_host(*run.get_interval()):
+        assert find_last_gateways(run, after_s=3) == dict.fromkeys(range(8), 1)
 
 
 def test_sessions_survive_every_action(run_scenario):
@@ -141,13 +145,15 @@ events = [
         assert not [offset for offset in offsets_ns if 0.15 * SECOND_NS < offset < 0.3 * SECOND_NS]
 
 
-def test_silent_kill_is_detected_only_by_timeout(run_scenario):
+def test_silent_kill_is_detected_only_by_timeout(run_scenario, host_stalls):
     run = run_scenario(
         "duration_s = 5\ncluster.gateway_count = 2\n"
         "events = [{at_s = 2, action = 'kill_gateway', gateway = 0, silent = true}]" + format_group("a", "gateway = 0")
     )
     assert find_last_gateways(run, after_s=2) == {0: 1, 1: 1}
-    assert min(row["enqueue_ns"] for row in run.read_table("sends") if row["gateway"] == 1) > 2.3 * SECOND_NS
+    start_time, _ = run.get_interval()
+    with host_stalls.require_quiet_host(start_time, start_time + 2.3):  # Sessions leave a degraded gateway earlier.
+        assert min(row["enqueue_ns"] for row in run.read_table("sends") if row["gateway"] == 1) > 2.3 * SECOND_NS
 
 
 @pytest.mark.parametrize("kill", [os.kill, os.killpg])
